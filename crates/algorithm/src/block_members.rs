@@ -10,11 +10,12 @@ use serde::Serialize;
 /// What a warm start needs to know of one class block of its parent model.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ParentBlock {
-    /// Those of its classes that the new data still has, in order, by their numbers in the new data.
+    /// The block's classes that the new data still has, in order, by their numbers in the new data.
     pub classes: Vec<u32>,
-    /// Its stored size.
+    /// The stored size of the block.
     pub bytes: u64,
-    /// Its [`crate::ClassBlock::calibration`], which is the same for all of a model's blocks.
+    /// The block's [`crate::ClassBlock::calibration`], which is the same for all of a model's
+    /// blocks.
     pub calibration: Calibration,
 }
 
@@ -26,7 +27,8 @@ pub(crate) struct BlockMembers {
     pub parent: Option<u32>,
 }
 
-/// Classes that shared a block in the parent still do. The others follow in new blocks, in `order`.
+/// Divides the classes into class blocks. Classes that shared a block in the parent still do. The
+/// others follow in new blocks, in `order`.
 pub(crate) fn group_classes(
     order: &ClassOrder,
     parent: &[ParentBlock],

@@ -9,7 +9,8 @@ use crate::{
     encoding::{RowReader, max_row_bytes},
 };
 
-/// A class block that is read a piece at a time. `read_at` fills its bytes from an offset.
+/// Reads a stored class block a piece at a time. `R` is a function that fills a buffer with the
+/// block's bytes from a given offset.
 pub struct BlockStream<R> {
     source: Source<R>,
     front: ClassBlock,
@@ -23,7 +24,7 @@ struct Source<R> {
     held: Vec<u8>,
 }
 
-/// How many bytes are read at once.
+/// A [`BlockStream`] reads this many bytes at once.
 pub const STREAM_PIECE_BYTES: usize = 128 << 10;
 
 impl<R: FnMut(u64, &mut [u8]) -> Result<()>> BlockStream<R> {

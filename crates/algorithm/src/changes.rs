@@ -1,11 +1,13 @@
-//! What the parts of a split lap have changed in one feature's weights.
+//! Accumulates the changes that the parts of a split lap made to one feature's weights.
 
 use rotamax_kernel::LANES;
 use rotamax_kernel::WeightRow;
 
-/// What the parts so far did to one feature's weights, in multiples of the starting block's unit.
+/// The changes `Δ` that the parts so far made to one feature's weights, in multiples of the
+/// starting block's unit.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Changes {
+    /// The weights at the start of the lap.
     pub(crate) before: WeightRow,
     /// `ΣΔ`.
     pub(crate) sum: [f32; LANES],
@@ -16,7 +18,8 @@ pub(crate) struct Changes {
 }
 
 impl Changes {
-    /// `factor` turns the multiples in `after` into the starting block's.
+    /// Adds the change of one part, which ended with the weights `after`. `factor` converts those
+    /// to the starting block's unit.
     #[inline]
     pub(crate) fn add(&mut self, after: &WeightRow, factor: f32) {
         for lane in 0..LANES {

@@ -5,8 +5,8 @@
 //! header | the rescaled columns that the block has weights for | rows of weights (see `encoding`)
 //! ```
 //!
-//! A block that was closed with tiles left to run has a snapshot of its weights in place of the rows
-//! (see [`rotamax_kernel::Kernel::save`]). Only a [`crate::LapRunner`] can read that.
+//! A block that was closed with tiles left to run has a snapshot of its weights in place of the
+//! rows (see [`rotamax_kernel::Kernel::save`]). Only a [`crate::LapRunner`] can read that.
 
 use bytemuck::{Pod, Zeroable, bytes_of, cast_slice};
 use rotamax_base::{Buffer, Digest, Error, FormatVersion, Hasher, Result};
@@ -17,7 +17,7 @@ use rotamax_kernel::{
 use crate::encoding::RowReader;
 
 const MAGIC: [u8; 8] = *b"rmxclas3";
-/// The last byte of `MAGIC`.
+/// The version of the format, which is also the last byte of `MAGIC`.
 const VERSION: FormatVersion = FormatVersion::new("the class block format", 3);
 
 pub(crate) const HEADER_BYTES: usize = size_of::<Header>();
@@ -37,7 +37,7 @@ pub(crate) struct Header {
     pub epoch: u32,
     /// The part of the lap that the block is in, or [`FINISHED`].
     pub part: u32,
-    /// How many tiles of that part it has run.
+    /// The number of tiles of that part that have been run.
     pub tiles_done: u32,
     /// How many rows of weights there are.
     pub rows: u32,
@@ -53,9 +53,10 @@ pub(crate) struct Header {
     /// The intercepts as the model has them. They are set when a lap is finished.
     pub model_intercepts: [f32; LANES],
     pub screen: ScreenState,
-    /// See [`Calibration`]. It is set when a lap is finished.
+    /// The [`Calibration::odds_compression`], which is set when a lap is finished.
     pub odds_compression: f32,
-    /// The sums over the example blocks that the lap has met so far. Zero once it is finished.
+    /// The statistics of the held-out rows in the example blocks that the lap has met so far. They
+    /// are reset when it is finished.
     pub held_out: HeldOutSums,
 }
 
@@ -74,7 +75,8 @@ impl Header {
     }
 }
 
-/// A feature whose weights in the model are `factor` times those in training. See [`crate::Column`].
+/// A feature whose weights in the model are `factor` times those in training. See
+/// [`crate::Column`].
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct ScaledColumn {
@@ -123,7 +125,8 @@ impl ClassBlock {
         Self { bytes }
     }
 
-    /// Checks the header. The rows of weights are checked whenever they are read.
+    /// Takes the bytes of a stored block, and checks its header. The rows of weights are checked
+    /// whenever they are read.
     pub fn from_buffer(bytes: Buffer) -> Result<Self> {
         let damaged = || Error::damaged("these bytes are not a class block");
         VERSION.check_magic(&MAGIC[..7], bytes.get(..MAGIC.len()).ok_or_else(damaged)?)?;
@@ -172,12 +175,13 @@ impl ClassBlock {
         &self.header().classes[..self.header().class_count as usize]
     }
 
-    /// One for each of [`Self::classes`].
+    /// The intercept of each of [`Self::classes`].
     pub fn intercepts(&self) -> &[f32] {
         &self.header().model_intercepts[..self.header().class_count as usize]
     }
 
-    /// The number that training's scores were divided by to calibrate the model's probabilities.
+    /// The calibration of the model's probabilities. Its temperature has already been applied to
+    /// the weights and the intercepts.
     pub fn calibration(&self) -> Calibration {
         self.header().calibration()
     }
@@ -265,8 +269,9 @@ impl RowVisitor<'_> {
 /// The hash of all that decides a model's predictions.
 ///
 /// The class blocks, whose digests are given in order, hold the weights, the intercepts and the
-/// temperature. `catalogue` is the digest of what turns a row into features and a class into a label.
-/// It is `None` only for a model that was saved before format 3, whose fingerprint left that out.
+/// temperature. `catalogue` is the digest of what turns a row into features and a class into a
+/// label. It is `None` only for a model that was saved before format 3, whose fingerprint left that
+/// out.
 pub fn fingerprint(catalogue: Option<Digest>, class_blocks: &[Digest]) -> Digest {
     let mut hasher = Hasher::default();
     for digest in catalogue.iter().chain(class_blocks) {

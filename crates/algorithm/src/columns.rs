@@ -1,7 +1,7 @@
 //! Columns that are out of scale with the rest.
 //!
-//! One step size serves all features, so example blocks hold `x′ = (x − centre) · factor` for such a
-//! column, and training learns `w′` and `c′`. That is only a change of variables. The model has:
+//! One step size serves all features, so example blocks hold `x′ = (x − centre) · factor` for such
+//! a column, and training learns `w′` and `c′`. That is only a change of variables. The model has:
 //!
 //! ```text
 //! w = w′ · factor        c = c′ − Σ w · centre        and the penalty is on w, not on w′
@@ -10,14 +10,15 @@
 use rotamax_kernel::{WeightTable, exp, mix};
 use serde::{Deserialize, Serialize};
 
-/// A column that example blocks hold in other units than the user's.
+/// A column of the data, which is to say a feature, that example blocks hold centred and rescaled.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Column {
     /// The feature's number.
     pub feature: u32,
-    /// Zero unless nearly every row has the column.
+    /// The value that is subtracted first. It is zero unless nearly every row has the column.
     pub centre: f32,
-    /// A power of two up to 1, so that weights change units exactly.
+    /// The factor that is applied next. It is a power of two of at most 1, so that converting
+    /// weights is exact.
     pub factor: f32,
 }
 
@@ -30,8 +31,8 @@ impl Column {
             && self.factor <= 1.0
     }
 
-    /// When the L2 penalty multiplies all weights by `exp(log_decay)`, this column owes only that to
-    /// the power `factor²`. Returns the factor that gives it back the rest.
+    /// The L2 penalty multiplies all weights by `exp(log_decay)`, but a rescaled column should
+    /// shrink only by that to the power `factor²`. Returns the factor that undoes the excess.
     pub(crate) fn refund(&self, log_decay: f64) -> f64 {
         exp((f64::from(self.factor) * f64::from(self.factor) - 1.0) * log_decay)
     }
@@ -43,8 +44,8 @@ impl Column {
     }
 }
 
-/// A tile is about to multiply every weight by `exp(log_decay)`, through the weights' unit. This
-/// gives each rescaled column back what it does not owe.
+/// Applies each rescaled column's [`Column::refund`] to its weights. Call it when a tile is about
+/// to multiply the weights' unit by `exp(log_decay)`. `key` seeds the rounding.
 pub(crate) fn refund_penalty(
     columns: &[Column],
     weights: &mut WeightTable,

@@ -30,7 +30,7 @@ pub struct Combiner<S> {
 }
 
 impl<S: Borrow<Schedule>> Combiner<S> {
-    /// `start` is the block that the lap started from.
+    /// Starts to combine the parts of the lap that began from the block `start`.
     pub fn new(schedule: S, start: &ClassBlock) -> Result<Self> {
         let (layout, header) = (schedule.borrow().layout(), *start.header());
         let belongs = start.is_finished()
@@ -63,8 +63,8 @@ impl<S: Borrow<Schedule>> Combiner<S> {
             return Err(wrong_parts(index));
         }
 
-        // The part has paid the L2 penalty for its own tiles. Take that out, so that parts can be
-        // compared with the start. `finish` charges the whole lap's penalty.
+        // The L2 penalty has shrunk the part's weights during its own tiles. Undo that, so that
+        // they can be compared with the start. `finish` then applies the penalty of the whole lap.
         let (log_decay, unit) = (log_decay_of(schedule, &header), header.unit / self.start.unit);
         let factor = unit / exp(log_decay);
         let mut known = std::mem::take(&mut self.places).into_iter().peekable();
@@ -135,7 +135,7 @@ fn log_decay_of(schedule: &Schedule, part: &Header) -> f64 {
     (0..tiles).map(|tile| schedule.log_decay(schedule.step(part.epoch, tile, tiles))).sum()
 }
 
-/// The factor that a feature's weights get back when the unit shrinks by `exp(log_decay)`.
+/// Returns the [`crate::Column::refund`] of a feature, which is 1 unless it is a rescaled column.
 #[inline]
 fn refund(schedule: &Schedule, feature: u32, log_decay: f64) -> f64 {
     let column = schedule.columns.binary_search_by_key(&feature, |column| column.feature);

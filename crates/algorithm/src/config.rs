@@ -1,4 +1,5 @@
-//! A job's keys. Any of them may change the bits, and nothing else but the data can.
+//! The options of a training job. The model's bits depend on these and on the data, and on nothing
+//! else.
 
 use std::collections::BTreeMap;
 
@@ -33,24 +34,26 @@ pub struct Config {
     pub seed: u64,
     /// Score every class for every row, keep every weight, and minimise scikit-learn's objective.
     pub exact: bool,
-    /// The inverse strength of the L2 penalty, as in scikit-learn. By default it is 60, or 30 with
-    /// `exact`, over a typical row's `‖x‖²` and over the rows' mean weight, so that the units of
-    /// the features and of the weights do not matter.
-    /// Without `exact`, giving it also turns off the extra penalty on common features.
+    /// The inverse strength of the L2 penalty, as in scikit-learn. The default is 60, or 30 with
+    /// `exact`, divided by a typical row's `‖x‖²` and by the rows' mean weight, so that the units
+    /// of the features and of the weights do not matter. Without `exact`, giving it also turns off
+    /// the extra penalty on common features.
     #[serde(rename = "C", alias = "c")]
     pub c: Option<f64>,
-    /// The first step, over a typical row's `‖x‖²`. It falls to zero over the job. By default it is at
-    /// most 16, and larger for fewer epochs and for fewer rows in a class. For 10 epochs it is from
-    /// 2 to 8, or 4 with `exact`.
+    /// The first step size, which is divided by a typical row's `‖x‖²` and falls to zero over the
+    /// job. The default is larger for fewer epochs and for fewer rows in a class, up to 16. For 10
+    /// epochs it is from 2 to 8, or 4 with `exact`.
     pub step: Option<f64>,
     /// How much each class counts in the loss.
     pub class_weight: ClassWeight,
     /// Further factors on the weights of the classes that are named.
     pub label_weights: BTreeMap<String, f64>,
-    /// Classes in a class block: a power of two up to 32. By default it follows from the data.
+    /// The number of classes in a class block, which is a power of two up to 32. By default it
+    /// follows from the data.
     pub block_width: Option<u32>,
-    /// A heavy lap is split into one part for each this many rows of the block's own classes. Parts
-    /// run side by side. By default it is a hundredth of all rows, but from 25,000 to 500,000.
+    /// An expensive lap is split into parts that run side by side. It gets one part for every this
+    /// many rows of the block's own classes. The default is a hundredth of all rows, but from
+    /// 25,000 to 500,000.
     pub part_rows: Option<u64>,
     /// The fingerprint of the model that a warm start begins from.
     pub parent: Option<Digest>,
@@ -77,7 +80,8 @@ impl Default for Config {
 }
 
 impl Config {
-    /// A warm start has one epoch more than `epochs`: its first only scores.
+    /// The number of the job's last epoch. A warm start has one epoch more than `epochs`, because
+    /// its first epoch only measures the normalizers.
     pub fn last_epoch(&self) -> u32 {
         self.epochs + u32::from(self.parent.is_some())
     }

@@ -1,4 +1,5 @@
-//! The bytes of a class block's weights. An absent feature costs nothing, and a zero next to nothing.
+//! The stored encoding of a class block's weights. An absent feature takes no bytes, and a weight
+//! of zero takes at most one bit.
 //!
 //! Rows are written in feature order. Each starts with a LEB128 number: the count of features
 //! skipped since the last row, times 8, plus one of these kinds.
@@ -16,6 +17,7 @@
 use rotamax_base::{Error, Result};
 use rotamax_kernel::{LANES, WeightRow, nonzero_lanes, set_bits};
 
+/// A row is stored as a list (kinds 0 to 3) if it has at most this many weights that are not zero.
 const MOST_LISTED: u32 = 3;
 const LARGEST_LISTED_WEIGHT: i16 = 1023;
 const MASKED: u64 = 4;
@@ -44,12 +46,12 @@ impl<'a> RowWriter<'a> {
         self.rows
     }
 
-    /// The length of the list, with whatever it held at first.
+    /// The length of the output so far, including whatever it held at first.
     pub fn bytes(&self) -> usize {
         self.bytes.len()
     }
 
-    /// Features must be given in rising order.
+    /// Appends one feature's row. Features must be given in ascending order.
     #[inline]
     pub fn push(&mut self, feature: u32, row: &WeightRow) {
         let skipped = u64::from(feature - self.next_feature) * 8;
@@ -82,6 +84,7 @@ impl<'a> RowWriter<'a> {
     }
 }
 
+/// The bytes of one row while it is being encoded.
 struct RowBytes {
     bytes: [u8; 80],
     len: usize,
@@ -113,12 +116,12 @@ pub(crate) struct RowReader<'a> {
 }
 
 impl<'a> RowReader<'a> {
-    /// A feature number of `features` or more is taken for damage.
+    /// Starts at the first row. A feature number of `features` or more is reported as damage.
     pub fn new(bytes: &'a [u8], features: u32) -> Self {
         Self { bytes, next_feature: 0, features }
     }
 
-    /// Goes on in `bytes` from where another reader stopped. See [`Self::next_feature`].
+    /// Continues in `bytes` from where another reader stopped. See [`Self::next_feature`].
     pub fn resume(bytes: &'a [u8], next_feature: u64, features: u32) -> Self {
         Self { bytes, next_feature, features }
     }

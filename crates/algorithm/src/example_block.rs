@@ -1,12 +1,12 @@
-//! A run of shuffled rows, as it is kept on disk and sent between nodes: a header, and then the rows
-//! end to end. A row is
+//! The stored form of an example block, which is kept on disk and sent between nodes. It is a
+//! header, followed by the rows end to end. Each row is:
 //!
 //! ```text
 //! coding: u8 | class: varint | non-zeros: varint | weight: f32, unless it is 1 | features | values
 //! ```
 //!
-//! Rows cross the network several times before the first tile, so their size counts. Each is stored
-//! in the smallest form that loses nothing: see [`RowCoding`].
+//! Rows cross the network several times before the first tile, so their size matters. Each is
+//! stored in the smallest form that loses nothing: see [`RowCoding`].
 
 use bytemuck::{Pod, Zeroable};
 use rotamax_base::{Buffer, Error, FormatVersion, Result};
@@ -14,15 +14,16 @@ use rotamax_base::{Buffer, Error, FormatVersion, Result};
 use crate::{RowCoding, varint};
 
 const MAGIC: [u8; 8] = *b"rmxrows3";
-/// The last byte of `MAGIC`.
+/// The version of the format, which is also the last byte of `MAGIC`.
 const VERSION: FormatVersion = FormatVersion::new("the example block format", 3);
 pub(crate) const HEADER_BYTES: usize = size_of::<Header>();
-/// The most that a row takes beside its features and values, with room for a unit or a shared value.
+/// The most bytes that a row takes in addition to its features and values. This allows for a unit
+/// or a shared value.
 pub(crate) const ROW_BYTES: usize = 18;
-/// Added to a row's coding if its weight is stored.
+/// This bit is set in a row's first byte if its weight is stored.
 const HAS_WEIGHT: u8 = 0x80;
 
-/// The most bytes that one feature number takes, in a data set with so many features.
+/// The most bytes that one feature number takes, in a data set with `features` features.
 pub(crate) fn feature_bytes(features: u32) -> usize {
     match features {
         0..=0x1_0000 => 2,
@@ -48,7 +49,7 @@ pub struct ExampleBlock {
 }
 
 impl ExampleBlock {
-    /// Checks that the bytes are a sound example block.
+    /// Takes the bytes of a stored block, and checks that every row in it is valid.
     pub fn from_buffer(buffer: Buffer) -> Result<Self> {
         let damaged = || Error::damaged("these bytes are not an example block");
         let header: Header = *bytemuck::from_bytes(buffer.get(..HEADER_BYTES).ok_or_else(damaged)?);
@@ -147,8 +148,8 @@ impl<'a> Row<'a> {
         Some(Self { class, weight, count, coding, bytes })
     }
 
-    /// Whether a row of data with `feature_count` features may have this weight and these non-zeros.
-    /// The folds do not stop early, so that they compile to vector code.
+    /// Whether a row of data with `feature_count` features may have this weight and these
+    /// non-zeros. The folds do not stop early, so that they compile to vector code.
     #[inline]
     pub fn is_sound(weight: f32, features: &[u32], values: &[f32], feature_count: u32) -> bool {
         (0.0..=f32::MAX).contains(&weight)
@@ -156,7 +157,7 @@ impl<'a> Row<'a> {
             && features.iter().fold(true, |sound, &feature| sound & (feature < feature_count))
     }
 
-    /// How many non-zeros it has.
+    /// The number of non-zeros in the row.
     pub fn count(&self) -> usize {
         self.count
     }
@@ -184,12 +185,12 @@ pub struct ExampleBlockBuilder {
 }
 
 impl ExampleBlockBuilder {
-    /// `features` is the data set's number of features.
+    /// Starts an empty block, for a data set with `features` features.
     pub fn new(features: u32) -> Self {
         Self { header: Header { magic: MAGIC, features, rows: 0, nonzeros: 0 }, body: Vec::new() }
     }
 
-    /// Makes room for more rows, which are expected to take so many bytes.
+    /// Reserves memory for further rows that are expected to take `bytes` bytes.
     pub fn reserve(&mut self, bytes: usize) {
         self.body.reserve_exact(bytes);
     }

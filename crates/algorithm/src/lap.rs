@@ -38,7 +38,7 @@ impl MassList {
         self.tiles.clear();
     }
 
-    /// The memory that it takes.
+    /// The memory that the list has allocated.
     pub fn memory_bytes(&self) -> usize {
         self.entries.capacity() * size_of::<Mass>() + self.tiles.capacity() * 16
     }
@@ -123,7 +123,8 @@ impl LapRunner {
         Ok(())
     }
 
-    /// Returns false if the table has no room for them.
+    /// Copies a finished block's rows into the weight table. Returns false if the table has no room
+    /// for them.
     fn insert_stored_rows(&mut self, block: &ClassBlock) -> Result<bool> {
         const AT_ONCE: usize = 64;
         let (mut features, mut rows) = ([0; AT_ONCE], [WeightRow::default(); AT_ONCE]);
@@ -228,11 +229,12 @@ impl LapRunner {
     }
 }
 
-/// [`Tile::first_draw`], from a hash of the example block.
+/// Chooses [`Tile::first_draw`]. `example_key` is a hash of the seed and of the example block's
+/// number.
 ///
 /// It moves by an irrational share of its range from one epoch to the next, and by another from one
-/// class block to the next. So a row that has a chance of 0.3 in some block is scored there in about 3
-/// epochs of 10, and not by luck in none or in 6.
+/// class block to the next. So a row that has a chance of 0.3 in some block is scored there in
+/// about 3 epochs of 10, and not by luck in none or in 6.
 fn first_draw(example_key: u64, epoch: u64, class_block: u64) -> u32 {
     let (golden_ratio, root_of_two) = (0x9e37_79b9, 0x6a09_e667);
     let shift = epoch * golden_ratio + class_block * root_of_two;

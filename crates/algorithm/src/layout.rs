@@ -22,14 +22,15 @@ const FEATURES_OF_ALL_BLOCKS: u64 = 1 << 24;
 /// The stored bytes that a block is allowed for each non-zero in the rows of its own classes.
 const STORED_BYTES_PER_NONZERO: u64 = 16;
 
-/// No block is held to fewer non-zeros than this, because the count is estimated from a sample.
+/// Every block is sized for at least this many non-zeros, because its count is only estimated from
+/// a sample.
 const LEAST_ALLOWED_NONZEROS: u64 = 2048;
 
 /// See [`Layout::most_hinted_features`].
 const HINTED_FEATURES_PER_NONZERO: u64 = 2;
 
-/// A lap is split into parts that each have this share of all rows in the block's own classes. So
-/// about this many cores can be kept busy.
+/// By default, each part of a split lap trains about one in this many of all the rows. So about
+/// this many cores can be kept busy.
 const PARTS_OF_ALL_ROWS: u64 = 100;
 
 /// Parts with few rows lose accuracy, and parts with very many take too long.
@@ -48,7 +49,9 @@ pub struct Layout {
     /// Whether tiles choose which rows to score. If not, every row is scored against every block.
     pub screened: bool,
     blocks: Vec<BlockLayout>,
+    /// How the example blocks hold their non-zeros in memory.
     nonzero_format: NonzeroFormat,
+    /// The example block at which the first class block starts its lap.
     first_lap_start: u32,
 }
 
@@ -57,11 +60,12 @@ pub struct Layout {
 pub struct BlockLayout {
     /// How many rows have their true class in the block. A screened lap's cost grows with this.
     pub own_rows: u64,
-    /// How many parts its lap has. They start from the same weights and can run side by side.
+    /// The number of parts in the block's lap. They start from the same weights and can run side by
+    /// side.
     pub parts: u32,
-    /// The most features that it can have weights for.
+    /// The most features that the block can have weights for.
     pub max_features: u32,
-    /// The most bytes that it has at the end of a lap or of a part.
+    /// The most bytes that the block has at the end of a lap or of a part.
     pub max_stored_bytes: u64,
 }
 
@@ -74,7 +78,8 @@ pub(crate) struct BlockContents {
 }
 
 impl Layout {
-    /// `columns` is the number of rescaled columns.
+    /// Lays out a job whose class blocks have these contents. `columns` is the number of rescaled
+    /// columns.
     pub(crate) fn new(
         config: &Config,
         shape: Shape,
@@ -84,7 +89,8 @@ impl Layout {
         Self::with_share_of(blocks.len(), config, shape, columns, blocks)
     }
 
-    /// Each block may use as many features as if there were `sharing_blocks` of them.
+    /// Like [`Self::new`], but each block may use as many features as if the job had
+    /// `sharing_blocks` blocks.
     fn with_share_of(
         sharing_blocks: usize,
         config: &Config,
@@ -194,8 +200,8 @@ impl Layout {
         &self.blocks
     }
 
-    /// The example blocks that one part of a class block's lap meets, in order, in every epoch. They
-    /// are consecutive, except that the last example block is followed by the first.
+    /// The example blocks that one part of a class block's lap meets, in order, in every epoch.
+    /// They are consecutive, except that the last example block is followed by the first.
     pub fn tiles(
         &self,
         class_block: u32,
@@ -223,7 +229,8 @@ impl Layout {
         block.max_stored_bytes.max(HEADER_BYTES as u64 + rows)
     }
 
-    /// The most memory that a [`crate::LapRunner`] takes, without the blocks that it reads and makes.
+    /// The most memory that a [`crate::LapRunner`] takes, without the blocks that it reads and
+    /// makes.
     pub fn runner_bytes(&self) -> u64 {
         let encoded = (0..self.class_blocks()).map(|block| self.max_transfer_bytes(block)).max();
         WeightTable::memory_bytes(self.max_features())
@@ -267,13 +274,15 @@ fn rows_in_a_part(config: &Config, shape: Shape) -> u64 {
     config.part_rows.unwrap_or(usual).max(1)
 }
 
-/// Whether a typical row has a large share of all features. Hints then cost as much as scores.
+/// Whether a typical row has a large share of all features. Screening then does not pay, because
+/// hints cost as much as scores.
 pub(crate) fn is_dense(shape: Shape) -> bool {
     shape.nonzeros / shape.rows.max(1) >= u64::from(shape.features) / 4
 }
 
-/// A tile costs the same at any width, so the widest blocks are fastest. But the exact recipe does
-/// not split laps, so with few classes it needs narrower blocks to keep several cores busy.
+/// Chooses the number of classes in a block. A tile costs the same at any width, so the widest
+/// blocks are fastest. But the exact recipe does not split laps, so with few classes it needs
+/// narrower blocks to keep several cores busy.
 pub(crate) fn block_width(config: &Config, shape: Shape) -> u32 {
     let default = match shape.classes {
         0..=64 if config.exact => 8,

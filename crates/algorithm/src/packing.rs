@@ -1,4 +1,5 @@
-//! The short forms in which an example block's normalizers are stored, and its partial sums are sent.
+//! The short forms in which an example block's normalizers are stored, and its partial sums are
+//! sent.
 //!
 //! Both are lossless. `journal/normalizers.md` has the measurements behind them.
 
@@ -15,10 +16,11 @@ const FULL_BYTES: usize = size_of::<Normalizer>();
 /// Partial sums are sent in groups of this many, which have 64 words of 16 bits.
 const SUMS_IN_A_GROUP: usize = 16;
 
-/// The stored form of one example block's normalizers, which has at most 8 bytes for each.
+/// Returns the stored form of one example block's normalizers. It has at most 8 bytes for each row.
 ///
 /// The usual form is each row's [`Normalizer::code`] or [`ESCAPE`], followed by the escaped
-/// normalizers in full. If that would save nothing, all are written in full. The length tells which.
+/// normalizers in full. If that would save nothing, all are written in full. The length tells
+/// which.
 pub fn pack_normalizers(normalizers: &[Normalizer]) -> Vec<u8> {
     let codes = Vec::from_iter(normalizers.iter().map(|it| it.code().unwrap_or(ESCAPE)));
     let escaped = normalizers.iter().zip(&codes).filter(|&(_, &code)| code == ESCAPE);
@@ -29,7 +31,7 @@ pub fn pack_normalizers(normalizers: &[Normalizer]) -> Vec<u8> {
     [cast_slice(&codes), cast_slice::<_, u8>(&escaped)].concat()
 }
 
-/// Reads what [`pack_normalizers`] wrote for an example block of so many rows.
+/// Reads what [`pack_normalizers`] wrote for an example block of `rows` rows.
 pub fn unpack_normalizers(bytes: &[u8], rows: usize) -> Result<Vec<Normalizer>> {
     if bytes.len() == rows * FULL_BYTES {
         return Ok(bytes.chunks_exact(FULL_BYTES).map(pod_read_unaligned).collect());
@@ -67,7 +69,8 @@ pub fn pack_partial_sums(partial_sums: &[PartialSum], out: &mut Vec<u8>) {
     }
 }
 
-/// Adds the partial sums that [`pack_partial_sums`] wrote to `total`, which must have as many.
+/// Adds the partial sums that [`pack_partial_sums`] wrote to `total`, which must have the same
+/// number of rows.
 pub fn add_packed_partial_sums(total: &mut [PartialSum], mut bytes: &[u8]) -> Result<()> {
     let damaged = || Error::damaged("a replica's mass is for other rows than the slice has");
     for group in total.chunks_mut(SUMS_IN_A_GROUP) {

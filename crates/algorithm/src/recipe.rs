@@ -1,7 +1,10 @@
-//! The recipe: every number that says how a job learns, worked out from its options and its data.
+//! The recipe, which is every number that controls how a job learns. It is worked out from the
+//! job's options and its data. The *exact* recipe minimises scikit-learn's objective, and the
+//! default recipe adds changes for accuracy and for speed.
 //!
 //! `journal/recipe.md` has the measurements behind the defaults. The constants here are for rows of
-//! length 1. They are rescaled by a typical row's `‖x‖²`, so the units of the features do not matter.
+//! length 1. They are rescaled by a typical row's `‖x‖²`, so the units of the features do not
+//! matter.
 
 use std::cmp::Ordering;
 
@@ -22,18 +25,19 @@ const USUAL_EPOCHS: f64 = 10.0;
 /// With fewer features than this, the margin is smaller, by up to a half.
 const FEATURES_FOR_FULL_MARGIN: f64 = 30_000.0;
 
-/// A row with up to this many non-zeros counts as a whole row. See [`worth_of_a_row`].
+/// A row with up to this many non-zeros counts as one whole row, and a longer one as less. See
+/// [`worth_of_a_row`].
 const SHORT_ROW: f64 = 24.0;
 
-/// No row of weight 1 moves its own scores more than this many times as far as a typical row does at
-/// first, so that a few huge rows cannot wreck a model.
+/// No row of weight 1 moves its own scores more than this many times as far as a typical row does
+/// at first, so that a few huge rows cannot wreck a model.
 const STEP_CAP: f64 = 2.0;
 
 /// See [`RowWeights::damping`]. Both were fitted to the runs in `journal/row-weights.md`.
 const DAMPING_PER_VARIANCE: f64 = 10.0;
 const CURVATURE_OF_A_ROW: f64 = 0.025;
 
-/// `τ`: updates smaller than this are sampled.
+/// The threshold `τ`. An update that is smaller than this is made only with some probability.
 const SAMPLE_BELOW: f32 = 0.03;
 
 /// The penalty shrinks the weights by at most e to this power in a lap. A larger step would only
@@ -49,13 +53,15 @@ const DROP_BELOW: f64 = 0.3;
 /// A weight of zero stays zero unless a row changes it by this much.
 const LEAST_FIRST_CHANGE: f64 = 0.06;
 
-/// A class or a feature with up to 2 to this power rows always adds its features to a block.
+/// If a class or a feature has at most 2 to this power rows, no random draw can keep the feature
+/// out of the class's block.
 const ALWAYS_ADMITTED_LOG_ROWS: usize = 6;
 
-/// See [`crate::shrinkage`]. This is multiplied by the step.
+/// The strength of [`crate::shrinkage`], as a multiple of the step.
 const COMMON_FEATURE_PENALTY: f64 = 0.075;
 
-/// The best single calibration over many small data sets. All but tiny ones fit their own.
+/// The calibration that was best on average over many small data sets. All but tiny data sets fit
+/// their own.
 const USUAL_TEMPERATURE: f32 = 1.3;
 const USUAL_ODDS_COMPRESSION: f64 = 0.45;
 
@@ -71,28 +77,28 @@ pub(crate) struct Recipe {
     pub c: f64,
     /// The step size at the start. It falls to zero over the job.
     pub first_step: f64,
-    /// A factor on the step of a warm start's blocks of new classes. They start from nothing, so in a
-    /// short job they need the larger step of a cold start. Their penalty does not grow with it.
+    /// A factor on the step of a warm start's blocks of new classes. They start from nothing, so in
+    /// a short job they need the larger step of a cold start. Their penalty does not grow with it.
     pub new_class_step_factor: f32,
     /// The step is divided by a number that rises from this to its square over the job. It is 1
     /// unless the recipe is exact and the classes have uneven weights.
     pub damping: f64,
     pub update: UpdateRule,
-    /// Absent if every row is scored.
+    /// How rows are screened, or `None` if every row is scored.
     pub screen: Option<ScreenRule>,
     /// Hints come from this many features, the commonest. It is zero if every row is scored.
     pub hinted_features: u32,
     /// The share of a row's `R` that is kept from the epoch before.
     pub normalizer_memory: f32,
-    /// What weights start out as multiples of.
+    /// The initial unit of a class block, of which its weights are multiples.
     pub unit: f64,
     /// Weights smaller than this are set to zero at the end of each lap.
     pub drop_below: f64,
-    /// Times a lap's mean step, this is the strength of [`crate::shrinkage`].
+    /// The strength of [`crate::shrinkage`], as a multiple of a lap's mean step.
     pub common_feature_penalty: f64,
-    /// Features that this many rows have do not pay that penalty.
+    /// Features that are in at least this many rows are exempt from that penalty.
     pub exempt_feature_rows: u64,
-    /// As in [`DataStats`].
+    /// A copy of [`DataStats::frequency_steps`].
     pub frequency_steps: Vec<u32>,
     /// The calibration that the model has until, or unless, one is fitted.
     pub calibration: Calibration,
@@ -100,7 +106,7 @@ pub(crate) struct Recipe {
 }
 
 impl Recipe {
-    /// `parent` is any block of a warm start's parent.
+    /// Works out a job's recipe. For a warm start, `parent` is any block of the parent model.
     pub fn new(
         config: &Config,
         stats: &DataStats,
@@ -122,7 +128,8 @@ impl Recipe {
         // The most that one row can change the weight of one of its typical features.
         let largest_change = first_step * (norm / nonzeros).sqrt();
 
-        // The exact recipe. A longer job ends closer to the optimum, so it needs finer weights.
+        // Start from the exact recipe. A longer job ends closer to the optimum, so it needs finer
+        // weights.
         let mut recipe = Self {
             c,
             first_step,
@@ -168,7 +175,8 @@ impl Recipe {
         recipe
     }
 
-    /// A tile's step and rules, if the job's step is `step` and the tile's block has new classes or not.
+    /// Returns a tile's step and its rules, if the job's step is `step`. `is_new` says that the
+    /// tile's class block was not inherited from a parent model.
     pub fn tile_rules(&self, step: f64, is_new: bool) -> (f32, UpdateRule, Option<ScreenRule>) {
         let factor = if is_new { self.new_class_step_factor } else { 1.0 };
         let update = UpdateRule { step_cap: self.update.step_cap * factor, ..self.update };
@@ -179,8 +187,8 @@ impl Recipe {
         (step as f32 * factor, update, screen)
     }
 
-    /// Shared updates, the penalty on common features and the calibration. The margin is in
-    /// [`ClassRule`].
+    /// Turns on updates that are shared between neighbours, the penalty on common features, and
+    /// calibration. The margins are set by [`ClassRule`].
     fn add_changes_for_accuracy(
         &mut self,
         config: &Config,
@@ -196,14 +204,15 @@ impl Recipe {
         if config.c.is_none() {
             self.common_feature_penalty = COMMON_FEATURE_PENALTY * abundance(stats) * norm;
         }
-        // A class's range of a number may need large weights, and a bin is in too many rows to single
-        // one out. Most columns have up to 32 bins, each of which is in a 16th of the rows or more.
+        // The bins of a number column are exempt from that penalty. A class's range of a number may
+        // need large weights, and a bin is in too many rows to memorise any one of them. Most
+        // columns have up to 32 bins, each of which is in a 16th of the rows or more.
         if stats.has_bins {
             self.exempt_feature_rows = shape.rows / 32;
         }
         // The parent may have learnt from any of the rows, so a warm start cannot hold some out.
         let usual = Calibration {
-            // A job of one epoch has had no time to become too sure of itself.
+            // A job of one epoch has had no time to become overconfident.
             temperature: if config.epochs == 1 { 1.0 } else { USUAL_TEMPERATURE },
             odds_compression: (USUAL_ODDS_COMPRESSION * competition(shape)) as f32,
         };
@@ -213,7 +222,7 @@ impl Recipe {
         }
     }
 
-    /// Screening, and all that keeps a class block small.
+    /// Turns on screening, and the rules that keep a class block small.
     fn add_changes_for_speed(
         &mut self,
         config: &Config,
@@ -222,8 +231,9 @@ impl Recipe {
         largest_change: f64,
     ) {
         let tiles = layout.shape.example_blocks as f32;
-        // The draws add noise, which matters only with many blocks. Large classes average it out, so
-        // such a job scores fewer rows, and makes up for that by sharing more between neighbours.
+        // The noise of the draws matters only with many blocks. Large classes average it out, so a
+        // job with many blocks and large classes scores fewer rows. It makes up for that by sharing
+        // more of each update between neighbours.
         let many_blocks = (ln(f64::from(layout.class_blocks()) / 128.0) / ln(4.0)).clamp(0.0, 1.0);
         let large_classes = (ln(rows_per_class(layout.shape) / 32.0) / ln(8.0)).clamp(0.0, 1.0);
         let thrift = (many_blocks * large_classes) as f32;
@@ -259,17 +269,19 @@ impl Recipe {
 pub(crate) struct HoldOut {
     /// The share of the rows that are held out.
     pub share: f64,
-    /// They are held out of this many epochs, from the first. The last of those gives the calibration.
+    /// The rows are held out of this many epochs, from the first. The last of those gives the
+    /// calibration.
     pub epochs: u32,
-    /// A factor on their weights, which makes up for the epochs that they miss.
+    /// A factor on the held-out rows' weights, which makes up for the epochs that they miss.
     pub weight: f32,
 }
 
 impl HoldOut {
     const NONE: Self = Self { share: 0.0, epochs: 0, weight: 1.0 };
 
-    /// One row in 64 can be spared until the last epoch. Where that is too few, up to one in 8 is held
-    /// out of the first half of the job, and counts double in the second, which costs no accuracy.
+    /// Holds out up to one row in 64 until the last epoch. Where that is too few, up to one row in
+    /// 8 is held out of the first half of the job and counts double in the second, which costs no
+    /// accuracy.
     fn new(rows: u64, epochs: u32) -> Self {
         let (count, held_epochs, weight) = if rows / 64 < WANTED_HELD_OUT_ROWS && epochs >= 6 {
             ((rows / 8).min(WANTED_HELD_OUT_ROWS), epochs / 2, 2.0)
@@ -292,17 +304,19 @@ impl HoldOut {
     }
 }
 
-/// The rows' weights, each of which is a sample weight times a class weight.
+/// Statistics of the rows' weights. A row's weight is its sample weight times its class's weight.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct RowWeights {
-    /// Their mean. The default `C` is divided by it, so the units of the weights do not matter.
+    /// The mean weight. The default `C` is divided by it, so the units of the weights do not
+    /// matter.
     pub mean: f64,
-    /// Their variance between classes, over the square of their mean.
+    /// The variance of the weights between classes, divided by the square of their mean.
     relative_variance: f64,
 }
 
 impl RowWeights {
-    /// `totals` has the sum of the weights of each class's rows.
+    /// Computes the statistics from `totals`, which has the sum of the weights of each class's
+    /// rows.
     pub fn new(stats: &DataStats, totals: &[f64]) -> Self {
         let all_rows = stats.shape.rows as f64;
         let mean = totals.iter().sum::<f64>() / all_rows;
@@ -314,12 +328,13 @@ impl RowWeights {
         Self { mean, relative_variance: squares.sum::<f64>() / all_rows }
     }
 
-    /// [`Recipe::damping`], for a job whose first step times its epochs is `total_step`.
+    /// Chooses [`Recipe::damping`], for a job whose first step times its number of epochs is
+    /// `total_step`.
     ///
-    /// A heavy row needs a small step: at a large one it is learnt at once, whatever its weight, and
-    /// undoes what the other rows have taught. So uneven weights get a smaller step, which also
-    /// falls faster. It may be only as small as the objective's curvature allows,
-    /// or the weights of rare features would stop short of their optimum.
+    /// A heavy row needs a small step: at a large one it is learnt at once, whatever its weight,
+    /// and undoes what the other rows have taught. So uneven weights get a smaller step, which also
+    /// falls faster. It may be only as small as the objective's curvature allows, or the weights of
+    /// rare features would stop short of their optimum.
     fn damping(self, shape: Shape, norm: f64, c: f64, total_step: f64) -> f64 {
         let rows_per_weight = rows_per_class(shape) / f64::from(shape.features.max(1));
         let curvature = 1.0 / (c * self.mean) + CURVATURE_OF_A_ROW * norm * rows_per_weight;
@@ -330,16 +345,16 @@ impl RowWeights {
 /// The settings that follow from the size of one class.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ClassRule {
-    /// What is taken off the class's score in training, when it is the true class.
+    /// The amount that training subtracts from the class's score when it is the true class.
     pub margin: f32,
-    /// The least probability with which one of its rows adds a feature to its block.
+    /// The least probability with which a row of the class adds a new feature to its block.
     pub admission: f32,
-    /// Whether it has enough rows to spare one for fitting the calibration.
+    /// Whether the class has enough rows to spare one for fitting the calibration.
     pub may_hold_out: bool,
 }
 
 impl ClassRule {
-    /// For a class with so many rows.
+    /// Chooses the settings for a class that has `rows` rows.
     pub fn new(config: &Config, stats: &DataStats, rows: u64) -> Self {
         if config.exact {
             return Self { margin: 0.0, admission: 1.0, may_hold_out: false };
@@ -348,7 +363,7 @@ impl ClassRule {
         // About 10 for a class worth 3 rows, 7 for 32 rows, 3 for 1,000 rows and 1 for 100,000.
         let by_size = (7.0 + abundance(stats)) * exp(-0.25 * ln((worth + 8.0) / 40.0));
         // A margin keeps a model learning once it has memorised its rows. With few classes to beat,
-        // or too few features to memorise with, a large one only makes it too sure of itself.
+        // or too few features to memorise with, a large margin only makes it overconfident.
         let capacity = (ln(stats.shape.features.into()) / ln(FEATURES_FOR_FULL_MARGIN)).max(0.5);
         let margin = by_size * competition(stats.shape).min(capacity);
         let admission = (1 << ALWAYS_ADMITTED_LOG_ROWS) as f32 / rows.max(1) as f32;
@@ -356,7 +371,8 @@ impl ClassRule {
     }
 }
 
-/// Rises from 0.12 with two classes to 1 with 300.
+/// Measures how many classes compete for each row. It rises from 0.12 with two classes to 1 with
+/// 300.
 fn competition(shape: Shape) -> f64 {
     (ln(shape.classes.into()) / ln(300.0)).min(1.0)
 }
@@ -365,7 +381,8 @@ fn rows_per_class(shape: Shape) -> f64 {
     shape.rows as f64 / f64::from(shape.classes)
 }
 
-/// What a row counts as, in the rules that depend on how many rows a class has.
+/// The fraction of a row that each row counts as, in the rules that depend on how many rows a class
+/// has.
 ///
 /// Those rules were tuned on short rows. A long sparse row spreads its evidence over many features,
 /// and most of those have not been met in its class before. So its class needs more rows before
@@ -374,14 +391,15 @@ fn worth_of_a_row(stats: &DataStats) -> f64 {
     if is_dense(stats.shape) { 1.0 } else { SHORT_ROW / stats.row_length.max(SHORT_ROW) }
 }
 
-/// Rises from 0 at 32 rows a class to 1 at 256. It is 0 for tiny data.
+/// Measures how plentiful the data is. It rises from 0 at 32 rows a class to 1 at 256, and is 0 for
+/// tiny data sets.
 fn abundance(stats: &DataStats) -> f64 {
     let worth = rows_per_class(stats.shape) * worth_of_a_row(stats);
     if stats.shape.rows < 4096 { 0.0 } else { (ln(worth / 32.0) / ln(8.0)).clamp(0.0, 1.0) }
 }
 
-/// A job that sees each class only a few times takes larger steps. So does a short job, unless it
-/// has a parent to start from.
+/// Chooses the first step size. A job that sees each class only a few times takes larger steps. So
+/// does a short job, unless it has a parent to start from.
 fn default_step(config: &Config, stats: &DataStats, layout: &Layout, has_parent: bool) -> f64 {
     let (rows_per_class, epochs) = (rows_per_class(layout.shape), f64::from(config.epochs));
     let most_hurry = if has_parent { 1.0 } else { 4.0 };
@@ -391,7 +409,8 @@ fn default_step(config: &Config, stats: &DataStats, layout: &Layout, has_parent:
     }
     let least = if layout.screened { 2.0 } else { 3.0 };
     let usual = (2.7 * (32.0 / (rows_per_class * worth_of_a_row(stats))).sqrt()).clamp(least, 8.0);
-    // Large classes have had enough updates after a few epochs, so they need not hurry.
+    // Large classes have had enough updates after a few epochs, so a short job raises their step
+    // less.
     let most_hurry = (2000.0 / rows_per_class).sqrt().clamp(1.0, most_hurry);
     (usual * (USUAL_EPOCHS / epochs).min(most_hurry)).min(16.0)
 }

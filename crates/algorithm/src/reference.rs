@@ -17,9 +17,9 @@ pub struct EpochEnd {
     pub epoch: u32,
     /// The model.
     pub blocks: Vec<ClassBlock>,
-    /// By example block, the normalizers that the next epoch uses.
+    /// For each example block, the normalizers that the next epoch uses.
     pub normalizers: Vec<Vec<Normalizer>>,
-    /// See [`Schedule::mean_loss`].
+    /// The epoch's mean log-loss. See [`Schedule::mean_loss`].
     pub loss: f64,
 }
 
@@ -30,7 +30,8 @@ impl EpochEnd {
     }
 }
 
-/// Trains `blocks`, which are those of epoch 0, and shows each epoch's end to `after_epoch`.
+/// Trains a whole job, starting from the class `blocks` of epoch 0. It calls `after_epoch` at the
+/// end of each epoch.
 pub fn reference(
     schedule: &Arc<Schedule>,
     kernel: Kernel,

@@ -14,9 +14,10 @@ const SCALES: [f32; 8] = [1.0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7];
 /// Adding this to a small number rounds it to an integer, which the sum has in its low bits.
 const ROUNDER: f32 = (3 << 22) as f32;
 
-/// Values that take a byte each are multiples of their row's unit, and the largest is so many units.
+/// Values that take a byte each are multiples of their row's unit, and the largest value is this
+/// many units.
 const BYTE_STEPS: f32 = 127.0;
-/// A row is rounded to bytes only if each of its values is at least so many units.
+/// A row is rounded to bytes only if each of its values is at least this many units.
 const FEWEST_BYTE_STEPS: f32 = 4.0;
 
 /// A feature's number or, before features have numbers, its key.
@@ -37,28 +38,32 @@ impl RowKey for u32 {
     }
 }
 
+/// How a row's values are stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Values {
+    /// Each value is an `f32`.
     Floats,
+    /// All values are equal, and one `f32` is stored.
     Shared,
-    /// The upper half of the unit's `f32`, and then each value's number of units.
+    /// The upper half of the unit's `f32` is stored, and then each value as an `i8` multiple of it.
     Bytes,
-    Decimals {
-        places: u8,
-    },
+    /// Each value is an `i16`, to be divided by 10 to the power `places`.
+    Decimals { places: u8 },
 }
 
 /// How one row is stored. It depends on that row alone, so equal rows always have equal bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RowCoding {
-    /// 2, 3, 4 or 8. With 3, all the keys' low 16 bits come first, and then their high 8.
+    /// The size of a key, which is 2, 3, 4 or 8 bytes. With 3, the low 16 bits of all keys come
+    /// first, and then their high 8 bits.
     key_bytes: u8,
     values: Values,
 }
 
 impl RowCoding {
     /// Rounds values of about unit size, such as tf-idf, so that each is stored in one byte, or in
-    /// two if they differ much in size. The error is far below the noise of stochastic gradient descent.
+    /// two if they differ much in size. The error is far below the noise of stochastic gradient
+    /// descent.
     #[inline]
     pub fn round(values: &mut [f32]) {
         let unit = byte_unit(largest(values));
@@ -93,7 +98,7 @@ impl RowCoding {
         Self { key_bytes, values: write_values(values, out) }
     }
 
-    /// The number that stands for it in a row's header. It is below 64.
+    /// The number that stands for this coding in a row's header. It is below 64.
     #[inline]
     pub fn to_byte(self) -> u8 {
         let values = match self.values {
@@ -105,7 +110,7 @@ impl RowCoding {
         values << 2 | (self.key_bytes - 2).min(3)
     }
 
-    /// `None` if the byte stands for no coding.
+    /// Undoes [`Self::to_byte`]. Returns `None` if the byte stands for no coding.
     #[inline]
     pub fn from_byte(byte: u8) -> Option<Self> {
         let values = match byte >> 2 {
@@ -170,6 +175,7 @@ impl RowCoding {
     }
 }
 
+/// Appends the values in the smallest form that keeps their bits, and returns which form that is.
 /// The folds here do not stop early, so that they compile to vector code.
 #[inline]
 fn write_values(values: &[f32], out: &mut Vec<u8>) -> Values {
@@ -194,7 +200,8 @@ fn write_values(values: &[f32], out: &mut Vec<u8>) -> Values {
         append(out, values, |value| [(byte_steps(value, per_unit) + ROUNDER).to_bits() as u8]);
         return Values::Bytes;
     }
-    // The most places that leave room for the largest value serve for any fewer places too.
+    // Use as many decimal places as the largest value leaves room for. Values with fewer places are
+    // then exact too.
     let fits = |scale: &&f32| largest * **scale <= f32::from(i16::MAX);
     if let Some(places) = SCALES.iter().filter(fits).count().checked_sub(1) {
         let scale = SCALES[places];

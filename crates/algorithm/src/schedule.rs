@@ -1,4 +1,5 @@
-//! One job's training, as pure functions.
+//! A job's schedule, which fixes everything about its training, and the pure functions that start
+//! and end its epochs and laps.
 
 use rotamax_base::{Buffer, Error, Result};
 use rotamax_kernel::{
@@ -20,8 +21,8 @@ use crate::{
     shrinkage::Shrinkage,
 };
 
-/// The `ln Z` that a warm start measures its first masses against. A sum of masses then spans `ln R`
-/// from −7 to 15, where nearly all of a trained model's rows lie.
+/// The `ln Z` that a warm start measures its first masses against. A sum of masses then spans
+/// `ln R` from −7 to 15, where nearly all of a trained model's rows lie.
 const UNMEASURED_LOG_TOTAL: f32 = 5.0;
 
 /// The prior probability of a class whose rows all have a weight of zero.
@@ -30,7 +31,7 @@ const MIN_PRIOR: f64 = 1e-12;
 /// A class is small if it has fewer rows than this, and fewer than the mean class.
 const SMALL_CLASS_ROWS: f64 = 32.0;
 
-/// A loss of 1 in a [`LossSum`].
+/// The fixed-point representation of a loss of 1 in a [`LossSum`].
 const LOSS_ONE: f64 = (1 << 24) as f64;
 
 /// The sum of some examples' weighted log-losses, in fixed point so that order does not matter.
@@ -38,7 +39,7 @@ const LOSS_ONE: f64 = (1 << 24) as f64;
 pub struct LossSum(u64);
 
 impl LossSum {
-    /// The mean loss, if the sum is over so many rows.
+    /// The mean loss, if the sum is over `rows` rows.
     pub fn mean(self, rows: u64) -> f64 {
         self.0 as f64 / LOSS_ONE / rows as f64
     }
@@ -98,25 +99,28 @@ pub struct Schedule {
     pub(crate) recipe: Recipe,
     pub(crate) seed: u64,
     epochs: u32,
-    /// One for a warm start: the parent's normalizers must be measured before anything is learnt.
+    /// The number of first epochs that change no weights. It is 1 for a warm start, whose
+    /// normalizers must be measured before anything is learnt, and otherwise 0.
     measuring_epochs: u32,
-    /// `λ`: the objective is the mean loss plus `λ·‖W‖²/2`.
+    /// The `λ` of the objective, which is the mean loss plus `λ·‖W‖²/2`.
     penalty: f64,
+    /// The classes of each class block.
     pub(crate) groups: Vec<BlockMembers>,
-    /// By class: its class block times [`LANES`], plus its lane.
+    /// For each class, its class block times [`LANES`], plus its lane.
     positions: Vec<u32>,
-    /// By class. Times a row's own weight, these average 1 over the data set.
+    /// For each class, the factor on its rows' own weights. The products average 1 over the data
+    /// set.
     class_weights: Vec<f32>,
-    /// By class.
+    /// For each class, its share of the total weight.
     priors: Vec<f32>,
-    /// By class.
+    /// For each class, the settings that follow from its size.
     class_rules: Vec<ClassRule>,
     pub(crate) columns: Vec<Column>,
 }
 
 impl Schedule {
-    /// `parent` describes the class blocks of the model that a warm start begins from. It is empty
-    /// for a cold start.
+    /// Makes the schedule of a job. `parent` describes the class blocks of the model that a warm
+    /// start begins from, and is empty for a cold start.
     pub fn new(
         config: &Config,
         stats: &DataStats,
@@ -195,7 +199,7 @@ impl Schedule {
         postcard::from_bytes(rest).map_err(damaged)
     }
 
-    /// About how much memory it takes.
+    /// The approximate memory that the schedule takes.
     pub fn memory_bytes(&self) -> usize {
         28 * self.positions.len() + 64 * self.groups.len() + size_of_val(&*self.columns)
     }
@@ -205,7 +209,7 @@ impl Schedule {
         &self.layout
     }
 
-    /// The last epoch. A warm start has one more than its options say, because its first only scores.
+    /// The number of the last epoch. See [`Config::last_epoch`].
     pub fn epochs(&self) -> u32 {
         self.epochs
     }
@@ -215,7 +219,7 @@ impl Schedule {
         self.recipe.c
     }
 
-    /// `λ`: the objective is the mean loss plus `λ·‖W‖²/2`.
+    /// The `λ` of the objective, which is the mean loss plus `λ·‖W‖²/2`.
     pub fn penalty(&self) -> f64 {
         self.penalty
     }
@@ -261,7 +265,8 @@ impl Schedule {
         })
     }
 
-    /// A class block at epoch 0 of a cold start: no weights, and the log prior for intercepts.
+    /// Makes a class block for epoch 0 of a cold start. It has no weights, and each intercept is
+    /// the logarithm of its class's prior probability.
     pub fn initial_block(&self, class_block: u32) -> ClassBlock {
         self.finish_block(self.initial_header(class_block), 0, &mut Vec::new(), |_| Ok(()))
             .expect("writing no rows cannot fail")
@@ -324,7 +329,8 @@ impl Schedule {
         (header.part, header.tiles_done) = (FINISHED, 0);
     }
 
-    /// Ends an epoch for one example block. `total` must hold each tile's mass exactly once.
+    /// Ends an epoch for one example block, and returns its next normalizers and its loss. `total`
+    /// must hold each tile's mass exactly once.
     pub fn next_normalizers(
         &self,
         epoch: u32,
@@ -353,7 +359,7 @@ impl Schedule {
         (next, sum)
     }
 
-    /// An epoch's mean log-loss, each example being scored just before it was learnt from.
+    /// An epoch's mean log-loss. Each example was scored just before the model learnt from it.
     pub fn mean_loss(&self, sum: LossSum) -> f64 {
         sum.mean(self.layout.shape.rows)
     }
@@ -383,8 +389,8 @@ impl Schedule {
     /// Makes the block that ends a lap or a part of one. `write_rows` must give the rows to its
     /// argument in feature order.
     ///
-    /// Weights under `least` are dropped. If the block is then over the layout's bounds, the limit is
-    /// raised and `write_rows` is called again. `bytes` is working memory.
+    /// Weights under `least` are dropped. If the block is then over the layout's bounds, the limit
+    /// is raised and `write_rows` is called again. `bytes` is working memory.
     pub(crate) fn finish_block(
         &self,
         mut header: Header,
@@ -432,7 +438,8 @@ impl Schedule {
         calibration.intercept_shift(f64::from(self.priors[class as usize]) / limit)
     }
 
-    /// The extra penalty that a block pays, if this is the end of a lap that has learnt anything.
+    /// The extra penalty on common features, if this block is ending a lap in which it has learnt
+    /// anything.
     fn shrinkage(&self, header: &Header) -> Option<Shrinkage> {
         let strength = self.recipe.common_feature_penalty * self.step(header.epoch, 0, 1);
         let own_share =
@@ -442,7 +449,7 @@ impl Schedule {
             .then(|| Shrinkage::new(&self.recipe, strength, own_share, key))
     }
 
-    /// The least stored weight that the end of a lap keeps, in a block with this unit.
+    /// The smallest stored weight that is kept at the end of a lap, in a block with this unit.
     pub(crate) fn least_kept_weight(&self, unit: f64) -> i16 {
         (self.recipe.drop_below / unit).ceil() as i16
     }
@@ -458,7 +465,7 @@ pub(crate) struct FinalRows<'a> {
     /// The rescaled columns that have not been passed yet.
     columns: &'a [Column],
     used_columns: Vec<ScaledColumn>,
-    /// By lane, `Σ w · centre` over the rescaled columns, in multiples of the block's unit.
+    /// For each lane, `Σ w · centre` over the rescaled columns, in multiples of the block's unit.
     centre_sums: [f64; LANES],
 }
 
@@ -491,7 +498,8 @@ impl FinalRows<'_> {
     }
 }
 
-/// By class: what the options multiply its sample weights by, and its total weight after that.
+/// Returns two numbers for each class: the factor that the options put on its sample weights, and
+/// its total weight after that.
 fn class_weights(config: &Config, stats: &DataStats) -> Result<(Vec<f64>, Vec<f64>)> {
     let classes = &stats.classes;
     let even_share = classes.iter().map(|class| class.weight).sum::<f64>() / classes.len() as f64;

@@ -14,7 +14,8 @@ use crate::{
 const MAX_MEAN_ROWS: u64 = 60_000;
 const MAX_MEAN_BYTES: u64 = 24 << 20;
 
-/// No stored data set has more. It may be raised, but lowering it would refuse stored data.
+/// No stored data set has more example blocks than this. The limit may be raised, but lowering it
+/// would refuse stored data.
 pub const MAX_EXAMPLE_BLOCKS: u64 = 1 << 24;
 
 /// Data of middling size has this many blocks, which can be shared evenly among 2, 3, 4, 6, 8, 12
@@ -45,14 +46,14 @@ pub struct Shape {
 }
 
 impl Shape {
-    /// The shape of such data, with the number of example blocks that it gets.
+    /// Makes the shape of new data of this size, and chooses its number of example blocks.
     pub fn new(rows: u64, nonzeros: u64, features: u32, classes: u32) -> Self {
         let example_blocks = example_block_count(rows, nonzeros);
         Self { rows, nonzeros, features, classes, example_blocks }
     }
 
-    /// The most that all example blocks together take. They take less where the values of a row
-    /// are equal or are short decimals.
+    /// An upper bound on the stored size of all example blocks together. They take less where the
+    /// values of a row are equal or are short decimals.
     pub fn data_bytes(&self) -> u64 {
         let nonzero_bytes = (feature_bytes(self.features) + size_of::<f32>()) as u64;
         (u64::from(self.example_blocks) * HEADER_BYTES as u64)
@@ -88,16 +89,16 @@ pub(crate) fn label_key(label: &str) -> u64 {
 pub struct DataStats {
     /// The size of the data set.
     pub shape: Shape,
-    /// `q`: the median `‖x‖²` of the rows that are not empty, with `columns` rescaled.
+    /// The median `‖x‖²` of the rows that are not empty, after `columns` have been rescaled.
     pub typical_norm: f64,
-    /// The mean number of non-zeros in a row, without runs of characters, which only repeat what a
-    /// text's words say.
+    /// The mean number of non-zeros in a row. Character n-grams are not counted, because they only
+    /// repeat what a text's words say.
     pub row_length: f64,
     /// Whether some features are the bins of a table's number column.
     pub has_bins: bool,
-    /// In class order.
+    /// The statistics of each class, in order.
     pub classes: Vec<ClassStats>,
-    /// Those that the example blocks hold in other units, in feature order. Usually there are none.
+    /// The features that the example blocks hold in other units, in order. Usually there are none.
     pub columns: Vec<Column>,
     /// Entry `k` is how many features are in at least `2^k` rows. Features are numbered from the
     /// commonest, so this tells any feature's count to within a factor of two.
@@ -120,13 +121,14 @@ pub fn example_block_count(rows: u64, nonzeros: u64) -> u32 {
     needed.clamp(at_least, MAX_EXAMPLE_BLOCKS) as u32
 }
 
-/// A row's place in the shuffle; no two rows share one. It does not depend on the job's seed, so
-/// one stored data set serves every job.
+/// The key by which a row is sorted to shuffle the data. No two rows share a key. It does not
+/// depend on the job's seed, so one stored data set serves every job.
 pub fn shuffle_key(row_number: u64) -> u64 {
     mix(row_number)
 }
 
-/// Never falls as the key rises, so rows sorted by key are also grouped by example block.
+/// The example block of the row with this [`shuffle_key`]. A higher key never has a lower block, so
+/// rows that are sorted by key are also grouped by example block.
 pub fn example_block_of(key: u64, example_blocks: u32) -> u32 {
     ((u128::from(key) * u128::from(example_blocks)) >> 64) as u32
 }

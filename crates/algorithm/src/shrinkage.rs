@@ -12,7 +12,7 @@ use rotamax_kernel::{WeightRow, exp, mix};
 
 use crate::recipe::Recipe;
 
-/// A factor of 1 in fixed point.
+/// The fixed-point representation of a factor of 1.
 const ONE: f64 = (1 << 15) as f64;
 
 /// Shrinks one class block's rows, which must come in feature order.
@@ -24,7 +24,8 @@ pub(crate) struct Shrinkage {
 }
 
 impl Shrinkage {
-    /// `own_share` is the share of all rows whose class is in the block, and `key` seeds the rounding.
+    /// Prepares to shrink one block. `own_share` is the share of all rows whose class is in the
+    /// block, and `key` seeds the rounding.
     pub fn new(recipe: &Recipe, strength: f64, own_share: f64, key: u64) -> Self {
         let range = |(k, &end): (usize, &u32)| {
             let least_rows = 1_u64 << k;

@@ -16,8 +16,9 @@ impl Schedule {
 
     /// A class block at epoch 0 of a warm start.
     ///
-    /// `intercepts` and each of `rows` have the parent model's numbers for [`Self::classes_of`], lane
-    /// by lane. `rows` has this job's feature numbers, in any order. `calibration` is the parent's.
+    /// `intercepts` and each of `rows` have the parent model's numbers for [`Self::classes_of`],
+    /// lane by lane. `rows` has this job's feature numbers, in any order. `calibration` is the
+    /// parent's.
     pub fn inherited_block(
         &self,
         class_block: u32,

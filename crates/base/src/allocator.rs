@@ -1,4 +1,4 @@
-//! What the program needs from its allocator: to keep under a memory cap, and few page faults.
+//! The program's allocator. It keeps the process under a memory limit, and causes few page faults.
 
 use std::{
     alloc::{GlobalAlloc, Layout, System},
@@ -7,16 +7,17 @@ use std::{
 
 use crate::mapping;
 
-/// From this size up an allocation is a mapping of its own.
+/// An allocation of at least this many bytes gets its own memory mapping (`mmap`).
 const MAPPED_FROM_BYTES: usize = 256 << 10;
 /// Every mapping is aligned to at least this.
 const SMALLEST_PAGE_BYTES: usize = 4096;
 
-/// A heap can hold on to about this much that has been freed.
+/// Each of glibc's heaps may retain about this much freed memory.
 const HEAP_SLACK_BYTES: u64 = 32 << 20;
 
-/// The system's allocator for small allocations, and a mapping for each large one. Mappings use
-/// huge pages, and are reused as far as [`crate::keep_freed_mappings`] allows.
+/// A global allocator that uses the system's allocator for small allocations, and a separate memory
+/// mapping for each large one. Mappings use huge pages, and freed ones are reused as far as
+/// [`crate::keep_freed_mappings`] allows.
 pub struct MappingAllocator;
 
 fn is_mapped(layout: Layout) -> bool {
@@ -27,6 +28,7 @@ fn pointer(start: Option<NonNull<u8>>) -> *mut u8 {
     start.map_or(null_mut(), NonNull::as_ptr)
 }
 
+/// Calls the system's allocator. If that fails, releases the freed mappings and calls it again.
 #[inline]
 fn from_heap(ask: impl Fn() -> *mut u8) -> *mut u8 {
     pointer(mapping::with_retry(|| NonNull::new(ask())))
@@ -83,11 +85,12 @@ unsafe impl GlobalAlloc for MappingAllocator {
     }
 }
 
-/// Lets the allocator hold on to about `slack_bytes` of freed memory, and no more. Call it before
-/// any thread is started.
+/// Limits the freed memory that the allocator retains to about `slack_bytes`. Call it before any
+/// thread is started.
 ///
-/// Most of the slack keeps freed mappings. The rest allows glibc more heaps than one, so that
-/// threads seldom wait for each other. By default it would make eight for each core.
+/// Two thirds of the slack go to freed mappings that are kept for reuse. The rest decides how many
+/// heaps glibc may have. More heaps mean that threads wait less for each other, but each one
+/// retains memory, and by default glibc makes eight for each core.
 pub fn limit_allocator_slack(slack_bytes: u64) {
     mapping::keep_freed_mappings(slack_bytes / 3 * 2);
     let heaps = (slack_bytes / 3 / HEAP_SLACK_BYTES).clamp(1, 64);

@@ -1,4 +1,4 @@
-//! Many arrays of middling size in one allocation.
+//! An arena, which places many medium-sized arrays in one allocation.
 
 use std::{
     marker::PhantomData,
@@ -13,21 +13,21 @@ const CACHE_LINE_BYTES: usize = 64;
 
 /// One large allocation from which arrays are cut, so that they can lie in huge pages together.
 ///
-/// Use it for arrays that are read at random and are all dropped at about the same time. Its memory is
-/// freed when the last of them is. An array that does not fit gets an allocation of its own, so the
-/// empty arena that `default` gives is an ordinary allocator.
+/// Use it for arrays that are read at random and are all dropped at about the same time. Its memory
+/// is freed when the last of them is. An array that does not fit gets an allocation of its own, so
+/// the empty arena that `default` gives is an ordinary allocator.
 #[derive(Default)]
 pub struct Arena {
     unused: Mutex<BytesMut>,
 }
 
 impl Arena {
-    /// An arena with room for so many `arrays`, if they have so many `bytes` in all.
+    /// Makes an arena with room for `arrays` arrays that have `bytes` bytes in total.
     pub fn new(bytes: usize, arrays: usize) -> Self {
         Self { unused: Mutex::new(BytesMut::zeroed(bytes + arrays * CACHE_LINE_BYTES)) }
     }
 
-    /// An array of `len` zeros that starts on a cache line.
+    /// Allocates an array of `len` zeros that starts on a cache line.
     pub fn zeroed<T: Pod>(&self, len: usize) -> ArenaArray<T> {
         let length = len * size_of::<T>();
         let bytes = cut(&mut self.unused.lock().unwrap(), length)
@@ -35,7 +35,7 @@ impl Arena {
         ArenaArray { bytes: bytes.expect("the new allocation has room"), element: PhantomData }
     }
 
-    /// An array with these values.
+    /// Allocates an array and copies `values` into it.
     pub fn copy_of<T: Pod>(&self, values: &[T]) -> ArenaArray<T> {
         let mut array = self.zeroed(values.len());
         array.copy_from_slice(values);
@@ -43,7 +43,8 @@ impl Arena {
     }
 }
 
-/// Takes `length` bytes from the first cache line of `unused` on, if it has so many.
+/// Removes `length` bytes from `unused`, starting at its first cache line boundary. Returns `None`
+/// if it is too short.
 fn cut(unused: &mut BytesMut, length: usize) -> Option<BytesMut> {
     let padding = unused.as_ptr().addr().wrapping_neg() % CACHE_LINE_BYTES;
     (padding + length <= unused.len()).then(|| unused.split_to(padding + length).split_off(padding))

@@ -1,4 +1,5 @@
-//! Bytes that can be read from a socket or a file and then used in place as numbers.
+//! An aligned buffer, whose bytes can be read from a socket or a file and then used in place as
+//! numbers.
 
 use std::{
     ops::{Deref, DerefMut},
@@ -8,12 +9,13 @@ use std::{
 
 use crate::mapping;
 
-/// From this size up a buffer is a mapping of its own, whichever allocator the program has.
+/// A buffer of at least this many bytes gets its own memory mapping, even in a program that uses
+/// another allocator, such as Python.
 const MAPPED_FROM_BYTES: usize = 128 << 10;
 
 const CACHE_LINE_BYTES: usize = 64;
 
-/// A run of bytes that starts on a cache line, with a capacity that never changes.
+/// A byte array that starts on a cache line, and whose capacity never changes.
 pub struct Buffer {
     /// Points into `heap`, or to what [`mapping::allocate`] has returned if `heap` is empty.
     start: NonNull<u8>,
@@ -28,7 +30,8 @@ unsafe impl Send for Buffer {}
 unsafe impl Sync for Buffer {}
 
 impl Buffer {
-    /// `len` zero bytes. Above 16 MiB, pages that are never written take no memory.
+    /// Allocates `len` zero bytes. In a buffer of over 16 MiB, pages that are never written take no
+    /// memory.
     pub fn zeroed(len: usize) -> Self {
         if len >= MAPPED_FROM_BYTES {
             let start = mapping::allocate(len, true).expect("out of memory");
@@ -42,22 +45,26 @@ impl Buffer {
         Self { start, len, capacity, heap }
     }
 
+    /// Allocates a buffer and copies `bytes` into it.
     pub fn copy_of(bytes: &[u8]) -> Self {
         let mut buffer = Self::zeroed(bytes.len());
         buffer.copy_from_slice(bytes);
         buffer
     }
 
+    /// The greatest length that [`Self::set_len`] accepts.
     pub fn capacity(&self) -> usize {
         self.capacity
     }
 
-    /// Changes the length within the capacity. Bytes that come into view keep their old values.
+    /// Changes the length, which must not exceed the capacity. Bytes that become visible keep their
+    /// old values.
     pub fn set_len(&mut self, len: usize) {
         assert!(len <= self.capacity(), "{len} bytes do not fit in {}", self.capacity());
         self.len = len;
     }
 
+    /// The whole allocation, including the bytes beyond the length.
     fn all(&self) -> &[u8] {
         // SAFETY: `capacity` bytes are allocated and initialised for as long as `self` lives.
         unsafe { slice::from_raw_parts(self.start.as_ptr(), self.capacity) }

@@ -1,4 +1,4 @@
-//! Who is at the other end of a connection.
+//! The identity of the peer at the other end of a connection.
 
 use serde::{Deserialize, Serialize};
 
@@ -6,12 +6,14 @@ use crate::{Error, Result};
 
 const MAX_NAME_BYTES: usize = 64;
 
-/// What a connection's certificate shows its other end to be.
+/// Who the peer is, according to the certificate that it presented.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Caller {
-    /// A node, or someone who has the nodes' key. In a cluster without credentials, everyone.
+    /// A node, or someone who has the nodes' key. In a cluster without credentials, every peer
+    /// counts as a node.
     Node,
-    /// A user, who may since have been revoked.
+    /// A user. The certificate may have been revoked since it was issued, which the leader must
+    /// check.
     User(UserCertificate),
 }
 
@@ -20,9 +22,9 @@ pub enum Caller {
 pub struct UserCertificate {
     /// The user's name, which is the owner of their jobs.
     pub name: String,
-    /// Tells this certificate from any other with the same name.
+    /// Distinguishes this certificate from any other with the same name.
     pub serial: u64,
-    /// When it stops being valid, in seconds since 1970.
+    /// The time at which the certificate stops being valid, in seconds since 1970.
     pub expires_at: u64,
 }
 
@@ -49,7 +51,8 @@ impl UserCertificate {
         Error::denied(format!("the certificate of {name} has expired; ask an admin for a new one"))
     }
 
-    /// Refuses a name that a user may not have. Only ASCII is allowed, so that no two names look alike.
+    /// Refuses a name that a user may not have. Only ASCII is allowed, so that no two names look
+    /// alike.
     pub fn check_name(name: &str) -> Result<()> {
         let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._-@".contains(&byte);
         if !(1..=MAX_NAME_BYTES).contains(&name.len()) || !name.bytes().all(is_allowed) {

@@ -1,4 +1,4 @@
-//! BLAKE3 hashes: hexadecimal for people, 32 bytes for machines.
+//! BLAKE3 hashes, which name stored objects and models.
 
 use std::{cmp::Ordering, fmt, str::FromStr};
 
@@ -6,11 +6,12 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::Error;
 
+/// A BLAKE3 hash. It is 64 hexadecimal digits in text and JSON, and 32 bytes in binary formats.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct Digest(pub [u8; 32]);
 
-/// The order of the bytes. The first eight nearly always decide it, and comparing them as one number
-/// saves a call to `memcmp` at every step of a search.
+/// Digests are ordered by their bytes. The first eight nearly always decide the order, and
+/// comparing them as one number saves a call to `memcmp` at every step of a search.
 impl Ord for Digest {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
@@ -27,6 +28,7 @@ impl PartialOrd for Digest {
 }
 
 impl Digest {
+    /// Hashes bytes that are all in memory. Use a [`Hasher`] for bytes that arrive in parts.
     pub fn of(bytes: &[u8]) -> Self {
         Self(blake3::hash(bytes).into())
     }
@@ -37,15 +39,18 @@ impl Digest {
     }
 }
 
+/// Computes a [`Digest`] of bytes that arrive in parts.
 #[derive(Clone, Default)]
 pub struct Hasher(blake3::Hasher);
 
 impl Hasher {
+    /// Appends `bytes` to the input.
     pub fn update(&mut self, bytes: &[u8]) -> &mut Self {
         self.0.update(bytes);
         self
     }
 
+    /// Returns the digest of all the input so far.
     pub fn finish(&self) -> Digest {
         Digest(self.0.finalize().into())
     }

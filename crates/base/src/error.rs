@@ -1,29 +1,38 @@
-//! Operating failures. Their kind survives the network, the exit status and Python.
+//! The error type for failures that are not bugs in the calling code, such as bad input or a lost
+//! peer. An error keeps its kind when it crosses the network, and the kind decides the exit status
+//! and the Python exception.
 
 use std::{fmt::Display, io};
 
 use serde::{Deserialize, Serialize};
 
+/// A result whose error is an [`Error`], unless another type is given.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
+/// The category of an error, from which a caller decides whether to try again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorKind {
-    /// Bad usage or bad input. Trying again cannot help.
+    /// The options or the data are wrong. Trying again cannot help.
     BadInput,
-    /// Not enough memory or disk.
+    /// There is not enough memory or disk.
     NoCapacity,
+    /// An audit found that a model is not the one that its data and options produce.
     AuditFailed,
     /// Stored or received bytes do not match their checksum.
     Damaged,
+    /// The job, object or file does not exist.
     NotFound,
     /// A peer is down, cut off or not ready. Trying again may help.
     Unavailable,
     /// The sender has been replaced, and what it sent was rejected.
     Fenced,
+    /// The user cancelled the work, or its result is no longer needed.
     Cancelled,
+    /// The operating system reported a failure that has no more specific kind.
     Io,
-    /// A bug in rotamax: some work panicked, or crashed its node. Trying again is unlikely to help.
+    /// There is a bug in rotamax: some work panicked, or crashed its node. Trying again is unlikely
+    /// to help.
     Internal,
     /// etcd has lost changes, and the cluster waits for `rotamax cluster recover`.
     NeedsRecovery,
@@ -33,15 +42,19 @@ pub enum ErrorKind {
     OverQuota,
 }
 
+/// A failure, with a kind for programs and a message for people.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{message}")]
 pub struct Error {
+    /// The category of the failure.
     pub kind: ErrorKind,
+    /// Says what happened and, where possible, what to do next.
     pub message: String,
 }
 
 macro_rules! constructors {
     ($($name:ident => $kind:ident),*) => {$(
+        #[doc = concat!("Makes an error of the kind [`ErrorKind::", stringify!($kind), "`].")]
         pub fn $name(message: impl Display) -> Self {
             Self::new(ErrorKind::$kind, message)
         }
@@ -49,6 +62,7 @@ macro_rules! constructors {
 }
 
 impl Error {
+    /// Makes an error of any kind. The common kinds also have constructors of their own.
     pub fn new(kind: ErrorKind, message: impl Display) -> Self {
         Self { kind, message: message.to_string() }
     }
@@ -59,12 +73,14 @@ impl Error {
         denied => Denied, over_quota => OverQuota
     );
 
-    /// Says where it happened: a file, a line, a node.
+    /// Prefixes the message with the place where the error happened, such as a file, a line or a
+    /// node.
     #[must_use]
     pub fn at(self, place: impl Display) -> Self {
         Self::new(self.kind, format!("{place}: {}", self.message))
     }
 
+    /// The status with which the command-line program exits after this error.
     pub fn exit_status(&self) -> u8 {
         match self.kind {
             ErrorKind::BadInput => 2,

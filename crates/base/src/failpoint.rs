@@ -1,15 +1,16 @@
-//! Deliberate bugs, there to show that the checks of the promises can fail.
+//! Deliberate bugs that a test can switch on, to show that its checks would detect them.
 //!
 //! They exist only in builds with debug assertions. That is a property of the profile, so unlike a
 //! cargo feature it cannot leak into a release build from some other crate in the workspace.
 
+/// One deliberate bug. The environment variable `ROTAMAX_FAILPOINT` switches one on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Failpoint {
     /// A deposed leader's transactions are applied.
     FencingOff,
-    /// The leader still takes the results that a slice replica was saving when it was fenced off.
+    /// The leader accepts results that a slice replica was saving when it was fenced off.
     FencedReplicaKept,
-    /// One copy of each object is made, and is taken to be enough.
+    /// Only one copy of each object is made, and the object still counts as saved.
     OneCopy,
     /// Copies are reported as saved without an fsync.
     FsyncOff,
@@ -17,10 +18,10 @@ pub enum Failpoint {
     MassTwice,
     /// The leader has the first stage of each epoch counted twice.
     PartTwice,
-    /// Admission takes the weights to pack into a tenth of what it should.
+    /// Admission reserves only a tenth of the disk that the weights need.
     Underbooked,
-    /// On a node's threads for arithmetic, job 1's work panics and job 2's asks for more memory than
-    /// there is. In the leader, job 3's steps panic.
+    /// On a node's compute threads, job 1's work panics and job 2's work asks for more memory than
+    /// the machine has. In the leader, job 3's steps panic.
     FaultyJobs,
     /// Every query panics.
     FaultyQueries,
@@ -30,6 +31,7 @@ pub enum Failpoint {
 
 #[cfg(not(debug_assertions))]
 impl Failpoint {
+    /// Always returns false, because a release build has no failpoints.
     pub const fn is_on(self) -> bool {
         false
     }
@@ -62,11 +64,12 @@ mod switch {
     }
 
     impl Failpoint {
+        /// Whether this bug is switched on for the calling thread.
         pub fn is_on(self) -> bool {
             ON.get() == Some(self)
         }
 
-        /// Switches it on for this thread while `work` runs.
+        /// Switches this bug on for the calling thread while `work` runs.
         pub fn during<T>(self, work: impl FnOnce() -> T) -> T {
             let before = ON.replace(Some(self));
             let result = work();

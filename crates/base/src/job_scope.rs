@@ -1,7 +1,7 @@
 //! Records which job the current thread is working for, so that a bug can be charged to that job.
 //!
-//! A node's panic hook and signal handler read the scope. A panic inside [`JobScope::catch`] unwinds
-//! to that call and the node carries on. Any other panic ends the process.
+//! A node's panic hook and signal handler read the scope. A panic inside [`JobScope::catch`]
+//! unwinds to that call and the node carries on. Any other panic ends the process.
 
 use std::{
     any::Any,

@@ -1,4 +1,7 @@
-//! What every other crate shares. It knows nothing about training.
+//! The types that every other crate shares: errors, hashes, sizes, version checks, memory
+//! allocation and failpoints. This crate knows nothing about training.
+
+#![warn(missing_docs)]
 
 mod allocator;
 mod arena;

@@ -1,4 +1,4 @@
-//! Large allocations, each of which is a mapping of its own.
+//! Memory mappings (`mmap`) for large allocations, and a cache of the freed ones.
 //!
 //! A hard memory budget cannot be kept on a fragmented heap, so large allocations stay out of it.
 //! But a new mapping costs a page fault for every 4 KiB, and an epoch frees and allocates the same
@@ -13,31 +13,37 @@ use std::{
     },
 };
 
-/// Reading at random is twice as fast from huge pages, and only an aligned range can have them.
+/// Random reads are twice as fast from huge pages. Only a range that is aligned to this size can
+/// have them.
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
-/// Larger mappings are not kept. They have few faults for their size, and may never be written in full.
+/// Freed mappings that are larger than this are not kept. They cause few page faults for their
+/// size, and may never be written in full.
 const LARGEST_KEPT_BYTES: usize = 16 << 20;
 
 /// The most bytes of freed mappings that the process may keep.
 static LIMIT_BYTES: AtomicUsize = AtomicUsize::new(0);
 
+/// The freed mappings that are kept for reuse.
 struct FreedMappings {
     bytes: usize,
-    /// Each one's length and address. The tree's nodes are small, so allocating one maps nothing.
+    /// The length and the address of each mapping. The tree's nodes are small, so allocating one
+    /// never calls back into this module.
     by_length: BTreeSet<(usize, usize)>,
 }
 
 impl FreedMappings {
-    /// The process's freed mappings, unless another thread is using them. Nobody waits for the lock,
-    /// because in a forked child it may be held for ever by a thread that only the parent has.
+    /// The process's freed mappings, unless another thread is using them. Nobody waits for the
+    /// lock, because in a forked child it may be held for ever by a thread that only the parent
+    /// has.
     fn try_lock() -> Option<MutexGuard<'static, Self>> {
         static FREED: Mutex<FreedMappings> =
             Mutex::new(FreedMappings { bytes: 0, by_length: BTreeSet::new() });
         FREED.try_lock().ok()
     }
 
-    /// Removes the shortest that has at least `length` bytes, unless it is over twice as long.
+    /// Removes and returns the shortest mapping that has at least `length` bytes, unless it is more
+    /// than twice that long.
     fn take(&mut self, length: usize) -> Option<(usize, usize)> {
         let found = *self.by_length.range((length, 0)..(2 * length + 1, 0)).next()?;
         self.by_length.remove(&found);
@@ -45,8 +51,8 @@ impl FreedMappings {
         Some(found)
     }
 
-    /// Removes them all if `length` more bytes would pass the limit. Otherwise sizes that are no
-    /// longer asked for would stay for ever.
+    /// Removes and returns all the mappings if keeping `length` more bytes would exceed the limit.
+    /// Otherwise mappings of sizes that are no longer requested would stay for ever.
     fn make_room(&mut self, length: usize) -> BTreeSet<(usize, usize)> {
         if self.bytes.saturating_add(length) <= LIMIT_BYTES.load(Ordering::Relaxed) {
             return BTreeSet::new();
@@ -56,7 +62,8 @@ impl FreedMappings {
     }
 }
 
-/// From now on the process may keep this many bytes of freed mappings. It starts with none.
+/// Lets the process keep up to `limit_bytes` of freed mappings for reuse. Until this is called, it
+/// keeps none.
 pub fn keep_freed_mappings(limit_bytes: u64) {
     LIMIT_BYTES.store(limit_bytes as usize, Ordering::Relaxed);
     make_room(0);
@@ -68,7 +75,8 @@ fn make_room(length: usize) {
     unwanted.into_iter().flatten().for_each(unmap);
 }
 
-/// Asks the system for memory. If it refuses, gives it back the freed mappings and asks once more.
+/// Calls `ask` to get memory from the system. If that fails, unmaps the freed mappings and calls it
+/// once more.
 #[inline]
 pub(crate) fn with_retry(ask: impl Fn() -> Option<NonNull<u8>>) -> Option<NonNull<u8>> {
     ask().or_else(|| {
@@ -112,7 +120,8 @@ pub(crate) unsafe fn free(start: NonNull<u8>, bytes: usize) {
 pub(crate) unsafe fn resize(start: NonNull<u8>, old: usize, new: usize) -> Option<NonNull<u8>> {
     let (old_length, new_length) = (whole_pages(old), whole_pages(new));
     if let Some(larger) = (new_length > old_length).then(|| reuse(new)).flatten() {
-        // SAFETY: these are two mappings of at least `old` bytes, and the caller gives up the first.
+        // SAFETY: these are two mappings of at least `old` bytes, and the caller gives up the
+        // first.
         unsafe {
             larger.copy_from_nonoverlapping(start, old);
             free(start, old);
@@ -126,7 +135,7 @@ pub(crate) unsafe fn resize(start: NonNull<u8>, old: usize, new: usize) -> Optio
     with_retry(|| mapped(remap())).inspect(|start| ask_for_huge_pages(*start, new_length))
 }
 
-/// A freed mapping that has been cut to exactly the pages that `bytes` need, if one is kept.
+/// Takes a freed mapping from the cache, if one fits, and trims it to the pages that `bytes` need.
 fn reuse(bytes: usize) -> Option<NonNull<u8>> {
     let wanted = whole_pages(bytes);
     let (length, address) = FreedMappings::try_lock()?.take(wanted)?;
@@ -134,6 +143,8 @@ fn reuse(bytes: usize) -> Option<NonNull<u8>> {
     NonNull::new(with_exposed_provenance_mut(address))
 }
 
+/// Makes a new mapping. A large one is mapped with slack and then trimmed, so that it starts on a
+/// huge page.
 fn map(length: usize) -> Option<NonNull<u8>> {
     let slack = if length >= HUGE_PAGE_BYTES { HUGE_PAGE_BYTES } else { 0 };
     let (access, kind) =
@@ -154,7 +165,8 @@ fn mapped(result: *mut libc::c_void) -> Option<NonNull<u8>> {
     NonNull::new(result.cast()).filter(|_| result != libc::MAP_FAILED)
 }
 
-/// The advice covers the whole mapping, because one that is advised in part cannot be resized.
+/// Advises the kernel to use huge pages. The advice covers the whole mapping, because a mapping
+/// that is advised in part cannot be resized.
 fn ask_for_huge_pages(start: NonNull<u8>, length: usize) {
     if length >= HUGE_PAGE_BYTES {
         // SAFETY: this advice only chooses the size of the pages, and a failure is harmless.
@@ -162,7 +174,7 @@ fn ask_for_huge_pages(start: NonNull<u8>, length: usize) {
     }
 }
 
-/// Returns pages that this module has mapped, and that nothing refers to, to the system.
+/// Returns pages to the system. This module must have mapped them, and nothing may refer to them.
 fn unmap((length, address): (usize, usize)) {
     if length > 0 {
         // SAFETY: every caller passes such pages.

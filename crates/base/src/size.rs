@@ -1,9 +1,11 @@
-//! Sizes as people write them: `256MiB`, `1.5GB`, `4096`.
+//! Parses and prints sizes as people write them, such as `256MiB`, `1.5GB` and `4096`.
 
 use std::{fmt, str::FromStr};
 
 use crate::Error;
 
+/// A number of bytes that is parsed and printed with a unit. `1G` means 1 GiB, and `1GB` means 10^9
+/// bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ByteSize(pub u64);
 

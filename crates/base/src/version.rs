@@ -13,7 +13,8 @@ pub struct FormatVersion {
 }
 
 impl FormatVersion {
-    /// `name` is used in messages, as in "version 2 of the network protocol".
+    /// Declares a format's version. `name` is used in messages, as in "version 2 of the network
+    /// protocol".
     pub const fn new(name: &'static str, number: u32) -> Self {
         Self { name, number }
     }

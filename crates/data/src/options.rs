@@ -7,7 +7,8 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 const LONGEST_WORD_NGRAM: u32 = 5;
 const LONGEST_CHAR_NGRAM: u32 = 8;
-/// A word that only one row has can teach nothing about another row.
+/// The default of [`ReadOptions::min_count`] for text. A word that only one row has can teach
+/// nothing about another row.
 const TEXT_MIN_COUNT: u64 = 2;
 /// The default of [`ReadOptions::max_features`]. Feature numbers then fit in three bytes, with room
 /// for the bins of number columns.
@@ -19,18 +20,19 @@ const LONGEST_COLUMN_NAME_BYTES: usize = 200;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Format {
-    /// Told from each file's name and first bytes.
+    /// The format is detected from each file's name and first bytes.
     #[default]
     Auto,
-    /// `label index:value index:value ...`
+    /// Lines of the form `label index:value index:value ...`.
     Libsvm,
-    /// `label<TAB>text`. If the options name columns, it is a table, as for [`Self::Csv`].
+    /// Lines of the form `label<TAB>text`. If the options name columns, the file is a table, as for
+    /// [`Self::Csv`].
     Tsv,
-    /// `__label__name text`
+    /// Lines of the form `__label__name text`.
     Fasttext,
     /// Apache Parquet.
     Parquet,
-    /// What [`crate::CsrRows::write_to`] writes.
+    /// The binary format in which [`crate::CsrRows::write_to`] writes a matrix.
     Rows,
     /// A table with a header line. The header shows whether commas, tabs or semicolons separate
     /// the fields.
@@ -58,7 +60,7 @@ impl FromStr for Format {
     }
 }
 
-/// The lengths of the runs of characters that become features. It is written `2-4`, or just `3`.
+/// The lengths of the character n-grams that become features. It is written `2-4`, or just `3`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct CharNgrams {
@@ -116,14 +118,15 @@ impl From<CharNgrams> for String {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct TextFeatures {
-    /// As in [`ReadOptions::ngrams`].
+    /// The longest word n-gram, or 0 for no words.
     pub(crate) ngrams: u32,
-    /// As in [`ReadOptions::char_ngrams`].
+    /// The lengths of the character n-grams, if there are any.
     pub(crate) char_ngrams: Option<CharNgrams>,
 }
 
 impl TextFeatures {
-    /// What a column is read with until its features have been chosen.
+    /// The features with which a column is first read, if its features are to be chosen from the
+    /// data.
     pub(crate) const PROVISIONAL: Self = Self { ngrams: 2, char_ngrams: None };
 }
 
@@ -177,19 +180,19 @@ impl From<TextFeatures> for String {
     }
 }
 
-/// How to read training data. An option that was not given is `None`, empty or false, so that one
-/// which was given and cannot apply can be refused.
+/// The options that say how training data is read. An option that the user did not give is `None`,
+/// empty or false. So an option that was given, but cannot apply to the data, can be refused.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ReadOptions {
     /// The layout of every file.
     pub format: Format,
-    /// The longest run of words that is a feature of a text, or 0 for no words. If neither this
-    /// nor `char_ngrams` is given, both are chosen from the data. Otherwise it is 1 by default.
+    /// The longest word n-gram that is a feature of a text, or 0 for no words. If neither this nor
+    /// `char_ngrams` is given, both are chosen from the data. Otherwise it is 1 by default.
     pub ngrams: Option<u32>,
-    /// Runs of characters that are features of a text as well.
+    /// The lengths of the character n-grams that are also features of a text.
     pub char_ngrams: Option<CharNgrams>,
-    /// By name, the text columns whose features are not those of `ngrams` and `char_ngrams`.
+    /// The features of particular text columns, by name. They override `ngrams` and `char_ngrams`.
     pub text_features: BTreeMap<String, TextFeatures>,
     /// Features in fewer rows than this are dropped. By default it is 2 for text and categories,
     /// and 1 for numbered features.
@@ -220,18 +223,22 @@ pub struct ReadOptions {
     pub values_column: Option<String>,
     /// Match features with a warm start's parent by index, even if they seem to be renumbered.
     pub same_indices: bool,
-    /// Leave one row in this many out of training, to judge settings on. A row is chosen by a hash
-    /// of its cells or features, so rows that differ only in their labels are all on one side.
+    /// Leave one row in this many out of training, so that settings can be judged on those rows. A
+    /// row is chosen by a hash of its cells or features, so rows that differ only in their labels
+    /// are all kept or all left out.
     pub hold_out: Option<u32>,
-    /// The columns were taken from a model and not from the user. A file without columns, such as
-    /// LIBSVM, is then read without them instead of being refused.
+    /// Whether the names of the columns came from a model and not from the user. A file without
+    /// columns, such as LIBSVM, is then read without them instead of being refused.
     pub remembered: bool,
-    /// The model was trained on a table whose columns no option named.
+    /// Whether the model was trained on a table with a header, although no option named its feature
+    /// columns.
     pub had_header: bool,
-    /// The features of some text columns were chosen from the data, and the user is to be told.
+    /// Whether the features of some text columns were chosen from the data, in which case the user
+    /// is told the choice.
     pub features_were_chosen: bool,
-    /// The model was trained by rotamax 0.2.0 or earlier, which made features from a cell as it
-    /// was spelt and read Parquet's dates as integers. Its queries are read in that way still.
+    /// Whether the model was trained by rotamax 0.2.0 or earlier, which made features from a cell
+    /// as it was spelt and read Parquet's dates as integers. Its queries are still read in that
+    /// way.
     pub untyped_cells: bool,
     /// The column of a table that identifies each row to be predicted. A model never keeps it.
     #[serde(skip)]
@@ -341,7 +348,8 @@ impl ReadOptions {
         }
     }
 
-    /// These options, with what they leave open taken from the model that a warm start begins from.
+    /// Returns these options, with those that were not given taken from the model that a warm start
+    /// begins from.
     #[must_use]
     pub fn inheriting(&self, parent: &Self) -> Self {
         let mut options = self.clone();
@@ -374,7 +382,8 @@ impl ReadOptions {
         options
     }
 
-    /// The key of an option that is given here and has another value in `other`, if there is one.
+    /// Returns the key of an option that is given here and has another value in `other`, if there
+    /// is one.
     pub fn contradiction_of(&self, other: &Self) -> Option<&'static str> {
         let as_json = |options: &Self| serde_json::to_value(options).expect("they are plain data");
         let (given, other, unset) = (as_json(self), as_json(other), as_json(&Self::default()));
@@ -389,7 +398,7 @@ impl ReadOptions {
         Ok(())
     }
 
-    /// The options as a model keeps them, to read later files with.
+    /// Returns the options as a model stores them, to read later files with.
     pub(crate) fn for_model(&self, is_text: bool) -> Self {
         // The format was that of the training files. Later files may have another.
         let mut options = Self {
@@ -455,7 +464,8 @@ impl ReadOptions {
             .any(|names| !names.is_empty())
     }
 
-    /// Whether a model was trained on a table, so that the rows which it is given usually have a header.
+    /// Whether the model was trained on a table, so that the files which it is given usually have a
+    /// header.
     pub(crate) fn expects_header(&self) -> bool {
         self.had_header || self.has_feature_columns()
     }
@@ -493,7 +503,7 @@ impl ReadOptions {
             && self.text_names().iter().any(|name| self.features_of(name).is_none())
     }
 
-    /// These options with the given features, which must name every text column.
+    /// Returns these options with the given text features, which must cover every text column.
     pub(crate) fn with_chosen_features(&self, by_column: BTreeMap<String, TextFeatures>) -> Self {
         let options = Self { features_were_chosen: true, ..self.clone() };
         match by_column.values().next() {
@@ -507,8 +517,8 @@ impl ReadOptions {
         }
     }
 
-    /// The flags that give every text column the features that it has in these options. It is empty
-    /// if they are all still to be chosen.
+    /// The command-line flags that give every text column the features that it has in these
+    /// options. The result is empty if all features are still to be chosen.
     pub fn text_feature_flags(&self) -> String {
         let quoted = |text: String| match text
             .chars()

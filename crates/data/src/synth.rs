@@ -1,4 +1,4 @@
-//! Made-up product catalogues that can be learnt, but not perfectly.
+//! Generates synthetic data sets of products, which a model can learn well but not perfectly.
 //!
 //! There are two kinds: rows of numbered features, and a table of raw listings. A row is a function
 //! of the sizes, the seed and its number alone, and uses only exactly rounded arithmetic, so any
@@ -31,11 +31,16 @@ const FIRST_TEST_ROW: u64 = 1 << 62;
 /// The sizes of a data set of numbered features.
 #[derive(Clone, Copy, Debug)]
 pub struct Spec {
+    /// The number of training rows.
     pub rows: u64,
+    /// The number of distinct features.
     pub features: u32,
+    /// The number of classes.
     pub classes: u32,
-    /// In every row, or all the features if there are fewer.
+    /// The number of non-zeros in every row. If there are fewer features than this, every row has
+    /// them all.
     pub nonzeros: u32,
+    /// The random seed. The same sizes and seed always give the same rows.
     pub seed: u64,
 }
 
@@ -79,7 +84,8 @@ impl Synth {
         FIRST_TEST_ROW..FIRST_TEST_ROW + self.rows.div_ceil(10).min(MOST_TEST_ROWS)
     }
 
-    /// However many parts there are, together they hold the same rows in the same order.
+    /// The rows of file number `part`, out of `parts` files. However many files there are, together
+    /// they hold the same rows in the same order.
     pub fn part_rows(&self, part: u64, parts: u64) -> Range<u64> {
         let cut = |i: u64| (u128::from(self.rows) * u128::from(i) / u128::from(parts)) as u64;
         cut(part)..cut(part + 1)

@@ -1,41 +1,46 @@
-//! Calibration: making a model's probabilities as sure as its answers are right.
+//! Calibration, which adjusts a model's probabilities so that they match how often its answers are
+//! right.
 //!
-//! A margin makes a model too sure or too unsure of itself, by an amount that depends on the data.
-//! And on real data even the surest answers are sometimes wrong, far more often than a softmax says.
-//! So a model has two more numbers:
+//! Training subtracts a *margin* from the true class's score. That makes a model overconfident or
+//! underconfident, by an amount that depends on the data. Also, on real data even the most
+//! confident answers are wrong far more often than a softmax predicts. Two numbers correct for
+//! this:
 //!
 //! - All scores are divided by the *temperature*. See [`Calibration::intercept_shift`] for the
 //!   intercepts.
 //! - If the best class then has log-odds `z > 0`, they become `ln(1 + c·z) / c`, where `c` is the
 //!   *odds compression*. The other classes share what it gives up, in proportion.
 //!
-//! To fit them, some rows are *held out*: they are scored as usual, but change no weights until late
-//! in the job. A held-out row's normalizer has its true class's log-odds and the entropy of its
-//! predicted probabilities. Every lap meets every normalizer, so all class blocks arrive at the same
-//! two numbers without hearing from each other. `journal/calibration.md` has the measurements.
+//! To fit them, some rows are *held out*: they are scored as usual, but change no weights until
+//! late in the job. A held-out row's normalizer has its true class's log-odds and the entropy of
+//! its predicted probabilities. Every lap meets every normalizer, so all class blocks arrive at the
+//! same two numbers without hearing from each other. `journal/calibration.md` has the measurements.
 
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
 
 use crate::{Normalizer, exp, ln};
 
-/// A weighted loss or entropy of 1 in fixed point.
+/// The fixed-point representation of a weighted loss or entropy of 1.
 const ONE: f64 = 256.0;
 
-/// The odds compression is fitted on the rows with at most this entropy, and the temperature on the others.
+/// A row is *sure* if its predicted probabilities have at most this entropy. The odds compression
+/// is fitted on the sure rows, and the temperature on the others.
 const SURE_ENTROPY: f32 = 0.1;
 
 /// See [`HeldOutSums::temperature`].
 const TEMPERATURE_EXPONENT: f64 = 0.6;
 
-/// Sure rows that are right are counted by the nearest of these log-odds.
+/// Sure rows whose answer is right are counted in a histogram, whose bins are centred on these
+/// log-odds.
 const LOG_ODDS: [f32; 4] = [4.75, 6.5, 9.0, 13.0];
 
 /// The usual entropy of the classes other than the best one, among themselves.
 const ENTROPY_OF_THE_REST: f64 = 2.0;
 
-/// The prior counts as much as this many unsure rows, and as this many wrong answers of sure rows.
+/// In the fit of the temperature, the prior counts as much as this many unsure rows.
 const PRIOR_ROWS: f64 = 16.0;
+/// In the fit of the odds compression, the prior counts as much as this many wrong answers.
 const PRIOR_MISTAKES: f64 = 2.0;
 
 /// Log-odds beyond this are compressed no further, because a softmax's sum is not precise enough.
@@ -44,9 +49,10 @@ const LARGEST_LOG_ODDS: f64 = 15.0;
 /// The two numbers that turn training's scores into a model's probabilities.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Calibration {
-    /// What the scores are divided by.
+    /// The number that all scores are divided by.
     pub temperature: f32,
-    /// `c`. Zero leaves the softmax as it is.
+    /// The `c` in `ln(1 + c·z) / c`, which replaces the best class's log-odds `z`. Zero leaves the
+    /// softmax as it is.
     pub odds_compression: f32,
 }
 
@@ -54,8 +60,9 @@ impl Calibration {
     /// Leaves the scores and the softmax as they are.
     pub const NONE: Self = Self { temperature: 1.0, odds_compression: 0.0 };
 
-    /// What is added to the intercept of a class, once that has been divided by the temperature.
-    /// `relative_size` is the class's prior probability over the one under which a class is small.
+    /// Returns the amount to add to a class's intercept after it has been divided by the
+    /// temperature. `relative_size` is the class's prior probability, divided by the probability
+    /// below which a class counts as small.
     ///
     /// The temperature corrects the evidence of a row's features. Dividing the log prior by it too
     /// would overrate small classes, so that is undone for them. Undoing it for all classes would
@@ -65,23 +72,25 @@ impl Calibration {
     }
 }
 
-/// By how much a model with this odds compression lowers the score of its best class, if the softmax
+/// Returns the amount by which odds compression lowers the score of the best class, if the softmax
 /// gives that class these log-odds.
 pub fn lowering_of_best_score(log_odds: f64, odds_compression: f32) -> f64 {
     let (z, c) = (log_odds.min(LARGEST_LOG_ODDS), f64::from(odds_compression));
     if z > 0.0 && c > 0.0 { z - ln(1.0 + c * z) / c } else { 0.0 }
 }
 
-/// Sums over some held-out rows. They are integers, so the order of the rows does not matter.
+/// The statistics of some held-out rows, from which a [`Calibration`] is fitted. They are sums of
+/// integers, so the order of the rows does not matter.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
 pub struct HeldOutSums {
-    /// Of the unsure rows, as is `entropy`.
+    /// The weighted log-loss of the unsure rows, in fixed point.
     loss: u32,
+    /// The weighted entropy of the unsure rows, in fixed point.
     entropy: u32,
     unsure_rows: u16,
     sure_and_wrong: u16,
-    /// By [`LOG_ODDS`].
+    /// The number of sure rows that are right, for each bin of [`LOG_ODDS`].
     sure_and_right: [u16; LOG_ODDS.len()],
 }
 
@@ -114,25 +123,28 @@ impl HeldOutSums {
         }
     }
 
-    /// The calibration of a model with this many classes. With few rows it stays close to `prior`.
+    /// Fits the calibration of a model with this many classes. With few rows it stays close to
+    /// `prior`.
     pub fn fit(&self, prior: Calibration, classes: u32) -> Calibration {
         let temperature = self.temperature(prior.temperature.into());
         let odds_compression = self.odds_compression(prior.odds_compression, temperature, classes);
         Calibration { temperature: temperature as f32, odds_compression }
     }
 
-    /// The slope of the log-loss `L` in the scale of the scores is `L − H`, where `H` is the entropy.
-    /// The best temperature is close to `(L / H)^0.6`. Sure rows are left out, because their few huge
-    /// losses would decide the ratio, and are the odds compression's to deal with.
+    /// Fits the temperature. The derivative of the log-loss `L` with respect to the scale of the
+    /// scores is `L − H`, where `H` is the entropy, and the best temperature is close to
+    /// `(L / H)^0.6`. Sure rows are left out, because their few huge losses would dominate the
+    /// ratio. The odds compression deals with those.
     fn temperature(&self, prior: f64) -> f64 {
-        // Adding 1 to both sums keeps data that is predicted almost perfectly from a wild ratio.
+        // Adding 1 to both sums keeps the ratio stable on data that is predicted almost perfectly.
         let fitted = TEMPERATURE_EXPONENT
             * ln((f64::from(self.loss) + ONE) / (f64::from(self.entropy) + ONE));
         let share = f64::from(self.unsure_rows) / (f64::from(self.unsure_rows) + PRIOR_ROWS);
         exp(share * fitted + (1.0 - share) * ln(prior)).clamp(0.5, 3.0)
     }
 
-    /// The compression at which the model expects as many mistakes of its sure rows as they made.
+    /// Finds by bisection the compression at which the model expects its sure rows to make as many
+    /// mistakes as they did.
     fn odds_compression(&self, prior: f32, temperature: f64, classes: u32) -> f32 {
         let rest = ENTROPY_OF_THE_REST.min(ln(f64::from(classes - 1)));
         // For each right answer with log-odds `z`, a calibrated model gives `exp(−z)` wrong ones.

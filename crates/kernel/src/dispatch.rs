@@ -1,4 +1,4 @@
-//! Chooses the instructions that run a tile. The choice changes the speed and never the bits.
+//! Chooses an instruction set at run time. The choice changes the speed, and never the results.
 
 use crate::{
     Tile, WeightTable, Work,
@@ -6,7 +6,9 @@ use crate::{
     snapshot::{Restore, Save},
 };
 
-/// Some work that is compiled once for each instruction set. `run` must be `#[inline(always)]`.
+/// A computation that is compiled once for each instruction set, and is run by
+/// [`Kernel::dispatch`]. `run` must be `#[inline(always)]`, or it is compiled without those
+/// instructions.
 pub(crate) trait Routine {
     type Output;
     fn run<S: Simd>(self) -> Self::Output;
@@ -21,7 +23,7 @@ enum Instructions {
     Avx512,
 }
 
-/// A kernel that this processor can run.
+/// An instruction set that this processor supports, with which the hot loops can be run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Kernel(Instructions);
 
@@ -69,19 +71,21 @@ impl Kernel {
         self.dispatch(tile)
     }
 
-    /// Appends a snapshot of `table` to `out`, and returns how many rows it has. Any kernel can
-    /// restore it. It has at most [`crate::max_snapshot_bytes`].
+    /// Appends a snapshot of `table` to `out`, and returns the number of rows in it. Any kernel can
+    /// restore the snapshot, and [`crate::max_snapshot_bytes`] bounds its size.
     pub fn save(self, table: &WeightTable, out: &mut Vec<u8>) -> u32 {
         self.dispatch(Save { table, out })
     }
 
-    /// Fills an empty table from a snapshot of so many `rows`, of a data set with so many `features`.
-    /// Returns false if the bytes are not such a snapshot, or if the table has no room for them.
+    /// Fills an empty table from a snapshot that has `rows` rows, and whose feature numbers are
+    /// below `features`. Returns false if the bytes are not such a snapshot, or if the table has no
+    /// room for the rows.
     #[must_use]
     pub fn restore(self, bytes: &[u8], rows: u32, features: u32, table: &mut WeightTable) -> bool {
         self.dispatch(Restore { table, bytes, rows, features }).is_some()
     }
 
+    /// Runs the version of `routine` that was compiled for this instruction set.
     pub(crate) fn dispatch<R: Routine>(self, routine: R) -> R::Output {
         match self.0 {
             Instructions::Portable => routine.run::<Portable>(),

@@ -1,4 +1,5 @@
-//! `exp` and `ln` in double precision. The platform's differ in their last bits.
+//! Our own `exp` and `ln`. The platform's functions differ between machines in their last bits, so
+//! they would give different models.
 
 use std::f64::consts::{LN_2, LOG2_E, SQRT_2};
 

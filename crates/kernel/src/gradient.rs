@@ -1,26 +1,29 @@
 //! The gradient of one row's loss in the scores `s` of one class block.
 //!
-//! `Z` and `R` are the row's normalizer from the last epoch, and `π` is the probability with which the
-//! row was chosen. The true class's score has its margin taken off.
+//! `Z` and `R` are the row's normalizer from the last epoch, and `π` is the probability with which
+//! the row was chosen. The true class's score has its margin taken off.
 //!
 //! ```text
 //! a wrong class    g = m / max(1, Σm)        where m = exp(s) / (Z·π), summed over the block
 //! the true class   g = −R / (R + exp(s))
 //! ```
 //!
-//! The sum is over 1 only if this block alone has outgrown last epoch's `Z`. Dividing by it keeps the
-//! wrong classes from being pushed down by more than a probability of 1 in all.
+//! The sum is over 1 only if this block alone has outgrown last epoch's `Z`. Dividing by it keeps
+//! the wrong classes from being pushed down by more than a probability of 1 in all.
 //! `journal/update-rule.md` has the alternatives.
 
 use crate::simd::{Simd, Vector, one_at};
 
-/// The copies of a heavy row are taken together until they have moved a score by this much.
+/// A row with a weight over 1 is trained as several copies. One substep applies as many copies as
+/// move a score by this much.
 const SUBSTEP_SCORE_CHANGE: f32 = 0.5;
 
-/// Copies that are left after this many substeps are dropped. The scores have then moved by 32 or more.
+/// Copies that are left after this many substeps are dropped. The scores have then moved by 32 or
+/// more.
 const MOST_SUBSTEPS: usize = 64;
 
-/// The true class's share of `Z`, and the rest's, count as at least e to this power. So neither is zero.
+/// The shares of `Z` that belong to the true class and to the other classes each count as at least
+/// e to this power, so that neither is zero.
 const LEAST_LOG_SHARE: f32 = -39.0;
 
 /// The row's true class, if it is in the block.
@@ -68,12 +71,13 @@ impl<S: Simd> RowLoss<S> {
         (one_at::<S>(lane).mul_add(S::splat(-pull), wrong), wrong.largest().max(pull))
     }
 
-    /// The sum of the gradients of so many copies of the row, where each copy sees the update of the
-    /// one before. A gradient of 1 moves the row's own score by `reach`.
+    /// Returns the sum of the gradients of `copies` copies of the row, where each copy sees the
+    /// update of the one before. A gradient of 1 moves the row's own score by `reach`.
     ///
-    /// This is how a row with a weight over 1 is learnt. Multiplying its gradient by its weight would
-    /// carry its scores far past the point where its loss is gone, and clipping that would lose its
-    /// weight. See Karampatziakis and Langford, "Online importance weight aware updates", 2011.
+    /// This is how a row with a weight over 1 is learnt. Multiplying its gradient by its weight
+    /// would carry its scores far past the point where its loss is gone, and clipping that would
+    /// lose its weight. See Karampatziakis and Langford, "Online importance weight aware updates",
+    /// 2011.
     #[inline(always)]
     pub fn gradient_of_copies(mut self, mut copies: f32, reach: f32) -> S {
         let mut sum = S::splat(0.0);

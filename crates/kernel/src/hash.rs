@@ -1,4 +1,5 @@
-//! Randomness as a function of position, so that it needs no state and no order.
+//! Hash functions that serve as random numbers. A draw depends only on what is hashed, so it needs
+//! no state and is the same in any order of execution.
 
 /// SplitMix64's output function: a bijection on 64 bits.
 #[inline(always)]

@@ -10,7 +10,7 @@ pub const MAX_ROWS: usize = 1 << 16;
 /// The index is built from about this many entries at a time, whose memory is prefetched together.
 pub(crate) const BATCH_ENTRIES: usize = 256;
 
-/// A list is read this many rows at a time, which may run on into the next list.
+/// A list is read this many rows at a time, so the last read may run on into the next list.
 pub(crate) const LIST_CHUNK: usize = 4;
 
 /// Says which of 32 consecutive features have a list, and how many earlier features have one.
@@ -21,12 +21,14 @@ pub(crate) struct DirectoryEntry {
     lists_before: u32,
 }
 
-/// The lists of rows for the non-zeros of one sign.
+/// For each feature, a list of the rows that have it. An example block has one index for its
+/// positive values, and one for its negative values.
 ///
 /// A list does not hold the rows' values. It holds one typical value, relative to the typical
 /// value of the row. For tf-idf, the product of the two is close to the real value.
 #[derive(Clone, Copy)]
 pub(crate) struct InvertedIndex<'a> {
+    /// Finds the number of a feature's list. It has one entry for every 32 features.
     pub directory: &'a [DirectoryEntry],
     /// Where each list starts in `lists`, and then where the last one ends.
     pub starts: &'a [u32],
@@ -34,7 +36,7 @@ pub(crate) struct InvertedIndex<'a> {
     pub lists: &'a [u16],
 }
 
-/// The arrays of an [`InvertedIndex`] that has just been built.
+/// Owns the arrays of an [`InvertedIndex`] until they are copied into the example block's buffer.
 #[derive(Default)]
 pub(crate) struct IndexArrays {
     pub directory: Vec<DirectoryEntry>,
@@ -42,20 +44,20 @@ pub(crate) struct IndexArrays {
     pub lists: Vec<u16>,
 }
 
-/// One non-zero, as the index is built from it.
+/// One non-zero of a row, from which the index is built.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Entry {
     pub row: u16,
     pub feature: u32,
-    /// Its magnitude over its row's typical magnitude.
+    /// The value's magnitude, divided by the typical magnitude in its row.
     pub relative_value: f32,
 }
 
-/// Something that can list its non-zeros more than once, in the same order each time.
+/// A source of entries that can be read more than once, in the same order each time.
 pub(crate) trait Entries {
-    /// How many there are at most.
+    /// An upper bound on the number of entries.
     fn count(&self) -> usize;
-    /// Gives them in batches of under twice [`BATCH_ENTRIES`].
+    /// Calls `visit` with the entries, in batches of fewer than twice [`BATCH_ENTRIES`].
     fn for_each_batch(&self, visit: impl FnMut(&[Entry]));
 }
 
@@ -85,7 +87,7 @@ impl IndexArrays {
         Self { directory, ..arrays }
     }
 
-    /// A counting sort of the entries by `list_of` their feature.
+    /// Builds `count` lists by a counting sort. `list_of` gives the number of a feature's list.
     #[inline(always)]
     fn with_lists(count: u32, entries: &impl Entries, list_of: impl Fn(u32) -> usize) -> Self {
         let mut totals = vec![(0_u32, 0.0_f32); count as usize];
@@ -171,7 +173,7 @@ impl<'a> InvertedIndex<'a> {
         }
     }
 
-    /// An index with a list for every feature needs no directory.
+    /// Whether the index has a list for every feature, in which case lookups skip the directory.
     #[inline(always)]
     fn is_full(&self) -> bool {
         self.starts.len() > self.directory.len() * 32
@@ -188,7 +190,7 @@ impl<'a> InvertedIndex<'a> {
         [self.starts[list], self.starts[list + 1]]
     }
 
-    /// Prefetches a list's first two cache lines, if it has so many.
+    /// Prefetches up to two cache lines from the start of a list.
     #[inline(always)]
     pub fn prefetch_list(&self, start: u32, end: u32) {
         for place in [start, (end + LIST_CHUNK as u32 - 2).min(start + 32)] {
@@ -196,7 +198,8 @@ impl<'a> InvertedIndex<'a> {
         }
     }
 
-    /// The typical relative value of the list that starts here, and its rows and all that follows them.
+    /// Returns the typical relative value of the list at `start`, and a slice that begins with its
+    /// rows and runs on to the end of the last list.
     #[inline(always)]
     pub fn list_at(&self, start: u32) -> (f32, &'a [u16]) {
         let list = &self.lists[start as usize..];

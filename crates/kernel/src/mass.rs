@@ -1,23 +1,26 @@
-//! What an example carries from one epoch to the next.
+//! Normalizers and mass, which are what an example carries from one epoch to the next.
 //!
-//! `Z` is the sum of `exp(score)` over all classes, and `R`, the rest, is `Z` less the true class's
-//! term. An example's *mass* in a class block is the wrong classes' `exp(score)` over last epoch's
-//! `Z`. The masses from all class blocks add up to the next `R`.
+//! `Z` is the sum of `exp(score)` over all classes. `R`, the *rest*, is `Z` without the true
+//! class's term. An example's *mass* in a class block is the sum of `exp(score)` over the block's
+//! wrong classes, divided by the last epoch's `Z`. The masses from all class blocks add up to give
+//! the next `R`.
 
 use bytemuck::{Pod, Zeroable};
 
 use crate::{Target, elementary::fast_ln, fast_exp, ln, prefetch};
 
-/// A mass of 1 in fixed point. So the next `R` can be from 2^-17 to 2^15 times this epoch's `Z`.
+/// The fixed-point representation of a mass of 1. It lets the next `R` range from 2^-17 to 2^15
+/// times this epoch's `Z`.
 const MASS_ONE: f32 = (1 << 17) as f32;
 
-/// Scores are held to this, so that no input can make a normalizer infinite.
+/// Scores are clamped to this magnitude, so that no input can make a normalizer infinite.
 const MAX_SCORE: f32 = 1e6;
 
 /// Marks a [`Mass`] that is added to [`PartialSum::scores`].
 const SCORE: u32 = 1 << 31;
 
-/// A held-out row's scores, log-odds and entropy are 16-bit numbers with this many steps to 1.
+/// A held-out row's scores, log-odds and entropy are 16-bit fixed-point numbers, in which this
+/// stands for 1.
 const SHORT_ONE: f32 = 256.0;
 
 /// A normalizer's 16-bit code has `ln Z` in its upper 9 bits, from this value up, and `ln Z − ln R`
@@ -33,8 +36,8 @@ const LARGEST_GAP: u16 = (1 << GAP_BITS) - 1;
 pub struct Normalizer {
     /// `ln Z`, as the bits of an `f32`.
     log_total: u32,
-    /// For most rows, `ln R` as the bits of an `f32`. For a held-out row, its true class's log-odds in
-    /// the lower half, and the entropy of its predicted probabilities in the upper half.
+    /// For most rows, `ln R` as the bits of an `f32`. For a held-out row, its true class's log-odds
+    /// in the lower half, and the entropy of its predicted probabilities in the upper half.
     rest: u32,
 }
 
@@ -73,7 +76,8 @@ impl Normalizer {
         self.nearest_code().map_or(self, Self::from_code)
     }
 
-    /// The two bytes that stand for exactly this normalizer, if any do. They are never `u16::MAX`.
+    /// Returns the two bytes that stand for exactly this normalizer, if there are any. A code is
+    /// never `u16::MAX`.
     #[inline]
     pub fn code(self) -> Option<u16> {
         self.nearest_code().filter(|&code| Self::from_code(code) == self)
@@ -93,18 +97,19 @@ impl Normalizer {
         if !(0.0..f32::from(u16::MAX >> GAP_BITS)).contains(&total) {
             return None;
         }
-        // At the largest gap the true class's gradient is about 1e-7, so a larger one changes nothing.
+        // At the largest gap the true class's gradient is about 1e-7, so a larger one changes
+        // nothing.
         let gap = (f32::from(total as u16) + 1.0 - steps(f32::from_bits(self.rest))) as u16;
         Some((total as u16) << GAP_BITS | gap.min(LARGEST_GAP))
     }
 
-    /// `ln Z`.
+    /// Returns `ln Z`, the logarithm of the softmax denominator.
     #[inline(always)]
     pub fn log_total(self) -> f32 {
         f32::from_bits(self.log_total)
     }
 
-    /// `ln R`. `margin` is that of the row's class.
+    /// Returns `ln R`. `margin` is the margin of the row's true class.
     #[inline(always)]
     pub(crate) fn log_rest(self, target: Target, margin: f32) -> f32 {
         if !target.is_held_out() {
@@ -113,13 +118,14 @@ impl Normalizer {
         self.log_total() - softplus(self.log_odds_and_entropy()[0] - margin)
     }
 
-    /// Only for a held-out row.
+    /// Returns the true class's log-odds and the entropy of the prediction. The row must be held
+    /// out.
     pub(crate) fn log_odds_and_entropy(self) -> [f32; 2] {
         [self.rest & 0xffff, self.rest >> 16].map(|short| f32::from(short as i16) / SHORT_ONE)
     }
 
-    /// Each row's next normalizer and its log-loss, once every class block is in `totals`. The
-    /// results for held-out rows mean nothing: use [`Self::next_held_out`] for those.
+    /// Returns each row's next normalizer and its log-loss. `totals` must include every class
+    /// block. The results for held-out rows mean nothing: use [`Self::next_held_out`] for those.
     ///
     /// A row's margin is taken off the true class's score in the normalizer, but not in the loss.
     /// Screening makes the measured `R` noisy, so a share `memory` of the next `R` is the old one.
@@ -157,8 +163,8 @@ impl Normalizer {
         (Self::ordinary(log_total, log_rest), loss)
     }
 
-    /// A held-out row's next normalizer and its log-loss. It has no memory, and only its `Z` has the
-    /// margin.
+    /// Returns a held-out row's next normalizer and its log-loss. The old `R` has no part in it,
+    /// and the margin applies only to `Z`.
     pub fn next_held_out(self, total: PartialSum, margin: f32) -> (Self, f32) {
         let old_log_total = self.log_total();
         let log_rest = old_log_total + fast_ln(total.mass());
@@ -187,17 +193,20 @@ fn softplus(x: f32) -> f32 {
     x.max(0.0) + fast_ln(1.0 + fast_exp(-x.abs()))
 }
 
-/// One thing that a tile found out about one of its rows: a mass, or something about its scores.
+/// One measurement that a tile made of one row: either a mass or a score. [`PartialSum::add_mass`]
+/// adds it to the row's total.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Mass {
     /// The row's number in its example block, and the flag [`SCORE`].
     row: u32,
+    /// The mass in fixed point or, if [`SCORE`] is set, the value to add to [`PartialSum::scores`].
     bits: u32,
 }
 
 impl Mass {
-    /// `dither` is uniform in [0, 1), so that many masses under one unit still add up. The mass is
-    /// rounded to a multiple of 2^`coarse_bits` units.
+    /// Records the mass of a block's wrong classes, rounded at random to a multiple of
+    /// 2^`coarse_bits` units. `dither` is uniform in [0, 1), so that many masses that are each
+    /// under one unit still add up to the right total.
     #[inline(always)]
     pub(crate) fn of_wrong_classes(row: usize, mass: f32, dither: f32, coarse_bits: u32) -> Self {
         let units = mass.mul_add(MASS_ONE / (1 << coarse_bits) as f32, dither) as u32;
@@ -210,14 +219,16 @@ impl Mass {
         self.bits == 0
     }
 
+    /// Records the score of the row's true class.
     #[inline(always)]
     pub(crate) fn of_true_class(row: usize, score: f32) -> Self {
         let score = if score.is_nan() { 0.0 } else { score.clamp(-MAX_SCORE, MAX_SCORE) };
         Self { row: row as u32 | SCORE, bits: score.to_bits() }
     }
 
-    /// For a held-out row. Scores are relative to last epoch's `ln Z`, and `weighted_scores` is the
-    /// sum of `s · exp(s)` over the block's wrong classes. `true_score` is zero in other blocks.
+    /// Records the scores of a held-out row, relative to the last epoch's `ln Z`. `weighted_scores`
+    /// is the sum of `s · exp(s)` over the block's wrong classes. `true_score` is zero unless the
+    /// block has the true class.
     #[inline(always)]
     pub(crate) fn of_held_out(
         row: usize,
@@ -231,7 +242,8 @@ impl Mass {
     }
 }
 
-/// The sum of what some class blocks found out about one example. All zero bits is the empty sum.
+/// The sum of the measurements that some class blocks made of one example. The default is the empty
+/// sum.
 ///
 /// The sums are of integers, so any order and any grouping gives the same bits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
@@ -244,7 +256,7 @@ pub struct PartialSum {
 }
 
 impl PartialSum {
-    /// The sum of the masses, which is never taken to be zero.
+    /// Returns the sum of the masses, which is at least one unit so that it has a logarithm.
     #[inline(always)]
     fn mass(self) -> f32 {
         self.mass.max(1) as f32 / MASS_ONE

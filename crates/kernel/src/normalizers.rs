@@ -17,12 +17,12 @@ pub struct Normalizers {
     /// For each of those vectors, the [`highest_key`], padded likewise.
     highest_keys: ArenaArray<Keys>,
     held_out: HeldOutSums,
-    /// Each with its key.
+    /// The number and the screening key of each held-out row.
     held_out_rows: Vec<(u16, u16)>,
 }
 
 impl Normalizers {
-    /// The memory that one row takes.
+    /// The memory that each row takes, in bytes.
     pub const ROW_BYTES: usize = size_of::<Normalizer>() + size_of::<u16>();
 
     /// An arena with room for the normalizers of these example blocks. Tiles read normalizers at
@@ -39,7 +39,8 @@ impl Normalizers {
         Arena::new(bytes, arrays)
     }
 
-    /// `values` has one normalizer for each of `rows`.
+    /// Prepares an example block's normalizers for an epoch. `values` has one for each of the
+    /// block's rows.
     pub fn new(rows: &impl AsRef<IndexedRows>, values: &[Normalizer], arena: &Arena) -> Self {
         let rows = rows.as_ref().view();
         assert_eq!(rows.len(), values.len(), "normalizers of another example block");
@@ -77,7 +78,7 @@ impl Normalizers {
         &self.held_out_rows
     }
 
-    /// One for each row.
+    /// The normalizer of each row, in order.
     #[inline(always)]
     pub fn values(&self) -> &[Normalizer] {
         &self.values

@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// In training, a value is a signed integer of at most this many bits, times a unit that each row
-/// has. With millions of features it has fewer: see [`NonzeroFormat::choose`].
+/// has. Data with millions of features gets fewer bits: see [`NonzeroFormat::choose`].
 pub(crate) const VALUE_BITS: u32 = 12;
 
 /// How a non-zero is held in memory.
@@ -46,7 +46,7 @@ impl NonzeroFormat {
         }
     }
 
-    /// How many 32-bit words so many rows take at most, if they have so many non-zeros in all.
+    /// The most 32-bit words that `rows` rows can take, if they have `nonzeros` non-zeros in total.
     fn words(self, rows: u64, nonzeros: u64) -> u64 {
         if self == Self::Wide { nonzeros + (nonzeros + rows) / 2 } else { nonzeros }
     }
@@ -56,7 +56,8 @@ impl NonzeroFormat {
 #[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
 #[repr(C)]
 pub struct Target {
-    /// The class block times [`LANES`], plus the lane, plus perhaps [`Self::HELD_OUT`].
+    /// The true class's block times [`LANES`], plus its lane. The bit [`Self::HELD_OUT`] is set for
+    /// a held-out row.
     position: u32,
     /// The sample weight times the class's weight.
     pub weight: f32,
@@ -65,7 +66,7 @@ pub struct Target {
 impl Target {
     const HELD_OUT: u32 = 1 << 31;
 
-    /// `position` is the true class's block times [`LANES`], plus its lane.
+    /// Makes a row's target. `position` is the true class's block times [`LANES`], plus its lane.
     pub fn new(position: u32, weight: f32, is_held_out: bool) -> Self {
         assert!(position < Self::HELD_OUT);
         Self { position: position | if is_held_out { Self::HELD_OUT } else { 0 }, weight }
@@ -83,7 +84,7 @@ impl Target {
         self.position as usize % LANES
     }
 
-    /// Whether the row is kept for held_out. See [`HeldOutSums`].
+    /// Whether the row is held out of training, to fit the [`crate::Calibration`].
     #[inline(always)]
     pub fn is_held_out(self) -> bool {
         self.position & Self::HELD_OUT != 0
@@ -93,7 +94,7 @@ impl Target {
 /// Non-zeros are unpacked this many at a time.
 pub(crate) const UNPACKED_AT_ONCE: usize = 16;
 
-/// Zeros after a block's last non-zero, so that any row can be read in whole chunks.
+/// This many zeros follow a block's last non-zero, so that any row can be read in whole chunks.
 const PADDING_WORDS: usize = UNPACKED_AT_ONCE - 1;
 
 /// One row's non-zeros.
@@ -101,7 +102,7 @@ const PADDING_WORDS: usize = UNPACKED_AT_ONCE - 1;
 pub(crate) struct Nonzeros<'a> {
     pub format: NonzeroFormat,
     pub words: &'a [u32],
-    /// `words` and at least [`PADDING_WORDS`] more.
+    /// Starts with `words`, and goes on for at least [`PADDING_WORDS`] more.
     padded: &'a [u32],
 }
 
@@ -117,11 +118,12 @@ impl<'a> Nonzeros<'a> {
         if self.format == NonzeroFormat::Wide { self.words.len() * 2 / 3 } else { self.words.len() }
     }
 
-    /// Writes the features and the values to the start of two lists, which need room for
-    /// [`UNPACKED_AT_ONCE`] more.
+    /// Writes the features and the values to the start of two lists. Each list needs room for
+    /// [`UNPACKED_AT_ONCE`] entries beyond the row's length.
     #[inline(always)]
     pub fn unpack(self, features: &mut [u32], values: &mut [i16]) {
-        // Whole chunks make short vector code. They may run on into the next row.
+        // Unpacking whole chunks compiles to short vector code. The last chunk may run on into the
+        // next row.
         for start in (0..self.len()).step_by(UNPACKED_AT_ONCE) {
             let words: [u32; UNPACKED_AT_ONCE] =
                 *self.padded[start..].first_chunk().expect("it is padded");
@@ -176,26 +178,29 @@ impl<'a> Nonzeros<'a> {
     }
 }
 
+/// Everything about one row except its non-zeros.
 #[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct RowHead {
     /// Where the row's non-zeros start. They end where the next row's start.
     start: u32,
     pub target: Target,
-    /// What each value is a multiple of.
+    /// The row's stored values are multiples of this.
     pub value_unit: f32,
     /// `‖x‖²`.
     pub squared_norm: f32,
 }
 
-/// The arrays in an [`IndexedRows`]: the five of [`Rows`], and three for each inverted index.
+/// The number of arrays in an [`IndexedRows`]: the five of [`Rows`], and three for each inverted
+/// index.
 const ARRAYS: usize = 11;
 
+/// The start of the buffer of an [`IndexedRows`].
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
 #[repr(C)]
 struct Header {
     number: u32,
-    /// Zero for [`NonzeroFormat::Wide`].
+    /// The `feature_bits` of the packed format, or zero for [`NonzeroFormat::Wide`].
     feature_bits: u32,
     typical_value: f32,
     rows: u32,
@@ -228,8 +233,9 @@ impl IndexedRows {
         Self { buffer }
     }
 
-    /// Takes back what [`Self::as_bytes`] gave, in the same build. Only the outline is checked.
-    /// Damage within the arrays can give wrong numbers or a panic, but nothing unsafe.
+    /// Takes back, without a copy, the bytes that [`Self::as_bytes`] gave in the same build. Only
+    /// the header is checked. Damage within the arrays can give wrong numbers or a panic, but
+    /// nothing unsafe.
     pub fn from_buffer(buffer: Buffer) -> Option<Self> {
         let header: &Header = bytemuck::from_bytes(buffer.get(..size_of::<Header>())?);
         let is_inside = |&[start, end]: &[u64; 2]| {
@@ -238,12 +244,12 @@ impl IndexedRows {
         (header.feature_bits < 31 && header.arrays.iter().all(is_inside)).then_some(Self { buffer })
     }
 
-    /// All of its memory.
+    /// The whole buffer, to send to another node of the same build. It is not meant to be stored.
     pub fn as_bytes(&self) -> &[u8] {
         &self.buffer
     }
 
-    /// The most memory that a block of this size takes.
+    /// An upper bound on the memory that an example block of this size takes.
     pub fn max_bytes(
         format: NonzeroFormat,
         (hinted_features, class_blocks): (u32, u32),
@@ -265,7 +271,7 @@ impl IndexedRows {
         self.header().number
     }
 
-    /// How many rows there are.
+    /// The number of rows in the example block.
     pub fn rows(&self) -> usize {
         self.header().rows as usize
     }
@@ -311,12 +317,13 @@ impl IndexedRows {
     }
 }
 
-/// The contents of an [`IndexedRows`].
+/// A view of the arrays in an [`IndexedRows`].
 #[derive(Clone, Copy)]
 pub(crate) struct Rows<'a> {
     format: NonzeroFormat,
+    /// The median, over the rows, of the root mean square of a row's values.
     typical_value: f32,
-    /// One for each row, and one more that marks the end.
+    /// There is a head for each row, and one more that marks the end of the last row.
     heads: &'a [RowHead],
     words: &'a [u32],
     /// The root mean square of each row's values, in 32nds of `typical_value`.
@@ -325,7 +332,8 @@ pub(crate) struct Rows<'a> {
     rows_by_block: &'a [u16],
     /// Where each class block's rows start in `rows_by_block`, and where the last one's end.
     block_starts: &'a [u32],
-    /// For the positive values, and for the negative ones. Both are empty without screening.
+    /// The indexes of the positive values and of the negative ones. Both are empty without
+    /// screening.
     indexes: [InvertedIndex<'a>; 2],
 }
 
@@ -402,7 +410,7 @@ pub struct IndexedRowsBuilder {
 }
 
 impl IndexedRowsBuilder {
-    /// A builder with room for so many rows and non-zeros.
+    /// Makes a builder with room for `rows` rows that have `nonzeros` non-zeros in total.
     pub fn new(format: NonzeroFormat, rows: usize, nonzeros: usize) -> Self {
         assert!(rows <= MAX_ROWS && nonzeros < 1 << 30);
         Self {
@@ -446,7 +454,8 @@ impl IndexedRowsBuilder {
         self.heads.push(RowHead { start, target, value_unit, squared_norm });
     }
 
-    /// `number` is the example block's. The inverted indexes have the first `hinted_features` features.
+    /// Builds the indexes and returns the example block, whose number is `number`. The inverted
+    /// indexes cover only the first `hinted_features` features.
     pub fn finish(mut self, number: u32, class_blocks: u32, hinted_features: u32) -> IndexedRows {
         let (rows_by_block, block_starts) = group_by_class_block(&self.heads, class_blocks);
         self.heads.push(RowHead { start: self.words.len() as u32, ..RowHead::default() });
@@ -482,7 +491,8 @@ impl IndexedRowsBuilder {
                 cast_slice(&negative.directory),
                 cast_slice(&negative.starts),
                 cast_slice(&negative.lists),
-                // The buffer's end does not fill a huge page, so it has the bytes that are read least.
+                // The buffer's end does not fill a huge page, so it has the bytes that are read
+                // least.
                 cast_slice(&self.words),
                 &relative_sizes,
             ],
@@ -496,7 +506,8 @@ fn median_of_nonempty(sizes: &[f32]) -> f32 {
     if sizes.is_empty() { 1.0 } else { *sizes.select_nth_unstable_by(middle, f32::total_cmp).1 }
 }
 
-/// A counting sort of the rows by the class block of their true class.
+/// Sorts the rows by the class block of their true class. Returns the row numbers, and where each
+/// class block's rows start among them.
 fn group_by_class_block(heads: &[RowHead], class_blocks: u32) -> (Vec<u16>, Vec<u32>) {
     let mut starts = vec![0_u32; class_blocks as usize + 1];
     heads.iter().for_each(|head| starts[head.target.class_block() as usize] += 1);
@@ -510,10 +521,11 @@ fn group_by_class_block(heads: &[RowHead], class_blocks: u32) -> (Vec<u16>, Vec<
     (rows, starts)
 }
 
+/// The non-zeros of one sign, from which one inverted index is built.
 struct OfOneSign<'a> {
     rows: &'a IndexedRowsBuilder,
     sign: f32,
-    /// Later features are left out.
+    /// Features with this number or a higher one are left out.
     features: u32,
 }
 

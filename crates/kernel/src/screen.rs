@@ -34,11 +34,11 @@ const BUCKETS: usize = LANES;
 /// The bucket of a row whose estimated mass is 1. Each bucket is one unit of logarithm wide.
 const BUCKET_OF_FULL_MASS: f32 = 22.0;
 
-/// A *level* is `hint − ln Z + LEVEL_ORIGIN` as an integer, with this many steps to a unit.
+/// A row's *level* is `hint − ln Z + LEVEL_ORIGIN` in fixed point, where this stands for 1.
 const LEVEL_STEPS: f32 = 4.0;
 const LEVEL_ORIGIN: f32 = 48.0;
 
-/// Hints are summed as integers, with this many steps to a unit for a row of typical size.
+/// Hints are summed in fixed point, where this stands for 1 in a row of typical size.
 const HINT_STEPS: f32 = 32.0;
 
 /// The hint threshold that every class block starts with.
@@ -47,26 +47,30 @@ const FIRST_THRESHOLD: f32 = 0.7;
 /// Before a bucket is measured, its estimate counts as much as this many measured rows.
 const PRIOR_ROWS: f32 = 4.0;
 
-/// Draws and probabilities are compared as integers out of this.
+/// Draws and probabilities are compared as integers, where this stands for a probability of 1.
 const CERTAIN: f32 = i16::MAX as f32;
 
-/// A feature's list is looked up if it would pass the threshold with this times a typical value.
+/// A feature's list is looked up if a value of this many times the typical one would pass the
+/// threshold.
 const LARGE_RELATIVE_VALUE: f32 = 1.25;
 
-/// A held-out row is always scored where one other row in this many would be.
+/// A held-out row is always scored if other rows of its bucket have a chance of at least one in
+/// this many.
 const LARGEST_CERTAIN_BOOST: f32 = 32.0;
 
-/// How many lists ahead their rows are prefetched, and how many runs of rows ahead their keys are.
+/// The rows of a list are prefetched this many lists ahead.
 const LISTS_AHEAD: usize = 6;
+/// The keys of a run of rows are prefetched this many runs ahead.
 const KEYS_AHEAD: usize = 48;
 
 /// The settings of screening, which are the same for all of a job's tiles.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ScreenRule {
-    /// At a step size of zero, a bucket whose root mean square mass is at least this is always scored.
+    /// At a step size of zero, a bucket whose root mean square mass is at least this is always
+    /// scored.
     pub certain_mass: f32,
-    /// That mass rises by this times the step size. Large steps are noisy anyway, so the first epochs
-    /// can score fewer rows than the last.
+    /// `certain_mass` rises by this times the step size. Large steps are noisy anyway, so the first
+    /// epochs can score fewer rows than the last.
     pub certain_mass_per_step: f32,
     /// No row is scored with a lower probability than this.
     pub least_probability: f32,
@@ -86,9 +90,9 @@ pub struct ScreenRule {
 pub struct ScreenState {
     /// The least term that counts in a hint.
     threshold: f32,
-    /// By bucket, how many rows were scored, with older ones counting less.
+    /// For each bucket, the number of rows that were scored. Older rows count for less.
     rows: [f32; BUCKETS],
-    /// By bucket, the sum of the squares of those rows' masses.
+    /// For each bucket, the sum of the squares of those rows' masses.
     squared_masses: [f32; BUCKETS],
 }
 
@@ -114,7 +118,8 @@ impl ScreenState {
         mean
     }
 
-    /// Notes a scored row's mass, if the row `counts`.
+    /// Records the mass of a scored row, unless `counts` is false. Passing a flag saves the caller
+    /// a branch.
     #[inline(always)]
     pub(crate) fn record(&mut self, bucket: u8, mass: f32, counts: bool) {
         // The lower bound keeps the square from being a subnormal number, which would be slow.
@@ -123,14 +128,15 @@ impl ScreenState {
         self.squared_masses[usize::from(bucket) % BUCKETS] += rows * mass * mass;
     }
 
-    /// Each bucket's probability of being scored, out of [`CERTAIN`]. It never falls from one
-    /// bucket to the next.
+    /// Returns each bucket's probability of being scored, out of [`CERTAIN`]. A higher bucket never
+    /// has a lower probability.
     #[inline(always)]
     fn probabilities<S: Simd>(&self, rule: &ScreenRule, step: f32) -> [i16; BUCKETS] {
         let log_masses = from_fn(|bucket| (bucket as f32 + 0.5 - BUCKET_OF_FULL_MASS).min(0.0));
         let expected = S::from_array(&log_masses).exp().to_array();
         // Where a higher bucket has had less mass than a lower one, the two are pooled, and so on
-        // down (isotonic regression). Each pool is its first bucket, its rows and its sum of squares.
+        // down (isotonic regression). Each pool is its first bucket, its rows and its sum of
+        // squares.
         let (mut pools, mut count) = ([(0, 0.0, 0.0); BUCKETS], 0);
         for (bucket, expected) in expected.into_iter().enumerate() {
             let prior = PRIOR_ROWS * expected * expected;
@@ -153,7 +159,8 @@ impl ScreenState {
         probabilities
     }
 
-    /// Ends a tile. Older measurements fade, and the threshold moves so as to balance the two costs.
+    /// Ends a tile. Older measurements fade, and the threshold moves so as to balance the cost of
+    /// hints against the cost of scoring.
     #[inline(always)]
     pub(crate) fn finish_tile(&mut self, rule: &ScreenRule, work: &Work, rows: usize) {
         for sum in self.rows.iter_mut().chain(&mut self.squared_masses) {
@@ -164,7 +171,8 @@ impl ScreenState {
         let scoring = 50 * work.other_rows + 3 * work.other_nonzeros;
         let hints_are_useless = work.other_rows as usize > rows / 2;
         if hints_are_useless || hinting as f32 > rule.hint_cost_share * scoring as f32 {
-            // With no list to give up, a higher threshold would only take long to come back down.
+            // If no list passed the threshold, raising it would save nothing, and it would take
+            // long to come back down.
             if work.list_entries > 0 {
                 self.threshold *= rule.threshold_step;
             }
@@ -174,15 +182,17 @@ impl ScreenState {
     }
 }
 
-/// All that screening reads of a row, in two bytes: its relative size above, and its level for a
-/// hint of zero below. A row with a large weight is treated as if its mass were that much larger.
+/// Packs all that screening reads of a row into two bytes. The high byte is the row's relative
+/// size, and the low byte is its level if its hint is zero. A row with a large weight is treated as
+/// if its mass were that much larger.
 pub(crate) fn screening_key(relative_size: u8, normalizer: Normalizer, weight: f32) -> u16 {
     let log_weight = if weight > 1.0 { fast_ln(weight) } else { 0.0 };
     let level = (LEVEL_ORIGIN - normalizer.log_total() + log_weight) * LEVEL_STEPS;
     u16::from_be_bytes([relative_size, level as u8])
 }
 
-/// The [`screening_key`]s of a run, or the highest keys of a section's runs, in one cache line.
+/// The [`screening_key`]s of 32 consecutive rows, or the [`highest_key`]s of 32 such groups, in one
+/// cache line.
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
 #[repr(C, align(64))]
 pub(crate) struct Keys(pub [u16; LANES]);
@@ -203,10 +213,11 @@ pub(crate) struct Choice {
 /// A list in the inverted index, on its way to being added to the hints.
 #[derive(Clone, Copy, Default)]
 struct List {
-    /// At first its feature, then its number, and then where it starts.
+    /// The passes of [`Screen::add_hints`] refine this from the list's feature, to the list's
+    /// number, and then to the offset at which the list starts.
     place: u32,
     end: u32,
-    /// The block's peak weight for its feature.
+    /// The class block's largest weight for the list's feature.
     peak: i16,
 }
 
@@ -219,7 +230,7 @@ const SECTIONS: usize = RUNS / LANES;
 #[repr(C, align(64))]
 struct Hints {
     by_row: [u16; MAX_ROWS],
-    /// No row of the run has a higher hint.
+    /// For each run, an upper bound on the hints of its rows.
     highest_by_run: [u16; RUNS],
 }
 
@@ -257,7 +268,8 @@ impl Hints {
     }
 }
 
-/// The rows that are chosen whatever the draw. There are none between tiles.
+/// Bitmaps of the rows that are chosen whatever the draw, and of the runs that have such a row.
+/// They are all zero between tiles.
 struct Marks {
     rows_by_run: [u32; RUNS],
     runs_by_section: [u32; SECTIONS],
@@ -276,10 +288,11 @@ impl Marks {
 pub(crate) struct Screen {
     hints: Box<Hints>,
     marks: Marks,
-    /// By run, the level that a row must exceed to be chosen.
+    /// For each run, the level that a row must exceed to be chosen.
     limits: [[i16; LANES]; SECTIONS],
-    /// Lists of runs, and of rows or slots. Each has room for a few more.
+    /// Working memory for a list of runs. It has room for one vector beyond the longest list.
     runs: Vec<u16>,
+    /// Working memory for a list of rows or of slots, with the same room.
     positions: Vec<u16>,
     lists: Vec<List>,
 }
@@ -298,8 +311,8 @@ impl Screen {
 
     /// Step 1: works out every row's hint.
     ///
-    /// Finding a list takes three dependent reads from main memory. So each pass over the lists makes
-    /// one of them, and prefetches the next.
+    /// Finding a list takes three dependent reads from main memory. So each pass over the lists
+    /// makes one of them, and prefetches the next.
     #[inline(always)]
     pub fn add_hints<S: Simd>(
         &mut self,
@@ -473,8 +486,9 @@ fn levels(hints: &[u16; LANES], Keys(keys): &Keys) -> [i16; LANES] {
     levels
 }
 
-/// A held-out row's `1/π`, in a bucket where other rows have this one. It is scored for certain if
-/// they have a fair chance: if the draw missed the class that beats its own, it would pass for right.
+/// Returns `1/π` for a held-out row, in a bucket where it is `boost` for other rows. A held-out row
+/// is always scored if the others have a fair chance. Otherwise the draw could miss the class that
+/// beats its true class, and a wrong answer would count as right.
 #[inline(always)]
 pub(crate) fn held_out_boost(boost: f32) -> f32 {
     if boost <= LARGEST_CERTAIN_BOOST { 1.0 } else { boost }

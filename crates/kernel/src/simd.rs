@@ -52,10 +52,11 @@ pub(crate) trait Vector: Copy {
 pub(crate) trait Simd: Vector {
     fn from_array(values: &[f32; LANES]) -> Self;
     fn to_array(self) -> [f32; LANES];
-    /// The sum over the terms of `rows[slot] · value`. The sum must fit in an `i32`, in which it is made exactly.
+    /// The sum over the terms of `rows[slot] · value`. The sum must fit in an `i32`, in which it is
+    /// made exactly.
     fn weighted_sum(rows: &[WeightRow], groups: Groups) -> Self;
-    /// Rounds each lane to the nearest integer, ties to even, and adds it to `row`. A weight of zero
-    /// stays zero unless the integer's magnitude is over `gate`. All steps saturate.
+    /// Rounds each lane to the nearest integer, ties to even, and adds it to `row`. A weight of
+    /// zero stays zero unless the integer's magnitude is over `gate`. All steps saturate.
     fn add_rounded_to(self, row: &mut WeightRow, gate: i16);
     /// Adds the upper half of the lanes to the lower half, until one lane is left.
     fn sum(self) -> f32;
@@ -72,7 +73,8 @@ pub(crate) trait Simd: Vector {
         (0..8).fold(0, |mask, lane| mask | u32::from(values[lane] == wanted) << lane)
     }
 
-    /// Writes `first + lane` for each lane in `mask` to the start of `list`, and may overwrite the rest.
+    /// Writes `first + lane` for each lane in `mask` to the start of `list`, and may overwrite the
+    /// rest.
     #[inline(always)]
     fn list_lanes(mut mask: u32, first: u16, list: &mut [u16; LANES]) {
         // Writing four at a time, needed or not, makes the number of rounds easy to predict.
@@ -87,8 +89,9 @@ pub(crate) trait Simd: Vector {
         }
     }
 
-    /// Returns a mask of the lanes that differ from the lane before, or from zero for the first lane.
-    /// Their weights are written to the start of `weights`, and the rest of it may be overwritten.
+    /// Returns a mask of the lanes that differ from the lane before, or from zero for the first
+    /// lane. Their weights are written to the start of `weights`, and the rest of it may be
+    /// overwritten.
     #[inline(always)]
     fn find_runs(row: &WeightRow, weights: &mut [i16; LANES]) -> u32 {
         let mut differences = [0; LANES];
@@ -290,8 +293,8 @@ pub fn set_bits(mask: impl Into<u64>) -> impl Iterator<Item = usize> {
 }
 
 /// Writes the positions of the bits that are set in word `number` of a bitmap to the start of
-/// `positions`, and returns how many there are. Up to 32 entries are overwritten. Unlike a loop over
-/// [`set_bits`], it has no branch that the processor could mispredict.
+/// `positions`, and returns how many there are. Up to 32 entries are overwritten. Unlike a loop
+/// over [`set_bits`], it has no branch that the processor could mispredict.
 #[inline(always)]
 pub(crate) fn list_set_bits<S: Simd>(word: u32, number: usize, positions: &mut [u16]) -> usize {
     let positions = positions.first_chunk_mut().expect("there is room for a word");

@@ -6,12 +6,14 @@ use bytemuck::{Pod, Zeroable, must_cast_ref};
 
 use crate::{prefetch, set_bits, simd::Simd};
 
-/// How many features a [`Bucket`] has room for.
+/// A new hash table has one bucket for about this many features.
 const BUCKET_ENTRIES: usize = 7;
 
 /// A new hash table has a bucket for about this many features. It is rebuilt when the mean reaches
 /// [`MOST_LOAD`], at which one bucket in twenty has overflowed.
 const FIRST_LOAD: f32 = 2.5;
+/// The table is rebuilt when it has this many features for each bucket. One bucket in twenty has
+/// then overflowed.
 const MOST_LOAD: usize = 4;
 
 /// One cache line of the hash table.
@@ -21,12 +23,12 @@ struct Bucket {
     features: [u32; BUCKET_ENTRIES],
     /// How many entries are in use.
     used: u32,
-    /// The slot of each feature, and zero in unused entries. The last entry is the answer for all other
-    /// features, which is zero or [`OVERFLOWED`].
+    /// The slot of each feature, and zero in unused entries. The last entry is the answer for all
+    /// other features, which is zero or [`OVERFLOWED`].
     slots: [u32; BUCKET_ENTRIES + 1],
 }
 
-/// In place of a slot, says that the feature may be in the next bucket.
+/// Stands in place of a slot, to say that the feature may be in the next bucket.
 const OVERFLOWED: u32 = u32::MAX;
 
 impl Bucket {
@@ -57,7 +59,7 @@ fn home(buckets: &[Bucket], feature: u32) -> usize {
     ((u64::from(feature.wrapping_mul(0x9e37_79b9)) * buckets.len() as u64) >> 32) as usize
 }
 
-/// Enters features that have consecutive slots.
+/// Inserts `features` into the hash table, with consecutive slots from `first_slot` on.
 #[inline(always)]
 fn insert_all(buckets: &mut [Bucket], features: &[u32], first_slot: u32) {
     for (slot, &feature) in (first_slot..).zip(features) {
@@ -110,7 +112,7 @@ impl SparseSlots {
         (features as f32 / FIRST_LOAD) as usize + 16
     }
 
-    /// Takes every feature's slot away, and makes room for `expected` features.
+    /// Removes all features, and sizes the hash table for `expected` new ones.
     pub fn clear(&mut self, expected: usize) {
         self.feature_by_slot.clear();
         self.feature_by_slot.push(0);
@@ -149,7 +151,8 @@ impl SparseSlots {
 
     /// The slots in use, in the order of their features.
     pub fn in_order(&self) -> Vec<u32> {
-        // Those that the lap started with are in order, so only the rest are sorted.
+        // The features that the lap started with are already in order, so only the others are
+        // sorted.
         let features = &self.feature_by_slot;
         let sorted = 1 + features.windows(2).take_while(|pair| pair[0] <= pair[1]).count();
         let key = |slot: usize| u64::from(features[slot]) << 32 | slot as u64;
@@ -249,7 +252,8 @@ impl Slots {
         }
     }
 
-    /// Each slot's feature in a sparse table. A full table, which gives no hints, has no such list.
+    /// The feature in each slot of a sparse table. It is empty for a full table, because that is
+    /// never used with screening.
     #[inline(always)]
     pub fn feature_by_slot(&self) -> &[u32] {
         match self {

@@ -6,12 +6,12 @@
 //! The rows are written in chunks, in no particular order. A chunk is three arrays:
 //!
 //! 1. For each row, its feature less the last row's feature, in 32 bits.
-//! 2. For each row, a 32-bit mask of the lanes that differ from the lane before. Neighbouring classes
-//!    get the same updates, so a row is usually a few runs of equal weights.
+//! 2. For each row, a 32-bit mask of the lanes that differ from the lane before. Neighbouring
+//!    classes get the same updates, so a row is usually a few runs of equal weights.
 //! 3. The weight of each of those runs, in 16 bits with the sign in the lowest (zigzag encoding).
 //!
-//! Most of those bytes are zero. So every 64 bytes of an array are written as a 64-bit mask of those
-//! that are not, followed by only those.
+//! Most of those bytes are zero. So every 64 bytes of an array are written as a 64-bit mask of
+//! those that are not, followed by only those.
 
 use bytemuck::{Pod, cast_slice_mut};
 
@@ -19,11 +19,12 @@ use crate::{LANES, WeightRow, WeightTable, dispatch::Routine, simd::Simd};
 
 const CHUNK_ROWS: usize = 128;
 
-/// How many bytes share a mask.
+/// This many bytes share one mask of those that are not zero.
 pub(crate) const GROUP_BYTES: usize = 64;
 const MASK_BYTES: usize = GROUP_BYTES / 8;
 
-/// The most bytes in the snapshot of so many rows, if only their first `classes` lanes are used.
+/// An upper bound on the size of a snapshot of `rows` rows, of which only the first `classes` lanes
+/// are used.
 pub fn max_snapshot_bytes(rows: u64, classes: usize) -> u64 {
     let plain = rows * (8 + 2 * LANES.min(classes + 1) as u64);
     // Each array may end in a group that is not full.
@@ -80,8 +81,8 @@ impl Routine for Save<'_> {
     }
 }
 
-/// Adds the `rows` rows of a snapshot to a table that is empty. It fails if the bytes are damaged or
-/// the table is too small. A feature's number must be under `features`.
+/// Adds the `rows` rows of a snapshot to a table that is empty. It fails if the bytes are damaged
+/// or the table is too small. A feature's number must be under `features`.
 pub(crate) struct Restore<'a> {
     pub table: &'a mut WeightTable,
     pub bytes: &'a [u8],

@@ -1,4 +1,5 @@
-//! Sparse rows against a class block's weights.
+//! Multiplies sparse rows by a class block's weights, and adds updates to those weights. A *term*
+//! here is one non-zero of a row, which gives one term of its dot products.
 
 use std::ops::Range;
 
@@ -21,11 +22,11 @@ const TERMS_IN_A_SUM: usize = 1 << (17 - VALUE_BITS);
 /// Weights are prefetched this many terms before they are read.
 const WEIGHTS_AHEAD: usize = 96;
 
-/// Some terms, a group at a time.
+/// The terms of one dot product, in groups of [`GROUP`].
 pub(crate) struct Groups<'a> {
     pub slots: &'a [[u32; GROUP]],
     pub values: &'a [[i16; GROUP]],
-    /// As many later slots, whose weights should be prefetched.
+    /// The slots of as many later terms, whose weights are prefetched meanwhile.
     pub ahead: &'a [[u32; GROUP]],
 }
 
@@ -34,8 +35,8 @@ pub(crate) fn prefetch_rows(rows: &[WeightRow], slots: &[u32]) {
     slots.iter().for_each(|&slot| prefetch(rows.as_ptr().wrapping_add(slot as usize), 1));
 }
 
-/// The non-zeros of one or more rows, end to end: each one's feature, its slot in a weight table, and
-/// its value.
+/// The non-zeros of one or more rows, end to end: each one's feature, its slot in a weight table,
+/// and its value.
 #[derive(Default)]
 pub(crate) struct Terms {
     features: Vec<u32>,
@@ -87,7 +88,7 @@ impl Terms {
         prefetch_rows(weights.rows(), &self.slots[..self.count.min(WEIGHTS_AHEAD)]);
     }
 
-    /// Which of up to 64 terms have no slot, with a bit for each.
+    /// Returns a mask with a bit for each of the first 64 `terms` that has no slot.
     #[inline(always)]
     fn absent<S: Simd>(&self, terms: Range<usize>) -> u64 {
         let mut absent = 0;
@@ -157,8 +158,8 @@ impl Terms {
         present.count = count;
     }
 
-    /// `W·x` for the row that has these terms, in the units of the weights and of the row's values.
-    /// Meanwhile, the weights of later terms are prefetched.
+    /// Returns `W·x` for the row that has these terms, in the units of the weights and of the row's
+    /// values. It also prefetches the weights of later terms.
     #[inline(always)]
     pub fn dot<S: Simd>(&self, rows: &[WeightRow], terms: Range<usize>) -> S {
         let (mut sum, mut start) = (S::splat(0.0), terms.start);
@@ -168,7 +169,7 @@ impl Terms {
             let groups = Groups {
                 slots: self.slots[start..end].as_chunks().0,
                 values: self.values[start..end].as_chunks().0,
-                // Past the last row these are old slots, which do no harm.
+                // Beyond the last row these are stale slots, which are harmless to prefetch.
                 ahead: self.slots[start + WEIGHTS_AHEAD..end + WEIGHTS_AHEAD].as_chunks().0,
             };
             sum = sum.add(S::weighted_sum(rows, groups));
@@ -179,10 +180,11 @@ impl Terms {
         }
     }
 
-    /// `W += change · x` for terms from [`Self::copy_present`], rounded at random. See [`Simd::add_rounded_to`] for `gate`.
+    /// Performs `W += change · x`, rounded at random, for terms that came from
+    /// [`Self::copy_present`]. See [`Simd::add_rounded_to`] for `gate`.
     ///
-    /// All classes share a draw, so classes with equal changes keep equal weights, which makes the
-    /// block's bytes fewer.
+    /// All classes share one random draw, so classes with equal changes keep equal weights. That
+    /// makes the stored block smaller.
     #[inline(always)]
     pub fn add_to<S: Simd>(&self, weights: &mut WeightTable, change: S, gate: i16, mut draw: u32) {
         let (rows, changed) = weights.rows_and_changed_mut();

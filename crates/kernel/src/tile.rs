@@ -1,21 +1,22 @@
 //! The hot loop: one example block against one class block.
 //!
 //! Screening chooses some rows, each with a probability `π`. For each chosen row `x` in turn, with
-//! scores `s = W·x + c`, the wrong classes' `exp(s) / (Z·π)` go into the row's mass. The gradient `g`
-//! has one entry for each class of the block, which [`crate::gradient`] defines, and the update is
+//! scores `s = W·x + c`, the wrong classes' `exp(s) / (Z·π)` go into the row's mass. The gradient
+//! `g` has one entry for each class of the block, which [`crate::gradient`] defines, and the update
+//! is
 //!
 //! ```text
 //! c −= intercept_step · g         W −= step · (g + the neighbours' share of g) · x
 //! ```
 //!
-//! If the largest `|g|` is under `τ`, the update is made with probability `|g| / τ` and is scaled by
-//! `τ / |g|`. Weights are integers, so each change is rounded up or down at random. A weight of
+//! If the largest `|g|` is under `τ`, the update is made with probability `|g| / τ` and is scaled
+//! by `τ / |g|`. Weights are integers, so each change is rounded up or down at random. A weight of
 //! zero ignores changes under [`UpdateRule::least_first_change`].
 //!
-//! Most rows make no update. So the rows are first scored in *batches*, during which the weights stay
-//! still and the processor can work on several rows at once. That gives the mass of the rows of other
-//! blocks' classes, and shows which of them pass the draw. Those, and the block's own rows, are then
-//! scored again one by one, each with the weights that the one before has left.
+//! Most rows make no update. So the rows are first scored in *batches*, during which the weights
+//! stay still and the processor can work on several rows at once. That gives the mass of the rows
+//! of other blocks' classes, and shows which of them pass the draw. Those, and the block's own
+//! rows, are then scored again one by one, each with the weights that the one before has left.
 
 use std::ops::Range;
 
@@ -39,12 +40,13 @@ use crate::{
 const BATCH_ROWS: usize = 32;
 const BATCH_TERMS: usize = 4096;
 
-/// The non-zeros are prefetched for this many chosen rows at a time, as many rows before they are
-/// scored. The rows' heads are prefetched as many rows before that.
+/// The non-zeros of this many chosen rows are prefetched together, this many rows before they are
+/// scored. The rows' heads are prefetched the same distance before that.
 const PREFETCHED_ROWS: usize = 32;
 
-/// A screened row's mass in another block is rounded to a multiple of 2^−8, which is fine beside the
-/// noise of the draws. Most masses then become zero, and their rows' sums need not be touched.
+/// With screening, a row's mass in a block that lacks its true class is rounded to a multiple of
+/// 2^−8, which is small compared with the noise of the draws. Most masses then become zero, so
+/// their rows' sums need not be touched.
 const SCREENED_COARSE_BITS: u32 = 9;
 
 /// The intercept of a lane that has no class. Its `exp` is zero, so the lane has no mass.
@@ -55,11 +57,12 @@ pub const UNUSED_LANE: f32 = -1e30;
 pub struct UpdateRule {
     /// The intercepts' step, as a multiple of the weights' step.
     pub intercept_share: f32,
-    /// The step of a row of weight 1 is at most this over its `‖x‖²`.
+    /// The step of a row of weight 1 is at most this divided by the row's `‖x‖²`.
     pub step_cap: f32,
-    /// `τ` for rows whose true class is in another block.
+    /// The threshold `τ` below which updates are sampled, for rows whose true class is in another
+    /// block.
     pub sample_other_rows_below: f32,
-    /// `τ` for rows whose true class is in this block.
+    /// The same threshold for rows whose true class is in this block.
     pub sample_own_rows_below: f32,
     /// A weight of zero stays zero unless a row changes it by at least this much.
     pub least_first_change: f32,
@@ -73,18 +76,18 @@ pub struct UpdateRule {
     pub least_unit: f64,
 }
 
-/// Counts of what a tile did. "Other" rows are those whose true class is in another block.
+/// Counts the work that a tile did. *Other* rows are those whose true class is in another block.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Work {
-    /// Lookups in the inverted index.
+    /// The number of lookups in the inverted index.
     pub lists: u64,
-    /// Terms added to hints.
+    /// The number of terms that were added to hints.
     pub list_entries: u64,
-    /// Other rows that were scored.
+    /// The number of other rows that were scored.
     pub other_rows: u64,
-    /// The non-zeros of those rows, if they were screened.
+    /// The number of non-zeros in those rows. It is counted only with screening.
     pub other_nonzeros: u64,
-    /// Rows that changed the weights.
+    /// The number of rows that changed the weights.
     pub updates: u64,
 }
 
@@ -102,13 +105,14 @@ impl std::ops::AddAssign for Work {
 pub struct Scratch {
     screen: Screen,
     chosen: Vec<Choice>,
-    /// The terms of a batch, and those of one of its rows that have weights.
+    /// The terms of the current batch of rows.
     batch: Terms,
+    /// The terms of the row that is being trained, without the features that have no weights.
     present: Terms,
 }
 
 impl Scratch {
-    /// About how much memory it takes, unless rows have many thousands of non-zeros.
+    /// The approximate memory that a `Scratch` takes, unless rows have many thousands of non-zeros.
     pub const MEMORY_BYTES: u64 = 1 << 20;
 }
 
@@ -130,20 +134,23 @@ pub struct BlockClasses {
     pub index: u32,
     /// How many classes the block has. The lanes after them are unused.
     pub count: usize,
-    /// By lane, what is taken off the class's score when it is the true class.
+    /// For each lane, the margin that is subtracted from the class's score when it is the true
+    /// class.
     pub margins: [f32; LANES],
-    /// By lane, the least probability with which a row of the class adds a feature to the block.
+    /// For each lane, the least probability with which a row of that class adds a new feature to
+    /// the block.
     pub admission: [f32; LANES],
 }
 
 /// What an epoch does with the rows that are held out to fit the [`crate::Calibration`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum HeldOutRows {
-    /// They are scored as other rows are, and change no weights.
+    /// Held-out rows are scored as other rows are, but change no weights.
     Scored,
-    /// The same, but they are scored in more class blocks, because they give the final calibration.
+    /// Held-out rows change no weights, and are scored in more class blocks than usual, because
+    /// this epoch gives the final calibration.
     Measured,
-    /// They change the weights as other rows do.
+    /// Held-out rows change the weights as other rows do.
     Trained,
 }
 
@@ -169,17 +176,18 @@ pub struct Tile<'a> {
     pub step: f32,
     /// What is done with the rows that are marked as held out.
     pub held_out_rows: HeldOutRows,
-    /// The seed of this tile's other draws.
+    /// The seed of the draws that sample updates and round results.
     pub key: u64,
-    /// Where the draws that choose rows start.
+    /// The start of the sequence of draws that chooses the rows to score.
     pub first_draw: u32,
-    /// Working memory.
+    /// The calling thread's working memory.
     pub scratch: &'a mut Scratch,
     /// The tile appends the mass that it finds to this.
     pub mass: &'a mut Vec<Mass>,
 }
 
-/// What scoring a row in a batch found. Its masses mean nothing for a row of the block's own classes.
+/// The result of scoring one row in a batch. The masses are not used if the row's true class is in
+/// this block.
 #[derive(Clone, Copy, Default)]
 struct Scored {
     /// The sum of `exp(s) / Z` over the block's classes.
@@ -263,7 +271,8 @@ impl Tile<'_> {
     /// Prefetches the heads of some chosen rows from `first` on, and the non-zeros of those before.
     ///
     /// A prefetch that has to translate its address holds up the instructions after it. In a short
-    /// loop the processor translates several at once, which it could not do between rows' arithmetic.
+    /// loop the processor translates several at once, which it could not do between rows'
+    /// arithmetic.
     #[inline(always)]
     fn prefetch_rows(&self, rows: &Rows, chosen: &[Choice], first: usize) {
         let from = |first: usize| chosen.iter().skip(first).take(PREFETCHED_ROWS);
@@ -312,8 +321,8 @@ impl Tile<'_> {
         count
     }
 
-    /// Records the masses of a batch's other rows. Returns a mask with a bit for each row that needs
-    /// [`Self::train_row`]. `boosts` has `1/π` for each bucket.
+    /// Records the masses of a batch's other rows. Returns a mask with a bit for each row that
+    /// needs [`Self::train_row`]. `boosts` has `1/π` for each bucket.
     #[inline(always)]
     fn record_batch(
         &mut self,
@@ -358,8 +367,8 @@ impl Tile<'_> {
         uniform_pair(self.key.wrapping_add(row as u64))
     }
 
-    /// Scores one row with the newest weights, and perhaps learns from it. `terms` is its place in the
-    /// batch, and `boost` is `1/π`.
+    /// Scores one row with the newest weights, and perhaps learns from it. `terms` is its place in
+    /// the batch, and `boost` is `1/π`.
     #[inline(always)]
     fn train_row<S: Simd>(
         &mut self,
@@ -468,7 +477,8 @@ impl Tile<'_> {
     }
 }
 
-/// A mass times `1/π`. One lucky draw must not multiply a row's `Z`, so the boost stops at a mass of 1.
+/// Returns a mass times `1/π`. The result is not raised above 1, so that one lucky draw cannot
+/// multiply a row's `Z`.
 #[inline(always)]
 fn boosted(mass: f32, boost: f32) -> f32 {
     Vector::min(mass * boost, if mass > 1.0 { mass } else { 1.0 })

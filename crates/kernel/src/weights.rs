@@ -9,7 +9,8 @@ use crate::{
     slots::{FullSlots, Slots, SparseSlots},
 };
 
-/// When a weight passes this, all are halved, which leaves room for the next tile's updates.
+/// When any weight exceeds this, all weights are halved, which leaves room for the next tile's
+/// updates.
 const LARGEST_SAFE_WEIGHT: i16 = 1 << 14;
 
 /// The rows that have changed are listed for this many slots at a time.
@@ -41,8 +42,8 @@ impl WeightRow {
 
 /// The rows of weights of the features that one class block uses.
 ///
-/// A *sparse* table has rows only for the features that have been added to it, and a *full* table has
-/// a row for every feature. They differ only in how a feature's row is found.
+/// A *sparse* table has rows only for the features that have been added to it, and a *full* table
+/// has a row for every feature. They differ only in how a feature's row is found.
 pub struct WeightTable {
     /// The value of a weight of 1 in a [`WeightRow`]. The L2 penalty shrinks this, not the rows.
     pub unit: f64,
@@ -56,7 +57,8 @@ pub struct WeightTable {
     /// The largest magnitude in the rows that were inserted since [`Self::prepare`] last ran.
     largest_new_weight: i16,
     max_features: usize,
-    /// The peaks of later features are kept at zero, so that screening passes over them.
+    /// Features with this number or a higher one have their peaks kept at zero, so that screening
+    /// ignores them.
     hinted_features: u32,
 }
 
@@ -86,8 +88,8 @@ impl WeightTable {
         }
     }
 
-    /// The most memory that [`Self::sparse`] can come to use. [`Self::full`] uses less than a sparse
-    /// table with room for all the features.
+    /// The most memory that [`Self::sparse`] can come to use. [`Self::full`] uses less than a
+    /// sparse table with room for all the features.
     pub fn memory_bytes(capacity: u32) -> u64 {
         SparseSlots::memory_bytes(capacity) + (u64::from(capacity) + 64) * 69
     }
@@ -166,7 +168,8 @@ impl WeightTable {
         (slot != 0).then(|| self.row_in_slot_mut(slot))
     }
 
-    /// Each feature with its row, in feature order. A full table leaves out rows that were never written.
+    /// Each feature with its row, in feature order. A full table leaves out rows that were never
+    /// written.
     pub fn iter(&self) -> impl Iterator<Item = (u32, &WeightRow)> {
         let slots = match &self.slots {
             Slots::Sparse(slots) => slots.in_order(),
@@ -268,7 +271,8 @@ impl WeightTable {
         cast_slice(&self.rows)
     }
 
-    /// By slot of a sparse table, the largest weights (`sign` 0) or the negated smallest (`sign` 1).
+    /// For each slot of a sparse table, the largest weight if `sign` is 0, or the negated smallest
+    /// if it is 1.
     #[inline(always)]
     pub(crate) fn peaks(&self, sign: usize) -> &[[i16; LANES]] {
         &self.peaks[sign][..self.slots.len().div_ceil(LANES)]

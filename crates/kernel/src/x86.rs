@@ -26,7 +26,7 @@ pub(crate) fn run_avx512<R: Routine>(routine: R) -> R::Output {
     routine.run::<[Avx512; 2]>()
 }
 
-/// Uses only SSE2, which every x86-64 processor has.
+/// Implements [`super::nonzero_lanes`] with SSE2, which every x86-64 processor has.
 #[inline(always)]
 pub(crate) fn nonzero_lanes(values: &[i16; LANES]) -> u32 {
     let [a, b, c, d]: [__m128i; 4] = must_cast(*values);
@@ -38,7 +38,7 @@ pub(crate) fn nonzero_lanes(values: &[i16; LANES]) -> u32 {
     }
 }
 
-/// Uses only SSE2. Compilers do not find these instructions by themselves.
+/// Implements [`super::peaks`] with SSE2. Compilers do not find these instructions by themselves.
 #[inline(always)]
 pub(crate) fn peaks(values: &[i16; LANES]) -> [i16; 2] {
     let [a, b, c, d]: &[[i16; 8]; 4] = must_cast_ref(values);
@@ -48,7 +48,8 @@ pub(crate) fn peaks(values: &[i16; LANES]) -> [i16; 2] {
         let zero = _mm_setzero_si128();
         let up = _mm_max_epi16(_mm_max_epi16(a, b), _mm_max_epi16(c, d));
         let down = _mm_subs_epi16(zero, _mm_min_epi16(_mm_min_epi16(a, b), _mm_min_epi16(c, d)));
-        // From here on, even lanes are candidates for the first result and odd lanes for the second.
+        // From here on, even lanes are candidates for the first result and odd lanes for the
+        // second.
         let both = _mm_max_epi16(_mm_unpacklo_epi16(up, down), _mm_unpackhi_epi16(up, down));
         let both = _mm_max_epi16(both, _mm_srli_si128::<8>(both));
         let both = _mm_max_epi16(both, _mm_srli_si128::<4>(both));
@@ -192,7 +193,8 @@ impl Simd for [Avx2; 4] {
     }
 }
 
-/// By lane, the lower and the upper half of a mask of that lane and those before it.
+/// For each lane, the lower and the upper half of a mask that has that lane and all lanes before
+/// it.
 const UP_TO_LANE: [[u16; LANES]; 2] = {
     let (mut halves, mut lane) = ([[0; LANES]; 2], 0);
     while lane < LANES {
@@ -280,7 +282,8 @@ impl Simd for [Avx512; 2] {
             starts
         }
         fn fill_runs(starts: u32, weights: &[i16; LANES]) -> WeightRow {
-            // Each lane counts the starts up to its own, in the lower and in the upper half of the mask.
+            // Each lane counts the starts up to its own, in the lower and in the upper half of the
+            // mask.
             let [low, high] = UP_TO_LANE;
             let low = _mm512_and_si512(_mm512_set1_epi16(starts as i16), must_cast(low));
             let high = _mm512_and_si512(_mm512_set1_epi16((starts >> 16) as i16), must_cast(high));

@@ -1,4 +1,5 @@
-//! Balanced spherical 2-means, applied again to each half until groups of four are left.
+//! Orders the classes by balanced spherical 2-means clustering, which is applied again to each half
+//! until groups of four are left.
 //!
 //! Every sum is made in one fixed order, so the result is the same on any machine.
 
@@ -15,7 +16,7 @@ const SETTLED_ONE_IN: usize = 64;
 /// The smallest group whose classes share updates. The order within it does not matter.
 const SMALLEST_GROUP: usize = 4;
 
-/// Halves of fewer classes than this are not worth a thread each.
+/// The two halves of a group are ordered on separate threads if it has at least this many classes.
 const PARALLEL_FROM: usize = 256;
 
 /// A split of at least this many classes shares its own work among the threads. There are too few
@@ -33,13 +34,14 @@ pub(super) fn order(profiles: Vec<&mut [Entry]>, features: u32, parallel: bool) 
 /// A class in the group that is being split.
 struct Member<'a> {
     class: u32,
-    /// The features that it shares with others of the group, in the group's own numbers.
+    /// The features that the class shares with others of the group, numbered within the group.
     profile: &'a mut [Entry],
-    /// The centroid that its profile is counted in: 0 for the left, 1 for the right.
+    /// The centroid that the profile is counted in: 0 for the left, 1 for the right.
     side: usize,
 }
 
-/// The members' feature numbers are below `features`.
+/// Puts a group of classes in order, recursively. The members' feature numbers are below
+/// `features`.
 fn order_group(members: &mut [Member], features: usize, seed: u64, parallel: bool) {
     if members.len() <= SMALLEST_GROUP {
         return;
@@ -101,8 +103,9 @@ fn keep_shared_features(members: &mut [Member], features: usize) -> usize {
     all_shared as usize
 }
 
-/// Moves the `left` members that are most alike to the front. The members come and stay in the order
-/// of their classes on each side, so that profiles are read in the order in which they are stored.
+/// Splits a group in two, and moves the `left` members of the left side to the front. On each side
+/// the members stay in the order of their classes, so that profiles are read in the order in which
+/// they are stored.
 fn split(members: &mut [Member], left: usize, mut centroids: Centroids, seed: u64, parallel: bool) {
     let count = members.len() as u64;
     let first = mix(seed) % count;
@@ -131,7 +134,8 @@ fn split(members: &mut [Member], left: usize, mut centroids: Centroids, seed: u6
     members.sort_by_key(|member| member.side);
 }
 
-/// Each member's side, if the `left` that lean most to the left centroid go there.
+/// Assigns each member to a side. The `left` members that are relatively closest to the left
+/// centroid go to the left.
 fn choose_sides(
     members: &[Member],
     left: usize,
@@ -156,7 +160,7 @@ fn choose_sides(
 
 /// The sums of the profiles on the left side and on the right side.
 struct Centroids {
-    /// By feature, and then by side.
+    /// For each feature, its sum on each side.
     sums: Vec<[f32; 2]>,
     squared_lengths: [f64; 2],
 }
@@ -182,7 +186,7 @@ impl Centroids {
         self.squared_lengths[side] += f64::from(change);
     }
 
-    /// By side, the factor that gives its centroid a length of 1.
+    /// For each side, the factor that gives its centroid a length of 1.
     fn scales(&self) -> [f32; 2] {
         self.squared_lengths.map(|squared| (1.0 / squared.max(1e-9).sqrt()) as f32)
     }

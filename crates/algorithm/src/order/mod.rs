@@ -24,13 +24,14 @@ use crate::{DataStats, ExampleBlock, RECIPE, config::STORED_RECIPE};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClassOrder {
     classes: Vec<u32>,
-    /// By class, an estimate of the non-zeros in all its rows.
+    /// For each class, an estimate of the number of non-zeros in all its rows.
     nonzeros: Vec<u64>,
 }
 
 impl ClassOrder {
-    /// `profiles` has the result of [`Sampler::profiles`] for each range, in order. If `parallel` is
-    /// set, the current rayon pool is used. The order is the same either way.
+    /// Orders the classes. `profiles` has the result of [`Sampler::profiles`] for each range, in
+    /// order. If `parallel` is set, the current rayon pool is used. The order is the same either
+    /// way.
     pub fn from_profiles(
         stats: &DataStats,
         profiles: impl IntoIterator<Item = impl DerefMut<Target = [u8]>>,

@@ -1,4 +1,4 @@
-//! From a sample of each class's rows to its profile.
+//! Samples the rows of each class, and sums the sample into the class's profile.
 //!
 //! All sums here are of integers, so the order in which sections arrive does not matter.
 
@@ -23,7 +23,8 @@ const MOST_FEATURES_OF_A_CLASS: u32 = 128;
 /// A range of classes has about this many sampled non-zeros.
 const RANGE_NONZEROS: u64 = 1 << 18;
 
-/// The sum of one feature over a class's sampled rows, in a hash table that has just doubled.
+/// The memory for one feature's sum over a class's sampled rows, in a hash table that has just
+/// doubled.
 const SUM_BYTES: u64 = 32;
 
 /// A row or a profile is scaled to this length before its values are rounded to integers.
@@ -45,6 +46,7 @@ pub(super) fn unpack(&[a, b, c, d, e, f]: &Entry) -> (u32, f32) {
     (u32::from_le_bytes([a, b, c, d]), f32::from(i16::from_le_bytes([e, f])) * (1.0 / LENGTH))
 }
 
+/// One sampled row, or one profile.
 struct Record<'a> {
     class: u32,
     nonzeros: u64,
@@ -91,7 +93,7 @@ impl<'a> Record<'a> {
 ///
 /// The classes are cut into consecutive *ranges*, each of which one task can handle.
 pub struct Sampler {
-    /// By class, how many rows it has.
+    /// The number of rows in each class.
     class_rows: Vec<u64>,
     /// The expected number of sampled rows of a class that has more than this.
     rows_wanted: u64,
@@ -160,13 +162,15 @@ impl Sampler {
         rows * (RECORD_HEADER_BYTES as u64 + self.mean_nonzeros * ENTRY_BYTES as u64)
     }
 
-    /// About how much memory [`Self::profiles`] takes with its sections, if rows are of even length.
+    /// About how much memory [`Self::profiles`] takes with its sections, if rows are of even
+    /// length.
     pub fn profile_memory_bytes(&self) -> u64 {
         let sections = self.sample_bytes().div_ceil(self.ranges().into());
         4 * sections + SUM_BYTES * self.rows_wanted * self.mean_nonzeros + (1 << 20)
     }
 
-    /// The most memory that [`super::ClassOrder::from_profiles`] takes on one thread, with its inputs.
+    /// The most memory that [`super::ClassOrder::from_profiles`] takes on one thread, with its
+    /// inputs.
     pub fn order_memory_bytes(&self) -> u64 {
         let features = |rows: &u64| (rows * self.mean_nonzeros).min(self.features_kept as u64);
         let entries: u64 = self.class_rows.iter().map(features).sum();
@@ -241,18 +245,19 @@ impl Sampler {
     }
 }
 
-/// The memory to order classes whose profiles have so many entries in all. That is the profiles
-/// themselves, three bits for each feature, and two sums for each feature that two profiles share.
+/// The memory needed to order classes whose profiles have `entries` entries in total. That is the
+/// profiles themselves, three bits for each feature, and two sums for each feature that two
+/// profiles share.
 fn order_memory_bytes(entries: u64, classes: u64, features: u64) -> u64 {
     ENTRY_BYTES as u64 * entries + 128 * classes + features * 3 / 8 + 8 * features.min(entries / 2)
 }
 
-/// The profiles of the first so many classes. They stay in the bytes that they came in.
+/// The profiles of all classes so far, which borrow the bytes that they were read from.
 #[derive(Default)]
 pub(super) struct Profiles<'a> {
-    /// By class, an estimate of the non-zeros in all its rows.
+    /// For each class, an estimate of the number of non-zeros in all its rows.
     pub nonzeros: Vec<u64>,
-    /// By class.
+    /// For each class, the entries of its profile.
     pub entries: Vec<&'a mut [Entry]>,
 }
 

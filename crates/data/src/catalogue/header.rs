@@ -22,46 +22,50 @@ pub(super) const MARK: &[u8] = b"rotamax catalogue ";
 pub(super) const VERSION: FormatVersion =
     FormatVersion::new("the catalogue of labels and features", 3);
 
-/// A page has this many features, unless that would make more than [`MOST_PAGES`].
+/// A page has this many features, unless that would make more than [`MOST_PAGES`] pages.
 const PAGE_FEATURES: u32 = 1 << 16;
 const MOST_PAGES: u32 = 256;
 
-/// The memory that a feature takes beside its name: where the name starts, its key and its run.
+/// The memory that a feature takes in addition to its name, for the name's offset, its key and its
+/// run.
 const FEATURE_BYTES: usize = 8 + 8 + 4;
-/// The same for a label, or for the name of a matrix's column.
+/// The memory that a label, or the name of a matrix's column, takes in addition to its text.
 const LABEL_BYTES: usize = 128;
 
-/// All of a catalogue but the names of its features.
+/// Everything in a catalogue except the names of its features.
 #[derive(Clone, Debug)]
 pub struct CatalogueHeader {
     pub(crate) options: ReadOptions,
-    /// By index, if the rows came from a matrix whose columns have names.
+    /// The name of each index, if the rows came from a matrix whose columns have names.
     pub(crate) index_names: Names,
     pub(crate) contents: Contents,
 }
 
-/// All that is decided by the rows, whatever files they came in.
+/// The part of a header that depends only on the rows, and not on the files that they came in.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Contents {
     pub stats: DataStats,
     pub labels: Vec<String>,
-    /// Absent if the features are numbered.
+    /// How text and tables become features. It is `None` for numbered features.
     pub groups: Option<FeatureGroups>,
-    /// Every feature, in order. Common features come first, so that the weights which most rows
-    /// touch lie together.
+    /// Describes every feature, in order. Common features come first, so that the weights which
+    /// most rows touch lie together.
     pub runs: Vec<FeatureRun>,
     pub term_counts: TermCounts,
 }
 
-/// Features with consecutive numbers that are in one group and in equally many rows.
+/// Features with consecutive numbers that are in the same group and in equally many rows.
+/// Describing them together keeps the header small.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct FeatureRun {
+    /// The number of features in the run.
     pub features: u32,
-    /// It is 0 for numbered features.
+    /// The features' group, which is 0 for numbered features.
     pub group: u16,
-    /// For the bins of a number column it is an estimate. Version 1 did not record it, and has 0.
+    /// The number of rows that have each feature. For the bins of a number column it is an
+    /// estimate. Version 1 did not record it, and has 0.
     pub rows: u64,
-    /// See [`FeatureGroups::term_factor`].
+    /// The features' [`FeatureGroups::term_factor`].
     pub factor: f32,
 }
 
@@ -69,8 +73,8 @@ pub(crate) struct FeatureRun {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct TermCounts {
     pub distinct: u64,
-    /// By group: how many times a row had one of its terms, and how many of those times the term
-    /// would have been unknown to a model that was trained on all the other rows.
+    /// For each group, how many times a row had one of its terms, and how many of those times the
+    /// term would have been unknown to a model that was trained on all the other rows.
     pub occurrences: BTreeMap<u16, (u64, u64)>,
 }
 
@@ -132,7 +136,8 @@ impl CatalogueHeader {
         self.contents.groups.is_some()
     }
 
-    /// The key of the feature that has this name, and is at this offset in the run with this number.
+    /// The key of the feature that has this name, and is at this offset in the run with this
+    /// number.
     pub(super) fn key_of(&self, run: usize, offset: u32, name: &[u8]) -> u64 {
         let group = self.contents.runs[run].group;
         match &self.contents.groups {
@@ -147,7 +152,7 @@ impl CatalogueHeader {
         &self.contents.stats
     }
 
-    /// The memory of the whole catalogue, but for its pages.
+    /// The memory that the whole catalogue takes, except for its pages.
     pub(crate) fn memory_bytes(&self) -> usize {
         let Contents { stats, labels, runs, .. } = &self.contents;
         let names = labels.iter().map(|label| &**label).chain(self.index_names.iter());
@@ -280,7 +285,7 @@ impl PageReader {
     }
 }
 
-/// Appends a name, after its length, as a page has it.
+/// Appends a name to a page, preceded by its length.
 pub(crate) fn write_name(page: &mut Vec<u8>, name: &[u8]) {
     let mut length = name.len();
     while length >= 0x80 {

@@ -2,7 +2,8 @@
 //!
 //! Features that were made from text or a table are matched by column and term. Numbered features
 //! are matched by name if both models have names, and otherwise by index. A vectoriser that is
-//! fitted again gives the same indices new meanings, so indices are checked before they are trusted.
+//! fitted again gives the same indices new meanings, so indices are checked before they are
+//! trusted.
 
 use std::{borrow::Borrow, hash::BuildHasher};
 
@@ -16,15 +17,18 @@ use super::{
     header::{PageReader, damaged, index_named},
 };
 
-/// Stands for a feature of the parent that the child does not have.
+/// Stands for a feature of the parent model that the new data does not have.
 pub const NO_MATCH: u32 = u32::MAX;
 
-/// A feature is evidence only if the other data set should have it in at least this many rows.
+/// When two numberings are compared, a feature counts only if both data sets should have it in at
+/// least this many rows.
 const LEAST_EXPECTED_ROWS: f64 = 8.0;
-/// It has moved if it is this many times rarer there than expected.
+/// A feature has *moved* if its index is this many times rarer in the other data set than expected.
 const MOVED_RATIO: f64 = 4.0;
+/// With fewer features that count than this, two numberings are assumed to agree.
 const FEWEST_SHARED_TERMS: usize = 10;
-/// The indices differ in meaning if the features that moved hold this share of the evidence.
+/// Two numberings differ if the features that moved have more than this share of the non-zeros that
+/// count.
 const MOVED_SHARE: f64 = 1.0 / 3.0;
 
 /// Turns the indices of rows that were made for one model into those of another.
@@ -32,7 +36,8 @@ const MOVED_SHARE: f64 = 1.0 / 3.0;
 pub struct Renumbering(HashMap<u64, u64>);
 
 impl Renumbering {
-    /// An index that the other model lacks becomes one that no named model can have.
+    /// Rewrites a row's indices. An index whose name the target model lacks becomes `u64::MAX`,
+    /// which matches no feature.
     pub(crate) fn apply(&self, keys: &mut [u64]) {
         keys.iter_mut().for_each(|key| *key = self.0.get(key).copied().unwrap_or(u64::MAX));
     }
@@ -48,13 +53,14 @@ pub struct FeatureMatcher<H> {
     parent: H,
     child_pages: PageReader,
     parent_pages: PageReader,
-    /// By the child's feature.
+    /// The key of each of the child's features.
     child_keys: Vec<u64>,
     /// The child's features, by the hashes of their keys.
     child_features: HashTable<u32>,
-    /// The child's indices, by the hashes of their names. It is empty unless they are to be matched so.
+    /// The child's indices, by the hashes of their names. It is empty unless features are matched
+    /// by name.
     child_indices: HashTable<u32>,
-    /// By the parent's feature: the child's feature, or [`NO_MATCH`].
+    /// For each of the parent's features, the child's feature or [`NO_MATCH`].
     matches: Vec<u32>,
 }
 
@@ -63,15 +69,17 @@ fn hash(value: impl std::hash::Hash) -> u64 {
 }
 
 impl FeatureMatcher<CatalogueHeader> {
-    /// The most memory that it takes for data of these shapes, without the headers or a page.
+    /// An upper bound on the memory that a matcher takes for data of these shapes, without the
+    /// headers or a page.
     pub fn most_memory_bytes(child: Shape, parent: Shape) -> u64 {
-        // A key, and up to 16/7 slots of 5 bytes in the hash table.
+        // Each of the child's features has a key, and up to 16/7 slots of 5 bytes in the hash
+        // table.
         (8 + 12) * u64::from(child.features) + 4 * u64::from(parent.features)
     }
 }
 
 impl<H: Borrow<CatalogueHeader>> FeatureMatcher<H> {
-    /// For the catalogues that have these headers.
+    /// Starts to match the catalogues that have these headers.
     pub fn new(child: H, parent: H) -> Self {
         let (names, parent_names) = (&child.borrow().index_names, &parent.borrow().index_names);
         let by_name = parent_names.len() > 0 && !child.borrow().options.same_indices;
@@ -105,7 +113,7 @@ impl<H: Borrow<CatalogueHeader>> FeatureMatcher<H> {
         })
     }
 
-    /// The same for the parent, once the child has no pages left.
+    /// Takes the next of the parent's pages. All of the child's pages must have been added.
     pub fn add_parent_page(&mut self, page: &[u8]) -> Result<()> {
         let (child, parent) = (self.child.borrow(), self.parent.borrow());
         let feature_of = |key: u64| {
@@ -139,7 +147,7 @@ impl<H: Borrow<CatalogueHeader>> FeatureMatcher<H> {
         })
     }
 
-    /// By the parent's feature: the child's feature, or [`NO_MATCH`].
+    /// Returns, for each of the parent's features, the child's feature or [`NO_MATCH`].
     ///
     /// It fails if none matches, or if the two evidently number their features differently.
     pub fn finish(self) -> Result<Vec<u32>> {
@@ -165,7 +173,8 @@ impl<H: Borrow<CatalogueHeader>> FeatureMatcher<H> {
 }
 
 impl Catalogue {
-    /// The features that a warm start takes from `parent`: see [`FeatureMatcher::finish`].
+    /// Finds the features that a warm start takes from `parent`. See [`FeatureMatcher::finish`] for
+    /// the result.
     pub fn match_features(&self, parent: &Self) -> Result<Vec<u32>> {
         let mut matcher = FeatureMatcher::new(&self.header, &parent.header);
         matcher.add_child_page(&self.pages)?;
@@ -173,8 +182,8 @@ impl Catalogue {
         matcher.finish()
     }
 
-    /// What must be done to rows that are numbered for `other` before this model can score them.
-    /// It is `None` if they can be scored as they are.
+    /// Returns the renumbering that rows which were made for the model `other` need before this
+    /// model can score them, or `None` if they can be scored as they are.
     ///
     /// It fails if the numbering evidently differs and there are no names to match features by.
     pub fn renumbering_from(&self, other: &Self) -> Result<Option<Renumbering>> {
@@ -199,7 +208,8 @@ fn check_numbering(new: &CatalogueHeader, old: &CatalogueHeader, matches: &[u32]
         inverse[feature as usize] = old_feature;
     }
     let (new, old) = (Frequencies::of(new), Frequencies::of(old));
-    // New classes bring new features, which moves features one way only.
+    // New classes bring new features, which makes features move in one direction only. So the
+    // smaller share counts.
     let moved = new.moved_share(&old, &inverse).min(old.moved_share(&new, matches));
     if moved <= MOVED_SHARE {
         return Ok(());
@@ -216,7 +226,7 @@ fn check_numbering(new: &CatalogueHeader, old: &CatalogueHeader, matches: &[u32]
 /// How common each feature of one data set is.
 struct Frequencies<'a> {
     header: &'a CatalogueHeader,
-    /// For each of the header's runs, the feature that follows it.
+    /// For each of the header's runs, the number of the first feature after it.
     run_ends: Vec<u32>,
     rows: f64,
 }
@@ -231,7 +241,8 @@ impl<'a> Frequencies<'a> {
     }
 
     /// The share of the rows that have the feature. A catalogue of version 1 has its features in
-    /// order of frequency, but no counts. It is taken to have those of `or_else`, rank for rank.
+    /// order of frequency, but no counts. It is assumed to have the shares of `or_else`, rank for
+    /// rank.
     fn share(&self, feature: u32, or_else: &Self) -> f64 {
         let counted = |of: &Self| {
             let run =
@@ -241,8 +252,8 @@ impl<'a> Frequencies<'a> {
         counted(self).or_else(|| counted(or_else)).unwrap_or(0.0)
     }
 
-    /// Of the non-zeros of this data set's common features, the share whose index is rare in
-    /// `other`. For each feature here, `matches` has the one there with the same index.
+    /// Returns the share of the non-zeros of this data set's common features whose index is rare in
+    /// `other`. For each feature here, `matches` has the feature of `other` with the same index.
     fn moved_share(&self, other: &Self, matches: &[u32]) -> f64 {
         let most_rows_if_dropped = other.header.options.min_count.unwrap_or(1).saturating_sub(1);
         let (mut shared_terms, mut all, mut moved) = (0, 0.0, 0.0);

@@ -1,4 +1,5 @@
-//! The numbering of a data set's labels and features, which a model keeps.
+//! The catalogue, which numbers a data set's labels and features. A model keeps it, to encode the
+//! rows that it scores.
 
 mod header;
 mod matching;
@@ -36,19 +37,19 @@ use crate::{
 #[derive(Clone, Debug)]
 pub struct Catalogue {
     header: CatalogueHeader,
-    /// The [`Pages`], end to end.
+    /// The names of the features, as the [`Pages`] have them, end to end.
     pages: Vec<u8>,
-    /// By feature, where its name starts in `pages`, and lastly where they end.
+    /// For each feature, where its name starts in `pages`. The last entry is where the names end.
     name_starts: Vec<usize>,
-    /// By feature.
+    /// The key of each feature.
     keys: Vec<u64>,
-    /// By feature, its place among the header's runs.
+    /// For each feature, the index of its [`FeatureRun`] in the header.
     run_of: Vec<u32>,
     featuriser: Featuriser,
     class_by_label: HashMap<LabelKey, u32>,
-    /// Training never needs it, so it is built on demand.
+    /// Finds a feature by its key. Training never needs this, so it is built on first use.
     feature_by_key: OnceLock<KeyMap>,
-    /// Built when a name is first looked up.
+    /// Finds a matrix's column by its name. It is built on first use.
     index_by_name: OnceLock<NameIndex>,
 }
 
@@ -85,7 +86,7 @@ impl Catalogue {
         Ok(Self { pages, name_starts, keys, run_of, ..Self::without_pages(header) })
     }
 
-    /// It can read rows and find their classes, but it knows none of their keys.
+    /// Makes a catalogue that can read rows and find their classes, but knows none of the features.
     fn without_pages(header: CatalogueHeader) -> Self {
         let (pages, name_starts, keys, run_of, feature_by_key, index_by_name) = Default::default();
         let (class_by_label, featuriser) =
@@ -113,7 +114,7 @@ impl Catalogue {
         [self.header.to_bytes()].into_iter().chain(self.each_page().map(<[u8]>::to_vec)).collect()
     }
 
-    /// All of it but the names of its features.
+    /// The header, which is everything but the names of the features.
     pub fn header(&self) -> &CatalogueHeader {
         &self.header
     }
@@ -132,15 +133,15 @@ impl Catalogue {
         Self::new(header, pages)
     }
 
-    /// Leaves out the read options and the names of indices, so that the same rows in another
-    /// format have the same digest.
+    /// The catalogue's part of a [`data_hash`]. It leaves out the read options and the names of a
+    /// matrix's columns, so that the same rows in another format have the same digest.
     pub fn digest(&self) -> Digest {
         catalogue_digest(self.header.digest(), self.each_page().map(Digest::of))
     }
 
     /// The catalogue's part of a model's fingerprint. It covers all that [`digest`](Self::digest)
-    /// does, which is the labels and all that gives a feature its value. It also covers the names by
-    /// which a row's cells are found: those of a table's columns, or of a matrix's.
+    /// does, which is the labels and all that gives a feature its value. It also covers the names
+    /// by which a row's cells are found: those of a table's columns, or of a matrix's.
     pub fn prediction_digest(&self) -> Digest {
         catalogue_digest(self.header.prediction_digest(), self.each_page().map(Digest::of))
     }
@@ -169,7 +170,8 @@ impl Catalogue {
         &self.header.options
     }
 
-    /// By class: integers in numeric order, then other labels in byte order.
+    /// The label of each class. Labels that are integers come first, in numeric order, and the
+    /// others follow in byte order.
     pub fn labels(&self) -> &[String] {
         &self.header.contents.labels
     }
@@ -179,7 +181,8 @@ impl Catalogue {
         self.class_by_label.get(&label_key(label.as_ref())).copied()
     }
 
-    /// By feature number. Keys mean the same in every catalogue, so they match two models' features.
+    /// The key of each feature. Keys mean the same in every catalogue, so they can match two
+    /// models' features.
     pub fn feature_keys(&self) -> &[u64] {
         &self.keys
     }
@@ -208,22 +211,22 @@ impl Catalogue {
         self.header.contents.groups.as_ref()
     }
 
-    /// How many training rows have the feature. For a bin of a number column it is an estimate.
-    /// A catalogue of version 1 does not know.
+    /// The number of training rows that have the feature, or `None` for a catalogue of version 1,
+    /// which did not record it. For a bin of a number column it is an estimate.
     pub fn rows_with(&self, feature: u32) -> Option<u64> {
         Some(self.run(feature).rows).filter(|&rows| rows > 0)
     }
 
-    /// How many distinct terms or indices the training data had, with those that were dropped.
-    /// Catalogues before version 3 do not know.
+    /// The number of distinct terms in the training data, including those that were dropped. It is
+    /// `None` for catalogues before version 3.
     pub fn distinct_terms(&self) -> Option<u64> {
         Some(self.header.contents.term_counts.distinct).filter(|&terms| terms > 0)
     }
 
-    /// For each of the [`input_columns`](Self::input_columns), or once for numbered features, the
-    /// share of the keys in new rows that this model should not know, if those rows are like the
-    /// training rows. It is found by leaving out each training row in turn. Catalogues before
-    /// version 3 do not know.
+    /// The share of the terms in new rows that the model should not know, if those rows are like
+    /// the training rows. There is one share for each of the
+    /// [`input_columns`](Self::input_columns), or a single one for numbered features. It is a
+    /// leave-one-out estimate, and is `None` for catalogues before version 3.
     pub fn expected_unseen_shares(&self) -> Option<Vec<f64>> {
         self.distinct_terms()?;
         let share = |groups: std::ops::Range<usize>| {
@@ -297,8 +300,9 @@ impl Catalogue {
         })
     }
 
-    /// For text, each feature's inverse document frequency. For a category or a bin it is a factor
-    /// of up to 1, which is lower the more rows have the feature.
+    /// The fixed factor on each feature's value, or `None` for numbered features. For text it is
+    /// the inverse document frequency. For a category or a bin it is at most 1, and is lower the
+    /// more rows have the feature.
     pub fn idf(&self) -> Option<Vec<f32>> {
         let groups = self.groups()?;
         let of_feature = |(feature, &key): (u32, &u64)| {
@@ -313,7 +317,7 @@ impl Catalogue {
         Some((0..).zip(&self.keys).map(of_feature).collect())
     }
 
-    /// About how much memory it takes, until it is used for queries.
+    /// The approximate memory that the catalogue takes until it is used for queries.
     pub fn memory_bytes(&self) -> usize {
         self.header.memory_bytes() + self.pages.len()
     }
@@ -323,7 +327,8 @@ impl Catalogue {
         KeyMap::most_memory_bytes(self.shape().features.into())
     }
 
-    /// Fails only if a text model is given numbers, or the reverse.
+    /// Gives a row the numbers and the values that the model's weights apply to. It fails only if a
+    /// text model is given numbered features, or the reverse.
     pub fn encode(&self, row: &RawRow) -> Result<EncodedRow> {
         if row.is_text() != self.is_text() {
             let (model, row) =
@@ -356,7 +361,8 @@ impl Catalogue {
     }
 }
 
-/// Names a data set, given the digests of its catalogue and of its example blocks in order.
+/// The hash that identifies a data set, from the digests of its catalogue and of its example blocks
+/// in order.
 pub fn data_hash(catalogue: Digest, example_blocks: &[Digest]) -> Digest {
     let mut hasher = Hasher::default();
     hasher.update(b"rotamax data").update(&catalogue.0);

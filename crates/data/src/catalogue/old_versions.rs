@@ -73,8 +73,8 @@ struct Vocabulary2 {
     idf: Vec<f32>,
 }
 
-/// The header and the pages of a catalogue of version 1, which had no mark. That version stored
-/// options which it had ignored, and they are dropped here.
+/// Converts a catalogue of version 1, which had no mark at its start, and returns its header and
+/// its pages. That version stored options which it had ignored, and they are dropped here.
 pub(super) fn convert_version_1(bytes: &[u8]) -> Option<(CatalogueHeader, Vec<u8>)> {
     let ((old, contents), rest): ((Options1, OldContents<Vocabulary1>), _) =
         postcard::take_from_bytes(bytes).ok()?;
@@ -103,7 +103,7 @@ pub(super) fn convert_version_1(bytes: &[u8]) -> Option<(CatalogueHeader, Vec<u8
     convert(options, Names::default(), contents, &feature_rows, rest)
 }
 
-/// The same for version 2. `bytes` is what follows its mark and its version.
+/// Converts a catalogue of version 2. `bytes` is what follows its mark and its version.
 pub(super) fn convert_version_2(bytes: &[u8]) -> Option<(CatalogueHeader, Vec<u8>)> {
     let ((old, mut feature_rows, index_names, contents), rest): (
         (Options2, Vec<u32>, Names, OldContents<Vocabulary2>),
@@ -135,7 +135,8 @@ pub(super) fn convert_version_2(bytes: &[u8]) -> Option<(CatalogueHeader, Vec<u8
     convert(options, index_names, contents, &feature_rows, rest)
 }
 
-/// `rest` has the rescaled columns, which both versions wrote last, and only if there were any.
+/// Builds the header and the pages. `rest` has the rescaled columns, which both versions wrote
+/// last, and only if there were any.
 fn convert(
     options: ReadOptions,
     index_names: Names,

@@ -12,29 +12,30 @@ use crate::{
 
 /// The memory for each non-zero of a batch: its key and its value.
 const NONZERO_BYTES: usize = 12;
-/// The same for each distinct key. A hash table that is growing has up to 24/7 slots of 17 bytes for it.
+/// The memory for each distinct key of a batch. A hash table that is growing has up to 24/7 slots
+/// of 17 bytes for each.
 const KEY_BYTES: usize = 60;
-/// A text's keys can take many times its length. So that a batch is never far over its size, each read
-/// is of this small a part of the room that is left, or of [`LEAST_READ_BYTES`].
+/// A text's keys can take many times its length. So that a batch is never far over its size, each
+/// read fills only the room that is left divided by this, or [`LEAST_READ_BYTES`].
 const READ_SHARE: usize = 32;
 const LEAST_READ_BYTES: usize = 2 << 10;
 /// Stands for the feature of a key that is on none of the pages so far.
 const NOT_FOUND: u32 = u32::MAX;
 
-/// Encodes a batch of rows as [`Catalogue::encode`] would, except that it counts no unseen values. Its
-/// memory grows with the batch, and not with the number of the model's terms.
+/// Encodes a batch of rows as [`Catalogue::encode`] would, except that it counts no unseen values.
+/// Its memory grows with the batch, and not with the number of the model's terms.
 ///
 /// For each batch, call [`fill`](Self::fill), give it every page in order, and then call
 /// [`take_rows`](Self::take_rows).
 pub struct PagedEncoder {
-    /// It has no pages.
+    /// The model's catalogue without its pages.
     catalogue: Arc<Catalogue>,
     batch: Batch,
 }
 
 #[derive(Default)]
 struct Batch {
-    /// Each row's label, and the rest of it with its keys in place of its features.
+    /// For each row, its label, its class and raw values, and its keys.
     rows: Vec<(String, EncodedRow, Vec<u64>)>,
     row_bytes: usize,
     /// For each key of the rows, its feature and the number of that feature's run.
@@ -44,13 +45,13 @@ struct Batch {
 }
 
 impl PagedEncoder {
-    /// For the catalogue that has this header.
+    /// Makes an encoder for the catalogue that has this header.
     pub fn new(header: CatalogueHeader) -> Self {
         Self { catalogue: Arc::new(Catalogue::without_pages(header)), batch: Batch::default() }
     }
 
-    /// A reader, for [`fill`](Self::fill), of a piece that a client has uploaded. It never touches the
-    /// piece's path, and refuses a line of more than `longest_line` bytes.
+    /// Opens a piece that a client has uploaded, for [`fill`](Self::fill) to read. The reader never
+    /// touches the piece's path, and refuses a line of more than `longest_line` bytes.
     pub fn open(
         &self,
         piece: &Piece,
@@ -69,8 +70,8 @@ impl PagedEncoder {
         )
     }
 
-    /// Adds rows to the batch until it takes `bytes`, with `answer_bytes` more for each row. It is false
-    /// if the reader's rows end before that.
+    /// Adds rows to the batch until it takes `bytes` of memory, counting `answer_bytes` more for
+    /// each row. Returns false if the reader's rows end before that.
     pub fn fill(
         &mut self,
         reader: &mut RowReader,
@@ -122,7 +123,7 @@ impl PagedEncoder {
         })
     }
 
-    /// The batch's rows, each after its label. The next batch starts empty.
+    /// Returns each row of the batch with its label. The next batch starts empty.
     pub fn take_rows(&mut self) -> impl Iterator<Item = (String, EncodedRow)> {
         let Batch { rows, features, .. } = mem::take(&mut self.batch);
         let (catalogue, runs) = (&self.catalogue, &self.catalogue.header().contents.runs);

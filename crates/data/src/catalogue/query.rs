@@ -1,4 +1,5 @@
-//! Single rows that come from a program and not from a file.
+//! Encodes single rows that come from a program, such as a client of the prediction server, and not
+//! from a file.
 
 use rotamax_base::{Error, Result};
 use serde_json::{Map, Value};
@@ -43,9 +44,9 @@ impl Catalogue {
         self.encode(&row)
     }
 
-    /// A row of raw text, cut into features as the training rows were. `label` may be empty.
+    /// Cuts a raw text into terms as the training rows were. `label` may be empty.
     ///
-    /// It fails if the model reads a table that has more than one text column.
+    /// It fails if the model reads any column besides one text.
     pub fn text_row(&self, label: &str, text: &str) -> Result<RawRow> {
         let mut row =
             RawRow { label: crate::standard_label(label), weight: 1.0, ..RawRow::default() };
@@ -58,8 +59,9 @@ impl Catalogue {
         !self.is_text() || self.featuriser.reads_one_text()
     }
 
-    /// If the feature is a category or the bin of a number, a number that it shares with the other
-    /// features of its column. A cell of such a column has one value, where a text has many words.
+    /// If the feature is a category or the bin of a number, returns a number that it shares with
+    /// the other features of its column. A cell of such a column has one value, whereas a text has
+    /// many words.
     pub fn single_valued_column(&self, feature: u32) -> Option<usize> {
         let group = self.run(feature).group;
         (!self.groups()?.is_text(group)).then_some(group.into())
@@ -76,7 +78,8 @@ impl Catalogue {
         self.encode(&RawRow::from_pairs("", pairs)?)
     }
 
-    /// A LIBSVM query needs no label, so a broken first pair would otherwise pass for one.
+    /// Refuses a label that is probably a malformed pair. A LIBSVM query needs no label, so a
+    /// malformed first pair would otherwise pass for one.
     pub(crate) fn check_query_label(&self, row: &RawRow) -> Result<()> {
         let label = &row.label;
         if row.is_text() || label.is_empty() || self.class_of(label).is_some() {
@@ -119,6 +122,8 @@ impl Catalogue {
         Ok(row)
     }
 
+    /// Refuses an object that lacks one of the model's columns and has an unknown key, because that
+    /// is probably a misspelling.
     fn check_spelling(&self, cells: &Map<String, Value>) -> Result<()> {
         let Some(absent) = self.input_columns().find(|&name| !cells.contains_key(name)) else {
             return Ok(());
@@ -161,7 +166,7 @@ impl Catalogue {
     }
 }
 
-/// `None` for a list or an object.
+/// Converts a JSON value to a cell. Returns `None` for a list or an object.
 fn cell_of(value: &Value) -> Option<Cell<'_>> {
     match value {
         Value::Null => Some(Cell::Missing),

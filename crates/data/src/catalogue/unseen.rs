@@ -1,7 +1,8 @@
-//! Notices when new rows are unlike the training rows, as they are after an export changes its format.
+//! Notices when new rows are unlike the training rows, as they are after an export changes its
+//! format.
 //!
-//! A row's *values* in a column are the distinct terms of a text, a category, or a number. A term or
-//! a category is *unseen* if the model has no feature for it, and a number if it is outside the
+//! A row's *values* in a column are the distinct terms of a text, a category, or a number. A term
+//! or a category is *unseen* if the model has no feature for it, and a number if it is outside the
 //! range of the column's bins. New rows always have some of those, so their share is compared with
 //! the share that the training rows themselves would give.
 
@@ -13,11 +14,11 @@ use super::Catalogue;
 use crate::{RawRow, ValueCounts, row::value_counts::ColumnCounts, support::message::NOT_UTF8};
 
 /// A share of unseen values is far above the expected one if its odds are this many times as high,
-/// and it is also higher by this much.
+/// and it is also higher by [`FAR_DIFFERENCE`].
 const FAR_ODDS_RATIO: f64 = 2.0;
 const FAR_DIFFERENCE: f64 = 0.1;
-/// A column has nearly emptied if it has under this share of its usual number of values, in rows
-/// that should have had at least this many.
+/// A column is nearly empty if it has under this share of its usual number of values, in rows that
+/// should have had at least [`EMPTIED_LEAST_EXPECTED`].
 const EMPTIED_SHARE: f64 = 0.1;
 const EMPTIED_LEAST_EXPECTED: f64 = 100.0;
 
@@ -34,12 +35,14 @@ pub struct UnseenValues {
     pub share: f64,
     /// The share that rows like the training rows would give. Models from 0.2.0 do not know it.
     pub expected: Option<f64>,
-    /// Says what is wrong, if the column is not UTF-8, or is plainly unlike the one in the training data.
+    /// Says what is wrong, if the column is not UTF-8, or is plainly unlike the one in the training
+    /// data.
     pub warning: Option<String>,
 }
 
 impl Catalogue {
-    /// The counts of one row, which must be of the model's kind.
+    /// Counts the values of one row, and those that are unseen. The row must be of the model's
+    /// kind.
     pub(super) fn count_values(&self, row: &RawRow) -> ValueCounts {
         let is_unknown = |key: u64| self.feature_of(key).is_none();
         let (Some(groups), Some(terms)) = (self.groups(), &row.text) else {
@@ -60,7 +63,7 @@ impl Catalogue {
         ValueCounts { rows: 1, by_column }
     }
 
-    /// For each column that the model reads, what these counts say about it.
+    /// Compares these counts with the training data, for each column that the model reads.
     pub fn unseen_values(&self, counts: &ValueCounts) -> Vec<UnseenValues> {
         let inputs = self.featuriser.inputs().iter().map(|it| (&*it.name, it.groups.clone()));
         let columns = if self.is_text() { inputs.collect() } else { vec![("features", 0..1)] };
@@ -98,12 +101,14 @@ impl Catalogue {
 }
 
 impl UnseenValues {
-    /// `usual_per_row` is how many values a training row had in the column, on average.
+    /// Returns a warning if the column is plainly unlike the training data's. `usual_per_row` is
+    /// the mean number of values that a training row had in the column.
     fn find_problem(&self, rows: u64, usual_per_row: f64) -> Option<String> {
         let (column, expected) = (&self.column, self.expected?);
         let odds = FAR_ODDS_RATIO * expected;
         let limit = f64::max(odds / (odds + 1.0 - expected), expected + FAR_DIFFERENCE);
-        // Two standard errors at worst, even if a row's values are all seen or all unseen together.
+        // This is at least two standard errors, even if a row's values are all seen or all unseen
+        // together.
         let luck = 1.0 / (rows.min(self.values) as f64).sqrt();
         let usual = usual_per_row * rows as f64;
         let problem = if self.share - luck > limit {
@@ -127,7 +132,7 @@ impl UnseenValues {
     }
 }
 
-/// The share and the expected one, like `12.5% (11.9% expected)`.
+/// Writes the share and the expected one, like `12.5% (11.9% expected)`.
 impl fmt::Display for UnseenValues {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:.1}%", 100.0 * self.share)?;

@@ -1,4 +1,4 @@
-//! The features of a number column.
+//! Cuts a number column into bins, which become its features.
 //!
 //! A class usually has a typical range of prices, not simply high or low ones, and one weight for
 //! each class cannot express that. So the column gets a few bins, centred on its quantiles, and a
@@ -13,33 +13,35 @@ use serde::{Deserialize, Serialize, Serializer};
 
 use crate::RawRow;
 
-/// How many values of each column the quantiles are taken from.
+/// The quantiles of each column are taken from this many values.
 pub(super) const SAMPLE_VALUES: usize = 1024;
 
-/// The bounds on the number of bins, before any doubling.
+/// The usual number of bins is between these two. It may then be doubled.
 const FEWEST_BINS: u64 = 4;
 const MOST_BINS: u64 = 32;
 
-/// The bins are doubled, up to this many, as long as the label explains this share of their variance.
+/// The number of bins is doubled, up to this many, as long as the label explains at least
+/// [`LEAST_EXPLAINED_SHARE`] of their variance.
 const MOST_DOUBLED_BINS: usize = 256;
 const LEAST_EXPLAINED_SHARE: f64 = 0.5;
 
-/// How many rows have each value of one column. It does not depend on the order of the rows, or on how
-/// they were shared among parsers.
+/// Counts how many rows have each value of one column. The result does not depend on the order of
+/// the rows, or on how they were divided among parsers.
 ///
-/// Values share a bucket if their [`ordered_bits`] differ only in the last few. Those are as few as
-/// will leave at most [`SAMPLE_VALUES`] buckets, so a column with few distinct values is counted exactly.
+/// Values share a bucket if their [`ordered_bits`] differ only in the last `dropped_bits`. As few
+/// bits are dropped as leaves at most [`SAMPLE_VALUES`] buckets, so a column with few distinct
+/// values is counted exactly.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Histogram {
     dropped_bits: u32,
-    /// By the bits that are kept.
+    /// The buckets, by the bits that are kept.
     #[serde(serialize_with = "serialize_in_order")]
     buckets: HashMap<u32, Bucket>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Bucket {
-    /// The [`ordered_bits`] of its lowest value and of its highest.
+    /// The [`ordered_bits`] of the bucket's lowest value and of its highest.
     lowest: u32,
     highest: u32,
     rows: u64,
@@ -64,7 +66,7 @@ impl Histogram {
         other.buckets.into_values().for_each(|bucket| self.add(bucket));
     }
 
-    /// About what share of the rows has none of these values.
+    /// The approximate share of the rows that have none of these values.
     fn share_without(&self, values: &[f32]) -> f64 {
         let is_among =
             |it: &Bucket| it.lowest == it.highest && values.contains(&number_of(it.lowest));
@@ -87,7 +89,8 @@ impl Histogram {
     }
 }
 
-/// A summary's bytes must be the same whenever it is made again.
+/// Serializes the buckets in the order of their keys, because a summary that is made again must
+/// have the same bytes.
 fn serialize_in_order<S: Serializer>(map: &HashMap<u32, Bucket>, to: S) -> Result<S::Ok, S::Error> {
     BTreeMap::from_iter(map).serialize(to)
 }
@@ -102,8 +105,9 @@ fn number_of(ordered: u32) -> f32 {
     f32::from_bits(if ordered >> 31 == 0 { !ordered } else { ordered & !(1 << 31) })
 }
 
-/// The distinct values with the smallest hashes, each as its hash and its bits. It has the rare values
-/// of a column in which nearly all rows have the same one.
+/// A sample of a column's distinct values: those with the smallest hashes, each as its hash and its
+/// bits. Unlike the histogram, it shows the rare values of a column in which nearly all rows have
+/// the same value.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct DistinctSample(BTreeSet<(u64, u32)>);
 
@@ -127,21 +131,21 @@ impl DistinctSample {
     }
 }
 
-/// What is known of one number column. No other column has any part in it.
+/// The samples of one number column.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct ColumnSamples {
     of_rows: Histogram,
     of_distinct_values: DistinctSample,
 }
 
-/// What the bins of every number column are chosen from.
+/// The samples of all number columns, from which their bins are chosen.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct NumberSamples {
     by_group: BTreeMap<u16, ColumnSamples>,
 }
 
 impl NumberSamples {
-    /// Considers the numbers of one row.
+    /// Adds the numbers of one row.
     pub fn offer(&mut self, row: &RawRow) {
         for &(group, number) in row.text.iter().flat_map(|terms| &terms.numbers) {
             let (samples, bits) = (self.by_group.entry(group).or_default(), number.to_bits());
@@ -151,7 +155,7 @@ impl NumberSamples {
         }
     }
 
-    /// Associative and commutative.
+    /// Adds the samples of other rows. The order of merging does not change the result.
     pub fn merge(&mut self, other: Self) {
         for (group, theirs) in other.by_group {
             let ours = self.by_group.entry(group).or_default();
@@ -160,18 +164,19 @@ impl NumberSamples {
         }
     }
 
-    /// About how much memory it takes.
+    /// The approximate memory that the samples take.
     pub fn memory_bytes(&self) -> usize {
         let entries =
             |it: &ColumnSamples| 2 * it.of_rows.buckets.len() + it.of_distinct_values.0.len();
         32 * self.by_group.values().map(entries).sum::<usize>()
     }
 
-    /// The ascending centres of a column's bins.
+    /// Chooses the centres of a column's bins, in ascending order.
     ///
-    /// If each class has a narrow range of the column, as a region has of latitude, a wide bin holds
-    /// many classes, and only huge weights could tell them apart. Such a column gets more bins. A
-    /// class's rows still fall in only a few of them, so each has enough rows to be learnt from.
+    /// If each class has a narrow range of the column, as a region has of latitude, a wide bin
+    /// holds many classes, and only huge weights could tell them apart. Such a column gets more
+    /// bins. A class's rows still fall in only a few of them, so each has enough rows to be learnt
+    /// from.
     ///
     /// `explained_share` gives the share of the variance of some bins that the label explains.
     pub(super) fn centres(
@@ -195,14 +200,15 @@ impl NumberSamples {
 }
 
 impl ColumnSamples {
-    /// The ascending centres of `factor` times the usual number of bins. There are more where each
-    /// class has more rows to learn them from, and fewer if the column has few distinct values.
+    /// Chooses the centres of `factor` times the usual number of bins, in ascending order. There
+    /// are more bins where each class has more rows to learn them from, and fewer if the column has
+    /// few distinct values.
     fn centres(&self, rows_per_class: u64, factor: usize) -> Vec<f32> {
         let bins_for = |rows: u64| factor * rows.isqrt().clamp(FEWEST_BINS, MOST_BINS) as usize;
         let bins = bins_for(rows_per_class);
         let mut centres = quantiles(&self.of_rows.ascending_values(), bins);
-        // A common value is several of the quantiles. The bins that this frees go to the others,
-        // as far as those have the rows to learn them from.
+        // A common value is several of the quantiles, but needs only one bin. The bins that this
+        // frees go to the other values, as far as those have enough rows to learn them from.
         let other_rows = rows_per_class as f64 * self.of_rows.share_without(&centres);
         let more_bins = bins_for(other_rows as u64).min(bins - centres.len());
         let mut others = self.of_distinct_values.ascending_values();

@@ -12,28 +12,31 @@ use serde::{Deserialize, Serialize};
 use super::{Featuriser, Kind};
 use crate::{CharNgrams, RawRow, ReadOptions, TextFeatures, row::TextSize};
 
-/// The choice that makes the most terms. Every other one has a part of them.
+/// The choice that makes the most terms. Every other choice makes a subset of them.
 pub(super) const RICHEST: TextFeatures =
     TextFeatures { ngrams: 2, char_ngrams: Some(CharNgrams::new(2, 4)) };
 
-/// In data with more rows or words than these, nearly every word has been seen before, so runs of
-/// characters add little for the time that they take.
+/// In data with more rows or words than these, nearly every word has been seen before, so character
+/// n-grams add little for the time that they take.
 const LARGE_ROWS: u64 = 1_000_000;
 const LARGE_WORDS: u64 = 20_000_000;
-/// With more characters than this, a "word" is a phrase written without spaces, and never recurs.
+/// If the mean word has more characters than this, the "words" are phrases written without spaces,
+/// which seldom recur.
 const LONGEST_WORD: u64 = 12;
-/// With fewer words than this, a text is a name, which needs its characters however many rows there are.
+/// If the mean text has fewer words than this, the texts are names, which need character n-grams
+/// however many rows there are.
 const FEWEST_WORDS_OF_A_SENTENCE: u64 = 5;
-/// A text of ideographs has words of one character. If it has more than this many, its pairs of words
-/// already are runs of characters, and enough of them.
+/// In a text of ideographs each character is a word. If it has more than this many, its pairs of
+/// words already give enough character n-grams.
 const MOST_WORDS_OF_A_PHRASE: u64 = 30;
-/// If texts have fewer words than this and classes have fewer than [`FEWEST_ROWS_TO_LEARN_WORDS`] rows,
-/// a class has so few words in all that a model of whole words would only memorise its rows.
+/// If texts have fewer words than this and classes have fewer than [`FEWEST_ROWS_TO_LEARN_WORDS`]
+/// rows, a class has so few words in all that a model of whole words would only memorise its rows.
 const FEWEST_WORDS_TO_LEARN: u64 = 10;
 const FEWEST_ROWS_TO_LEARN_WORDS: u64 = 16;
 
 impl TextSize {
-    /// The features for a column of this size, in data with so many rows and classes.
+    /// Chooses the features of a column of this size, in data with `rows` rows and `classes`
+    /// classes.
     fn best_features(self, rows: u64, classes: u64) -> TextFeatures {
         let Self { texts, words, characters } = self;
         let has_fewer_words_than = |count: u64| words < texts.saturating_mul(count);
@@ -56,7 +59,7 @@ impl TextSize {
     }
 }
 
-/// The size of each text column that is cut into words, by its group of words.
+/// The size of each text column that is cut into words, by the number of its group of words.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct TextSizes(BTreeMap<u16, TextSize>);
 
@@ -68,13 +71,13 @@ impl TextSizes {
         }
     }
 
-    /// Associative and commutative.
+    /// Adds the sizes of other rows. The order of merging does not change the result.
     pub fn merge(&mut self, other: Self) {
         other.0.into_iter().for_each(|(group, size)| self.0.entry(group).or_default().add(size));
     }
 
-    /// `options` with features for every text column, or `None` if it leaves no choice open. These
-    /// sizes must be those of all the rows, when they are read with `options`.
+    /// Returns `options` with features chosen for every text column, or `None` if it leaves no
+    /// choice open. These sizes must have been measured on all the rows, read with `options`.
     pub fn choose(&self, options: &ReadOptions, rows: u64, classes: u64) -> Option<ReadOptions> {
         let featuriser = Featuriser::new(options);
         let texts = Vec::from_iter(featuriser.inputs().iter().filter(|it| it.kind.is_text()));

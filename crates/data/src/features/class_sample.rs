@@ -1,4 +1,5 @@
-//! A few rows from each of a few classes, from which [`super::scaling`] judges a table's columns.
+//! Samples a few rows from each of a few classes, from which [`super::scaling`] judges a table's
+//! columns.
 //!
 //! Classes and rows are chosen by their hashes, so the sample does not depend on the order of the
 //! rows, or on how they were shared among parsers.
@@ -27,7 +28,7 @@ pub(super) struct SampledTerm {
     pub value_bits: u32,
 }
 
-/// A distinct row.
+/// One distinct row of the sample.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct SampledRow {
     /// How often the row occurs. A table of a few category columns repeats its rows many times.
@@ -35,10 +36,11 @@ pub(super) struct SampledRow {
     pub terms: Vec<SampledTerm>,
 }
 
-/// For the classes with the smallest hashes, the distinct rows with the smallest hashes.
+/// A sample of a table's rows. It has the classes with the smallest hashes, and for each of those
+/// the distinct rows with the smallest hashes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ClassSample {
-    /// By the hash of the label, and then by the hash of the row.
+    /// The sampled rows, by the hash of the label and then by the hash of the row.
     classes: BTreeMap<u64, BTreeMap<u64, SampledRow>>,
     /// The sum of [`SampledRow::memory_bytes`].
     bytes: usize,
@@ -51,8 +53,8 @@ impl SampledRow {
 }
 
 impl ClassSample {
-    /// Considers one row. A single group of features needs no scale, so its rows are sampled only
-    /// if it is a number column, whose bins must be chosen.
+    /// Adds a row, if its hashes put it in the sample. A single group of features needs no scale,
+    /// so such rows are sampled only if the group is a number column, whose bins must be chosen.
     pub fn offer(&mut self, row: &RawRow) {
         let terms = row.text.as_ref().filter(|it| it.groups > 1 || !it.numbers.is_empty());
         let Some(terms) = terms else { return };
@@ -72,7 +74,8 @@ impl ClassSample {
         });
     }
 
-    /// Associative and commutative: a row that a part has no room for, the whole has none for.
+    /// Adds the sample of other rows. The order of merging does not change the result, because a
+    /// row that is left out of a partial sample would be left out of the whole sample too.
     pub fn merge(&mut self, other: Self) {
         for (class, rows) in other.classes {
             for (hash, row) in rows {
@@ -81,7 +84,7 @@ impl ClassSample {
         }
     }
 
-    /// About how much memory it takes.
+    /// The approximate memory that the sample takes.
     pub fn memory_bytes(&self) -> usize {
         self.bytes + 512 * self.classes.len()
     }
@@ -95,7 +98,8 @@ impl ClassSample {
         MOST_ROWS / self.classes.len().clamp(1, MOST_CLASSES)
     }
 
-    /// `terms` is called only if the row is new to the sample and is kept.
+    /// Adds `copies` copies of the row with this hash. `terms` is called only if the row is new to
+    /// the sample and is kept.
     fn insert(
         &mut self,
         class: u64,

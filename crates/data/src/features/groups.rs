@@ -15,13 +15,13 @@ use crate::ReadOptions;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct FeatureGroups {
     groups: Vec<FeatureGroup>,
-    /// By group: the centres of a number column's bins. The bins have consecutive feature numbers,
-    /// and a row's key for the column is that of the first bin.
+    /// For each group, the centres of its bins, or nothing if it is not a number column. The bins
+    /// have consecutive feature numbers, and a row's key for the column is that of the first bin.
     centres: Vec<Vec<f32>>,
-    /// By group: [`Scaling::scales`]. It is empty if there is only one group, and in models from
-    /// before groups had scales.
+    /// For each group, the factor from [`Scaling::scales`]. It is empty if there is only one group,
+    /// and in models from before groups had scales.
     scales: Vec<f32>,
-    /// By group: [`Scaling::damping`]. It is empty whenever `scales` is.
+    /// For each group, the factors from [`Scaling::damping`]. It is empty whenever `scales` is.
     damping: Vec<BTreeMap<u64, f32>>,
     typical_norm: f32,
 }
@@ -58,19 +58,19 @@ impl FeatureGroups {
         self.groups.len()
     }
 
-    /// Whether it was read back whole.
+    /// Whether the fields agree with each other. Check this after deserializing.
     pub fn is_sound(&self) -> bool {
         !self.groups.is_empty()
             && self.centres.len() == self.groups.len()
             && [0, self.groups.len()].contains(&self.scales.len())
     }
 
-    /// Whether the group's terms are words or runs of characters.
+    /// Whether the group's terms are word or character n-grams.
     pub fn is_text(&self, group: u16) -> bool {
         self.groups[usize::from(group)].kind.is_text()
     }
 
-    /// Whether the group's terms are runs of characters.
+    /// Whether the group's terms are character n-grams.
     pub fn is_characters(&self, group: u16) -> bool {
         matches!(self.groups[usize::from(group)].kind, Kind::Characters(_))
     }
@@ -94,8 +94,9 @@ impl FeatureGroups {
             .is_some_and(|(&low, &high)| number < low || number > high)
     }
 
-    /// About what share of the values in rows like the `rows` training rows is outside the bins. The
-    /// outermost centres are the extremes of a sample, and either may be passed by one more value.
+    /// The approximate share of a number column's values that should fall outside its bins, in new
+    /// rows that are like the `rows` training rows. The outermost centres are the extremes of a
+    /// sample of n values, and a new value passes each with a probability of 1 / (n + 1).
     pub fn share_outside_bins(&self, group: u16, rows: u64) -> f64 {
         let sampled = rows.min(bins::SAMPLE_VALUES as u64);
         if self.bins(group) > 0 { 2.0 / (sampled + 1) as f64 } else { 0.0 }
@@ -112,8 +113,9 @@ impl FeatureGroups {
         self.term_key(group, term.as_bytes())
     }
 
-    /// What a term's count in a row is multiplied by, if so many of all the rows have the term. For
-    /// text it is the inverse document frequency, in scikit-learn's smoothed form.
+    /// The factor on a term's count in a row, if `rows_with_term` of all the `rows` have the term.
+    /// For text it is the inverse document frequency, in scikit-learn's smoothed form. For other
+    /// groups it is 1.
     pub fn term_factor(&self, group: u16, rows_with_term: u64, rows: u64) -> f32 {
         if !self.is_text(group) {
             return 1.0;
@@ -121,8 +123,8 @@ impl FeatureGroups {
         (rotamax_kernel::ln((rows as f64 + 1.0) / (rows_with_term as f64 + 1.0)) + 1.0) as f32
     }
 
-    /// A further factor on a category's value. It is 1 for any other term, and `key`, which gives
-    /// the term's key, is then not called.
+    /// A further factor on a category's value, which is lower for commoner categories. For any
+    /// other term it is 1, and `key`, which computes the term's key, is not called.
     #[inline]
     pub fn damping(&self, group: u16, key: impl FnOnce() -> u64) -> f32 {
         match self.groups[usize::from(group)].kind {
@@ -131,7 +133,7 @@ impl FeatureGroups {
         }
     }
 
-    /// The same for one of a number column's bins.
+    /// The [`Self::damping`] of one of a number column's bins.
     pub fn bin_damping(&self, group: u16, bin: u32) -> f32 {
         self.look_up_damping(group, bin.into())
     }
@@ -145,8 +147,9 @@ impl FeatureGroups {
         self.typical_norm
     }
 
-    /// The group under which a group's squares are summed. A model without scales brings a column's
-    /// characters to unit length together with its words, which are the group before.
+    /// The group together with which this one is brought to unit length, which is usually itself.
+    /// In a model without scales, a column's character n-grams are joined with its words, which are
+    /// the group before.
     fn scaled_with(&self, group: usize) -> usize {
         let follows_words = || matches!(self.groups[group - 1].kind, Kind::Words(_));
         let is_characters = || matches!(self.groups[group].kind, Kind::Characters(_));
@@ -154,8 +157,8 @@ impl FeatureGroups {
             - usize::from(self.scales.is_empty() && group > 0 && is_characters() && follows_words())
     }
 
-    /// Finishes a row's values. A group of text gets unit length, and a number is shared between two
-    /// bins. Then each group's scale applies.
+    /// Finishes a row's values. A group of text gets unit length, and a number is shared between
+    /// two bins. Then each group's scale applies.
     pub fn weigh(&self, row: &mut NumberedRow) {
         let NumberedRow { features, values, groups, lengths } = row;
         if self.scaled_with(self.groups.len() - 1) == 0 && self.groups[0].kind.is_text() {
@@ -228,8 +231,8 @@ impl FeatureGroups {
         parent.groups.iter().map(matching_group).collect()
     }
 
-    /// The bin of `group` that stands for a bin of one of `parent`'s groups. The quantiles move from
-    /// week to week, so two bins match if each is the other's nearest.
+    /// The bin of `group` that stands for a bin of one of `parent`'s groups. The quantiles move
+    /// from week to week, so two bins match if each is the other's nearest.
     pub fn matching_bin(&self, group: u16, parent: &Self, old: (u16, u32)) -> Option<u32> {
         let (old_centres, old_bin) = (&parent.centres[usize::from(old.0)], old.1 as usize);
         let new_centres = &self.centres[usize::from(group)];
@@ -239,14 +242,14 @@ impl FeatureGroups {
     }
 }
 
-/// A row whose terms are being turned into features. It can be used for one row after another.
+/// A row whose terms are being turned into features. It can be cleared and reused for the next row.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct NumberedRow {
     pub features: Vec<u32>,
     pub values: Vec<f32>,
     /// The group of each feature that has been pushed.
     groups: Vec<u16>,
-    /// Scratch space, by group.
+    /// Working memory for the length of each group.
     lengths: Vec<f32>,
 }
 
@@ -266,8 +269,8 @@ impl NumberedRow {
         self.groups.clear();
     }
 
-    /// `value` is the term's count times its [`FeatureGroups::term_factor`] and its
-    /// [`FeatureGroups::damping`], or else a number.
+    /// Appends a feature. `value` is a number column's number, or else the term's count times its
+    /// [`FeatureGroups::term_factor`] and its [`FeatureGroups::damping`].
     #[inline]
     pub fn push(&mut self, feature: u32, group: u16, value: f32) {
         self.features.push(feature);

@@ -1,9 +1,9 @@
 //! Makes features from the cells of a table's row. A line of raw text is a row with one cell.
 //!
-//! It takes two steps. A [`Featuriser`] looks at one row alone, and gives each word, run of
-//! characters, category and number column a key. Once all rows have been counted, the
-//! catalogue turns keys into feature numbers, and its [`FeatureGroups`] turn counts and numbers into
-//! feature values.
+//! It takes two steps. A [`Featuriser`] looks at one row alone, and gives a key to each word
+//! n-gram, character n-gram, category and number column. Once all rows have been counted, the
+//! catalogue turns keys into feature numbers, and its [`FeatureGroups`] turn counts and numbers
+//! into feature values.
 
 mod bins;
 mod choice;
@@ -35,10 +35,13 @@ use crate::{
 /// The way in which features are made from a column.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Kind {
-    /// Runs of one to this many words.
+    /// Word n-grams, from one word up to this many.
     Words(u32),
+    /// Character n-grams of these lengths.
     Characters(CharNgrams),
+    /// One feature for each distinct value.
     Category,
+    /// A few bins, between which each number is shared. See [`bins`].
     Number,
 }
 
@@ -49,7 +52,7 @@ impl Kind {
         words.into_iter().chain(features.char_ngrams.map(Self::Characters)).collect()
     }
 
-    /// Tells the kinds apart whatever their lengths of n-gram are.
+    /// A number that identifies the kind, whatever its lengths of n-gram are.
     fn tag(self) -> u64 {
         match self {
             Self::Words(_) => 0,
@@ -59,7 +62,7 @@ impl Kind {
         }
     }
 
-    /// About the most times that terms of this kind can occur in a cell of so many bytes.
+    /// An approximate upper bound on how many terms of this kind occur in a cell of `bytes` bytes.
     #[inline]
     fn most_terms(self, bytes: u64) -> u64 {
         match self {
@@ -93,8 +96,8 @@ pub(crate) struct FeatureGroup {
 }
 
 impl FeatureGroup {
-    /// What the hashes of the group's terms are seeded with. A term is a run of words or of
-    /// characters, a category, or the number of a bin.
+    /// The seed with which the group's terms are hashed, so that equal terms of different groups
+    /// get different keys.
     fn seed(&self) -> u64 {
         match (self.column.as_str(), self.kind) {
             ("", Kind::Words(_)) => 0,
@@ -116,8 +119,9 @@ impl FeatureGroup {
 #[derive(Clone, Debug)]
 pub(crate) struct Input {
     pub name: String,
-    /// The kind of its first group.
+    /// The kind of the column's first group.
     pub kind: Kind,
+    /// The numbers of the groups that are made from the column.
     pub groups: Range<usize>,
 }
 
@@ -125,7 +129,8 @@ pub(crate) struct Input {
 #[derive(Clone, Debug, Default)]
 struct Found {
     keys: Vec<u64>,
-    /// Each one's count or number, its group, and where its term is in the row's text.
+    /// For each occurrence, its count or number, its group, and the range of its term in the row's
+    /// text.
     details: Vec<(f32, u16, Range<u32>)>,
 }
 
@@ -142,8 +147,9 @@ impl Found {
     }
 }
 
-/// Gives a row its keys. Call [`begin`](Self::begin), [`add`](Self::add) for each of the
-/// [`inputs`](Self::inputs), and then [`finish`](Self::finish).
+/// Cuts a row's cells into terms, and gives each term its key. For each row, call
+/// [`begin`](Self::begin), then [`add`](Self::add) for each of the [`inputs`](Self::inputs), and
+/// then [`finish`](Self::finish).
 #[derive(Clone, Debug)]
 pub(crate) struct Featuriser {
     inputs: Vec<Input>,
@@ -158,7 +164,8 @@ pub(crate) struct Featuriser {
 }
 
 impl Featuriser {
-    /// The order in which the options list the columns makes no difference.
+    /// Makes the featuriser for these options. The order in which they list the columns makes no
+    /// difference.
     pub fn new(options: &ReadOptions) -> Self {
         let texts = options.text_names();
         let (mut inputs, mut groups) = (Vec::new(), Vec::new());
@@ -188,7 +195,7 @@ impl Featuriser {
         Self { inputs, groups, seeds, found, sorter, tokeniser, untyped_cells }
     }
 
-    /// The columns that it reads. A column that is used in two ways is listed twice.
+    /// The columns that the featuriser reads. A column that is used in two ways is listed twice.
     pub fn inputs(&self) -> &[Input] {
         &self.inputs
     }
@@ -198,8 +205,8 @@ impl Featuriser {
         self.groups == other.groups
     }
 
-    /// About the most times that terms can occur in a line of so many bytes. For a column whose
-    /// features are still to be chosen, it takes the choice that makes the most.
+    /// An approximate upper bound on how many terms occur in a line of `line_bytes` bytes. For a
+    /// column whose features are still to be chosen, it assumes the choice that makes the most.
     pub fn most_terms(options: &ReadOptions, line_bytes: u64) -> u64 {
         let of_column =
             |name: &String| Kind::of_text(options.features_of(name).unwrap_or(choice::RICHEST));
@@ -207,7 +214,7 @@ impl Featuriser {
         options.text_names().iter().map(of_column).map(terms).max().unwrap_or(0)
     }
 
-    /// The groups that are number columns.
+    /// The numbers of the groups that are number columns.
     pub fn number_groups(&self) -> BTreeSet<u16> {
         (0..).zip(&self.groups).filter(|(_, it)| it.kind == Kind::Number).map(|it| it.0).collect()
     }
@@ -280,7 +287,7 @@ impl Featuriser {
             _ if self.untyped_cells => cell.untyped_spelling(kind == Kind::Category, &mut written),
             _ => cell.spelling(&mut written),
         };
-        // A sum, because the cells may come in any order.
+        // The cells' hashes are added, because the cells may come in any order.
         let mut hash_cell = |bytes: &[u8]| {
             terms.cells_hash =
                 terms.cells_hash.wrapping_add(xxh3_64_with_seed(bytes, input as u64));
@@ -352,7 +359,8 @@ impl Featuriser {
         Ok(())
     }
 
-    /// All three steps for a row that is one text. See [`reads_one_text`](Self::reads_one_text).
+    /// Makes the features of a row that is one text. It fails if the options name other columns
+    /// too.
     pub fn fill_with_text(&mut self, text: &[u8], row: &mut RawRow) -> Result<()> {
         self.check_reads_one_text()?;
         self.begin(row);

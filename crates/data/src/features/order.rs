@@ -1,7 +1,8 @@
 //! Sorts the keys of one row.
 //!
-//! Keys are hashes, so a sort that compares them mispredicts a branch for nearly every one, and that
-//! took a third of the time to read a row. These two ways have almost no branches to mispredict.
+//! Keys are hashes, so a sort that compares them mispredicts a branch for nearly every key, and
+//! that took a third of the time to read a row. The two sorts here have almost no branches to
+//! mispredict.
 
 /// Above this many keys, the buckets would not stay in the cache, and crowded ones would be slow.
 const MOST_BUCKETED: usize = 2048;
@@ -40,8 +41,8 @@ impl KeySorter {
         &self.sorted
     }
 
-    /// A key's place is the number of keys below it, which are counted in SIMD. Its first bits and
-    /// its index stand for it. There are at most `N` keys.
+    /// Sorts at most `N` keys by their first bits. A key's place is the number of keys below it,
+    /// which vector instructions count. Ties are broken by the keys' indices.
     fn place_by_rank<const N: usize>(&mut self, keys: &[u64]) {
         let mut prefixes = [i32::MAX; N];
         for (index, (prefix, &key)) in (0..).zip(prefixes.iter_mut().zip(keys)) {
@@ -56,7 +57,8 @@ impl KeySorter {
         }
     }
 
-    /// A counting sort on the first bits, with so many buckets that few keys share one.
+    /// Sorts the keys by their first bits with a counting sort. It has enough buckets that few keys
+    /// share one.
     fn place_by_bucket(&mut self, keys: &[u64]) {
         let buckets = (2 * keys.len()).next_power_of_two();
         let bucket_of = |key: u64| (key >> (u64::BITS - buckets.ilog2())) as usize;

@@ -1,4 +1,4 @@
-//! Decides how long each group of features is in a row.
+//! Decides how much each group of features contributes to the length of a table's row.
 //!
 //! One step size and one penalty serve all features. If every column had the same length, those
 //! that say little about the label would take most of each step, and the model would use them to
@@ -28,18 +28,19 @@ const FULL_CATEGORY: f64 = 0.25;
 /// its column has about half of this squared length.
 const FULL_BIN: f64 = 2.0;
 
-/// A group of no measurable relevance keeps about this variance, because the sample may have missed
-/// the classes that it tells apart. So a column that is nearly constant keeps its rare values whole.
+/// A group of no measurable relevance still keeps about this variance, because the sample may have
+/// missed the classes that it tells apart. So the rare values of a nearly constant column are not
+/// scaled down.
 const LEAST_VARIANCE: f64 = 0.0003;
 
 /// With fewer pairs of rows that have the same label, a group is taken to be relevant.
 const LEAST_PAIRS: f64 = 100.0;
 
-/// A value that every sampled row has keeps this share of its square.
+/// A value that every sampled row has keeps this share of its full square.
 const LEAST_RARITY: f64 = 0.01;
 
-/// Beside runs of characters, a text's words have their full length if a row has this many. One or
-/// two words of full length would let the model memorise short names.
+/// In a column that also has character n-grams, the words get their full length only if a row has
+/// this many. One or two words of full length would let the model memorise short names.
 const FULL_WORDS: usize = 8;
 
 /// A row's features in one group, by key or by the number of the bin.
@@ -47,12 +48,12 @@ type Vector = BTreeMap<u64, f64>;
 
 /// The factors on a row's features.
 pub(super) struct Scaling {
-    /// It is empty if there is only one group, which needs no scale.
+    /// The scaling of each group. It is empty if there is only one group, which needs no scale.
     groups: Vec<GroupScaling>,
 }
 
 impl Scaling {
-    /// `centres` has the centres of each number column's bins, by group.
+    /// Measures the groups on a sample. `centres` has, for each group, the centres of its bins.
     pub fn new(sample: &ClassSample, groups: &[FeatureGroup], centres: &[Vec<f32>]) -> Self {
         if groups.len() == 1 {
             return Self { groups: Vec::new() };
@@ -76,14 +77,14 @@ impl Scaling {
         Self { groups: groups.iter().enumerate().map(scaling_of).collect() }
     }
 
-    /// By group, the factor on all of its features. It is empty if there is only one group.
+    /// For each group, the factor on all of its features. It is empty if there is only one group.
     pub fn scales(&self) -> Vec<f32> {
         self.groups.iter().map(|group| group.scale as f32).collect()
     }
 
-    /// By group, a further factor of up to 1 on each category that the sample has, by its key, or
-    /// on each bin, by its number. It is lower the more rows have the feature. It is empty if there
-    /// is only one group.
+    /// For each group, a further factor of at most 1 on each category that the sample has, by its
+    /// key, or on each bin, by its number. The factor is lower the more rows have the feature. The
+    /// result is empty if there is only one group.
     pub fn damping(&self) -> Vec<BTreeMap<u64, f32>> {
         let narrow = |(&feature, &factor): (&u64, &f64)| (feature, factor as f32);
         self.groups.iter().map(|group| group.damping.iter().map(narrow).collect()).collect()
@@ -108,15 +109,15 @@ pub(super) fn explained_share(sample: &ClassSample, group: usize, centres: &[f32
 
 struct GroupScaling {
     scale: f64,
-    /// For the categories or bins that the sample has.
+    /// The factor on each category or bin that the sample has.
     damping: Vector,
     /// What the group adds to the mean squared length of a row.
     squared_length: f64,
 }
 
 impl GroupScaling {
-    /// For a group of text whose squared length is `full` if it is relevant. A text that is the
-    /// only column counts as relevant.
+    /// Scales a group of text, whose squared length is `full` if it is relevant. A text that is the
+    /// only column always counts as relevant.
     fn of_text(mut rows: GroupRows, full: f64, is_only_column: bool) -> Self {
         rows.apply_tf_idf();
         let share = if is_only_column { 1.0 } else { rows.evidence().share(FULL_TEXT_RELEVANCE) };
@@ -124,7 +125,7 @@ impl GroupScaling {
         Self { scale: (full * share).sqrt(), damping: Vector::new(), squared_length }
     }
 
-    /// For categories or bins. A value that a share `p` of the rows have has the square
+    /// Scales a group of categories or bins. If a share `p` of the rows have a value, its square is
     ///
     /// ```text
     /// full · (1 − p) · min(1, relevance / √p)
@@ -148,10 +149,12 @@ impl GroupScaling {
 
 /// What the sample says about one group.
 struct Evidence {
-    /// From 0 to 1. For a category it is Goodman and Kruskal's τ, in whichever direction is larger:
-    /// the share of the column's variance that the label explains, or the reverse.
+    /// How closely the group and the label are related, from 0 to 1. For a category it is Goodman
+    /// and Kruskal's τ, in whichever direction is larger: the share of the column's variance that
+    /// the label explains, or the reverse.
     relevance: f64,
-    /// The first of those two directions. It is 0 if the sample is too small to measure it.
+    /// The share of the group's variance that the label explains. It is 0 if the sample is too
+    /// small to measure it.
     explained_share: f64,
     /// The sum of the variances of the group's features, before they are scaled.
     variance: f64,
@@ -198,7 +201,8 @@ impl GroupRows {
         self.vectors().map(of_row).sum::<f64>() / self.vectors().count() as f64
     }
 
-    /// By feature, the mean of `of_value` over the distinct rows, counting 0 where it is absent.
+    /// For each feature, the mean of `of_value` over the distinct rows. A row that lacks the
+    /// feature counts as 0.
     fn feature_means(&self, of_value: impl Fn(f64) -> f64) -> Vector {
         let (mut means, rows) = (Vector::new(), self.vectors().count() as f64);
         for (&feature, &value) in self.vectors().flatten() {
@@ -219,8 +223,9 @@ impl GroupRows {
 
     /// Compares the mean dot product of two rows of one class with that of rows of two classes.
     fn evidence(&self) -> Evidence {
-        // Each class counts by its sampled rows but one, so a class of one row does not count, and
-        // a row with very many copies cannot outweigh the other classes.
+        // Each class is weighted by one less than its number of sampled rows, so a class of one row
+        // does not count. The weight is capped, so that a row with very many copies cannot outweigh
+        // the other classes.
         let most_rows = self.0.iter().map(Vec::len).max().unwrap_or(0).max(8) as f64;
         let (mut with_itself, mut same_class, mut pairs, mut classes) = (0.0, 0.0, 0.0, 0.0);
         // The weighted sum of the classes' mean rows, and the part of its square that pairs a class

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use crate::CharNgrams;
 
-/// By ASCII character: a letter or a digit in lower case, or else a space.
+/// Maps each ASCII letter or digit to its lower case, and every other byte to a space.
 const WORD_BYTES: [u8; 256] = {
     let (mut table, mut byte) = ([b' '; 256], 0_u8);
     while byte.is_ascii() {
@@ -20,16 +20,18 @@ const WORD_BYTES: [u8; 256] = {
 /// ASCII text is cleaned this many bytes at a time.
 const BLOCK_BYTES: usize = 128;
 
-/// Cuts texts into runs of words or of characters. It keeps its memory from one text to the next.
+/// Cuts texts into word or character n-grams. It keeps its memory from one text to the next.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Tokeniser {
-    /// Where each word or character starts in the cleaned text, and where one more would.
+    /// Where each word or character starts in the cleaned text, and then where a further one would
+    /// start.
     starts: Vec<usize>,
 }
 
 impl Tokeniser {
-    /// Reports every run of one to `longest` words. A word is a run of letters and digits, in lower
-    /// case. It returns how many words there are, and `out` gets each with a space after it.
+    /// Reports every n-gram of one to `longest` words, and returns the number of words. A word is a
+    /// sequence of letters and digits, in lower case. Each is appended to `out` with a space after
+    /// it.
     #[inline]
     pub fn words(
         &mut self,
@@ -52,9 +54,9 @@ impl Tokeniser {
         self.starts.len() - 1
     }
 
-    /// Reports the runs of characters that scikit-learn's `char_wb` analyser finds. The text is cut
+    /// Reports the character n-grams that scikit-learn's `char_wb` analyser finds. The text is cut
     /// at white space only, and each part is put in lower case with a space on either side. A part
-    /// that is too short for any run is reported whole.
+    /// that is too short for any n-gram is reported whole.
     #[inline]
     pub fn characters(
         &mut self,
@@ -115,7 +117,8 @@ fn clean_ascii_words(text: &[u8], out: &mut String, starts: &mut Vec<usize>) {
     }
 }
 
-/// Appends each word with one space after it, and the place after that space to `starts`.
+/// Appends each word to `out` with one space after it, and the position after that space to
+/// `starts`.
 fn clean_words(text: &[u8], out: &mut String, starts: &mut Vec<usize>) {
     let mut start = out.len();
     let mut end_word = |out: &mut String| {
@@ -149,12 +152,14 @@ fn is_part_of_word(letter: char) -> bool {
         || matches!(letter, '\u{300}'..='\u{36f}' | '\u{900}'..='\u{963}' | '\u{980}'..='\u{dff}')
 }
 
-/// Chinese and Japanese have no spaces, so each of these is a word, and n-grams join them.
+/// Whether the character is a CJK ideograph. Chinese and Japanese have no spaces, so each ideograph
+/// is a word, and word n-grams join them.
 fn is_ideograph(letter: char) -> bool {
     matches!(letter, '\u{3400}'..='\u{9fff}' | '\u{f900}'..='\u{faff}' | '\u{20000}'..='\u{3ffff}')
 }
 
-/// The cell as the name of a category, unless it is blank. White space becomes one space.
+/// Appends the cell to `out` as the name of a category, and returns its range, or `None` if it is
+/// blank. Each stretch of white space becomes one space.
 pub fn category(text: &[u8], out: &mut String) -> Option<Range<usize>> {
     let start = out.len();
     for word in String::from_utf8_lossy(text).split_whitespace() {

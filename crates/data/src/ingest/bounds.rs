@@ -1,8 +1,8 @@
 //! The upper bounds that a user may declare for a data set, and the search for the first row that
-//! passes one of them.
+//! exceeds one of them.
 //!
-//! Parsing does not look at the bounds, so they cost good data nothing. They are compared with the
-//! counts of all the rows, and the rows are searched only if that comparison fails.
+//! Parsing does not look at the bounds, so they do not slow down good data. They are compared with
+//! the counts of all the rows, and the rows are searched only if that comparison fails.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,9 +24,10 @@ use crate::{
 pub struct Bounds {
     /// The most rows that the data may have.
     pub rows: Option<u64>,
-    /// The most features that it may keep. If its features are numbered, also the highest index.
+    /// The most features that the data may keep. For numbered features it also bounds the highest
+    /// index.
     pub features: Option<u32>,
-    /// The most distinct labels that it may have.
+    /// The most distinct labels that the data may have.
     pub classes: Option<u32>,
 }
 
@@ -56,7 +57,8 @@ impl Bounds {
         Shape::new(rows, rows.max(features.into()), features, classes)
     }
 
-    /// Whether the rows that `summary` covers pass any of the bounds, if they keep so many features.
+    /// Whether the rows that `summary` covers exceed any of the bounds, if they keep
+    /// `kept_features` features.
     pub(crate) fn are_passed_by(&self, summary: &Summary, kept_features: u64) -> bool {
         let features = kept_features.max(summary.highest_index);
         self.rows.is_some_and(|bound| summary.rows() > bound)
@@ -65,7 +67,7 @@ impl Bounds {
     }
 }
 
-/// Finds the first row with which the data passes a bound, by counting in row order.
+/// Finds the first row with which the data exceeds a bound, by counting in row order.
 ///
 /// Give it one piece after another with [`skip_piece`](Self::skip_piece), which is quick because
 /// the piece has been parsed. When it refuses one, read that piece again with
@@ -77,7 +79,8 @@ pub struct ExcessSearch {
     options: ReadOptions,
     rows: u64,
     labels: BTreeSet<LabelKey>,
-    /// Empty unless the features have a bound.
+    /// The number of rows that have each term, by its key. It is empty unless the features have a
+    /// bound.
     rows_by_term: BTreeMap<u64, u64>,
     /// How many of those terms are in enough rows to be kept.
     common_terms: u64,
@@ -91,7 +94,7 @@ impl ExcessSearch {
     }
 
     /// Counts the next piece, from its summary and the term lists of its chunks, and returns true.
-    /// If a bound would be passed within the piece, it counts nothing and returns false.
+    /// If a bound would be exceeded within the piece, it counts nothing and returns false.
     pub fn skip_piece(
         &mut self,
         summary: &Summary,
@@ -128,18 +131,18 @@ impl ExcessSearch {
         Ok(true)
     }
 
-    /// Reads on until a row passes a bound, and returns an error that names its file and line.
+    /// Reads on until a row exceeds a bound, and returns an error that names its file and line.
     pub fn find_row(mut self, parser: &mut Parser) -> Error {
         let searched = parser.check_rows(|row| self.add_row(row));
         searched.err().unwrap_or_else(|| Error::bad_input("a file changed while it was being read"))
     }
 
-    /// About how much memory it takes.
+    /// The approximate memory that the search takes.
     pub fn memory_bytes(&self) -> u64 {
         32 * (self.labels.len() + self.rows_by_term.len()) as u64
     }
 
-    /// Counts the next row. The error says which bound it passes, but not where the row is.
+    /// Counts the next row. The error says which bound it exceeds, but not where the row is.
     fn add_row(&mut self, row: &RawRow) -> Result<()> {
         let excess = |what: String, option: &str, bound: u64| {
             Err(Error::bad_input(format!(

@@ -1,8 +1,10 @@
-//! A chunk is some consecutive rows, parsed but not yet numbered, with a dictionary of their terms.
+//! Chunks, which are the result of parsing. A chunk is some consecutive rows whose features have no
+//! numbers yet, with a dictionary of their terms.
 //!
 //! The chunk gives each of its distinct terms a *local number*, in the order in which they first
-//! occur, and its rows hold those numbers. So a term is hashed into a table once for each row that
-//! has it, and everything after that is done once for each chunk that has it.
+//! occur, and its rows hold those numbers. So a term is looked up in a hash table once for each row
+//! that has it, and all later work is done only once for each chunk that has it. The chunk's *term
+//! list* says how many of its rows have each term. The bytes of a chunk are:
 //!
 //! ```text
 //! records | local numbers, in the order of the term list | where each name ends | names | footer
@@ -25,27 +27,29 @@ pub(crate) const NUMBERED: u16 = (1 << (32 - ROW_COUNT_BITS)) - 1;
 /// A term list gives the exact length of a name that is shorter than this.
 const LONG_NAME: u8 = 128;
 
-/// The memory that a term takes, besides its name, when the hash table is as empty as it gets.
+/// The memory that a term takes in addition to its name, when the hash table is at its emptiest.
 const TERM_BYTES: usize = 58;
 
 /// The footer has the number of terms and the length of their names, each as a `u32`.
 const FOOTER_BYTES: usize = 8;
 
-/// What parsing makes of some consecutive rows.
+/// Some consecutive rows that have been parsed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Chunk {
-    /// How many rows it has.
+    /// The number of rows in the chunk.
     pub rows: u64,
     /// The rows and the names of their terms, for [`crate::Scatterer`].
     pub bytes: Vec<u8>,
-    /// How many rows have each term, for [`crate::count_terms`]. It has one section for each bucket.
+    /// How many rows have each term, for [`crate::count_terms`]. It has one section for each
+    /// bucket.
     pub term_list: Vec<u8>,
 }
 
-/// How many buckets to deal the terms into, for data whose files take so many bytes.
+/// Chooses the number of buckets for the terms of data whose files take `input_bytes` bytes.
 ///
 /// A term's *bucket* follows from a hash of its key, and each shard counts a range of buckets. The
-/// number changes no result, but all the chunks of one data set must be made with the same.
+/// number of buckets changes no result, but all chunks of one data set must be made with the same
+/// number.
 pub fn bucket_count(input_bytes: u64) -> u32 {
     (input_bytes / (256 << 10)).clamp(8, 4096) as u32
 }
@@ -56,7 +60,7 @@ pub(crate) fn term_hash(key: u64) -> u64 {
     mix(key)
 }
 
-/// Which of so many equal ranges of hashes the key's hash is in.
+/// Divides the hashes into `ranges` equal ranges, and returns the one that the key's hash is in.
 fn range_of(key: u64, ranges: usize) -> usize {
     ((u128::from(term_hash(key)) * ranges as u128) >> 64) as usize
 }
@@ -66,9 +70,10 @@ fn range_of(key: u64, ranges: usize) -> usize {
 #[repr(C, packed)]
 pub(crate) struct ListedTerm {
     key: u64,
+    /// The term's group, above the number of rows that have it in the low [`ROW_COUNT_BITS`] bits.
     group_and_rows: u32,
-    /// The length of its name if that is under [`LONG_NAME`]. Otherwise it is [`LONG_NAME`] plus the
-    /// number of bits in the length.
+    /// The length of the term's name, if that is under [`LONG_NAME`]. Otherwise it is [`LONG_NAME`]
+    /// plus the number of bits in the length.
     name_length: u8,
 }
 
@@ -81,7 +86,7 @@ impl ListedTerm {
         Self { key: slot.key, group_and_rows: slot.group_and_rows, name_length }
     }
 
-    /// The most that its name can take on a page of the catalogue.
+    /// The most bytes that the term's name can take on a page of the catalogue.
     pub fn page_bytes(self) -> u64 {
         match self.name_length.checked_sub(LONG_NAME) {
             None => 1 + u64::from(self.name_length),
@@ -103,7 +108,7 @@ impl ListedTerm {
         (self.group_and_rows >> ROW_COUNT_BITS) as u16
     }
 
-    /// How many of the chunk's rows have it.
+    /// The number of the chunk's rows that have the term.
     pub fn rows(self) -> u64 {
         u64::from(self.group_and_rows) & MOST_ROWS
     }
@@ -125,13 +130,13 @@ struct Slot {
 #[derive(Default)]
 struct Dictionary {
     slots: Vec<Slot>,
-    /// By local number.
+    /// For each local number, where the term's name ends in `names`.
     name_ends: Vec<u32>,
     names: Vec<u8>,
 }
 
 impl Dictionary {
-    /// Asks for the slots that the row's terms will probably need.
+    /// Prefetches the slots that the row's terms will probably need.
     fn prefetch(&self, row: &RawRow) {
         for &key in &row.keys {
             let slot = self.slots.as_ptr().wrapping_add(range_of(key, self.slots.len()));
@@ -192,7 +197,8 @@ impl Dictionary {
         }
     }
 
-    /// The term list, and the local number of each of its entries. Call [`clear`](Self::clear) next.
+    /// Returns the term list, and the local number of each of its entries. This destroys the hash
+    /// table, so call [`clear`](Self::clear) next.
     fn list(&mut self, buckets: u32) -> (Vec<u8>, Vec<u32>) {
         let used = move_used_to_front(&mut self.slots);
         let mut lengths = vec![0; buckets as usize];
@@ -221,7 +227,8 @@ impl Dictionary {
         (list, local_numbers)
     }
 
-    /// Keeps the table's size, since the next chunk will probably need as much.
+    /// Removes all terms. The table keeps its size, since the next chunk will probably need as
+    /// much.
     fn clear(&mut self) {
         self.slots.fill(Slot::default());
         self.name_ends.clear();
@@ -229,7 +236,8 @@ impl Dictionary {
     }
 }
 
-/// Returns the slots that are in use, in order. About half are, so a branch would often mispredict.
+/// Moves the slots that are in use to the front, in order, and returns them. About half are in use,
+/// so the loop avoids a branch that would often be mispredicted.
 fn move_used_to_front(slots: &mut [Slot]) -> &[Slot] {
     let mut used = 0;
     for place in 0..slots.len() {
@@ -246,17 +254,18 @@ pub(crate) struct ChunkBuilder {
     rows: u64,
     records: Vec<u8>,
     dictionary: Dictionary,
-    /// Scratch space for one row.
+    /// Working memory for one row.
     local_numbers: Vec<u32>,
 }
 
 impl ChunkBuilder {
-    /// Starts to fetch the memory that adding the row needs, so that other work can go on meanwhile.
+    /// Starts to fetch the memory that adding the row needs, so that other work can go on
+    /// meanwhile.
     pub fn prefetch(&self, row: &RawRow) {
         self.dictionary.prefetch(row);
     }
 
-    /// `label_key` stands for the row's label, as in [`rotamax_algorithm::ClassStats`].
+    /// Adds a row. `label_key` is the hash of its label, as in [`rotamax_algorithm::ClassStats`].
     pub fn add(&mut self, row: &RawRow, label_key: u64) {
         self.dictionary.add(row, &mut self.local_numbers);
         let tag = label_key.to_le_bytes();
@@ -264,15 +273,15 @@ impl ChunkBuilder {
         self.rows += 1;
     }
 
-    /// Whether it has a row, and its rows and their dictionary take `max_bytes` of memory. One more
-    /// row may be added after that.
+    /// Whether the chunk has at least one row, and takes `max_bytes` of memory with its dictionary.
+    /// One more row may still be added.
     pub fn is_full(&self, max_bytes: usize) -> bool {
         let Dictionary { name_ends, names, .. } = &self.dictionary;
         let bytes = self.records.len() + names.len() + TERM_BYTES * name_ends.len();
         self.rows + 1 >= MOST_ROWS || (self.rows > 0 && bytes >= max_bytes)
     }
 
-    /// About how much memory it keeps between chunks.
+    /// The approximate memory that the builder keeps between chunks.
     pub fn memory_bytes(&self) -> usize {
         let Dictionary { slots, name_ends, names } = &self.dictionary;
         let buffers = self.records.capacity() + names.capacity() + 4 * name_ends.capacity();

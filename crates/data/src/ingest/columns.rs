@@ -13,32 +13,37 @@ use crate::{
     ingest::{rescaler::Rescaler, sample::SampledRow},
 };
 
-/// Fewer rows say too little about a column.
+/// With fewer sampled rows than this, nothing is rescaled.
 const LEAST_SAMPLE_ROWS: usize = 16;
-/// This share of a column's values count as no more extreme than the next one.
+/// This share of a column's values are clamped as outliers.
 const OUTLIER_SHARE: f64 = 0.001;
-/// A column can be centred if this share of the rows have it. The others must then be given it.
+/// A column can be centred if this share of the rows have it. The other rows then gain a non-zero
+/// for it.
 const DENSE_SHARE: f64 = 0.875;
 /// A column is out of scale at twice the usual size if this share of the rows have it. A rarer
 /// one does less harm and is known less well, so it must be four times the size.
 const FREQUENT_SHARE: f64 = 1.0 / 32.0;
-/// Rescaled columns may add these shares to the others' mean `‖x‖²`: each, and all together.
+/// Each rescaled column may add this share to the mean `‖x‖²` of the other columns.
 const SHARE_OF_EACH: f64 = 0.05;
+/// All rescaled columns together may add this share.
 const SHARE_OF_ALL: f64 = 0.5;
 /// Nothing is rescaled unless that halves `‖x‖²` in this share of the rows.
 const WORTHWHILE_SHARE: f64 = 0.005;
-/// A column that varies by less than this share of its size is as good as constant. Its weights
-/// could not be much larger, or they and the intercepts would cancel beyond an `f32`'s precision.
+/// A column that varies by less than this share of its size is treated as constant. Scaling it up
+/// further would give it weights so large that they and the intercepts would cancel beyond an
+/// `f32`'s precision.
 const LEAST_SPREAD: f64 = 1.0 / 4096.0;
 const LEAST_FACTOR: f64 = 1e-19;
-/// Each rescaled column costs every tile about as much as a few non-zeros do.
+/// At most this many columns that the sample missed are rescaled. Each rescaled column costs every
+/// tile about as much as a few non-zeros do.
 const MOST_GUESSES: usize = 1 << 15;
 
+/// The columns that have been chosen for rescaling.
 pub(crate) struct Rescaling {
     pub columns: Vec<Column>,
-    /// `q`, once they are rescaled.
+    /// The median `‖x‖²` of a row once the columns are rescaled.
     pub typical_norm: f32,
-    /// How many non-zeros centring adds.
+    /// The number of non-zeros that centring adds to the data set.
     pub filled_nonzeros: u64,
 }
 
@@ -47,7 +52,7 @@ pub(crate) struct Rescaling {
 pub(crate) struct KeptIndex {
     pub index: u64,
     pub feature: u32,
-    /// How many of all the rows have it.
+    /// The number of rows of the whole data set that have the feature.
     pub rows: u64,
 }
 
@@ -58,14 +63,15 @@ pub(crate) struct KeptIndex {
 pub(crate) enum ColumnSearch {
     /// The first pass finds the features that the sample has.
     Sampled { indices: HashSet<u64>, found: Vec<KeptIndex> },
-    /// The second finds those that the sample missed, and that are probably large too.
+    /// The second pass finds the features that the sample missed, and that are probably large too.
     Unsampled { rescaling: Rescaling, guesser: Guesser },
-    /// It is `None` if nothing is to be rescaled.
+    /// The search is over. The result is `None` if nothing is to be rescaled.
     Done(Option<Rescaling>),
 }
 
 impl ColumnSearch {
-    /// For the rows that `summary` covers. Text and rows of unit length need no pass.
+    /// Starts a search of the rows that `summary` covers. Text, and rows of unit length, need no
+    /// pass.
     pub fn new(summary: &Summary) -> Self {
         if summary.sample.rows.len() < LEAST_SAMPLE_ROWS {
             return Self::Done(None);
@@ -74,7 +80,7 @@ impl ColumnSearch {
         Self::Sampled { indices: cells.map(|(index, _)| index).collect(), found: Vec::new() }
     }
 
-    /// Whether it needs another pass.
+    /// Whether the search needs another pass.
     pub fn is_searching(&self) -> bool {
         !matches!(self, Self::Done(_))
     }
@@ -91,7 +97,7 @@ impl ColumnSearch {
         }
     }
 
-    /// Call it when every feature has been added.
+    /// Ends a pass, in which every feature must have been added.
     pub fn end_pass(&mut self, summary: &Summary) {
         *self = match std::mem::replace(self, Self::Done(None)) {
             Self::Sampled { mut found, .. } => {
@@ -120,8 +126,9 @@ impl ColumnSearch {
     }
 }
 
-/// Columns of one kind usually have neighbouring indices. So a rare one that the sample missed is
-/// taken to be large if it lies between two sparse ones that are.
+/// Guesses which of the columns that the sample missed are out of scale. Columns of one kind
+/// usually have neighbouring indices, so a rare column is taken to be large if it lies between two
+/// sparse ones that are.
 pub(crate) struct Guesser {
     /// The ranges of indices that lie between two such columns, in order, each with its factor.
     gaps: Vec<(Range<u64>, f32)>,
@@ -167,7 +174,8 @@ impl Guesser {
     }
 }
 
-/// `sampled` has the features that are in the summary's sample, in order.
+/// Chooses the columns to rescale among `sampled`, which has the features of the summary's sample
+/// in order. Returns `None` if rescaling is not worthwhile.
 fn choose(summary: &Summary, sampled: &[KeptIndex]) -> Option<Rescaling> {
     let scan = ColumnScan::new(summary, sampled);
     let scale = Scale::of(&scan.profiles)?;
@@ -194,9 +202,9 @@ fn choose(summary: &Summary, sampled: &[KeptIndex]) -> Option<Rescaling> {
 /// The sample, column by column.
 struct ColumnScan<'a> {
     summary: &'a Summary,
-    /// By key, for the features that are kept.
+    /// The feature number of each sampled index that is kept.
     numbers: HashMap<u64, u32>,
-    /// In feature order.
+    /// The statistics of each of those features, in order.
     profiles: Vec<Profile>,
 }
 
@@ -224,7 +232,7 @@ impl<'a> ColumnScan<'a> {
         self.profiles[self.profiles.partition_point(|profile| profile.feature < feature)].rows
     }
 
-    /// Each sampled row's `‖x‖²`, were these columns rescaled.
+    /// The `‖x‖²` that each sampled row would have if these columns were rescaled.
     fn norms(&self, columns: &[Column]) -> impl Iterator<Item = f64> + use<'_, 'a> {
         let rescaler = Rescaler::new(columns);
         self.summary.sample.rows.iter().map(move |row| {
@@ -235,7 +243,8 @@ impl<'a> ColumnScan<'a> {
         })
     }
 
-    /// The median, counting the rows of unit length, which were never offered to the sample.
+    /// The median `‖x‖²` if these columns were rescaled. It counts the rows of unit length too,
+    /// which were never offered to the sample.
     fn typical_norm(&self, columns: &[Column]) -> f32 {
         let rows: f64 = self.summary.norms.values().map(|&rows| rows as f64).sum();
         let sampled = self.norms(columns).filter(|&norm| norm > 0.0);
@@ -254,19 +263,20 @@ impl<'a> ColumnScan<'a> {
 /// What the sample says of one column.
 struct Profile {
     feature: u32,
-    /// How many of all the rows have it, and what share that is.
+    /// The number of rows of the whole data set that have the column.
     rows: u64,
+    /// That number as a share of all rows.
     density: f64,
-    /// The root mean square of its non-zeros.
+    /// The root mean square of the column's non-zeros.
     size: f64,
-    /// Its mean if it is dense, and otherwise zero.
+    /// The column's mean if it is dense, and otherwise zero.
     centre: f32,
-    /// Its size once it is centred.
+    /// The column's size once it is centred.
     spread: f64,
 }
 
 impl Profile {
-    /// `values` are ascending.
+    /// Measures a column from its sampled `values`, which must be in ascending order.
     fn new(feature: u32, rows: u64, all_rows: u64, values: &[f64]) -> Self {
         let (density, size) = (rows as f64 / all_rows as f64, mean_square(values, 0.0).sqrt());
         if density < DENSE_SHARE {
@@ -285,7 +295,7 @@ impl Profile {
         self.size > usual_size * if self.density > FREQUENT_SHARE { 2.0 } else { 4.0 }
     }
 
-    /// What it adds to the mean `‖x‖²`, once it is centred.
+    /// The amount that the column adds to the mean `‖x‖²`, once it is centred.
     fn energy(&self) -> f64 {
         self.spread * self.spread * if self.centre == 0.0 { self.density } else { 1.0 }
     }
@@ -302,11 +312,11 @@ fn quantile(ascending: &[f64], share: f64) -> f64 {
     ascending[((ascending.len() - 1) as f64 * share) as usize]
 }
 
-/// What large columns are brought down to.
+/// The size to which large columns are scaled down.
 struct Scale {
     usual_size: f64,
-    /// A column that most rows have is learnt from far more often than a word, so it is made
-    /// smaller than one.
+    /// The most that a rescaled column may add to the mean `‖x‖²`. A column that most rows have is
+    /// learnt from far more often than a word, so it is made smaller than a word.
     most_energy: f64,
 }
 
@@ -343,8 +353,10 @@ impl Scale {
     }
 }
 
-/// The median column's, unless most columns are large and would drown a few, such as flags. It is
-/// never lowered under 1 for them: at any usual `C` the penalty leaves smaller ones little to say.
+/// Chooses the size that counts as usual. It is the median of the columns' spreads, unless most
+/// columns are large and would drown out a few small ones, such as flags. Then it is the size of
+/// those, but at least 1, because at any usual `C` the penalty leaves smaller columns little
+/// influence.
 fn usual_size(spreads: &[f64]) -> f64 {
     let (small, median) = (quantile(spreads, 0.1), quantile(spreads, 0.5));
     if median > 8.0 * small { small.max(1.0).min(median) } else { median }

@@ -6,7 +6,7 @@
 //! windows with the densest of them counted as empty (Anderson's bound on a mean). Features and
 //! classes are not extrapolated: only those that the sample has are counted.
 //!
-//! Compressed files and Parquet cannot be entered at a random byte, so they count as empty.
+//! Compressed files and Parquet cannot be read from a random byte, so they count as empty.
 
 use foldhash::{HashMap, HashSet};
 use rotamax_algorithm::Shape;
@@ -29,7 +29,7 @@ const S3_WINDOWS: (u64, usize) = (32, 15);
 /// The sample is at most this share of the bytes.
 const BYTES_PER_SAMPLED_BYTE: u64 = 16;
 
-/// Numbers that a data set is known to reach.
+/// Lower bounds on the numbers of rows, non-zeros, features and classes in a data set.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeastSize {
     rows: u64,
@@ -94,12 +94,13 @@ impl LeastSize {
         Self { rows, nonzeros, features, classes }
     }
 
-    /// For data of which nothing is known but that it has at least this many rows.
+    /// The bounds for data of which nothing is known except that it has at least `rows` rows.
     pub fn of_rows(rows: u64) -> Self {
         Self { rows, ..Self::default() }
     }
 
-    /// The shape to judge the job by: this size, or what was declared where that is more.
+    /// The shape by which to judge whether the job can fit. It is this size, or what was declared
+    /// where that is more.
     pub fn shape(&self, declared: &Bounds) -> Shape {
         let declared = declared.least_shape();
         Shape::new(
@@ -112,8 +113,8 @@ impl LeastSize {
     }
 }
 
-/// The lines that start within `bytes` of `start`, which counts through all the pieces. The window
-/// ends with its piece at the latest.
+/// Returns a piece with the lines that start within `bytes` of `start`, which is an offset through
+/// all the pieces. The window ends with its piece at the latest.
 fn window_at(pieces: &[Piece], mut start: u64, bytes: u64) -> Option<Piece> {
     let piece = pieces.iter().find(|piece| {
         let is_inside = start < piece.bytes;

@@ -1,4 +1,4 @@
-//! The labels that some rows have, each with its totals.
+//! A table of the labels that some rows have, with the number of rows and the total weight of each.
 //!
 //! Every piece of a data set has such a table, with up to all of the classes in it, and the tables
 //! are merged while the whole cluster waits. So a table is two flat lists and not a tree.

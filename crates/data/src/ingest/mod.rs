@@ -1,4 +1,5 @@
-//! The steps of ingest on one machine, on the threads of the current rayon pool.
+//! The steps of ingest, which the crate's documentation lists. This module runs them on one
+//! machine, on the threads of the current rayon pool, and its submodules implement them.
 
 pub(crate) mod bounds;
 pub(crate) mod chunk;
@@ -39,43 +40,55 @@ use crate::{
     data_hash, list_parts, read::store,
 };
 
-/// A larger chunk lists fewer terms for each row, but its dictionary fits the cache less well.
+/// The most memory for one chunk. A larger chunk lists fewer terms for each row, but its dictionary
+/// fits the cache less well.
 const CHUNK_BYTES: u64 = 16 << 20;
-/// The least that one thread needs to parse or to scatter.
+/// The least memory that one thread needs to parse or to scatter.
 const THREAD_BYTES: u64 = 16 << 20;
 /// Each thread gets about this many pieces or shards, so that the threads finish together.
 const TASKS_OF_A_THREAD: usize = 4;
 
+/// A step of ingest whose progress is reported.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
+    /// The files are being read.
     Parse,
+    /// The rows are being numbered and grouped by example block.
     Scatter,
+    /// The example blocks are being made.
     Assemble,
 }
 
-/// Told the share of a step that is done, from any thread. An error from it stops the ingest.
+/// A function that is called, from any thread, with the share of a step that is done. An error from
+/// it stops the ingest.
 type Progress<'a> = &'a (dyn Fn(Step, f64) -> Result<()> + Sync);
 
+/// The options of [`ingest`] and [`ingest_rows`].
 #[derive(Clone, Default)]
 pub struct IngestOptions<'a> {
+    /// How the files are read, and which features are made.
     pub read: ReadOptions,
-    /// Data that passes one of these is an error.
+    /// The sizes that the user has declared. Data that exceeds one of them is an error.
     pub bounds: Bounds,
-    /// Without it, everything stays in memory: briefly about twice the example blocks' size.
+    /// Limits the memory. Without it everything stays in memory, which briefly takes about twice
+    /// the size of the example blocks.
     pub spill: Option<Spill>,
+    /// Receives reports of progress.
     pub progress: Option<Progress<'a>>,
 }
 
+/// A limit on the memory of ingest, and where to put the data that exceeds it.
 #[derive(Clone, Debug)]
 pub struct Spill {
-    /// For scratch files, which have no names and vanish with the [`Dataset`].
+    /// The folder for scratch files. They have no names, and vanish with the [`Dataset`].
     pub folder: PathBuf,
-    /// The most that ingest may use while it runs. Too many features for it are an error.
+    /// The most memory that ingest may use while it runs. It fails if the features alone need more.
     pub memory_bytes: u64,
     /// The example blocks stay in memory afterwards only if they take no more than this.
     pub resident_bytes: u64,
 }
 
+/// A data set that has been ingested on one machine, and is ready for training.
 pub struct Dataset {
     catalogue: Catalogue,
     class_order: ClassOrder,
@@ -95,7 +108,7 @@ struct Block {
 
 enum Place {
     Memory(Arc<ExampleBlock>),
-    /// With its offset in the scratch file.
+    /// The block is in the scratch file, at this offset.
     SpillStore(u64),
 }
 
@@ -106,6 +119,7 @@ impl std::fmt::Debug for Dataset {
 }
 
 impl Dataset {
+    /// The numbering of the labels and the features.
     pub fn catalogue(&self) -> &Catalogue {
         &self.catalogue
     }
@@ -115,6 +129,7 @@ impl Dataset {
         &self.class_order
     }
 
+    /// The [`data_hash`], which identifies the data set.
     pub fn hash(&self) -> Digest {
         self.hash
     }
@@ -124,7 +139,8 @@ impl Dataset {
         &self.report
     }
 
-    /// Shared if it is in memory, and otherwise read from disk afresh.
+    /// Returns an example block. If the blocks are not kept in memory, each call reads it from
+    /// disk.
     pub fn block(&self, example_block: u32) -> Result<Arc<ExampleBlock>> {
         let Block { place, bytes, .. } = &self.blocks[example_block as usize];
         match place {
@@ -137,6 +153,7 @@ impl Dataset {
         }
     }
 
+    /// The number of rows in an example block.
     pub fn block_rows(&self, example_block: u32) -> usize {
         self.blocks[example_block as usize].rows
     }
@@ -146,18 +163,19 @@ impl Dataset {
         self.blocks.iter().map(|block| block.nonzeros).max().unwrap_or(0)
     }
 
+    /// The stored size of the largest example block.
     pub fn largest_block_bytes(&self) -> usize {
         self.blocks.iter().map(|block| block.bytes).max().unwrap_or(0)
     }
 
-    /// How much of the example blocks is in memory: all or none.
+    /// The bytes of example blocks that are kept in memory. Either all blocks are, or none.
     pub fn resident_bytes(&self) -> u64 {
         let resident = self.blocks.iter().filter(|block| matches!(block.place, Place::Memory(_)));
         resident.map(|block| block.bytes as u64).sum()
     }
 }
 
-/// Reads files and folders.
+/// Ingests the files at or under `paths`.
 pub fn ingest(paths: &[impl AsRef<Path>], options: &IngestOptions) -> Result<Dataset> {
     options.read.validate()?;
     let parts = Vec::from_iter(list_parts(paths)?.into_iter().map(|p| p.read_with(&options.read)));
@@ -174,7 +192,7 @@ pub fn ingest(paths: &[impl AsRef<Path>], options: &IngestOptions) -> Result<Dat
             Parser::from_reader(&pieces[piece], copy, read)
         }
     };
-    // A pipe has no size, and may be large.
+    // A pipe has no size, so assume that it is large.
     let has_pipe = pieces.iter().any(|piece| store::is_pipe(&piece.name));
     let input_bytes = total_bytes + if has_pipe { 256 << 20 } else { 0 };
     let names: Vec<_> = paths.iter().take(3).map(|p| p.as_ref().display().to_string()).collect();
@@ -185,7 +203,7 @@ pub fn ingest(paths: &[impl AsRef<Path>], options: &IngestOptions) -> Result<Dat
     )
 }
 
-/// Gives the same data set as the same rows in files would.
+/// Ingests a matrix. It gives the same data set as the same rows in files would.
 pub fn ingest_rows(rows: CsrRows, options: &IngestOptions) -> Result<Dataset> {
     options.read.validate()?;
     options.read.check_applies_to(Format::Rows)?;
@@ -203,24 +221,26 @@ pub fn ingest_rows(rows: CsrRows, options: &IngestOptions) -> Result<Dataset> {
 
 /// Where the rows come from.
 struct Input<F> {
-    /// For errors that concern all the rows.
+    /// The name to put in errors that concern all the rows.
     name: Option<String>,
-    /// Roughly how large it is.
+    /// The approximate size of the input.
     bytes: u64,
     pieces: usize,
     /// Opens the piece with this number.
     open: F,
 }
 
+/// One ingest, with its memory shared out.
 struct Ingest<'a> {
     options: &'a IngestOptions<'a>,
-    /// What all the threads together may use, beside what is kept between the steps.
+    /// The memory that all the threads together may use, in addition to what is kept between the
+    /// steps.
     working_bytes: u64,
     threads: usize,
     chunk_bytes: usize,
 }
 
-/// What parsing makes of all the pieces.
+/// The result of parsing all the pieces.
 struct Parsed {
     store: SpillStore,
     buckets: u32,
@@ -229,7 +249,8 @@ struct Parsed {
 
 struct ParsedPiece {
     chunks: Vec<StoredChunk>,
-    /// Kept only if the data has declared bounds.
+    /// The piece's own summary. It is kept only if the data has declared bounds, to search for the
+    /// row that exceeds them.
     summary: Option<Item>,
 }
 
@@ -360,7 +381,8 @@ impl<'a> Ingest<'a> {
         Ok((Parsed { store, buckets, pieces }, summary))
     }
 
-    /// Each shard's result, which is kept beside the chunks.
+    /// Counts the terms, and returns each shard's result, which is kept in the same store as the
+    /// chunks.
     fn count(&self, parsed: &Parsed, read: &ReadOptions) -> Result<Vec<Item>> {
         let Parsed { store, buckets, .. } = parsed;
         let list_bytes: u64 = parsed.chunks().map(|chunk| chunk.term_list.len() as u64).sum();
@@ -376,7 +398,7 @@ impl<'a> Ingest<'a> {
         })
     }
 
-    /// The error that names the first row with which the data passes a declared bound.
+    /// Returns the error that names the first row with which the data exceeds a declared bound.
     fn find_excess<'p, F>(
         &self,
         input: &Input<F>,
@@ -439,7 +461,8 @@ impl<'a> Ingest<'a> {
             Ok((catalogue.digest(), catalogue))
         };
         let make_blocks = || self.assemble_blocks(&runs, &stats, &spill_store);
-        // The order and the catalogue have little to share out, so the other threads assemble.
+        // The order and the catalogue can use few threads, so the other threads assemble blocks
+        // meanwhile.
         let (class_order, (catalogue, blocks)) = match is_roomy {
             true => rayon::join(make_order, || rayon::join(make_catalogue, make_blocks)),
             false => {
@@ -489,7 +512,8 @@ impl<'a> Ingest<'a> {
         })
     }
 
-    /// Fails if the classes cannot be put in order even on one thread.
+    /// Whether there is enough memory to order the classes on all threads. It fails if there is not
+    /// enough even for one.
     fn has_room_to_order_in_parallel(&self, sampler: &Sampler, classes: u32) -> Result<bool> {
         let needed_bytes = sampler.order_memory_bytes();
         if needed_bytes > self.working_bytes.max(THREAD_BYTES) {
@@ -504,8 +528,9 @@ impl<'a> Ingest<'a> {
             < self.working_bytes / 2)
     }
 
-    /// Starts tasks in order and none after a failure, so the error is always the earliest one.
-    /// As many run at once as there is memory for, if each takes `task_bytes`.
+    /// Runs `work` on each task, with as many at once as there is memory for if each takes
+    /// `task_bytes`. Tasks start in order and none starts after a failure, so the error is always
+    /// that of the earliest task.
     fn each<T: Send, R: Send>(
         &self,
         step: Option<Step>,
@@ -535,8 +560,8 @@ impl<'a> Ingest<'a> {
         results.into_iter().map(|(_, result)| result).collect()
     }
 
-    /// Refuses something that ingest must hold whole, if it is larger than the threads' share of the
-    /// memory.
+    /// Refuses something that ingest must hold whole, if it is larger than the threads' share of
+    /// the memory.
     fn check_room(&self, needed_bytes: u64, what: &str) -> Result<()> {
         if needed_bytes <= self.working_bytes.max(THREAD_BYTES) {
             return Ok(());
@@ -550,7 +575,8 @@ impl<'a> Ingest<'a> {
     }
 }
 
-/// Merges outside the lock, so that threads which finish together do not queue.
+/// Merges a summary into the shared one. The merging happens outside the lock, so that threads
+/// which finish together do not queue.
 fn merge_into(merged: &Mutex<Option<Summary>>, mut summary: Summary) {
     loop {
         let mut slot = merged.lock().expect("no thread panicked");

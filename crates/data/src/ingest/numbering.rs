@@ -25,7 +25,8 @@ use crate::{
 /// The shards' indices are read for about this many features at a time.
 const INDICES_AT_ONCE: usize = 1 << 18;
 
-/// What [`crate::Scatterer`] needs to turn a chunk's labels and terms into classes and features.
+/// The information that a [`crate::Scatterer`] needs to turn a chunk's labels and terms into
+/// classes and features.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Numbering {
     pub(crate) stats: DataStats,
@@ -42,13 +43,13 @@ struct KeptRanks {
     first: Feature,
 }
 
-/// What a term has become.
+/// The feature that a term has become.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Feature {
-    /// For a number column, it is that of the first bin.
+    /// The feature's number. For a number column, it is that of the first bin.
     pub number: u32,
     pub group: u16,
-    /// See [`FeatureGroups::term_factor`].
+    /// The feature's [`FeatureGroups::term_factor`].
     pub factor: f32,
 }
 
@@ -103,9 +104,10 @@ pub struct Counts {
     options: ReadOptions,
 }
 
-/// Features that have their numbers. If some may be out of scale, they must be found by their
-/// indices, which only the shards have. So while there are [`wanted_shards`](Self::wanted_shards),
-/// call [`add_indices`](Self::add_indices), and then [`finish`](Self::finish).
+/// The state of ingest once the features have their numbers. Features that may be out of scale must
+/// still be found by their indices, which only the shards have. So while there are
+/// [`wanted_shards`](Self::wanted_shards), call [`add_indices`](Self::add_indices), and then call
+/// [`finish`](Self::finish).
 pub struct NumberedFeatures {
     counts: Counts,
     groups: Option<FeatureGroups>,
@@ -115,15 +117,15 @@ pub struct NumberedFeatures {
     next_shard: usize,
 }
 
-/// What [`NumberedFeatures::finish`] makes.
+/// The result of the third step of ingest.
 pub struct Numbered {
-    /// The catalogue, but for the names of its features.
+    /// The catalogue, without the names of its features.
     pub header: CatalogueHeader,
-    /// The most that the catalogue's pages will take.
+    /// An upper bound on the size of the catalogue's pages.
     pub page_bytes: u64,
-    /// For the step that scatters the rows.
+    /// The input of the next step, which scatters the rows.
     pub numbering: Numbering,
-    /// What the user should be told.
+    /// The warnings and the bad rows, which the user should see.
     pub report: ReadReport,
 }
 
@@ -132,22 +134,23 @@ struct Candidate {
     shard: usize,
     first_rank: u32,
     terms: EqualTerms,
-    /// How many bins it has, if it is a number column.
+    /// The number of bins if the entry is a number column, and otherwise 0.
     bins: u32,
 }
 
 impl Candidate {
-    /// The non-zeros of one term, or of all the bins of a number, which is shared between two.
+    /// The number of non-zeros that one of the terms gives. A number is shared between two bins, so
+    /// it gives two for each row.
     fn nonzeros(&self) -> u64 {
         self.terms.rows.saturating_mul(self.bins.clamp(1, 2).into())
     }
 
-    /// How many rows have each of its features.
+    /// The number of rows that have each of the features.
     fn feature_rows(&self) -> u64 {
         (self.nonzeros() / u64::from(self.bins.max(1))).max(1)
     }
 
-    /// Numbered features have no group, and the catalogue lists them under the first.
+    /// The group under which the catalogue lists the terms, which is 0 for numbered features.
     fn group(&self) -> u16 {
         if self.terms.group == NUMBERED { 0 } else { self.terms.group }
     }
@@ -166,8 +169,9 @@ struct Chosen {
 }
 
 impl Counts {
-    /// `summary` must cover every row of the data set exactly once. `shard_summaries` has the
-    /// last section but one of each shard's result, in order.
+    /// Gathers the results of the first two steps. `summary` must cover every row of the data set
+    /// exactly once. `shard_summaries` has the second last section of each shard's result, in
+    /// order.
     pub fn new<'a>(
         summary: Summary,
         shard_summaries: impl IntoIterator<Item = &'a [u8]>,
@@ -177,7 +181,7 @@ impl Counts {
         Ok(Self { summary, shards: shards.collect::<Result<_>>()?, options: options.clone() })
     }
 
-    /// About how much memory numbering the features takes, with these counts themselves.
+    /// The approximate memory that numbering the features takes, including these counts.
     pub fn memory_bytes(&self) -> u64 {
         let histograms: usize = self.shards.iter().map(|it| 96 * it.histogram.len()).sum();
         let terms = self.shards.iter().map(ShardSummary::kept_terms);
@@ -187,7 +191,7 @@ impl Counts {
             as u64
     }
 
-    /// Whether the data passes any of the bounds that the user has declared.
+    /// Whether the data exceeds any of the bounds that the user has declared.
     pub fn pass(&self, bounds: &Bounds) -> bool {
         let least_rows = self.options.least_rows(self.is_text());
         let histograms = self.shards.iter().flat_map(|shard| &shard.histogram);
@@ -275,7 +279,8 @@ impl Counts {
         self.shards.iter().map(|shard| shard.distinct_terms).fold(0, u64::saturating_add)
     }
 
-    /// Without the row in question, a term is known only if it is still common enough to be kept.
+    /// Estimates how often a new row's term will be unknown, by leaving out each training row in
+    /// turn. Without that row, a term is known only if it is still common enough to be kept.
     fn term_counts(&self, chosen: &Chosen, groups: Option<&FeatureGroups>) -> TermCounts {
         let mut counts = TermCounts { distinct: self.distinct_terms(), ..TermCounts::default() };
         for (&group, &rows) in self.shards.iter().flat_map(|shard| &shard.occurrences) {
@@ -471,12 +476,13 @@ impl NumberedFeatures {
     }
 }
 
-/// The sort is stable and starts from byte order, which therefore breaks ties.
+/// The sort key of a label, which puts integers first and in numeric order. The sort is stable and
+/// starts from byte order, which therefore breaks ties.
 fn label_order(label: &str) -> (bool, i128) {
     label.parse().map_or((true, 0), |number| (false, number))
 }
 
-/// A chunk's rows name their labels by a 64-bit hash, so two labels must not share one.
+/// Fails if two labels have the same hash, because a chunk's rows name their labels by that hash.
 fn check_label_keys(classes: &[ClassStats]) -> Result<()> {
     let mut keys = Vec::from_iter(classes.iter().map(|class| class.label_key));
     keys.sort_unstable();

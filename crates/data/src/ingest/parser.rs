@@ -18,7 +18,8 @@ use crate::{
     row::term_memory::{DISTINCT_TERM_BYTES, FOUND_TERM_BYTES},
 };
 
-/// A row with more terms is added to its chunk at once, so that two such rows are never in memory.
+/// A row with more terms than this is added to its chunk at once, so that two such rows are never
+/// in memory together.
 const MOST_TERMS_HELD_BACK: usize = 256;
 
 /// Reads one piece. Call [`next_chunk`](Self::next_chunk) until it has no more, and then
@@ -27,7 +28,7 @@ pub struct Parser<'a> {
     source: Box<dyn RowSource + 'a>,
     row: Box<RawRow>,
     previous_row: Box<RawRow>,
-    /// See [`ReadOptions::hold_out`].
+    /// A copy of [`ReadOptions::hold_out`].
     hold_out: Option<u32>,
     bad_rows: BadRowLog,
     bad_row_limit: u64,
@@ -54,7 +55,7 @@ impl<'a> Parser<'a> {
         ))
     }
 
-    /// Reads `upload`, or else the piece's path, and makes no temporary file.
+    /// Reads `upload`, or else the piece's path, within a memory limit. It makes no temporary file.
     pub fn within(
         memory_limit: Arc<dyn MemoryLimit>,
         piece: &Piece,
@@ -89,16 +90,18 @@ impl<'a> Parser<'a> {
         }
     }
 
-    /// Refuses a line longer than this. Parsing one takes up to about eight times its length, besides
-    /// the memory for its terms, which it reserves from the memory limit.
+    /// Makes the parser refuse a line of more than `bytes` bytes. Parsing a line takes up to about
+    /// eight times its length, besides the memory for its terms, which is reserved from the memory
+    /// limit.
     #[must_use]
     pub fn with_longest_line(mut self, bytes: usize) -> Self {
         self.source.set_longest_line(bytes);
         self
     }
 
-    /// The next rows: at least one, and at most one more once they and their terms take `max_bytes` of
-    /// memory. For `buckets`, see [`crate::bucket_count`].
+    /// Parses the next chunk, or returns `None` at the end of the piece. A chunk has at least one
+    /// row, and ends at most one row after its rows and their terms take `max_bytes` of memory. For
+    /// `buckets`, see [`crate::bucket_count`].
     pub fn next_chunk(&mut self, max_bytes: usize, buckets: u32) -> Result<Option<Chunk>> {
         if let Some(names) = self.source.take_index_names() {
             self.summary.name_indices(names);
@@ -135,8 +138,8 @@ impl<'a> Parser<'a> {
         Ok(())
     }
 
-    /// Reads the remaining rows without cutting their texts, and returns the most memory that the terms
-    /// of any one of them could take. It stops at a fault of the whole file.
+    /// Reads the remaining rows without cutting their texts, and returns the most memory that the
+    /// terms of any one of them could take. It stops at the first fatal error.
     pub fn most_term_bytes(mut self, options: &ReadOptions) -> u64 {
         let mut longest = 0;
         self.row.deferred_texts = Some(Vec::new());
@@ -147,7 +150,7 @@ impl<'a> Parser<'a> {
         Featuriser::most_terms(options, longest) * (FOUND_TERM_BYTES + DISTINCT_TERM_BYTES)
     }
 
-    /// Reads on to the next row that is to be trained on. It is false at the end of the piece.
+    /// Reads on to the next row that is to be trained on. Returns false at the end of the piece.
     fn next_row(&mut self) -> Result<bool> {
         loop {
             let error = match self.source.next_row(&mut self.row) {
@@ -165,7 +168,8 @@ impl<'a> Parser<'a> {
         Ok(false)
     }
 
-    /// About how much memory it keeps between chunks, with room to finish the summary.
+    /// The approximate memory that the parser keeps between chunks, including room to finish the
+    /// summary.
     pub fn memory_bytes(&self) -> usize {
         self.chunk.memory_bytes() + 2 * self.summary.memory_bytes()
     }

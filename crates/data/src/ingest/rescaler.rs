@@ -1,4 +1,4 @@
-//! Turns rows into what example blocks hold, where some columns are out of scale.
+//! Centres and rescales the columns that are out of scale, before rows go into their example block.
 
 use rotamax_algorithm::Column;
 
@@ -9,7 +9,8 @@ pub(crate) struct Rescaler {
     columns: Vec<Column>,
     /// Each feature's place among the columns.
     places: KeyMap,
-    /// The columns up to here are given to every row, since a missing value is not at the centre.
+    /// The first this many columns are added to every row that lacks them, because a zero is no
+    /// longer zero once it is centred.
     filled: usize,
 }
 

@@ -1,4 +1,6 @@
-//! A few of the rows, chosen by their hashes, so that neither their order nor the cuts matter.
+//! A sample of the rows of numbered features, from which the columns that are out of scale are
+//! found. Rows are chosen by their hashes, so the sample does not depend on their order, or on how
+//! they were divided among parsers.
 
 use std::collections::BTreeSet;
 
@@ -29,7 +31,7 @@ impl SampledRow {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "Stored", try_from = "Stored")]
 pub(crate) struct Sample {
-    /// How many rows it stands for.
+    /// The number of rows from which the sample was drawn.
     pub offered: u64,
     pub rows: BTreeSet<SampledRow>,
     bytes: usize,
@@ -48,7 +50,8 @@ impl Sample {
         }
     }
 
-    /// Associative and commutative: a row that a part has no room for, the whole has none for.
+    /// Adds the sample of other rows. The order of merging does not change the result, because a
+    /// row that is left out of a partial sample would be left out of the whole sample too.
     pub fn merge(&mut self, other: Self) {
         self.offered = self.offered.saturating_add(other.offered);
         other.rows.into_iter().for_each(|row| self.insert(row));
@@ -76,8 +79,8 @@ impl Sample {
     }
 }
 
-/// A summary lies on disk beside its rows, so it should be small. Reversed, the bits of a round
-/// value make a short varint.
+/// The serialized form of a sample. Every piece's summary is stored, so it should be small. The
+/// bits of each value are reversed, because that gives round values a short varint.
 #[derive(Serialize, Deserialize)]
 struct Stored {
     offered: u64,

@@ -38,7 +38,7 @@ pub struct SectionRange<B> {
 }
 
 impl<B: AsRef<[u8]>> SectionRange<B> {
-    /// `bytes` is the part of the object from the first of the `offsets` to the last.
+    /// Wraps `bytes`, which is the part of the object from the first of the `offsets` to the last.
     pub fn new(bytes: B, offsets: Vec<u64>) -> Self {
         assert_eq!(bytes.as_ref().len() as u64, offsets[offsets.len() - 1] - offsets[0]);
         Self { bytes, offsets }
@@ -60,7 +60,7 @@ fn damaged() -> Error {
     Error::damaged("the index of an object that ingest made is damaged")
 }
 
-/// An object that has these sections.
+/// Makes an object that has these sections.
 pub fn join(sections: Vec<Vec<u8>>) -> Vec<u8> {
     let mut object = SectionWriter::new(sections.len() as u32, sections.iter().map(Vec::len).sum());
     (0..).zip(sections).for_each(|(number, section)| object.section(number).extend(section));
@@ -76,7 +76,7 @@ pub(crate) struct SectionWriter {
 }
 
 impl SectionWriter {
-    /// For an object of so many sections, which together take about `body_bytes`.
+    /// Starts an object of `sections` sections, which together take about `body_bytes`.
     pub fn new(sections: u32, body_bytes: usize) -> Self {
         let index_bytes = index_range(0..sections).end as usize;
         let mut bytes = Vec::with_capacity(index_bytes + body_bytes);

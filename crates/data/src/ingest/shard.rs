@@ -2,8 +2,8 @@
 //!
 //! A *shard* is a range of buckets. It reads those sections of every chunk's term list, drops the
 //! rare terms, and ranks the others, commonest first. Its result has one section for each chunk,
-//! with the rank of each term that the chunk listed, then one with a [`ShardSummary`], and lastly one
-//! with the indices of its numbered features, by rank.
+//! with the rank of each term that the chunk listed, then one with a [`ShardSummary`], and lastly
+//! one with the indices of its numbered features, by rank.
 //!
 //! The summary is a histogram, so it stays small however many terms there are. The summaries of
 //! all shards are enough to turn any shard's rank into a feature number: see [`crate::Numbering`].
@@ -23,12 +23,13 @@ use super::{
 };
 use crate::{ReadOptions, features::Featuriser};
 
-/// What a shard tells one chunk about one of its terms.
+/// A shard's reply to one chunk about one of its terms. It has the term's rank among the shard's
+/// terms, and one flag.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Rank(u32);
 
 impl Rank {
-    /// Set in the reply to the first chunk that has the term.
+    /// This bit is set in the reply to the first chunk that has the term.
     const IS_FIRST: u32 = 1 << 31;
     const DROPPED: u32 = Self::IS_FIRST - 1;
 
@@ -63,9 +64,10 @@ pub(crate) struct EqualTerms {
 pub(crate) struct ShardSummary {
     /// The terms that were not dropped, in order of rank.
     pub histogram: Vec<EqualTerms>,
-    /// How many distinct terms there are, with those that were dropped.
+    /// The number of distinct terms, including those that were dropped.
     pub distinct_terms: u64,
-    /// By group, how many times a row has one of its terms, with those that were dropped.
+    /// For each group, how many times a row has one of its terms, including the terms that were
+    /// dropped.
     pub occurrences: BTreeMap<u16, u64>,
 }
 
@@ -83,21 +85,22 @@ impl ShardSummary {
 /// A term's total over all chunks.
 #[derive(Clone, Copy)]
 struct Total {
-    /// As the first chunk that has it lists it.
+    /// The term's entry in the list of the first chunk that has it.
     term: ListedTerm,
     rows: u64,
     /// How many of the shard's distinct terms were met before it.
     serial: u32,
 }
 
-/// The most memory that [`count_terms`] takes beside its input, if that has so many bytes. It is
+/// The most memory that [`count_terms`] takes in addition to an input of `input_bytes` bytes. It is
 /// reached if every term is kept although only one chunk has it.
 pub fn counting_memory_bytes(input_bytes: u64) -> u64 {
     let terms = input_bytes / size_of::<ListedTerm>() as u64;
     terms * (size_of::<Total>() as u64 + 24) + (64 << 10)
 }
 
-/// About how large the results of all shards are, if the term lists take so many bytes.
+/// The approximate total size of the results of all shards, if the term lists take
+/// `term_list_bytes` bytes.
 pub fn rank_bytes(term_list_bytes: u64) -> u64 {
     term_list_bytes / size_of::<ListedTerm>() as u64 * size_of::<Rank>() as u64
 }

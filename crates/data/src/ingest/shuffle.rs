@@ -1,4 +1,5 @@
-//! The last two steps of ingest: rows leave their chunk, and meet in their example block.
+//! The last two steps of ingest, which shuffle the rows. *Scattering* groups a chunk's rows by
+//! example block, and *assembling* makes each example block from its rows of every chunk.
 //!
 //! The names of the features travel in the same way. The first chunk that has a term sends its name
 //! to the catalogue's page for it, so the names of dropped terms never leave their chunks.
@@ -21,21 +22,22 @@ use crate::{
     row::record::{self, Record},
 };
 
-/// How far ahead to prefetch.
+/// Rows that are read in order are prefetched this many bytes ahead.
 const AHEAD_BYTES: usize = 4096;
+/// Rows that are read in shuffled order are prefetched this many rows ahead.
 const AHEAD_ROWS: usize = 6;
 
 /// One chunk's rows, with numbered features, grouped by example block.
 ///
 /// It has one section for each example block, then one for each page of the catalogue, and then one
-/// with a sample of the rows for each of the [`Sampler`]'s ranges of classes. Sections with the same
-/// number may be joined end to end, in any order. A row is its number in the data set, and then the
-/// form that it has in an example block.
+/// with a sample of the rows for each of the [`Sampler`]'s ranges of classes. Sections with the
+/// same number may be joined end to end, in any order. A row is its number in the data set, and
+/// then the form that it has in an example block.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Run {
-    /// How many rows it has.
+    /// The number of rows in the run.
     pub rows: u64,
-    /// See [`crate::sections`].
+    /// The sections, laid out as [`crate::sections`] describes.
     pub bytes: Vec<u8>,
 }
 
@@ -55,9 +57,9 @@ struct Place {
     start: usize,
 }
 
-/// What the vocabulary has made of a chunk's terms.
+/// The features that a chunk's terms have become.
 struct NumberedTerms {
-    /// The feature that each term has become, by local number.
+    /// For each local number, the term's feature, or `None` if it was dropped.
     features: Vec<Option<Feature>>,
     /// For each page, the names that this chunk must supply, each after its feature's number.
     names: Vec<Vec<u8>>,
@@ -72,7 +74,7 @@ pub struct Scatterer {
 }
 
 impl Scatterer {
-    /// For the chunks of the data set that was numbered so.
+    /// Makes a scatterer for the chunks of the data set that has this numbering.
     pub fn new(numbering: Numbering) -> Self {
         let stats = numbering.stats();
         Self {
@@ -83,21 +85,23 @@ impl Scatterer {
         }
     }
 
-    /// About the most memory that it takes to scatter a chunk of so many bytes, with the chunk, its
-    /// ranks and the run. `numbering_bytes` is the size of the stored [`Numbering`].
+    /// An approximate upper bound on the memory that scattering a chunk of `chunk_bytes` bytes
+    /// takes, including the chunk, its ranks and the run. `numbering_bytes` is the size of the
+    /// stored [`Numbering`].
     pub fn memory_bytes(numbering_bytes: u64, chunk_bytes: u64) -> u64 {
         6 * numbering_bytes + 6 * chunk_bytes
     }
 
-    /// `first_row` is how many rows of the data set come before the chunk. `ranks` has the chunk's
-    /// section of each shard's result, in order.
+    /// Turns a chunk into a run. `first_row` is the number of rows of the data set that come before
+    /// the chunk. `ranks` has the chunk's section of each shard's result, in order.
     pub fn scatter(&self, chunk: &[u8], first_row: u64, ranks: &[&[u8]]) -> Result<Run> {
         let (chunk, shape) = (ChunkReader::new(chunk)?, self.numbering.stats().shape);
         let NumberedTerms { features, names } = self.number_terms(&chunk, ranks)?;
         let (records, rows) = (chunk.records(), self.place_rows(chunk.records(), first_row)?);
         let mut samples = vec![Vec::new(); self.sampler.ranges() as usize];
         let sections = Run::first_sample_section(shape) + self.sampler.ranges();
-        // A count that was stored once for a whole row becomes a value for each of its features.
+        // A run can be twice as large as the records, because a count that was stored once for a
+        // whole row becomes a value for each feature.
         let mut run = SectionWriter::new(sections, 2 * records.len());
 
         let (mut terms, mut counts, mut row) = (Vec::new(), Vec::new(), NumberedRow::default());
@@ -177,7 +181,8 @@ impl Scatterer {
             let tag = Record::take(&mut rest)?.tag.try_into().map_err(|_| record::damaged())?;
             labels.push(u64::from_le_bytes(tag));
         }
-        // In a loop of their own, the cache misses of a large table of labels overlap.
+        // The labels are looked up in a loop of their own, so that the cache misses of a large
+        // table overlap.
         for (row, label) in rows.iter_mut().zip(labels) {
             row.class = *self.class_by_label_key.get(&label).ok_or_else(foreign_rows)?;
         }
@@ -193,7 +198,7 @@ pub fn assemble_page<'a>(
     sections: impl IntoIterator<Item = &'a [u8]>,
 ) -> Result<Vec<u8>> {
     let features = Pages::new(shape.features).features_on(page);
-    // Only a number column's first bin is sent a name, and the others' stay empty.
+    // Of a number column's bins only the first is sent a name. The names of the others stay empty.
     let mut names = vec![&[][..]; features.len()];
     for mut section in sections {
         while let Some((feature, rest)) = section.split_first_chunk() {

@@ -1,4 +1,5 @@
-//! Where ingest and training on one machine keep what may not fit in memory.
+//! Keeps data in memory up to a budget, and the rest in a scratch file. Ingest and training on one
+//! machine both use it.
 
 use std::{
     borrow::Cow,
@@ -16,18 +17,20 @@ use rotamax_base::{Error, Result};
 
 use crate::sections::{SectionRange, index_range, read_offsets};
 
-/// A budget of memory, and a scratch file for what is over it.
+/// A memory budget, and a scratch file for the data that exceeds it.
 ///
-/// Ingest gives it bytes that are written once. A caller that replaces its values keeps them itself while
-/// [`take_memory`](Self::take_memory) allows, and otherwise in a [reserved](Self::reserve) part of the file.
+/// Ingest gives it bytes that are written once. A caller that replaces its values keeps them itself
+/// while [`take_memory`](Self::take_memory) allows, and otherwise in a [reserved](Self::reserve)
+/// part of the file.
 pub struct SpillStore {
     memory_left_bytes: AtomicU64,
     folder: PathBuf,
-    /// Has no name, so that nothing is left behind however the process ends.
+    /// The scratch file. It has no name, so that nothing is left behind however the process ends.
     file: OnceLock<Result<File>>,
     file_bytes: AtomicU64,
 }
 
+/// Bytes that have been put in a [`SpillStore`].
 pub(crate) enum Item {
     Memory(Vec<u8>),
     Disk { offset: u64, len: usize },
@@ -43,7 +46,8 @@ impl Item {
 }
 
 impl SpillStore {
-    /// The file is made in `folder`, when it is first needed.
+    /// Makes a store with a budget of `memory_bytes`. The file is created in `folder` when it is
+    /// first needed.
     pub fn new(memory_bytes: u64, folder: &Path) -> Self {
         Self {
             memory_left_bytes: memory_bytes.into(),
@@ -53,7 +57,7 @@ impl SpillStore {
         }
     }
 
-    /// Takes so much of the budget, if that much is left.
+    /// Takes `bytes` from the budget and returns true, or returns false if too little is left.
     pub fn take_memory(&self, bytes: usize) -> bool {
         let take = |left: u64| left.checked_sub(bytes as u64);
         self.memory_left_bytes.fetch_update(Relaxed, Relaxed, take).is_ok()
@@ -64,7 +68,8 @@ impl SpillStore {
         self.memory_left_bytes.fetch_add(bytes as u64, Relaxed);
     }
 
-    /// The offset of a new part of the file. It takes no disk until it is written.
+    /// Reserves a new range of the file, and returns its offset. It takes no disk until it is
+    /// written.
     pub fn reserve(&self, bytes: u64) -> u64 {
         self.file_bytes.fetch_add(bytes, Relaxed)
     }

@@ -1,5 +1,5 @@
-//! What some rows contribute to the catalogue, apart from their terms. It adds only integers, so the
-//! order in which summaries are merged does not matter.
+//! Summaries, which hold everything that the catalogue needs to know about some rows except their
+//! terms. A summary adds only integers, so the order in which summaries are merged does not matter.
 
 use std::collections::BTreeMap;
 
@@ -22,6 +22,7 @@ const WEIGHT_ONE: f64 = (1_u64 << 48) as f64;
 /// Squared norms are counted in buckets: their f32 bits, rounded to 7 bits of mantissa.
 const NORM_BITS_DROPPED: u32 = 16;
 
+/// The number of rows that have one label, and their total weight in fixed point.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LabelTotal {
     pub rows: u64,
@@ -43,7 +44,7 @@ impl LabelTotal {
     }
 }
 
-/// The result of [`Summary::choose_features`]. Its options leave nothing open.
+/// The result of [`Summary::choose_features`]. Its options give the features of every text column.
 #[derive(Clone, Debug)]
 pub enum FeatureChoice {
     /// The rows have been read with the right features, and ingest goes on with these options.
@@ -52,7 +53,8 @@ pub enum FeatureChoice {
     ReadAgain(ReadOptions),
 }
 
-/// The default is the summary of no rows.
+/// The labels, counts and samples of some rows. Each parser makes one, and they are merged into the
+/// summary of the whole data set. The default is the summary of no rows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
     pub(crate) numeric_rows: u64,
@@ -62,26 +64,28 @@ pub struct Summary {
     pub(crate) labels: Labels,
     /// The highest index of a numbered feature.
     pub(crate) highest_index: u64,
+    /// A histogram of the `‖x‖²` of the rows of numbered features, by [`norm_bucket`].
     pub(crate) norms: BTreeMap<u32, u64>,
-    /// Of the numeric rows that are neither empty nor of unit length.
+    /// A sample of the rows of numbered features that are neither empty nor of unit length.
     pub(crate) sample: Sample,
     pub(crate) numbers: NumberSamples,
     pub(crate) text_sizes: TextSizes,
-    /// Of the rows that have several groups of features.
+    /// A sample of the rows that have several groups of features.
     pub(crate) by_class: ClassSample,
     /// The name of each index, if the rows came from a matrix whose columns have names.
     pub(crate) index_names: Names,
-    /// By label, for labels that only one row has.
+    /// The rows that may be junk, by label. It has only labels that no other row has.
     pub(crate) suspects: BTreeMap<String, Suspect>,
     pub(crate) irregular: Irregularities,
 }
 
 impl Summary {
+    /// The number of rows that the summary covers.
     pub fn rows(&self) -> u64 {
         self.numeric_rows.saturating_add(self.text_rows)
     }
 
-    /// Associative and commutative.
+    /// Adds the summary of other rows. The order of merging does not change the result.
     pub fn merge(&mut self, other: Self) {
         if other == Self::default() {
             return;
@@ -129,16 +133,19 @@ impl Summary {
         self.suspects.retain(|label, _| self.labels.get(label).is_some_and(|it| it.rows == 1));
     }
 
+    /// The stored form, in which a summary passes between the tasks of ingest.
     pub fn to_bytes(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a summary can be serialized")
     }
 
+    /// Reads what [`to_bytes`](Self::to_bytes) wrote.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
         let summary = postcard::from_bytes(bytes).ok().filter(|it: &Self| it.labels.is_sound());
         summary.ok_or_else(|| Error::damaged("the summary of the rows is damaged"))
     }
 
-    /// About how much memory it takes. A merge briefly needs as much again as both sides.
+    /// The approximate memory that the summary takes. A merge briefly needs as much again as both
+    /// sides.
     pub fn memory_bytes(&self) -> usize {
         let labels = self.labels.memory_bytes();
         let tables = labels + self.norms.len() * 24;
@@ -165,11 +172,13 @@ impl Summary {
     }
 }
 
-/// Such a row has been prepared already, and says nothing about columns that have not.
+/// Whether the rows in this [`norm_bucket`] have unit length. The user has normalised such a row
+/// already, so it says nothing about which columns are out of scale.
 pub(crate) fn is_unit_length(bucket: u32) -> bool {
     (0.98..=1.02).contains(&f32::from_bits(bucket << NORM_BITS_DROPPED))
 }
 
+/// The bucket of a row's `‖x‖²` in the histogram of norms.
 pub(crate) fn norm_bucket(values: &[f32]) -> u32 {
     let squared: f64 = values.iter().map(|&value| f64::from(value) * f64::from(value)).sum();
     let bits = (squared.clamp(1e-37, 1e38) as f32).to_bits();

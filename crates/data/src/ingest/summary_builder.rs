@@ -1,4 +1,5 @@
-//! A summary in the making, laid out for adding one row at a time.
+//! Builds a summary one row at a time. It uses hash tables, which are faster to add to than the
+//! summary's sorted lists.
 
 use foldhash::HashMap;
 use rotamax_algorithm::ClassStats;
@@ -17,7 +18,7 @@ use crate::{
 /// Makes the [`Summary`] of the rows that are added to it.
 #[derive(Default)]
 pub(crate) struct SummaryBuilder {
-    /// All but the labels, the norms and the suspect rows.
+    /// The summary so far, without the labels, the norms and the suspect rows.
     summary: Summary,
     /// For each label, its total and its [`ClassStats::label_key`].
     labels: HashMap<LabelKey, (LabelTotal, u64)>,
@@ -28,8 +29,8 @@ pub(crate) struct SummaryBuilder {
 }
 
 impl SummaryBuilder {
-    /// Counts a row, and returns its label's [`ClassStats::label_key`]. `place` gives the row's file
-    /// and line. It is seldom called.
+    /// Counts a row, and returns its label's [`ClassStats::label_key`]. `place` gives the row's
+    /// file and line, and is called only for a suspect row.
     pub fn add(&mut self, row: &RawRow, place: impl FnOnce() -> Place) -> u64 {
         let (total, key) = self.labels.entry(label_key(row.label.as_bytes())).or_default();
         if total.rows == 0 {
@@ -80,7 +81,7 @@ impl SummaryBuilder {
         }
     }
 
-    /// About how much memory it takes.
+    /// The approximate memory that the builder takes.
     pub fn memory_bytes(&self) -> usize {
         let labels = self.labels.len() * 128 + self.label_names.memory_bytes();
         labels + self.suspect_bytes + self.summary.memory_bytes()

@@ -1,4 +1,4 @@
-//! Things in the training data that are allowed but are probably mistakes.
+//! Warns about things in the training data that are allowed but are probably mistakes.
 
 use rotamax_base::Result;
 use serde::{Deserialize, Serialize};
@@ -12,9 +12,10 @@ use crate::{
     support::message::{NOT_UTF8, excerpt},
 };
 
-/// A cluster keeps the warnings of every job, so there are few.
+/// At most this many suspect rows are named, because a cluster keeps the warnings of every job.
 const MOST_ROWS_NAMED: usize = 2;
-/// A tiny example has few rows in each class whatever its labels are.
+/// With fewer rows than this there is no warning about too many labels, because a tiny example has
+/// few rows in each class whatever its labels are.
 const FEWEST_ROWS_TO_JUDGE: u64 = 20;
 
 /// What a user should be told about the rows of a data set.
@@ -78,7 +79,7 @@ pub(crate) struct Suspect {
 }
 
 impl Suspect {
-    /// `None` for an ordinary row.
+    /// Returns `None` if the row is an ordinary one.
     pub fn of(row: &RawRow, place: impl FnOnce() -> Place) -> Option<Self> {
         let may_be_header = row.may_be_header;
         (may_be_header || row.keys.is_empty()).then(|| Self { place: place(), may_be_header })

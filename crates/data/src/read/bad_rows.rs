@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::read::place::{LineCounts, Place, Position};
 
-/// How many bad rows are reported one by one.
+/// At most this many bad rows are reported one by one. The others are only counted.
 pub(crate) const MOST_LISTED: usize = 100;
 
 /// Why a reader gave no row. Its error does not yet say where it happened.
@@ -23,7 +23,7 @@ pub(crate) enum ReadError {
 }
 
 impl ReadError {
-    /// For a caller that cannot skip rows.
+    /// Returns the error, for a caller that cannot skip rows.
     pub fn into_error(self) -> Error {
         let (Self::BadRow(error) | Self::Fatal(error)) = self;
         error
@@ -39,11 +39,11 @@ impl From<Error> for ReadError {
 /// A row that was skipped.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BadRow {
-    /// The file that it is in.
+    /// The name of the file that the row is in.
     pub file: String,
-    /// The line that it starts on or, in Parquet, its row. Both count from 1.
+    /// The line on which the row starts or, in Parquet, the row's number. Both count from 1.
     pub line: u64,
-    /// Why it cannot be read.
+    /// Why the row cannot be read.
     pub reason: String,
 }
 
@@ -56,10 +56,10 @@ impl fmt::Display for BadRow {
 /// The rows of a data set that were skipped.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BadRows {
-    /// How many there are.
+    /// The total number of skipped rows.
     #[serde(rename = "bad_rows")]
     pub count: u64,
-    /// The first hundred, in order.
+    /// The first hundred of them, in order.
     #[serde(rename = "first_bad_rows")]
     pub first: Vec<BadRow>,
 }
@@ -76,11 +76,11 @@ impl BadRows {
     }
 }
 
-/// The bad rows of some pieces, while they are being read.
+/// Collects the bad rows of some pieces while they are being read.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct BadRowLog {
     count: u64,
-    /// In order, each with its reason.
+    /// The place of each of the first bad rows, in order, and the reason why it is bad.
     first: Vec<(Place, String)>,
 }
 
@@ -107,7 +107,7 @@ impl BadRowLog {
         Ok(())
     }
 
-    /// Associative and commutative.
+    /// Adds the bad rows of other pieces. The order of merging does not change the result.
     pub fn merge(&mut self, other: Self) {
         self.count = self.count.saturating_add(other.count);
         self.first.extend(other.first);
@@ -124,7 +124,7 @@ impl BadRowLog {
         }
     }
 
-    /// The rows with their lines counted from the tops of their files.
+    /// Lists the bad rows for the user, with their lines counted from the start of their files.
     pub fn report(&self, lines: &LineCounts) -> BadRows {
         let describe = |(place, reason): &(Place, String)| {
             let Place { file, position } = lines.locate(place);
@@ -134,7 +134,7 @@ impl BadRowLog {
         BadRows { count: self.count, first: self.first.iter().map(describe).collect() }
     }
 
-    /// About how much memory it takes.
+    /// The approximate memory that the log takes.
     pub fn memory_bytes(&self) -> usize {
         self.first.iter().map(|(place, reason)| place.file.len() + reason.len() + 128).sum()
     }

@@ -1,4 +1,4 @@
-//! Rows that are already in memory, as SciPy keeps them.
+//! Reads rows from a sparse matrix in memory, which is how Python passes them.
 
 use std::{
     io::{BufWriter, Write},
@@ -19,23 +19,30 @@ use crate::{
     support::names::Names,
 };
 
-/// A compressed sparse row matrix with labels. Indices may be unsorted, and zeros explicit.
+/// A compressed sparse row matrix, laid out as in SciPy, with labels. A row's indices need not be
+/// sorted, and its values may include zeros.
 #[derive(Clone, Copy, Debug)]
 pub struct CsrRows<'a> {
-    /// SciPy's `indptr`: one more than there are rows.
+    /// Where each row starts in `indices` and `values`, and then where the last row ends. SciPy
+    /// calls it `indptr`.
     pub row_starts: &'a [u64],
+    /// The column of each stored value.
     pub indices: &'a [u32],
+    /// The stored values, row after row.
     pub values: &'a [f32],
-    /// The names of the classes, in any order. One that no row has gets no class.
+    /// The distinct labels, in any order. A label that no row has does not become a class.
     pub labels: &'a [String],
-    /// Each row's place in `labels`. Empty if the rows have no labels.
+    /// For each row, the index of its label in `labels`. It is empty if the rows have no labels.
     pub row_labels: &'a [u32],
+    /// The sample weight of each row. Without it, every weight is 1.
     pub weights: Option<&'a [f32]>,
-    /// The name of each index, or nothing. The model keeps them, and is matched with another by them.
+    /// The name of each column, or nothing. The model keeps the names, and uses them to match its
+    /// features with another model's.
     pub index_names: &'a [String],
 }
 
 impl<'a> CsrRows<'a> {
+    /// The number of rows in the matrix.
     pub fn rows(&self) -> usize {
         self.row_starts.len().saturating_sub(1)
     }
@@ -54,7 +61,8 @@ impl<'a> CsrRows<'a> {
         row.tidy()
     }
 
-    /// Fills in all but the label, and returns that.
+    /// Fills in everything but the label, and returns the label's cell. Returns `None` if an array
+    /// is too short.
     fn fill(&self, index: usize, row: &mut RawRow) -> Option<Cell<'a>> {
         let span = *self.row_starts.get(index)? as usize..*self.row_starts.get(index + 1)? as usize;
         row.keys.extend(self.indices.get(span.clone())?.iter().map(|&key| u64::from(key)));
@@ -68,7 +76,8 @@ impl<'a> CsrRows<'a> {
         Some(Cell::Text(self.labels.get(*self.row_labels.get(index)? as usize)?.as_bytes()))
     }
 
-    /// Writes a part that any reader recognises, and that gives back exactly these rows.
+    /// Writes the matrix as a file of rows. Any reader recognises that format, and gives back
+    /// exactly these rows.
     pub fn write_to(&self, out: impl Write) -> Result<()> {
         let mut out = BufWriter::new(out);
         out.write_all(MAGIC)?;
@@ -90,8 +99,8 @@ impl<'a> CsrRows<'a> {
         self.index_names.iter().map(String::as_str).collect()
     }
 
-    /// The rows in `range`, sharing these arrays. Each can be written as a part of its own. Only
-    /// the first keeps the names of the indices, since a data set needs them once.
+    /// Returns a view of the rows in `range`, which can be written as a file of its own. Only the
+    /// view that starts at row 0 keeps the names of the columns, since a data set needs them once.
     pub fn slice(&self, range: Range<usize>) -> Self {
         Self {
             index_names: if range.start == 0 { self.index_names } else { &[] },

@@ -1,4 +1,4 @@
-//! `label index:value index:value ... # comment`
+//! Reads the LIBSVM format, whose lines are `label index:value index:value ... # comment`.
 
 use rotamax_base::{Error, Result};
 
@@ -53,7 +53,8 @@ pub fn read_line(line: &[u8], first_label: bool, row: &mut RawRow) -> Result<()>
     Ok(())
 }
 
-/// The Extreme Classification Repository's files start with their rows, features and labels.
+/// Whether the line is three numbers. The Extreme Classification Repository's files start with
+/// their counts of rows, features and labels.
 fn is_size_header(line: &[u8]) -> bool {
     let mut words = line.split(|&byte| byte == b' ');
     words.clone().count() == 3 && words.all(is_digits)
@@ -72,8 +73,9 @@ fn word_at(line: &[u8], at: usize) -> &[u8] {
     &rest[..rest.iter().position(u8::is_ascii_whitespace).unwrap_or(rest.len())]
 }
 
-/// Empty if the line starts with a pair, even a broken one, which is then refused as a pair.
-/// LSHTC's files put spaces in a list of labels: `4, 17`.
+/// Returns the label at the start of a line, or the list of labels, in which LSHTC's files put
+/// spaces: `4, 17`. It is empty if the line starts with a pair. That holds even for a malformed
+/// pair, which is then refused as a pair.
 fn label_at_start(line: &[u8]) -> &[u8] {
     let first = word_at(line, 0);
     if first.ends_with(b",") {
@@ -127,6 +129,8 @@ fn read_pairs(line: &[u8], mut at: usize, row: &mut RawRow) -> Result<()> {
     Ok(())
 }
 
+/// Reads a word that is not a plain pair: a pair in an unusual form, a `cost:` with the row's
+/// weight, or a `qid:`, which is ignored.
 fn read_odd_word(word: &[u8], row: &mut RawRow) -> Result<()> {
     if let Some((index, value)) = number::any_pair(word) {
         row.keys.push(index);

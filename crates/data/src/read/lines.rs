@@ -1,4 +1,4 @@
-//! Lines from a stream, without copying them.
+//! Splits a stream into lines, without copying them.
 
 use std::io::{ErrorKind, Read};
 
@@ -8,7 +8,8 @@ use super::read_error;
 use crate::read::{bad_rows::ReadError, store::Stream};
 
 pub const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
-/// The buffer starts small, for tiny inputs, and stops at a size that stays in the L2 cache.
+/// The buffer starts small, for tiny inputs, and grows to a size that stays in the L2 cache. Only a
+/// longer line makes it larger.
 const FIRST_BUFFER_BYTES: usize = 2 << 10;
 const FULL_BUFFER_BYTES: usize = 128 << 10;
 
@@ -19,17 +20,18 @@ pub struct Lines<'a> {
     start: usize,
     end: usize,
     finished: bool,
-    /// How many lines have been used up.
+    /// The number of lines that have been given out.
     used: u64,
     /// See [`Self::number`].
     number: u64,
     from_top: bool,
-    /// Where [`Self::rewind`] goes back to: a place in the buffer, and the lines used before it.
+    /// The point to which [`Self::rewind`] returns: an offset in the buffer, and the value of
+    /// `used` there.
     mark: Option<(usize, u64)>,
 }
 
 impl<'a> Lines<'a> {
-    /// `from_top` says that the stream begins where its file does.
+    /// Starts to read `stream`. `from_top` says that it begins at the start of its file.
     pub fn new(stream: Stream<'a>, from_top: bool) -> Self {
         let buffer = vec![0; FIRST_BUFFER_BYTES];
         Self {
@@ -45,8 +47,8 @@ impl<'a> Lines<'a> {
         }
     }
 
-    /// The line that was given out last, or that could not be read, from 1. At the end of the
-    /// stream it is one more than there are.
+    /// The number, from 1, of the line that was given out last or that could not be read. At the
+    /// end of the stream it is one more than the number of lines.
     pub fn number(&self) -> u64 {
         self.number
     }
@@ -75,7 +77,7 @@ impl<'a> Lines<'a> {
         self.mark.map_or(0, |(start, _)| self.start - start)
     }
 
-    /// Makes the lines since the mark come again.
+    /// Goes back to the mark, so that the lines after it are read again.
     pub fn rewind(&mut self) {
         (self.start, self.used) = self.mark.take().expect("a line is marked");
     }
@@ -94,7 +96,8 @@ impl<'a> Lines<'a> {
             }
             has_zero |= is_zero;
             searched += found.unwrap_or(unsearched.len()) + usize::from(is_zero);
-            // This is no bad row, because how long a line may be depends on the machine.
+            // This error is fatal and not a bad row, because the limit depends on the machine, and
+            // which rows are skipped must not.
             if searched > longest {
                 let longest = ByteSize(longest as u64);
                 return Err(Error::bad_input(format!("the line is longer than {longest}")).into());
@@ -111,12 +114,14 @@ impl<'a> Lines<'a> {
         if has_zero {
             return Err(ReadError::BadRow(not_text()));
         }
-        // Any line may have a mark, since files that had one get concatenated.
+        // Any line may start with a byte order mark, because files that have one are sometimes
+        // concatenated.
         let line = line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line);
         Ok(Some(line.strip_suffix(b"\r").unwrap_or(line)))
     }
 
-    /// The start of the first line, which is not used up. Call it before [`next`](Self::next).
+    /// Returns the start of the first line without consuming it. Call it before
+    /// [`next`](Self::next).
     pub fn peek_first(&mut self) -> Result<&[u8]> {
         while !self.finished
             && self.end < FULL_BUFFER_BYTES

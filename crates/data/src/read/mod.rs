@@ -1,4 +1,8 @@
-//! Readers: bytes in some format go in, and tidy rows come out.
+//! Reads the rows of a data file, whatever its format.
+//!
+//! [`part`] lists a data set's files and cuts them into pieces. A [`PieceReader`] opens one piece,
+//! has [`sniff`] detect its compression and its format, and takes rows from that format's
+//! [`Decoder`].
 
 pub(crate) mod bad_rows;
 pub(crate) mod csr;
@@ -36,13 +40,13 @@ use crate::{
 
 const LONGEST_LINE_BYTES: usize = 256 << 20;
 
+/// What the rows are read for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Purpose {
+    /// The rows are training data, so each needs a label.
     Training,
-    /// Rows for a model, which need no labels and must be of the model's kind.
-    Query {
-        text: bool,
-    },
+    /// A model is to score the rows. They need no labels, and must be text if the model reads text.
+    Query { text: bool },
 }
 
 /// Whatever a parser can take rows from.
@@ -76,12 +80,14 @@ pub(crate) trait RowSource: Send {
     fn set_longest_line(&mut self, _bytes: usize) {}
 }
 
-/// One format's reader, which leaves it to [`PieceReader`] to check rows and to place errors.
+/// The reader of one format. It leaves it to the [`PieceReader`] to check the rows, and to add
+/// their place to errors.
 trait Decoder: Send {
     fn next_row(&mut self, row: &mut RawRow, longest_line: usize) -> Result<bool, ReadError>;
-    /// Where the last row was.
+    /// The position of the row that was read last.
     fn position(&self) -> Position;
-    /// What a user should be told, once, if the last row was read by a doubtful guess at the format.
+    /// What a user should be told, once, if the last row was read by a doubtful guess at the
+    /// format.
     fn take_warning(&mut self) -> Option<String> {
         None
     }
@@ -197,7 +203,8 @@ fn decoder<'a>(
 ) -> Result<Box<dyn Decoder + 'a>> {
     let (stream, seen) = match piece.range {
         Some(_) => (stream, piece.format),
-        // Only nodes have a memory limit, and a name that a client sent means nothing on their disks.
+        // Only nodes have a memory limit, and a name that a client sent means nothing on their
+        // disks.
         None if purpose != Purpose::Training
             && memory_limit.is_none()
             && store::is_pipe(&piece.name) =>
@@ -332,7 +339,8 @@ impl RowSource for PieceReader<'_> {
     }
 }
 
-/// Decompressors mark what they cannot decode as invalid data, which is the input's fault.
+/// Converts an error from a stream. Decompressors report what they cannot decode as invalid data,
+/// which is bad input.
 pub(crate) fn read_error(error: io::Error) -> Error {
     match error.kind() {
         io::ErrorKind::InvalidData => Error::bad_input(error),

@@ -18,8 +18,8 @@ const MEMORY_PER_LINE_BYTE: u64 = 8;
 /// A row in a file of rows has at most this many bytes for each non-zero.
 const STORED_NONZERO_BYTES: u64 = 12;
 
-/// What a reader of some pieces must have room for. Parquet's pages are not included, because
-/// they are measured as they are read.
+/// The sizes that decide how much memory a reader of some pieces needs. Parquet's pages are not
+/// included, because they are measured as they are read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadingNeeds {
     longest_line_bytes: u64,
@@ -29,7 +29,8 @@ pub struct ReadingNeeds {
 }
 
 impl ReadingNeeds {
-    /// Reads a piece through. Each call of `open` must give the bytes that [`Piece::open`] does.
+    /// Measures a piece by reading all of it. Each call of `open` must give the bytes that
+    /// [`Piece::open`] does.
     pub fn measure(piece: &Piece, open: impl Fn() -> Result<Box<dyn Read + Send>>) -> Result<Self> {
         let unreadable = |error| read_error(error).at(&piece.name);
         let (stream, format) = match piece.range {
@@ -47,7 +48,7 @@ impl ReadingNeeds {
         Ok(Self { longest_line_bytes, longest_text_bytes, decompressor_bytes })
     }
 
-    /// What is needed to read both sets of pieces, one after another.
+    /// Combines the needs of two sets of pieces that are read one after another.
     #[must_use]
     pub fn and(self, other: Self) -> Self {
         Self {
@@ -76,7 +77,8 @@ impl ReadingNeeds {
     }
 }
 
-/// In CSV, a line break between quotation marks does not end the line.
+/// Returns the length of the longest line. In CSV, a line break between quotation marks does not
+/// end the line.
 fn longest_line(stream: impl Read, is_csv: bool) -> io::Result<u64> {
     let mut stream = BufReader::new(stream);
     let (mut longest, mut line, mut is_quoted) = (0, 0, false);

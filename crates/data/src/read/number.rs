@@ -1,7 +1,8 @@
-//! The `index:value` pairs of LIBSVM.
+//! Parses the `index:value` pairs of LIBSVM.
 
-/// Reads a plain `12:0.5` at `start`, and gives the position after the space that ends it.
-/// `None` means only that [`any_pair`] must decide.
+/// The fast path for a plain pair such as `12:0.5` at `start`. Returns the index, the value, and
+/// the position after the space that ends the pair. `None` means only that [`any_pair`] must
+/// decide.
 #[inline(always)]
 pub fn plain_pair(line: &[u8], start: usize) -> Option<(u64, f32, usize)> {
     let (mut index, mut at) = (0_u64, start);
@@ -19,8 +20,8 @@ pub fn plain_pair(line: &[u8], start: usize) -> Option<(u64, f32, usize)> {
     line.get(end).is_none_or(|&byte| byte == b' ').then_some((index, value as f32, end + 1))
 }
 
-/// A value such as `0.0914` that a space follows, and its length. Both numbers of the division are
-/// exact, so its result is the nearest `f64`.
+/// Parses a value such as `0.0914` that is followed by a space, and returns it with its length.
+/// Both operands of the division are exact, so its result is the nearest `f64`.
 #[inline(always)]
 fn short_fraction(text: &[u8]) -> Option<(f64, usize)> {
     let (mut numerator, mut denominator) = (0, 1);
@@ -34,7 +35,8 @@ fn short_fraction(text: &[u8]) -> Option<(f64, usize)> {
     None
 }
 
-/// Values go through f64, as they do in scikit-learn's reader, so both give the same bits.
+/// Parses a value. It goes through `f64`, as in scikit-learn's reader, so that both give the same
+/// bits.
 pub fn any_value(text: &[u8]) -> Option<f32> {
     fast_float2::parse::<f64, _>(text).ok().map(|value| value as f32)
 }

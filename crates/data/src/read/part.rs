@@ -1,4 +1,4 @@
-//! The files of a data set, and their order.
+//! Lists the files of a data set in order, and cuts them into pieces.
 
 use std::path::Path;
 
@@ -11,19 +11,21 @@ use crate::{
     read::{s3, sniff, store},
 };
 
+/// One file of a data set.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part {
     /// A path, an `s3://` address, or `-` for the standard input.
     pub name: String,
-    /// As stored. Zero for a pipe.
+    /// The size of the file as it is stored. It is zero for a pipe.
     pub bytes: u64,
-    /// The format that its start suggests, if it can be cut: plain lines, or Parquet.
+    /// The file's format, as detected from its start, if it can be cut into pieces. Only
+    /// uncompressed text and Parquet can.
     pub cuttable: Option<Format>,
 }
 
 impl Part {
-    /// The part as it must be cut to be read with these options. Only the options can say that a
-    /// file of lines is a table, whose pieces each need the header.
+    /// Adjusts the format by which the part is cut to these options. Only the options can say that
+    /// a file of lines is a table, whose pieces each need the header.
     #[must_use]
     pub fn read_with(self, options: &ReadOptions) -> Self {
         let cuttable =
@@ -38,7 +40,8 @@ impl Part {
     }
 }
 
-/// The files at or under `paths`, in the order of [`compare_names`], which numbers the rows.
+/// Lists the files at or under `paths`. They are sorted by [`compare_names`], and that order
+/// decides the numbers of the rows.
 pub fn list_parts(paths: &[impl AsRef<Path>]) -> Result<Vec<Part>> {
     let mut entries = Vec::new();
     for path in paths {
@@ -54,7 +57,8 @@ pub fn list_parts(paths: &[impl AsRef<Path>]) -> Result<Vec<Part>> {
         let cuttable = if bytes > Some(0) { sniff::cuttable(&name)? } else { None };
         Ok(Part { name, bytes: bytes.unwrap_or(0), cuttable })
     };
-    // A node has no pool of threads, and no memory for the stacks of one.
+    // Use threads only if the caller is in a rayon pool. A node has none, and has no memory for the
+    // stacks of one.
     let parts: Vec<_> = match rayon::current_thread_index() {
         Some(_) => entries.into_par_iter().map(describe).collect(),
         None => entries.into_iter().map(describe).collect(),
@@ -92,7 +96,8 @@ fn list_one(path: &Path) -> Result<Vec<store::Entry>> {
     Ok(entries)
 }
 
-/// So that the order does not depend on how a path was spelled.
+/// Makes a path absolute, so that the order of the files does not depend on how their paths were
+/// written.
 fn absolute(name: &str) -> String {
     if s3::is_address(name) {
         return name.to_owned();

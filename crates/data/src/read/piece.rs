@@ -1,24 +1,29 @@
-//! A piece is one parser's share of a part.
+//! Pieces, which let several parsers share the reading of one file.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Format, read::place::Position};
 
+/// The share of one file that one parser reads.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Piece {
-    /// The part's name.
+    /// The name of the file, as in [`crate::Part::name`].
     pub name: String,
-    /// The piece is the lines or row groups that start in this range of bytes. `None` is the whole part.
+    /// The piece has the lines, or Parquet's row groups, that start in this range of bytes. With
+    /// `None` it is the whole file.
     pub range: Option<(u64, u64)>,
-    /// About how many stored bytes it covers.
+    /// The approximate number of stored bytes that the piece covers.
     pub bytes: u64,
-    /// What the start of the part suggests, since a piece from the middle cannot look.
+    /// The format that was detected from the start of the file, which a piece from the middle
+    /// cannot see.
     pub format: Format,
-    /// How many lines of the part come before it, if they have been counted. See [`number_lines`].
+    /// The number of the file's lines that come before the piece, if they have been counted. See
+    /// [`number_lines`].
     pub lines_before: Option<u64>,
 }
 
 impl Piece {
+    /// Makes a piece that is a whole file of `bytes` bytes. Its format is detected when it is read.
     pub fn whole(name: &str, bytes: u64) -> Self {
         Self { name: name.to_owned(), range: None, bytes, format: Format::Auto, lines_before: None }
     }
@@ -37,7 +42,8 @@ impl Piece {
 }
 
 /// Fills in [`Piece::lines_before`], so that a machine which cannot open the files can still name
-/// their lines. The pieces are in order, each with the number of line feeds that it gave when opened.
+/// their lines. The pieces are in order, each with the number of line feeds that it gave when
+/// opened.
 pub fn number_lines<'a>(pieces: impl IntoIterator<Item = (&'a mut Piece, u64)>) {
     let mut lines = 0;
     for (piece, line_feeds) in pieces {

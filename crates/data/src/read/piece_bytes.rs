@@ -11,8 +11,9 @@ use crate::{
 };
 
 impl Piece {
-    /// The bytes that [`crate::Parser::from_reader`] needs: whole lines, a table's records with
-    /// its header, row groups with their footer, or the whole part as it is stored.
+    /// Opens the bytes that a parser needs to read this piece, perhaps on another machine. They are
+    /// whole lines, or a table's records with its header, or Parquet's row groups with the footer,
+    /// or the whole file as it is stored.
     pub fn open(&self) -> Result<Box<dyn Read + Send>> {
         let Some((start, end)) = self.range else { return store::open(&self.name, 0) };
         if self.format == Format::Parquet {
@@ -32,7 +33,8 @@ impl Piece {
         Ok(Box::new(WholeLines { stream, left, mid_line: false }))
     }
 
-    /// Reads the part up to the piece. That is slow, so it is done only to explain an error.
+    /// Counts the lines before the piece by reading the file up to it. That is slow, so it is done
+    /// only to explain an error.
     pub(crate) fn count_lines_before(&self) -> Option<u64> {
         let start = match self.format {
             Format::Csv => table::record_start(&self.name, self.start()).ok()?,

@@ -1,4 +1,4 @@
-//! Where a row is, for a message to the user.
+//! Says where a row is in its file, for a message to the user.
 //!
 //! A parser that starts in the middle of a file does not know how many lines come before its
 //! piece. So a [`Place`] may count from the start of its piece until those lines have been counted.
@@ -12,16 +12,16 @@ use crate::compare_names;
 /// A row's position in its file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Position {
-    /// Counted from 1 at the first line that starts at or after the byte `from_byte`.
+    /// A line, counted from 1 at the first line that starts at or after the byte `from_byte`.
     Line { from_byte: u64, line: u64 },
-    /// In a file without lines, counted from 1. In a matrix it is the row's index.
+    /// A row of a file that has no lines, counted from 1, or a row of a matrix, counted from 0.
     Row(u64),
 }
 
 /// A row's file and its position there. Places are ordered as their rows are.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Place {
-    /// Empty for a matrix in memory.
+    /// The name of the file, which is empty for a matrix in memory.
     pub file: String,
     pub position: Position,
 }
@@ -64,14 +64,15 @@ impl LineCounts {
         }
     }
 
-    /// Associative and commutative.
+    /// Adds the counts of other pieces. The order of merging does not change the result.
     pub fn merge(&mut self, other: Self) {
         for (file, pieces) in other.0 {
             self.0.entry(file).or_default().extend(pieces);
         }
     }
 
-    /// The same place, counted from the top of its file. All earlier pieces must have been added.
+    /// Returns the same place, counted from the start of its file. All earlier pieces of the file
+    /// must have been added.
     pub fn locate(&self, place: &Place) -> Place {
         let Position::Line { from_byte, line } = place.position else { return place.clone() };
         let earlier = self.0.get(&place.file).into_iter().flat_map(|it| it.range(..from_byte));
@@ -79,7 +80,7 @@ impl LineCounts {
         Place { file: place.file.clone(), position: Position::Line { from_byte: 0, line } }
     }
 
-    /// About how much memory it takes.
+    /// The approximate memory that the counts take.
     pub fn memory_bytes(&self) -> usize {
         self.0.iter().map(|(file, pieces)| file.len() + 256 + 32 * pieces.len()).sum()
     }

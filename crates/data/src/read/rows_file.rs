@@ -1,5 +1,6 @@
-//! Rows exactly as they were in memory: a mark, their number, the length of the names of the
-//! indices, those names, and then a record for each row.
+//! Reads a *file of rows*, the binary format in which a matrix is uploaded. It has [`MAGIC`], the
+//! number of rows, the length of the columns' names, those names, and then a [`Record`] for each
+//! row.
 
 use std::io::{self, BufReader, Read};
 

@@ -1,4 +1,5 @@
-//! Parts in S3, or in any store that speaks its protocol. The `AWS_*` variables configure it.
+//! Lists and reads files in S3, or in any store that speaks its protocol. The `AWS_*` environment
+//! variables configure it.
 
 use std::{
     collections::BTreeMap,
@@ -20,10 +21,12 @@ use tokio::runtime::Runtime;
 use crate::read::store::{Entry, is_bookkeeping};
 
 const SCHEME: &str = "s3://";
-/// The first request is small, since it is often only a look at a part's head.
+/// The first request is small, because often only the start of a file is wanted, to detect its
+/// format.
 const FIRST_REQUEST_BYTES: u64 = 32 << 10;
 const FULL_REQUEST_BYTES: u64 = 16 << 20;
-/// A node's memory limit counts stacks in full.
+/// The runtime has few threads with small stacks, because a node's memory limit counts stacks in
+/// full.
 const THREADS: usize = 2;
 const STACK_BYTES: usize = 512 << 10;
 
@@ -42,7 +45,7 @@ pub fn is_address(name: &str) -> bool {
     name.starts_with(SCHEME)
 }
 
-/// The object at `address`, or else the objects under it as if it were a folder.
+/// Lists the object at `address` or, if there is none, the objects under it as if it were a folder.
 pub fn list(address: &str) -> Result<Vec<Entry>> {
     let (bucket_name, bucket, key) = resolve(address)?;
     let depth = key.parts().count();
@@ -58,7 +61,7 @@ pub fn list(address: &str) -> Result<Vec<Entry>> {
     let mut objects: Vec<ObjectMeta> = objects.map_err(|error| error.at(address))?;
     objects.retain(|object| {
         let mut names = object.location.parts().skip(depth);
-        // Consoles and Hadoop stand an empty object in for each folder.
+        // Web consoles and Hadoop create an empty object for each folder.
         object.size > 0 && !names.any(|name| is_bookkeeping(name.as_ref()))
     });
     let name = |object: &ObjectMeta| format!("{SCHEME}{bucket_name}/{}", object.location);
@@ -80,13 +83,14 @@ fn resolve(address: &str) -> Result<(&str, Arc<AmazonS3>, Path)> {
 
 fn connect(bucket: &str) -> object_store::Result<AmazonS3> {
     let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
-    // Whoever writes an `http://` endpoint means it.
+    // Plain HTTP is allowed only if the user has configured an `http://` endpoint.
     let endpoints = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint];
     let mut endpoints = endpoints.iter().filter_map(|key| builder.get_config_value(key));
     let plain = endpoints.any(|endpoint| endpoint.starts_with("http://"));
     builder.with_allow_http(plain).build()
 }
 
+/// Runs a request on the S3 runtime, and blocks until it is answered.
 fn wait_for<T: Send + 'static>(
     work: impl Future<Output = object_store::Result<T>> + Send + 'static,
 ) -> Result<T> {
@@ -108,7 +112,7 @@ fn wait_for<T: Send + 'static>(
     })
 }
 
-/// One version of an object: reading fails if it has been replaced.
+/// One version of an object. Reading fails if the object has been replaced since it was opened.
 pub struct Object {
     bucket: Arc<AmazonS3>,
     about: ObjectMeta,
@@ -154,7 +158,8 @@ impl Object {
 
 type Body = BoxStream<'static, object_store::Result<Bytes>>;
 
-/// Takes bytes as they are wanted. The socket does the reading ahead, outside our memory.
+/// Reads an object as a stream. It takes bytes only when they are wanted, and leaves reading ahead
+/// to the socket's buffer, which is outside our memory budget.
 struct Download {
     object: Object,
     requested_to: u64,

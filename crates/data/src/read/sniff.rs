@@ -1,4 +1,4 @@
-//! Tells a part's compression and format from its name and first bytes.
+//! Detects a file's compression and format from its name and its first bytes.
 
 use std::{
     cmp::Ordering,
@@ -27,9 +27,10 @@ enum Compression {
     Bzip2,
 }
 
-/// The format of a stored part, if one can start reading it in the middle.
+/// Returns the format of a file, if one can start reading it in the middle.
 pub fn cuttable(name: &str) -> Result<Option<Format>> {
-    // A look costs two requests, and there may be thousands of objects.
+    // In S3 the extension decides where it can. Reading the start of an object costs two requests,
+    // and there may be thousands of objects.
     match name.rsplit('.').next().filter(|_| s3::is_address(name)) {
         Some("gz" | "zst" | "bz2") => return Ok(None),
         Some("parquet") => return Ok(Some(Format::Parquet)),
@@ -39,13 +40,13 @@ pub fn cuttable(name: &str) -> Result<Option<Format>> {
     Ok(plain_format(name, store::open(name, 0)?)?.filter(|&seen| seen != Format::Rows))
 }
 
-/// The part's format, unless it is compressed.
+/// Returns the file's format, or `None` if it is compressed.
 pub fn plain_format(name: &str, mut stream: Stream) -> Result<Option<Format>> {
     let head = read_head(&mut stream).map_err(|e| read_error(e).at(name))?;
     Ok(compression(name, &head).is_none().then(|| format(name, &head)))
 }
 
-/// The part's bytes, decompressed, and their format.
+/// Returns a stream of the file's bytes, decompressed, and their format.
 pub fn unwrap<'a>(name: &str, mut stream: Stream<'a>) -> io::Result<(Stream<'a>, Format)> {
     let mut head = read_head(&mut stream)?;
     if let Some(compression) = compression(name, &head) {
@@ -56,7 +57,8 @@ pub fn unwrap<'a>(name: &str, mut stream: Stream<'a>) -> io::Result<(Stream<'a>,
     Ok((Box::new(Cursor::new(head).chain(stream)), format))
 }
 
-/// As [`unwrap`], for a pipe whose writer may wait for an answer before it sends a second line.
+/// Like [`unwrap`], but reads no more than the first line of plain text. The writer of a pipe may
+/// wait for an answer before it sends a second line.
 pub fn unwrap_pipe<'a>(name: &str, mut stream: Stream<'a>) -> io::Result<(Stream<'a>, Format)> {
     let (mut head, mut filled) = (vec![0; HEAD_BYTES as usize], 0);
     while filled < head.len() && !head[..filled].contains(&b'\n') {
@@ -76,11 +78,11 @@ pub fn unwrap_pipe<'a>(name: &str, mut stream: Stream<'a>) -> io::Result<(Stream
     }
 }
 
-/// The memory that decompressing these bytes takes. A zstd frame names its window, which
-/// `zstd --long` makes larger than a small node.
+/// Returns the memory that decompressing this stream takes. A zstd frame states the size of its
+/// window, which `zstd --long` can make larger than a small node's memory.
 pub fn decompressor_bytes(stored: impl Read) -> u64 {
     let mut head = Vec::new();
-    // Whoever goes on to parse it will meet the same error, and report it.
+    // An error is ignored here, because the parser will meet it again and report it.
     let _ = stored.take(18).read_to_end(&mut head);
     match head[..] {
         [0x28, 0xb5, 0x2f, 0xfd, flags, ..] if flags & 0x20 != 0 => {
@@ -94,7 +96,7 @@ pub fn decompressor_bytes(stored: impl Read) -> u64 {
     }
 }
 
-/// Lines from the middle of a part, which their sender may have compressed.
+/// Decompresses lines from the middle of a file, if their sender has compressed them.
 pub fn unwrap_lines(mut stream: Stream) -> io::Result<Stream> {
     let head = read_head(&mut stream)?;
     let is_compressed = matches!(compression("", &head), Some(Compression::Zstd));
@@ -118,7 +120,8 @@ fn compression(name: &str, head: &[u8]) -> Option<Compression> {
         [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
             Some(Compression::Zstd)
         }
-        // A compressed file that was cut before its mark must not pass for a short plain one.
+        // A compressed file that was truncated within its magic number must not pass for a short
+        // plain one.
         _ if head.len() < 8 => match name.rsplit('.').next() {
             Some("gz") => Some(Compression::Gzip),
             Some("zst") => Some(Compression::Zstd),
@@ -130,7 +133,7 @@ fn compression(name: &str, head: &[u8]) -> Option<Compression> {
 }
 
 fn format(name: &str, head: &[u8]) -> Format {
-    // A label may start with these letters too, but would not go on with a Thrift field.
+    // A label may start with `PAR1` too, but would not go on with the header of a Thrift field.
     if head.strip_prefix(b"PAR1").and_then(|rest| rest.first()).is_some_and(|&byte| byte == 0x15) {
         return Format::Parquet;
     }
@@ -150,7 +153,8 @@ fn format(name: &str, head: &[u8]) -> Format {
     }
 }
 
-/// `Auto` for lines that could be bare text or broken LIBSVM.
+/// Guesses the format of a text file from its first lines. Returns `Auto` if they could be either
+/// bare text or malformed LIBSVM.
 fn line_format(head: &[u8]) -> Format {
     let (mut pairs, mut others, mut has_tabs) = (0, 0, false);
     for line in head.split(|&byte| byte == b'\n') {
@@ -166,7 +170,8 @@ fn line_format(head: &[u8]) -> Format {
             others += usize::from(!is_pair && i > 0);
         }
     }
-    // A vote, so that neither a broken pair nor a title with a time of day in it decides.
+    // The majority of the words decides, so that one malformed pair, or one title with a time of
+    // day in it, does not.
     match (pairs.cmp(&others), has_tabs) {
         (Ordering::Greater, _) => Format::Libsvm,
         (Ordering::Less, true) => Format::Tsv,
@@ -187,7 +192,8 @@ fn decompress(compression: Compression, stream: Stream) -> io::Result<Stream> {
     })
 }
 
-/// Wraps the errors of the disk or the network, to tell them from the decompressor's own.
+/// Wraps the errors of the disk or the network, so that [`Decoded`] can tell them from the
+/// decompressor's own.
 struct Stored<R>(R);
 
 impl<R: Read> Read for Stored<R> {
@@ -196,13 +202,14 @@ impl<R: Read> Read for Stored<R> {
     }
 }
 
+/// Wraps a decompressor and its name, and turns its errors into messages for the user.
 struct Decoded<R>(R, &'static str);
 
 impl<R: Read> Read for Decoded<R> {
     fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
         self.0.read(out).map_err(|error| {
             error.downcast::<io::Error>().unwrap_or_else(|error| {
-                // The library gives no code for it, only these words.
+                // The zstd library gives no error code for this case, only these words.
                 let message = match error.to_string().contains("too much memory") {
                     true => {
                         "its zstd window is over 128 MiB; unpack it with `zstd -d --long=31`".into()

@@ -1,4 +1,4 @@
-//! Where parts are kept: in files, pipes or S3.
+//! Lists and opens the files of a data set, whether they are local files, pipes or objects in S3.
 
 use std::{
     fs::{self, File},
@@ -16,10 +16,10 @@ const STDIN: &str = "-";
 /// Folders nested deeper than this are taken for a loop of symbolic links.
 const DEEPEST: usize = 32;
 
-/// A part's name and size. Pipes have no size, and can be read only once.
+/// A file's name and size. Pipes have no size, and can be read only once.
 pub type Entry = (String, Option<u64>);
 
-/// The file at `name`, or the files under it, in no particular order.
+/// Lists the file at `name`, or the files under it, in no particular order.
 pub fn list(name: &str) -> Result<Vec<Entry>> {
     if name == STDIN {
         return Ok(vec![(name.to_owned(), None)]);
@@ -51,7 +51,8 @@ fn walk(path: &Path, depth: usize, entries: &mut Vec<Entry>) -> Result<()> {
     Ok(())
 }
 
-/// What Spark, Hadoop and editors leave beside the data: `_SUCCESS`, `.part-0.crc`, `.DS_Store`.
+/// Whether the file is one that Spark, Hadoop or an editor leaves beside the data, such as
+/// `_SUCCESS`, `.part-0.crc` or `.DS_Store`.
 pub fn is_bookkeeping(file_name: &str) -> bool {
     file_name.starts_with(['.', '_'])
 }
@@ -61,12 +62,12 @@ pub fn name_of(path: &Path) -> Result<String> {
     name.ok_or_else(|| Error::bad_input("the name is not UTF-8").at(path.display()))
 }
 
-/// Whether the part's bytes arrive as someone writes them.
+/// Whether the file is a pipe or the standard input, which can be read only once.
 pub fn is_pipe(name: &str) -> bool {
     name == STDIN || fs::metadata(name).is_ok_and(|metadata| !metadata.is_file())
 }
 
-/// The part's bytes from `start` to its end.
+/// Opens the file's bytes from `start` to its end.
 pub fn open(name: &str, start: u64) -> Result<Stream<'static>> {
     if name == STDIN {
         return Ok(Box::new(io::stdin()));

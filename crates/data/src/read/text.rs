@@ -1,4 +1,4 @@
-//! Raw text: `label<TAB>text`, or fastText's `__label__name text`.
+//! Reads raw text, whose lines are `label<TAB>text` or fastText's `__label__name text`.
 
 use rotamax_base::{Error, Result};
 
@@ -10,7 +10,7 @@ use crate::{
 pub const LABEL_PREFIX: &[u8] = b"__label__";
 /// A field with more words than this is taken for text.
 const MOST_WORDS_IN_COLUMN_NAME: usize = 4;
-/// A first line with two of these as fields is plainly a header.
+/// A first line that has two of these as fields is taken for a header.
 const USUAL_COLUMN_NAMES: [&str; 14] = [
     "brand",
     "category",
@@ -33,14 +33,16 @@ pub(super) struct Text<'a> {
     format: Format,
     purpose: Purpose,
     first_label: bool,
-    /// Whether the format was only guessed, from tabs that a table of numbers has too.
+    /// Whether to refuse lines that look like a table of numbers. That is done only when training
+    /// on a file whose format was guessed from its tabs.
     may_be_table: bool,
     is_guessed: bool,
     /// See [`ReadOptions::expects_header`].
     expects_header: bool,
-    /// See [`Decoder::take_warning`].
+    /// A warning for [`Decoder::take_warning`] to return.
     warning: Option<String>,
     featuriser: Featuriser,
+    /// Working memory for a fastText line without its labels.
     unlabelled: Vec<u8>,
 }
 
@@ -81,7 +83,8 @@ impl Decoder for Text<'_> {
                     self.warning = Some(no_header_warning(line, &self.featuriser));
                 }
             }
-            // A model answers every line, so that its answers can be pasted beside them.
+            // Blank lines are skipped only in training. A model answers every line, so that its
+            // answers can be pasted beside the input.
             if self.purpose == Purpose::Training && line.trim_ascii().is_empty() {
                 continue;
             }
@@ -97,7 +100,7 @@ impl Decoder for Text<'_> {
             } else {
                 (&[][..], line)
             };
-            // Two lines, because the first may be a header.
+            // The first two lines are checked, because the first may be a header.
             if self.may_be_table && matches!(number, Some(1 | 2)) && is_numeric_table(text) {
                 return Err(Error::bad_input(
                     "the row looks like a table of numbers, not text; give it a header and name \
@@ -148,8 +151,8 @@ fn may_be_column_names(line: &[u8]) -> bool {
     }
 }
 
-/// Whether every field of the line is a single name. If they are the usual names of columns it is
-/// an error, unless the user has insisted on the format.
+/// Returns whether every field of the line is a single name. It fails if they are the usual names
+/// of columns and the format was only guessed.
 fn reads_like_header(line: &[u8], is_guessed: bool) -> Result<bool> {
     let fields = || line.split(|&byte| byte == b'\t').map(<[u8]>::trim_ascii);
     if is_guessed && fields().filter(|field| is_usual_column_name(field)).count() >= 2 {
@@ -174,7 +177,8 @@ pub(super) fn repeated_header() -> Error {
     Error::bad_input("the header is repeated here; give each file by itself, without joining them")
 }
 
-/// Read as words, `-0.5` would be `0` and `5`, and the model nonsense.
+/// Whether the text is several numbers between tabs. If it were read as words, `-0.5` would become
+/// `0` and `5`, and the model would be nonsense.
 fn is_numeric_table(text: &[u8]) -> bool {
     let mut fields = text.split(|&byte| byte == b'\t');
     text.contains(&b'\t') && fields.all(|field| any_value(field).is_some_and(f32::is_finite))

@@ -1,22 +1,26 @@
-//! What a parser is given by a host that keeps count of its memory and its disk.
+//! The traits through which a node limits a reader's memory, and gives it uploaded bytes.
 
 use std::{io, sync::Arc};
 
 use rotamax_base::Result;
 
-/// Memory for what only a file's contents give the size of: Parquet's footer and pages, and the
-/// terms of a long text.
+/// Grants a reader the memory whose size depends on a file's contents: Parquet's footer and pages,
+/// and the terms of a long text. The reader asks before it allocates, and stops if it is refused.
 pub trait MemoryLimit: Send + Sync {
-    /// The reader is about to hold this much of the file. An error stops it first.
+    /// Asks for enough memory to hold `bytes` bytes of the file in total.
     fn grow_to(&self, bytes: u64) -> Result<()>;
 
-    /// The same for the terms of one row, which are held beside that.
+    /// Asks for enough memory to hold `bytes` bytes for the terms of one row, in addition to the
+    /// file's.
     fn grow_terms_to(&self, bytes: u64) -> Result<()>;
 }
 
-/// What [`crate::Piece::open`] gave on another machine, kept where it can be read in any order.
+/// The bytes that [`crate::Piece::open`] gave on another machine, stored where they can be read in
+/// any order.
 pub trait StoredBytes: Send + Sync {
+    /// The total number of bytes.
     fn bytes(&self) -> u64;
+    /// Fills `into` with the bytes from `offset` on.
     fn read_at(&self, offset: u64, into: &mut [u8]) -> Result<()>;
 }
 
@@ -31,7 +35,7 @@ impl StoredBytes for Vec<u8> {
     }
 }
 
-/// Reads stored bytes from the start.
+/// Reads stored bytes as a stream.
 pub(crate) struct InOrder {
     pub stored: Arc<dyn StoredBytes>,
     pub position: u64,

@@ -1,4 +1,5 @@
-//! One row, as a file has it and as a model sees it.
+//! One row of data, both as a reader gives it ([`RawRow`]) and as a model scores it
+//! ([`EncodedRow`]).
 
 pub(crate) mod cell;
 pub(crate) mod memory_limit;
@@ -16,61 +17,66 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use self::{cell::Cell, term_memory::TermMemory};
 use crate::ValueCounts;
 
-/// Weights are totalled in fixed point, which needs a bound.
+/// Sample weights are added up in fixed point, so they need an upper bound.
 const LARGEST_WEIGHT: f32 = 1e12;
 const LONGEST_LABEL_BYTES: usize = 4096;
 
-/// A row before any catalogue has numbered it.
+/// A row as it was read from a file, before a catalogue has given numbers to its label and its
+/// features.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct RawRow {
-    /// Empty if the row has none.
+    /// The row's label, which is empty if it has none.
     pub label: String,
+    /// The row's sample weight.
     pub weight: f32,
-    /// Ascending. A key is the feature's index in the file or, for text and tables, a hash of the
-    /// feature's name.
+    /// The keys of the row's terms, in ascending order. A key is the feature's index in the file
+    /// or, for text and tables, a hash of the term.
     pub keys: Vec<u64>,
-    /// Finite. For text it is how often the feature occurs. Only a number column's can be zero.
+    /// The value for each key, which for text is how often the term occurs. Values are finite, and
+    /// only a number column's can be zero.
     pub values: Vec<f32>,
-    /// The names of the features, if the row was made from text or from a table.
+    /// The text of the terms, if the row was made from text or from a table.
     pub(crate) text: Option<Terms>,
-    /// The row is a file's first line, and reads like the names of columns.
+    /// Whether the row is a file's first line and looks like the names of columns.
     pub(crate) may_be_header: bool,
-    /// The row could not be read, so it has no label and no features. It may have its id.
+    /// Whether the row could not be read. It then has no label and no features, but it may have its
+    /// id.
     pub is_bad: bool,
-    /// The value of [`crate::ReadOptions::id_column`].
+    /// The row's value in [`crate::ReadOptions::id_column`].
     pub id: RowId,
-    /// If this is `Some`, a reader leaves the row's texts here, each with its place among the
-    /// featuriser's inputs, so that another thread can cut them into terms.
+    /// If this is `Some`, a reader leaves the row's texts here without cutting them into terms, so
+    /// that another thread can do that. Each text comes with its index among the featuriser's
+    /// inputs.
     pub(crate) deferred_texts: Option<Vec<(usize, Vec<u8>)>>,
     pub(crate) term_memory: TermMemory,
 }
 
-/// The names of a row's features, in the order of its keys.
+/// What a row of text or of a table has in addition to its keys and values.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Terms {
     /// A hash of the row's cells, which does not depend on how they are cut into terms.
     pub cells_hash: u64,
     /// Every term is a substring of this.
     pub text: String,
-    /// Each key's group, and where its term is in `text`.
+    /// For each of the row's keys, its feature group and the range of its term in `text`.
     pub places: Vec<(u16, Range<u32>)>,
     /// The group and the value of each number column that is not missing.
     pub numbers: Vec<(u16, f32)>,
     /// The group and the size of each text that was cut into words.
     pub text_sizes: Vec<(u16, TextSize)>,
-    /// How many groups the row would have if no cell were missing.
+    /// The number of feature groups that the row would have if no cell were missing.
     pub groups: usize,
     /// The featuriser's inputs whose text or category has bytes that are not UTF-8.
     pub inputs_not_utf8: Vec<usize>,
 }
 
-/// The size of some texts.
+/// The total size of some texts, from which their features are chosen.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct TextSize {
-    /// How many have a word.
+    /// The number of texts that have at least one word.
     pub texts: u64,
     pub words: u64,
-    /// In those words.
+    /// The number of characters in those words.
     pub characters: u64,
 }
 
@@ -83,7 +89,7 @@ impl TextSize {
         Self { texts: (words > 0).into(), words: words as u64, characters }
     }
 
-    /// Counts other texts too.
+    /// Adds the sizes of other texts.
     pub fn add(&mut self, other: Self) {
         self.texts = self.texts.saturating_add(other.texts);
         self.words = self.words.saturating_add(other.words);
@@ -99,10 +105,11 @@ impl Terms {
     }
 }
 
-/// What identifies a row in the user's table. It keeps its type, so that it can be joined on.
+/// The value that identifies a row in the user's table. It keeps its type, so that predictions can
+/// be joined to the table.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum RowId {
-    /// The cell is null, or no column was asked for.
+    /// The cell is null, or no id column was named.
     #[default]
     Missing,
     /// A value of a Parquet column of integers.
@@ -131,20 +138,26 @@ impl RowId {
     }
 }
 
-/// A row in a catalogue's numbers, without the features that the catalogue does not know.
+/// A row whose label and features have a catalogue's numbers. Features that the catalogue does not
+/// know are left out.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct EncodedRow {
-    /// `None` if the row has no label, or one that the catalogue does not know.
+    /// The row's class, or `None` if it has no label or one that the catalogue does not know.
     pub class: Option<u32>,
+    /// The row's sample weight.
     pub weight: f32,
+    /// The numbers of the row's features.
     pub features: Vec<u32>,
+    /// The value of each of those features.
     pub values: Vec<f32>,
-    /// How much of each column the catalogue knew. See [`crate::Catalogue::unseen_values`].
+    /// How many of the row's values the catalogue knew, for each column. See
+    /// [`crate::Catalogue::unseen_values`].
     pub counts: ValueCounts,
 }
 
 impl RawRow {
-    /// A row of (index, value) pairs in any order. `label` may be empty.
+    /// Makes a row of numbered features from (index, value) pairs in any order. `label` may be
+    /// empty.
     pub fn from_pairs(label: &str, pairs: impl IntoIterator<Item = (u64, f32)>) -> Result<Self> {
         let (keys, values) = pairs.into_iter().unzip();
         let mut row =
@@ -169,8 +182,9 @@ impl RawRow {
 
     /// Whether [`crate::ReadOptions::hold_out`] leaves the row out of training.
     pub(crate) fn is_held_out(&self, one_in: Option<u32>) -> bool {
-        // Trials with different features of one text must be judged on the same rows. The label has no
-        // part in it, or the model would be trained on a held-out text with only its other labels.
+        // Trials with different features of one text must be judged on the same rows, so the hash
+        // is of the cells. It leaves out the label, or the model could be trained on a held-out
+        // text that also occurs with another label.
         let hash = || match &self.text {
             Some(terms) => xxh3_64(&terms.cells_hash.to_le_bytes()),
             None => self.features_hash(0),
@@ -189,14 +203,15 @@ impl RawRow {
         self.values.clear();
     }
 
-    /// Drops all that was read of the row but its id.
+    /// Marks the row as bad, and drops everything that was read of it except its id.
     pub(crate) fn make_bad(&mut self, is_text: bool) {
         let id = std::mem::take(&mut self.id);
         self.clear();
         (self.id, self.is_bad, self.text) = (id, true, is_text.then(Terms::default));
     }
 
-    /// Checks a row from any source and puts it in its one canonical form.
+    /// Checks a row from any source. Numbered features are also sorted, and their zeros are
+    /// dropped, so that equal rows have equal bytes.
     pub(crate) fn tidy(&mut self) -> Result<()> {
         if !(0.0..=LARGEST_WEIGHT).contains(&self.weight) {
             return Err(Error::bad_input(format!(
@@ -211,7 +226,7 @@ impl RawRow {
         if self.is_text() {
             return Ok(());
         }
-        // Folds without an early exit, so that the usual, tidy row is checked in SIMD.
+        // These folds do not stop early, so that they compile to vector code. Most rows pass both.
         let ascending = self.keys.windows(2).fold(true, |so_far, k| so_far & (k[0] < k[1]));
         let usable =
             self.values.iter().fold(true, |so_far, v| so_far & v.is_finite() & (*v != 0.0));
@@ -242,7 +257,8 @@ impl RawRow {
     }
 }
 
-/// Stands for a label in tables that every row looks into, which saves following a pointer.
+/// A 128-bit hash of a label. Hash tables use it in place of the label, which saves following a
+/// pointer for every row.
 pub(crate) type LabelKey = [u64; 2];
 
 pub(crate) fn label_key(label: &[u8]) -> LabelKey {

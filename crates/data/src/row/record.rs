@@ -1,10 +1,12 @@
-//! The bytes of one row between the steps of ingest. A chunk has records end to end.
+//! The binary form of a row before its features have numbers. Chunks and files of rows both hold
+//! such records end to end.
 //!
 //! ```text
 //! count: u32 | weight: f32 | tag length: u16 | coding: u8 | 0: u8 | tag | keys | values
 //! ```
 //!
-//! Everything is little-endian and unaligned. The tag is whatever the step needs to carry.
+//! Everything is little-endian and unaligned. The tag is the row's label in a file of rows, and a
+//! hash of the label in a chunk.
 
 use rotamax_algorithm::{RowCoding, RowKey};
 use rotamax_base::{Error, Result};
@@ -12,6 +14,7 @@ use rotamax_base::{Error, Result};
 pub const HEADER_BYTES: usize = 12;
 const PREFETCHED_LINES: usize = 6;
 
+/// One record, whose keys and values have not been unpacked yet.
 #[derive(Clone, Copy)]
 pub struct Record<'a> {
     pub tag: &'a [u8],
@@ -21,6 +24,7 @@ pub struct Record<'a> {
     nonzeros: &'a [u8],
 }
 
+/// Appends a record to `out`.
 pub fn write<K: RowKey>(out: &mut Vec<u8>, tag: &[u8], weight: f32, keys: &[K], values: &[f32]) {
     let [c0, c1, c2, c3] = u32::try_from(keys.len()).expect("rows are bounded").to_le_bytes();
     let [w0, w1, w2, w3] = weight.to_le_bytes();
@@ -32,7 +36,7 @@ pub fn write<K: RowKey>(out: &mut Vec<u8>, tag: &[u8], weight: f32, keys: &[K], 
     out[header_end - 2] = coding.to_byte();
 }
 
-/// The lengths of a record's tag, and of its keys and values.
+/// Returns the length of the rest of the record that has this header.
 #[inline]
 pub fn lengths(header: &[u8; HEADER_BYTES]) -> Result<[usize; 2]> {
     let (count, tag_bytes, coding) = read_header(header)?;
@@ -64,15 +68,15 @@ impl<'a> Record<'a> {
         Ok(Self { tag, weight, count, coding, nonzeros })
     }
 
-    /// Replaces what `keys` and `values` hold.
+    /// Overwrites `keys` and `values` with those of the record.
     #[inline]
     pub fn unpack<K: RowKey>(&self, keys: &mut Vec<K>, values: &mut Vec<f32>) {
         self.coding.read(self.count, self.nonzeros, keys, values);
     }
 }
 
-/// Asks for the start of `bytes`. Records are found by following lengths or a shuffle, so without
-/// this every one is a wait for memory.
+/// Prefetches the start of `bytes`. Records are found by following lengths or in shuffled order, so
+/// the processor cannot predict which comes next.
 #[inline]
 pub fn prefetch(bytes: &[u8]) {
     rotamax_kernel::prefetch(bytes.as_ptr(), bytes.len().min(64 * PREFETCHED_LINES));

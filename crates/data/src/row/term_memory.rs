@@ -1,4 +1,5 @@
-//! Asks for memory before a long text is cut into terms, which can take hundreds of times its length.
+//! Reserves memory before a long text is cut into terms, which can take hundreds of times its
+//! length.
 
 use std::{fmt, sync::Arc};
 
@@ -31,13 +32,13 @@ impl TermMemory {
         self.memory_limit = memory_limit.cloned();
     }
 
-    /// Call it before cutting a text in which terms may occur this many times.
+    /// Reserves memory for cutting a text in which up to `terms` terms occur.
     #[inline]
     pub fn reserve_found(&mut self, terms: u64) -> Result<()> {
         self.reserve(terms * FOUND_TERM_BYTES)
     }
 
-    /// Call it before passing on a row that has this many distinct terms.
+    /// Reserves memory for adding a row of `terms` distinct terms to its chunk.
     #[inline]
     pub fn reserve_distinct(&mut self, terms: u64) -> Result<()> {
         self.reserve(terms * DISTINCT_TERM_BYTES)

@@ -27,7 +27,7 @@ impl ValueCounts {
         }
     }
 
-    /// About how much memory it takes.
+    /// The approximate memory that the counts take.
     pub fn memory_bytes(&self) -> usize {
         size_of::<Self>() + size_of_val(&*self.by_column)
     }

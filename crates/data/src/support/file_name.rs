@@ -1,4 +1,4 @@
-//! What a file's name says: its extension, and its place among the files of a data set.
+//! Finds a file's extension, and orders the files of a data set by name.
 
 use std::cmp::Ordering;
 
@@ -8,7 +8,8 @@ pub(crate) fn extension(name: &str) -> &str {
     name.rsplit_once('.').map_or("", |(_, extension)| extension)
 }
 
-/// Byte order, except that runs of digits compare as numbers: `part-2` is before `part-10`.
+/// Compares two names by their bytes, except that digits compare as numbers, so that `part-2` comes
+/// before `part-10`. This is the order in which a data set's files are read.
 pub fn compare_names(a: &str, b: &str) -> Ordering {
     fn atoms(name: &str) -> impl Iterator<Item = (u8, usize, &[u8])> {
         name.as_bytes().chunk_by(|x, y| x.is_ascii_digit() && y.is_ascii_digit()).map(|atom| {

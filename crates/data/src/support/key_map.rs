@@ -1,15 +1,17 @@
-//! A map from feature keys that is an array where keys are dense and a hash table elsewhere.
+//! A map from feature keys to positions. Small, dense keys are looked up in an array, which is
+//! faster, and all others in a hash table.
 
 use foldhash::HashMap;
 
-/// The array is made only so long that at least one entry in this many is in use.
+/// The array is only as long as keeps at least one in this many of its entries in use.
 const SPARSEST: usize = 8;
 
 /// Finds the position of a key in a list of distinct keys.
 #[derive(Clone, Debug, Default)]
 pub struct KeyMap {
-    /// One more than the position, or zero for a key that is absent.
+    /// For each small key, one more than its position, or zero if it is absent.
     low: Vec<u32>,
+    /// The position of each key that is beyond the end of `low`.
     high: HashMap<u64, u32>,
 }
 
@@ -27,7 +29,7 @@ impl KeyMap {
         map
     }
 
-    /// The most memory that a map of this many keys takes.
+    /// An upper bound on the memory that a map of `keys` keys takes.
     pub fn most_memory_bytes(keys: u64) -> u64 {
         // At its emptiest, a hash table has 16/7 slots of 17 bytes for each key.
         40 * keys + 256

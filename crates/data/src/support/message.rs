@@ -2,7 +2,7 @@
 
 const MOST_NAMES_LISTED: usize = 30;
 
-/// Names for a message, with commas between them. A long list is cut short.
+/// Joins names with commas, for a message. A long list is cut short.
 pub(crate) fn name_list(names: impl Iterator<Item = impl AsRef<str>>) -> String {
     let printable = |name: &str| name.chars().take(60).filter(|it| !it.is_control()).collect();
     let mut shown: Vec<String> =
@@ -13,13 +13,13 @@ pub(crate) fn name_list(names: impl Iterator<Item = impl AsRef<str>>) -> String 
     shown.join(", ")
 }
 
-/// Shows a user a little of what could not be read.
+/// Quotes the start of some input that could not be read, for a message.
 pub(crate) fn excerpt(bytes: &[u8]) -> String {
     let shown = String::from_utf8_lossy(&bytes[..bytes.len().min(40)]);
     format!("`{}{}`", shown.escape_debug(), if bytes.len() > 40 { "..." } else { "" })
 }
 
-/// The end of a warning about some rows' text.
+/// The end of a warning about text that is not UTF-8.
 pub(crate) const NOT_UTF8: &str = "has bytes that are not UTF-8; such bytes are left out of words, and \
     categories that differ only in them may become one; convert the data, for example with \
     `iconv -f ENCODING -t utf-8`";

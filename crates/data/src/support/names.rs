@@ -1,7 +1,8 @@
-//! Millions of short strings, without an allocation for each.
+//! A list that holds millions of short strings without an allocation for each.
 
 use serde::{Deserialize, Serialize};
 
+/// A list of strings, stored end to end.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Serialize, Deserialize)]
 #[serde(try_from = "Unchecked")]
 pub struct Names {
@@ -9,6 +10,7 @@ pub struct Names {
     ends: Vec<usize>,
 }
 
+/// The fields of [`Names`] as they were deserialized, before they have been checked.
 #[derive(Deserialize)]
 struct Unchecked {
     joined: String,

@@ -39,27 +39,29 @@ const COMMON_WORDS: u64 = 4096;
 /// The scales of the two endless lists. They were fitted to the vocabulary of real titles.
 const PHRASE_SCALE: f64 = 5000.0;
 const WORD_SCALE: f64 = 1000.0;
-/// How many ranks of each power of two can occur at one position. Fewer make a rank better evidence.
+/// How many ranks of each power of two can occur at one position. Fewer make a rank better
+/// evidence.
 const PHRASES_AT_A_POSITION: u64 = 64;
 const WORDS_AT_A_POSITION: u64 = 256;
 const BRANDS_AT_A_POSITION: u64 = 16;
 
-/// The words of a phrase that are common in every category.
+/// The percentage of a phrase's words that are common in every category.
 const COMMON_WORD_PERCENT: u64 = 50;
-/// The rows that describe a product of a random sibling, which no model can put right.
+/// The percentage of rows that describe a product of a random class of the same family, which no
+/// model can put right.
 const MISFILED_PERCENT: u64 = 9;
-/// The titles that lack their class's qualifier.
+/// The percentage of titles that lack their class's qualifier.
 const UNQUALIFIED_PERCENT: u64 = 2;
-/// The titles that end in a word of the seller's own, which belongs to no phrase.
+/// The percentage of titles that end in a word of the seller's own, which belongs to no phrase.
 const EXTRA_WORD_PERCENT: u64 = 10;
-/// The rows that lack a brand, and those that lack a price.
+/// The percentage of rows that lack a brand, and also of those that lack a price.
 const MISSING_PERCENT: u64 = 3;
-/// How seldom a word is misspelt.
+/// One word in this many is misspelt.
 const MISSPELT_ONE_IN: u64 = 200;
 
 /// One class, with what all its rows share.
 struct Category {
-    /// Its rank by size. Ranks 0 to 7 are the first family, and so on.
+    /// The class's rank by size. Ranks 0 to 7 are the first family, and so on.
     rank: u64,
     path: Vec<u8>,
     /// The positions of its rows, as fractions of 2^64.
@@ -160,7 +162,7 @@ impl Listings {
     }
 
     /// Draws a phrase from the list numbered `list`. Returns the random stream that decides its
-    /// words, and the position where it is at home.
+    /// words, and the position around which it occurs.
     fn draw_phrase(&self, list: u64, position: u64, random: &mut Random) -> (Random, u64) {
         let rank = random.heavy_tailed(PHRASE_SCALE);
         let (rank, home) = near(rank, position, PHRASES_AT_A_POSITION, random);
@@ -198,8 +200,8 @@ fn push_typed(text: &mut Vec<u8>, typist: &mut Random, spell: impl FnOnce(&mut V
     }
 }
 
-/// Exchanges `rank` for one that is about as common and occurs at `position`, and returns that
-/// with the position where it is at home.
+/// Exchanges `rank` for one that is about as common and occurs at `position`. Returns that rank,
+/// and the position around which it occurs.
 ///
 /// The ranks between two powers of two are spread evenly over the positions, and the `choices`
 /// that are nearest to a position can occur there.

@@ -26,7 +26,8 @@ const NOISE_ONE_IN: u64 = 25;
 pub struct Numbered {
     spec: Spec,
     idf_by_rank: Vec<f32>,
-    /// Coprime to the number of features: spreads frequent words over the indices, as in real files.
+    /// A number that is coprime to the number of features. Ranks are multiplied by it, which
+    /// spreads frequent words over the indices as in real files.
     stride: u64,
 }
 
@@ -70,7 +71,8 @@ impl Numbered {
         }
     }
 
-    /// Fills `words` with distinct indices, ascending, each above the bits of its tf-idf.
+    /// Fills `words` with a row's distinct features in ascending order. Each has its index in the
+    /// upper 32 bits, and the bits of its tf-idf value in the lower.
     fn draw_words(&self, class: u64, random: &mut Random, words: &mut Vec<u64>) {
         let (features, wanted) = (u64::from(self.spec.features), self.spec.nonzeros as usize);
         words.clear();
@@ -113,7 +115,7 @@ fn gcd(a: u64, b: u64) -> u64 {
     if b == 0 { a } else { gcd(b, a % b) }
 }
 
-/// `:0.1234`, for a value between 0 and 1.
+/// Appends a colon and a value between 0 and 1, such as `:0.1234`.
 fn push_value(text: &mut Vec<u8>, value: f32) {
     let units = ((value * 1e4 + 0.5) as u32).max(1);
     let digit = |place: u32| b'0' + (units / place % 10) as u8;

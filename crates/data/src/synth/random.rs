@@ -2,7 +2,7 @@
 
 use rotamax_kernel::mix;
 
-/// A rank below `count`, with a chance of about 1 / (rank + 2^flat_bits).
+/// Draws a rank below `count`, with a probability about in proportion to 1 / (rank + 2^flat_bits).
 ///
 /// Such a rank is uniform in its logarithm, and a float's bits are nearly its logarithm.
 pub fn zipf(bits: u64, count: u64, flat_bits: u32) -> u64 {
@@ -11,12 +11,12 @@ pub fn zipf(bits: u64, count: u64, flat_bits: u32) -> u64 {
     f64::from_bits(low + scale(bits, high - low)) as u64 - offset
 }
 
-/// Uniform below `bound`, from the high bits.
+/// Scales 64 random bits to a uniform number below `bound`.
 pub fn scale(bits: u64, bound: u64) -> u64 {
     ((u128::from(bits) * u128::from(bound)) >> 64) as u64
 }
 
-/// SplitMix64.
+/// The SplitMix64 generator of random numbers.
 pub struct Random(u64);
 
 impl Random {

@@ -30,10 +30,12 @@ impl From<Format> for QueryOptions {
     }
 }
 
-/// Streams rows to a model: the paths in the order given, and each folder's files by name.
+/// Reads rows for a model to score. It reads the paths in the order given, and each folder's files
+/// by name.
 ///
-/// A tolerated bad row is logged as a warning. If labels are needed it is then skipped. Otherwise
-/// it is given without features and with [`RawRow::is_bad`], so that every row can get an answer.
+/// A bad row within the limit is logged as a warning. If labels are needed it is then skipped.
+/// Otherwise it is returned without features and with [`RawRow::is_bad`] set, so that every row can
+/// get an answer.
 pub struct RowReader<'a> {
     catalogue: Arc<dyn Deref<Target = Catalogue> + Send + Sync + 'a>,
     options: ReadOptions,
@@ -49,6 +51,7 @@ pub struct RowReader<'a> {
 }
 
 impl<'a> RowReader<'a> {
+    /// Lists the files at or under `paths`. Each is opened when its turn comes.
     pub fn open(paths: &[impl AsRef<Path>], catalogue: &'a Catalogue) -> Result<Self> {
         let mut pieces = Vec::new();
         for path in paths {
@@ -90,7 +93,7 @@ impl<'a> RowReader<'a> {
         Ok(Self { options, current: Some(reader), ..Self::without_rows(Arc::new(catalogue)) })
     }
 
-    /// Reads the files in this way.
+    /// Sets the files' format, and the limit on bad rows.
     #[must_use]
     pub fn with_options(mut self, options: impl Into<QueryOptions>) -> Self {
         let QueryOptions { format, max_bad_rows } = options.into();
@@ -99,13 +102,13 @@ impl<'a> RowReader<'a> {
         self
     }
 
-    /// Counts on from the bad rows that other readers of the same data have met.
+    /// Starts the count of bad rows at `count`, which other readers of the same data have met.
     #[must_use]
     pub fn after_bad_rows(self, count: u64) -> Self {
         Self { bad_rows: BadRowLog::after(count), ..self }
     }
 
-    /// Logs no warnings, because another reader of the same files does.
+    /// Turns off warnings, for use when another reader of the same files logs them.
     #[must_use]
     pub fn without_warnings(self) -> Self {
         Self { warns: false, ..self }
@@ -118,7 +121,7 @@ impl<'a> RowReader<'a> {
         self
     }
 
-    /// Makes a row without a label a bad row.
+    /// Requires labels, so that a row without one is a bad row.
     #[must_use]
     pub fn labelled(self) -> Self {
         Self { needs_labels: true, ..self }
@@ -141,7 +144,7 @@ impl<'a> RowReader<'a> {
         self.advance()?.then(|| self.catalogue.encode(&self.row)).transpose()
     }
 
-    /// Reads the next row into `self.row`, and checks it. It is false at the end of the data.
+    /// Reads the next row into `self.row`, and checks it. Returns false at the end of the data.
     fn advance(&mut self) -> Result<bool> {
         loop {
             match self.read_row() {
@@ -163,7 +166,7 @@ impl<'a> RowReader<'a> {
         }
     }
 
-    /// Reads a row from the current file. It is false at the end of that file.
+    /// Reads a row from the current file. Returns false at the end of that file.
     fn read_row(&mut self) -> Result<bool, ReadError> {
         let (Some(reader), row) = (&mut self.current, &mut self.row) else { return Ok(false) };
         if !reader.next_row(row)? {
@@ -180,13 +183,15 @@ impl<'a> RowReader<'a> {
         if row.is_text() != self.catalogue.is_text() {
             return Err(ReadError::Fatal(Error::bad_input(match row.is_text() {
                 true => "the model reads numbers, but was given text",
-                // `monitor 16:9` is both, and only whoever wrote it knows which.
+                // A line such as `monitor 16:9` is valid in both formats, and only the user knows
+                // which is meant.
                 false => {
                     "the model reads text, but this looks like LIBSVM; if it is text, use --format tsv"
                 }
             })));
         }
-        // Training would have taken a held-out row, even if its label is not in the model.
+        // Training does not check labels in this way, so a row that it held out must not be refused
+        // now.
         if !self.only_held_out {
             self.catalogue.check_query_label(row).map_err(ReadError::BadRow)?;
         }

@@ -16,17 +16,19 @@ use crate::{EncodedRow, RawRow, features::Featuriser};
 const ROWS_PER_TURN: usize = 64;
 const BYTES_PER_TURN: usize = 16 << 10;
 
-/// What the threads share.
+/// The state that the threads share.
 struct Turns<'r, 'a> {
     reader: &'r mut RowReader<'a>,
+    /// The number of turns that have been taken, by which their results are put back in order.
     taken: usize,
-    /// How much more memory the rows may take. It is zero after the last row, or an error.
+    /// The memory that further rows may take. It is zero after the last row, or after an error.
     bytes_left: usize,
 }
 
 impl RowReader<'_> {
-    /// The next rows in order, each as `make` turns it into a value and that value's size. It stops
-    /// a few rows after the sizes add up to `bytes`. There are no rows only at the end of the data.
+    /// Reads a batch of rows, and returns what `make` makes of each, in order. `make` also returns
+    /// the size of its result, and reading stops a few rows after the sizes add up to `bytes`. The
+    /// batch is empty only at the end of the data.
     pub fn next_rows<T: Send>(
         &mut self,
         bytes: usize,
@@ -52,7 +54,8 @@ impl RowReader<'_> {
                 done.push((turn, made.collect::<Result<_>>()?));
             }
         };
-        // A node has no pool of threads, and no memory for the stacks of one.
+        // Use threads only if the caller is in a rayon pool. A node has none, and has no memory for
+        // the stacks of one.
         let by_thread: Vec<_> = match rayon::current_thread_index() {
             Some(_) => (0..rayon::current_num_threads())
                 .into_par_iter()
@@ -73,7 +76,8 @@ impl Turns<'_, '_> {
         self.bytes_left = self.bytes_left.saturating_sub(used);
         let (mut count, mut bytes) = (0, 0);
         while count < rows.len() && bytes < BYTES_PER_TURN.min(self.bytes_left) {
-            // Held-out rows are chosen by their terms, so their texts cannot wait.
+            // Held-out rows are chosen by a hash that the featuriser computes, so their texts
+            // cannot be deferred.
             self.reader.row.deferred_texts = (!self.reader.only_held_out).then(Vec::new);
             if !self.reader.advance().inspect_err(|_| self.bytes_left = 0)? {
                 self.bytes_left = 0;

@@ -1,4 +1,4 @@
-//! Which of a Parquet file's columns play which part.
+//! Finds the columns of a Parquet file that hold the label, the weight, the id and the features.
 
 use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
 use rotamax_base::{Error, Result};
@@ -10,7 +10,8 @@ use crate::{
     read::{Purpose, no_such_column},
 };
 
-/// With `T` a column's index, or the column itself. There are either inputs or lists, not both.
+/// The columns that are read. `T` is a column's index in the schema, or its open reader. There are
+/// either `inputs` or lists of `indices` and `values`, but not both.
 pub struct Columns<T> {
     pub label: Option<T>,
     pub weight: Option<T>,
@@ -149,7 +150,8 @@ impl Role {
     }
 }
 
-/// A list's leaf is two levels below the name that people know it by, or one in old files.
+/// Whether the user would call this column `name`. The values of a list are two levels below the
+/// list's name in the schema, or one level in old files.
 fn is_named(column: &ColumnDescriptor, name: &str) -> bool {
     let path = column.path().string();
     let below = path.strip_prefix(name).filter(|rest| rest.is_empty() || rest.starts_with('.'));

@@ -1,4 +1,4 @@
-//! One column of a row group, a row at a time.
+//! Reads one column of a row group, a row at a time.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
@@ -71,9 +71,9 @@ enum Meaning {
         places: u8,
     },
     Date,
-    /// With the nanoseconds in its unit.
+    /// A timestamp, with the number of nanoseconds in its unit.
     Timestamp(i64),
-    /// The same for a duration or a time of day.
+    /// A duration or a time of day, with the number of nanoseconds in its unit.
     Duration(i64),
 }
 
@@ -93,7 +93,7 @@ impl Meaning {
             (_, Some(LogicalType::Timestamp(about))) => Self::Timestamp(nanoseconds(about.unit)),
             (_, Some(LogicalType::Time(about))) => Self::Duration(nanoseconds(about.unit)),
             (ConvertedType::DATE, _) => Self::Date,
-            // Old writers give only these.
+            // Old writers give only a converted type, and no logical type.
             (ConvertedType::TIMESTAMP_MILLIS, _) => Self::Timestamp(1_000_000),
             (ConvertedType::TIMESTAMP_MICROS, _) => Self::Timestamp(1000),
             (ConvertedType::TIME_MILLIS, _) => Self::Duration(1_000_000),
@@ -102,7 +102,7 @@ impl Meaning {
         }
     }
 
-    /// The value of a stored integer, given with its sign and as the same bits without one.
+    /// Interprets a stored integer, which is given both as a signed and as an unsigned number.
     #[inline]
     fn cell(self, signed: i64, unsigned: u64) -> Cell<'static> {
         let microseconds = |unit: i64| match unit {
@@ -120,6 +120,7 @@ impl Meaning {
     }
 }
 
+/// A column's reader, and the values that it read last.
 struct Batch<T: DataType> {
     reader: ColumnReaderImpl<T>,
     values: Vec<T::T>,
@@ -130,7 +131,8 @@ impl<T: DataType> Batch<T> {
         Self { reader, values: Vec::new() }
     }
 
-    /// Returns the number of levels: one for each value, null or empty list.
+    /// Reads the next `rows` rows. Returns the number of levels, of which Parquet has one for each
+    /// value, null or empty list.
     fn refill(
         &mut self,
         rows: usize,
@@ -142,19 +144,21 @@ impl<T: DataType> Batch<T> {
     }
 }
 
+/// A [`Batch`] of any of Parquet's physical types.
 enum AnyBatch {
     Boolean(Batch<BoolType>),
     Int32(Batch<Int32Type>),
     Int64(Batch<Int64Type>),
-    /// How Spark and Hive store timestamps.
+    /// Spark and Hive store timestamps in this type.
     Int96(Batch<Int96Type>),
     Float(Batch<FloatType>),
     Double(Batch<DoubleType>),
     Text(Batch<ByteArrayType>),
-    /// Decimals, or 16-bit floats.
+    /// This type holds decimals or 16-bit floats.
     Fixed(Batch<FixedLenByteArrayType>),
 }
 
+/// The reader of one column in one row group.
 pub struct Column {
     about: ColumnDescPtr,
     meaning: Meaning,
@@ -170,7 +174,8 @@ pub struct Column {
 }
 
 impl Column {
-    /// See [`crate::ReadOptions::untyped_cells`] for the last argument.
+    /// Opens the column with this index. See [`crate::ReadOptions::untyped_cells`] for the last
+    /// argument.
     pub fn open(
         group: &dyn RowGroupReader,
         index: usize,
@@ -213,7 +218,8 @@ impl Column {
         })
     }
 
-    /// The next row's values: none for a null or an empty list. `None` for a null list.
+    /// Returns the next row's values, of which an empty list has none. Returns `None` if the row is
+    /// null.
     pub fn next_row(
         &mut self,
     ) -> Result<Option<impl ExactSizeIterator<Item = Cell<'_>>>, ReadError> {

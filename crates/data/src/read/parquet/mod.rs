@@ -1,4 +1,5 @@
-//! Parquet: a label, either sparse lists or the columns of a table, and perhaps a weight.
+//! Reads Parquet files. A row has a label, perhaps a weight, and either lists of indices and values
+//! or the columns of a table.
 
 mod choice;
 mod column;
@@ -25,7 +26,7 @@ use crate::{
 };
 pub use source::Source;
 
-/// The footer's length, and then `PAR1`.
+/// A file ends with the footer's length and `PAR1`, which take this many bytes.
 const TAIL_BYTES: u64 = 8;
 /// A parsed footer takes up to about this many times its stored size.
 const FOOTER_GROWTH: u64 = 8;
@@ -35,16 +36,18 @@ struct Parquet {
     file: SerializedFileReader<Source>,
     chosen: Columns<usize>,
     featuriser: Featuriser,
-    /// See [`ReadOptions::untyped_cells`].
+    /// A copy of [`ReadOptions::untyped_cells`].
     untyped_cells: bool,
-    /// See [`durations::duration_units`].
+    /// The result of [`durations::duration_units`].
     duration_units: BTreeMap<String, i64>,
+    /// The row groups of the piece that have not been opened yet.
     groups: Range<usize>,
     columns: Option<Columns<Column>>,
-    /// The last row's number in the whole part, and how many rows come before its group
-    /// and before the next one.
+    /// The number of the last row that was read, counted from 1 through the whole file.
     row: u64,
+    /// The number of rows before the open row group.
     group_start: u64,
+    /// The number of rows before the next row group.
     group_end: u64,
 }
 
@@ -86,7 +89,7 @@ pub(super) fn decoder(
     })
 }
 
-/// The row groups that start in `range`, and the footer, for a parser on another machine.
+/// Extracts the row groups that start in `range`, and the footer, for a parser on another machine.
 pub fn extract(name: &str, range: Range<u64>) -> Result<Stream<'static>> {
     let source = Source::open(name)?;
     let excerpts = guarded(|| {
@@ -99,7 +102,7 @@ pub fn extract(name: &str, range: Range<u64>) -> Result<Stream<'static>> {
     excerpts.map_err(|error: Error| error.at(name))
 }
 
-/// With its tail.
+/// Returns the length of the footer, including the [`TAIL_BYTES`] after it.
 fn footer_bytes(source: &Source) -> Result<u64> {
     let tail = source.read(source.len().saturating_sub(TAIL_BYTES)..source.len())?;
     let length =
@@ -107,7 +110,9 @@ fn footer_bytes(source: &Source) -> Result<u64> {
     length.filter(|&bytes| bytes <= source.len()).ok_or_else(source::cut_short)
 }
 
-/// Each group goes to exactly one of a part's ranges, in order, even if its offsets are odd.
+/// Returns the indices of the row groups that start in a range of bytes. If a file is cut into
+/// ranges, each group falls in exactly one of them, in order, even if the groups' offsets are not
+/// ascending.
 fn groups_in(groups: &[RowGroupMetaData], range: Range<u64>) -> Range<usize> {
     let starts_before = |group, at| span(group).map_or(0, |span| span.start) < at;
     let first_from = |at| groups.iter().take_while(|group| starts_before(group, at)).count();
@@ -198,7 +203,8 @@ fn decode(
     Ok(())
 }
 
-/// Values without indices are a dense row. Indices without a values column all have the value 1.
+/// Reads a row of numbered features. Values without indices are a dense row. Indices without a
+/// values column all have the value 1.
 fn read_lists(columns: &mut Columns<Column>, row: &mut RawRow) -> Result<(), ReadError> {
     let bad_row = |problem: String| Err(ReadError::BadRow(Error::bad_input(problem)));
     row.text = None;
@@ -227,8 +233,9 @@ fn read_lists(columns: &mut Columns<Column>, row: &mut RawRow) -> Result<(), Rea
     Ok(())
 }
 
-/// The `parquet` crate panics on some damaged files. That is bad input, so the program's panic
-/// hook, which would print a trace or end a node, must not hear of it.
+/// Runs `read`, and turns a panic in it into an error. The `parquet` crate panics on some damaged
+/// files. That is bad input and not a bug, so the program's panic hook, which would print a trace
+/// or end a node, is not called.
 fn guarded<T, E: From<Error>>(read: impl FnOnce() -> Result<T, E>) -> Result<T, E> {
     thread_local!(static GUARDED: cell::Cell<bool> = const { cell::Cell::new(false) });
     static WRAP_HOOK: Once = Once::new();

@@ -1,5 +1,8 @@
-//! The `parquet` crate allocates whatever a page's header says. These checks come first, so that a
-//! few damaged bytes cannot take gigabytes, nor a large page more than a node has.
+//! Limits the memory of Parquet's pages.
+//!
+//! The `parquet` crate allocates whatever a page's header says. These checks run first, so that a
+//! few damaged bytes cannot take gigabytes, and a large page cannot take more memory than a node
+//! has.
 
 use std::sync::{Arc, Mutex};
 
@@ -20,7 +23,8 @@ pub fn external(error: Error) -> ParquetError {
     ParquetError::External(Box::new(error))
 }
 
-/// Keeps count of a reader's memory, and asks for more before it is allocated.
+/// Counts the memory that a reader holds, and asks the memory limit for more before it is
+/// allocated.
 pub struct MemoryTracker {
     memory_limit: Option<Arc<dyn MemoryLimit>>,
     counts: Mutex<Counts>,
@@ -31,7 +35,8 @@ struct Counts {
     held_bytes: u64,
     /// The unpacked size of the page that is about to be read.
     coming_bytes: u64,
-    /// Without a memory limit, a page may take what parsing the longest line would.
+    /// Without a memory limit, a page may take as much memory as parsing a line of this length
+    /// would.
     longest_line: u64,
 }
 
@@ -57,13 +62,16 @@ impl MemoryTracker {
         }
     }
 
-    /// Something that held `before` bytes now holds `after`. Only growth can fail.
+    /// Records that something which held `before` bytes now holds `after`. It can fail only if that
+    /// is more.
     pub fn hold(&self, before: u64, after: u64) -> Result<(), Error> {
         let mut counts = self.counts();
         counts.held_bytes = counts.held_bytes - before + after;
         if after > before { self.ask(counts.held_bytes) } else { Ok(()) }
     }
 
+    /// Records the unpacked size of the page that is about to be read, and refuses one that is too
+    /// large.
     pub fn expect_page(&self, bytes: u64) -> Result<()> {
         let mut counts = self.counts();
         let largest = LARGEST_PAGE_BYTES.min(counts.longest_line.saturating_mul(8));
@@ -75,14 +83,16 @@ impl MemoryTracker {
         Ok(())
     }
 
-    /// A page is held packed and unpacked at once, beside the one that it replaces.
+    /// Asks for the memory to read a page of `bytes` stored bytes. The page is held packed and
+    /// unpacked at once, in addition to the page that it replaces.
     pub fn expect_read(&self, bytes: u64) -> Result<()> {
         let counts = self.counts();
         self.ask(counts.held_bytes + counts.coming_bytes + bytes).map_err(external)
     }
 }
 
-/// The unpacked size in a page header, which starts with two 32-bit Thrift fields: type and size.
+/// Returns the unpacked size that a page header states. The header starts with two 32-bit Thrift
+/// fields, which are the type and that size.
 pub fn claimed_bytes(header: &[u8]) -> Option<u64> {
     let [0x15, _, 0x15, varint @ ..] = header else { return None };
     let last = varint.iter().take(9).position(|byte| byte & 0x80 == 0)?;
@@ -90,7 +100,8 @@ pub fn claimed_bytes(header: &[u8]) -> Option<u64> {
     Some(zigzag / 2)
 }
 
-/// Counts a column's pages while it holds them, and refuses a dictionary with more entries than bytes.
+/// Counts a column's pages while it holds them, and refuses a dictionary with more entries than
+/// bytes.
 pub struct CheckedPages {
     pages: Box<dyn PageReader>,
     tracker: Arc<MemoryTracker>,
@@ -116,7 +127,7 @@ impl PageReader for CheckedPages {
     fn get_next_page(&mut self) -> Result<Option<Page>> {
         let Some(page) = self.pages.get_next_page()? else { return Ok(None) };
         let (bytes, values) = (page.buffer().len() as u64, u64::from(page.num_values()));
-        // Strings point into their page, so a batch of them may keep the one before.
+        // Strings point into their page, so a batch of them may keep the previous page alive.
         let kept_bytes = if self.is_text { self.page_bytes } else { 0 };
         match page {
             Page::DictionaryPage { .. } if values > bytes => {

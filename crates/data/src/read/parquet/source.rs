@@ -1,4 +1,5 @@
-//! Parquet is read out of order, so it needs a file, an object, an upload or a copy of a stream.
+//! Gives the `parquet` crate random access to a local file, an S3 object, an upload, or a copy of a
+//! stream.
 
 use std::{
     collections::VecDeque,
@@ -25,11 +26,14 @@ use crate::{
     },
 };
 
-/// One for each column that can be in use at once.
+/// This many ranges of an S3 object are cached, which is one for each column that is usually read
+/// at once.
 const WINDOWS: usize = 4;
-/// What a request takes beyond the page that it is for: the next header, or many small pages.
+/// An S3 request fetches this much more than the page that it is for, which covers the next header
+/// or many small pages.
 const AHEAD_BYTES: u64 = 256 << 10;
 
+/// The bytes of a Parquet file, or of the excerpts of it that one piece needs.
 #[derive(Clone)]
 pub struct Source {
     len: u64,
@@ -37,12 +41,13 @@ pub struct Source {
     pub(super) tracker: Arc<MemoryTracker>,
 }
 
-/// A range of the part, and where it starts among the stored bytes.
+/// A range of the Parquet file, and the offset at which it starts among the stored bytes.
 type Excerpt = (Range<u64>, u64);
 
 enum Place {
     Stored(Arc<dyn StoredBytes>, Vec<Excerpt>),
-    /// With the ranges fetched last, since a request for each page would be all latency.
+    /// An S3 object, and the ranges that were fetched last. A request for each page would spend all
+    /// its time waiting.
     Object(s3::Object, Mutex<VecDeque<(u64, Bytes)>>),
 }
 
@@ -55,7 +60,8 @@ impl Source {
         Ok(Self::new(object.len(), Place::Object(object, Mutex::default())))
     }
 
-    /// A whole part, or what [`Self::excerpts`] gave.
+    /// Reads stored bytes. They are a whole file or, if `excerpts` is set, what [`Self::excerpts`]
+    /// gave.
     pub fn stored(stored: Arc<dyn StoredBytes>, excerpts: bool) -> Result<Self> {
         let excerpts =
             if excerpts { find_excerpts(&*stored)? } else { vec![(0..stored.bytes(), 0)] };
@@ -63,7 +69,8 @@ impl Source {
         Ok(Self::new(len, Place::Stored(stored, excerpts)))
     }
 
-    /// Copies a stream into memory if a memory limit accounts for it, or else to a nameless file.
+    /// Copies a stream so that it can be read in any order. The copy is in memory if there is a
+    /// memory limit to account for it, and otherwise in a temporary file.
     pub fn spool(
         mut stream: Stream,
         excerpts: bool,
@@ -95,7 +102,7 @@ impl Source {
         Self { tracker: Arc::new(MemoryTracker::new(memory_limit)), ..self }
     }
 
-    /// Each range as its start, its length and its bytes.
+    /// Returns a stream of two ranges of the file, each as its start, its length and its bytes.
     pub fn excerpts(&self, ranges: [Range<u64>; 2]) -> Stream<'static> {
         let [first, second] = ranges.map(|range| {
             let header = [range.start, range.end - range.start].map(u64::to_le_bytes).concat();

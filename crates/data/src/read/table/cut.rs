@@ -1,16 +1,17 @@
 //! Cuts a table into pieces that different parsers can read.
 //!
 //! A quoted field may hold line breaks, so a line in the middle of a CSV file need not start a
-//! record, and only reading from the top can say for certain. Instead the bytes after a cut are read
-//! both ways, as outside quotes and as inside them, and the reading with fewer faults is believed.
+//! record, and only reading from the top can say for certain. Instead the bytes after a cut are
+//! read both ways, as outside quotes and as inside them, and the reading with fewer faults is
+//! believed.
 //!
 //! A wrong guess cannot give wrong rows. The pieces on both sides of a cut make the same guess, the
 //! first piece starts at a true record, and a piece that ends inside quotes is an error. So if no
 //! piece fails, every piece began at a true record.
 //!
-//! With `--max-bad-rows`, a line whose quote is not properly closed within [`WINDOW_BYTES`] is a bad
-//! row, and reading goes on with the next line. A piece that ends inside quotes may do the same only
-//! if the bytes after it could not close them, which its [`End`] says.
+//! With `--max-bad-rows`, a line whose quote is not properly closed within [`WINDOW_BYTES`] is a
+//! bad row, and reading goes on with the next line. A piece that ends inside quotes may do the same
+//! only if the bytes after it could not close them, which its [`End`] says.
 
 use std::{
     io::{self, BufRead, BufReader, Cursor, Read},
@@ -39,11 +40,11 @@ pub(super) const WINDOW_BYTES: u64 = 256 << 10;
 /// What follows the last line of a piece.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum End {
-    /// Nothing, because the piece is a whole file.
+    /// Nothing follows, because the piece is a whole file.
     OfFile,
-    /// Bytes that could not close a quote which is open there.
+    /// The bytes that follow could not close a quote which is open at the cut.
     SafeCut,
-    /// Bytes that could.
+    /// The bytes that follow could close such a quote.
     DoubtfulCut,
 }
 
@@ -57,7 +58,8 @@ pub(crate) fn take_end<'a>(mut stream: Stream<'a>, piece: &Piece) -> Result<(End
     Ok((known.unwrap_or(End::DoubtfulCut), stream))
 }
 
-/// One byte for the [`End`], the header line, and then the records that start in `range`.
+/// Opens a piece of a table. The stream has one byte for the [`End`], the header line, and then the
+/// records that start in `range`.
 pub(crate) fn open_range(name: &str, range: Range<u64>) -> Result<Stream<'static>> {
     let header = header_line(name)?;
     let [start, end] = [range.start, range.end].map(|offset| start_after(name, &header, offset));
@@ -76,7 +78,7 @@ pub(crate) fn record_start(name: &str, offset: u64) -> Result<u64> {
     start_after(name, &header_line(name)?, offset).map(|(start, _)| start)
 }
 
-/// With its line ending.
+/// Reads the file's first line, including its line ending.
 fn header_line(name: &str) -> Result<Vec<u8>> {
     let mut header = Vec::new();
     let mut stream = BufReader::new(store::open(name, 0)?.take(LONGEST_HEADER_BYTES as u64 + 1));
@@ -84,6 +86,7 @@ fn header_line(name: &str) -> Result<Vec<u8>> {
     Ok(header)
 }
 
+/// Guesses where the first record at or after `offset` starts, and says whether that guess is safe.
 fn start_after(name: &str, header: &[u8], offset: u64) -> Result<(u64, End)> {
     let Some(before) = offset.checked_sub(1) else { return Ok((0, End::SafeCut)) };
     let at_file = |error: io::Error| Error::from(error).at(name);
@@ -108,9 +111,9 @@ fn start_after(name: &str, header: &[u8], offset: u64) -> Result<(u64, End)> {
     Ok((line_start + rest_of_record.unwrap_or(0) as u64, End::DoubtfulCut))
 }
 
-/// What comes of reading some bytes from a given state.
+/// The result of parsing a window of bytes under one guess about whether it starts inside quotes.
 struct Reading {
-    /// Misplaced quotes, and records with the wrong number of fields.
+    /// The number of misplaced quotes, and of records with the wrong number of fields.
     faults: usize,
     first_record_bytes: Option<usize>,
 }
@@ -118,7 +121,7 @@ struct Reading {
 impl Reading {
     fn of(window: &[u8], mut state: Quoting, separator: u8, columns: usize) -> Self {
         let mut reading = Self { faults: 0, first_record_bytes: None };
-        // A record that began before the window has an unknown number of fields behind it.
+        // If a record began before the window, the number of its earlier fields is unknown.
         let (mut fields, mut is_whole) = (0, state == Quoting::FieldStart);
         let mut record_start = 0;
         for (at, &byte) in window.iter().enumerate() {
@@ -144,7 +147,7 @@ impl Reading {
     }
 }
 
-/// Fails if its stream ends before its limit.
+/// A stream that fails if it ends before its limit.
 struct Exactly(io::Take<Stream<'static>>);
 
 impl Read for Exactly {

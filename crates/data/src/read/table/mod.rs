@@ -1,4 +1,5 @@
-//! Tables as text: a header line, and then one record for each row.
+//! Reads tables in CSV and similar formats, which have a header line and then one record for each
+//! row.
 
 mod cut;
 mod record;
@@ -28,13 +29,14 @@ pub(super) struct Table<'a> {
     end: End,
     /// Whether bad rows are skipped, which limits how long a record of several lines may be.
     skips_bad_rows: bool,
-    /// A piece from the middle of a file starts with a copy of the header, which is not its line.
+    /// The number of lines that the piece has and the file does not. A piece from the middle of a
+    /// file starts with a copy of the header.
     added_lines: u64,
     record_line: u64,
 }
 
 impl<'a> Table<'a> {
-    /// Reads the header and finds the columns in it. It is `None` for an empty file.
+    /// Reads the header and finds the columns in it. Returns `None` for an empty file.
     pub fn open(
         mut lines: Lines<'a>,
         end: End,
@@ -83,7 +85,7 @@ impl<'a> Table<'a> {
         }))
     }
 
-    /// Reads lines until they make a whole record. It is false at the end of the data.
+    /// Reads lines until they make a whole record. Returns false at the end of the data.
     fn next_record(&mut self, longest_line: usize) -> Result<bool, ReadError> {
         self.record.clear();
         loop {
@@ -196,8 +198,9 @@ fn read_header(file_name: &str, line: &[u8]) -> Result<(Record, Vec<Vec<u8>>)> {
     Ok((record, names))
 }
 
-/// Whether a query whose format is not stated starts with a header. A model of one text column
-/// takes plain lines as well as tables, each line perhaps with a label and a tab before it.
+/// Guesses whether a file to be scored starts with a header, if its format is not stated. A model
+/// of one text column accepts plain lines as well as tables, and a plain line may start with a
+/// label and a tab.
 ///
 /// A header with the wrong names must be refused, or it would be answered as a row. So a line that
 /// is plainly a list of names counts as a header too, unless the user has given a format.
@@ -221,7 +224,8 @@ pub(super) fn has_header(file_name: &str, first_line: &[u8], options: &ReadOptio
         text::is_usual_column_name(name)
             || known.iter().any(|it| name.eq_ignore_ascii_case(it.as_bytes()))
     });
-    // pandas leaves the name of its index empty. In a sentence, a space follows each comma.
+    // A name may be empty, because pandas leaves its index unnamed. A space after a comma marks a
+    // sentence and not a list of names.
     let is_name = |name: &Vec<u8>| name.first().is_none_or(|it| !it.is_ascii_digit());
     let is_list = names.len() > 1
         && names.iter().all(is_name)

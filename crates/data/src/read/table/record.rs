@@ -45,8 +45,8 @@ pub(super) enum Closing {
     Absent,
     /// A quote closes it at the end of a field.
     Proper,
-    /// A quote closes it in the middle of a field. A quote that was opened by mistake swallows rows
-    /// until the next one, which is seldom at the end of a field, and so gives the mistake away.
+    /// A quote closes it in the middle of a field. That reveals a quote that was opened by mistake,
+    /// which takes in all rows until the next quote, and that one is seldom at the end of a field.
     Misplaced,
 }
 
@@ -154,7 +154,7 @@ impl Record {
         }
     }
 
-    /// Returns whether the record has ended.
+    /// Passes bytes to the CSV parser, and returns whether the record has ended.
     fn feed(&mut self, mut input: &[u8]) -> bool {
         // The reader would take an empty input for the end of the file.
         while !input.is_empty() {

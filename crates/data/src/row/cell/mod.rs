@@ -1,9 +1,9 @@
 //! What a value of a table means, whatever format it came in.
 //!
 //! Parquet and JSON give values with types, and CSV gives only text, which every program spells in
-//! its own way: `101` or `101.0`, `True` or `true`, a date with or without midnight. So every reader
-//! makes a [`Cell`], text is given the type that it spells, and each value has one **standard
-//! spelling**. Labels, categories and words are made from that spelling alone.
+//! its own way: `101` or `101.0`, `True` or `true`, a date with or without midnight. So every
+//! reader makes a [`Cell`], text is given the type that it spells, and each value has one
+//! **standard spelling**. Labels, categories and words are made from that spelling alone.
 
 mod time;
 
@@ -50,8 +50,8 @@ impl<'a> Cell<'a> {
         })
     }
 
-    /// The cell as a number, or `None` if it is missing. The number may be infinite. Dates, times
-    /// and durations count in days.
+    /// Returns the cell as a number, or `None` if it is missing. The number may be infinite. Dates,
+    /// times and durations are measured in days.
     pub fn number(self) -> Result<Option<f32>> {
         let number = match self {
             Self::Missing => return Ok(None),
@@ -67,7 +67,8 @@ impl<'a> Cell<'a> {
         Ok(Some(number as f32).filter(|number| !number.is_nan()))
     }
 
-    /// The standard spelling, which is empty for a missing value. `scratch` may hold it.
+    /// Returns the standard spelling, which is empty for a missing value. The result may borrow
+    /// `scratch`.
     pub fn spelling<'b>(self, scratch: &'b mut String) -> &'b [u8]
     where
         'a: 'b,
@@ -82,7 +83,8 @@ impl<'a> Cell<'a> {
         scratch.as_bytes()
     }
 
-    /// How a model with [`untyped_cells`](crate::ReadOptions::untyped_cells) spells a cell.
+    /// Returns the spelling that a model with [`untyped_cells`](crate::ReadOptions::untyped_cells)
+    /// expects.
     pub fn untyped_spelling<'b>(self, is_category: bool, scratch: &'b mut String) -> &'b [u8]
     where
         'a: 'b,
@@ -105,8 +107,8 @@ impl<'a> Cell<'a> {
     /// Appends the cell as a label, or nothing if it is missing.
     ///
     /// Two classes must not be joined by mistake, so a label keeps three things that the standard
-    /// spelling changes: the zeros that end a fraction, as in section `1.10`, the word `nan`, and a code
-    /// such as `P3D` that is also a duration in ISO 8601.
+    /// spelling changes: the zeros that end a fraction, as in section `1.10`, the word `nan`, and a
+    /// code such as `P3D` that is also a duration in ISO 8601.
     pub fn write_label(self, label: &mut String) -> Result<()> {
         match (self, self.typed()) {
             (Self::Text(text), Self::Text(_) | Self::Missing) => {
@@ -124,8 +126,8 @@ impl<'a> Cell<'a> {
         write!(out, "{self}").expect("a string can be written to");
     }
 
-    /// The value that a text spells, with a whole decimal as an integer. Text that is spelt in the
-    /// standard way already may stay text.
+    /// Converts text to the typed value that it spells, and a whole decimal to an integer. Text
+    /// that already has the standard spelling may stay text.
     #[inline]
     fn typed(self) -> Self {
         let cell = match self {
@@ -176,17 +178,18 @@ impl fmt::Display for Cell<'_> {
     }
 }
 
-/// The name that a class gets if a file has `label` for it: `101` for `101.0`, `true` for `True`.
-/// What cannot be a label is returned as it is.
+/// Returns the name that a class gets if a file has `label` for it, such as `101` for `101.0` and
+/// `true` for `True`. Text that cannot be a label is returned unchanged.
 pub fn standard_label(label: &str) -> String {
     let mut standard = String::new();
     let written = Cell::Text(label.as_bytes()).write_label(&mut standard);
     if written.is_ok() { standard } else { label.to_owned() }
 }
 
-/// Labels are printed between tabs, one answer to a line, so they cannot hold control characters.
+/// Checks that the bytes can be a label. Labels are printed between tabs, one answer to a line, so
+/// they cannot hold control characters.
 fn label_text(bytes: &[u8]) -> Result<&str> {
-    // Folds without an early exit, so that a good label is checked in SIMD.
+    // This fold does not stop early, so that it compiles to vector code.
     let has_control = bytes.iter().fold(false, |so_far, byte| so_far | byte.is_ascii_control());
     let control = has_control.then(|| bytes.iter().find(|it| it.is_ascii_control())).flatten();
     let problem = match (str::from_utf8(bytes), control) {
@@ -210,8 +213,8 @@ fn number_of_text(text: &[u8]) -> Result<Option<f32>> {
     typed.ok_or_else(|| Error::bad_input(format!("{} is not a number", excerpt(text))))?.number()
 }
 
-/// The number in `+1`, `3.0`, `1.50` and `1e-05`. Programs do not write numbers as `007` or `1e5`,
-/// so those are codes.
+/// Parses numbers such as `+1`, `3.0`, `1.50` and `1e-05`. Programs do not write numbers as `007`
+/// or `1e5`, so those are taken to be codes and give `None`.
 fn spelt_number(text: &[u8]) -> Option<Cell<'static>> {
     let unsigned = text.strip_prefix(b"+").or(text.strip_prefix(b"-")).unwrap_or(text);
     if matches!(unsigned, [b'0', b'0'..=b'9', ..]) {
@@ -236,7 +239,7 @@ fn spelt_number(text: &[u8]) -> Option<Cell<'static>> {
 
 /// The 64-bit float that is nearest to `digits / 10^places`.
 fn decimal_value(digits: i128, places: u8) -> f64 {
-    // If both are exact as floats, then so is the rounding of their quotient.
+    // If both numbers are exact as floats, their quotient is correctly rounded.
     match 10_u64.checked_pow(places.into()) {
         Some(unit) if digits.unsigned_abs() < 1 << 53 => digits as f64 / unit as f64,
         _ => format!("{digits}e-{places}").parse().expect("it is written as a float"),

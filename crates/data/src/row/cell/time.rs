@@ -1,4 +1,5 @@
-//! Dates and times as ISO 8601 writes them, and durations as that and the common libraries do.
+//! Reads and writes dates, times and durations. It accepts ISO 8601, and the forms in which Python,
+//! pandas and PostgreSQL write durations.
 
 use std::fmt;
 
@@ -30,8 +31,8 @@ fn timestamp(text: &[u8]) -> Option<i64> {
     Some(midnight + time - zone_offset(zone.trim_ascii_start())?)
 }
 
-/// Reads `9:30:00.5`, `3 days`, Python's `-1 day, 22:30:00`, pandas' `-1 days +22:30:00`, PostgreSQL's
-/// `-2 days -01:00:00`, or ISO 8601's `P1DT2H3.5S`.
+/// Reads `9:30:00.5`, `3 days`, Python's `-1 day, 22:30:00`, pandas' `-1 days +22:30:00`,
+/// PostgreSQL's `-2 days -01:00:00`, or ISO 8601's `P1DT2H3.5S`.
 fn duration(text: &[u8]) -> Option<i64> {
     let (sign, unsigned) = take_sign(text);
     if let [b'P', parts @ ..] = unsigned {
@@ -61,7 +62,8 @@ fn signed_clock(text: &[u8]) -> Option<i64> {
     (minutes < 60 && seconds < 60).then_some(sign * time)
 }
 
-/// Reads what follows the `P`. Months and years have no fixed length, so they are not read.
+/// Reads what follows the `P` of an ISO 8601 duration. Months and years have no fixed length, so
+/// they are not accepted.
 fn iso_duration(text: &[u8]) -> Option<i64> {
     let (mut time, mut rest) = (0, text);
     if let (sign, unsigned) = take_sign(text)
@@ -93,13 +95,14 @@ fn take_sign(text: &[u8]) -> (i64, &[u8]) {
     }
 }
 
-/// The number that a text starts with, and what follows it.
+/// Returns the number that a text starts with, and the rest of the text.
 fn take_digits(text: &[u8]) -> Option<(i64, &[u8])> {
     let count = text.iter().take_while(|it| it.is_ascii_digit()).count();
     (1..=18).contains(&count).then(|| digits(&text[..count]))?.map(|it| (it, &text[count..]))
 }
 
-/// The millionths in the `.5` that a text may start with, and what follows it.
+/// Returns the fraction, such as `.5`, that a text may start with, in millionths, and the rest of
+/// the text.
 fn take_fraction(text: &[u8]) -> (i64, &[u8]) {
     let [b'.', rest @ ..] = text else { return (0, text) };
     let (fraction, rest) = rest.split_at(rest.iter().take_while(|it| it.is_ascii_digit()).count());
@@ -133,7 +136,7 @@ fn zone_offset(zone: &[u8]) -> Option<i64> {
     .map(|offset| sign * offset)
 }
 
-/// Hours and minutes, in microseconds.
+/// Converts two digits of hours and two of minutes to microseconds.
 fn minutes(hours: [u8; 2], minutes: [u8; 2]) -> Option<i64> {
     let (hours, minutes) = (digits(&hours)?, digits(&minutes)?);
     (hours < 24 && minutes < 60).then_some((60 * hours + minutes) * MICROSECONDS_IN_A_MINUTE)
