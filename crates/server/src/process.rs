@@ -1,4 +1,4 @@
-//! Makes this process fit a hard memory budget, and reads what a process uses.
+//! Sets up this process to fit a hard memory budget, and reads how much memory a process uses.
 
 use std::{fs, io, time::Duration};
 
@@ -6,14 +6,18 @@ use rotamax_base::Result;
 use rotamax_planner::allocator_slack_bytes;
 use tokio::runtime::{Builder, Runtime};
 
-/// Stacks count in full against `RLIMIT_DATA`, touched or not.
+/// Threads get small stacks, because a stack counts in full against `RLIMIT_DATA` even if it is
+/// never touched.
 const STACK_BYTES: usize = 512 << 10;
-/// Beside the threads for arithmetic: enough that a few slow fsyncs do not hold up a read.
+/// The blocking threads that are allowed besides those for arithmetic. They are enough that a few
+/// slow fsyncs do not hold up a read.
 const DISK_THREADS: usize = 6;
-/// One thread encrypts and copies about as much as this many threads' tiles ask for.
+/// One network thread can encrypt and copy the class blocks for about this many threads of
+/// arithmetic.
 const THREADS_PER_NETWORK_THREAD: usize = 6;
 
-/// Call it before any thread is started.
+/// Installs the crash handlers, limits the allocator, and returns a tokio runtime that suits
+/// `threads` threads of arithmetic. Call it before any thread is started.
 pub fn prepare(threads: usize, memory_bytes: u64) -> Result<Runtime> {
     crate::crash::install()?;
     rotamax_base::limit_allocator_slack(allocator_slack_bytes(memory_bytes));
@@ -32,16 +36,15 @@ pub fn prepare(threads: usize, memory_bytes: u64) -> Result<Runtime> {
     Ok(builder.build()?)
 }
 
-/// A leader has a socket for each node, and the usual soft limit is 1,024.
-fn allow_many_sockets() {
-    if let Ok((_, hard)) = rlimit::Resource::NOFILE.get() {
-        let _ = rlimit::Resource::NOFILE.set(hard, hard);
-    }
+/// Raises the limit on open files, because a leader has a socket for each node and the usual soft
+/// limit is 1,024.
+pub(crate) fn allow_many_sockets() {
+    let _ = rlimit::increase_nofile_limit(u64::MAX);
 }
 
-/// The holes that a burst of small allocations leaves in the heap would otherwise stay resident,
-/// and count against the budget beside whatever gets a memory permit next.
-pub async fn trim_heap() {
+/// Returns free heap memory to the system twice a second. The holes that a burst of small
+/// allocations leaves would otherwise stay resident, and count against the budget.
+pub(crate) async fn trim_heap() {
     loop {
         tokio::time::sleep(Duration::from_millis(500)).await;
         // SAFETY: `malloc_trim` takes no pointer, and locks the heap itself.
@@ -52,7 +55,8 @@ pub async fn trim_heap() {
     }
 }
 
-/// Resident bytes, mapped files included: now, and at their peak.
+/// Returns a process's resident memory in bytes, including mapped files: first the present amount,
+/// and then the peak.
 pub fn resident_bytes(pid: u32) -> io::Result<(u64, u64)> {
     let status = fs::read_to_string(format!("/proc/{pid}/status"))?;
     let field = |name: &str| {
@@ -62,6 +66,7 @@ pub fn resident_bytes(pid: u32) -> io::Result<(u64, u64)> {
     field("VmRSS:").zip(field("VmHWM:")).ok_or_else(|| io::Error::other("the process has ended"))
 }
 
+/// Returns this machine's host name.
 pub fn host_name() -> Result<String> {
     Ok(fs::read_to_string("/proc/sys/kernel/hostname")?.trim().to_owned())
 }

@@ -10,24 +10,28 @@ use std::{
 
 use rotamax_base::{Error, Result};
 
+/// A node or an etcd launcher that runs in the background, and outlives the command that started
+/// it.
 pub struct Daemon {
+    /// A name such as `node-3` or `etcd-0`, which its folder and its log also have.
     pub name: String,
-    /// Its `--dir`.
+    /// The folder that it is given as `--dir`.
     pub folder: PathBuf,
     pub(super) log: PathBuf,
     pub(super) pid_file: PathBuf,
-    /// The command line, after the program's name.
+    /// Its command line, without the program's name.
     pub arguments: Vec<OsString>,
+    /// The limit that the system is told to enforce on its memory.
     pub(super) memory_bytes: Option<u64>,
 }
 
 impl Daemon {
-    /// `None` unless it is running, or paused.
+    /// Returns its process id if it is running or paused.
     pub fn pid(&self) -> Option<u32> {
         live_pid(&self.pid_file, &self.folder)
     }
 
-    /// For an etcd member, the pid of etcd itself rather than of its launcher.
+    /// Returns the process id of etcd itself, and not of its launcher, if this is an etcd member.
     pub fn etcd_pid(&self) -> Option<u32> {
         live_pid(&self.folder.join("etcd.pid"), &self.folder.join("data"))
     }
@@ -46,14 +50,15 @@ impl Daemon {
         }
         let mut child = command.spawn().map_err(|error| Error::from(error).at(&self.name))?;
         if let Err(error) = fs::write(&self.pid_file, format!("{}\n", child.id())) {
-            // Nothing could find it later.
+            // Without a pid file, no later command could find the process to end it.
             let _ = child.kill();
             return Err(Error::from(error).at(self.pid_file.display()));
         }
         Ok(child)
     }
 
-    /// Nodes and etcd are built to be killed at any moment, so there is no gentler way.
+    /// Sends SIGKILL. Nodes and etcd are built to be killed at any moment, so no gentler way is
+    /// needed.
     pub(super) fn kill(&self) {
         for pid in [self.pid(), self.etcd_pid()].into_iter().flatten() {
             // SAFETY: `kill` takes no pointer.
@@ -61,13 +66,15 @@ impl Daemon {
         }
     }
 
-    pub(super) fn last_words(&self) -> String {
+    /// Describes the last line of its log, for an error message.
+    pub(super) fn last_log_line(&self) -> String {
         let log = String::from_utf8_lossy(&fs::read(&self.log).unwrap_or_default()).into_owned();
         format!("{} ends: {}", self.log.display(), log.lines().last().unwrap_or_default())
     }
 }
 
-/// A pid may have been reused, so the process must also have `folder` on its command line.
+/// Reads a pid file, and returns the pid if the process is alive. A pid may have been reused, so
+/// the process must also have `folder` on its command line.
 fn live_pid(pid_file: &Path, folder: &Path) -> Option<u32> {
     let pid = fs::read_to_string(pid_file).ok()?.trim().parse().ok()?;
     let command_line = fs::read(format!("/proc/{pid}/cmdline")).ok()?;

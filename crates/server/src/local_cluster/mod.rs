@@ -18,6 +18,7 @@ pub use daemon::Daemon;
 use rotamax_base::{ByteSize, Error, FormatVersion, Result};
 use rotamax_transport::{ConnectionFile, Credentials, Role, write_private};
 use serde::{Deserialize, Serialize};
+use tokio::net::TcpSocket;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::ports::Ports;
@@ -26,23 +27,28 @@ use crate::{Address, EtcdTls, FolderLock, etcd_member};
 const SETTINGS_FILE: &str = "cluster.json";
 const SETTINGS_VERSION: FormatVersion = FormatVersion::new("the local cluster settings", 1);
 const ETCD_MEMBERS: usize = 3;
-/// The first few nodes serve the web page, so that it outlives any one of them.
+/// This many nodes serve the web page, so that it survives the loss of any one of them.
 const WEB_NODES: usize = 3;
-/// A client needs only one that is up.
+/// The connection file lists at most this many nodes, since a client needs only one that is up.
 const NODES_IN_CONNECTION_FILE: usize = 64;
-/// How long `up` waits while nothing gets any readier.
+/// How long `up` waits while no further process becomes ready.
 const TIMEOUT: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(50);
 
-/// Options of `rotamax node`, by their long names.
+/// Options of `rotamax node` and their values, by the options' long names without dashes in front.
 pub type NodeOptions = BTreeMap<String, String>;
 
+/// What the cluster's folder remembers between commands, in `cluster.json`.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Settings {
+    /// The first of each etcd member's ports.
     pub etcd_ports: Vec<u16>,
-    /// What nodes may read for any user. If there are none, they read any path, but only for admins.
+    /// The paths that nodes may read for any user. If there are none, nodes read any path, but only
+    /// for admins.
     pub data_roots: Vec<String>,
+    /// The options that every node gets.
     pub every_node: NodeOptions,
+    /// The nodes, in the order in which they were added.
     pub nodes: Vec<LocalNode>,
 }
 
@@ -62,39 +68,51 @@ impl Settings {
     }
 }
 
+/// The settings of one node of a local cluster.
 #[derive(Serialize, Deserialize)]
 pub struct LocalNode {
+    /// The node's name, such as `node-3`.
     pub name: String,
+    /// The loopback port on which it listens for nodes and clients.
     pub port: u16,
+    /// The loopback port of its web page, if it serves one.
     pub web_port: Option<u16>,
-    /// These take the place of the cluster's.
+    /// Options for this node alone, which override [`Settings::every_node`].
     pub options: NodeOptions,
 }
 
+/// A cluster whose processes all run on this machine, as `rotamax cluster up` makes it.
 pub struct LocalCluster {
+    /// The absolute path of the folder that holds all its state.
     pub folder: PathBuf,
+    /// The settings. Changes to them last only once [`Self::save`] is called.
     pub settings: Settings,
+    /// Sockets that keep other programs off the new ports until the new processes listen on them.
+    reserved_ports: Vec<TcpSocket>,
 }
 
 impl LocalCluster {
-    /// `None` if `cluster up` has not been run on this folder.
+    /// Opens the cluster in `folder`, or returns `None` if `cluster up` has not been run on it.
     pub fn open(folder: &Path) -> Result<Option<Self>> {
         let path = folder.join(SETTINGS_FILE);
         if !path.exists() {
             return Ok(None);
         }
         let settings = Settings::parse(&fs::read(&path)?).map_err(|e| e.at(path.display()))?;
-        Ok(Some(Self { folder: folder.canonicalize()?, settings }))
+        Ok(Some(Self { folder: folder.canonicalize()?, settings, reserved_ports: Vec::new() }))
     }
 
-    /// The lock keeps two commands from starting the same process.
+    /// Opens the cluster in `folder`, or makes an empty one. Hold the returned lock while changing
+    /// it, so that two commands cannot start the same process.
     pub fn open_to_change(folder: &Path) -> Result<(Self, FolderLock)> {
         let lock = FolderLock::acquire_within(folder, 2 * TIMEOUT)?;
-        let new = Self { folder: folder.canonicalize()?, settings: Settings::default() };
+        let (settings, reserved_ports) = Default::default();
+        let new = Self { folder: folder.canonicalize()?, settings, reserved_ports };
         Ok((Self::open(folder)?.unwrap_or(new), lock))
     }
 
-    /// Adds nodes until there are `count`. It removes none.
+    /// Adds nodes to the settings until there are `count`, and chooses their ports. It removes
+    /// none.
     pub fn grow(&mut self, count: usize) -> Result<()> {
         let Settings { etcd_ports, nodes, .. } = &mut self.settings;
         let mut ports = Ports::for_cluster(&self.folder)?;
@@ -109,17 +127,21 @@ impl LocalCluster {
                 options: NodeOptions::new(),
             });
         }
+        self.reserved_ports.extend(ports.into_reservations());
         Ok(())
     }
 
+    /// Returns the cluster's credentials, which [`Self::save`] creates.
     pub fn credentials(&self) -> Credentials {
         Credentials::at(self.folder.join("credentials"))
     }
 
+    /// Returns the addresses at which nodes reach the etcd members.
     pub fn etcd_addresses(&self) -> Vec<Address> {
         self.settings.etcd_ports.iter().copied().map(Address::loopback).collect()
     }
 
+    /// Describes the etcd members' processes, whether or not they are running.
     pub fn etcd_members(&self) -> Vec<Daemon> {
         let member = |(number, address)| {
             let options = [("advertise".to_owned(), format!("{address}"))];
@@ -128,6 +150,7 @@ impl LocalCluster {
         self.etcd_addresses().into_iter().enumerate().map(member).collect()
     }
 
+    /// Describes the nodes' processes, whether or not they are running.
     pub fn nodes(&self) -> Vec<Daemon> {
         self.settings.nodes.iter().map(|node| self.node(node)).collect()
     }
@@ -192,8 +215,8 @@ impl LocalCluster {
         Ok(file)
     }
 
-    /// Starts whatever is down. Returns once every etcd member votes and the leader knows every
-    /// node. `joined` asks the leader for the pids of the nodes that it counts as up.
+    /// Starts every process that is down. Returns once every etcd member votes and the leader knows
+    /// every node. `joined` must ask the leader for the pids of the nodes that it counts as up.
     pub async fn up(&self, joined: impl AsyncFn() -> Result<Vec<u32>>) -> Result<()> {
         etcd_member::check_version()?;
         let tls = EtcdTls::of(&self.credentials(), Role::Etcd)?;
@@ -201,12 +224,12 @@ impl LocalCluster {
             (Starting::new(self.etcd_members()), Starting::new(self.nodes()));
         let (mut best, mut deadline) = (0, Instant::now() + TIMEOUT);
         loop {
-            members.tend()?;
+            members.start_missing()?;
             let voters = self.voters(&tls).await;
             let mut ready = voters.clone();
             // Nodes started before there is a quorum would only log that there is none.
             if voters.contains(&true) {
-                let pids = nodes.tend()?;
+                let pids = nodes.start_missing()?;
                 let joined = joined().await?;
                 ready.extend(pids.iter().map(|pid| joined.contains(pid)));
             }
@@ -216,14 +239,15 @@ impl LocalCluster {
                 (best, deadline) = (count, Instant::now() + TIMEOUT);
             } else if Instant::now() > deadline {
                 let (late, _) = members.0.iter().chain(&nodes.0).nth(late).expect("it is listed");
-                let message = format!("{} is not ready; {}", late.name, late.last_words());
+                let message = format!("{} is not ready; {}", late.name, late.last_log_line());
                 return Err(Error::unavailable(message));
             }
             sleep(POLL).await;
         }
     }
 
-    /// For each etcd member, whether it votes in a quorum. A learner refuses the read.
+    /// Returns for each etcd member whether it votes in a quorum. A learner does not, and shows
+    /// that by refusing a read.
     pub async fn voters(&self, tls: &EtcdTls) -> Vec<bool> {
         let votes = async |member| etcd_member::find_quorum(&[member], Some(tls)).await.is_some();
         futures::future::join_all(self.etcd_addresses().into_iter().map(votes)).await
@@ -244,12 +268,15 @@ impl LocalCluster {
         };
         match timeout(TIMEOUT, end).await {
             Ok(()) => Ok(running),
-            Err(_) => Err(Error::unavailable(format!("{} will not end", left[0].name))),
+            Err(_) => Err(Error::unavailable(format!(
+                "{} is still running {TIMEOUT:?} after SIGKILL",
+                left[0].name
+            ))),
         }
     }
 }
 
-/// Daemons, each with its process if this command started it.
+/// The daemons that `up` waits for, each with its child process if this command started it.
 struct Starting(Vec<(Daemon, Option<Child>)>);
 
 impl Starting {
@@ -257,10 +284,10 @@ impl Starting {
         Self(daemons.into_iter().map(|daemon| (daemon, None)).collect())
     }
 
-    /// Starts those that are down, and returns every pid. It is called again and again, because a
-    /// process that was killed a moment ago may look alive at first.
-    fn tend(&mut self) -> Result<Vec<u32>> {
-        let tend = |(daemon, child): &mut (Daemon, Option<Child>)| {
+    /// Starts the daemons that are down, and returns every daemon's pid. It is called repeatedly,
+    /// because a process that was killed a moment ago may look alive at first.
+    fn start_missing(&mut self) -> Result<Vec<u32>> {
+        let start = |(daemon, child): &mut (Daemon, Option<Child>)| {
             if let Some(running) = child {
                 match running.try_wait()? {
                     None => return Ok(running.id()),
@@ -268,7 +295,7 @@ impl Starting {
                     Some(status) if status.signal() == Some(libc::SIGKILL) => {}
                     Some(_) => {
                         let message =
-                            format!("{} cannot start; {}", daemon.name, daemon.last_words());
+                            format!("{} cannot start; {}", daemon.name, daemon.last_log_line());
                         return Err(Error::unavailable(message));
                     }
                 }
@@ -278,6 +305,6 @@ impl Starting {
                 None => Ok(child.insert(daemon.spawn()?).id()),
             }
         };
-        self.0.iter_mut().map(tend).collect()
+        self.0.iter_mut().map(start).collect()
     }
 }
