@@ -1,10 +1,10 @@
-//! Rows from a pipe, handed over as soon as they arrive.
+//! Reads rows from a pipe, and hands them over as soon as they arrive.
 //!
 //! A thread reads rows into a batch while the last batch is being scored. So a lone row is answered
 //! at once, and a fast pipe still gives large batches.
 
 use std::{
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{Arc, Condvar, Mutex},
     thread,
 };
@@ -13,7 +13,14 @@ use rotamax_base::Result;
 use rotamax_data::{Catalogue, QueryOptions, RowReader};
 use rotamax_model::{Batch, BatchRow};
 
-/// The receiving end. If it is dropped early, the thread lasts until the process ends.
+/// Returns whether a DATA argument is stdin or another stream, which can be read only once.
+pub fn is_pipe(path: impl AsRef<Path>) -> bool {
+    let path = path.as_ref();
+    path == "-" || (path.exists() && !path.is_file() && !path.is_dir())
+}
+
+/// A source of batches that a background thread fills. If it is dropped early, the thread lasts
+/// until the process ends.
 pub struct Arrivals(Arc<Shared>);
 
 #[derive(Default)]
@@ -26,12 +33,13 @@ struct Shared {
 struct Pending {
     batch: Batch,
     bytes: usize,
-    /// How the reading ended, once it has.
+    /// The result of the reading, once it has ended.
     end: Option<Result<()>>,
 }
 
 impl Arrivals {
-    /// Starts reading. A batch takes at most about `bytes`, with answers of `top` classes.
+    /// Starts reading. A batch takes at most about `bytes` of memory, counting `top` answers for
+    /// each row.
     pub fn start(
         paths: Vec<PathBuf>,
         reading: QueryOptions,

@@ -9,10 +9,10 @@ pub struct BoundsArgs {
     /// The data has at most this many rows
     #[arg(long, value_name = "N")]
     rows: Option<u64>,
-    /// It has at most this many features, and no index above this
+    /// The data has at most this many features, and no feature index above this
     #[arg(long, value_name = "D")]
     features: Option<u32>,
-    /// It has at most this many classes
+    /// The data has at most this many classes
     #[arg(long, value_name = "K")]
     classes: Option<u32>,
 }

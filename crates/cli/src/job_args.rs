@@ -1,4 +1,4 @@
-//! The JOB OPTIONS: a configuration file, and a flag for each of its keys.
+//! The options that decide a job's model: a configuration file, and a flag for each of its keys.
 
 use std::path::PathBuf;
 
@@ -9,15 +9,16 @@ use rotamax_data::{ReadOptions, standard_label};
 use crate::job_file;
 
 #[derive(clap::Args)]
-#[command(next_help_heading = "Job options (these decide the bits)")]
+#[command(next_help_heading = "Job options (these decide the model)")]
 pub struct JobArgs {
-    /// A TOML file of these options and the reading options, with _ for -. Flags override it
+    /// A TOML file with these options and the reading options. Write _ for - in their names. Flags
+    /// override the file
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
-    /// Passes over the data [default: 10]
+    /// The number of passes over the data [default: 10]
     #[arg(long, value_name = "N")]
     epochs: Option<u32>,
-    /// [default: 0]
+    /// The seed of every random choice in training [default: 0]
     #[arg(long, value_name = "S")]
     seed: Option<u64>,
     /// Score every class for every row and keep every weight, to minimise scikit-learn's objective.
@@ -28,8 +29,8 @@ pub struct JobArgs {
     /// divided by a typical row's squared length]
     #[arg(short = 'C', long = "C", alias = "c", allow_negative_numbers = true)]
     c: Option<f64>,
-    /// The first step, for a row of typical length [default: up to 16, from the number of epochs
-    /// and of rows in a class; for 10 epochs it is 2 to 8, or 4 with --exact]
+    /// The step size at the start, for a row of typical length [default: up to 16, from the number
+    /// of epochs and of rows in a class; for 10 epochs it is 2 to 8, or 4 with --exact]
     #[arg(long, allow_negative_numbers = true)]
     step: Option<f64>,
     /// `balanced` gives every class the same total weight [default: uniform]
@@ -38,7 +39,8 @@ pub struct JobArgs {
     /// Multiply one class's weight. In the file, these are the table `label_weights`
     #[arg(long, value_name = "LABEL=WEIGHT", value_parser = label_weight)]
     label_weight: Vec<(String, f64)>,
-    /// Classes in a class block: a power of two up to 32 [default: from the data]
+    /// The number of classes in a class block, which is a power of two up to 32 [default: chosen
+    /// from the data]
     #[arg(long, value_name = "N")]
     block_width: Option<u32>,
     /// Split a class block's lap into one part for each N rows of its own classes, so that more cores
@@ -48,12 +50,13 @@ pub struct JobArgs {
 }
 
 impl JobArgs {
-    /// The options in the job file, without the flags.
+    /// Returns the options in the job file, without the flags.
     pub fn file(&self) -> Result<(Config, ReadOptions)> {
         Ok(self.config.as_deref().map(job_file::read).transpose()?.unwrap_or_default())
     }
 
-    /// The job's configuration, and the reading options that its file holds.
+    /// Returns the job's configuration from the file and the flags, and the reading options in the
+    /// file.
     pub fn config(&self) -> Result<(Config, ReadOptions)> {
         let (mut file, read) = self.file()?;
         let weights = std::mem::take(&mut file.label_weights).into_iter();

@@ -1,4 +1,4 @@
-//! A job file: the job options and the reading options, in one flat TOML table.
+//! Reads a job file, which has the job options and the reading options in one flat TOML table.
 
 use std::{collections::BTreeMap, fs, path::Path};
 

@@ -1,4 +1,4 @@
-//! A cluster's job as people and scripts see it.
+//! Shows a cluster's job as text, and follows its progress.
 
 use std::{
     fmt,
@@ -13,19 +13,20 @@ use rotamax_wire::{
     EpochView, JobId, JobState, JobView, OptionValue, Priority, SliceView, Validation,
 };
 
-use crate::Global;
+use crate::{Global, output::utc_time};
 
-/// A thousand nodes make too many slices and replicas to read.
+/// Only this many slices and replicas are listed, because a thousand nodes have too many to read.
 const SLICES_SHOWN: usize = 8;
 const REPLICAS_SHOWN: usize = 6;
 
-/// What a user should be told about a job's data, as lines.
+/// Returns the lines that warn a user about a job's data.
 pub fn warnings(job: &JobView) -> impl Iterator<Item = String> {
     let bad_rows = BadRows { count: job.bad_rows, first: job.first_bad_rows.clone() };
     Vec::from_iter(bad_rows.lines()).into_iter().chain(job.warnings.iter().cloned())
 }
 
 impl Global {
+    /// Connects to the cluster that `--cluster` or `ROTAMAX_CLUSTER` names.
     pub fn connect(&self) -> Result<Blocking> {
         let unnamed = || Error::bad_input("name the cluster with --cluster or ROTAMAX_CLUSTER");
         Blocking::connect(self.cluster.as_ref().ok_or_else(unnamed)?)
@@ -48,13 +49,14 @@ pub fn state_name(state: JobState) -> &'static str {
     }
 }
 
-/// It is drawn only on a terminal, and cleared when it is dropped.
+/// Returns a progress bar, which is drawn only on a terminal and is cleared when it is dropped.
 pub fn progress_bar(length: u64, template: &str) -> ProgressBar {
     let style = ProgressStyle::with_template(template).expect("it is valid").progress_chars("=> ");
     ProgressBar::new(length).with_style(style)
 }
 
-/// Waits, with a bar on a terminal and otherwise a line for each change.
+/// Waits for a job. It shows a progress bar on a terminal, and otherwise prints a line for each
+/// change.
 pub fn follow(cluster: &Blocking, job: JobId, until: Until) -> Result<JobView> {
     let template = "{prefix} [{bar:30}] {percent:>3}% {elapsed} (left: {eta}) {wide_msg}";
     let bar = progress_bar(1, template).with_prefix(format!("job {job}"));
@@ -89,20 +91,13 @@ fn headline(job: &JobView) -> String {
     text
 }
 
-/// A time in seconds since 1970, as `2027-01-04T18:30:00Z`.
-pub fn utc_time(unix_seconds: u64) -> String {
-    const END_OF_9999: u64 = 253_402_300_799;
-    let since_1970 = std::time::Duration::from_secs(unix_seconds.min(END_OF_9999));
-    humantime::format_rfc3339_seconds(std::time::UNIX_EPOCH + since_1970).to_string()
-}
-
-/// From its submission to its end, if it has ended.
+/// Returns the time from a job's submission to its end, if it has ended.
 pub fn time_taken(job: &JobView) -> Option<String> {
     let seconds = job.ended_at?.saturating_sub(job.submitted_at?);
     Some(humantime::format_duration(std::time::Duration::from_secs(seconds)).to_string())
 }
 
-/// The options that are not defaults, as `C=30 seed=1`, if there are any.
+/// Returns a job's options that are not defaults, written like `C=30 seed=1`, if it has any.
 pub fn options_text(job: &JobView) -> Option<String> {
     let shown = job.options.iter().map(|(key, OptionValue(value))| match value.as_str() {
         Some(text) => {

@@ -1,4 +1,6 @@
-//! The `rotamax` command: it parses arguments and prints results, and other crates do the work.
+//! The `rotamax` command. It parses arguments and prints results, and other crates do the work.
+
+#![warn(missing_docs)]
 
 mod arrivals;
 mod bounds_args;
@@ -22,11 +24,11 @@ use std::{
 use clap::{CommandFactory, FromArgMatches, Parser, error::ErrorKind, parser::ValueSource};
 use tracing_subscriber::EnvFilter;
 
-/// Exact softmax regression over very many classes, with the same bits on one machine or a thousand
+/// Softmax regression over very many classes, with the same model on one machine or a thousand
 #[derive(Parser)]
 #[command(name = "rotamax", bin_name = "rotamax", version, max_term_width = 100)]
 #[command(after_help = "Exit status: 0 done, 2 bad usage or bad input, 3 refused for lack of \
-                        room, 4 an audit failed, 5 the new model is worse, 1 anything else.")]
+                        capacity, 4 an audit failed, 5 the new model is worse, 1 anything else.")]
 struct Cli {
     #[command(subcommand)]
     command: commands::Command,
@@ -41,7 +43,7 @@ struct Global {
     /// Print the result as one JSON object
     #[arg(long, global = true)]
     json: bool,
-    /// The folder of `cluster up`, or a connection file
+    /// The cluster to use: the folder of `cluster up`, or a connection file
     #[arg(long, global = true, env = "ROTAMAX_CLUSTER", value_name = "PATH")]
     cluster: Option<PathBuf>,
 }
@@ -83,7 +85,8 @@ pub fn run(arguments: impl IntoIterator<Item = OsString>) -> u8 {
     }
 }
 
-/// `ROTAMAX_LOG` takes a level or a filter, such as `debug` or `rotamax_node=trace`.
+/// Starts logging. `ROTAMAX_LOG` takes a level or a filter, such as `debug` or
+/// `rotamax_worker=trace`.
 fn log_to_stderr() {
     let filter = EnvFilter::try_from_env("ROTAMAX_LOG")
         .unwrap_or_else(|_| EnvFilter::new("warn,rotamax=info"));

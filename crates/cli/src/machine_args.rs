@@ -7,22 +7,24 @@ use rotamax_base::ByteSize;
 use rotamax_local::Machine;
 
 #[derive(clap::Args)]
-#[command(next_help_heading = "This machine (these never change the bits)")]
+#[command(next_help_heading = "This machine (these never change the model)")]
 pub struct MachineArgs {
-    /// [default: one for each core]
+    /// Threads for training [default: one for each core]
     #[arg(long, value_name = "T")]
     threads: Option<NonZero<usize>>,
     /// The most memory to use. Data and weights that do not fit stream from disk [default: most
     /// of what is free]
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
-    /// portable, avx2 or avx512 [default: the fastest that this processor has]
+    /// The instruction set to use: portable, avx2 or avx512 [default: the fastest that this
+    /// processor has]
     #[arg(long, env = "ROTAMAX_KERNEL", value_parser = kernel)]
     kernel: Option<Kernel>,
 }
 
 impl MachineArgs {
-    /// `--threads` or `--memory`, if either was given. The kernel may come from the environment.
+    /// Returns `--threads` or `--memory`, if either was given. `--kernel` is not reported, because
+    /// it may come from the environment.
     pub fn given_flag(&self) -> Option<&'static str> {
         self.threads.map(|_| "--threads").or(self.memory.map(|_| "--memory"))
     }

@@ -1,3 +1,5 @@
+//! The entry point of the `rotamax` program.
+
 use std::process::ExitCode;
 
 #[global_allocator]

@@ -16,24 +16,24 @@ use crate::Global;
 #[derive(clap::Args)]
 #[command(next_help_heading = "Scoring")]
 pub struct ScoreArgs {
-    /// auto, libsvm, csv, tsv, fasttext or parquet
+    /// The data's format: auto, libsvm, csv, tsv, fasttext or parquet
     #[arg(long, default_value = "auto")]
     pub format: Format,
     /// Tolerate up to N rows that cannot be read. `predict` gives each an empty answer, and other
     /// commands leave them out [default: what the model was trained with]
     #[arg(long, value_name = "N")]
     pub max_bad_rows: Option<u64>,
-    /// [default: one for each core]
+    /// Threads for scoring [default: one for each core]
     #[arg(long, value_name = "T")]
     threads: Option<usize>,
-    /// The most memory to use for a folder. Weights that do not fit are streamed from disk [default: most of
-    /// what is free]
+    /// The most memory to use for a model's folder. Weights that do not fit are streamed from disk
+    /// [default: most of what is free]
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
 }
 
 impl ScoreArgs {
-    /// How the rows are to be read.
+    /// Returns the options for reading the rows.
     pub fn reading(&self) -> QueryOptions {
         QueryOptions { format: self.format, max_bad_rows: self.max_bad_rows }
     }
@@ -107,7 +107,8 @@ impl Global {
     }
 }
 
-/// The job's model for an argument that [`Global::names_job`]. It may be a misspelt path, too.
+/// Finds the job's model for an argument that [`Global::names_job`] accepts. The argument may also
+/// be a misspelt path, so the error mentions both.
 pub fn find_model(cluster: &Blocking, model: &Path) -> Result<ModelName> {
     cluster.find_model(&model.to_string_lossy()).map_err(|error| match error.kind {
         ErrorKind::NotFound => {

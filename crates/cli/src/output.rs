@@ -1,5 +1,7 @@
-//! Results go to stdout through here. `println!` would panic when `| head` closes the pipe, and
-//! dying of SIGPIPE instead would let any peer kill a node by closing a socket.
+//! Prints results and writes result files.
+//!
+//! All of stdout goes through this module. `println!` would panic when `| head` closes the pipe,
+//! and dying of SIGPIPE instead would let any peer kill a node by closing a socket.
 
 use std::{
     fmt::Display,
@@ -31,8 +33,8 @@ impl Global {
     }
 }
 
-/// Has `write` fill a new file, and then gives it the name `path`. So a failure leaves the old file,
-/// and never half of the new one. A device or a link is just written to.
+/// Has `write` fill a new file, and then renames that to `path`. So a failure leaves the old file,
+/// and never half of the new one. A device or a symbolic link is written to directly.
 pub fn replace_file<T>(path: &Path, write: impl FnOnce(&File) -> Result<T>) -> Result<T> {
     let at_path = |error: io::Error| Error::from(error).at(path.display());
     if path.is_symlink() || (path.exists() && !path.is_file()) {
@@ -52,7 +54,7 @@ pub fn warn(warnings: impl Iterator<Item = impl Display>) {
     warnings.for_each(|warning| drop(writeln!(io::stderr(), "warning: {warning}")));
 }
 
-/// A table of how much of each column a model has never seen.
+/// Returns a table of the share of each column's values that a model has never seen.
 pub fn unseen_table(columns: &[UnseenValues]) -> String {
     let rows = columns.iter().map(|it| [it.column.clone(), it.to_string()]);
     table(["column", "values never seen"], rows)
@@ -70,7 +72,7 @@ pub fn table<const N: usize>(header: [&str; N], rows: impl Iterator<Item = [Stri
     rows.iter().map(line).collect()
 }
 
-/// A time in seconds since 1970, written like `2027-01-04T18:30:00Z`.
+/// Writes a time in seconds since 1970 like `2027-01-04T18:30:00Z`.
 pub fn utc_time(unix_seconds: u64) -> String {
     const END_OF_YEAR_9999: u64 = 253_402_300_799;
     let time = UNIX_EPOCH + Duration::from_secs(unix_seconds.min(END_OF_YEAR_9999));
@@ -81,6 +83,7 @@ fn print_line(text: impl Display) -> Result<()> {
     print_bytes(format!("{text}\n").as_bytes())
 }
 
+/// Writes to stdout. Fails with [`reader_left`] if the pipe has been closed.
 pub fn print_bytes(bytes: &[u8]) -> Result<()> {
     let mut stdout = io::stdout().lock();
     stdout.write_all(bytes).and_then(|()| stdout.flush()).map_err(|error| match error.kind() {
@@ -89,7 +92,7 @@ pub fn print_bytes(bytes: &[u8]) -> Result<()> {
     })
 }
 
-/// Unwinds a command whose output nobody reads any more. It is not reported.
+/// Returns the error that ends a command whose output nobody reads any more. It is not reported.
 pub fn reader_left() -> Error {
     Error::cancelled("stdout was closed")
 }

@@ -6,7 +6,7 @@ use rotamax_data::{CharNgrams, Format, ReadOptions, TextFeatures};
 #[derive(clap::Args)]
 #[command(next_help_heading = "Reading data (--config can hold these too)")]
 pub struct ReadArgs {
-    /// auto, libsvm, csv, tsv, fasttext or parquet [default: auto]
+    /// The data's format: auto, libsvm, csv, tsv, fasttext or parquet [default: auto]
     #[arg(long)]
     format: Option<Format>,
     /// In a table, the column to predict [default: label]
@@ -21,20 +21,21 @@ pub struct ReadArgs {
     /// In a table, a column of numbers, in any unit. Repeat it for more
     #[arg(long, value_name = "NAME")]
     number_column: Vec<String>,
-    /// In a table, the sample weight
+    /// In a table, the column with each row's sample weight
     #[arg(long, value_name = "NAME")]
     weight_column: Option<String>,
-    /// Runs of up to this many words are features of a text. 0 is no words [default: chosen
-    /// from the data, or 1 beside --char-ngrams]
+    /// Use runs of up to this many words as features of a text, or no words if it is 0 [default:
+    /// chosen from the data, or 1 if --char-ngrams is given]
     #[arg(long, value_name = "N")]
     ngrams: Option<u32>,
-    /// Runs of characters are features of a text too. Give their lengths, such as 2-4
+    /// Also use runs of characters as features of a text. Give their lengths, such as 2-4
     #[arg(long, value_name = "MIN-MAX")]
     char_ngrams: Option<CharNgrams>,
     /// The features of one text column, such as title=words:2,chars:2-4. Repeat it for more
     #[arg(long, value_name = "NAME=FEATURES", value_parser = column_features)]
     text_features: Vec<(String, TextFeatures)>,
-    /// Drop features that fewer rows have [default: 2 for text and categories, otherwise 1]
+    /// Drop the features that occur in fewer rows than this [default: 2 for text and categories,
+    /// otherwise 1]
     #[arg(long, value_name = "ROWS")]
     min_count: Option<u64>,
     /// Skip up to N rows that cannot be read, and report them [default: 0]
@@ -49,7 +50,7 @@ pub struct ReadArgs {
     /// In Parquet, a column of lists of feature indices [default: indices]
     #[arg(long, value_name = "NAME")]
     indices_column: Option<String>,
-    /// In Parquet, a column of lists of their values [default: values]
+    /// In Parquet, a column of lists of feature values [default: values]
     #[arg(long, value_name = "NAME")]
     values_column: Option<String>,
     /// Match features with the --warm-start model's by index, even if they seem to be renumbered
@@ -64,7 +65,7 @@ fn column_features(text: &str) -> Result<(String, TextFeatures)> {
 }
 
 impl ReadArgs {
-    /// The options of a job file, overridden by the flags that were given.
+    /// Returns the options of a job file, overridden by the flags that were given.
     pub fn over(&self, file: ReadOptions) -> Result<ReadOptions> {
         let columns = |flags: &[String], file| if flags.is_empty() { file } else { flags.to_vec() };
         let options = ReadOptions {

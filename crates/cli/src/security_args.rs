@@ -12,13 +12,15 @@ pub struct SecurityArgs {
     /// The folder made by `rotamax credentials`. All traffic then uses mutual TLS
     #[arg(long, value_name = "DIR")]
     credentials: Option<PathBuf>,
-    /// Allow addresses other than loopback without credentials: anyone who can connect has control
+    /// Allow addresses other than loopback without credentials. Anyone who can connect then has
+    /// full control
     #[arg(long, conflicts_with = "credentials")]
     insecure: bool,
 }
 
 impl SecurityArgs {
-    /// `addresses` are all those that the process will listen on or call.
+    /// Returns the credentials, or fails if they are needed but were not given. `addresses` are all
+    /// those that the process will listen on or call.
     pub fn credentials<'a>(
         &self,
         addresses: impl IntoIterator<Item = &'a Address>,

@@ -1,4 +1,4 @@
-//! Shows training on stderr: a bar on a terminal, and everywhere a line for each epoch.
+//! Shows the progress of local training on stderr: a line for each epoch, and a bar on a terminal.
 
 use std::{
     io::{self, Write},
@@ -86,7 +86,8 @@ impl TrainingView {
         self.bar.set_position(u64::from(epoch - job.resumed_epoch) * job.rows);
     }
 
-    /// Training must not fail because nobody reads its log.
+    /// Prints a line above the bar. Errors are ignored, because training must not fail when nobody
+    /// reads its log.
     fn say(&self, line: String) {
         let _ = self.bar.suspend(|| writeln!(io::stderr(), "{line}"));
     }

@@ -1,4 +1,4 @@
-//! `host:port`, and the rule that only loopback may go without credentials.
+//! Parses `host:port` addresses, and refuses any but loopback to a process without credentials.
 
 use std::{
     fmt,
@@ -8,22 +8,27 @@ use std::{
 
 use rotamax_base::{Error, Result};
 
+/// A host and a port, as a user wrote them. The host is resolved only when it is needed.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Address {
-    /// A name or an IP address, without brackets.
+    /// A host name or an IP address. An IPv6 address has no brackets here.
     pub host: String,
+    /// The TCP port.
     pub port: u16,
 }
 
 impl Address {
+    /// Returns the address of `port` on 127.0.0.1.
     pub fn loopback(port: u16) -> Self {
         Self { host: "127.0.0.1".into(), port }
     }
 
+    /// Returns whether only this machine can reach the address. It does not look up host names.
     pub fn is_loopback(&self) -> bool {
         self.host == "localhost" || self.host.parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback())
     }
 
+    /// Looks up the host, and returns the first address that it has.
     pub fn resolve(&self) -> Result<SocketAddr> {
         let found = (self.host.as_str(), self.port).to_socket_addrs().map(|mut all| all.next());
         found
@@ -54,7 +59,8 @@ impl fmt::Display for Address {
     }
 }
 
-/// For a process that has neither credentials nor `--insecure`.
+/// Fails if another machine could reach one of `addresses`. Call it for a process that has neither
+/// credentials nor `--insecure`.
 pub fn refuse_open_address<'a>(addresses: impl IntoIterator<Item = &'a Address>) -> Result<()> {
     match addresses.into_iter().find(|address| !address.is_loopback()) {
         None => Ok(()),

@@ -30,7 +30,7 @@ const CRASH_SIGNALS: [c_int; 4] = [libc::SIGABRT, libc::SIGSEGV, libc::SIGBUS, l
 struct Restart {
     program: CString,
     arguments: *const *const c_char,
-    /// Its first entry is a place for the setting of `CRASHED_BY`.
+    /// The first entry is reserved for the setting of `CRASHED_BY`.
     environment: *mut *const c_char,
     /// The signal that the launcher asked for when the node's parent dies. Only the first thread has
     /// this setting, so the thread that restarts the node must make it again.
@@ -45,7 +45,7 @@ unsafe impl Sync for Restart {}
 static RESTART: OnceLock<Restart> = OnceLock::new();
 static RESTARTING: AtomicBool = AtomicBool::new(false);
 
-/// The job whose work crashed the process that this one replaced.
+/// Returns the job whose work crashed the process that this one replaced, if there was one.
 pub fn crashed_by() -> Option<JobId> {
     std::env::var(CRASHED_BY).ok()?.parse().ok()
 }
@@ -90,8 +90,9 @@ extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, _: *mut c_voi
     }
 }
 
-/// Returns only if the thread works for no job, or the program cannot be started again. It takes no
-/// lock and allocates nothing.
+/// Replaces this process with a new node. It returns only if the thread works for no job, or the
+/// program cannot be started again. It takes no lock and allocates nothing, so a signal handler can
+/// call it.
 fn restart_if_working_for_a_job() {
     let (Some(job), Some(restart)) = (JobScope::current().job(), RESTART.get()) else { return };
     if RESTARTING.swap(true, Ordering::SeqCst) {
@@ -131,7 +132,7 @@ impl Restart {
     }
 }
 
-/// A list of C strings that ends with a null pointer, and is never freed.
+/// Makes a list of C strings that ends with a null pointer, and is never freed.
 fn leak_list(texts: impl Iterator<Item = Vec<u8>>) -> Result<*mut *const c_char> {
     let leak = |text| Ok(CString::new(text).map_err(Error::bad_input)?.into_raw().cast_const());
     let list: Vec<_> = texts.map(leak).chain([Ok(ptr::null())]).collect::<Result<_>>()?;

@@ -1,4 +1,4 @@
-//! A real folder of files that are written once.
+//! The real [`Disk`]: a folder of files that are written once.
 //!
 //! A file is written under a temporary name, fsynced, and only then renamed, so a power loss never
 //! leaves a finished name on unfinished bytes.
@@ -17,15 +17,18 @@ use rotamax_runtime::{Disk, NewFile, OpenFile};
 use rustix::fs::{FallocateFlags, fallocate};
 use tempfile::NamedTempFile;
 
+/// The prefix of the temporary names.
 const UNFINISHED: &str = ".unfinished-";
 
+/// A folder on a local file system, in which a node stores its copies or its records.
 pub struct Folder {
     path: PathBuf,
     supports_packs: bool,
 }
 
 impl Folder {
-    /// Removes whatever an earlier process left unfinished, so the caller must hold the lock.
+    /// Opens or creates the folder. It removes whatever an earlier process left unfinished, so the
+    /// caller must hold the [`FolderLock`](crate::FolderLock).
     pub fn open(path: &Path) -> Result<Self> {
         let prepare = || {
             fs::create_dir_all(path)?;
@@ -36,7 +39,7 @@ impl Folder {
                     fs::remove_file(entry.path())?;
                 }
             }
-            // A file's name is no use unless the names of the folders above it are durable too.
+            // A file survives a power loss only if the names of the folders above it do too.
             for folder in path.ancestors().filter_map(|folder| File::open(folder).ok()) {
                 let _ = folder.sync_all();
             }
@@ -45,7 +48,8 @@ impl Folder {
         prepare().map_err(at(path))
     }
 
-    /// What its files take of the disk. A file with several names counts once, and its holes do not.
+    /// Returns the disk space that the files take. A file with several names counts once, and its
+    /// holes do not count.
     pub fn held_bytes(&self) -> Result<u64> {
         let entries = fs::read_dir(&self.path).map_err(at(&self.path))?;
         let files = entries.filter_map(|entry| entry.ok()?.metadata().ok());
@@ -53,7 +57,8 @@ impl Folder {
     }
 }
 
-/// Tries a hard link and a hole. A disk that is only full, or failing for now, is not held against it.
+/// Tries to make a hard link and to punch a hole. Only a refusal counts as lack of support, because
+/// the disk may be full or failing just for now.
 fn supports_packs(folder: &Path) -> bool {
     let attempt = || {
         let mut file = NamedTempFile::with_prefix_in(UNFINISHED, folder)?;
@@ -79,7 +84,8 @@ fn punch_hole(file: &File, range: Range<u64>) -> io::Result<()> {
     Ok(fallocate(file, mode, range.start, range.end - range.start)?)
 }
 
-/// Nine tenths of the free space under `path`: the rest is left for logs, etcd and neighbours.
+/// Returns nine tenths of the free space under `path`. The rest is left for logs, etcd and other
+/// programs.
 pub fn usable_bytes(path: &Path) -> Result<u64> {
     let space = rustix::fs::statvfs(path).map_err(|error| at(path)(error.into()))?;
     Ok(space.f_bavail * space.f_frsize / 10 * 9)
@@ -130,7 +136,8 @@ impl Disk for Folder {
         File::open(&self.path).and_then(|folder| folder.sync_all()).map_err(at(&self.path))
     }
 
-    /// Only whole blocks are punched, so that a block that holds wanted bytes is never written again.
+    /// Only whole file system blocks are punched, so that a block that still holds needed bytes is
+    /// never written again.
     fn punch_holes(&self, name: &str, ranges: &[Range<u64>]) -> Result<()> {
         let path = self.path.join(name);
         let punch = || {

@@ -1,9 +1,10 @@
-//! A real etcd cluster, reached through whichever member answers.
+//! The client of a real etcd cluster, which uses whichever member answers.
 //!
-//! A member that is paused or cut off gives no error, only silence, and a lease is too short to wait
-//! for a time-out. So a call that is safe to repeat is repeated on the next member after a moment,
-//! while the first is still open. A transaction is sent once, and abandoned as soon as it is
-//! probably lost. A node keeps one connection, to a member picked at random.
+//! A member that is paused or cut off returns no error, and an etcd lease is too short to wait for
+//! a timeout. So a call that is safe to repeat is *hedged*: after a moment it is also sent to the
+//! next member, while the first attempt is still open. A transaction is sent only once, and is
+//! abandoned as soon as it is probably lost. A node keeps one connection, at first to a member that
+//! is picked at random.
 
 use std::{sync::Mutex, time::Duration};
 
@@ -21,34 +22,42 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Address;
 
-/// How long a member may be silent before the next is asked too. Only a leader renews, so it can
-/// afford to be hasty. If every node were, a slow etcd would get three times the calls.
+/// How long a member may be silent about a lease renewal before the next member is asked too. It
+/// can be short because only the leader renews. If every node hedged so soon, a slow etcd would get
+/// three times as many calls.
 const RENEWAL_HEDGE: Duration = Duration::from_millis(300);
+/// The same delay for every other call.
 const HEDGE: Duration = Duration::from_secs(1);
-/// The pause after a member has said no, as all of them do during an election.
+/// The pause after a member has refused a call, as all of them do during an election.
 const RETRY: Duration = Duration::from_millis(50);
+/// The time limit of a call, including all its attempts.
 const CALL_TIME: Duration = Duration::from_millis(2500);
-/// A member that is alive, under the same leader, is only waiting for its disk.
+/// The time limit of a transaction. It is longer, because a member that is alive and has the same
+/// leader is only waiting for its disk.
 const TRANSACTION_TIME: Duration = Duration::from_secs(6);
-/// All that etcd can send. An election reads every record, and if that were refused there would be
-/// no leader to delete any.
+/// The most that etcd can send. A new leader reads every record, and if that reply were refused
+/// there could be no leader to delete any.
 const MAX_REPLY_BYTES: usize = i32::MAX as usize;
 
+/// What a client needs to reach etcd over mutual TLS.
 #[derive(Clone)]
 pub struct EtcdTls {
+    /// The client's certificate and key, and the authority that signed for the members.
     pub identity: Identity,
-    /// The name in the members' certificates, if it is not their host's.
+    /// The name to expect in the members' certificates, if it is not their host's name.
     pub server_name: Option<String>,
 }
 
 impl EtcdTls {
+    /// Reads what `role` needs to reach members that use the same `credentials`.
     pub fn of(credentials: &Credentials, role: Role) -> Result<Self> {
         let server_name = Some(Role::Etcd.server_name());
         Ok(Self { identity: credentials.identity(role)?, server_name })
     }
 }
 
-/// The connection is made by the first call. A member without a leader refuses every call.
+/// Returns a client of one member, which connects at its first call. The member will refuse every
+/// call while it has no leader.
 pub async fn connect_to_member(
     address: &Address,
     tls: Option<&EtcdTls>,
@@ -64,6 +73,7 @@ pub async fn connect_to_member(
     Client::connect([format!("https://{address}")], Some(options.with_tls(tls))).await
 }
 
+/// The real [`Etcd`], which fails over between the members.
 pub struct EtcdCluster {
     members: Vec<Address>,
     tls: Option<EtcdTls>,
@@ -77,7 +87,7 @@ struct PreferredMember {
     client: Option<Client>,
 }
 
-/// A member that has a leader, and that leader's term.
+/// A member that has just answered, and the Raft term of its leader.
 struct Contact {
     member: usize,
     client: Client,
@@ -85,7 +95,8 @@ struct Contact {
 }
 
 impl EtcdCluster {
-    /// `spread` picks the first member to try. It should differ from node to node.
+    /// `spread` picks the first member to try. It should differ from node to node, to spread the
+    /// load.
     pub fn new(members: Vec<Address>, tls: Option<EtcdTls>, spread: u64) -> Self {
         let preferred =
             PreferredMember { member: (spread % members.len() as u64) as usize, client: None };
@@ -156,6 +167,7 @@ impl EtcdCluster {
         Error::unavailable(why).at(&self.members[member])
     }
 
+    /// Finds a member that answers and has a leader, by a cheap read.
     async fn contact(&self) -> Result<Contact> {
         let (member, client, reply) = self
             .hedged(HEDGE, |mut client| async move {
@@ -165,8 +177,8 @@ impl EtcdCluster {
         Ok(Contact { member, client, raft_term: reply.header().map_or(0, |h| h.raft_term()) })
     }
 
-    /// Returns when a transaction sent through `sent` is unlikely ever to be answered. etcd drops a
-    /// proposal silently when its leader changes.
+    /// Waits until a transaction that was sent through `sent` is unlikely ever to be answered, and
+    /// returns why. etcd drops a proposal silently when its leader changes.
     async fn until_unanswerable(&self, sent: &Contact) -> Error {
         let deadline = Instant::now() + TRANSACTION_TIME;
         let mut pause = RENEWAL_HEDGE;
@@ -186,7 +198,7 @@ impl EtcdCluster {
 #[async_trait]
 impl Etcd for EtcdCluster {
     async fn transact(&self, transaction: Transaction) -> Result<Verdict> {
-        // One cheap read first, so that the only attempt is not spent on a member known to be bad.
+        // The transaction has only one attempt, so first find a member that is working.
         let contact = self.contact().await?;
         let when: Vec<_> = transaction.when.into_iter().map(comparison).collect();
         let then: Vec<_> = transaction.then.into_iter().map(operation).collect();
@@ -216,7 +228,7 @@ impl Etcd for EtcdCluster {
         Ok(key_values(self.hedged(HEDGE, call).await?.2).collect())
     }
 
-    /// A repeated call leaves a spare lease, which holds nothing and soon expires.
+    /// A repeated call leaves a spare lease, which has no keys and soon expires.
     async fn grant(&self, ttl_seconds: u64) -> Result<LeaseId> {
         let call =
             |mut client: Client| async move { client.lease_grant(ttl_seconds as i64, None).await };
@@ -234,7 +246,8 @@ impl Etcd for EtcdCluster {
     }
 }
 
-/// A lease that is gone is an answer, not a failure. `etcd-client` tells them apart only in words.
+/// Turns the error for a missing lease into `false`. `etcd-client` distinguishes that error only by
+/// its text.
 fn found<T>(reply: Result<T, etcd_client::Error>) -> Result<bool, etcd_client::Error> {
     match reply {
         Ok(_) => Ok(true),

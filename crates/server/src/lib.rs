@@ -1,6 +1,8 @@
-//! What a node needs from a real machine: its disk, etcd, the process, the listening sockets and the
-//! web page. It also starts etcd members safely, and whole clusters on one machine.
+//! Runs a node on a real machine, by supplying its disk, etcd, the process, the listening sockets
+//! and the web page. This crate also starts etcd members safely, and whole clusters on one machine.
 //! It makes no decision about a job.
+
+#![warn(missing_docs)]
 
 mod address;
 mod crash;
@@ -15,7 +17,7 @@ mod run;
 mod web;
 
 pub use address::{Address, refuse_open_address};
-pub use disk::{Folder, usable_bytes};
+pub use disk::usable_bytes;
 pub use etcd::{EtcdCluster, EtcdTls, connect_to_member};
-pub use lock::FolderLock;
+use lock::FolderLock;
 pub use run::{Settings, run};

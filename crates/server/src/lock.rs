@@ -1,4 +1,4 @@
-//! One process for each data folder.
+//! A lock that keeps two processes from using one folder.
 
 use std::{
     fs::{self, File, TryLockError},
@@ -9,20 +9,22 @@ use std::{
 
 use rotamax_base::{Error, Result};
 
-/// A process that has just been killed keeps its lock until its last fsync returns.
+/// How long to wait for the lock. A process that has just been killed keeps its lock until its last
+/// fsync returns.
 const TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Held until it is dropped or the process ends.
+/// An exclusive lock on a folder. It is held until it is dropped or the process ends.
 pub struct FolderLock {
     _file: File,
 }
 
 impl FolderLock {
-    /// Makes the folder if it is missing.
+    /// Locks `folder`, and makes it first if it is missing.
     pub fn acquire(folder: &Path) -> Result<Self> {
         Self::acquire_within(folder, TIMEOUT)
     }
 
+    /// Like [`Self::acquire`], but waits up to `timeout` for another process to release the lock.
     pub fn acquire_within(folder: &Path, timeout: Duration) -> Result<Self> {
         let at = |error| Error::from(error).at(folder.display());
         fs::create_dir_all(folder).map_err(at)?;

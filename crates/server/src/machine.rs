@@ -1,4 +1,4 @@
-//! What a node may read, and what it has used.
+//! The real [`Machine`], which says which paths a node may read and what resources it has used.
 
 use std::{
     path::{Component, Path, PathBuf},
@@ -56,7 +56,8 @@ impl DataRoots {
         })
     }
 
-    /// The refusal is the same whether or not the path exists, so it tells a client nothing.
+    /// Fails unless `name` is under a root. The refusal is the same whether or not the path exists,
+    /// so a client learns nothing about other files.
     fn check(&self, name: &str) -> Result<()> {
         let refusal = || {
             let advice = "not under this node's data roots; add a --data-root, or upload the files";
@@ -82,7 +83,7 @@ impl DataRoots {
     }
 }
 
-/// So that the root `s3://data` does not cover the bucket `data-private`.
+/// Adds a final slash, so that the root `s3://data` does not cover the bucket `data-private`.
 fn as_folder(name: &str) -> String {
     if name.ends_with('/') { name.to_owned() } else { format!("{name}/") }
 }
@@ -91,7 +92,8 @@ fn climbs(path: &Path) -> bool {
     path.components().any(|component| component == Component::ParentDir)
 }
 
-/// Follows links as far as the path exists. With node-local parts, it may exist on some nodes only.
+/// Follows symbolic links as far as the path exists. It need not exist in full, because with
+/// `--local-parts` a file is on only some nodes.
 fn resolve(path: &Path) -> Option<PathBuf> {
     let path = Some(path).filter(|path| path.is_absolute())?;
     let (real, missing) = path

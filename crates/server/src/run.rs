@@ -1,4 +1,4 @@
-//! Puts the real world under a node's logic, and opens its ports.
+//! Starts a node: opens its folder and its ports, and gives the worker a real [`Host`].
 
 use std::{convert::Infallible, net::SocketAddr, path::PathBuf, sync::Arc};
 
@@ -10,30 +10,48 @@ use rotamax_wire::{NodeSpec, Peer, Timeouts};
 use rotamax_worker::{Host, Node};
 
 use crate::{
-    Address, EtcdCluster, EtcdTls, Folder, FolderLock,
+    Address, EtcdCluster, EtcdTls, FolderLock,
+    disk::Folder,
     machine::{DataRoots, ThisMachine},
     process, usable_bytes, web,
 };
 
+/// The options of `rotamax node`, with the defaults filled in.
 pub struct Settings {
+    /// The folder for the node's copies and records.
     pub folder: PathBuf,
+    /// The node's name, which is unique in the cluster and the same at every start.
     pub name: String,
+    /// The name of the node's machine. Two copies of an object are never put on one machine.
     pub host: String,
+    /// The node's rack or availability zone. Copies are spread over zones.
     pub zone: Option<String>,
+    /// Where the node listens for nodes and clients.
     pub listen: SocketAddr,
+    /// Where others can reach it. Port 0 stands for the port that it listens on.
     pub advertise: Address,
+    /// Where it serves the web page and the metrics, if it does.
     pub web: Option<SocketAddr>,
+    /// The addresses of the etcd members.
     pub etcd: Vec<Address>,
+    /// How it authenticates to etcd, or `None` for plain TCP.
     pub etcd_tls: Option<EtcdTls>,
+    /// The cluster's credentials, or `None` to run without TLS.
     pub credentials: Option<Credentials>,
+    /// The folders and `s3://` prefixes that clients may ask it to read.
     pub data_roots: Vec<String>,
-    /// The data roots are closed to users who are not admins.
+    /// Whether the data roots are closed to users who are not admins.
     pub only_admins_read_files: bool,
+    /// How many threads it uses for arithmetic.
     pub threads: u32,
+    /// The hard budget for the whole process's memory.
     pub memory_bytes: u64,
-    /// By default, most of what the file system has left.
+    /// The hard budget for the folder. By default it is what the folder holds, and most of the free
+    /// space.
     pub disk_bytes: Option<u64>,
+    /// A limit on its traffic in each direction.
     pub link_rate: Option<BitRate>,
+    /// How long it waits for peers and for etcd.
     pub timeouts: Timeouts,
 }
 
@@ -61,7 +79,7 @@ impl Settings {
     }
 }
 
-/// Takes over the process. It returns only if the node cannot start.
+/// Runs a node in this process, and returns only if the node cannot start.
 pub fn run(settings: Settings) -> Result<Infallible> {
     let _lock = FolderLock::acquire(&settings.folder)?;
     process::prepare(settings.threads as usize, settings.memory_bytes)?.block_on(serve(settings))

@@ -1,3 +1,5 @@
+//! `rotamax audit`.
+
 use std::{
     fmt,
     hash::{BuildHasher, RandomState},
@@ -16,19 +18,20 @@ use crate::{Global, machine_args::MachineArgs, training_view::TrainingView};
 
 /// Check a model against its data by training some of its class blocks again
 ///
-/// Each block takes its share of the job's arithmetic, and little memory. Exits with status 4 if
-/// anything differs.
+/// Checking a class block takes that block's share of the job's arithmetic, and little memory. The
+/// exit status is 4 if anything differs.
 #[derive(clap::Args)]
 pub struct Args {
     /// A model's folder or, with a cluster, JOB or JOB@EPOCH, which is first exported to $TMPDIR
     model: PathBuf,
-    /// The files or folders that it was trained on
+    /// The files or folders that the model was trained on
     #[arg(required = true)]
     data: Vec<PathBuf>,
     /// How many class blocks to draw at random. `all` checks the normalizers too
     #[arg(long, value_name = "N|all", default_value = "4", value_parser = block_count)]
     blocks: u32,
-    /// Repeat an earlier draw [default: one that nobody can foresee]
+    /// Repeat an earlier draw, by the seed that it printed [default: a seed that nobody can
+    /// foresee]
     #[arg(long, value_name = "S")]
     sample_seed: Option<u64>,
     /// Check this class block instead of a random draw. It can be repeated
@@ -37,7 +40,7 @@ pub struct Args {
     /// The model's parent, if it was a warm start: a folder, JOB or JOB@EPOCH
     #[arg(long, visible_alias = "parent", value_name = "MODEL")]
     warm_start: Option<PathBuf>,
-    /// auto, libsvm, tsv (label TAB text), fasttext or parquet
+    /// The data's format: auto, libsvm, csv, tsv, fasttext or parquet
     #[arg(long, default_value = "auto")]
     format: Format,
     #[command(flatten)]
@@ -59,7 +62,7 @@ fn block_count(text: &str) -> Result<u32, &'static str> {
 }
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
-    // Under 2^53, so that any reader of JSON gets it exactly.
+    // The seed is under 2^53, so that any reader of JSON gets it exactly.
     let seed = args.sample_seed.unwrap_or_else(|| RandomState::new().hash_one(()) >> 11);
     let (sample, sample_seed) = match args.blocks {
         _ if !args.block.is_empty() => (Sample::These(args.block), None),
@@ -82,8 +85,8 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     global.report(&passed, Passed::to_string)
 }
 
-/// The folder of a MODEL argument. A job is exported to a temporary one, which lasts as long as
-/// the second result.
+/// Returns the folder of a MODEL argument. A job is exported to a temporary folder, which lasts as
+/// long as the returned `TempDir`.
 fn as_folder(model: PathBuf, parts: Parts, global: &Global) -> Result<(PathBuf, Option<TempDir>)> {
     if !global.names_job(&model) {
         return Ok((model, None));
@@ -95,7 +98,7 @@ fn as_folder(model: PathBuf, parts: Parts, global: &Global) -> Result<(PathBuf, 
     Ok((folder, Some(scratch)))
 }
 
-/// What the audit proves, and what it does not.
+/// Returns sentences that say what the audit proves, and what it does not.
 fn meaning(report: &AuditReport, was_drawn: bool) -> (Vec<String>, Vec<String>) {
     let mut proves = vec![
         "The data is the data that the manifest names, row for row.".to_owned(),
@@ -115,7 +118,7 @@ fn meaning(report: &AuditReport, was_drawn: bool) -> (Vec<String>, Vec<String>) 
             report.checked_blocks
         ));
         let others = report.class_blocks as usize - report.checked_blocks.len();
-        let mut unchecked = format!("That the other {others} class blocks were trained rightly.");
+        let mut unchecked = format!("That the other {others} class blocks were trained correctly.");
         if was_drawn {
             let missed = 100.0 * others as f64 / f64::from(report.class_blocks);
             unchecked += &format!(" One bad block escapes such a draw {missed:.1}% of the time.");

@@ -1,3 +1,5 @@
+//! `rotamax cancel`.
+
 use rotamax_base::Result;
 use rotamax_client::SharedName;
 

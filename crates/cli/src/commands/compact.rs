@@ -1,3 +1,5 @@
+//! `rotamax compact`.
+
 use std::{fmt, path::PathBuf};
 
 use rotamax_base::{ByteSize, Digest, Result};
@@ -8,13 +10,15 @@ use crate::{Global, models};
 
 /// Write a model as one small file, for serving
 ///
-/// The smallest weights are dropped, and the rest are rounded to 8 bits. The file is a MODEL for
-/// predict, evaluate, compare and serve. To see what it cost, run `compare MODEL FILE DATA`.
+/// The smallest weights are dropped, and the rest are rounded to 8 bits. The file can be the MODEL
+/// of predict, evaluate, compare and serve. To see how much accuracy was lost, run `compare MODEL
+/// FILE DATA`.
 #[derive(clap::Args)]
 pub struct Args {
     /// A model's folder or, with a cluster, JOB or JOB@EPOCH
     model: String,
-    /// The file. A compact model that is there already is replaced, once the new one is whole
+    /// The file to write. A compact model that is there already is replaced once the new one is
+    /// complete
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
     /// Drop the smallest weights until their squares add up to this share of all the squared weights

@@ -1,3 +1,5 @@
+//! `rotamax compare`.
+
 use std::{io::Write, path::PathBuf};
 
 use rotamax_base::{Error, Result};
@@ -11,13 +13,13 @@ const WORSE_STATUS: u8 = 5;
 
 /// Say whether two models are the same, why not, and which does better
 ///
-/// Names the inputs that differ: data, configuration, seed or recipe. Given labelled rows, it adds
-/// metrics with confidence intervals, and the classes that gained and lost most.
+/// It names the inputs that differ: data, configuration, seed or recipe. Given labelled rows, it
+/// adds metrics with confidence intervals, and the classes that gained and lost most.
 #[derive(clap::Args)]
 pub struct Args {
     /// A model's folder, a compact file or, with a cluster, JOB or JOB@EPOCH
     old: String,
-    /// Another
+    /// The model to compare with OLD, named in any of the same ways
     new: String,
     /// Files or folders of test rows
     data: Vec<PathBuf>,

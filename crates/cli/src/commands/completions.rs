@@ -1,3 +1,5 @@
+//! `rotamax completions`.
+
 use clap::CommandFactory;
 use clap_complete::Shell;
 use rotamax_base::Result;
@@ -8,6 +10,7 @@ use crate::{Cli, Global, output};
 #[derive(clap::Args)]
 #[command(after_help = "For bash, add to ~/.bashrc:  source <(rotamax completions bash)")]
 pub struct Args {
+    /// The shell that will run the script
     shell: Shell,
 }
 

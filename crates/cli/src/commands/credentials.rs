@@ -1,3 +1,5 @@
+//! `rotamax credentials`.
+
 use std::path::PathBuf;
 
 use rotamax_base::Result;
@@ -16,10 +18,10 @@ pub struct Args {
     /// The folder to make
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
-    /// The etcd members, as for `rotamax etcd`
+    /// The addresses of the etcd members, as for `rotamax etcd`
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...")]
     etcd: Vec<Address>,
-    /// A few nodes for clients to call. The credentials serve any number of others too
+    /// A few nodes for clients to call. Any number of other nodes can use the credentials too
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...")]
     nodes: Vec<Address>,
 }

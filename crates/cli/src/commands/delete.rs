@@ -1,3 +1,5 @@
+//! `rotamax delete`.
+
 use rotamax_base::Result;
 use rotamax_client::SharedName;
 use serde_json::json;

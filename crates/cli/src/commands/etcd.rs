@@ -1,3 +1,5 @@
+//! `rotamax etcd`.
+
 use std::{net::IpAddr, path::PathBuf, time::Duration};
 
 use rotamax_base::Result;
@@ -16,10 +18,10 @@ pub struct Args {
     /// This member's own folder
     #[arg(long)]
     dir: PathBuf,
-    /// Every member, usually three. Give nodes the same list
+    /// The addresses of all members, of which there are usually three. Give the nodes the same list
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...")]
     etcd: Vec<Address>,
-    /// Which of them this is
+    /// This member's address, which must be one of those in --etcd
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Address,
     /// The address to listen on [default: the advertised one]

@@ -1,3 +1,5 @@
+//! `rotamax evaluate`.
+
 use std::{fmt, path::PathBuf};
 
 use rotamax_base::Result;
@@ -16,15 +18,15 @@ use crate::{Global, models::ScoreArgs, output};
 pub struct Args {
     /// A model's folder, a compact file or, with a cluster, JOB or JOB@EPOCH
     model: String,
-    /// Files or folders, or - for stdin
+    /// Files or folders of labelled rows, or - for stdin
     #[arg(required = true)]
     data: Vec<PathBuf>,
     /// Also give each label's recall, precision and commonest wrong answers. The labels with the
     /// most mistakes come first
     #[arg(long)]
     per_class: bool,
-    /// Labels are paths in a taxonomy, with this between their parts, such as ' > '. Also give the
-    /// accuracy at each level
+    /// Treat labels as paths in a taxonomy, with this text between their parts, such as ' > '. The
+    /// accuracy at each level is then given too
     #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
     label_separator: Option<String>,
     #[command(flatten)]

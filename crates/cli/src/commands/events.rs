@@ -1,3 +1,5 @@
+//! `rotamax events`.
+
 use rotamax_base::Result;
 use rotamax_client::SharedName;
 use rotamax_wire::AuditEvent;
@@ -11,10 +13,10 @@ use crate::{
 /// List who submitted, cancelled and deleted jobs, and who changed users, oldest first
 #[derive(clap::Args)]
 pub struct Args {
-    /// Only what was done to this job: a number, or the name of a job that still exists
+    /// List only what was done to this job. Give its number, or its name if it still exists
     #[arg(long)]
     job: Option<String>,
-    /// Only what this user did
+    /// List only what this user did
     #[arg(long, value_name = "NAME")]
     user: Option<String>,
 }

@@ -1,3 +1,5 @@
+//! `rotamax export`.
+
 use std::path::{Path, PathBuf};
 
 use rotamax_base::Result;
@@ -12,7 +14,7 @@ use crate::{Global, job_view::progress_bar};
 pub struct Args {
     /// JOB for its latest committed epoch, or JOB@EPOCH. JOB is a number or a name
     job: String,
-    /// The model's folder. A model that is there already is replaced, once the new one is whole
+    /// The folder to write. A model that is there already is replaced once the new one is complete
     #[arg(long, value_name = "MODEL")]
     out: PathBuf,
     /// Leave out the normalizers, which are most of the bytes and which only `audit` reads

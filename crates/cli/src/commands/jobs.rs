@@ -1,3 +1,5 @@
+//! `rotamax jobs`.
+
 use console::{Alignment, Term, measure_text_width, pad_str, truncate_str};
 use rotamax_base::Result;
 use rotamax_wire::{JobState, JobView, Validation};
@@ -5,7 +7,8 @@ use serde::Serialize;
 
 use crate::{
     Global,
-    job_view::{options_text, state_name, time_taken, utc_time},
+    job_view::{options_text, state_name, time_taken},
+    output::utc_time,
 };
 
 /// List a cluster's jobs
@@ -25,7 +28,8 @@ const DEFAULT_WIDTH: usize = 80;
 const LONGEST_CELL: usize = 20;
 const GAP: &str = "  ";
 const NOTHING: &str = "-";
-/// Each column's heading, and its rank: the lowest ranks are the last to be left out.
+/// Each column's heading and its rank. If the terminal is too narrow, the columns with the highest
+/// ranks are left out first.
 const COLUMNS: [(&str, u8); 11] = [
     ("job", 0),
     ("name", 2),
@@ -46,7 +50,8 @@ pub fn run(_: Args, global: &Global) -> Result<()> {
     global.report(&Report { jobs: cluster.run(cluster.jobs())? }, |it| list(&it.jobs, width))
 }
 
-/// A line for each job, with its options and its note below it. No line is over `width`.
+/// Writes a line for each job, with its options and its note below it. No line is longer than
+/// `width`.
 fn list(jobs: &[JobView], width: usize) -> String {
     if jobs.is_empty() {
         return "no jobs".to_owned();
@@ -70,18 +75,19 @@ fn list(jobs: &[JobView], width: usize) -> String {
     lines.join("\n")
 }
 
-/// The index and the width of each column to show. One that no job has a value for is left out.
+/// Returns the index and the width of each column to show. A column that no job has a value for is
+/// left out.
 fn columns_that_fit(rows: &[[String; COLUMNS.len()]], width: usize) -> Vec<(usize, usize)> {
     let mut by_rank = Vec::from_iter(0..COLUMNS.len());
     by_rank.sort_by_key(|&column| COLUMNS[column].1);
-    let (mut shown, mut placement) = (Vec::new(), width + GAP.len());
+    let (mut shown, mut room) = (Vec::new(), width + GAP.len());
     for column in by_rank {
         let cells = rows.iter().map(|row| &row[column]).filter(|&cell| cell != NOTHING);
         let Some(widest) = cells.map(|cell| measure_text_width(cell)).max() else { continue };
         let width = widest.clamp(COLUMNS[column].0.len(), LONGEST_CELL);
-        if let Some(left) = placement.checked_sub(width + GAP.len()) {
+        if let Some(left) = room.checked_sub(width + GAP.len()) {
             shown.push((column, width));
-            placement = left;
+            room = left;
         }
     }
     shown.sort_unstable();
@@ -109,7 +115,7 @@ fn cells(job: &JobView) -> [String; COLUMNS.len()] {
     ]
 }
 
-/// Why a job failed, or what it still waits for.
+/// Says why a job failed, or what it is still waiting for.
 fn note(job: &JobView) -> Option<String> {
     match (&job.error, &job.waiting_for, &job.validation) {
         (Some(error), ..) => Some(error.to_string()),

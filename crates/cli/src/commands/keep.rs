@@ -1,3 +1,5 @@
+//! `rotamax keep`.
+
 use rotamax_base::Result;
 use rotamax_client::SharedName;
 

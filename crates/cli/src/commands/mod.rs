@@ -1,4 +1,4 @@
-//! One file for each command, with its `Args` and its `run`.
+//! The subcommands. Each has a module with its options (`Args`) and a function `run`.
 
 mod audit;
 mod cancel;
@@ -31,7 +31,7 @@ use rotamax_base::Result;
 
 use crate::Global;
 
-/// In the order of `--help`. A command's summary is the comment on its `Args`.
+/// The subcommands, in the order of `--help`. A command's help text is the comment on its `Args`.
 #[derive(clap::Subcommand)]
 #[allow(clippy::large_enum_variant, reason = "only one is ever made")]
 pub enum Command {
@@ -64,7 +64,7 @@ pub enum Command {
 }
 
 impl Command {
-    /// Why the command has no use for `--cluster`, if it has none.
+    /// Returns the reason why `--cluster` does not apply to the command, if it does not.
     pub fn why_no_cluster(&self) -> Option<&'static str> {
         match self {
             Self::Train(_) => Some("`train` runs on this machine; use `submit` for a cluster"),
@@ -80,7 +80,7 @@ impl Command {
         }
     }
 
-    /// Returns the exit status of a command that did its work.
+    /// Runs the command. Returns its exit status, unless it failed.
     pub fn run(self, global: &Global) -> Result<u8> {
         let done = match self {
             Self::Synth(args) => synth::run(args, global),

@@ -1,3 +1,5 @@
+//! `rotamax node`.
+
 use std::{num::NonZeroU32, path::PathBuf, time::Duration};
 
 use rotamax_base::{ByteSize, Error, Result};
@@ -7,7 +9,7 @@ use rotamax_wire::Timeouts;
 
 use crate::{Global, security_args::SecurityArgs};
 
-/// The program itself and its connections take most of this.
+/// The smallest budget that a node accepts. The program itself and its connections take most of it.
 const LEAST_MEMORY: ByteSize = ByteSize(32 << 20);
 
 /// Run one node in the foreground
@@ -16,10 +18,10 @@ pub struct Args {
     /// This node's own folder, on a local disk
     #[arg(long)]
     dir: PathBuf,
-    /// The etcd members
+    /// The addresses of the etcd members
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...")]
     etcd: Vec<Address>,
-    /// A hard budget for the whole process, such as 4GiB
+    /// A hard budget for the whole process's memory, such as 4GiB
     #[arg(long, value_name = "SIZE")]
     memory: ByteSize,
     /// A hard budget for the folder [default: what it holds, and 90% of the free space]
@@ -28,13 +30,15 @@ pub struct Args {
     /// Threads for arithmetic [default: one for each core]
     #[arg(long)]
     threads: Option<NonZeroU32>,
-    /// Unique in the cluster, and the same at every start [default: HOST:PORT, from --host]
+    /// The node's name, which must be unique in the cluster and the same at every start [default:
+    /// HOST:PORT, from --host]
     #[arg(long)]
     name: Option<String>,
-    /// The machine. Two copies of a block are never on one [default: the host name]
+    /// The name of the node's machine. Two copies of a block are never put on one machine [default:
+    /// the host name]
     #[arg(long)]
     host: Option<String>,
-    /// A rack or an availability zone. Copies are spread over zones
+    /// The node's rack or availability zone. Copies are spread over zones
     #[arg(long)]
     zone: Option<String>,
     /// A folder or s3:// prefix that clients may ask this node to read. May be repeated
@@ -59,10 +63,10 @@ struct NetworkArgs {
     /// Where to listen for nodes and clients
     #[arg(long, default_value = "127.0.0.1:7470", value_name = "HOST:PORT")]
     listen: Address,
-    /// Where others can reach it [default: --listen, or the host name if that is 0.0.0.0]
+    /// Where others can reach this node [default: --listen, with the host name in place of 0.0.0.0]
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<Address>,
-    /// Serve the web page and /metrics here. Except on loopback, they need the credentials
+    /// Serve the web page and /metrics here. Except on loopback, a visitor needs a certificate
     #[arg(long, value_name = "HOST:PORT")]
     web: Option<Address>,
     /// Cap this node's traffic in each direction, such as 625Mbit
@@ -71,15 +75,15 @@ struct NetworkArgs {
 }
 
 #[derive(clap::Args)]
-#[command(next_help_heading = "Time-outs (give every node the same)")]
+#[command(next_help_heading = "Timeouts (give every node the same ones)")]
 struct TimeoutArgs {
     /// A leader that has not reached etcd for this long is replaced [default: 3s]
     #[arg(long, alias = "lease", value_parser = positive_time, value_name = "TIME")]
     etcd_lease: Option<Duration>,
-    /// A peer that says nothing for this long is down [default: 3s]
+    /// A peer that sends nothing for this long is taken to be down [default: 3s]
     #[arg(long, alias = "silence", value_parser = positive_time, value_name = "TIME")]
     failure_timeout: Option<Duration>,
-    /// A node that has been down for this long is gone for good [default: 15m]
+    /// A node that has been down for this long is taken to be gone for good [default: 15m]
     #[arg(long, value_parser = positive_time, value_name = "TIME")]
     forget_after: Option<Duration>,
 }
@@ -87,20 +91,22 @@ struct TimeoutArgs {
 #[derive(clap::Args)]
 #[command(next_help_heading = "An etcd with certificates of its own")]
 struct OwnEtcdArgs {
-    /// The authority that signed for its members
+    /// The certificate of the authority that signed for the etcd members
     #[arg(long, requires_all = ["etcd_cert", "etcd_key"], value_name = "PEM")]
     etcd_ca: Option<PathBuf>,
-    /// The certificate to show it
+    /// The certificate that this node shows to etcd
     #[arg(long, requires = "etcd_ca", value_name = "PEM")]
     etcd_cert: Option<PathBuf>,
-    /// That certificate's key
+    /// The private key of --etcd-cert
     #[arg(long, requires = "etcd_ca", value_name = "PEM")]
     etcd_key: Option<PathBuf>,
 }
 
 fn positive_time(text: &str) -> Result<Duration> {
     match humantime::parse_duration(text).map_err(Error::bad_input)? {
-        time if time < Duration::from_millis(100) => Err(Error::bad_input("the least is 100ms")),
+        time if time < Duration::from_millis(100) => {
+            Err(Error::bad_input("the time must be at least 100ms"))
+        }
         time => Ok(time),
     }
 }
@@ -110,6 +116,7 @@ pub fn run(args: Args, _: &Global) -> Result<()> {
 }
 
 impl Args {
+    /// Checks what clap cannot. `cluster up` calls it too, before it starts any node.
     pub fn check(&self) -> Result<()> {
         if self.memory < LEAST_MEMORY {
             return Err(Error::bad_input(format!(

@@ -1,3 +1,5 @@
+//! `rotamax plan`.
+
 use std::{fmt, sync::Arc};
 
 use rotamax_algorithm::{Config, Layout, Sampler, Shape};
@@ -18,28 +20,28 @@ use crate::{Global, job_args::JobArgs};
 /// Say whether a job would fit on a cluster, how it would be placed, and how long it would take
 ///
 /// It needs no cluster and no data. The verdict is the one that `submit` would give on an idle
-/// cluster, but for some disk that depends on the parsed rows. A refusal has exit status 3.
-/// The times depend on how hard the classes
-/// are to tell apart, which only a run can show, so give --like if you can.
+/// cluster, except for some disk space that depends on the parsed rows. A refusal has exit status
+/// 3. The times depend on how hard the classes are to tell apart, which only a run can show, so
+/// give --like if you can.
 #[derive(clap::Args)]
 pub struct Args {
     /// A job on similar data that has committed an epoch. The times are scaled from the work that it
     /// did, and the sizes below default to its own. Give the same training options as it had
     #[arg(long, value_name = "JOB")]
     like: Option<String>,
-    /// Training rows
+    /// The number of training rows
     #[arg(long, value_name = "N", required_unless_present = "like", value_parser = clap::value_parser!(u64).range(1..1 << 40))]
     rows: Option<u64>,
-    /// Features that occur
+    /// The number of distinct features in the data
     #[arg(long, value_name = "D", required_unless_present = "like", value_parser = clap::value_parser!(u32).range(1..))]
     features: Option<u32>,
-    /// Labels that occur
+    /// The number of distinct labels in the data
     #[arg(long, value_name = "K", required_unless_present = "like", value_parser = clap::value_parser!(u32).range(2..))]
     classes: Option<u32>,
     /// The mean number of non-zeros in a row [default: 40]
     #[arg(long)]
     nnz: Option<f64>,
-    /// The size of the files to be streamed in, as sent: plain text shrinks to about 40%
+    /// The size of the files to be streamed in, after compression. Plain text shrinks to about 40%
     #[arg(long, value_name = "SIZE")]
     upload: Option<ByteSize>,
     /// The size of the model, if an earlier job has shown it. It affects only the times
@@ -56,7 +58,7 @@ pub struct Args {
 #[derive(clap::Args)]
 #[command(next_help_heading = "The cluster")]
 struct ClusterArgs {
-    /// Nodes, each on a machine of its own
+    /// The number of nodes, each on a machine of its own
     #[arg(long, value_name = "P", value_parser = clap::value_parser!(u32).range(1..=100_000))]
     nodes: u32,
     /// Each node's memory
@@ -65,13 +67,13 @@ struct ClusterArgs {
     /// Each node's disk [default: plenty]
     #[arg(long, value_name = "SIZE")]
     disk: Option<ByteSize>,
-    /// Each node's threads
+    /// Each node's threads for arithmetic
     #[arg(long, default_value_t = 1, value_name = "T", value_parser = clap::value_parser!(u32).range(1..=4096))]
     threads: u32,
-    /// Each node's link, such as 10Gbit [default: 625Mbit for each thread]
+    /// The speed of each node's network link, such as 10Gbit [default: 625Mbit for each thread]
     #[arg(long, value_name = "RATE")]
     link_rate: Option<BitRate>,
-    /// How fast a thread is, where a core of a recent server has 1
+    /// The speed of one thread, relative to a core of a recent server
     #[arg(long, default_value_t = 1.0, value_name = "RATIO")]
     speed: f64,
 }
@@ -82,8 +84,9 @@ struct Report {
     class_blocks: u32,
     block_width: u32,
     data_bytes: u64,
-    /// The bound that disk is reserved for, and the size that the times assume.
+    /// The largest size that the model can have, for which disk is reserved.
     weights_bytes: u64,
+    /// The size of the model that the times assume.
     expected_weights_bytes: u64,
     peak_disk_bytes: u64,
     final_disk_bytes: u64,
@@ -91,15 +94,16 @@ struct Report {
     /// How many nodes hold each slice.
     replicas_per_slice: usize,
     nodes_used: usize,
-    /// On the node that needs most.
+    /// The memory of the node that needs most.
     node_memory_bytes: u64,
     slice_bytes: u64,
     buffer_bytes: u64,
-    /// In each epoch.
+    /// The bytes that cross each link in each epoch.
     bytes_per_link: u64,
     load_seconds: f64,
     epoch_seconds: f64,
-    /// For easy data and for hard, unless an earlier job has shown which this is.
+    /// An epoch's time for easy data and for hard data. It is absent if an earlier job has shown
+    /// how hard the data is.
     epoch_seconds_range: Option<[f64; 2]>,
     planned_epochs: u32,
     job_seconds: f64,
@@ -147,7 +151,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     let candidates = vec![args.cluster.candidate()?; nodes.len()];
     let place = |problem: &Problem| {
         let placement = problem.place(&candidates);
-        placement.ok_or_else(|| Error::no_capacity("the job fits, but on no set of nodes"))
+        placement.ok_or_else(|| Error::no_capacity("the cluster is large enough for the job, but its slices cannot be placed on these nodes"))
     };
     let mut report = Report::new(&needs, &nodes, &problem, &place(&problem)?);
     if earlier.is_none() && footprint.layout().screened {
@@ -163,7 +167,8 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
 }
 
 impl Args {
-    /// What the options say, and for the rest what the earlier job had.
+    /// Returns the data's size as the options give it. What they leave out is taken from the
+    /// earlier job.
     fn shape(&self, earlier: Option<Shape>) -> Result<Shape> {
         const USUAL_ROW_NONZEROS: u64 = 40;
         let earlier = earlier.unwrap_or(Shape::new(1, USUAL_ROW_NONZEROS, 0, 0));
@@ -181,7 +186,7 @@ impl Args {
 /// The job that `--like` names.
 struct EarlierJob {
     shape: Shape,
-    /// The mean of its epochs.
+    /// The mean work of its epochs.
     work: Workload,
 }
 
@@ -312,7 +317,7 @@ impl fmt::Display for Report {
         writeln!(f, "network   {link} on each link in each epoch")?;
         let range = self.epoch_seconds_range.map(|[easy, hard]| {
             format!(
-                ": from {easy:.1} s for easy data to {hard:.1} s for hard. --like JOB finds which"
+                ": from {easy:.1} s for easy data to {hard:.1} s for hard. --like JOB finds out which"
             )
         });
         writeln!(f, "epoch     {epoch_seconds:.1} s, predicted{}", range.unwrap_or_default())?;

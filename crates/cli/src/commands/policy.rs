@@ -1,3 +1,5 @@
+//! `rotamax policy`.
+
 use std::time::Duration;
 
 use rotamax_base::{ByteSize, Error, Result};
@@ -8,7 +10,7 @@ use crate::Global;
 /// Show the default disk quota and the age at which jobs expire. An admin may change them
 #[derive(clap::Args)]
 pub struct Args {
-    /// The disk that a user with no quota of their own may keep
+    /// The disk quota of every user who has no quota of their own
     #[arg(long, value_name = "SIZE|none", value_parser = default_quota)]
     default_quota: Option<AdminChange>,
     /// Delete a job this long after it ended, such as 30d, unless it is marked with `keep`. This

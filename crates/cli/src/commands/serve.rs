@@ -1,3 +1,5 @@
+//! `rotamax serve`.
+
 use std::{
     net::{SocketAddr, ToSocketAddrs},
     num::NonZero,
@@ -17,11 +19,10 @@ use crate::{Global, output};
 /// and Triton. When MODEL is replaced, it switches to the new model without failing a request.
 #[derive(clap::Args)]
 pub struct Args {
-    /// A compact file, which is the fastest, a model's folder or, with a cluster, JOB or
-    /// JOB@EPOCH
+    /// A compact file (which is fastest), a model's folder or, with a cluster, JOB or JOB@EPOCH
     model: PathBuf,
-    /// An address that is not loopback needs --token-file, --tls-cert and --tls-key. Port 0 picks a
-    /// free port
+    /// Where to listen. An address that is not loopback needs --token-file, --tls-cert and
+    /// --tls-key. Port 0 picks a free port
     #[arg(long, default_value = "127.0.0.1:8080", value_name = "HOST:PORT", value_parser = resolve)]
     listen: SocketAddr,
     /// The model's name in the Open Inference Protocol
@@ -36,13 +37,14 @@ pub struct Args {
     /// The certificate's PEM private key
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     tls_key: Option<PathBuf>,
-    /// [default: one for each core]
+    /// Threads for scoring [default: one for each core]
     #[arg(long, value_name = "T")]
     threads: Option<NonZero<usize>>,
-    /// A larger request gets status 413
+    /// The largest request to accept. A larger one gets status 413
     #[arg(long, default_value = "16MiB", value_name = "SIZE")]
     max_request: ByteSize,
-    /// The most memory that large requests and their answers hold together. Beyond it they get 503
+    /// The most memory that large requests and their answers may hold together. Further ones get
+    /// status 503
     #[arg(long, default_value = "512MiB", value_name = "SIZE")]
     request_memory: ByteSize,
 }
@@ -57,7 +59,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         false => Source::Path(args.model),
         true => {
             let cluster = global.connect()?;
-            // A name is looked up at each reload, and so comes to mean its newest job.
+            // A name is looked up at each reload, so it always means its newest job.
             Source::Other(Box::new(move || {
                 let job = crate::models::find_model(&cluster, &args.model)?;
                 Ok(Box::new(cluster.open_model(job)?))
@@ -81,7 +83,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     serve(source, &options, |address, model| {
         let (url, fingerprint) =
             (format!("{scheme}://{address}"), model.scorer().provenance().fingerprint);
-        // One line even as JSON, since a script reads it while the server runs on.
+        // This is one line even as JSON, since a script reads it while the server keeps running.
         let line = match global.json {
             true => json!({ "url": url, "fingerprint": fingerprint }).to_string(),
             false => format!("serving {} on {url}", fingerprint.short()),

@@ -1,3 +1,5 @@
+//! `rotamax submit`.
+
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
@@ -23,39 +25,41 @@ use crate::{
 /// It returns once the data has been read and the job is known to fit.
 #[derive(clap::Args)]
 pub struct Args {
-    /// Files or folders, or - for stdin
+    /// Files or folders of training rows, or - for stdin
     #[arg(required_unless_present = "data_of", conflicts_with = "data_of")]
     data: Vec<PathBuf>,
     /// Return only when the job has ended
     #[arg(long)]
     wait: bool,
-    /// Every node can read DATA itself, under its data roots
+    /// Have the nodes read DATA themselves. Every node must have all of it under its data roots
     #[arg(long, group = "source")]
     shared: bool,
-    /// Each node has some of DATA's N parts on its own disk
+    /// Have the nodes read DATA from their own disks. It has N parts, and each node has some of
+    /// them
     #[arg(long, group = "source", value_name = "N")]
     local_parts: Option<u32>,
     /// Train on the data set that this job has stored
     #[arg(long, group = "source", value_name = "JOB")]
     data_of: Option<String>,
-    /// Start from this model's weights, matched by label and feature: JOB, JOB@EPOCH, or a folder,
-    /// which is uploaded. It adds one epoch, which only scores
+    /// Start from this model's weights, matched by label and feature. Give JOB, JOB@EPOCH, or a
+    /// folder, which is uploaded. It adds one epoch, in which the rows are only scored
     #[arg(long, visible_alias = "parent", value_name = "MODEL")]
     warm_start: Option<String>,
     /// Held-out rows, which are streamed in. The cluster scores the finished model on them, and
     /// `jobs` shows the result
     #[arg(long, value_name = "DATA")]
     validation: Vec<PathBuf>,
-    /// Shown by `jobs`. It can stand for the job's number in any command
+    /// A name for the job, which `jobs` shows. It can stand for the job's number in any command
     #[arg(long)]
     name: Option<String>,
     /// For admins: the job's owner [default: the name in your certificate]
     #[arg(long)]
     user: Option<String>,
-    /// Which jobs go first. Only an admin may ask for high
+    /// Jobs of a higher priority go first. Only an admin may ask for high
     #[arg(long, default_value = "normal", value_name = "low|normal|high")]
     priority: Priority,
-    /// Any text. Submitting with it again gives the same job, so a script can safely retry
+    /// Any text that identifies this submission. Submitting with the same key again gives the same
+    /// job, so a script can safely retry
     #[arg(long)]
     key: Option<String>,
     #[command(flatten)]
@@ -68,14 +72,14 @@ pub struct Args {
     bounds: BoundsArgs,
 }
 
-/// What a job takes of a cluster. None of it changes the model.
+/// The options that say how much of a cluster a job takes. None of them changes the model.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Placement")]
 pub struct PlacementArgs {
     /// How many copies of the data to hold in memory [default: the fastest number that fits]
     #[arg(long, alias = "rings", value_name = "R", value_parser = clap::value_parser!(u32).range(1..))]
     pub replicas_per_slice: Option<u32>,
-    /// How many machines hold each saved thing
+    /// How many machines keep a copy of everything that is saved
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(2..=5))]
     pub replicas: u8,
     /// Keep every epoch's weights, not only the latest
@@ -140,7 +144,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
 }
 
 impl Args {
-    /// Where the nodes find the data, unless it is to be streamed to them.
+    /// Returns where the nodes find the data, or `None` if it is to be streamed to them.
     fn source(&self, cluster: &Blocking) -> Result<Option<Source>> {
         let paths = || self.data.iter().map(|path| for_nodes(path)).collect::<Result<Vec<_>>>();
         Ok(Some(match (&self.data_of, self.local_parts) {
@@ -152,7 +156,7 @@ impl Args {
     }
 }
 
-/// The nodes do not share this process's working folder.
+/// Makes a path absolute, because the nodes do not share this process's working folder.
 pub fn for_nodes(path: &Path) -> Result<String> {
     let is_address = path.to_string_lossy().contains("://");
     let path = if is_address { path.to_owned() } else { std::path::absolute(path)? };
@@ -160,7 +164,7 @@ pub fn for_nodes(path: &Path) -> Result<String> {
     path.to_str().map(str::to_owned).ok_or_else(not_text)
 }
 
-/// A bar for the bytes that are streamed in. It is hidden if none are.
+/// Returns a progress bar for the bytes that are streamed in. It is hidden if there are none.
 pub fn upload_bar(data: &Data) -> ProgressBar {
     let Data::Streamed(inputs) = data else { return ProgressBar::hidden() };
     let template = "sending [{bar:30}] {bytes} of {total_bytes}, {bytes_per_sec} (left: {eta})";

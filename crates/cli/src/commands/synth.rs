@@ -1,3 +1,5 @@
+//! `rotamax synth`.
+
 use std::path::{Path, PathBuf};
 
 use rotamax_base::{Error, Result};
@@ -9,26 +11,28 @@ use serde::Serialize;
 
 use crate::Global;
 
-/// Make up a product catalogue to try things on
+/// Generate an imaginary product catalogue to try rotamax on
 ///
-/// Writes DIR/train/part-*.svm and DIR/test.svm, or .csv files with --listings. The rows depend on
-/// the sizes and the seed alone, so many machines can each make some of the parts.
+/// It writes DIR/train/part-*.svm and DIR/test.svm, or .csv files with --listings. The rows depend
+/// only on the sizes and the seed, so many machines can each make some of the parts.
 #[derive(clap::Args)]
 pub struct Args {
     /// Write a table of raw listings: sku, title, brand, price and category
     #[arg(long, conflicts_with_all = ["features", "nnz"])]
     listings: bool,
-    /// Training rows. The test file has a tenth as many, and at most 100,000
+    /// The number of training rows. The test file has a tenth as many, and at most 100,000
     #[arg(long, value_name = "N")]
     rows: u64,
-    /// Numbered features
+    /// The number of features
     #[arg(long, value_name = "D", required_unless_present = "listings")]
     features: Option<u32>,
+    /// The number of classes
     #[arg(long, value_name = "K")]
     classes: u32,
-    /// Non-zeros in a row
+    /// The number of non-zeros in a row
     #[arg(long, default_value_t = 40)]
     nnz: u32,
+    /// The seed from which the rows are drawn
     #[arg(long, default_value_t = 0, value_name = "S")]
     seed: u64,
     /// How many files share the training rows [default: one for every 100,000 rows]
@@ -40,6 +44,7 @@ pub struct Args {
     /// Write only the test file
     #[arg(long, conflicts_with = "part")]
     test_only: bool,
+    /// The folder to write the files in
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
 }
@@ -79,7 +84,8 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     })
 }
 
-/// Parts from an earlier, larger run would silently become part of the new data set.
+/// Fails if the folder has parts from an earlier, larger run, which would silently become part of
+/// the new data set.
 fn refuse_leftovers(synth: &Synth, out: &Path, parts: u64) -> Result<()> {
     let ours: Vec<_> = (0..parts).map(|part| synth.part_path(out, part)).collect();
     let present = list_parts(&[out.join("train")]).unwrap_or_default();

@@ -1,3 +1,5 @@
+//! `rotamax train`.
+
 use std::{fmt, path::PathBuf};
 
 use rotamax_base::Result;
@@ -11,10 +13,11 @@ use crate::{
 
 /// Train a model on this machine
 ///
-/// If it is interrupted, the same command carries on from its last epoch, to the same bits.
+/// If it is interrupted, the same command resumes from the last saved epoch, and gives exactly the
+/// same model.
 #[derive(clap::Args)]
 pub struct Args {
-    /// Files or folders, or - for stdin
+    /// Files or folders of training rows, or - for stdin
     #[arg(required = true)]
     data: Vec<PathBuf>,
     /// The model's folder. A model that is there already is replaced only at the very end
@@ -33,7 +36,7 @@ pub struct Args {
     /// the rows are only scored
     #[arg(long, visible_alias = "parent", value_name = "MODEL")]
     warm_start: Option<PathBuf>,
-    /// Run the plain single-threaded loop that defines the bits
+    /// Train with the simple single-threaded reference, which gives the same model much more slowly
     #[arg(long)]
     reference: bool,
     #[command(flatten)]

@@ -1,3 +1,5 @@
+//! `rotamax user` and its subcommands.
+
 use std::{
     fs,
     path::{Path, PathBuf},
@@ -29,11 +31,14 @@ enum Action {
     Add(AddArgs),
     /// Stop accepting a user's certificate, at once. Their jobs stay
     Revoke {
+        /// The user's name
         name: String,
     },
     /// Set how much disk a user's jobs may keep, counting every replica
     Quota {
+        /// The user's name
         name: String,
+        /// The quota, such as 50GiB, or `default` for the one that `policy` sets
         #[arg(value_name = "SIZE|default")]
         size: String,
     },
@@ -44,8 +49,9 @@ enum Action {
 /// Make a user's connection file. Doing it again replaces their certificate
 #[derive(clap::Args)]
 struct AddArgs {
+    /// The user's name
     name: String,
-    /// An admin may manage users, and cancel or delete any job
+    /// Make the user an admin, who may manage users, and cancel or delete any job
     #[arg(long)]
     admin: bool,
     /// The folder made by `rotamax credentials` or by `cluster up`. Without --cluster, the first
@@ -58,7 +64,7 @@ struct AddArgs {
     /// How long the certificate is valid
     #[arg(long, default_value = "365d", value_name = "TIME", value_parser = humantime::parse_duration)]
     valid_for: Duration,
-    /// Act with the nodes' key, for when no admin has a valid certificate
+    /// Act with the nodes' key. Use it when no admin has a valid certificate
     #[arg(long)]
     as_operator: bool,
 }
@@ -116,7 +122,8 @@ fn add(args: AddArgs, global: &Global) -> Result<()> {
     report_user(&args.name, users, global)
 }
 
-/// `rotamax credentials` puts it among the credentials, and `cluster up` in the folder above them.
+/// Reads the first admin's connection file. `rotamax credentials` puts it among the credentials,
+/// and `cluster up` in the folder above them.
 fn first_admins_file(credentials: &Path) -> Result<ConnectionFile> {
     let is_inside = credentials.join(ConnectionFile::NAME).exists();
     ConnectionFile::load(&credentials.join(if is_inside { "." } else { ".." }))

@@ -1,3 +1,5 @@
+//! `rotamax wait`.
+
 use rotamax_base::Result;
 use rotamax_client::{SharedName, Until, outcome};
 
@@ -5,7 +7,7 @@ use crate::{Global, job_view::follow};
 
 /// Wait for a job to end, through any restarts of the cluster
 ///
-/// The exit status is the job's. Interrupting the wait does not stop the job.
+/// The exit status says how the job ended. Interrupting the wait does not stop the job.
 #[derive(clap::Args)]
 pub struct Args {
     /// The job's number or name. If several jobs have the name, it means the newest

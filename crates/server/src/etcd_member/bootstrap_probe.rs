@@ -1,9 +1,10 @@
-//! What a member does when the others have no quorum without it. This is the decision alone.
+//! Decides whether a member starts when the others have no quorum without it. The members exchange
+//! their statuses (the *bootstrap probe*), and each calls [`decide`], which does no I/O.
 //!
 //! Every committed entry is on a majority of disks. If one disk has been rolled back, the entry is
-//! still on another, and so in the most advanced log of all. So the members compare logs, and only
-//! the best majority starts: it can elect nobody who lacks the entry. The rest then find a quorum,
-//! and rejoin as after any other stop.
+//! still on another, and so it is in the most advanced log of all. So the members compare their
+//! logs, and only the majority with the best logs starts. That majority can elect nobody who lacks
+//! the entry. The other members then find a quorum, and rejoin as after any other stop.
 
 use std::cmp::Reverse;
 
@@ -11,29 +12,35 @@ use serde::{Deserialize, Serialize};
 
 use super::wal::Position;
 
-/// The order of the fields is the order of preference.
+/// A member's answer to the bootstrap probe. Members are ranked by these fields, in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct MemberStatus {
+    /// Whether its etcd process is running.
     pub running: bool,
+    /// What its disk holds, or `None` if it has no log.
     pub disk: Option<Disk>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Disk {
-    /// False if the folder was restored from a copy.
+    /// Whether the folder is the very one that etcd last used, and was not restored from a copy.
     pub sealed: bool,
+    /// The last entry in the log.
     pub position: Position,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Decision {
-    /// No member has any history: this is a new cluster.
+    /// No member has any history, so start etcd as a founder of a new cluster.
     Found,
+    /// Start etcd with the log on this member's disk.
     Resume,
+    /// Do not start yet, for this reason.
     Wait(&'static str),
 }
 
-/// `statuses` has every member's answer, in an order that they all share, and `None` for the silent.
+/// Decides what the member with the index `me` does. `statuses` has every member's answer, in an
+/// order that they all share, and `None` for those that did not answer.
 pub fn decide(me: usize, statuses: &[Option<MemberStatus>], waited_long: bool) -> Decision {
     let heard = statuses.iter().flatten().count();
     let majority = statuses.len() / 2 + 1;

@@ -1,8 +1,8 @@
 //! Reads etcd's log to learn why it ended.
 //!
-//! A member that rejoins gives up its vote and its disk, so it does that only when etcd itself says
-//! that it cannot use the disk. Any other exit may be a bad option, a missing certificate or a lack
-//! of memory, and then the disk is still needed.
+//! A member that rejoins as a learner gives up its vote and its disk, so it does that only when
+//! etcd itself says that it cannot use the disk. Any other exit may be due to a bad option, a
+//! missing certificate or a lack of memory, and then the disk is still needed.
 
 use std::io::Write;
 

@@ -1,15 +1,19 @@
-//! Runs one etcd member.
+//! The launcher behind `rotamax etcd`, which runs one etcd member and starts it only when that is
+//! safe.
 //!
 //! Raft is safe only if no member forgets what it has acknowledged, and a member cannot be sure that
 //! its disk is the one that it last wrote. If the others have a quorum without it:
 //!
-//! - With a disk that looks like its own, it has them commit a write and then resumes. That write
-//!   puts the whole log on a majority that does not include it, so nothing rests on its memory.
-//! - With a disk that is empty, is a copy, or that etcd says it cannot use, it is removed, added again as a
-//!   learner, and promoted once it has caught up. That leaves two voters for a while, neither of
-//!   which may lose its disk. So a member never gives up its vote while its own disk is good.
+//! - If its disk seems to be its own, it has the others commit a write, and then resumes. That
+//!   write puts the whole log on a majority that does not include this member, so nothing depends
+//!   on what this member remembers.
+//! - If its disk is empty, is a copy, or is one that etcd says it cannot use, it is removed from
+//!   the cluster, added again as a learner, and promoted once it has caught up. That leaves only
+//!   two voters for a while, neither of which may lose its disk. So a member never gives up its
+//!   vote while its own disk is good.
 //!
-//! If they have none, `bootstrap_probe` decides who starts first, and the rest then find a quorum.
+//! If the others have no quorum, `bootstrap_probe` decides which members start first, and the rest
+//! then find a quorum.
 
 mod bootstrap_probe;
 mod exit;
@@ -46,34 +50,41 @@ use crate::{Address, EtcdTls, FolderLock, connect_to_member};
 pub(crate) use server::check_version;
 
 /// A member uses three ports in a row: for nodes, for its peers, and for the bootstrap probe.
-pub const PORTS: u16 = 3;
+pub(crate) const PORTS: u16 = 3;
 const PEER_PORT_OFFSET: u16 = 1;
 const BOOTSTRAP_PROBE_PORT_OFFSET: u16 = 2;
 
 /// The launchers' own protocol: a caller sends `()`, and the reply is a [`MemberStatus`].
 const BOOTSTRAP_PROBE: FormatVersion = FormatVersion::new("the etcd launchers' protocol", 2);
 
+/// The key that a returning member has the others write. See [`Launcher::pass_barrier`].
 const BARRIER_KEY: &str = "rotamax/restarted";
 
 const CALL_TIME: Duration = Duration::from_secs(1);
 const CHANGE_TIME: Duration = Duration::from_secs(5);
-/// How long a member with a sealed disk waits for one that is missing.
+/// How long a member whose disk is its own waits for another member that does not answer.
 const BOOTSTRAP_PROBE_TIME: Duration = Duration::from_secs(5);
-/// Starts in a row that may end at once, before the launcher gives up.
+/// The launcher gives up when etcd has ended soon after its start this many times in a row.
 const MAX_FALSE_STARTS: u32 = 5;
 
+/// The options of `rotamax etcd`.
 pub struct Settings {
+    /// The folder for this member's data.
     pub folder: PathBuf,
-    /// Every member's address for nodes.
+    /// The addresses at which nodes reach the members, including this one.
     pub members: Vec<Address>,
-    /// Which of them this is.
+    /// The one of `members` that this launcher runs.
     pub advertise: Address,
+    /// The local address to listen on.
     pub listen: IpAddr,
+    /// The cluster's credentials, or `None` to run without TLS.
     pub credentials: Option<Credentials>,
+    /// How long a member waits for a silent etcd leader before it calls an election.
     pub election_timeout: Duration,
 }
 
-/// Returns when etcd has been killed, or cannot be kept running.
+/// Runs the member, and restarts it when it ends by itself. Returns an error when etcd has been
+/// killed, or cannot be kept running.
 pub async fn run(mut settings: Settings) -> Result<()> {
     check_version()?;
     settings.members.sort();
@@ -82,9 +93,9 @@ pub async fn run(mut settings: Settings) -> Result<()> {
     let launcher = Launcher::new(settings)?;
     launcher.answer_bootstrap_probes()?;
     let mut false_starts = 0;
-    let mut has_given_up = false;
+    let mut must_rejoin = false;
     loop {
-        let mut etcd = launcher.start(has_given_up).await?;
+        let mut etcd = launcher.start(must_rejoin).await?;
         launcher.running.store(true, Relaxed);
         let started = Instant::now();
         let log = tokio::spawn(exit::relay_log(etcd.stderr.take().expect("it is piped")));
@@ -93,11 +104,12 @@ pub async fn run(mut settings: Settings) -> Result<()> {
             () = launcher.get_promoted() => etcd.wait().await?,
         };
         launcher.running.store(false, Relaxed);
-        has_given_up = log.await.unwrap_or(false);
+        must_rejoin = log.await.unwrap_or(false);
         false_starts = if started.elapsed() < 2 * CHANGE_TIME { false_starts + 1 } else { 0 };
         if status.signal().is_some() || false_starts == MAX_FALSE_STARTS {
             return Err(Error::unavailable(format!(
-                "etcd has ended ({status}), and its disk is left as it is. If its log shows that the disk is damaged, remove the folder `data` and start again"
+                "etcd has ended ({status}), and its disk is left as it is. If its log shows that the \
+                 disk is damaged, remove the folder `data` and start again"
             )));
         }
         launcher.settings.check_machine().map_err(|error| error.at("etcd cannot run"))?;
@@ -106,7 +118,7 @@ pub async fn run(mut settings: Settings) -> Result<()> {
     }
 }
 
-/// A client of any of `members` that is part of a quorum.
+/// Returns a client of any one of `members` that is part of a quorum.
 pub(crate) async fn find_quorum(members: &[Address], tls: Option<&EtcdTls>) -> Option<Client> {
     let read = async |member| {
         let mut client = connect_to_member(member, tls).await?;
@@ -139,7 +151,9 @@ impl Launcher {
             ))
         })?;
         if members.iter().any(|member| member.port.checked_add(PORTS - 1).is_none()) {
-            return Err(Error::bad_input("a member also uses the two ports after its own"));
+            return Err(Error::bad_input(
+                "a member also uses the next two ports, so its port must be 65533 or less",
+            ));
         }
         let etcd_tls = credentials.as_ref().map(|c| EtcdTls::of(c, Role::Etcd)).transpose()?;
         let network = TcpNetwork::new(etcd_tls.as_ref().map(|tls| &tls.identity), Link::new(None))?;
@@ -179,6 +193,7 @@ impl Launcher {
         Ok(())
     }
 
+    /// Returns every member's status, in the order of `Settings::members`.
     async fn probe_members(&self) -> Vec<Option<MemberStatus>> {
         let ask = async |member: &Address| {
             let address =
@@ -193,14 +208,15 @@ impl Launcher {
         statuses
     }
 
-    /// Waits until it is safe to start etcd, and starts it.
-    async fn start(&self, has_given_up: bool) -> Result<Child> {
+    /// Waits until it is safe to start etcd, and starts it. `must_rejoin` says that the last etcd
+    /// process could not use its disk.
+    async fn start(&self, must_rejoin: bool) -> Result<Child> {
         let began = Instant::now();
         let mut last_reason = "";
         loop {
             let statuses = self.probe_members().await;
             if let Some(client) = self.quorum_of_others(&statuses).await {
-                match timeout(CHANGE_TIME, self.rejoin(client, has_given_up)).await {
+                match timeout(CHANGE_TIME, self.rejoin(client, must_rejoin)).await {
                     Ok(Ok(cluster)) => return self.settings.spawn("existing", &cluster),
                     Ok(Err(error)) => tracing::warn!("cannot rejoin yet: {error}"),
                     Err(_) => tracing::warn!("cannot rejoin yet: the others do not answer"),
@@ -234,7 +250,8 @@ impl Launcher {
         self.settings.members.iter().map(|member| self.settings.peer_url(member)).collect()
     }
 
-    /// Looking for a quorum can take a second, so this looks only where there may be one.
+    /// Returns a client of the other members if they have a quorum. Finding that out can take a
+    /// second, so it is not tried if most members are known to be stopped.
     async fn quorum_of_others(&self, statuses: &[Option<MemberStatus>]) -> Option<Client> {
         let stopped = statuses.iter().flatten().filter(|member| !member.running).count();
         if 2 * stopped > statuses.len() {
@@ -243,19 +260,20 @@ impl Launcher {
         find_quorum(&self.others, self.etcd_tls.as_ref()).await
     }
 
-    /// Returns the peer URLs of the cluster that it has joined.
-    async fn rejoin(&self, mut client: Client, has_given_up: bool) -> Result<Vec<String>> {
+    /// Prepares to join the other members, which have a quorum. Returns the peer URLs of the
+    /// cluster.
+    async fn rejoin(&self, mut client: Client, must_rejoin: bool) -> Result<Vec<String>> {
         let is_sealed = self.store.inspect().is_some_and(|disk| disk.sealed);
-        if has_given_up || !is_sealed || self.find_myself(&mut client).await?.is_none() {
+        if must_rejoin || !is_sealed || self.find_myself(&mut client).await?.is_none() {
             return self.become_learner(client).await;
         }
         self.pass_barrier(client).await?;
         Ok(self.founders())
     }
 
-    /// Afterwards both others have all that was ever committed, and each refuses its vote to a
-    /// candidate that lacks any of it. So this member's vote, however old its log, elects nobody
-    /// who does.
+    /// Has the other members commit a write without this one. Afterwards both of them have all that
+    /// was ever committed, and each refuses its vote to a candidate that lacks any of it. So this
+    /// member's vote cannot elect such a candidate, however old its log is.
     async fn pass_barrier(&self, mut client: Client) -> Result<()> {
         let name = self.settings.advertise.to_string();
         client.put(BARRIER_KEY, name, None).await.map_err(Error::unavailable)?;
@@ -263,6 +281,7 @@ impl Launcher {
         Ok(())
     }
 
+    /// Replaces this member by a learner with an empty disk. Returns the peer URLs of the cluster.
     async fn become_learner(&self, mut client: Client) -> Result<Vec<String>> {
         if let Some(former) = self.find_myself(&mut client).await? {
             client.member_remove(former.id()).await.map_err(Error::unavailable)?;
@@ -281,7 +300,8 @@ impl Launcher {
         Ok(list.members().iter().find(|member| member.peer_urls().contains(&url)).cloned())
     }
 
-    /// Returns once this member votes. etcd refuses to promote a learner that is behind.
+    /// Promotes this member if it is a learner, and returns once it votes. It takes several
+    /// attempts, because etcd refuses to promote a learner that is behind.
     async fn get_promoted(&self) {
         let attempt = async || {
             let mut client = find_quorum(&self.others, self.etcd_tls.as_ref()).await?;

@@ -1,4 +1,4 @@
-//! The etcd process itself.
+//! Starts the etcd process, with its flags.
 
 use std::{
     env,
@@ -13,7 +13,7 @@ use tokio::process::{Child, Command};
 use super::{PEER_PORT_OFFSET, Settings, store::Store};
 use crate::{Address, usable_bytes};
 
-/// They can lose acknowledged writes in a crash.
+/// These releases of etcd can lose acknowledged writes in a crash.
 const UNSAFE_VERSIONS: [&str; 3] = ["3.5.0", "3.5.1", "3.5.2"];
 
 /// etcd allocates its write-ahead log in files of this size.
@@ -36,6 +36,7 @@ const FIXED_FLAGS: [&str; 11] = [
     "--log-level=warn",
 ];
 
+/// Fails if there is no `etcd` on the path, or if it is a release that can lose data.
 pub fn check_version() -> Result<()> {
     let output = std::process::Command::new("etcd").arg("--version").output().map_err(|error| {
         Error::from(error).at("cannot run `etcd` (on Debian: apt-get install etcd-server)")
@@ -58,7 +59,8 @@ impl Settings {
         self.url(Address { port: member.port + PEER_PORT_OFFSET, ..member.clone() })
     }
 
-    /// The reasons for etcd to end that say nothing against the member's log.
+    /// Fails if a port is taken or the disk is full. etcd would then end for a reason that has
+    /// nothing to do with its log, and starting it again would not help.
     pub(super) fn check_machine(&self) -> Result<()> {
         for port in [self.advertise.port, self.advertise.port + PEER_PORT_OFFSET] {
             let address = SocketAddr::new(self.listen, port);
@@ -70,7 +72,8 @@ impl Settings {
         Ok(())
     }
 
-    /// `cluster` has every member's peer URL. etcd heeds it, and `state`, only on an empty disk.
+    /// Starts etcd. `cluster` has every member's peer URL, and `state` is `new` or `existing`. etcd
+    /// uses both only if its disk is empty.
     pub(super) fn spawn(&self, state: &str, cluster: &[String]) -> Result<Child> {
         let store = Store(self.folder.clone());
         store.seal()?;

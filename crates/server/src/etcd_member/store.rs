@@ -1,4 +1,4 @@
-//! A member's folder.
+//! An etcd member's folder, and the *seal* by which a restored copy of it is recognised.
 
 use std::{
     fs::{self, DirBuilder},
@@ -15,7 +15,7 @@ use super::{bootstrap_probe::Disk, wal};
 pub struct Store(pub PathBuf);
 
 impl Store {
-    /// What etcd is given as its data directory.
+    /// Returns etcd's data directory.
     pub fn data(&self) -> PathBuf {
         self.0.join("data")
     }
@@ -24,14 +24,15 @@ impl Store {
         self.0.join("etcd.pid")
     }
 
+    /// Returns what the folder holds, or `None` if it has no log.
     pub fn inspect(&self) -> Option<Disk> {
         let position = wal::last_position(&self.data().join("member/wal"))?;
         let recorded = fs::read_to_string(self.0.join("seal")).ok();
         Some(Disk { sealed: recorded.is_some() && recorded == self.file_identity(), position })
     }
 
-    /// Records that this very folder is the one in use. A copy put back in its place, however
-    /// faithful, has another inode or birth time.
+    /// Records the identity of the data directory that is about to be used. A copy that is put back
+    /// in its place, however faithful, has another inode or birth time.
     pub fn seal(&self) -> Result<()> {
         let member = self.data().join("member");
         let made = DirBuilder::new().recursive(true).mode(0o700).create(&member);
@@ -46,8 +47,9 @@ impl Store {
         Some(format!("inode {} born {}\n", folder.ino(), born.unwrap_or_default().as_nanos()))
     }
 
-    /// Empties the data directory. Two that had a log in them are kept for an operator: the first,
-    /// which is never removed, and the latest. The latest may be only a learner's part of the log.
+    /// Empties the data directory. Two former directories that had a log are kept for an operator:
+    /// the first, which is never removed, and the latest, which may have only the part of the log
+    /// that a learner had received.
     pub fn set_aside(&self) -> Result<()> {
         let first = self.0.join("data.previous");
         let previous = if first.exists() { self.0.join("data.latest") } else { first };

@@ -1,5 +1,5 @@
-//! How far a member's Raft log goes. Only a running etcd with a quorum will say, so this reads the
-//! write-ahead log itself, whose format has been the same since etcd 2.3.
+//! Finds the last entry of a stopped member's Raft log. etcd reports it only while it runs with a
+//! quorum, so this reads the write-ahead log itself, whose format has not changed since etcd 2.3.
 
 use std::{
     fs::{self, File},
@@ -14,7 +14,7 @@ const ENTRY: i64 = 2;
 const SNAPSHOT: i64 = 5;
 const MAX_RECORD_BYTES: u64 = 64 << 20;
 
-/// Ordered as Raft orders logs in an election.
+/// The term and the index of a log entry. Positions compare as Raft compares logs in an election.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position {
     pub term: u64,
@@ -45,12 +45,12 @@ struct Snapshot {
     term: u64,
 }
 
-/// `None` if there is no log in the folder.
+/// Returns the end of the log in the folder `wal`, or `None` if there is no log.
 pub fn last_position(wal: &Path) -> Option<Position> {
     let mut segments: Vec<_> = fs::read_dir(wal).ok()?.flatten().map(|file| file.path()).collect();
     segments.retain(|path| path.extension().is_some_and(|extension| extension == "wal"));
     segments.sort();
-    // The newest may have no entry yet, or only the record of a snapshot taken some way back.
+    // The newest segment may have no entry yet, or only the record of an earlier snapshot.
     segments.iter().rev().take(2).filter_map(|segment| last_in(segment)).max()
 }
 
@@ -67,7 +67,8 @@ fn last_in(segment: &Path) -> Option<Position> {
     last
 }
 
-/// `None` at the zeros that fill the rest of a segment, or at a torn write.
+/// Reads one record. Returns `None` at the zeros that fill the rest of a segment, or at a torn
+/// write.
 fn next_record(file: &mut impl Read) -> Option<Record> {
     let mut header = [0; 8];
     file.read_exact(&mut header).ok()?;

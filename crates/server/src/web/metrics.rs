@@ -1,4 +1,5 @@
-//! The whole cluster in Prometheus's text format. A name that ends in `_total` is a counter.
+//! Describes the whole cluster in Prometheus's text format. A name that ends in `_total` is a
+//! counter, and any other is a gauge.
 
 use std::{collections::BTreeSet, fmt::Write};
 
@@ -7,49 +8,49 @@ use rotamax_wire::{ClusterView, EpochTime, JobState, JobView, NodeView};
 
 use super::Overview;
 
-/// A name, its help text, and how to read it, if it has a value yet.
+/// A metric's name, its help text, and a function that returns its value if it has one yet.
 type Metric<T> = (&'static str, &'static str, fn(&T) -> Option<f64>);
 
 #[rustfmt::skip]
 const CLUSTER: [Metric<ClusterView>; 7] = [
-    ("leader_term", "Rises at every election.", |c| Some(c.term as f64)),
-    ("copies_to_repair", "Objects with too few copies.", |c| Some(c.copies_to_repair as f64)),
-    ("objects_unavailable", "Objects with no copy.", |c| Some(c.objects_unavailable as f64)),
-    ("record_replicas", "Machines with a replica of etcd's records.", |c| Some(c.record_replicas as f64)),
-    ("leader_rejections_total", "Fenced-off results refused.", |c| Some(c.rejections as f64)),
-    ("leader_transactions_total", "Transactions made in etcd.", |c| Some(c.transactions as f64)),
-    ("leader_reports_total", "Reports received from nodes.", |c| Some(c.reports as f64)),
+    ("leader_term", "The leader's term, which rises at every election.", |c| Some(c.term as f64)),
+    ("copies_to_repair", "The objects that have too few copies.", |c| Some(c.copies_to_repair as f64)),
+    ("objects_unavailable", "The objects that have no copy on a node that is up.", |c| Some(c.objects_unavailable as f64)),
+    ("record_replicas", "The machines that have a replica of etcd's records.", |c| Some(c.record_replicas as f64)),
+    ("leader_rejections_total", "The results that the leader refused because their tasks were fenced off.", |c| Some(c.rejections as f64)),
+    ("leader_transactions_total", "The transactions that the leader has made in etcd.", |c| Some(c.transactions as f64)),
+    ("leader_reports_total", "The reports that the leader has received from nodes.", |c| Some(c.reports as f64)),
 ];
 
 #[rustfmt::skip]
 const NODE: [Metric<NodeView>; 11] = [
-    ("node_up", "1 while the leader hears the node.", |n| Some(n.up.into())),
-    ("node_straggler", "1 while it is much slower than the rest.", |n| Some(n.straggler.into())),
-    ("node_memory_bytes", "Resident memory.", |n| Some(n.metrics.memory_bytes as f64)),
-    ("node_peak_memory_bytes", "Its peak.", |n| Some(n.metrics.peak_memory_bytes as f64)),
+    ("node_up", "1 while the leader counts the node as up.", |n| Some(n.up.into())),
+    ("node_straggler", "1 while the node is much slower than the others.", |n| Some(n.straggler.into())),
+    ("node_memory_bytes", "The node's resident memory.", |n| Some(n.metrics.memory_bytes as f64)),
+    ("node_peak_memory_bytes", "The most resident memory that the node has had.", |n| Some(n.metrics.peak_memory_bytes as f64)),
     ("node_memory_budget_bytes", "The node's --memory.", |n| Some(n.spec.memory_bytes as f64)),
-    ("node_stored_bytes", "Copies on the node's disk.", |n| Some(n.stored_bytes as f64)),
+    ("node_stored_bytes", "The size of the copies on the node's disk.", |n| Some(n.stored_bytes as f64)),
     ("node_disk_budget_bytes", "The node's --disk.", |n| Some(n.spec.disk_bytes as f64)),
-    ("node_sent_bytes_total", "Sent to nodes and clients.", |n| Some(n.metrics.sent_bytes as f64)),
-    ("node_arithmetic_seconds_total", "Thread time in tiles.", |n| Some(n.metrics.arithmetic.seconds)),
-    ("node_rejections_total", "Fenced-off messages refused.", |n| Some(n.metrics.rejections as f64)),
-    ("node_damaged_copies_total", "Bad checksums found.", |n| Some(n.metrics.damaged_copies as f64)),
+    ("node_sent_bytes_total", "The bytes that the node has sent to nodes and clients.", |n| Some(n.metrics.sent_bytes as f64)),
+    ("node_arithmetic_seconds_total", "The time that the node's threads have spent on tiles.", |n| Some(n.metrics.arithmetic.seconds)),
+    ("node_rejections_total", "The messages that the node refused because their senders were fenced off.", |n| Some(n.metrics.rejections as f64)),
+    ("node_damaged_copies_total", "The copies on the node that were found to have a wrong checksum.", |n| Some(n.metrics.damaged_copies as f64)),
 ];
 
 #[rustfmt::skip]
 const JOB: [Metric<JobView>; 12] = [
     ("job_committed_epoch", "The last epoch that is saved.", |j| Some(j.committed_epoch.into())),
-    ("job_planned_epochs", "The epochs that it will run.", |j| Some(j.planned_epochs.into())),
-    ("job_waiting", "1 while it cannot go on.", |j| Some(j.waiting_for.is_some().into())),
-    ("job_stalled", "1 while its state is stalled.", |j| Some((j.state == JobState::Stalled).into())),
-    ("job_slices", "The slices that its data is cut into.", |j| Some(j.slices.len() as f64)),
-    ("job_slice_replicas", "The nodes that hold its slices.", |j| Some(BTreeSet::from_iter(j.slices.iter().flat_map(|it| &it.replicas)).len() as f64)),
+    ("job_planned_epochs", "The epochs that the job will run.", |j| Some(j.planned_epochs.into())),
+    ("job_waiting", "1 while the job is waiting for something.", |j| Some(j.waiting_for.is_some().into())),
+    ("job_stalled", "1 while the job's state is stalled.", |j| Some((j.state == JobState::Stalled).into())),
+    ("job_slices", "The slices that the job's data is cut into.", |j| Some(j.slices.len() as f64)),
+    ("job_slice_replicas", "The nodes that hold the job's slices.", |j| Some(BTreeSet::from_iter(j.slices.iter().flat_map(|it| &it.replicas)).len() as f64)),
     ("job_running_loss", "The mean loss during the last epoch, while its weights changed.", |j| Some(j.epochs.last()?.loss)),
     ("job_epoch_seconds", "The last epoch's wall time.", |j| Some(j.epochs.last()?.seconds)),
-    ("job_epoch_arithmetic_seconds", "Of that, in tiles.", |j| Some(time(j)?.arithmetic_seconds)),
-    ("job_epoch_waiting_seconds", "Of that, awaiting blocks.", |j| Some(time(j)?.waiting_seconds)),
-    ("job_epoch_tail_seconds", "Of that, after the last lap began.", |j| Some(time(j)?.tail_seconds)),
-    ("job_epoch_commit_seconds", "Of that, committing.", |j| Some(time(j)?.commit_seconds)),
+    ("job_epoch_arithmetic_seconds", "The part of the last epoch that was spent on tiles.", |j| Some(time(j)?.arithmetic_seconds)),
+    ("job_epoch_waiting_seconds", "The part of the last epoch that was spent waiting for class blocks.", |j| Some(time(j)?.waiting_seconds)),
+    ("job_epoch_tail_seconds", "The part of the last epoch that came after its last lap began.", |j| Some(time(j)?.tail_seconds)),
+    ("job_epoch_commit_seconds", "The part of the last epoch that was spent committing it.", |j| Some(time(j)?.commit_seconds)),
 ];
 
 const STATES: [(JobState, &str); 7] = [
@@ -66,7 +67,8 @@ fn time(job: &JobView) -> Option<EpochTime> {
     Some(job.epochs.last()?.time)
 }
 
-/// Without an overview there are still two metrics, to alert on.
+/// Writes all the metrics. If the leader gave no overview, two metrics remain, on which an operator
+/// can set alerts.
 pub fn render(overview: Result<&Overview, &Error>) -> String {
     let mut text = String::new();
     let is_stopped = overview.is_err_and(|error| error.kind == ErrorKind::NeedsRecovery);

@@ -1,4 +1,5 @@
-//! The read-only web page and the Prometheus metrics. Any node can serve them: it asks the leader.
+//! Serves the read-only web page and the Prometheus metrics. Any node can serve them, because it
+//! asks the leader for what they show.
 
 mod metrics;
 
@@ -29,7 +30,8 @@ use crate::Address;
 /// However many people watch, the leader is asked at most this often.
 const FRESH_FOR: Duration = Duration::from_secs(1);
 const ASK_TIME: Duration = Duration::from_secs(3);
-/// A connection carries one request, so these three bound what the page can cost a node.
+/// A connection carries one request, so this limit and the next two bound what the page can cost a
+/// node.
 const MAX_CONNECTIONS: usize = 32;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const CONNECTION_TIME: Duration = Duration::from_secs(10);
@@ -40,17 +42,21 @@ struct Overview {
     jobs: Vec<JobView>,
 }
 
+/// The page's listening socket. It is bound before the node starts, so that a bad address is found
+/// early.
 pub struct Port {
     listener: Listener,
     is_loopback: bool,
 }
 
-/// On loopback the page needs no certificate, so that a browser can simply open it.
+/// Listens on `address`. On loopback the page needs no certificate, so that a browser can simply
+/// open it.
 pub fn bind(address: SocketAddr, tls: Option<ServerTls>, link: Arc<Link>) -> Result<Port> {
     let is_loopback = address.ip().is_loopback();
     Ok(Port { listener: Listener::bind(address, tls.filter(|_| !is_loopback), link)?, is_loopback })
 }
 
+/// Serves the page for ever.
 pub async fn serve(Port { listener, is_loopback }: Port, node: Arc<Node>) -> Infallible {
     let places = Semaphore::new(MAX_CONNECTIONS);
     let site = Arc::new(Site { node, is_loopback, places, latest: Mutex::new(None) });
@@ -80,14 +86,15 @@ impl Site {
     }
 
     async fn response(&self, request: Request<Incoming>, caller: &Caller) -> Page {
-        // A node that has never met a leader has nothing to show but that it cannot reach one.
+        // A node that has never met a leader does not know the users. It admits anyone, since it
+        // can show only that it cannot reach a leader.
         if let Err(error) = self.node.admit(caller)
             && self.node.knows_users()
         {
             return refusal(StatusCode::FORBIDDEN, error.message);
         }
         if self.is_loopback && !names_loopback(&request) {
-            return refusal(StatusCode::FORBIDDEN, "call this page localhost or 127.0.0.1");
+            return refusal(StatusCode::FORBIDDEN, "open this page as localhost or 127.0.0.1");
         }
         if ![Method::GET, Method::HEAD].contains(request.method()) {
             return refusal(StatusCode::METHOD_NOT_ALLOWED, "this page is read-only");
@@ -113,9 +120,8 @@ impl Site {
         if let Some((_, overview)) = latest.as_ref().filter(|(at, _)| at.elapsed() < FRESH_FOR) {
             return overview.clone();
         }
-        let failure_timeout = || Err(Error::unavailable("no leader answers"));
-        let overview =
-            timeout(ASK_TIME, self.ask_leader()).await.unwrap_or_else(|_| failure_timeout());
+        let timed_out = |_| Err(Error::unavailable("no leader answers"));
+        let overview = timeout(ASK_TIME, self.ask_leader()).await.unwrap_or_else(timed_out);
         latest.insert((Instant::now(), overview)).1.clone()
     }
 
@@ -125,7 +131,8 @@ impl Site {
     }
 }
 
-/// Otherwise any web site could point its own name at 127.0.0.1 and read the page.
+/// Returns whether the request's `Host` header is a loopback address. Without this check, any web
+/// site could point its own name at 127.0.0.1 and read the page.
 fn names_loopback(request: &Request<Incoming>) -> bool {
     let host = request.headers().get(header::HOST).and_then(|host| host.to_str().ok());
     let is_loopback = |text: &str| text.parse::<Address>().is_ok_and(|at| at.is_loopback());

@@ -45,7 +45,7 @@ function time(seconds, format) {
   return html("time", { datetime: date.toISOString(), title: date.toString() }, text);
 }
 
-/** From submission to the end, or to now. */
+/** The time from a job's submission to its end, or to now if it has not ended. */
 function duration({ submitted_at, ended_at }) {
   if (submitted_at === null) return "";
   const seconds = Math.max(0, Math.floor((ended_at ?? Date.now() / 1000) - submitted_at));
@@ -53,7 +53,7 @@ function duration({ submitted_at, ended_at }) {
   return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
 }
 
-/** Each part is a class and its share of the whole. */
+/** Draws a bar. Each part is a CSS class and its share of the bar's width. */
 function bar(...parts) {
   const pieces = parts.map(([kind, share]) => {
     const piece = span(kind, "");
@@ -121,7 +121,7 @@ function jobRow(job, selected) {
 }
 
 function jobTable(jobs, selected) {
-  if (!overview.jobs.length) return span("quiet", "None yet. Start one with: rotamax submit DATA");
+  if (!overview.jobs.length) return span("quiet", "There are no jobs yet. Start one with: rotamax submit DATA");
   if (!jobs.length) return span("quiet", "No job matches these filters.");
   const titles = ["Job", "User", "State", "Submitted", "Took", "Epochs", "Loss", "Top-1", "Fingerprint", "Note"];
   const head = html("tr", {}, titles.map((title) => html("th", {}, title)));
@@ -137,7 +137,7 @@ function filterOptions(field) {
   return [...values].sort().map(option);
 }
 
-/** Running jobs, then the queue from its oldest, then the rest from the newest. */
+/** Puts running jobs first, then queued jobs from the oldest, and then the rest from the newest. */
 function inOrder(jobs) {
   const active = ORDER.flatMap((state) => jobs.filter((job) => job.state === state));
   return [...active, ...jobs.filter((job) => !ORDER.includes(job.state)).sort((a, b) => b.job - a.job)];
@@ -174,15 +174,15 @@ function epochTime({ epochs }) {
   const { time, seconds } = epochs.at(-1);
   const parts = [
     ["training", "Arithmetic", time.arithmetic_seconds],
-    ["warning", "Waiting for blocks", time.waiting_seconds],
-    ["quiet", "The epoch's tail", time.tail_seconds],
+    ["warning", "Waiting for class blocks", time.waiting_seconds],
+    ["quiet", "After the last lap began", time.tail_seconds],
     ["done", "Commit", time.commit_seconds],
   ];
   return [
     bar(...parts.map(([kind, , part]) => [kind, part / seconds])),
     ...parts.map(([kind, title, part]) => row(html("span", {}, span(kind, "■ "), title), `${part.toFixed(2)} s`)),
-    row(html("b", {}, "In all"), html("b", {}, `${seconds.toFixed(2)} s`)),
-    row(span("quiet", "Over the busiest link"), span("quiet", size(time.bytes_per_link))),
+    row(html("b", {}, "Total"), html("b", {}, `${seconds.toFixed(2)} s`)),
+    row(span("quiet", "Sent over the busiest link"), span("quiet", size(time.bytes_per_link))),
   ];
 }
 
@@ -196,7 +196,7 @@ function slices(job, nodes) {
     return html("span", { class: `member ${kind}` }, kind ? `${name} · ${kind}` : name);
   };
   return [
-    span("quiet", `${job.laps_in_flight} laps in flight`),
+    span("quiet", `${job.laps_in_flight} laps are under way`),
     ...job.slices.map(({ example_blocks: { start, end }, replicas }) =>
       html("div", { class: "slice" }, row(span("quiet", `Example blocks ${start} to ${end - 1}`)), replicas.map(replica)),
     ),
@@ -261,7 +261,7 @@ function draw() {
   const jobs = inOrder(overview.jobs.filter(passes));
   const selected = jobs.find((job) => `#${job.job}` === location.hash) ?? jobs[0];
   nodes.sort((a, b) => a.spec.peer.name.localeCompare(b.spec.peer.name, "en", { numeric: true }));
-  show("leader", [`led by ${leader} in term ${term}`]);
+  show("leader", [`The leader is ${leader}, in term ${term}.`]);
   show("summary", summary(overview));
   for (const field of FILTERS) show(field, filterOptions(field));
   show("shown", [jobs.length < overview.jobs.length ? `${jobs.length} of ${overview.jobs.length}` : ""]);

@@ -1,3 +1,5 @@
+//! `rotamax cluster` and its subcommands.
+
 mod recover;
 mod status;
 mod up;
@@ -37,15 +39,16 @@ enum Action {
     /// End every process of a cluster on this machine. Its jobs and models stay in the folder
     Down,
     Recover(recover::Args),
-    /// Say that a node which is down will not come back, so that no job waits for it
+    /// Declare that a node which is down will not come back, so that no job waits for it
     Forget {
+        /// The node's name
         node: String,
     },
 }
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
     let path = args.dir.as_ref().or(global.cluster.as_ref()).ok_or_else(|| {
-        Error::bad_input("which cluster? Give --dir or --cluster, or set ROTAMAX_CLUSTER")
+        Error::bad_input("no cluster is named; give --dir or --cluster, or set ROTAMAX_CLUSTER")
     })?;
     match args.action {
         Action::Up(args) => up::run(args, path, global),
@@ -61,7 +64,8 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
 }
 
 fn down(path: &Path, global: &Global) -> Result<()> {
-    let not_local = || Error::bad_input("not a folder made by `cluster up`").at(path.display());
+    let not_local =
+        || Error::bad_input("this is not a folder made by `cluster up`").at(path.display());
     let ended = block_on(LocalCluster::open(path)?.ok_or_else(not_local)?.down())?;
     global.report(&json!({ "ended": ended }), |_| format!("{ended} processes ended"))
 }

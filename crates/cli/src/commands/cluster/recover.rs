@@ -12,9 +12,9 @@ use rotamax_transport::{ConnectionFile, Credentials, Link, Role, TcpNetwork, Tok
 use rotamax_wire::{RecoverOptions, Recovery};
 
 use super::block_on;
-use crate::Global;
+use crate::{Global, output};
 
-/// Make etcd's records again from the nodes' disks, after etcd was emptied or restored
+/// Restore etcd's records from the nodes' disks, after etcd was emptied or rolled back
 #[derive(clap::Args)]
 #[command(after_help = "Start etcd and every node first. See docs/recovery.md.")]
 pub struct Args {
@@ -44,7 +44,7 @@ pub fn run(args: Args, path: &Path, global: &Global) -> Result<()> {
         let network = TcpNetwork::new(identity.as_ref(), Link::new(None))?;
         Client::new(&file.nodes, Arc::new(network), TokioRuntime::current()).recover(options).await
     })?;
-    recovery.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+    output::warn(recovery.warnings.iter());
     global.report(&recovery, text)
 }
 

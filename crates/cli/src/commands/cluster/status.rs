@@ -1,5 +1,5 @@
-//! The leader's view of the cluster. For a cluster on this machine, what the system says about each
-//! process is laid over it, which is fresher and needs no leader.
+//! `rotamax cluster status`, which shows the leader's view of the cluster. For a cluster on this
+//! machine it adds what the system says about each process, which is fresher and needs no leader.
 
 use std::{fmt::Write, path::Path, time::Duration};
 
@@ -15,20 +15,20 @@ use tokio::time::timeout;
 use super::block_on;
 use crate::Global;
 
-/// Long enough for one election.
+/// How long to wait for the leader. It is long enough for one election.
 const ASK_TIME: Duration = Duration::from_secs(6);
 
 #[derive(Default, Serialize)]
 struct Status {
     leader: Option<String>,
-    /// Why there is no word from a leader.
+    /// Why no leader answered, if none did.
     trouble: Option<String>,
     term: Option<u64>,
     copies_to_repair: Option<u64>,
     objects_unavailable: Option<u64>,
     /// The machines that hold an up-to-date replica of etcd's records.
     record_replicas: Option<u64>,
-    /// By this leader. Each node counts its own.
+    /// The results that this leader has refused as fenced off. Each node counts its own refusals.
     rejections: Option<u64>,
     transactions: Option<u64>,
     reports: Option<u64>,
@@ -39,7 +39,8 @@ struct Status {
 #[derive(Default, Serialize)]
 struct Node {
     name: String,
-    /// `up`, `down`, or `unreachable` for a process that runs but is not heard by a leader.
+    /// `up`, `down`, or `unreachable` for a process that is running but has no session with a
+    /// leader.
     state: &'static str,
     pid: Option<u32>,
     address: String,
@@ -56,7 +57,8 @@ struct Node {
     stored_bytes: u64,
     disk_budget_bytes: u64,
     sent_bytes: u64,
-    /// The weights that its tiles have read, and the thread-seconds that took: its throughput.
+    /// The work that its tiles have done, and the thread-seconds that it took. Their ratio is the
+    /// node's throughput.
     rows_scored: f64,
     arithmetic_seconds: f64,
     rejections: u64,
@@ -83,8 +85,8 @@ pub fn run(path: &Path, global: &Global) -> Result<()> {
 
 async fn ask(file: &ConnectionFile) -> Result<ClusterView> {
     let client = Client::new(&file.nodes, file.network()?, TokioRuntime::current());
-    let failure_timeout = |_| Error::unavailable(format!("no leader answered within {ASK_TIME:?}"));
-    timeout(ASK_TIME, client.cluster()).await.map_err(failure_timeout)?
+    let timed_out = |_| Error::unavailable(format!("no leader answered within {ASK_TIME:?}"));
+    timeout(ASK_TIME, client.cluster()).await.map_err(timed_out)?
 }
 
 async fn of_local(cluster: &LocalCluster, file: &ConnectionFile) -> Result<Status> {
@@ -95,8 +97,8 @@ async fn of_local(cluster: &LocalCluster, file: &ConnectionFile) -> Result<Statu
         }
     };
     let (view, etcd) = tokio::join!(view, members(cluster));
-    let unled = |error: Error| Status { trouble: Some(error.message), ..Status::default() };
-    let mut status = Status { etcd: etcd?, ..view.map_or_else(unled, Status::from) };
+    let leaderless = |error: Error| Status { trouble: Some(error.message), ..Status::default() };
+    let mut status = Status { etcd: etcd?, ..view.map_or_else(leaderless, Status::from) };
     for (local, daemon) in cluster.settings.nodes.iter().zip(cluster.nodes()) {
         let known = status.nodes.iter().position(|node| node.name == local.name);
         let address = Address::loopback(local.port).to_string();
@@ -123,6 +125,7 @@ async fn members(cluster: &LocalCluster) -> Result<Vec<Member>> {
 }
 
 impl Node {
+    /// Corrects the leader's view of a local node by what the system says about its process.
     fn observe(&mut self, pid: Option<u32>) {
         self.state = match pid {
             None => "down",

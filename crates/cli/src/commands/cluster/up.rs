@@ -1,3 +1,5 @@
+//! `rotamax cluster up`.
+
 use std::{iter, path::Path, time::Duration};
 
 use clap::Parser;
@@ -11,22 +13,23 @@ use tokio::time::timeout;
 use super::block_on;
 use crate::{Cli, Global, commands::Command};
 
-/// Short, because `up` looks after the processes only between requests.
+/// How long to wait for the leader. It is short, because `up` restarts processes only between
+/// requests.
 const ASK_TIME: Duration = Duration::from_secs(3);
 
 /// Start three etcd members and some nodes on this machine, or restart those that are down
 #[derive(clap::Args)]
 #[command(
-    after_help = "The folder remembers the options. A change reaches a node at its next start."
+    after_help = "The folder remembers the options. A change takes effect when a node next starts."
 )]
 pub struct Args {
-    /// How many nodes. A larger number than before adds some
+    /// The number of nodes. A larger number than before adds nodes
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=4096))]
     nodes: Option<u16>,
-    /// Each node's memory, such as 256MiB. The system is told to enforce it
+    /// Each node's memory budget, such as 256MiB. The operating system enforces it
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
-    /// Each node's disk [default: an equal share of 90% of the free space]
+    /// Each node's disk budget [default: an equal share of 90% of the free space]
     #[arg(long, value_name = "SIZE")]
     disk: Option<ByteSize>,
     /// Each node's threads for arithmetic [default: 1]
@@ -35,12 +38,12 @@ pub struct Args {
     /// Cap each node's traffic in each direction, such as 625Mbit
     #[arg(long, value_name = "RATE")]
     link_rate: Option<BitRate>,
-    /// A folder or s3:// prefix that nodes may read for any user. May be repeated [default: none,
-    /// but admins may have them read all that you can]
+    /// A folder or s3:// prefix that nodes may read for any user. It may be repeated [default: only
+    /// admins may name paths, and they may name any that you can read]
     #[arg(long, value_name = "PATH")]
     data_root: Vec<String>,
-    /// Any option of `rotamax node`, for all nodes or one: failure-timeout=5s,
-    /// node-3:link-rate=200Mbit. An empty value takes it back. May be repeated
+    /// Give an option of `rotamax node` to all nodes (failure-timeout=5s) or to one
+    /// (node-3:link-rate=200Mbit). An empty value removes the option. It may be repeated
     #[arg(long, value_name = "[NODE:]OPTION=VALUE")]
     set: Vec<String>,
 }
@@ -54,14 +57,15 @@ pub fn run(args: Args, folder: &Path, global: &Global) -> Result<()> {
     cluster.grow(args.nodes.unwrap_or(0).into())?;
     args.apply(&mut cluster)?;
     check_nodes(&cluster)?;
-    // With the nodes' key, so that it works even if the first admin has been revoked.
+    // The nodes' key is used, so that this works even if the first admin has been revoked.
     let nodes = cluster.save()?.nodes;
     let file = ConnectionFile { nodes, tls: Some(cluster.credentials().identity(Role::Node)?) };
     block_on(async {
         let client = Client::new(&file.nodes, file.network()?, TokioRuntime::current());
         let joined = async || match timeout(ASK_TIME, client.cluster()).await {
             Ok(Ok(view)) => Ok(view.nodes.iter().filter(|n| n.up).map(|it| it.spec.pid).collect()),
-            // Only an operator can mend these. The processes are left running for that.
+            // Only an operator can repair these failures, and needs the processes to be running for
+            // that.
             Ok(Err(error))
                 if matches!(error.kind, ErrorKind::NeedsRecovery | ErrorKind::BadInput) =>
             {
@@ -104,6 +108,7 @@ fn absolute(root: String) -> Result<String> {
     Ok(folder.to_string_lossy().into_owned())
 }
 
+/// Applies one `--set` option.
 fn set(settings: &mut Settings, setting: &str) -> Result<()> {
     let bad = |why: &str| Error::bad_input(why).at(format!("--set {setting}"));
     let (key, value) = setting.split_once('=').ok_or_else(|| bad("write [NODE:]OPTION=VALUE"))?;
@@ -127,7 +132,8 @@ fn set(settings: &mut Settings, setting: &str) -> Result<()> {
     Ok(())
 }
 
-/// A bad option is found before it is remembered, and before anything is started.
+/// Parses every node's command line, so that a bad option is found before it is saved and before
+/// anything is started.
 fn check_nodes(cluster: &LocalCluster) -> Result<()> {
     for node in cluster.nodes() {
         match Cli::try_parse_from(iter::once("rotamax".into()).chain(node.arguments)) {

@@ -1,4 +1,4 @@
-//! Answers as a table, in CSV or Parquet.
+//! Writes answers as a table, in CSV or Parquet.
 //!
 //! The columns are the id, `label` and `probability`, and then `label_2`, `probability_2` and so
 //! on. A value that is absent is empty in CSV, and null in Parquet.
@@ -24,7 +24,8 @@ use super::Sink;
 /// A row group is held in memory until it has this many labels.
 const LABELS_PER_GROUP: usize = 128 << 10;
 
-/// Writes `top` labels for each row to `file`, in the format that the name `path` asks for.
+/// Returns a sink that writes `top` labels for each row to `file`, in the format that the extension
+/// of `path` names.
 pub(super) fn sink<'a: 'f, 'f>(
     path: &Path,
     file: &'f File,
@@ -52,7 +53,7 @@ pub(super) fn sink<'a: 'f, 'f>(
 /// The names of the columns.
 struct Columns {
     id: Option<String>,
-    /// Those of a label and of its probability.
+    /// For each rank, the names of the columns for the label and for its probability.
     by_rank: Vec<[String; 2]>,
 }
 
@@ -96,7 +97,7 @@ impl<'a> Sink<'a> for Csv<'_> {
 struct Parquet<'a, 'f> {
     file: &'f File,
     columns: Columns,
-    /// It is made with the first row group, whose ids say whether that column holds integers.
+    /// The writer is made with the first row group, whose ids decide the type of the id column.
     writer: Option<(SerializedFileWriter<&'f File>, IdType)>,
     /// The rows of the next group. `best` has a place for each rank of each row.
     ids: Vec<RowId>,
@@ -111,14 +112,14 @@ enum IdType {
 }
 
 impl IdType {
-    /// The first type that holds all of these.
+    /// Returns the first type that can hold all of `ids`.
     fn of(ids: &[RowId]) -> Self {
         let has_integers = ids.iter().any(|id| matches!(id, RowId::Integer(_)));
         let holds_all = |kind: &Self| has_integers && ids.iter().all(|id| kind.bits_of(id).is_ok());
         [Self::Signed, Self::Unsigned].into_iter().find(holds_all).unwrap_or(Self::Text)
     }
 
-    /// An id as Parquet stores it in a column of integers.
+    /// Returns an id as Parquet stores it in a column of integers.
     fn bits_of(self, id: &RowId) -> Result<Option<i64>> {
         let bits = match (id, self) {
             (RowId::Missing, _) => return Ok(None),
@@ -235,7 +236,7 @@ fn parquet_failure(error: ParquetError) -> Error {
     }
 }
 
-/// As [`parquet_failure`].
+/// Keeps the kind of the disk's error, as [`parquet_failure`] does.
 fn csv_failure(error: csv::Error) -> Error {
     match error.into_kind() {
         csv::ErrorKind::Io(error) => error.into(),

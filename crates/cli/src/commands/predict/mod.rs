@@ -11,18 +11,23 @@ use rotamax_model::{Abstention, Batch, Batches, Prediction, Scorer, Taxonomy, pr
 use serde_json::json;
 
 use self::printer::{Printer, Style};
-use crate::{Global, arrivals::Arrivals, models::ScoreArgs, output};
+use crate::{
+    Global,
+    arrivals::{Arrivals, is_pipe},
+    models::ScoreArgs,
+    output,
+};
 
 /// Give each row's likeliest labels
 ///
-/// Prints one line for each row, in order: a label and its probability, then the next best, all
-/// separated by tabs. Ties go to the earlier class. Rows need no labels. Each line from a pipe is
-/// answered as it arrives.
+/// It prints one line for each row, in order: the best label and its probability, then the next
+/// best, all separated by tabs. Ties go to the earlier class. Rows need no labels. Each line from a
+/// pipe is answered as it arrives.
 #[derive(clap::Args)]
 pub struct Args {
     /// A model's folder, a compact file or, with a cluster, JOB or JOB@EPOCH
     model: String,
-    /// Files or folders, or - for stdin
+    /// Files or folders of rows to answer, or - for stdin
     #[arg(required = true)]
     data: Vec<PathBuf>,
     /// How many labels to give for each row [default: 5, or 1 with --out or --min-probability]
@@ -32,14 +37,16 @@ pub struct Args {
     /// end in .csv or .parquet
     #[arg(long, value_name = "FILE", conflicts_with = "explain")]
     out: Option<PathBuf>,
-    /// Copy this column of the data beside each answer, to join on
+    /// Copy this column of the data beside each answer, so that the answers can be joined to the
+    /// data
     #[arg(long, value_name = "NAME")]
     id_column: Option<String>,
-    /// Give no label to a row whose best one is less likely than this. `evaluate` says what to choose
+    /// Give no label to a row whose best label is less likely than this. `evaluate` suggests values
     #[arg(long, value_name = "P")]
     min_probability: Option<f64>,
-    /// Labels are paths in a taxonomy, with this between their parts, such as ' > '. A row that is
-    /// under --min-probability gets the deepest ancestor whose classes together reach it
+    /// Treat labels as paths in a taxonomy, with this text between their parts, such as ' > '. A
+    /// row that is under --min-probability then gets the deepest ancestor whose classes together
+    /// reach that probability
     #[arg(long, value_name = "TEXT", allow_hyphen_values = true, requires = "min_probability")]
     label_separator: Option<String>,
     /// Also give the words and columns that counted most for or against each label, on an indented
@@ -50,15 +57,16 @@ pub struct Args {
     scoring: ScoreArgs,
 }
 
-/// Where answers go.
+/// A destination for answers: stdout, a CSV file or a Parquet file.
 trait Sink<'a> {
     /// Takes the predictions for each row of a batch. A row that could not be read has none.
     fn write(&mut self, batch: &Batch, answers: &[Vec<Prediction<'a>>]) -> Result<()>;
-    /// Ends the output, after the last batch. `unseen` is about all the rows.
+    /// Ends the output after the last batch. `unseen` says how much of all the rows the model had
+    /// never seen.
     fn finish(self: Box<Self>, unseen: &[UnseenValues]) -> Result<()>;
 }
 
-/// How many rows got each kind of answer, and how much of them the model knew.
+/// How many rows got each kind of answer, and how many of their values the model knew.
 #[derive(Default)]
 struct Counts {
     rows: u64,
@@ -101,12 +109,10 @@ impl Args {
     }
 
     fn reads_pipe(&self) -> bool {
-        self.data
-            .iter()
-            .any(|path| path == "-" || (path.exists() && !path.is_file() && !path.is_dir()))
+        self.data.iter().any(is_pipe)
     }
 
-    /// Only a batch or two of rows are in memory at a time.
+    /// Answers every row, with only one or two batches in memory at a time.
     fn answer_rows<'a>(
         &self,
         model: &'a dyn Scorer,

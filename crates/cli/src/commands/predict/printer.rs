@@ -1,4 +1,4 @@
-//! Answers on stdout, as lines or as JSON.
+//! Prints answers on stdout, as lines or as JSON.
 
 use std::{borrow::Cow, io::Write};
 
@@ -14,13 +14,15 @@ use crate::output;
 
 /// How many features `--explain` gives for a label.
 const EXPLAINED_FEATURES: usize = 8;
-/// Text and explanations are much larger than rows, so they are made for this many labels at a time.
+/// Explanations and printed text are much larger than rows, so they are made for only this many
+/// labels at a time.
 const EXPLAINED_AT_ONCE: usize = 1024;
 const PRINTED_AT_ONCE: usize = 16 << 10;
 
 /// The form of the output.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Style {
+    /// One line for each row, with tabs between the fields.
     Lines,
     /// One object, written a row at a time because the rows may not fit in memory.
     Json,
@@ -50,12 +52,13 @@ struct Printed<'a> {
 }
 
 impl<'a> Printer<'a> {
-    /// It prints nothing until the first batch, so a command that fails early leaves no output.
+    /// Makes a printer. It prints nothing until the first batch, so a command that fails early
+    /// leaves no output.
     pub fn new(model: &'a dyn Scorer, style: Style, has_ids: bool, explain: bool) -> Self {
         Self { model, style, has_ids, explain, rows: 0 }
     }
 
-    /// What comes before the first row, unless that has been printed.
+    /// Returns the text that comes before the first row, or nothing if that has been printed.
     fn opening(&self) -> String {
         let (fingerprint, epoch) =
             (self.model.provenance().fingerprint, self.model.provenance().epoch);
@@ -67,7 +70,7 @@ impl<'a> Printer<'a> {
         }
     }
 
-    /// For each row, one explanation for each of its classes. There are none without `--explain`.
+    /// Returns for each row an explanation of each of its classes, or nothing without `--explain`.
     fn explanations(
         &self,
         queries: &[Query],

@@ -1,5 +1,5 @@
-//! A sweep on a cluster. For each choice of features, the first trial's job reads the data, and the
-//! others train on its copy.
+//! Runs a sweep on a cluster. For each choice of features, the first trial's job reads the data,
+//! and the other trials train on its copy.
 
 use std::{collections::BTreeSet, num::NonZero};
 
@@ -33,10 +33,11 @@ const MOST_NAME_CHARS: usize = 40;
 #[derive(clap::Args)]
 #[command(next_help_heading = "On a cluster")]
 pub struct ClusterArgs {
-    /// Every node can read DATA itself, under its data roots
+    /// Have the nodes read DATA themselves. Every node must have all of it under its data roots
     #[arg(long)]
     shared: bool,
-    /// The jobs are called NAME/SETTINGS, and the last one, if there is one, NAME [default: tune]
+    /// A name for the jobs. Trials are called NAME/SETTINGS, and a final job on all the rows is
+    /// called NAME [default: tune]
     #[arg(long)]
     name: Option<String>,
     /// Keep the jobs of all trials, and not only the one that has the best model
@@ -45,7 +46,7 @@ pub struct ClusterArgs {
 }
 
 impl ClusterArgs {
-    /// One of these flags that was given, if any was.
+    /// Returns one of these flags that was given, if any was.
     pub fn given_flag(&self) -> Option<&'static str> {
         let flags = [
             ("--shared", self.shared),
@@ -58,13 +59,15 @@ impl ClusterArgs {
 
 pub fn run(sweep: &Sweep, args: &ClusterArgs, global: &Global) -> Result<Report> {
     if args.name.as_ref().is_some_and(|name| name.chars().count() > MOST_NAME_CHARS) {
-        return Err(Error::bad_input(format!("--name may have {MOST_NAME_CHARS} characters")));
+        return Err(Error::bad_input(format!(
+            "--name may have at most {MOST_NAME_CHARS} characters"
+        )));
     }
     let cluster = global.connect()?;
     let parent = sweep.warm_start.as_ref().map(|name| pinned_model(&cluster, name)).transpose()?;
     let mut jobs = Jobs { cluster, sweep, args, parent, disposable: BTreeSet::new() };
     let report = jobs.run(global);
-    // After a failure this is only tidying up, and the failure is what the user needs to see.
+    // If the sweep failed, that is the error to show, and not a failure to delete its jobs.
     let tidied = jobs.disposable.clone().into_iter().try_for_each(|job| jobs.discard(job));
     report.and_then(|report| tidied.map(|()| report))
 }

@@ -1,4 +1,4 @@
-//! The settings to try.
+//! Works out the settings that a sweep tries.
 
 use std::str::FromStr;
 
@@ -67,22 +67,22 @@ impl Trial {
         changed().map_err(|error| error.at("--try"))
     }
 
-    /// The whole configuration of its job.
+    /// Returns the whole configuration of the trial's job.
     pub fn config(&self) -> &Config {
         &self.config
     }
 
-    /// The options that it reads the data with.
+    /// Returns the options with which the trial reads the data.
     pub fn read(&self) -> &ReadOptions {
         &self.read
     }
 
-    /// The options that it sets, by their keys in a job file.
+    /// Returns the options that the trial sets, by their keys in a job file.
     pub fn settings(&self) -> &Map<String, Value> {
         &self.settings
     }
 
-    /// The settings in a few words, such as `C=30 epochs=5`.
+    /// Describes the settings in a few words, such as `C=30 epochs=5`.
     pub fn describe(&self) -> String {
         let show = |(key, value): (&String, &Value)| match value {
             Value::Null => format!("{key}=default"),
@@ -103,7 +103,7 @@ pub enum Grid {
 }
 
 impl Grid {
-    /// All the trials of a sweep, as one grid for each choice of features.
+    /// Returns all the trials of a sweep, as one grid for each choice of features.
     ///
     /// `base` has the options from the job file and the flags, and `in_file` those from the job
     /// file alone. Like any flag, `--try` overrides the file, but it may not contradict a flag.
@@ -126,7 +126,9 @@ impl Grid {
                 return Err(Error::bad_input(format!("{key} is given twice")));
             }
             if combinations.len() * values.len() > MOST_TRIALS {
-                return Err(Error::bad_input(format!("--try allows {MOST_TRIALS} combinations")));
+                return Err(Error::bad_input(format!(
+                    "--try allows at most {MOST_TRIALS} combinations"
+                )));
             }
             let with_each_value = |so_far: &Map<String, Value>| {
                 let with = |value: &Value| {
@@ -139,7 +141,8 @@ impl Grid {
         let has_features = |settings: &Map<String, Value>| {
             settings.get("ngrams") != Some(&0.into()) || !has_no_characters(settings)
         };
-        // If no combination has any, `Trial::new` says so.
+        // If no combination has any features, they are kept, so that `Trial::new` reports the
+        // error.
         if combinations.iter().any(has_features) {
             combinations.retain(has_features);
         }
@@ -148,7 +151,7 @@ impl Grid {
         Ok(trials.chunk_by(|a, b| a.read == b.read).map(|it| Self::Chosen(it.to_vec())).collect())
     }
 
-    /// How many trials it has.
+    /// Returns the number of trials.
     pub fn len(&self) -> usize {
         match self {
             Self::Chosen(trials) => trials.len(),
@@ -156,7 +159,7 @@ impl Grid {
         }
     }
 
-    /// The first of the trials, which is known before the data has been read.
+    /// Returns the first trial, which is known before the data has been read.
     pub fn first(&self) -> Trial {
         match self {
             Self::Chosen(trials) => trials[0].clone(),
@@ -166,7 +169,8 @@ impl Grid {
         }
     }
 
-    /// The usual values of `C` depend on the scale of the data, which the catalogue has.
+    /// Returns all the trials. It needs the catalogue, because the usual values of `C` depend on
+    /// the scale of the data.
     pub fn trials(&self, catalogue: &Catalogue) -> Result<Vec<Trial>> {
         let base = match self {
             Self::Chosen(trials) => return Ok(trials.clone()),
@@ -197,7 +201,7 @@ fn has_no_characters(settings: &Map<String, Value>) -> bool {
     settings.get("char_ngrams").is_some_and(|value| value == "none")
 }
 
-/// `options`, with these keys of a job file replaced.
+/// Returns `options` with the values of these keys of a job file replaced.
 fn with_keys<T: Serialize + DeserializeOwned>(options: &T, keys: Map<String, Value>) -> Result<T> {
     let mut all = to_map(options);
     all.extend(keys);

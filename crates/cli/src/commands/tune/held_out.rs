@@ -6,7 +6,8 @@ use rotamax_base::Result;
 use rotamax_data::{Catalogue, Format, RowReader};
 use rotamax_model::LabelledRows;
 
-/// With this many copies of each row, most new rows would be ones that the model has been trained on.
+/// If rows have this many copies on average, most future rows will be ones that the model was
+/// trained on. The held-out rows never are, so their figures are too low.
 const MANY_COPIES: f64 = 4.0;
 
 /// Where the held-out rows are.
@@ -18,7 +19,7 @@ pub enum HeldOutSource {
 }
 
 impl HeldOutSource {
-    /// The rows, numbered by the catalogue that some trials share.
+    /// Reads the rows, and numbers their features by the catalogue that a grid's trials share.
     pub fn read(&self, catalogue: &Catalogue) -> Result<LabelledRows> {
         let (Self::Files(paths, format) | Self::PartOf(paths, format)) = self;
         let reader = RowReader::open(paths, catalogue)?.with_options(*format);

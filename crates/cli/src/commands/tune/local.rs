@@ -1,4 +1,4 @@
-//! A sweep on this machine.
+//! Runs a sweep on this machine.
 
 use std::{
     fs,
@@ -74,7 +74,7 @@ pub fn run(sweep: &Sweep, machine: Machine) -> Result<Report> {
     Ok(results.report(&sweep.out, fingerprint, None))
 }
 
-/// How many trials run at once, and what each of them may use.
+/// Returns how many trials run at once, and the share of the machine that each may use.
 fn share_machine(machine: Machine, parallel: Option<NonZero<usize>>) -> (usize, Machine) {
     let threads = machine.threads.or_else(|| thread::available_parallelism().ok());
     let threads = threads.map_or(1, NonZero::get);
@@ -94,7 +94,7 @@ struct Runner<'a> {
     data: Arc<Dataset>,
     options: Options,
     held_out: LabelledRows,
-    /// Holds a folder for each model that is being trained, and for the best one so far.
+    /// A folder that holds each model that is being trained, and the best one so far.
     scratch: &'a Path,
     results: Mutex<Results>,
     has_failed: AtomicBool,

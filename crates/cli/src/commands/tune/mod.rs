@@ -6,10 +6,7 @@ mod held_out;
 mod local;
 mod results;
 
-use std::{
-    num::NonZero,
-    path::{Path, PathBuf},
-};
+use std::{num::NonZero, path::PathBuf};
 
 use rotamax_base::{Error, Result};
 use rotamax_data::{ReadOptions, list_parts};
@@ -21,8 +18,8 @@ use self::{
     results::{Metric, Report, Results},
 };
 use crate::{
-    Global, bounds_args::BoundsArgs, job_args::JobArgs, machine_args::MachineArgs,
-    read_args::ReadArgs,
+    Global, arrivals::is_pipe, bounds_args::BoundsArgs, job_args::JobArgs,
+    machine_args::MachineArgs, read_args::ReadArgs,
 };
 
 /// By default one row in this many is held out, or fewer if they would take over `HELD_OUT_BYTES`.
@@ -31,11 +28,12 @@ const HELD_OUT_BYTES: u64 = 64 << 20;
 
 /// Try several settings on held-out rows, and keep the best model
 ///
-/// Settings with the same features are trained from one reading of the data, several at a time. They
-/// run on the cluster if one is named. The same command always prints the same table and keeps the same model.
+/// Settings with the same features are trained from one reading of the data, several at a time.
+/// They run on the cluster if one is named. The same command always prints the same table and keeps
+/// the same model.
 #[derive(clap::Args)]
 pub struct Args {
-    /// Files or folders. With --validation, - is stdin
+    /// Files or folders of training rows. With --validation, - stands for stdin
     #[arg(required = true)]
     data: Vec<PathBuf>,
     /// The folder for the best model
@@ -46,7 +44,7 @@ pub struct Args {
     /// [default: a few values of C, and of step]
     #[arg(long = "try", value_name = "KEY=VALUES")]
     axes: Vec<Axis>,
-    /// What makes a model the best
+    /// The figure by which the best model is chosen
     #[arg(long, value_enum, default_value = "top1")]
     metric: Metric,
     /// Labelled rows to judge the models on. Without them, some rows of DATA are held out, and the
@@ -84,11 +82,12 @@ impl Args {
     }
 }
 
-/// What to do, wherever it is done.
+/// A sweep is a set of trials, each of which trains a model with other settings. This describes
+/// one, whether it runs on this machine or on a cluster.
 struct Sweep {
     data: Vec<PathBuf>,
     bounds: rotamax_data::Bounds,
-    /// One for each choice of features.
+    /// There is one grid for each choice of features.
     grids: Vec<Grid>,
     held_out: HeldOutSource,
     metric: Metric,
@@ -108,7 +107,7 @@ impl Sweep {
     }
 }
 
-/// The options that read the data as `trial` does, but hold no rows out.
+/// Returns options that read the data as `trial` does, but hold no rows out.
 fn options_for_all_rows(trial: &Trial) -> ReadOptions {
     ReadOptions { hold_out: None, ..trial.read().clone() }
 }
@@ -170,12 +169,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     global.report(&report, Report::to_string)
 }
 
-fn is_pipe(path: impl AsRef<Path>) -> bool {
-    let path = path.as_ref();
-    path.as_os_str() == "-" || (path.exists() && !path.is_file() && !path.is_dir())
-}
-
-/// The `N` for which one row in `N` is held out.
+/// Returns the `N` for which one row in `N` is held out.
 fn share_to_hold_out(data: &[PathBuf], chosen: Option<u32>) -> Result<u32> {
     if data.iter().any(is_pipe) {
         return Err(Error::bad_input("rows cannot be held out of a pipe; give --validation"));

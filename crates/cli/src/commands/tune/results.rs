@@ -1,4 +1,4 @@
-//! The figures of each trial, the choice among them, and the table that is printed.
+//! Collects the figures of each trial, chooses the best, and prints the table.
 
 use std::{
     collections::BTreeMap,
@@ -44,7 +44,7 @@ pub struct Results {
     metric: Metric,
     trials: usize,
     held_out_rows: u64,
-    /// By the trial's place in the grid.
+    /// The figures of the finished trials, by each trial's index in the sweep.
     rows: BTreeMap<usize, Row>,
 }
 
@@ -78,7 +78,8 @@ impl Results {
         if self.best() == Some(index) { best_before } else { Some(index) }
     }
 
-    /// The best trial so far. A tie goes to the lower log-loss, and then to the earlier trial.
+    /// Returns the best trial so far. A tie goes to the lower log-loss, and then to the earlier
+    /// trial.
     pub fn best(&self) -> Option<usize> {
         let badness = |row: &Row| match self.metric {
             Metric::Top1 => -row.top1,
