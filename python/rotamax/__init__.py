@@ -1,4 +1,4 @@
-"""Exact softmax regression over very many classes, with the same bits on any number of machines."""
+"""Softmax regression over very many classes, with the same model on any number of machines."""
 
 from importlib import import_module
 from typing import TYPE_CHECKING, Any
@@ -23,7 +23,7 @@ __all__ = [
     "train",
 ]
 
-_HOMES = {
+_MODULES = {
     "Client": "_client",
     "Job": "_client",
     "SoftmaxClassifier": "_estimator",
@@ -36,9 +36,9 @@ _HOMES = {
 if not TYPE_CHECKING:
     # The command starts through this package, and should not wait for scikit-learn to load.
     def __getattr__(name: str) -> Any:
-        if name not in _HOMES:
+        if name not in _MODULES:
             raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
-        return getattr(import_module(f".{_HOMES[name]}", __name__), name)
+        return getattr(import_module(f".{_MODULES[name]}", __name__), name)
 
     def __dir__() -> list[str]:
         return __all__

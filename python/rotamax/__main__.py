@@ -1,4 +1,4 @@
-"""The `rotamax` command: the program that comes with this package, in place of the interpreter."""
+"""The `rotamax` command, which replaces the interpreter by the program in this package."""
 
 import os
 import sys

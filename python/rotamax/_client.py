@@ -18,7 +18,7 @@ from ._progress import progress_bar
 
 @dataclass(frozen=True)
 class Job:
-    """A job as it was when it was looked at."""
+    """A snapshot of a job. `Client.status` gives a newer one."""
 
     id: int
     name: str | None
@@ -28,7 +28,7 @@ class Job:
     waiting_for: str | None
     committed_epoch: int
     fingerprint: str | None
-    """The hash of the committed epoch's weights."""
+    """The fingerprint of the model at the committed epoch."""
     error: errors.RotamaxError | None
     epochs: list[dict[str, Any]] = field(repr=False)
     """Each committed epoch's `seconds`, `loss` and `fingerprint`.
@@ -43,11 +43,11 @@ class Job:
     sources: list[str] = field(repr=False)
     """The first few files or folders of its data."""
     validation: dict[str, float] | None = field(repr=False)
-    """What `Model.evaluate` would say of the `validation` files, once they are scored."""
+    """The figures that `Model.evaluate` would give for `validation`, once it has been scored."""
     bad_rows: int = field(repr=False)
     """How many rows were skipped under `max_bad_rows`."""
     first_bad_rows: list[dict[str, Any]] = field(repr=False)
-    """The `file`, `line` and `reason` of the first hundred. `Client.jobs` leaves them out."""
+    """The `file`, `line` and `reason` of the first hundred bad rows. `Client.jobs` omits them."""
 
     @classmethod
     def _of(cls, view: dict[str, Any]) -> "Job":
@@ -94,10 +94,11 @@ class Job:
 
 
 class Client:
-    """A cluster: the folder of `cluster up` or a connection file, by default `$ROTAMAX_CLUSTER`.
+    """A connection to a cluster.
 
-    Calls ride out the loss of nodes and of the leader. Ctrl-C ends any call. A job that `submit`
-    has returned runs on.
+    `cluster` is the folder of `cluster up` or a connection file, and by default is taken from
+    `$ROTAMAX_CLUSTER`. Calls are retried when a node or the leader is lost. Ctrl-C ends any call,
+    but a job that `submit` has returned keeps running.
     """
 
     def __init__(self, cluster: StrPath | None = None) -> None:
@@ -109,7 +110,7 @@ class Client:
 
     @property
     def _native(self) -> "_native.Cluster":
-        # A forked child has none of its parent's threads.
+        # A forked child has none of its parent's threads, so it needs its own connection.
         if self._connection[0] != os.getpid():
             self._connection = os.getpid(), _native.Cluster(self.path)
         return self._connection[1]
@@ -140,7 +141,7 @@ class Client:
         progress: bool = False,
         **options: Any,
     ) -> Job:
-        """Returns once the job is known to fit, and raises `NoCapacityError` if it cannot.
+        """Submits a job, and returns once it is known to fit. Raises `NoCapacityError` if not.
 
         `data`, `y` and `options` are as for `rotamax.train`, and give the same model. Files are
         streamed in, unless they are `shared`: at paths that every node can read. The cluster
@@ -151,7 +152,7 @@ class Client:
         is used in place of `data`. `warm_start` is a job, its number, its name or `"JOB@EPOCH"`,
         or a `Model` in a folder, which is uploaded. With `wait`, it returns once the job is done.
         """
-        replicas_per_slice = options.pop("rings", replicas_per_slice)  # Its former name.
+        replicas_per_slice = options.pop("rings", replicas_per_slice)  # `rings` is its old name.
         if shared + (local_parts is not None) + (data_of is not None) > 1:
             raise errors.BadInputError("give only one of shared, local_parts and data_of")
         is_given = any(it is not None for it in (data, y, sample_weight, feature_names))
@@ -207,15 +208,15 @@ class Client:
             return Job._of(json.loads(self._native.wait(_id(job), show)))
 
     def status(self, job: Job | int) -> Job:
-        """The job as it is now."""
+        """Returns the job as it is now."""
         return Job._of(json.loads(self._native.job(_id(job))))
 
     def jobs(self) -> list[Job]:
-        """Every user's jobs."""
+        """Returns the jobs of all users."""
         return [Job._of(view) for view in json.loads(self._native.jobs())]
 
     def nodes(self) -> list[dict[str, Any]]:
-        """Each node that the cluster knows: its `name`, `pid`, `metrics`, whether it is `up`..."""
+        """Describes each node that the cluster knows, with keys such as `name`, `up` and `pid`."""
         nodes = json.loads(self._native.view())["nodes"]
         for node in nodes:
             node.update(node.pop("spec"))
@@ -223,7 +224,7 @@ class Client:
         return list(nodes)
 
     def cancel(self, job: Job | int) -> Job:
-        """Stops a job. What it has committed stays."""
+        """Stops a job. Its last committed epoch can still be queried and exported."""
         return Job._of(json.loads(self._native.cancel(_id(job))))
 
     def keep(self, job: Job | int, kept: bool = True) -> Job:
@@ -231,11 +232,11 @@ class Client:
         return Job._of(json.loads(self._native.keep(_id(job), kept)))
 
     def delete(self, job: Job | int) -> None:
-        """Forgets a job, and frees whatever no other job uses."""
+        """Deletes a job, its model, and its data unless another job uses it."""
         self._native.delete(_id(job))
 
     def model(self, job: Job | int | str, epoch: int | None = None) -> Model:
-        """One committed epoch, by default the latest, to be queried where it lies.
+        """Opens a job's model, which stays on the cluster. `epoch` is the latest by default.
 
         A name stands for the newest job of that name that is done.
         """
@@ -252,7 +253,7 @@ class Client:
         *,
         normalizers: bool = True,
     ) -> Model:
-        """Writes the very files that `train` would have, and opens them. See `Model.save`."""
+        """Writes the same files that `train` would have, and opens them. See `Model.save`."""
         self.model(job, epoch).save(folder, normalizers=normalizers)
         return Model.load(folder)
 

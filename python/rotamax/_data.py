@@ -1,4 +1,4 @@
-"""Turns what users have into what the native module reads."""
+"""Converts matrices, paths and options to the forms that the native module reads."""
 
 import json
 import os
@@ -31,7 +31,7 @@ class Matrix(NamedTuple):
 def matrix(
     X: Any, y: ArrayLike | None = None, sample_weight: ArrayLike | None = None, names: Any = None
 ) -> Matrix:
-    """Copies nothing large if `X` is a tidy CSR matrix of float32."""
+    """Converts `X` and its labels. Nothing large is copied if `X` is canonical CSR of float32."""
     try:
         X = X if sparse.issparse(X) else np.asarray(X, np.float32)
     except (TypeError, ValueError) as error:
@@ -67,7 +67,7 @@ def matrix(
 
 
 def checked_labels(y: ArrayLike) -> NDArray[Any]:
-    """A missing label must not become a class called "nan"."""
+    """Returns `y` as an array, and refuses a missing label, which would become the class "nan"."""
     labels = np.asarray(y)
     # numpy would turn the NaN in a list of strings into a string.
     given = np.asarray(y, object) if isinstance(y, list | tuple) else labels
@@ -85,7 +85,7 @@ def paths(data: Paths) -> list[str]:
 
 
 def options_json(options: Mapping[str, Any]) -> str:
-    """A job's keys. `class_weight` may also be a dictionary, as in scikit-learn."""
+    """Writes a job's options as JSON. `class_weight` may be a dictionary, as in scikit-learn."""
     options = {key: value for key, value in options.items() if value is not None}
     if isinstance(options.get("class_weight"), Mapping):
         options["label_weights"] = options.pop("class_weight")

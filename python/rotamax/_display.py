@@ -9,7 +9,7 @@ _LEFT = 'style="text-align: left"'
 
 
 def facts(title: str, values: Mapping[str, Any]) -> str:
-    """A title over a table of names and values. It leaves out the values that are `None`."""
+    """Returns a title over a table of names and values, without the values that are `None`."""
     rows = "".join(
         f"<tr><th {_LEFT}>{escape(name)}</th><td {_LEFT}>{escape(str(value))}</td></tr>"
         for name, value in values.items()
@@ -19,7 +19,7 @@ def facts(title: str, values: Mapping[str, Any]) -> str:
 
 
 def table(header: Sequence[str], rows: Iterable[Sequence[str]]) -> str:
-    """A table with one row of headings."""
+    """Returns a table with one row of headings."""
 
     def row(tag: str, cells: Sequence[str]) -> str:
         return "<tr>" + "".join(f"<{tag}>{escape(cell)}</{tag}>" for cell in cells) + "</tr>"
@@ -28,18 +28,18 @@ def table(header: Sequence[str], rows: Iterable[Sequence[str]]) -> str:
 
 
 def page(html: str, height: int) -> str:
-    """A whole web page in a frame, so that its styles do not reach the notebook."""
+    """Puts a whole web page in a frame, so that its styles do not reach the notebook."""
     style = f"width: 100%; height: {height}px; border: 0"
     return f'<iframe sandbox style="{style}" srcdoc="{escape(html)}"></iframe>'
 
 
 def options(values: Mapping[str, Any]) -> str:
-    """The options that have a value, as `key=value`."""
+    """Lists the options that have a value, as `key=value`."""
     shown = (f"{key}={value}" for key, value in values.items() if value not in (None, {}, []))
     return ", ".join(text if len(text) <= 60 else f"{text[:57]}..." for text in shown)
 
 
 def first_few(items: Iterable[Any], most: int = 5) -> str:
-    """The first items, and an ellipsis if there are more."""
+    """Lists the first items, with an ellipsis if there are more."""
     first = [str(item) for item in islice(items, most + 1)]
     return ", ".join(first if len(first) <= most else [*first[:most], "..."])

@@ -35,7 +35,7 @@ _READING_KEYS = (
 class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
     """Multinomial logistic regression with an L2 penalty, for sparse rows and very many classes.
 
-    It trains by stochastic gradient descent. The same data and parameters give the same bits on
+    It trains by stochastic gradient descent. The same data and parameters give the same model on
     any machine, at any `n_jobs`, and on any cluster.
 
     Parameters
@@ -45,16 +45,17 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         every weight. The default skips classes that a row is unlikely to have and drops small
         weights, which is much faster with many classes.
     C : float, default=None
-        The inverse strength of the penalty. By default it is 60, or 30 with `exact`, over a
+        The inverse strength of the penalty. By default it is 60, or 30 with `exact`, divided by a
         typical row's squared length, so that the units of the features do not matter.
     epochs : int, default=10
-        Passes over the data. Small data sets need many more.
+        The number of passes over the data. Small data sets need many more.
     step : float, default=None
-        The first step, over a typical row's squared length. By default, that of `rotamax train`.
+        The step size at the start, for a row of typical length. By default it follows from the
+        data and the number of epochs, as in `rotamax train`.
     class_weight : "balanced" or dict, default=None
         As in scikit-learn.
     block_width : int, default=None
-        Classes in a class block. By default it follows from the data.
+        The number of classes in a class block. By default it follows from the data.
     text_column, category_column, number_column : str or list of str, default=None
         The columns of a table to make features from. Without them, `X` is a matrix of numbers or
         a list of strings.
@@ -64,21 +65,21 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
     char_ngrams : str or tuple, default=None
         The lengths of the runs of characters that are features of a text too, such as "2-4".
     min_count : int, default=None
-        Features in fewer rows are dropped. By default it is 2 for text and categories.
+        Features in fewer rows than this are dropped. By default it is 2 for text and categories.
     max_features : int, default=None
-        Only so many of the commonest terms of text and categories are kept. By default, 16 million.
+        How many of the commonest terms of text and categories are kept. The default is 16 million.
     max_bad_rows : int, default=None
-        `fit` skips up to so many rows of text or of a table that cannot be read or have no label,
+        `fit` skips up to this many rows of text or a table that cannot be read or have no label,
         and warns. Predicting still raises an error for one, because every row must get a class.
     random_state : int or RandomState, default=0
-        The seed. `None` draws one.
+        The seed of training. With `None`, one is drawn at random.
     warm_start : bool, default=False
         Start each `fit` from the last one's model, matched by label and feature. A matrix whose
         columns have been renumbered, as by fitting a vectoriser again, needs `feature_names`.
     cluster : path or Client, default=None
-        Train there. The model is brought back, and the job is then deleted.
+        The cluster to train on. The model is brought back, and the job is then deleted.
     n_jobs : int, default=-1
-        Threads on this machine. -1 is one for each core.
+        The number of threads on this machine. -1 means one for each core.
     verbose : bool, default=False
         Show a progress bar.
 
@@ -90,7 +91,7 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         those of `model_.feature_names`.
     intercept_ : ndarray of shape (n_classes,), or (1,) for two classes
     fingerprint_ : str
-        The hash of the weights.
+        The hash of the weights, the labels and the features, which identifies the model.
     model_ : Model
         `model_.save(folder)` writes a folder that the `rotamax` command reads.
     n_features_in_, feature_names_in_
@@ -225,25 +226,25 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         return client._train_and_delete(X, y, **options)
 
     def predict(self, X: Any) -> NDArray[Any]:
-        """Each row's likeliest class."""
+        """Returns each row's likeliest class."""
         return self.predict_top_k(X, 1).labels[:, 0]
 
     def predict_top_k(self, X: Any, k: int = 5) -> Predictions:
-        """Each row's `k` likeliest classes and their probabilities, without a table of them all."""
+        """Returns each row's `k` likeliest classes and their probabilities, in little memory."""
         X = self._checked(X)
         best = self.model_._best(X, k, self._threads())
         return Predictions(self.classes_[self._places[best.places]], best.probabilities)
 
     def predict_proba(self, X: Any) -> NDArray[np.float64]:
-        """Every class's probability, in the order of `classes_`."""
+        """Returns every class's probability, in the order of `classes_`."""
         return np.asarray(softmax(self._scores(X, as_logits=True), axis=1))
 
     def predict_log_proba(self, X: Any) -> NDArray[np.float64]:
-        """The logarithm of `predict_proba`."""
+        """Returns the logarithm of `predict_proba`."""
         return np.asarray(log_softmax(self._scores(X, as_logits=True), axis=1))
 
     def decision_function(self, X: Any) -> NDArray[np.float64]:
-        """Every class's score or, for two classes, how far the second's is above the first's."""
+        """Returns every class's score or, for two classes, the second's score minus the first's."""
         scores = self._scores(X)
         return scores[:, 1] - scores[:, 0] if len(self.classes_) == 2 else scores
 
@@ -265,7 +266,7 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         return np.diff(by_class, axis=0) if len(by_class) == 2 else by_class
 
     def _scores(self, X: Any, as_logits: bool = False) -> NDArray[np.float64]:
-        """Logits are the scores, with the best one lowered as the model's calibration says."""
+        """Returns all scores. With `as_logits`, the best is lowered as the calibration says."""
         X = self._checked(X)
         rows = _inputs.queries(X, self.model_._reading)
         count = len(rows.row_starts) - 1 if isinstance(rows, _data.Matrix) else len(rows)
@@ -300,7 +301,10 @@ def _checked_weights(weights: Any, rows: int) -> NDArray[np.float64] | None:
 
 
 def _weights_of_present(class_weight: Any, classes: NDArray[Any]) -> Any:
-    """A fold of a cross-validation may lack a rare class. A misspelt label is still an error."""
+    """Drops the weights of absent classes, since a fold of a cross-validation may lack a rare one.
+
+    If some class has no weight, the others are kept, so that a misspelt label is still an error.
+    """
     if not isinstance(class_weight, Mapping):
         return class_weight
     # Keyed by the classes themselves, since `1` means `True` here but would not as a name.

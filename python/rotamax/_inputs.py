@@ -43,7 +43,7 @@ class Prepared:
     """The temporary file that holds the rows, if they were a table in memory."""
 
     def shared_paths(self) -> list[str]:
-        """The paths as the nodes of a cluster must be given them."""
+        """Returns absolute paths, since a cluster's nodes do not share this working folder."""
         if isinstance(self.rows, Matrix) or self.table_file:
             raise BadInputError("only files can be shared, not a matrix or a table in memory")
         return [path if "://" in path else os.path.abspath(path) for path in self.rows]
@@ -59,7 +59,7 @@ class Prepared:
 
 
 def with_job_file(options: Mapping[str, Any], config: _data.StrPath | None) -> dict[str, Any]:
-    """The keys of the job file `config`, overridden by the keywords that were given."""
+    """Returns the keys of the job file `config`, overridden by the keywords that were given."""
     in_file = json.loads(_native.read_job_file(Path(config))) if config else {}
     if "c" in in_file:
         in_file["C"] = in_file.pop("c")
@@ -75,7 +75,11 @@ def training_data(
     options: Mapping[str, Any],
     parent: Reading | None,
 ) -> Iterator[Prepared]:
-    """`parent` is the model that a warm start begins from, whose columns are the default."""
+    """Prepares files, a matrix, a table or a list of strings for training.
+
+    A table or a list is written to a temporary file, which lasts as long as the context. `parent`
+    describes the model that a warm start begins from, whose columns are the default.
+    """
     options = {key: value for key, value in options.items() if value is not None}
     table = as_table(data)
     names_columns = any(key in options for key in FEATURE_KEYS)
@@ -150,7 +154,7 @@ def _add_labels_and_weights(
 
 
 def queries(X: Any, model: Reading) -> Matrix | list[str]:
-    """The rows to predict: a matrix, or a JSON object for each row."""
+    """Prepares rows to predict, as a matrix or as a JSON object for each row."""
     if isinstance(X, str | os.PathLike):
         raise BadInputError("give a list of strings, even if there is only one")
     if isinstance(X, Iterator):
@@ -164,7 +168,7 @@ def queries(X: Any, model: Reading) -> Matrix | list[str]:
 
 @contextmanager
 def test_files(data: Any, y: ArrayLike | None, models: Sequence[Reading]) -> Iterator[list[str]]:
-    """Labelled rows as files that each of the models can read."""
+    """Yields labelled rows as files that each of the models can read."""
     newest = models[-1]
     if y is None and as_table(data) is None:
         yield _paths(data)
@@ -192,7 +196,7 @@ def test_files(data: Any, y: ArrayLike | None, models: Sequence[Reading]) -> Ite
 def validation_files(
     data: Any, y: ArrayLike | None, training: Prepared, inherited: Mapping[str, Any]
 ) -> Iterator[list[str]]:
-    """Labelled rows as files that the model will be able to read, once it has been trained.
+    """Yields labelled rows as files that the model will be able to read once it is trained.
 
     `inherited` has the options of the job or model that fills in what `training` leaves open.
     """
@@ -254,7 +258,7 @@ def _numbers(table: Table, names: Sequence[str]) -> Any:
 
 
 def _default_text(model: Reading) -> list[str]:
-    """A model of plain lines names no columns, and reads the one that is called `text`."""
+    """Returns a model's text column if it names none, in which case it reads `text`."""
     return [] if any(model.options[key] for key in FEATURE_KEYS) else model.columns
 
 
@@ -286,7 +290,7 @@ def _paths(data: Any) -> list[str]:
 
 @contextmanager
 def _temporary_file(name: str) -> Iterator[Path]:
-    """An error that mentions the file is rewritten to speak of the user's rows instead."""
+    """Yields a temporary path. An error that mentions it is rewritten to name the user's rows."""
     with tempfile.TemporaryDirectory(prefix="rotamax-") as folder:
         path = Path(folder) / name
         try:
@@ -296,7 +300,7 @@ def _temporary_file(name: str) -> Iterator[Path]:
 
 
 def _in_rows(message: str, path: Path | None) -> str:
-    """Rows count from 0. A table's row N is on line N + 2 of its file."""
+    """Replaces the file's lines in a message by row numbers. Row N is on line N + 2."""
     if path is None:
         return message
     name = re.escape(str(path))

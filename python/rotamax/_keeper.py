@@ -1,4 +1,4 @@
-"""What runs on Ray's machines: one keeper for each node and each etcd member."""
+"""The code that runs on Ray's machines: a `Keeper` actor for each node and each etcd member."""
 
 import os
 import random
@@ -22,7 +22,7 @@ _RESTART_SECONDS = 0.5, 10.0
 
 @dataclass(frozen=True)
 class Process:
-    """A node or a member, wherever it may run."""
+    """Describes a node or an etcd member, independently of the machine that it will run on."""
 
     name: str
     port: int
@@ -34,14 +34,14 @@ class Process:
         here = endpoint(address, self.port)
         if self.arguments[0] == "etcd":
             return [*self.arguments, "--advertise", here]
-        # On another machine it is another node: its old self may be cut off, and not dead.
+        # On another machine it gets another name, since the old process may only be cut off.
         name = f"{self.name}@{address}"
         host = name if self.simulated_host else address
         return [*self.arguments, "--listen", here, "--name", name, "--host", host]
 
 
 class Keeper:
-    """Starts its process again whenever it ends. Ray does the same for the keeper."""
+    """Runs one process, and starts it again whenever it ends. Ray does the same for the keeper."""
 
     def __init__(
         self, process: Process, root: str | None, run: str, credentials: dict[str, bytes]
@@ -90,7 +90,7 @@ class Keeper:
             )
 
     def failure(self) -> str | None:
-        """Why the process last ended by itself, if it ever has."""
+        """Returns why the process last ended by itself, if it ever has."""
         return self._failure
 
     def stop(self) -> None:
@@ -104,7 +104,7 @@ class Keeper:
 
 
 def free_ports(count: int) -> list[int]:
-    """Ports on this machine, each with room after it for what an etcd member needs."""
+    """Finds free ports on this machine, each followed by the two that an etcd member also uses."""
     address, found = ray.util.get_node_ip_address(), []
     candidates = _PORTS[::_MEMBER_PORTS]
     for port in random.SystemRandom().sample(candidates, len(candidates)):

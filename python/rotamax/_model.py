@@ -23,7 +23,7 @@ _MOST_BAD_ROWS_LISTED = 100
 
 
 class Predictions(NamedTuple):
-    """A row for each row that was asked about, best first."""
+    """The best labels and their probabilities, with a row for each input row and the best first."""
 
     labels: NDArray[Any]
     probabilities: NDArray[np.float64]
@@ -119,7 +119,7 @@ class Model:
 
     @classmethod
     def _temporary(cls, write: Callable[[Path], object]) -> "Model":
-        """A model in a folder of its own, which goes when the model does."""
+        """Has `write` make a model in a temporary folder, which is deleted with the model."""
         scratch = Path(tempfile.mkdtemp(prefix="rotamax-"))
         try:
             write(scratch / "model")
@@ -157,7 +157,7 @@ class Model:
         max_bad_rows: int | None = None,
         threads: int | None = None,
     ) -> Predictions:
-        """The `top` likeliest labels of each row.
+        """Returns the `top` likeliest labels of each row.
 
         `X` is of the kind that the model was trained on: a table with its columns, a list of
         strings, or a matrix. A row whose best label is less likely than `min_probability` gets
@@ -180,7 +180,7 @@ class Model:
         max_bad_rows: int | None = None,
         threads: int | None = None,
     ) -> Any:
-        """What `predict` gives, as a pandas DataFrame with the index of `X`.
+        """Returns what `predict` does, as a pandas DataFrame with the index of `X`.
 
         Its columns are `label` and `probability`, then `label_2`, `probability_2` and so on.
         `attrs["unseen"]` says how much of each column of `X` the model has never seen.
@@ -202,7 +202,7 @@ class Model:
     def evaluate(
         self, data: Any, y: ArrayLike | None = None, *, label_separator: str | None = None
     ) -> dict[str, Any]:
-        """What `rotamax evaluate --json` prints. `data` and `y` are as for `rotamax.train`.
+        """Returns what `rotamax evaluate --json` prints. `data` and `y` are as for `train`.
 
         With `label_separator`, labels are paths, and `levels` has the accuracy at each level.
         """
@@ -212,12 +212,12 @@ class Model:
         return report
 
     def evaluate_per_class(self, data: Any, y: ArrayLike | None = None) -> list[dict[str, Any]]:
-        """What `rotamax evaluate --per-class` says of each label. `pandas.DataFrame` takes it."""
+        """Returns each label's figures, as `rotamax evaluate --per-class` gives them."""
         with _inputs.test_files(data, y, [self._reading]) as files:
             return list(json.loads(self._native.evaluate(files, True, None))["classes"])
 
     def explain(self, X: Any, features: int = 8) -> list[dict[str, Any]]:
-        """For each row, its best `label` and the `explanation` that `predict --explain` gives."""
+        """Returns each row's best `label`, and the `explanation` that `predict --explain` gives."""
         if features < 1:
             raise BadInputError(f"features is {features}; it must be at least 1")
         rows = json.loads(self._native.explain(_inputs.queries(X, self._reading), features))
@@ -229,7 +229,7 @@ class Model:
         return Model.load(file)
 
     def compare(self, new: "Model", data: Any = (), y: ArrayLike | None = None) -> Comparison:
-        """Whether `new` is the same model, why not, and how the two do on labelled rows.
+        """Reports whether `new` is the same model, why not, and how both do on labelled rows.
 
         The columns of a matrix must be those that `new` was trained on. They are matched with this
         model's by name, if both were given `feature_names`.
@@ -307,7 +307,7 @@ class Model:
         paths = [self._folder, *sorted(self._folder.rglob("*"))]
         files = (path for path in paths if path.is_file())
         contents = {str(path.relative_to(self._folder)): path.read_bytes() for path in files}
-        # Checked afterwards: the folder may have been replaced at any time since it was opened.
+        # This is checked after reading, because the folder may be replaced at any time.
         now = Model._load_whole(self._folder)
         if (now.fingerprint, now.compaction) != (self.fingerprint, self.compaction):
             raise BadInputError(f"{self._folder} holds another model now")

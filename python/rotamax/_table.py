@@ -22,7 +22,7 @@ FEATURE_KEYS = "text_column", "category_column", "number_column"
 _ROWS_AT_ONCE = 65_536
 _MOST_NAMES_SHOWN = 30
 _FLOAT32_NAMES = "float32", "float", "float[pyarrow]"
-# A line break is white space to every kind of column. Without any, row N is on line N + 2.
+# Line breaks become spaces, which every kind of column treats alike, so row N is on line N + 2.
 _ON_ONE_LINE = str.maketrans("\r\n\0", "   ")
 
 
@@ -48,12 +48,12 @@ class Table:
             raise BadInputError(f"the columns have different numbers of rows: {lengths}")
 
     def names(self) -> str:
-        """The names of the columns, for a message."""
+        """Lists the names of the columns, for a message."""
         shown = [repr(name) for name in self.columns][:_MOST_NAMES_SHOWN]
         return ", ".join(shown) + (", ..." if len(self.columns) > len(shown) else "")
 
     def sample(self, name: str) -> list[Any]:
-        """The values that are not missing among the first few of a column."""
+        """Returns the values that are not missing among the first few of a column."""
         return [value for value in _values(self.columns[name], 0, 100) if not is_missing(value)]
 
     def is_numeric(self) -> bool:
@@ -62,7 +62,7 @@ class Table:
         return all(_is_number(value) for value in samples)
 
     def suggestion(self, label: str) -> str:
-        """The keywords that would probably read this table, for a message."""
+        """Suggests the keywords that would probably read this table, for a message."""
         names: dict[str, list[str]] = {key: [] for key in FEATURE_KEYS}
         for name in [name for name in self.columns if name != label][:_MOST_NAMES_SHOWN]:
             sample = self.sample(name)
@@ -75,7 +75,7 @@ class Table:
         return ", ".join(f"{key}={found!r}" for key, found in names.items() if found)
 
     def rows(self, names: Sequence[str]) -> Iterator[tuple[str, ...]]:
-        """These columns as text, row by row. A missing value is an empty string."""
+        """Yields these columns as text, row by row. A missing value is an empty string."""
         self.require(names)
         for start in range(0, len(self.columns[names[0]]), _ROWS_AT_ONCE):
             parts = (_texts(name, self.columns[name], start) for name in names)
@@ -89,12 +89,12 @@ class Table:
             writer.writerows(self.rows(names))
 
     def json_rows(self, names: Sequence[str]) -> list[str]:
-        """Each row of these columns as a JSON object."""
+        """Returns each row of these columns as a JSON object."""
         return [json.dumps(dict(zip(names, row, strict=True))) for row in self.rows(names)]
 
 
 def as_table(data: Any) -> Table | None:
-    """`data` as a table, if it is a data frame, a dict of columns or a list of dicts."""
+    """Returns `data` as a table, if it is a data frame, a dict of columns or a list of dicts."""
     if isinstance(data, Mapping) and not hasattr(data, "tocsr"):
         return Table({str(name): column for name, column in data.items()})
     if isinstance(data, list | tuple) and data and all(isinstance(row, Mapping) for row in data):
@@ -184,13 +184,13 @@ def _decoded(name: str, value: bytes) -> str:
 
 
 def _spelling(value: Any) -> str:
-    """`str`, but for the numpy scalars that it would write in a way of their own."""
+    """Like `str`, but writes numpy's durations and half floats as Python's own types would be."""
     if isinstance(value, np.timedelta64):
         value = value.astype("timedelta64[us]").item()
     return str(float(value) if isinstance(value, np.float16) else value)
 
 
 def label_of(value: Any) -> str:
-    """The name of the class that this value gives. It is the same for 3, 3.0 and "3"."""
+    """Returns the name of the class that a label gives. It is the same for 3, 3.0 and "3"."""
     text = value.decode(errors="replace") if isinstance(value, bytes) else _spelling(value)
     return _native.standard_label(text)

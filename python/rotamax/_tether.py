@@ -17,7 +17,7 @@ _PR_SET_PDEATHSIG = 1
 if __name__ == "__main__":
     parent, memory_bytes = map(int, sys.argv[1:3])
     if ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL) or os.getppid() != parent:
-        sys.exit("the parent has gone")
+        sys.exit("the process that started this one has ended")
     if memory_bytes:
         resource.setrlimit(resource.RLIMIT_DATA, (memory_bytes, memory_bytes))
     main(sys.argv[3:])

@@ -4,19 +4,19 @@ from typing import ClassVar
 
 
 class RotamaxError(Exception):
-    """The base of them all."""
+    """The base class of all of rotamax's exceptions."""
 
     kind: ClassVar[str]
 
 
 class BadInputError(RotamaxError, ValueError):
-    """Bad options or bad data. Trying again cannot help."""
+    """The options or the data are invalid. Trying again cannot help."""
 
     kind = "bad_input"
 
 
 class NoCapacityError(RotamaxError):
-    """Not enough memory or disk. The message says how much would do."""
+    """There is not enough memory or disk. The message says how much is needed."""
 
     kind = "no_capacity"
 
@@ -74,7 +74,7 @@ class CancelledError(RotamaxError):
 
 
 class IoError(RotamaxError, OSError):
-    """Any other failure of the operating system."""
+    """The operating system reported a failure that has no more specific kind."""
 
     kind = "io"
 

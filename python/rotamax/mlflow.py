@@ -42,7 +42,7 @@ def log_model(model: Model, name: str = "model", *, compact: bool = True, **more
 
 
 def save_model(model: Model, path: StrPath, *, compact: bool = True, **more: Any) -> None:
-    """As `log_model`, but it writes MLflow's format to a folder and needs no tracking store."""
+    """Like `log_model`, but writes MLflow's format to a folder and needs no tracking store."""
     with _arguments(model, compact, more) as arguments:
         mlflow.pyfunc.save_model(str(path), **arguments)
 
@@ -77,7 +77,7 @@ class _Pyfunc:
         return self._model
 
     def predict(self, data: Any, params: Mapping[str, Any] | None = None) -> pd.DataFrame:
-        """Gives what `Model.predict_frame` does."""
+        """Returns what `Model.predict_frame` does."""
         params = params or {}
         least, separator = params.get("min_probability"), params.get("label_separator")
         frame: pd.DataFrame = self._model.predict_frame(
@@ -106,5 +106,5 @@ def _scalar(value: Any) -> Any:
 
 
 def _load_pyfunc(path: str) -> _Pyfunc:
-    """MLflow calls this by name."""
+    """Loads a logged model. MLflow calls this function by its name."""
     return _Pyfunc(Model.load(path))

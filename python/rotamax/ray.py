@@ -38,7 +38,7 @@ class _Machine(NamedTuple):
     cpus: int
 
     def pinned(self) -> dict[str, Any]:
-        """By address, which a machine keeps when its raylet restarts."""
+        """Returns options that pin a task to this machine's address, which survives a restart."""
         return {"num_cpus": 0, "resources": {f"node:{self.address}": 0.001}}
 
 
@@ -95,15 +95,16 @@ def start(
     """Starts three etcd members and some nodes, and returns once they are all up.
 
     memory
-        Each node's hard budget, such as "8GiB". It is reserved from Ray.
+        Each node's hard memory budget, such as "8GiB". It is reserved from Ray.
     nodes
-        By default, one on each machine that has CPUs.
+        The number of nodes. By default there is one on each machine that has CPUs.
     threads
-        Each node's, reserved from Ray as CPUs. By default a machine's nodes share all of its CPUs.
+        Each node's threads, which are reserved from Ray as CPUs. By default a machine's nodes
+        share all of its CPUs.
     folder
-        Where each machine keeps its files: on a local disk, and by default its temporary folder.
+        Where each machine keeps its files. Use a local disk. The default is its temporary folder.
     data_roots
-        What the nodes may be asked to read, by `submit(shared=True)`.
+        The folders that the nodes may be asked to read, by `submit(shared=True)`.
     node_options
         Further options of `rotamax node`, such as `{"disk": "100GiB"}`.
     simulated_hosts
@@ -118,18 +119,19 @@ def start(
     node_homes = list(islice(cycle(workers), len(workers) if nodes is None else nodes))
     if len(node_homes if simulated_hosts else {home.address for home in node_homes}) < 2:
         raise errors.NoCapacityError(
-            "saving twice takes nodes on two machines, each with enough CPUs; "
+            "everything is saved twice, which takes nodes on two machines with enough CPUs; "
             "to try things on one, pass nodes=2 and simulated_hosts=True"
         )
     member_homes = list(islice(cycle({m.address: m for m in machines}.values()), _MEMBERS))
     ports = _ports(member_homes + node_homes)
-    members, seats = ([(m, next(ports[m.address])) for m in h] for h in (member_homes, node_homes))
+    members = [(home, next(ports[home.address])) for home in member_homes]
+    node_places = [(home, next(ports[home.address])) for home in node_homes]
 
     etcd = "--etcd", _endpoints(members)
     arguments = ["node", *etcd, f"--memory={memory_bytes}"]
     arguments += [f"--data-root={root}" for root in data_roots]
     arguments += [f"--{key.replace('_', '-')}={v}" for key, v in (node_options or {}).items()]
-    here = _credentials(*etcd, "--nodes", _endpoints(seats[:_NODES_FOR_CLIENTS]))
+    here = _credentials(*etcd, "--nodes", _endpoints(node_places[:_NODES_FOR_CLIENTS]))
     client = RayClient(here, keepers := [])
     run = f"rotamax-{secrets.token_hex(6)}"
 
@@ -146,7 +148,7 @@ def start(
                 **home.pinned(),
             )
         sharing = Counter(node_homes)
-        for number, (home, port) in enumerate(seats):
+        for number, (home, port) in enumerate(node_places):
             cpus = threads or max(home.cpus // sharing[home], 1)
             own = [*arguments, f"--threads={cpus}"]
             node = Process(f"node-{number}", port, own, memory_bytes, simulated_hosts)
@@ -159,7 +161,7 @@ def start(
                 memory=memory_bytes,
                 scheduling_strategy=near,
             )
-        client._wait_for_nodes(len(seats), timeout_seconds)
+        client._wait_for_nodes(len(node_places), timeout_seconds)
     except BaseException:
         client.stop()
         raise
@@ -167,7 +169,7 @@ def start(
 
 
 def _machines() -> list[_Machine]:
-    """The head is first, and so gets an etcd member: Ray itself does not outlive it."""
+    """Lists Ray's machines. The head comes first and gets an etcd member, as Ray needs it too."""
     alive = [node for node in ray.nodes() if node["Alive"]]
     alive.sort(
         key=lambda n: ("node:__internal_head__" not in n["Resources"], n["NodeManagerAddress"])
@@ -179,15 +181,15 @@ def _machines() -> list[_Machine]:
 
 
 def _ports(homes: list[_Machine]) -> dict[str, Iterator[int]]:
-    """By address, a free port for each process that will be there."""
+    """Finds, for each machine's address, a free port for each process that will be there."""
     counts, find = Counter(home.address for home in homes), ray.remote(free_ports)
     machines = {home.address: home for home in homes}.values()
     asked = {m.address: find.options(**m.pinned()).remote(counts[m.address]) for m in machines}
     return {address: iter(ray.get(ports)) for address, ports in asked.items()}
 
 
-def _endpoints(seats: list[tuple[_Machine, int]]) -> str:
-    return ",".join(endpoint(machine.address, port) for machine, port in seats)
+def _endpoints(places: list[tuple[_Machine, int]]) -> str:
+    return ",".join(endpoint(machine.address, port) for machine, port in places)
 
 
 def _credentials(*arguments: str) -> Path:

@@ -4,7 +4,7 @@
 //! at once, and a fast pipe still gives large batches.
 
 use std::{
-    path::{Path, PathBuf},
+    path::PathBuf,
     sync::{Arc, Condvar, Mutex},
     thread,
 };
@@ -12,12 +12,6 @@ use std::{
 use rotamax_base::Result;
 use rotamax_data::{Catalogue, QueryOptions, RowReader};
 use rotamax_model::{Batch, BatchRow};
-
-/// Returns whether a DATA argument is stdin or another stream, which can be read only once.
-pub fn is_pipe(path: impl AsRef<Path>) -> bool {
-    let path = path.as_ref();
-    path == "-" || (path.exists() && !path.is_file() && !path.is_dir())
-}
 
 /// A source of batches that a background thread fills. If it is dropped early, the thread lasts
 /// until the process ends.

@@ -25,37 +25,52 @@ use crate::{
 /// Which class blocks to recompute.
 #[derive(Clone, Debug)]
 pub enum Sample {
-    /// And with them, the normalizers.
+    /// Every class block, which lets the normalizers be checked too.
     All,
-    /// The draw protects only if whoever made the model could not know the seed.
+    /// A random draw. It catches a forgery only if whoever made the model could not know the seed.
     Random {
+        /// How many class blocks to draw.
         blocks: u32,
+        /// The seed of the draw.
         seed: u64,
     },
+    /// The class blocks with these indexes.
     These(Vec<u32>),
 }
 
+/// What an [`audit`] checks, and what it needs besides the model and the data.
 #[derive(Clone, Debug)]
 pub struct AuditOptions {
+    /// The class blocks to recompute.
     pub sample: Sample,
-    /// Of the data's files. The other read options are the model's.
+    /// The format of the data's files. The other reading options are taken from the model.
     pub format: Format,
+    /// How much of this machine to use.
     pub machine: Machine,
-    /// The parent, if the model was a warm start.
+    /// The folder of the parent model, if the model was a warm start.
     pub warm_start: Option<PathBuf>,
 }
 
-/// What was checked, and found right. Anything wrong is an [`ErrorKind::AuditFailed`] instead.
+/// What an audit checked and found correct. An audit that finds a difference returns an
+/// [`ErrorKind::AuditFailed`] error instead.
 #[derive(Clone, Debug, Serialize)]
 pub struct AuditReport {
+    /// The fingerprint of the model.
     pub fingerprint: Digest,
+    /// The hash of the data, which is the one that the model names.
     pub data_hash: Digest,
+    /// The last epoch that the model was trained for.
     pub epoch: u32,
+    /// How many class blocks the model has.
     pub class_blocks: u32,
+    /// The indexes of the class blocks that were recomputed.
     pub checked_blocks: Vec<u32>,
+    /// Whether the normalizers were recomputed too. Otherwise the saved ones were trusted.
     pub normalizers_checked: bool,
 }
 
+/// Trains some class blocks of the model in the folder `model` again on `data`, and fails unless
+/// they come out exactly as they were saved.
 pub fn audit(
     model: &Path,
     data: Source,
@@ -122,8 +137,8 @@ fn check(
     })
 }
 
-/// Returns whether the normalizers were checked too, which takes every class block. Otherwise the
-/// saved ones are taken on trust.
+/// Trains `class_blocks` for all the model's epochs, and compares them with the saved ones. Returns
+/// whether the normalizers were checked too, which takes every class block.
 fn train_again(
     folder: &Folder,
     engine: &mut Engine,
@@ -188,7 +203,7 @@ fn check_data(folder: &Folder, data: &Dataset) -> Result<()> {
     Ok(())
 }
 
-/// The stored schedule is not trusted: it must be the one that the data and the options give.
+/// Fails unless the stored schedule is the one that the data and the options give.
 fn check_schedule(manifest: &Manifest, stored: &Schedule, schedule: &Schedule) -> Result<()> {
     let provenance = &manifest.provenance;
     let follows = stored == schedule
@@ -220,7 +235,7 @@ fn check_normalizers(folder: &Folder, engine: &mut Engine, epoch: u32) -> Result
     Ok(())
 }
 
-/// Holds the recomputed blocks against the manifest.
+/// Fails unless the recomputed blocks have the hashes that the manifest lists.
 fn compare_blocks(manifest: &Manifest, engine: &Engine, class_blocks: &[u32]) -> Result<()> {
     let mut wrong = Vec::new();
     for &index in class_blocks {

@@ -9,16 +9,18 @@ use rotamax_model::default_memory;
 
 use crate::parent::Parent;
 
-/// The program's code, its stacks, and what the allocator keeps back.
+/// The memory for the program's code, its stacks, and what the allocator keeps back.
 const PROCESS_BYTES: u64 = 20 << 20;
-/// The allocator may hold on to one freed byte for each so many of the budget.
+/// The allocator may keep one byte of freed memory for every this many bytes of the budget.
 const BYTES_PER_BYTE_OF_SLACK: u64 = 128;
 
-/// Ingest cannot do with less.
+/// The least memory in which ingest can work.
 const MIN_INGEST_BYTES: u64 = 12 << 20;
 
+/// The memory for one row's normalizer and its partial sum of mass.
 const ROW_STATE_BYTES: u64 = (size_of::<Normalizer>() + size_of::<PartialSum>()) as u64;
 
+/// The memory that the whole process may use.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Budget {
     bytes: u64,
@@ -33,13 +35,16 @@ pub(crate) struct Plan {
     pub combiners: usize,
     /// The runs of example blocks that take turns in memory. Usually there is one.
     pub slices: Vec<Range<u32>>,
-    /// Whether normalizers and sums of mass are in memory, and not in a scratch file.
+    /// Whether the rows' normalizers and partial sums are kept in memory, and not in a scratch
+    /// file.
     pub rows_resident: bool,
-    /// For class blocks between their laps. The rest wait on disk.
+    /// The memory for class blocks between their laps. The blocks that do not fit wait on disk.
     pub resident_weight_bytes: u64,
 }
 
 impl Budget {
+    /// Makes a budget of `memory_bytes`, or of most of the free memory, and sets the allocator's
+    /// limits to suit it.
     pub fn new(memory_bytes: Option<u64>) -> Result<Self> {
         let budget = Self { bytes: memory_bytes.unwrap_or_else(|| default_memory().0) };
         match memory_bytes {
@@ -59,12 +64,14 @@ impl Budget {
         spare.map(drop).map_err(|error| error.at("going by the declared bounds"))
     }
 
+    /// Returns ingest's share of the memory, and has it put the rest of the data in `folder`.
     pub fn spill(&self, folder: &Path) -> Spill {
         let memory_bytes = self.bytes - PROCESS_BYTES;
         Spill { folder: folder.to_owned(), memory_bytes, resident_bytes: memory_bytes / 4 }
     }
 
-    /// `held_bytes` is whatever else the caller keeps in memory meanwhile.
+    /// Divides the memory that is left after ingest. `held_bytes` is whatever else the caller keeps
+    /// in memory during training.
     pub fn plan(
         &self,
         data: &Dataset,
@@ -92,9 +99,10 @@ impl Budget {
 
         let least_bytes = held_bytes + worker_bytes + combiner_bytes + examples_bytes;
         let mut spare = self.spare(Self::base_bytes(data) + least_bytes)?;
-        // A large share is left alone, since the allocator does not return all that ingest freed.
+        // A quarter is left unused, since the allocator does not return all that ingest freed.
         spare -= spare / 4;
-        // Takes up to `wanted` things of this size from at most one in `divisor` of the spare bytes.
+        // Takes memory for up to `wanted` things of `bytes` each, but no more than the spare memory
+        // divided by `divisor`. Returns how many it took.
         let mut take = |bytes: u64, wanted: usize, divisor: u64| {
             let count = (spare / divisor / bytes.max(1)).min(wanted as u64);
             spare -= count * bytes;
@@ -111,7 +119,8 @@ impl Budget {
         Ok(Plan { workers, combiners, slices, rows_resident, resident_weight_bytes: spare })
     }
 
-    /// The reference holds all the data and all the weights.
+    /// Fails if the reference, which keeps all the data and all the weights in memory, would not
+    /// fit.
     pub fn check_reference(&self, data: &Dataset, layout: &Layout) -> Result<()> {
         let (shape, blocks) = (layout.shape, u64::from(layout.shape.example_blocks));
         let examples_bytes = layout.examples_bytes(shape.rows / blocks, shape.nonzeros / blocks);
@@ -121,16 +130,17 @@ impl Budget {
         spare.map(drop).map_err(|error| error.at("the reference keeps everything in memory"))
     }
 
-    /// What it takes to read one example block.
+    /// Returns the memory that reading one example block from disk takes, if the data is on disk.
     fn streamed_bytes(data: &Dataset) -> u64 {
         if data.resident_bytes() == 0 { data.largest_block_bytes() as u64 } else { 0 }
     }
 
-    /// What is in use once ingest has ended.
+    /// Returns the memory that is in use once ingest has ended.
     fn base_bytes(data: &Dataset) -> u64 {
         PROCESS_BYTES + data.catalogue().memory_bytes() as u64 + data.resident_bytes()
     }
 
+    /// Returns what is left of the budget after `needed_bytes`, or fails if they do not fit.
     fn spare(&self, needed_bytes: u64) -> Result<u64> {
         self.bytes.checked_sub(needed_bytes).ok_or_else(|| {
             Error::no_capacity(format!(

@@ -1,15 +1,15 @@
-//! `.MODEL.resume`: what an interrupted job needs in order to carry on.
+//! The folder `.MODEL.resume`, which holds what an interrupted job needs in order to resume.
 //!
 //! ```text
-//! normalizers-E       for every finished epoch: the very file that the model will have
+//! normalizers-E       for every finished epoch: the file that the model will link to
 //! checkpoint/         a model's folder with the class blocks of one epoch, and the job's progress
 //! ```
 //!
-//! Files are synced only after a long epoch, since that would slow short ones. They are all checked
-//! before a job resumes, so the worst that a power cut can do otherwise is to make it start again.
+//! Files are synced only after a long stretch of training, since syncing would slow short epochs.
+//! Every file is checked before a job resumes, so at worst a power cut makes the job start again.
 
 use std::{
-    fs::{self, File, TryLockError},
+    fs::{self, File},
     io,
     path::{Path, PathBuf},
     sync::Arc,
@@ -18,7 +18,9 @@ use std::{
 use rayon::prelude::*;
 use rotamax_algorithm::{ClassBlock, Config, Normalizer, Schedule, pack_normalizers};
 use rotamax_base::{Digest, Error, Result};
-use rotamax_model::{Durability, ModelWriter, NormalizerReader, NormalizerWriter, SavedBlocks};
+use rotamax_model::{
+    Durability, ModelWriter, NormalizerReader, NormalizerWriter, SavedBlocks, lock_folder,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -28,19 +30,20 @@ use crate::{
 
 const CHECKPOINT: &str = "checkpoint";
 
-/// From this much work on, a checkpoint is synced before the one that it replaces is removed.
+/// A checkpoint that saves at least this much work is synced before the one that it replaces is
+/// removed.
 const SECONDS_WORTH_SYNCING: f64 = 60.0;
 
 /// Each thread packs about this many example blocks' normalizers before they are written.
 const PACKED_PER_THREAD: usize = 4;
 
-/// A checkpoint is of use only to the same job.
+/// What identifies a job. A checkpoint is used only by a job with the same identity.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Identity {
     pub data_hash: Digest,
     pub config: Config,
     pub keep_epochs: Option<String>,
-    /// The reference saves no weights, and must not take the trainer's.
+    /// Whether the job runs the reference, which must never resume from the trainer's weights.
     pub reference: bool,
 }
 
@@ -51,22 +54,24 @@ struct Progress {
     epochs: Vec<EpochReport>,
     /// The hash of each epoch's file of normalizers.
     normalizers: Vec<Digest>,
-    /// Once one checkpoint is safe from a power cut, so must be each that replaces it.
+    /// Whether this checkpoint was synced. Once one has been, each that replaces it must be too.
     is_synced: bool,
 }
 
-/// The folder in which a job keeps its normalizers and its last checkpoint. It is locked while this
-/// lives.
+/// The folder in which a job keeps its normalizers and its last checkpoint. The folder is locked
+/// while this value exists.
 pub(crate) struct Checkpoint<'a> {
     folder: PathBuf,
     schedule: &'a Schedule,
-    /// Its `epochs` are those that are saved. Later epochs' normalizers may have been written too.
+    /// The progress so far. Its `epochs` are those that are saved, but later epochs' normalizers
+    /// may have been written too.
     progress: Progress,
     _lock: File,
 }
 
 impl<'a> Checkpoint<'a> {
-    /// Returns the finished epochs too, if this job has been run before.
+    /// Opens the checkpoint of the model that will be at `model`. Also returns the epochs that an
+    /// earlier run of this job saved, if there was one.
     pub fn open(
         model: &Path,
         schedule: &'a Schedule,
@@ -74,7 +79,7 @@ impl<'a> Checkpoint<'a> {
     ) -> Result<(Self, Vec<EpochReport>)> {
         let name = model.file_name().unwrap_or_default().to_string_lossy();
         let folder = model.with_file_name(format!(".{name}.resume"));
-        let _lock = lock(&folder).map_err(|error| error.at(model.display()))?;
+        let _lock = lock_folder(&folder, "training").map_err(|error| error.at(model.display()))?;
         let (epochs, normalizers, is_synced) = Default::default();
         let progress = Progress { identity, epochs, normalizers, is_synced };
         let mut checkpoint = Self { folder, schedule, progress, _lock };
@@ -94,29 +99,29 @@ impl<'a> Checkpoint<'a> {
         let progress: Progress =
             serde_json::from_slice(&saved.progress()?).map_err(Error::damaged)?;
         if progress.identity != self.progress.identity {
-            return Err(Error::bad_input("it had other data or options"));
+            return Err(Error::bad_input("it had different data or options"));
         }
         saved.verify()?;
         let check = |(index, &digest)| self.open_normalizers(index as u32 + 1, digest).map(drop);
         progress.normalizers.par_iter().enumerate().try_for_each(check).map(|()| progress)
     }
 
-    /// The class blocks of the saved epoch.
+    /// Opens the class blocks of the saved epoch.
     pub fn blocks(&self) -> Result<SavedBlocks> {
         SavedBlocks::open(&self.folder.join(CHECKPOINT))
     }
 
-    /// The normalizers that a finished epoch ended with.
+    /// Opens the normalizers that a finished epoch ended with.
     pub fn normalizers(&self, epoch: u32) -> Result<NormalizerReader> {
         self.open_normalizers(epoch, self.normalizer_file(epoch).1)
     }
 
-    /// The path and the hash of a finished epoch's normalizers.
+    /// Returns the path and the hash of a finished epoch's file of normalizers.
     pub fn normalizer_file(&self, epoch: u32) -> (PathBuf, Digest) {
         (self.normalizers_path(epoch), self.progress.normalizers[epoch as usize - 1])
     }
 
-    /// Must be called at the end of each epoch in turn.
+    /// Writes the normalizers that an epoch has ended with. Call it for each epoch in turn.
     pub fn write_normalizers(&mut self, state: &EpochState) -> Result<()> {
         let (epoch, shape) = (self.progress.normalizers.len() + 1, self.schedule.layout().shape);
         let mut file = NormalizerWriter::create(&self.normalizers_path(epoch as u32), shape)?;
@@ -157,7 +162,8 @@ impl<'a> Checkpoint<'a> {
         Ok(())
     }
 
-    /// The job is done. With no saved epoch to keep, dropping it removes everything.
+    /// Removes the folder, because the job is done. With no saved epoch to keep, `drop` removes
+    /// everything.
     pub fn discard(mut self) {
         self.progress.epochs.clear();
     }
@@ -187,28 +193,19 @@ impl<'a> Checkpoint<'a> {
 }
 
 impl Drop for Checkpoint<'_> {
-    /// Leaves a whole checkpoint or nothing. If that fails, the next run clears up.
+    /// Leaves either a complete checkpoint or nothing. If that fails, the next run cleans up.
     fn drop(&mut self) {
         let _ = self.remove_unsaved().and_then(|()| fs::remove_dir(&self.folder));
     }
 }
 
-fn lock(folder: &Path) -> Result<File> {
-    fs::create_dir_all(folder)?;
-    let handle = File::open(folder)?;
-    match handle.try_lock() {
-        Err(TryLockError::WouldBlock) => {
-            Err(Error::unavailable("another process is training this model"))
-        }
-        // Where folders cannot be locked at all, it is better to train than to refuse.
-        _ => Ok(handle),
-    }
-}
-
-/// The state at the end of an epoch, wherever the trainer keeps it.
+/// A view of the model at the end of an epoch, whether the engine or the reference holds it.
 pub(crate) struct EpochState<'a> {
+    /// The epoch's mean training loss.
     pub loss: f64,
+    /// Returns a class block by its index.
     pub block: &'a (dyn Fn(u32) -> Result<Arc<ClassBlock>> + Sync),
+    /// Returns an example block's normalizers by its index.
     pub normalizers: &'a (dyn Fn(u32) -> Result<Vec<Normalizer>> + Sync),
     /// The size of all class blocks together.
     pub model_bytes: u64,

@@ -35,19 +35,25 @@ const TILES_BETWEEN_REPORTS: u64 = 32;
 /// Makes a class block of epoch 0.
 pub(crate) type InitialBlock<'a> = &'a (dyn Fn(u32) -> Result<ClassBlock> + Sync);
 
+/// The state of training on this machine: the class blocks, and each row's normalizer and partial
+/// sum.
+///
+/// Fill it with [`Self::start`], or from a checkpoint. Then each epoch is a call of
+/// [`Self::run_laps`] followed by one of [`Self::finish_epoch`].
 pub(crate) struct Engine<'a> {
     schedule: &'a Arc<Schedule>,
     data: &'a Dataset,
     plan: Plan,
     store: Store,
-    /// Those that the last epoch ended with.
+    /// The normalizers that the last epoch ended with.
     normalizers: Table<Normalizer>,
+    /// The mass that this epoch's tiles have added up so far.
     partial_sums: Table<PartialSum>,
     /// The number of the slice that is in memory, and its example blocks.
     loaded: Option<(usize, Vec<Examples>)>,
-    /// One for each worker.
+    /// A lap runner and a list for its mass, for each worker thread.
     runners: Vec<Mutex<(LapRunner, MassList)>>,
-    /// One for each split lap that the plan lets be combined at the same time.
+    /// A lock for each split lap that the plan lets be combined at the same time.
     combiner_permits: Vec<Mutex<()>>,
 }
 
@@ -63,15 +69,15 @@ struct Task {
 struct Pass<'a> {
     examples: &'a [Examples],
     normalizers: Vec<Normalizers>,
-    /// By class block, how many parts of its lap are not finished.
+    /// For each class block, how many parts of its lap are not finished.
     parts_left: &'a [AtomicUsize],
-    /// Called with a number of tiles that have been run.
+    /// Is called with the number of tiles that have been run since the last call.
     report: &'a (dyn Fn(u64) -> Result<()> + Sync),
 }
 
 impl<'a> Engine<'a> {
-    /// An engine without class blocks or normalizers. What does not fit in memory goes to nameless
-    /// files in `scratch`.
+    /// Makes an engine without class blocks or normalizers. What does not fit in memory goes to
+    /// unnamed files in `scratch`.
     pub fn new(
         schedule: &'a Arc<Schedule>,
         data: &'a Dataset,
@@ -102,12 +108,12 @@ impl<'a> Engine<'a> {
         })
     }
 
-    /// A class block as the last epoch left it.
+    /// Returns a class block as the last epoch left it.
     pub fn block(&self, class_block: u32) -> Result<Arc<ClassBlock>> {
         self.store.get(Slot::Finished { class_block })
     }
 
-    /// The size of all class blocks together, between epochs.
+    /// Returns the size of all class blocks together. Call it between epochs.
     pub fn model_bytes(&self) -> u64 {
         self.store.bytes()
     }
@@ -116,12 +122,12 @@ impl<'a> Engine<'a> {
         self.store.put(Slot::Finished { class_block: block.index() }, block)
     }
 
-    /// An example block's normalizers as the last epoch left them.
+    /// Returns an example block's normalizers as the last epoch left them.
     pub fn normalizers(&self, example_block: u32) -> Result<Vec<Normalizer>> {
         self.normalizers.read(example_block)
     }
 
-    /// Takes the normalizers that some epoch ended with from a file.
+    /// Replaces all normalizers by those in an epoch's file.
     pub fn adopt_normalizers(&self, saved: &NormalizerReader) -> Result<()> {
         self.each(self.schedule.layout().shape.example_blocks as usize, |index| {
             let index = index as u32;
@@ -175,7 +181,8 @@ impl<'a> Engine<'a> {
         Ok(())
     }
 
-    /// Once every class block has made its lap, moves the normalizers on and returns the mean loss.
+    /// Computes the next normalizers and returns the mean loss. Call it once every class block has
+    /// made its lap.
     pub fn finish_epoch(&mut self, epoch: u32) -> Result<f64> {
         let loss = Mutex::new(LossSum::default());
         self.each_example_block(|engine, examples| {
@@ -249,6 +256,7 @@ impl<'a> Engine<'a> {
         Ok(total.into_inner())
     }
 
+    /// Runs the tiles of one lap that are in the loaded slice, and then stores the class block.
     fn run_task(&self, worker: usize, task: &mut Task, pass: &Pass) -> Result<Work> {
         let (runner, mass) = &mut *self.runners[worker].lock();
         let LapPart { class_block, part, .. } = task.lap;
@@ -290,6 +298,7 @@ impl<'a> Engine<'a> {
         Ok(work)
     }
 
+    /// Combines the finished parts of a split lap into the next class block.
     fn combine(&self, class_block: u32) -> Result<()> {
         let mut combiner = Combiner::new(&**self.schedule, &*self.block(class_block)?)?;
         for part in 0..self.schedule.layout().block(class_block).parts {
@@ -314,7 +323,7 @@ pub(crate) fn each(
     })
 }
 
-/// The result of `work` for each of `items`, in order, from `workers` threads.
+/// Returns the result of `work` for each of `items`, in order, using `workers` threads.
 pub(crate) fn map<T: Sync, R: Send>(
     workers: usize,
     items: &[T],

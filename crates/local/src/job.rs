@@ -1,4 +1,4 @@
-//! One job, from its files to its model.
+//! Runs one job, from reading its rows to saving its model.
 
 use std::{
     fs,
@@ -27,8 +27,9 @@ use crate::{
 pub enum Source<'a> {
     /// Files and folders.
     Files(&'a [PathBuf]),
+    /// A sparse matrix in memory, as Python passes it.
     Rows(CsrRows<'a>),
-    /// What [`read_data`] returned. The options for reading are then not used.
+    /// Rows that [`read_data`] has read already. The reading options are then not used.
     Read(&'a Arc<Dataset>),
 }
 
@@ -57,7 +58,8 @@ impl Source<'_> {
     }
 }
 
-/// Trains a model. If the same job was interrupted on its way to the same `out`, it carries on.
+/// Trains a model. If the same job was interrupted on its way to the same `out`, it resumes from
+/// the last saved epoch.
 pub fn train(
     source: Source,
     config: &Config,
@@ -117,7 +119,8 @@ pub fn read_data(source: Source, options: &Options, progress: Progress) -> Resul
     options.machine.thread_pool()?.install(ingest)
 }
 
-/// Beside the model, where there must be room, and not in `/tmp`, which may be memory.
+/// Returns the folder for scratch files. It is the one that holds the model, where there must be
+/// room, and not `/tmp`, which may be in memory.
 fn scratch_folder(options: &Options) -> Result<PathBuf> {
     let Some(model) = options.home() else { return Ok(std::env::temp_dir()) };
     let folder = model.parent().unwrap_or(model);

@@ -1,7 +1,10 @@
-//! Training on one machine. It knows nothing about clusters.
+//! Trains a model on one machine. This crate knows nothing about clusters.
 //!
-//! [`rotamax_algorithm::reference`] defines what a job's bits are. [`train`] gets the same bits on all cores, in
-//! bounded memory, and across interruptions. [`audit`] recomputes part of a model to check it.
+//! [`rotamax_algorithm::reference`] defines what a job's bits are. [`train`] gets the same bits on
+//! all cores, in bounded memory, and across interruptions. [`audit()`] recomputes part of a model
+//! to check it.
+
+#![warn(missing_docs)]
 
 mod audit;
 mod budget;

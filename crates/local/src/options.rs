@@ -1,4 +1,5 @@
-//! What a caller gives to [`train`](crate::train), hears while it runs, and gets back.
+//! The options of [`train`](crate::train), the events that it reports while it runs, and its
+//! result.
 
 use std::{
     num::NonZero,
@@ -11,14 +12,15 @@ use rotamax_data::{Bounds, ReadOptions, Step};
 use rotamax_model::{Metrics, ModelWriter};
 use serde::{Deserialize, Serialize};
 
-/// How much of this machine to use. None of it changes the bits.
+/// How much of this machine to use. None of it changes the model.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Machine {
-    /// By default, one for each core.
+    /// How many threads to use. The default is one for each core.
     pub threads: Option<NonZero<usize>>,
-    /// For the whole process. What does not fit streams from disk. By default, most of what is free.
+    /// The memory budget of the whole process. What does not fit streams from disk. The default is
+    /// most of the free memory.
     pub memory_bytes: Option<u64>,
-    /// By default, the fastest.
+    /// The instruction set for the hot loops. The default is the fastest that the processor has.
     pub kernel: Option<Kernel>,
 }
 
@@ -31,27 +33,31 @@ impl Machine {
     }
 }
 
+/// All that a job on this machine takes besides its rows and its [`rotamax_algorithm::Config`].
 #[derive(Clone, Debug, Default)]
 pub struct Options {
+    /// How the rows are read and turned into features.
     pub read: ReadOptions,
-    /// The job is refused if these would not fit in memory, and fails if its data passes them.
+    /// The declared size of the data. The job is refused if that would not fit in memory, and fails
+    /// if its data exceeds it.
     pub bounds: Bounds,
+    /// How much of this machine to use.
     pub machine: Machine,
     /// Where the model goes. Without it none is saved, and the job cannot be resumed.
     pub out: Option<PathBuf>,
     /// A folder to hold every epoch's model, as `epoch-1`, `epoch-2` and so on.
     pub keep_epochs: Option<PathBuf>,
-    /// Held-out rows, to be evaluated after each epoch.
+    /// Files of held-out rows, which are evaluated after each epoch.
     pub validation: Vec<PathBuf>,
     /// The model to start from. Its fingerprint becomes the configuration's `parent`.
     pub warm_start: Option<PathBuf>,
-    /// Run [`rotamax_algorithm::reference`] instead of the trainer.
+    /// Whether to run [`rotamax_algorithm::reference`] instead of the parallel trainer.
     pub reference: bool,
 }
 
 impl Options {
-    /// The same options with their folders resolved. The model is saved last, so whatever would
-    /// stop that must be found now.
+    /// Returns the same options with their folders resolved. Fails if the model could not be saved
+    /// there, which is better found before training than after it.
     pub(crate) fn checked(&self) -> Result<Self> {
         self.out.as_deref().map_or(Ok(()), ModelWriter::check_destination)?;
         let resolve =
@@ -68,67 +74,90 @@ impl Options {
         Ok(Self { out, keep_epochs, ..self.clone() })
     }
 
-    /// The folder that the checkpoint and the scratch files go beside, if anything is saved.
+    /// Returns the folder that the checkpoint and the scratch files go beside, if any model is
+    /// saved.
     pub(crate) fn home(&self) -> Option<&Path> {
         self.out.as_deref().or(self.keep_epochs.as_deref())
     }
 }
 
+/// A step in a job's progress, which is given to a [`Progress`] callback.
 #[derive(Clone, Copy, Debug)]
 pub enum Event<'a> {
     /// This share of a step of ingest is done.
     Ingest(Step, f64),
-    /// The epochs after `resumed_epoch` are about to be run.
+    /// The data has been read, and training is about to start.
     Started {
+        /// The size of the data, and how it is cut into blocks.
         layout: &'a Layout,
+        /// The number of the last epoch.
         epochs: u32,
+        /// The last epoch that an earlier run saved, or 0. Training starts with the next.
         resumed_epoch: u32,
     },
-    /// This share of an epoch's tiles is done. It comes after every few tiles.
+    /// Some more of an epoch's tiles are done. It is reported after every few tiles.
     Tiles {
+        /// The epoch that is being run.
         epoch: u32,
+        /// The share of its tiles that is done, from 0 to 1.
         share: f64,
     },
+    /// An epoch has ended.
     Epoch(&'a EpochReport),
 }
 
-/// Called from any thread. An error from it stops the job, which returns that error.
+/// A callback that is told of a job's progress, from any thread. If it returns an error, the job
+/// stops and returns that error.
 pub type Progress<'a> = &'a (dyn Fn(Event) -> Result<()> + Sync);
 
+/// The figures of one finished epoch.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct EpochReport {
+    /// The epoch's number, from 1.
     pub epoch: u32,
+    /// The wall time that it took, including validation and saving its model.
     pub seconds: f64,
     /// The mean log-loss on the training rows, each scored just before it was learnt from.
     pub loss: f64,
-    /// Present for the last epoch, and for those that were kept.
+    /// The model's fingerprint, for the last epoch and for those that were kept.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub fingerprint: Option<Digest>,
+    /// The figures on the held-out rows, if there are any.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub validation: Option<Metrics>,
 }
 
+/// The result of a job that has finished.
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
+    /// The number of the last epoch.
     pub committed_epoch: u32,
+    /// The fingerprint of the final model.
     pub fingerprint: Digest,
+    /// The hash of the training rows.
     pub data_hash: Digest,
+    /// The number of training rows.
     pub rows: u64,
+    /// The number of features that the model has.
     pub features: u32,
+    /// The number of classes.
     pub classes: u32,
+    /// The number of class blocks that the classes were cut into.
     pub class_blocks: u32,
     /// The `C` that was used, which by default follows from the data.
     #[serde(rename = "C")]
     pub c: f64,
     /// The epochs up to this one were run by an earlier, interrupted call.
     pub resumed_epoch: u32,
+    /// The wall time that reading the data took.
     pub ingest_seconds: f64,
-    /// What looks like a mistake in the data.
+    /// Descriptions of things in the data that look like mistakes.
     pub warnings: Vec<String>,
     /// If features of text were chosen from the data, the flags that would give the same ones.
     pub chosen_features: Option<String>,
     /// The rows that could not be read.
     #[serde(flatten)]
     pub bad_rows: rotamax_data::BadRows,
+    /// The figures of every epoch, including those of an earlier, interrupted call.
     pub epochs: Vec<EpochReport>,
 }

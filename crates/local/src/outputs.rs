@@ -1,4 +1,4 @@
-//! What becomes of each epoch: models, a checkpoint, validation, and a line in the report.
+//! Saves, validates and reports each epoch as it ends.
 
 use std::{
     path::{Path, PathBuf},
@@ -17,21 +17,22 @@ use crate::{
     validation::Validation,
 };
 
-/// A checkpoint that takes no longer than this is made after every epoch. A slower one is made only
-/// after [`WORK_FOR_EACH_CHECKPOINT`] times as much training.
+/// A checkpoint that takes no longer than this is made after every epoch.
 const CHEAP_CHECKPOINT: Duration = Duration::from_millis(2);
+/// A slower checkpoint is made only after training has taken this many times as long as it will.
 const WORK_FOR_EACH_CHECKPOINT: u32 = 50;
 
 /// A guess at how fast a checkpoint is written, in bytes a second.
 const CHECKPOINT_SPEED: f64 = 1e9;
 
+/// Everything that a job writes or reports, and the epochs that it has finished.
 pub(crate) struct Outputs<'a> {
     schedule: &'a Schedule,
     config: &'a Config,
     data: &'a Dataset,
     options: &'a Options,
     pub validation: Option<Validation>,
-    /// Present if any model is to be saved.
+    /// The checkpoint, which exists if any model is to be saved.
     pub checkpoint: Option<Checkpoint<'a>>,
     pub epochs: Vec<EpochReport>,
     epoch_started: Instant,
@@ -41,7 +42,8 @@ pub(crate) struct Outputs<'a> {
 }
 
 impl<'a> Outputs<'a> {
-    /// Picks up after the last epoch that an earlier run of this job saved.
+    /// Reads the held-out rows and opens the checkpoint. If an earlier run of this job saved some
+    /// epochs, they count as finished.
     pub fn open(
         schedule: &'a Schedule,
         config: &'a Config,
@@ -79,7 +81,7 @@ impl<'a> Outputs<'a> {
         })
     }
 
-    /// The number of the epoch that is being run, or is next.
+    /// Returns the number of the epoch that is being run, or is next.
     pub fn epoch(&self) -> u32 {
         self.epochs.len() as u32 + 1
     }
@@ -145,7 +147,8 @@ impl<'a> Outputs<'a> {
         self.epochs
     }
 
-    /// Returns the model's fingerprint. It shares the normalizers that `sibling` has too.
+    /// Saves the model at `path`, and returns its fingerprint. Normalizers that the earlier model
+    /// `sibling` has too are shared with it by hard links.
     fn save_model(
         &self,
         path: &Path,

@@ -7,6 +7,7 @@ use rotamax_base::{Digest, Error, Result};
 use rotamax_data::{Catalogue, Dataset};
 use rotamax_model::{BlockEntry, Folder, Inheritance};
 
+/// A warm start's parent model, with its classes and features matched to the new job's.
 pub(crate) struct Parent {
     folder: Folder,
     inheritance: Inheritance,
@@ -37,11 +38,12 @@ impl Parent {
         Ok(Self { folder, inheritance })
     }
 
+    /// Returns the memory that it keeps in use throughout training.
     pub fn held_bytes(&self) -> u64 {
         (self.folder.catalogue().memory_bytes() + self.inheritance.memory_bytes()) as u64
     }
 
-    /// What it takes to turn one of its class blocks into one of the new job's.
+    /// Returns the memory that turning one of its class blocks into one of the new job's takes.
     pub fn block_bytes(&self) -> u64 {
         let bytes =
             |block: &BlockEntry| block.bytes + Inheritance::working_bytes(block.stored_rows);
@@ -49,7 +51,7 @@ impl Parent {
     }
 }
 
-/// The schedule of a job on this data, with a warm start from `parent` if there is one.
+/// Makes the schedule of a job on this data, with a warm start from `parent` if there is one.
 pub(crate) fn make_schedule(
     config: &Config,
     data: &Dataset,
@@ -61,7 +63,7 @@ pub(crate) fn make_schedule(
     Schedule::new(config, stats, data.class_order(), &blocks.transpose()?.unwrap_or_default())
 }
 
-/// A class block at epoch 0.
+/// Makes a class block of epoch 0, with the parent's weights if it has them.
 pub(crate) fn initial_block(
     schedule: &Schedule,
     parent: Option<&Parent>,

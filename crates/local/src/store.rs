@@ -1,4 +1,5 @@
-//! Class blocks that no thread is training: in memory while there is room, and then on disk.
+//! Keeps the class blocks that no thread is training: in memory while there is room, and otherwise
+//! on disk.
 
 use std::{path::Path, sync::Arc};
 
@@ -10,14 +11,16 @@ use rotamax_data::SpillStore;
 /// A place for one class block.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Slot {
-    /// For the block as its last lap left it.
+    /// The place for the block as its last lap left it.
     Finished { class_block: u32 },
-    /// For a part of a lap that has been interrupted, or is waiting to be combined.
+    /// The place for a part of a lap that is waiting for the next slice, or to be combined.
     InProgress { class_block: u32, part: u32 },
 }
 
+/// A [`Slot`] for each class block and for each part of its lap. Threads may use different slots at
+/// once.
 pub(crate) struct Store {
-    /// By class block: the finished block's place, and then each part's.
+    /// For each class block, the finished block's place and then each part's.
     places: Vec<Vec<Place>>,
     spill: SpillStore,
 }
@@ -49,7 +52,7 @@ impl Store {
         Self { places: places.collect(), spill }
     }
 
-    /// Replaces whatever the slot holds.
+    /// Puts `block` in the slot, in place of whatever it held.
     pub fn put(&self, slot: Slot, block: ClassBlock) -> Result<()> {
         let (place, bytes) = (self.place(slot), block.as_bytes().len());
         self.empty(place);
@@ -63,7 +66,7 @@ impl Store {
         Ok(())
     }
 
-    /// The block in the slot, which must have one.
+    /// Returns the block in the slot. Panics if the slot is empty.
     pub fn get(&self, slot: Slot) -> Result<Arc<ClassBlock>> {
         let place = self.place(slot);
         let contents = place.contents.lock().clone();
@@ -78,12 +81,12 @@ impl Store {
         }
     }
 
-    /// As [`Self::get`], and empties the slot.
+    /// Like [`Self::get`], but also empties the slot.
     pub fn take(&self, slot: Slot) -> Result<Arc<ClassBlock>> {
         self.get(slot).inspect(|_| self.empty(self.place(slot)))
     }
 
-    /// The size of all the blocks that it holds.
+    /// Returns the total size of the blocks in all slots.
     pub fn bytes(&self) -> u64 {
         let bytes = |place: &Place| match &*place.contents.lock() {
             Contents::Empty => 0,

@@ -5,7 +5,8 @@ use parking_lot::Mutex;
 use rotamax_base::{Arena, ArenaArray, Result};
 use rotamax_data::{Dataset, SpillStore};
 
-/// It starts as all zero bits.
+/// A value for each training row, either all in memory or all in a scratch file. The values start
+/// as zero bits.
 pub(crate) struct Table<T> {
     blocks: Vec<Mutex<Block<T>>>,
     spill: SpillStore,

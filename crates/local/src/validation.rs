@@ -1,4 +1,4 @@
-//! Held-out rows, scored at the end of each epoch.
+//! Scores held-out rows at the end of each epoch.
 
 use std::{path::PathBuf, sync::Arc};
 
@@ -11,9 +11,10 @@ use crate::checkpoint::EpochState;
 
 /// Class blocks are scored together, which is faster, until they have this many bytes.
 const GROUP_BYTES: usize = 2 << 20;
-/// The memory for the table that they are put in.
+/// The memory for the score table that a group of blocks is put in.
 const TABLE_BYTES: u64 = 24 << 20;
 
+/// The held-out rows, which are read once and kept in memory.
 pub(crate) struct Validation {
     rows: Arc<LabelledRows>,
     memory_bytes: u64,

@@ -21,11 +21,12 @@ pub struct Weight {
 pub struct BlockWeights {
     /// The number of each class in the catalogue.
     pub classes: Vec<u32>,
-    /// One for each class.
+    /// The intercept of each class.
     pub intercepts: Vec<f32>,
-    /// A feature's weights are adjacent, and in the order of their lanes.
+    /// The weights that are not zero. A feature's weights are adjacent, and in the order of their
+    /// lanes.
     pub weights: Vec<Weight>,
-    /// The model's. See [`rotamax_algorithm::Calibration`].
+    /// The model's odds compression. See [`rotamax_algorithm::Calibration`].
     pub odds_compression: f32,
 }
 

@@ -26,7 +26,7 @@ pub struct Coverage {
 /// decimal places, or six from 0.99 up, so its size does not grow with the rows.
 #[derive(Clone, Debug, Default)]
 pub struct CoverageCurve {
-    /// By probability in millionths, the rows and how many of them are right.
+    /// For each probability in millionths, the number of rows and how many of them are right.
     counts: BTreeMap<u32, (u64, u64)>,
 }
 
@@ -40,8 +40,8 @@ impl CoverageCurve {
         *right += u64::from(is_right);
     }
 
-    /// For each threshold from the highest down: the threshold, the rows that it answers, and how
-    /// many of those are right.
+    /// Returns, for each threshold from the highest down, the threshold, the rows that it answers,
+    /// and how many of those are right.
     fn totals(&self) -> impl Iterator<Item = (f64, f64, f64)> {
         let (mut answered, mut right) = (0, 0);
         self.counts.iter().rev().map(move |(&millionths, counts)| {
@@ -54,13 +54,13 @@ impl CoverageCurve {
         self.counts.values().map(|&(rows, _)| rows).sum::<u64>() as f64
     }
 
-    /// The coverage and the precision of each threshold, from the highest down.
+    /// Returns the coverage and the precision of each threshold, from the highest down.
     pub fn points(&self) -> impl Iterator<Item = (f64, f64)> {
         let rows = self.rows();
         self.totals().map(move |(_, answered, right)| (answered / rows, right / answered))
     }
 
-    /// The lowest thresholds that give precisions of 90, 95 and 99%.
+    /// Returns the lowest thresholds that give precisions of 90, 95 and 99%.
     ///
     /// A threshold must still give its precision if one more answer is wrong. Otherwise a few lucky
     /// rows would pass for 99%, and the lowest threshold would promise too much for new rows.

@@ -1,4 +1,4 @@
-//! How good a model's answers are. Every row counts once, whatever its weight.
+//! Measures how good a model's answers are. Every row counts once, whatever its weight.
 
 use std::{cmp::Reverse, collections::BTreeMap, path::Path};
 
@@ -16,18 +16,24 @@ pub const EVALUATED_TOP: u32 = 5;
 /// How many of a label's wrong answers are reported.
 const CONFUSIONS_KEPT: usize = 3;
 
+/// A model's figures on some labelled rows.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Metrics {
+    /// The number of rows that were scored.
     pub rows: u64,
     /// Rows whose label the model does not have. They are wrong answers, and have no log-loss.
     pub unknown_label_rows: u64,
     /// Rows that could not be read, and were left out under `--max-bad-rows`.
     #[serde(default)]
     pub bad_rows: u64,
+    /// The share of rows whose label is the best answer.
     pub top1: f64,
+    /// The share of rows whose label is among the five best answers.
     pub top5: f64,
-    /// The mean, over the labels that occur, of the share of their rows that were answered rightly.
+    /// The mean, over the labels that occur, of the share of their rows that were answered
+    /// correctly.
     pub macro_recall: f64,
+    /// The mean of `−ln p`, where `p` is the probability that a row's label was given.
     pub log_loss: f64,
     /// The log-loss plus the model's penalty.
     pub objective: f64,
@@ -73,10 +79,12 @@ pub struct Report {
     pub coverage: [Coverage; 3],
     /// How much of each column the model has never seen.
     pub unseen: Vec<UnseenValues>,
-    /// Empty without [`ReportOptions::label_separator`].
+    /// The accuracy at each level of the taxonomy. It is empty without
+    /// [`ReportOptions::label_separator`].
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub levels: Vec<LevelAccuracy>,
-    /// Empty without [`ReportOptions::per_class`]. The labels with most mistakes come first.
+    /// The figures of each label, with the most mistakes first. It is empty without
+    /// [`ReportOptions::per_class`].
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub classes: Vec<ClassMetrics>,
 }
@@ -84,16 +92,17 @@ pub struct Report {
 /// The parts of a [`Report`] that are made only on request.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ReportOptions<'a> {
-    /// Give the figures of each label in the data.
+    /// Whether to give the figures of each label in the data.
     pub per_class: bool,
-    /// Labels are paths with this between their parts. Give the accuracy at each level.
+    /// The text between the parts of a label, if labels are paths in a taxonomy. The accuracy at
+    /// each level is then given.
     pub label_separator: Option<&'a str>,
 }
 
 /// For each true label, how many of its rows were given each class.
 type ConfusionMatrix = BTreeMap<String, BTreeMap<u32, u64>>;
 
-/// Measures a model on labelled rows. [`Report::measure`] says more.
+/// Measures a model on files of labelled rows. [`Report::measure`] gives more figures.
 pub fn evaluate(model: &dyn Scorer, data: &[impl AsRef<Path>], format: Format) -> Result<Metrics> {
     let rows = Batches::open(data, format, model.catalogue())?;
     Report::measure(model, rows, ReportOptions::default()).map(|report| report.metrics)
@@ -131,7 +140,7 @@ impl Report {
     }
 }
 
-/// The figures of each label in the data. Those with most mistakes come first.
+/// Returns the figures of each label in the data. Those with most mistakes come first.
 fn class_metrics(model: &dyn Scorer, confusions: ConfusionMatrix) -> Vec<ClassMetrics> {
     let labels = model.catalogue().labels();
     let mut predicted = vec![0; labels.len()];
@@ -161,7 +170,8 @@ fn class_metrics(model: &dyn Scorer, confusions: ConfusionMatrix) -> Vec<ClassMe
     classes.into_iter().map(|(_, class)| class).collect()
 }
 
-/// Takes answers in the order of their rows, which fixes the bits of the sums.
+/// Adds up answers into [`Metrics`]. Give it the answers in the order of their rows, which fixes
+/// the bits of the sums.
 #[derive(Debug, Default)]
 pub struct Evaluation {
     rows: u64,
@@ -178,6 +188,7 @@ struct Recall {
 }
 
 impl Evaluation {
+    /// Counts one row's answer.
     pub fn add(&mut self, answer: Answer) {
         self.rows += 1;
         self.in_top5 += u64::from(answer.is_in_top(5));
@@ -191,7 +202,8 @@ impl Evaluation {
         recall.right += u64::from(is_right);
     }
 
-    /// `penalty` is `λ·‖W‖²/2`.
+    /// Returns the figures, with `penalty` (`λ·‖W‖²/2`) in the objective. Fails if no row had a
+    /// label that the model knows.
     pub fn finish(&self, penalty: f64) -> Result<Metrics> {
         let Some(some_label) = self.by_label.keys().next() else {
             return Err(Error::bad_input("the data has no rows"));

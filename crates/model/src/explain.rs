@@ -1,4 +1,4 @@
-//! Which of a row's features counted most for a class.
+//! Finds which of a row's features counted most for a class.
 //!
 //! A score is the intercept plus one term for each feature, but a term alone explains nothing, for
 //! two reasons:
@@ -36,7 +36,8 @@ pub struct Contribution {
     pub contribution: f32,
 }
 
-/// For each row and class, the `most` features that moved the score most, whether up or down.
+/// Returns, for each row and class, the `most` features that moved the score most, whether up or
+/// down.
 pub fn explain(
     model: &dyn Scorer,
     rows: &[(&Query, u32)],
@@ -119,7 +120,8 @@ impl<'a> UsualValues<'a> {
         reasons
     }
 
-    /// One of the [`reasons`](Self::reasons), less its usual value.
+    /// Returns the probe for one of the [`reasons`](Self::reasons): its features minus their usual
+    /// values.
     fn probe(&self, reason: &[(u32, f32)]) -> Nonzeros {
         let (feature, value) = reason[0];
         let column = self.catalogue.single_valued_column(feature);

@@ -1,4 +1,5 @@
-//! A warm start: a new job's first weights are those of a parent model, matched by name.
+//! Makes a warm start's first weights from those of a parent model, matching classes by label and
+//! features by name.
 
 use rotamax_algorithm::{Calibration, ClassBlock, LANES, ParentBlock, Schedule, Shape};
 use rotamax_base::{Error, Result};
@@ -6,7 +7,8 @@ use rotamax_data::{Catalogue, CatalogueHeader, NO_MATCH};
 
 use crate::Weights;
 
-/// Which of a parent's classes and features are which of its child's.
+/// The correspondence between a parent model's classes and features and those of the new job, its
+/// *child*. A warm start uses it in two steps:
 ///
 /// 1. Describe each of the parent's blocks with [`Self::parent_block`], and give the list to
 ///    [`Schedule::new`].
@@ -14,14 +16,14 @@ use crate::Weights;
 ///    [`Self::inherit`]. If it names none, the classes are new: use [`Schedule::initial_block`].
 #[derive(Clone, Debug)]
 pub struct Inheritance {
-    /// By the parent's class.
+    /// For each of the parent's classes, the child's class with the same label.
     child_classes: Vec<Option<u32>>,
-    /// By the parent's feature.
+    /// For each of the parent's features, the child's feature or `NO_MATCH`.
     child_features: Vec<u32>,
 }
 
 impl Inheritance {
-    /// Fails if the two have no label in common, or no feature.
+    /// Matches two catalogues. Fails if they have no label in common, or no feature.
     pub fn new(child: &Catalogue, parent: &Catalogue) -> Result<Self> {
         let classes = Self::of_classes(child.header(), parent.header())?;
         Ok(classes.with_features(child.match_features(parent)?))
@@ -53,7 +55,7 @@ impl Inheritance {
         ParentBlock { classes: classes.collect(), bytes, calibration }
     }
 
-    /// The child's block at epoch 0. Features that the parent lacks start with no weights.
+    /// Makes the child's block at epoch 0. Features that the parent lacks start with no weights.
     pub fn inherit(
         &self,
         schedule: &Schedule,
@@ -84,19 +86,20 @@ impl Inheritance {
         Ok(schedule.inherited_block(class_block, parent.calibration(), &intercepts, rows))
     }
 
-    /// The most memory that [`Self::inherit`] touches for a parent block with this many rows, with
-    /// its result and without the parent block itself.
+    /// Returns the most memory that [`Self::inherit`] uses for a parent block with this many rows.
+    /// It counts the result, but not the parent block itself.
     pub fn working_bytes(parent_rows: u32) -> u64 {
         // A row of the result takes at most 73 bytes, and is copied once.
         u64::from(parent_rows) * (size_of::<(u32, [f32; LANES])>() as u64 + 2 * 73) + 4096
     }
 
-    /// The memory that it takes.
+    /// Returns the memory that the correspondence takes.
     pub fn memory_bytes(&self) -> usize {
         size_of_val(&self.child_classes[..]) + size_of_val(&self.child_features[..])
     }
 
-    /// The same, before it is made, for a parent of this shape.
+    /// Returns a bound on [`Self::memory_bytes`] for a parent of this shape, before anything is
+    /// made.
     pub fn most_memory_bytes(parent: Shape) -> u64 {
         8 * u64::from(parent.classes) + 4 * u64::from(parent.features)
     }

@@ -1,7 +1,14 @@
 //! The model on disk, and what is done with it: predict, evaluate and compare.
 //!
-//! It knows nothing about how a model was trained, or about clusters: a cluster's model is just
-//! another [`Scorer`].
+//! - [`ModelWriter`] writes a model's folder, and [`Folder`] reads one. [`compact()`] turns a model
+//!   into one small file for serving.
+//! - A [`Scorer`] is any model that can score rows: a [`LocalModel`] for a folder, a
+//!   [`CompactModel`] for a compact file, or a cluster's job in `rotamax-client`.
+//! - [`predict()`], [`Report::measure`], [`explain()`] and [`compare::compare`] work on any scorer.
+//!
+//! This crate knows nothing about how a model was trained, or about clusters.
+
+#![warn(missing_docs)]
 
 mod block_weights;
 mod compact;
@@ -21,24 +28,26 @@ mod validation;
 
 pub use block_weights::{BlockWeights, Weight};
 pub use compact::{CompactModel, DEFAULT_PRUNE, compact};
-pub use coverage::{Coverage, CoverageCurve};
+pub use coverage::Coverage;
+use coverage::CoverageCurve;
 pub use evaluate::{
     ClassMetrics, Confusion, EVALUATED_TOP, Evaluation, Metrics, Report, ReportOptions, evaluate,
 };
 pub use explain::{Contribution, explain};
 pub use folder::{
     BlockEntry, DenseBlock, Durability, Folder, Manifest, ModelWriter, NormalizerReader,
-    NormalizerWriter, Parts, Provenance, SavedBlocks, StoredBlock,
+    NormalizerWriter, Parts, Provenance, SavedBlocks, StoredBlock, lock_folder,
 };
 pub use inherit::Inheritance;
 pub use local::{LocalModel, default_memory};
 pub use predict::{Abstention, Prediction, predict};
 pub use scorer::{
-    Answer, Answers, Batch, BatchRow, Batches, Compaction, Scorer, row_bytes, score_all_classes,
+    Answer, Answers, Batch, BatchRow, Batches, Compaction, Scorer, is_pipe, row_bytes,
+    score_all_classes,
 };
 pub use scoring::{
     BlockSummary, Partial, Query, ReadAt, Row, ScoreTable, Scored, Selection, TableSize, Weights,
-    score, squared_norm, streamed_squared_norm,
+    streamed_squared_norm,
 };
 pub use taxonomy::{LevelAccuracy, Taxonomy};
 pub use validation::{LabelledRows, ScoringPass};

@@ -15,11 +15,13 @@ use crate::{
     threads::{rows_per_task, score_tables},
 };
 
-/// For the program itself, its threads and its readers.
+/// The memory for the program itself, its threads and its readers.
 const OVERHEAD_BYTES: u64 = 24 << 20;
 
+/// The most score tables that are built at once.
 const MAX_BUILDERS: u64 = 64;
 
+/// The memory for a batch of rows when the weights stay in memory, and the least that a batch gets.
 const SMALL_BATCH_BYTES: u64 = 8 << 20;
 
 /// A saved model that is scored on this machine.
@@ -32,12 +34,13 @@ pub struct LocalModel {
     /// How many tables may be made at once.
     builders: usize,
     batch_bytes: u64,
+    /// The score tables once they have been read, if they all fit in memory.
     resident: OnceLock<Vec<ScoreTable>>,
 }
 
 impl LocalModel {
-    /// `memory` is for the whole process. By default it is [`default_memory`], or the least that
-    /// will do if that is more.
+    /// Opens a model's folder, but reads no weights yet. `memory` is the budget of the whole
+    /// process. By default it is [`default_memory`], or the least that is enough if that is more.
     pub fn open(path: &Path, memory: Option<ByteSize>) -> Result<Self> {
         let folder = Folder::open(path)?;
         let (blocks, features) =
@@ -69,12 +72,14 @@ impl LocalModel {
         })
     }
 
-    /// How many bytes of weights every batch reads from disk. `None` if they stay in memory.
+    /// Returns how many bytes of weights every batch reads from disk, or `None` if they stay in
+    /// memory.
     pub fn streamed_bytes(&self) -> Option<u64> {
         let blocks = self.folder.manifest().class_blocks.iter();
         (self.groups.len() > 1).then(|| blocks.map(|block| block.bytes).sum())
     }
 
+    /// Returns the folder that the model is read from.
     pub fn folder(&self) -> &Folder {
         &self.folder
     }
@@ -89,7 +94,7 @@ impl LocalModel {
         self.fill_scores_and_compression(queries, table).map(drop)
     }
 
-    /// As [`Self::fill_scores`], but each row's best score is lowered so that the row's softmax is
+    /// Like [`Self::fill_scores`], but lowers each row's best score so that the row's softmax gives
     /// the model's probabilities. See [`rotamax_algorithm::Calibration`].
     pub fn fill_logits(&self, queries: &[Query], table: &mut [f32]) -> Result<()> {
         let compression = self.fill_scores_and_compression(queries, table)?;
@@ -103,7 +108,7 @@ impl LocalModel {
         Ok(())
     }
 
-    /// Returns the model's odds compression.
+    /// Does the work of [`Self::fill_scores`], and returns the model's odds compression.
     fn fill_scores_and_compression(&self, queries: &[Query], table: &mut [f32]) -> Result<f32> {
         let mut compression = 0.0;
         let (classes, rows) = (self.catalogue().labels().len(), rows_per_task(queries));
@@ -201,7 +206,8 @@ fn plan(sizes: &[u64], fixed: u64, memory: Option<ByteSize>) -> Result<(Vec<Rang
     Ok((group(sizes, spare - batch_bytes), batch_bytes))
 }
 
-/// Three quarters of the machine's free memory, or of the limit of the container that this runs in.
+/// Returns the memory to use when the user sets no budget: three quarters of the machine's free
+/// memory, or of the container's limit if that is lower.
 pub fn default_memory() -> ByteSize {
     let mut system = sysinfo::System::new();
     system.refresh_memory();

@@ -51,8 +51,8 @@ impl<'a> Abstention<'a> {
     }
 }
 
-/// The `top` likeliest labels of each row, best first. A row whose best class is under the minimum
-/// probability gets just one prediction, which has an ancestor's label or none.
+/// Returns the `top` likeliest labels of each row, best first. A row whose best class is under the
+/// minimum probability gets just one prediction, which has an ancestor's label or none.
 pub fn predict<'a>(
     model: &'a dyn Scorer,
     queries: &[Query],

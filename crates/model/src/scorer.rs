@@ -1,4 +1,5 @@
-//! What `predict`, `evaluate` and `compare` need of a model, wherever its weights are.
+//! The [`Scorer`] trait, which hides where a model's weights are, and the batches of rows that it
+//! scores.
 
 use std::path::Path;
 
@@ -12,27 +13,30 @@ use crate::{BlockWeights, Partial, Provenance, Query, Scored};
 
 /// One epoch of one model: a folder or a compact file on this machine, or a job on a cluster.
 pub trait Scorer {
+    /// Returns the model's fingerprint and what it was made from.
     fn provenance(&self) -> &Provenance;
+    /// Returns the model's labels and features.
     fn catalogue(&self) -> &Catalogue;
-    /// A whole answer to each query, with its `top` best classes.
+    /// Returns a complete answer to each query, with its `top` best classes.
     fn score(&self, queries: &[Query], top: u32) -> Result<Vec<Partial>>;
-    /// `‖W‖²`: the sum of the class blocks' [`squared_norm`](crate::squared_norm), in their order.
+    /// Returns `‖W‖²`, which is the sum of the class blocks'
+    /// [shares](crate::BlockSummary::squared_norm) in their order.
     fn squared_norm(&self) -> Result<f64>;
-    /// `λ`: the objective is the mean loss plus `λ·‖W‖²/2`.
+    /// Returns `λ`. The objective is the mean loss plus `λ·‖W‖²/2`.
     fn penalty(&self) -> f64;
     /// Shows `visit` the weights of each class block in turn, with only a few blocks in memory.
     fn each_block(&self, visit: &mut dyn FnMut(&BlockWeights) -> Result<()>) -> Result<()>;
-    /// What was done to the model, if it is a compact file.
+    /// Returns how the model was compacted, if it is a compact file.
     fn compaction(&self) -> Option<Compaction> {
         None
     }
-    /// How much memory the queries and answers of one call to `score` should take.
+    /// Returns how much memory the queries and answers of one call to `score` should take.
     fn batch_bytes(&self) -> usize {
         8 << 20
     }
 }
 
-/// [`Scorer::score`], with a check that every query has an answer which covers every class.
+/// Calls [`Scorer::score`], and checks that every query has an answer which covers every class.
 pub fn score_all_classes(model: &dyn Scorer, queries: &[Query], top: u32) -> Result<Vec<Partial>> {
     let (partials, classes) = (model.score(queries, top)?, model.catalogue().shape().classes);
     let is_whole = |partial: &Partial| partial.classes_seen() == classes;
@@ -42,17 +46,25 @@ pub fn score_all_classes(model: &dyn Scorer, queries: &[Query], top: u32) -> Res
     Ok(partials)
 }
 
-/// Some rows of a file.
+/// Returns whether a path of data is stdin or another stream, which can be read only once.
+pub fn is_pipe(path: impl AsRef<Path>) -> bool {
+    let path = path.as_ref();
+    path == "-" || (path.exists() && !path.is_file() && !path.is_dir())
+}
+
+/// Consecutive rows of the data, which are scored together.
 #[derive(Debug, Default)]
 pub struct Batch {
-    /// As the file has them, whether or not the model knows them. Empty where a row has none.
+    /// Each row's label as the file has it, whether or not the model knows it. It is empty for a
+    /// row that has none.
     pub labels: Vec<String>,
     /// Each row's value in the id column, if one was asked for.
     pub ids: Vec<RowId>,
+    /// Each row's features, in the model's numbers.
     pub queries: Vec<Query>,
-    /// The places of the rows that could not be read. Their queries are empty.
+    /// The indexes of the rows that could not be read. Their queries are empty.
     pub bad_rows: Vec<usize>,
-    /// How much of each column the model knows, in the other rows.
+    /// How much of each column the model knows, counted over the rows that could be read.
     pub counts: ValueCounts,
 }
 
@@ -77,7 +89,7 @@ impl BatchRow {
         }
     }
 
-    /// About how much memory it takes, together with an answer of `top` classes.
+    /// Returns about how much memory the row takes, together with an answer of `top` classes.
     pub fn bytes(&self, top: u32) -> usize {
         self.label.len()
             + self.id.to_bytes().len()
@@ -99,12 +111,13 @@ impl Batch {
     }
 }
 
-/// Rows from files and folders, in the order given, a batch at a time.
+/// Reads rows from files and folders in the order given, a batch at a time.
 pub struct Batches<'a> {
     reader: RowReader<'a>,
 }
 
 impl<'a> Batches<'a> {
+    /// Opens `paths`, whose rows will be turned into the features of `catalogue`.
     pub fn open(
         paths: &[impl AsRef<Path>],
         options: impl Into<QueryOptions>,
@@ -124,12 +137,13 @@ impl<'a> Batches<'a> {
         Self { reader: self.reader.labelled() }
     }
 
-    /// How many rows so far could not be read.
+    /// Returns how many rows so far could not be read.
     pub fn bad_rows(&self) -> u64 {
         self.reader.bad_rows()
     }
 
-    /// The next rows, which take about `bytes` together with answers of `top` classes.
+    /// Reads the next rows, which take about `bytes` together with answers of `top` classes.
+    /// Returns `None` at the end of the data.
     pub fn next_batch(&mut self, bytes: usize, top: u32) -> Result<Option<Batch>> {
         let rows = self.reader.next_rows(bytes, |raw, encoded| {
             let row = BatchRow::new(raw, encoded);
@@ -142,7 +156,7 @@ impl<'a> Batches<'a> {
     }
 }
 
-/// About how much memory a query and its answer take, with what the allocator adds.
+/// Returns about how much memory a query and its answer take, including the allocator's overhead.
 pub fn row_bytes(nonzeros: usize, top: u32) -> usize {
     256 + nonzeros * size_of::<(u32, f32)>() + 2 * top as usize * size_of::<Scored>()
 }
@@ -150,32 +164,35 @@ pub fn row_bytes(nonzeros: usize, top: u32) -> usize {
 /// A model's answer to one row.
 #[derive(Debug)]
 pub struct Answer {
+    /// The row's true label.
     pub label: String,
     /// The label's class, if the model has it.
     pub class: Option<u32>,
+    /// The scores, which cover every class.
     pub partial: Partial,
 }
 
 impl Answer {
-    /// The probability of the best class.
+    /// Returns the probability of the best class.
     pub fn best_probability(&self) -> f64 {
         self.partial.probability(self.partial.best()[0])
     }
 
+    /// Returns whether the row's true class is among the `top` best.
     pub fn is_in_top(&self, top: usize) -> bool {
         self.partial.best().iter().take(top).any(|best| Some(best.class) == self.class)
     }
 }
 
 impl Batch {
-    /// Pairs the rows with what every class block together said of them.
+    /// Pairs each row with its complete answer.
     fn answered(self, partials: Vec<Partial>) -> impl Iterator<Item = Answer> {
         let rows = self.labels.into_iter().zip(self.queries).zip(partials);
         rows.map(|((label, query), partial)| Answer { label, class: query.class, partial })
     }
 }
 
-/// The answer to each row in turn. Only one batch is in memory at a time.
+/// Reads rows and gives the model's answer to each in turn. Only one batch is in memory at a time.
 pub struct Answers<'a> {
     model: &'a dyn Scorer,
     batches: Batches<'a>,
@@ -185,6 +202,7 @@ pub struct Answers<'a> {
 }
 
 impl<'a> Answers<'a> {
+    /// Prepares to score `batches`, keeping the `top` best classes of each row.
     pub fn new(model: &'a dyn Scorer, batches: Batches<'a>, top: u32) -> Self {
         let top = top.min(model.catalogue().shape().classes);
         Self {
@@ -196,16 +214,17 @@ impl<'a> Answers<'a> {
         }
     }
 
-    /// How much of each column the model has never seen, in the rows so far.
+    /// Returns how much of each column the model has never seen, in the rows so far.
     pub fn unseen_values(&self) -> Vec<UnseenValues> {
         self.model.catalogue().unseen_values(&self.counts)
     }
 
-    /// How many rows so far could not be read.
+    /// Returns how many rows so far could not be read.
     pub fn bad_rows(&self) -> u64 {
         self.batches.bad_rows()
     }
 
+    /// Returns the next row's answer, or `None` at the end of the data.
     pub fn next_answer(&mut self) -> Result<Option<Answer>> {
         if let Some(answer) = self.ready.next() {
             return Ok(Some(answer));

@@ -15,9 +15,9 @@ const TOLERANCE: f64 = 1e-3;
 #[derive(Debug)]
 pub struct Taxonomy {
     separator: String,
-    /// Each comes after its parent.
+    /// Every ancestor, each after its parent.
     ancestors: Vec<Ancestor>,
-    /// By class, the deepest ancestor that it is at or below.
+    /// For each class, the deepest ancestor that it is at or below.
     nearest: Vec<Option<usize>>,
 }
 
@@ -25,7 +25,7 @@ pub struct Taxonomy {
 struct Ancestor {
     parent: Option<usize>,
     depth: usize,
-    /// Its label is this many bytes from the start of this class's.
+    /// A class and a number of bytes. The ancestor's label is that prefix of the class's label.
     label: (usize, usize),
     /// How many classes are at it or below it.
     classes: u32,
@@ -52,7 +52,8 @@ pub struct LevelAccuracy {
 }
 
 impl Taxonomy {
-    /// Refuses a separator that none of the model's `labels` has, since it is probably mistyped.
+    /// Builds the tree of a model's `labels`. Refuses a separator that none of them has, since it
+    /// is probably mistyped.
     pub fn new(separator: &str, labels: &[String]) -> Result<Self> {
         let (mut ancestors, mut by_label) = (Vec::new(), HashMap::new());
         let mut nearest = vec![None; labels.len()];
@@ -88,13 +89,13 @@ impl Taxonomy {
         Ok(Self { separator: separator.to_owned(), ancestors, nearest })
     }
 
-    /// What stands between the parts of a label.
+    /// Returns the text that stands between the parts of a label.
     pub fn separator(&self) -> &str {
         &self.separator
     }
 
-    /// The deepest ancestor whose probability is at least `least`, or the likeliest of several.
-    /// `best` has the classes and probabilities of a row's best classes, in order.
+    /// Finds the deepest ancestor whose probability is at least `least`, or the likeliest of
+    /// several. `best` has the classes and probabilities of a row's best classes, in order.
     pub(crate) fn deepest_ancestor<'a>(
         &self,
         labels: &'a [String],
@@ -134,7 +135,7 @@ impl Taxonomy {
         Search::Found(&labels[class][..bytes], sum.min(1.0))
     }
 
-    /// The accuracy at each level, given how many rows had each true label and best label.
+    /// Returns the accuracy at each level, given how many rows had each true label and best label.
     pub(crate) fn accuracy_by_level<'l>(
         &self,
         answers: impl Iterator<Item = (&'l str, &'l str, u64)>,
@@ -157,7 +158,7 @@ impl Taxonomy {
     }
 }
 
-/// A label's ancestors from the top down, and then the label itself.
+/// Returns a label's ancestors from the top down, and then the label itself.
 fn path<'a>(label: &'a str, separator: &str) -> impl Iterator<Item = &'a str> {
     let ends = label.match_indices(separator).map(|(end, _)| end).filter(|&end| end > 0);
     ends.chain([label.len()]).map(|end| &label[..end])

@@ -7,7 +7,8 @@ use rayon::prelude::*;
 
 use crate::{Partial, Query, ScoreTable};
 
-/// The result of `map` for each item, in order. A task has at least `items_per_task` of them.
+/// Returns the result of `map` for each item, in order. A task has at least `items_per_task` of
+/// them.
 pub(crate) fn map_in_pool<T: Sync, R: Send>(
     items: &[T],
     items_per_task: usize,
@@ -31,7 +32,8 @@ pub(crate) fn score_tables(tables: &[ScoreTable], queries: &[Query], partials: &
     queries.par_chunks(rows).zip(partials.par_chunks_mut(rows)).for_each(score);
 }
 
-/// Many rows to a task find a table's common features in the cache; two tasks to a thread even out.
+/// Returns how many rows one task scores. Long tasks find a table's common features in the cache,
+/// and two tasks for each thread even out the load.
 pub(crate) fn rows_per_task(queries: &[Query]) -> usize {
     queries.len().div_ceil(2 * rayon::current_num_threads()).clamp(1, 2048)
 }

@@ -15,7 +15,7 @@ use crate::{
 /// Rows are read this many bytes at a time, because they take more memory until they are kept.
 const READ_BYTES: usize = 4 << 20;
 
-/// Rows with their labels, in one model's numbers.
+/// Held-out rows with their labels, in one model's numbers for classes and features.
 #[derive(Default)]
 pub struct LabelledRows {
     labels: Vec<String>,
@@ -41,12 +41,12 @@ impl LabelledRows {
         Ok(Self { bad_rows: batches.bad_rows(), ..rows })
     }
 
-    /// How many rows could not be read, and were left out.
+    /// Returns how many rows could not be read, and were left out.
     pub fn bad_rows(&self) -> u64 {
         self.bad_rows
     }
 
-    /// The mean number of rows that have the same features, whatever their labels.
+    /// Returns the mean number of rows that have the same features, whatever their labels.
     pub fn mean_copies(&self) -> f64 {
         let bits =
             |query: &Query| Vec::from_iter(query.nonzeros.iter().map(|it| (it.0, it.1.to_bits())));
@@ -54,12 +54,13 @@ impl LabelledRows {
             / HashSet::<_>::from_iter(self.queries.iter().map(bits)).len() as f64
     }
 
-    /// About how much memory they take, together with their answers.
+    /// Returns about how much memory the rows take, together with their answers.
     pub fn memory_bytes(&self) -> usize {
         self.queries.iter().map(|query| row_bytes(query.nonzeros.len(), EVALUATED_TOP)).sum()
     }
 
-    /// What `rotamax evaluate` would say of these rows, except that `objective` has no penalty.
+    /// Returns the figures that `rotamax evaluate` would give, except that `objective` has no
+    /// penalty.
     pub fn evaluate(&self, model: &dyn Scorer) -> Result<Metrics> {
         let batches = self.memory_bytes().div_ceil(model.batch_bytes());
         let (mut evaluation, mut first) = (Evaluation::default(), 0);
@@ -71,7 +72,7 @@ impl LabelledRows {
         evaluation.finish(0.0)
     }
 
-    /// `partials` are the whole answers to the rows from number `first` on.
+    /// Adds `partials`, which are the complete answers to the rows from number `first` on.
     fn add_answers(&self, first: usize, partials: Vec<Partial>, evaluation: &mut Evaluation) {
         for (row, partial) in (first..).zip(partials) {
             let (label, class) = (self.labels[row].clone(), self.queries[row].class);
@@ -97,8 +98,8 @@ pub struct ScoringPass {
 }
 
 impl ScoringPass {
-    /// Blocks share a [`ScoreTable`], which is faster, while that takes at most `shared_table_bytes` more
-    /// memory than an empty one.
+    /// Begins a pass. Blocks share a [`ScoreTable`], which is faster, as long as that takes at most
+    /// `shared_table_bytes` more memory than an empty one.
     pub fn new(rows: Arc<LabelledRows>, shared_table_bytes: u64) -> Self {
         let partials = vec![Partial::new(EVALUATED_TOP); rows.queries.len()];
         Self { rows, partials, shared_table_bytes, squared_norm: 0.0 }

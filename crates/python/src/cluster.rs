@@ -32,9 +32,10 @@ use crate::{
 const PART_NONZEROS: usize = 1 << 20;
 const MOST_PARTS: usize = 2000;
 
-/// How long Ctrl-C may be kept waiting by the cancelling of a job that was half submitted.
+/// How long Ctrl-C may have to wait while a job that was half submitted is deleted.
 const CANCEL_LIMIT: Duration = Duration::from_secs(3);
 
+/// The native half of `rotamax.Client`. Its methods return the leader's views as JSON.
 #[pyclass(frozen, module = "rotamax._native")]
 pub struct Cluster(ProcessLocal<Blocking>);
 
@@ -58,7 +59,7 @@ struct Submission {
 }
 
 impl Submission {
-    /// `options` is the JSON of the job's other keywords.
+    /// Builds the job. `options` is the JSON of the job's other keywords.
     fn job(&self, options: &str, cluster: &Blocking) -> Result<NewJob> {
         let (config, options, bounds) = parse_options(options)?;
         let user = self.user.as_deref().unwrap_or(cluster.user());
@@ -92,7 +93,7 @@ impl Submission {
         Ok(job)
     }
 
-    /// Where the nodes find the data, unless it is to be streamed to them.
+    /// Returns where the nodes find the data, or `None` if it is to be streamed to them.
     fn place(&self, source: Source) -> Option<rotamax_wire::Source> {
         let Source::Files(paths) = source else { return None };
         let paths = paths.iter().map(|path| path.to_string_lossy().into_owned()).collect();
@@ -133,7 +134,8 @@ impl Cluster {
             };
             let job = self.send(task, &job, &data)?;
             let admitted = self.follow(task, job, Until::Admitted);
-            // A caller with a key can find the job again, and it may be one that was there before.
+            // A job with a key is not deleted, because the caller can find it again, and an earlier
+            // call may have submitted it.
             if task.carry_on().is_err() && submission.key.is_none() {
                 self.abandon(job);
             }
@@ -151,7 +153,8 @@ impl Cluster {
         self.ask(py, |cluster| cluster.job(job))
     }
 
-    /// The job and the epoch that `JOB` or `JOB@EPOCH` stands for. `JOB` is a number or a name.
+    /// Returns the job and the epoch that `JOB` or `JOB@EPOCH` stands for. `JOB` is a number or a
+    /// name.
     fn find(&self, py: Python, name: &str) -> PyResult<(JobId, Option<u32>)> {
         let found = Task::run(py, 1, None, |_| self.0.get()?.find_model(name))?;
         Ok((found.job, found.epoch))
@@ -195,6 +198,7 @@ impl Cluster {
         })
     }
 
+    /// Uploads the data, if it is streamed, and submits the job.
     fn send(&self, task: &Task, job: &NewJob, data: &Data) -> Result<JobId> {
         let total: u64 = match data {
             Data::Streamed(inputs) => inputs.iter().map(|input| input.piece.bytes).sum(),
@@ -211,6 +215,7 @@ impl Cluster {
         Ok(cluster.run(cluster.submit(job, data, &show))?.job)
     }
 
+    /// Waits for a job while reporting its progress. Fails if the job has failed or was cancelled.
     fn follow(&self, task: &Task, job: JobId, until: Until) -> Result<JobView> {
         let mut share = 0.0;
         let cluster = self.0.get()?;
@@ -226,7 +231,8 @@ impl Cluster {
         outcome(&view).map(|()| view)
     }
 
-    /// The caller was interrupted before it learnt the job's number, so nobody would collect it.
+    /// Deletes a job whose caller was interrupted before it learnt the job's number, since nobody
+    /// would ever collect it.
     fn abandon(&self, job: JobId) {
         let deadline = Instant::now() + CANCEL_LIMIT;
         let Ok(cluster) = self.0.get() else { return };
@@ -238,6 +244,7 @@ impl Cluster {
     }
 }
 
+/// Describes what a job is doing, for the progress bar.
 fn stage(view: &JobView) -> String {
     match (&view.waiting_for, view.state, view.epochs.last()) {
         (Some(what), ..) => format!("waiting for {what}"),
@@ -251,7 +258,8 @@ fn stage(view: &JobView) -> String {
     }
 }
 
-/// The folder, if there is one, holds the parts of a matrix until they have been sent.
+/// Lists the files to upload. A matrix is first written to a temporary folder, which is returned
+/// too and must be kept until its files have been sent.
 fn stream(source: Source, options: &ReadOptions) -> Result<(Data, Option<TempDir>)> {
     match source {
         Source::Files(paths) => Ok((Data::Streamed(Input::list(paths, options)?), None)),

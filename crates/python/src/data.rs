@@ -1,4 +1,4 @@
-//! Rows as Python hands them over. Arrays are read where they lie.
+//! Rows as Python passes them. Their arrays are read in place, without a copy.
 
 use std::{fs::File, path::PathBuf};
 
@@ -9,7 +9,7 @@ use rotamax_local::Source;
 
 use crate::exception;
 
-/// `rotamax._data.Matrix`.
+/// A sparse matrix with its labels, as `rotamax._data.Matrix` has it.
 #[derive(FromPyObject)]
 pub struct Matrix<'py> {
     row_starts: PyReadonlyArray1<'py, u64>,
@@ -42,6 +42,7 @@ pub fn write_matrix(py: Python, matrix: Matrix, path: PathBuf) -> PyResult<()> {
     py.detach(|| rows.write_to(File::create(path)?)).map_err(exception)
 }
 
+/// The training rows of a job: a matrix, or the paths of files.
 #[derive(FromPyObject)]
 pub enum TrainingData<'py> {
     Matrix(Matrix<'py>),

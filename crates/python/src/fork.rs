@@ -21,13 +21,14 @@ impl<T> ProcessLocal<T> {
         Self { process: process::id(), value: Some(value) }
     }
 
-    /// The value, for reading fields that involve no thread or socket.
+    /// Returns the value in any process. Use it only to read fields that involve no thread or
+    /// socket.
     pub fn fields(&self) -> &T {
         self.value.as_ref().expect("it is taken only when dropped")
     }
 
-    /// The value, or an error in a forked child. The Python classes connect again before they
-    /// would get that error.
+    /// Returns the value, or an error in a forked child. The Python classes connect again before
+    /// they would get that error.
     pub fn get(&self) -> Result<&T> {
         self.value.as_ref().filter(|_| self.process == process::id()).ok_or_else(|| {
             Error::bad_input("this connection was opened before a fork; open it again in the child")

@@ -1,7 +1,9 @@
-//! `rotamax._native`. It only carries arguments across: `python/rotamax` shapes them, and the other
-//! crates do the work. Options and reports cross as JSON, so their keys are defined in one place.
+//! The extension module `rotamax._native`. It only converts arguments and results: `python/rotamax`
+//! prepares them, and the other crates do the work. Options and reports are passed as JSON, so that
+//! their keys are defined in one place.
 
 #![cfg(feature = "extension")]
+#![warn(missing_docs)]
 
 mod cluster;
 mod data;
@@ -36,7 +38,7 @@ fn standard_label(label: &str) -> String {
     rotamax_data::standard_label(label)
 }
 
-/// The exception of the error's kind, from `rotamax.errors`.
+/// Converts an error to the exception class for its kind, from `rotamax.errors`.
 fn exception(error: Error) -> PyErr {
     Python::attach(|py| {
         let kind = serde_json::to_value(error.kind).expect("a kind is a string");
@@ -51,7 +53,8 @@ fn to_json(value: &impl Serialize) -> String {
     serde_json::to_string(value).expect("reports have string keys")
 }
 
-/// Goes by way of a `Value`, so that an error quotes no position in text that nobody wrote.
+/// Parses JSON by way of a `Value`, so that an error gives no line and column in a text that the
+/// user never saw.
 fn from_json<T: DeserializeOwned>(json: &str) -> Result<T> {
     serde_json::from_str(json).and_then(serde_json::from_value).map_err(Error::bad_input)
 }

@@ -25,15 +25,19 @@ use crate::{
 
 /// A thread is worth starting for about this many scores.
 const SCORES_PER_THREAD: usize = 200_000;
+
+/// Where a model's weights are.
 pub enum Home {
     Folder(Box<LocalModel>),
     Compact(Box<CompactModel>),
     Cluster(Box<ProcessLocal<ClusterModel>>),
 }
 
+/// The native half of `rotamax.Model`.
 #[pyclass(frozen, module = "rotamax._native")]
 pub struct Model(pub Home);
 
+/// The rows that a method is asked to score.
 #[derive(FromPyObject)]
 enum Rows<'py> {
     Matrix(Matrix<'py>),
@@ -41,6 +45,7 @@ enum Rows<'py> {
     Objects(Vec<String>),
 }
 
+/// A borrowed view of [`Rows`], which can be used without the GIL.
 #[derive(Clone, Copy)]
 enum RowsRef<'a> {
     Matrix(CsrRows<'a>),
@@ -74,7 +79,7 @@ impl Model {
         to_json(self.provenance())
     }
 
-    /// How many bytes of weights each call reads from disk, if they do not fit in memory.
+    /// Returns how many bytes of weights each call reads from disk, if they do not fit in memory.
     fn streamed_bytes(&self) -> Option<u64> {
         self.local().ok()?.streamed_bytes()
     }
@@ -83,17 +88,17 @@ impl Model {
         self.catalogue().labels()
     }
 
-    /// The options that the training data was read with, as JSON.
+    /// Returns the options that the training data was read with, as JSON.
     fn read_options(&self) -> String {
         to_json(self.catalogue().options())
     }
 
-    /// The columns that features are made from. There are none for numbered features.
+    /// Returns the columns that features are made from. There are none for numbered features.
     fn input_columns(&self) -> Vec<&str> {
         self.catalogue().input_columns().collect()
     }
 
-    /// The names of the columns of the matrix that it was trained on, if they had any.
+    /// Returns the column names of the matrix that the model was trained on, if it had any.
     fn index_names(&self) -> Vec<&str> {
         self.catalogue().index_names().collect()
     }
@@ -103,10 +108,13 @@ impl Model {
         (0..catalogue.shape().features).map(|feature| catalogue.feature_name(feature)).collect()
     }
 
-    /// `top` labels and their probabilities for each row, row after row. A label is a place among
-    /// the model's labels followed by the list that is returned, which has `None` and the ancestors.
-    /// Then come how much of each column the model has never seen, as JSON, and the bad rows, whose
-    /// answers mean nothing.
+    /// Returns five things:
+    /// - `top` labels for each row, row after row. Each is an index into the model's labels
+    ///   followed by the third result.
+    /// - Their probabilities.
+    /// - The labels that are not classes: `None`, and then ancestors in the taxonomy.
+    /// - How much of each column the model has never seen, as JSON.
+    /// - The rows that could not be read, whose answers mean nothing.
     #[expect(clippy::too_many_arguments, reason = "they are those of the Python method")]
     fn predict<'py>(
         &self,
@@ -205,7 +213,7 @@ impl Model {
         })
     }
 
-    /// What `rotamax evaluate --json` prints.
+    /// Returns what `rotamax evaluate --json` prints.
     fn evaluate(
         &self,
         py: Python,
@@ -219,7 +227,7 @@ impl Model {
         })
     }
 
-    /// For each row, as JSON: its best class, and the `most` features that counted most for it.
+    /// Returns JSON with each row's best class, and the `most` features that counted most for it.
     fn explain(&self, py: Python, rows: Rows, most: usize) -> PyResult<String> {
         let (rows, mut all) = (rows.view()?, Vec::new());
         Task::run(py, self.threads_for(rows, 0), None, |_| {
@@ -234,7 +242,7 @@ impl Model {
         Ok(to_json(&all))
     }
 
-    /// The comparison as JSON, as text and as a web page, and its warnings.
+    /// Returns the comparison as JSON, as text and as a web page, and its warnings.
     fn compare(
         &self,
         py: Python,
@@ -261,14 +269,15 @@ impl Model {
         Task::run(py, 0, None, |_| compact(self, prune.unwrap_or(DEFAULT_PRUNE), &file).map(drop))
     }
 
-    /// The model's shape, and its [`Compaction`] if it has one, as JSON.
+    /// Returns the model's shape, and its [`Compaction`] if it has one, as JSON.
     fn details(&self) -> String {
         to_json(&json!({ "shape": self.catalogue().shape(), "compaction": self.compaction() }))
     }
 }
 
 impl Model {
-    /// For what is known without asking the cluster.
+    /// Returns the scorer, but only for what is known without asking the cluster. It works even in
+    /// a forked child.
     fn description(&self) -> &dyn Scorer {
         match &self.0 {
             Home::Folder(model) => &**model,
@@ -293,6 +302,8 @@ impl Model {
         }
     }
 
+    /// Returns how many threads are worth starting for `rows`: at most `most`, or one for each core
+    /// if that is 0.
     fn threads_for(&self, rows: RowsRef, most: usize) -> usize {
         let worthwhile = (rows.len() * self.labels().len()).div_ceil(SCORES_PER_THREAD).max(1);
         match most {
@@ -361,7 +372,7 @@ impl ReadLog {
     }
 }
 
-/// The model itself, but for stopping between batches after Ctrl-C.
+/// Passes every call on to the model, but stops between batches after Ctrl-C.
 impl Scorer for Model {
     fn provenance(&self) -> &Provenance {
         self.description().provenance()

@@ -1,5 +1,5 @@
-//! Long work without the GIL. It runs on threads of its own, while the calling thread stays free
-//! to notice Ctrl-C and to draw progress: Python does both on its main thread only.
+//! Runs long work without the GIL. The work gets threads of its own, and the calling thread stays
+//! free to notice Ctrl-C and to draw progress, both of which Python does only on its main thread.
 
 use std::{
     cell::OnceCell,
@@ -16,12 +16,14 @@ use rotamax_base::{Error, Result};
 
 use crate::exception;
 
+/// How often the calling thread checks for Ctrl-C and draws progress.
 const TICK: Duration = Duration::from_millis(50);
 
 thread_local! {
     static CURRENT: OnceCell<Arc<Task>> = const { OnceCell::new() };
 }
 
+/// The state that a piece of work shares with the Python thread that waits for it.
 #[derive(Default)]
 pub struct Task {
     stopped: AtomicBool,
@@ -30,8 +32,8 @@ pub struct Task {
 }
 
 impl Task {
-    /// Runs `work` in a pool of `threads`, or of one for each core if that is 0. Each call has
-    /// its own, because a shared pool would not survive a `fork`.
+    /// Runs `work` in a pool of `threads` threads, or of one for each core if that is 0. Each call
+    /// has its own pool, because a shared one would not survive a `fork`.
     pub fn run<T: Send>(
         py: Python,
         threads: usize,
@@ -80,17 +82,18 @@ impl Task {
         }
     }
 
+    /// Records the progress, which the calling thread shows at its next tick.
     pub fn report(&self, stage: impl Into<String>, share: f64) {
         *self.progress.lock().expect("no thread panicked") = Some((stage.into(), share));
     }
 
-    /// An error once the caller has stopped waiting.
+    /// Fails once the caller has stopped waiting. The work should call it often.
     pub fn carry_on(&self) -> Result<()> {
         if self.stopped.load(Relaxed) { Err(Error::cancelled("interrupted")) } else { Ok(()) }
     }
 }
 
-/// [`Task::carry_on`] for the task that this thread belongs to.
+/// Calls [`Task::carry_on`] for the task that this thread belongs to.
 pub fn carry_on() -> Result<()> {
     CURRENT.with(|current| current.get().map_or(Ok(()), |task| task.carry_on()))
 }

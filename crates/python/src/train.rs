@@ -14,7 +14,8 @@ use crate::{data::TrainingData, from_json, task::Task, to_json};
 
 const BOUNDS: [&str; 3] = ["rows", "features", "classes"];
 
-/// The keys of a job file, as JSON. They are checked later, with the keywords that override them.
+/// Returns the keys of a job file, as JSON. They are checked later, with the keywords that override
+/// them.
 #[pyfunction]
 pub fn read_job_file(path: PathBuf) -> PyResult<String> {
     let text = std::fs::read_to_string(&path).map_err(Error::bad_input);
@@ -22,7 +23,8 @@ pub fn read_job_file(path: PathBuf) -> PyResult<String> {
     keys.map(|keys| to_json(&keys)).map_err(|error| crate::exception(error.at(path.display())))
 }
 
-/// Python gives a job's keys, the read options and the declared bounds in one set of keywords.
+/// Splits Python's one set of keywords into the job's options, the reading options and the declared
+/// bounds.
 pub fn parse_options(json: &str) -> Result<(Config, ReadOptions, Bounds)> {
     let (read, config): (Map<_, _>, Map<_, _>) = from_json::<Map<String, Value>>(json)?
         .into_iter()
@@ -39,6 +41,7 @@ pub fn parse_options(json: &str) -> Result<(Config, ReadOptions, Bounds)> {
     Ok((config, from_json(&to_json(&read))?, from_json(&to_json(&bounds))?))
 }
 
+/// The options of local training that do not come from the job's keywords.
 #[derive(Deserialize)]
 struct Place {
     out: PathBuf,
@@ -47,7 +50,7 @@ struct Place {
     memory: Option<String>,
 }
 
-/// Returns the report as JSON.
+/// Trains a model, and returns the report as JSON.
 #[pyfunction]
 pub fn train(
     py: Python,

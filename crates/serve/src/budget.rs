@@ -28,7 +28,7 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The memory that all requests share.
 pub(crate) struct Budget {
-    /// One permit is one KiB.
+    /// The free memory, with one permit for each KiB.
     permits: Arc<Semaphore>,
     total_bytes: usize,
     largest_body: usize,
@@ -57,7 +57,7 @@ impl Budget {
         }))
     }
 
-    /// How much is reserved now.
+    /// Returns how much memory is reserved now.
     pub fn reserved_bytes(&self) -> usize {
         self.total_bytes - (self.permits.available_permits() << 10)
     }
@@ -131,7 +131,7 @@ impl Reservation {
         Ok(())
     }
 
-    /// The body of an answer, which keeps the memory reserved until it has been sent.
+    /// Makes the body of a response, which keeps the memory reserved until it has been sent.
     pub fn into_body(self, answer: Vec<u8>) -> Body {
         struct Held {
             answer: Vec<u8>,

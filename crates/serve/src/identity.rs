@@ -8,7 +8,7 @@ use serde::Serialize;
 pub(crate) struct Identity {
     pub fingerprint: Digest,
     pub epoch: u32,
-    /// The compact file's, if it is one.
+    /// The checksum of the file, if the model is a compact file.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub checksum: Option<Digest>,
 }

@@ -25,9 +25,11 @@ const MOST_INPUTS: usize = 4096;
 /// The most numbers in a row of a dense matrix.
 const MOST_COLUMNS: usize = 1 << 16;
 
-/// Unknown names are refused here and in every part of a request, because a misspelt one would change
-/// the answer in silence. The ignored fields are those that the protocol's usual clients add, and that
-/// have no bearing on the answer.
+/// The body of an inference request.
+///
+/// Unknown names are refused here and in every part of a request, because a misspelt one would
+/// silently change the answer. The ignored fields are those that the protocol's usual clients add,
+/// and that have no bearing on the answer.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Request<'a> {
@@ -98,7 +100,7 @@ enum Output {
     Probabilities,
 }
 
-/// The answer to `GET /v2/models/NAME`.
+/// Returns the answer to `GET /v2/models/NAME`.
 pub(crate) fn model_metadata(name: &str, model: &Model) -> Value {
     json!({
         "name": name,
@@ -112,7 +114,8 @@ pub(crate) fn model_metadata(name: &str, model: &Model) -> Value {
     })
 }
 
-/// The inputs that the model takes: whole rows if a line can stand for one, and otherwise columns.
+/// Returns the inputs that the model takes: whole rows if one line of text can stand for a row, and
+/// otherwise columns.
 fn inputs_of(catalogue: &Catalogue) -> Vec<Value> {
     let input = |name, datatype| json!({ "name": name, "datatype": datatype, "shape": [-1] });
     if catalogue.reads_lines() {
@@ -124,7 +127,8 @@ fn inputs_of(catalogue: &Catalogue) -> Vec<Value> {
 }
 
 impl<'a> Request<'a> {
-    /// `json_bytes` is the value of [`JSON_LENGTH_HEADER`], if it was sent.
+    /// Parses a body and checks its shapes. `json_bytes` is the value of [`JSON_LENGTH_HEADER`], if
+    /// it was sent.
     pub fn parse(body: &'a [u8], json_bytes: Option<usize>) -> Result<Self, Refusal> {
         let (json, binary) = body
             .split_at_checked(json_bytes.unwrap_or(body.len()))
@@ -222,7 +226,7 @@ impl<'a> Request<'a> {
         Ok(Answer { rows: self.rows(), unseen: predictions.unseen, bytes, json_bytes })
     }
 
-    /// Each output that is wanted, and whether it is wanted as binary data.
+    /// Returns each output that is wanted, and whether it is wanted as binary data.
     fn outputs(&self) -> Result<Vec<(Output, bool)>, Refusal> {
         let all_binary =
             self.parameters.as_ref().and_then(|it| it.binary_data_output).unwrap_or(false);
@@ -294,8 +298,8 @@ impl<'a> Request<'a> {
     }
 }
 
-/// The elements of both outputs. A tensor has no nulls, so an absent label is an empty string, and
-/// an absent probability is zero.
+/// Returns the elements of both outputs. A tensor has no nulls, so an absent label is an empty
+/// string, and an absent probability is zero.
 fn elements<'a>(predictions: &Predictions<'a>) -> impl Iterator<Item = (&'a str, f32)> {
     predictions.best.iter().map(|best| {
         best.map_or(("", 0.0), |it| (it.label.unwrap_or_default(), it.probability as f32))

@@ -37,7 +37,7 @@ pub use self::{
 
 /// How a server is to run.
 pub struct Options {
-    /// The address to listen on. Any but a loopback address needs both `token` and `tls`.
+    /// The address to listen on. Any but a loopback address needs both `token_file` and `tls`.
     pub listen: SocketAddr,
     /// The model's name in the Open Inference Protocol's paths.
     pub name: String,

@@ -115,7 +115,7 @@ impl ConnectionLimit {
         }
     }
 
-    /// Returns if and when a connection that has just been admitted must be closed.
+    /// Completes if and when a connection that has just been admitted must be closed to make room.
     async fn evicted(&self, authenticated: &Authenticated) {
         sleep(TIME_TO_AUTHENTICATE).await;
         self.full.notified().await;
@@ -198,7 +198,7 @@ impl Listener {
     }
 }
 
-/// A connection's errors are its client's doing, so they are not reported.
+/// Serves one connection. Its errors are caused by its client, so they are not reported.
 async fn connect(stream: TcpStream, tls: Option<TlsAcceptor>, http: Http) {
     let _ = stream.set_nodelay(true);
     let mut stream = TimeoutStream::new(stream);

@@ -17,7 +17,9 @@ use rotamax_data::UnseenValues;
 use crate::identity::Identity;
 
 type Label<T> = [(&'static str, T); 1];
+type Share = Gauge<f64, AtomicU64>;
 
+/// The server's counters and gauges. Their help texts are in [`Self::new`].
 pub(crate) struct Metrics {
     registry: Registry,
     requests: Family<Label<u16>, Counter>,
@@ -25,7 +27,7 @@ pub(crate) struct Metrics {
     rows: Counter,
     values: Family<Label<String>, Counter>,
     unseen_values: Family<Label<String>, Counter>,
-    expected_unseen_share: Family<Label<String>, Gauge<f64, AtomicU64>>,
+    expected_unseen_share: Family<Label<String>, Share>,
     reloads: Family<Label<&'static str>, Counter>,
     model: Family<Vec<(&'static str, String)>, Gauge>,
     reserved_bytes: Gauge,
@@ -33,49 +35,35 @@ pub(crate) struct Metrics {
 
 impl Metrics {
     pub fn new() -> Self {
-        fn add<M: prometheus_client::registry::Metric + Clone>(
-            registry: &mut Registry,
-            (name, help): (&str, &str),
-            metric: M,
-        ) -> M {
-            registry.register(name, help, metric.clone());
-            metric
-        }
-        let mut registry = Registry::with_prefix("rotamax_serve");
-        let all = &mut registry;
-        let seconds = Histogram::new(exponential_buckets(125e-6, 2.0, 18));
-        Self {
-            requests: add(
-                all,
-                ("requests", "Requests for predictions, by status"),
-                Family::default(),
-            ),
-            seconds: add(all, ("request_seconds", "From a request's start to its answer"), seconds),
-            rows: add(all, ("rows", "Rows that were scored"), Counter::default()),
-            values: add(
-                all,
-                ("values", "Terms, categories or numbers, by column"),
-                Family::default(),
-            ),
-            unseen_values: add(
-                all,
-                ("unseen_values", "Values that were new to the model"),
-                Family::default(),
-            ),
-            expected_unseen_share: add(
-                all,
-                ("expected_unseen_share", "What rows like the training rows would give"),
-                Family::default(),
-            ),
-            reloads: add(all, ("reloads", "Attempts to replace the model"), Family::default()),
-            model: add(all, ("model", "The current model, in the labels"), Family::default()),
-            reserved_bytes: add(
-                all,
-                ("reserved_bytes", "Held by large requests"),
-                Gauge::default(),
-            ),
-            registry,
-        }
+        let mut all = Self {
+            registry: Registry::with_prefix("rotamax_serve"),
+            requests: Family::default(),
+            seconds: Histogram::new(exponential_buckets(125e-6, 2.0, 18)),
+            rows: Counter::default(),
+            values: Family::default(),
+            unseen_values: Family::default(),
+            expected_unseen_share: Family::default(),
+            reloads: Family::default(),
+            model: Family::default(),
+            reserved_bytes: Gauge::default(),
+        };
+        let registry = &mut all.registry;
+        registry.register("requests", "Requests for predictions, by status", all.requests.clone());
+        let help = "The time from a request's start to its answer";
+        registry.register("request_seconds", help, all.seconds.clone());
+        registry.register("rows", "Rows that were scored", all.rows.clone());
+        let help = "Terms, categories or numbers in the scored rows, by column";
+        registry.register("values", help, all.values.clone());
+        let help = "Values that were new to the model, by column";
+        registry.register("unseen_values", help, all.unseen_values.clone());
+        let help = "The share of new values that rows like the training rows would have";
+        registry.register("expected_unseen_share", help, all.expected_unseen_share.clone());
+        registry.register("reloads", "Attempts to replace the model", all.reloads.clone());
+        let help = "Always 1. The labels identify the current model";
+        registry.register("model", help, all.model.clone());
+        let help = "The memory that large requests hold";
+        registry.register("reserved_bytes", help, all.reserved_bytes.clone());
+        all
     }
 
     pub fn count_request(&self, status: u16, took: Duration) {
@@ -107,7 +95,7 @@ impl Metrics {
         self.model.get_or_create(&labels).set(1);
     }
 
-    /// Everything, in the OpenMetrics text format.
+    /// Returns all the metrics in the OpenMetrics text format.
     pub fn render(&self, reserved_bytes: usize) -> String {
         self.reserved_bytes.set(reserved_bytes as i64);
         let mut text = String::new();

@@ -28,7 +28,7 @@ pub(crate) struct Pool {
 }
 
 impl Pool {
-    /// For requests of a few rows.
+    /// Starts the threads for requests of a few rows.
     pub fn for_small_requests(threads: usize) -> Result<Self> {
         let builder = ThreadPoolBuilder::new().thread_name(|_| "small-requests".into());
         Self::new(
@@ -37,7 +37,7 @@ impl Pool {
         )
     }
 
-    /// For all other work.
+    /// Starts the threads for all other work.
     pub fn for_batches(threads: usize) -> Result<Self> {
         let builder = ThreadPoolBuilder::new().thread_name(|_| "batches".into());
         Self::new(

@@ -18,7 +18,7 @@ use crate::{
 
 /// A row takes many times its size while it is turned into features, so its size has a bound.
 const LONGEST_ROW_BYTES: usize = 256 << 10;
-/// Bounds the time that one request can take.
+/// The most rows in one request, which bounds the time that it can take.
 pub(crate) const MOST_ROWS: usize = 100_000;
 
 /// The body of an answer.
@@ -30,6 +30,7 @@ pub(crate) struct Answer {
     pub json_bytes: Option<usize>,
 }
 
+/// The body of `POST /predict`.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Request<'a> {

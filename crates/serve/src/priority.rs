@@ -1,4 +1,4 @@
-//! How Linux is to schedule the server's threads. If it refuses, only latency suffers.
+//! Tells Linux how to schedule the server's threads. If it refuses, only latency suffers.
 
 /// How much the batches' threads raise their nice value.
 const BATCH_NICENESS: i32 = 10;

@@ -1,4 +1,4 @@
-//! Why a request gets no predictions.
+//! The error response to a request that gets no predictions.
 
 use std::fmt::Display;
 
@@ -70,7 +70,7 @@ impl IntoResponse for Refusal {
     }
 }
 
-/// A response of status 200 whose body is already JSON.
+/// Makes a response of status 200 whose body is already JSON.
 pub(crate) fn json_response(body: impl IntoResponse) -> Response {
     ([(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))], body).into_response()
 }

@@ -35,7 +35,8 @@ const SHORTEST_TOKEN_BYTES: usize = 16;
 /// All that the requests share.
 pub(crate) struct App {
     name: String,
-    /// The hash of the token. Comparing hashes takes a time that says nothing about the token.
+    /// The hash of the token. Hashes are compared, so that the time a comparison takes reveals
+    /// nothing about the token.
     token: Option<Digest>,
     served: Arc<Served>,
     budget: Arc<Budget>,
@@ -103,7 +104,7 @@ impl App {
             .with_state(self)
     }
 
-    /// The current model, if it is the one that the path names.
+    /// Returns the current model, if it is the one that the path names.
     fn named_model(&self, Path(path): &ModelPath) -> Result<Arc<Model>, Refusal> {
         let model = self.served.model();
         let is_version = |version: &String| version.parse() == Ok(model.identity().fingerprint);
@@ -115,7 +116,8 @@ impl App {
         Err(Refusal::new(StatusCode::NOT_FOUND, message))
     }
 
-    /// Answers a request for predictions, and counts it. `model` is asked once the body is here.
+    /// Answers a request for predictions, and counts it. `model` is called once the body has
+    /// arrived.
     async fn respond(
         self: &Arc<Self>,
         protocol: Protocol,
@@ -148,6 +150,7 @@ impl App {
 }
 
 impl Protocol {
+    /// Returns whether a request is small enough for the threads that answer at once.
     fn is_small(self, body: &[u8]) -> Result<bool, Refusal> {
         if body.len() > SMALL_BODY_BYTES {
             return Ok(false);

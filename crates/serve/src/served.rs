@@ -36,7 +36,8 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 const ROWS_AT_ONCE: usize = 1024;
 /// A task turns at least this many rows into features, so that it is worth handing out.
 const ROWS_PER_TASK: usize = 16;
-/// What one label of one row takes beside the label's text: while it is scored, and in the answer.
+/// The memory that one label of one row takes besides its text, while it is scored and in the
+/// answer.
 const BYTES_PER_PREDICTION: usize = 80;
 
 type SharedScorer = Box<dyn Scorer + Send + Sync>;
@@ -45,7 +46,8 @@ type SharedScorer = Box<dyn Scorer + Send + Sync>;
 pub enum Source {
     /// A compact file or a model's folder. The server notices when it is replaced.
     Path(PathBuf),
-    /// Anything else. The function is called at the start, and for each `POST /reload`.
+    /// Any other model, such as a cluster's. The function opens it, and is called at the start and
+    /// for each `POST /reload`.
     Other(Box<dyn Fn() -> Result<SharedScorer> + Send + Sync>),
 }
 
@@ -84,7 +86,6 @@ impl Model {
             Source::Path(path) => Box::new(open_folder(path)?),
             Source::Other(open) => open()?,
         };
-        scorer.catalogue().prepare_for_queries();
         // This reads a folder's weights, so that a damaged one is never made current.
         score_all_classes(&*scorer, &[Query::default()], 1)?;
         scorer.catalogue().prepare_for_queries();
@@ -111,12 +112,13 @@ impl Model {
         }
     }
 
-    /// False while predictions fail, as they do if the model's cluster is down or its job is deleted.
+    /// Returns false while predictions fail, as they do if the model's cluster is down or its job
+    /// is deleted.
     pub(crate) fn is_answering(&self) -> bool {
         self.is_answering.load(Relaxed)
     }
 
-    /// The model itself.
+    /// Returns the model itself.
     pub fn scorer(&self) -> &dyn Scorer {
         &*self.scorer
     }
@@ -179,8 +181,9 @@ fn open_folder(path: &Path) -> Result<LocalModel> {
     }
 }
 
-/// What changes when a file is replaced or written to, for the model's path and all that is in it.
-/// A folder's own times are not enough, since they stay the same when its files are overwritten.
+/// The device, inode, size and change time of the model's path and of every file in it. It changes
+/// when a file is replaced or written to. A folder's own times are not enough, since they stay the
+/// same when its files are overwritten.
 type Stamp = BTreeSet<(u64, u64, u64, i64, i64)>;
 
 /// Adds `path`, and what it holds down to `depth` levels below it.
@@ -198,7 +201,8 @@ fn add_to_stamp(path: &Path, depth: u32, stamp: &mut Stamp) {
 pub(crate) struct Served {
     source: Source,
     current: RwLock<Arc<Model>>,
-    /// The source as it was before it was last read. The lock is held while it is being read.
+    /// The source's stamp from just before it was last read. The lock is held while it is being
+    /// read.
     last_read: Mutex<Stamp>,
     pool: Arc<Pool>,
     metrics: Arc<Metrics>,
@@ -248,7 +252,8 @@ impl Served {
         tokio::task::spawn_blocking(reload).await.map_err(Error::damaged)?
     }
 
-    /// Looks after the model for as long as the server runs.
+    /// Reloads the model when its files change, or checks that it still answers, for as long as the
+    /// server runs.
     pub async fn watch(self: Arc<Self>) {
         match self.source {
             Source::Path(_) => self.reload_on_change().await,
@@ -256,8 +261,9 @@ impl Served {
         }
     }
 
-    /// A model in memory cannot stop answering, but one that is scored elsewhere can. Health checks
-    /// need no token, so they only read the result, and cannot make work for a cluster.
+    /// Probes the model regularly. A model in memory cannot stop answering, but one that is scored
+    /// elsewhere can. Health checks need no token, so they only read the result, and cannot make
+    /// work for a cluster.
     async fn keep_probing(&self) {
         loop {
             tokio::time::sleep(PROBE_INTERVAL).await;

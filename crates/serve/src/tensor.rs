@@ -36,7 +36,7 @@ pub(crate) enum Elements<'a> {
 }
 
 impl Datatype {
-    /// The bytes of one element, unless they vary.
+    /// Returns the size of one element in bytes, unless it varies.
     fn width(self) -> Option<usize> {
         match self {
             Self::Bytes => None,
@@ -47,7 +47,7 @@ impl Datatype {
         }
     }
 
-    /// `bytes` is one element, little-endian. A NaN becomes `null`, which is a missing value.
+    /// Decodes one little-endian element. A NaN becomes `null`, which is a missing value.
     fn decode(self, bytes: &[u8]) -> Result<Value> {
         let mut padded = [0; 8];
         padded[..bytes.len()].copy_from_slice(bytes);
@@ -71,7 +71,7 @@ impl Datatype {
 }
 
 impl<'a> Elements<'a> {
-    /// `data` is a flat list, or a list of lists. It must have `count` elements.
+    /// Splits `data`, which is a flat list or a list of lists. It must have `count` elements.
     pub fn from_json(
         data: &'a RawValue,
         count: usize,
@@ -93,7 +93,8 @@ impl<'a> Elements<'a> {
         check_count(items.len(), count).map(|()| Self::Json(items))
     }
 
-    /// Each element of type `BYTES` has its length before it, in four bytes.
+    /// Splits binary data into `count` elements. Each element of type `BYTES` has its length before
+    /// it, in four bytes.
     pub fn from_binary(
         datatype: Datatype,
         mut bytes: &'a [u8],

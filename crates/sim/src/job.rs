@@ -13,7 +13,7 @@ use rotamax_data::{
     Summary, assemble, assemble_page, bucket_count, count_terms, rank_bytes, sections::section,
 };
 use rotamax_kernel::mix;
-use rotamax_model::{Inheritance, Partial, Query, score};
+use rotamax_model::{Inheritance, Partial, Query, ScoreTable};
 use rotamax_planner::{Footprint, Needs, StepMemory};
 use rotamax_wire::{Measured, Object};
 
@@ -395,7 +395,9 @@ fn measure(
 impl Oracle {
     fn of(state: &EpochEnd, catalogue: &Catalogue, queries: &[Query], top: u32) -> Result<Self> {
         let mut answers = vec![Partial::new(top); queries.len()];
-        state.blocks.iter().try_for_each(|block| score(block, queries, &mut answers))?;
+        for block in &state.blocks {
+            ScoreTable::new([block])?.score(queries, &mut answers);
+        }
         let blocks = state.blocks.iter().map(ClassBlock::digest).collect();
         Ok(Self {
             fingerprint: state.fingerprint(catalogue.prediction_digest()),

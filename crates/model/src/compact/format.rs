@@ -17,7 +17,7 @@ pub(super) const MAGIC: [u8; 8] = *b"ROTAMAXC";
 pub(super) const VERSION: u32 = 2;
 
 /// An entry of a sparse list is a `u16`. Its low bits are a signed weight, and the others are the
-/// step from the previous position. If the weight is zero, the step counts in [`LONG_STEP`]s.
+/// step from the previous position. If the weight is zero, the step is in units of [`LONG_STEP`].
 pub(super) const ENTRY_BYTES: usize = 2;
 const WEIGHT_BITS: u32 = 6;
 pub(super) const LARGEST_SPARSE_WEIGHT: i8 = (1 << (WEIGHT_BITS - 1)) - 1;
@@ -54,7 +54,7 @@ pub(super) struct Description {
     pub squared_norm: f64,
     /// `λ` of the source.
     pub penalty: f64,
-    /// The source's. See [`rotamax_algorithm::Calibration`].
+    /// The source's odds compression. See [`rotamax_algorithm::Calibration`].
     #[serde(default)]
     pub odds_compression: f32,
     pub source_weights: u64,
@@ -62,7 +62,7 @@ pub(super) struct Description {
     pub prune: f64,
 }
 
-/// Where each part of the file is.
+/// The byte range of each part of the file.
 #[derive(Clone, Debug)]
 pub(super) struct Sections {
     pub description: Range<usize>,
@@ -72,16 +72,18 @@ pub(super) struct Sections {
     pub classes: Range<usize>,
     /// An `f32` for each position.
     pub intercepts: Range<usize>,
-    /// Only version 1 has these two. See [`Vocabulary`].
+    /// In version 1 this and `lengths` hold what a [`Vocabulary`] has. Later they are empty.
     pub units: Range<usize>,
     pub lengths: Range<usize>,
-    /// Each feature's list in turn. One that has a byte for every class is dense: it is simply the
-    /// weight at each position. A shorter one is sparse. The file ends with this section.
+    /// Each feature's list of weights, in turn. A list that has a byte for every class is *dense*,
+    /// and simply gives the weight at each position. A shorter one is *sparse*, and consists of
+    /// entries. The file ends with this section.
     pub lists: Range<usize>,
 }
 
 impl Header {
-    /// `None` if the sizes overflow, which only a damaged header can make them do.
+    /// Works out where the sections are. Returns `None` if their sizes overflow, which only a
+    /// damaged header can make them do.
     pub fn sections(&self) -> Option<Sections> {
         let mut end = size_of::<Self>();
         let mut next = |bytes: u64| {
@@ -103,12 +105,12 @@ impl Header {
     }
 }
 
-/// The entry with this step, which is under [`LONG_STEP`], and this weight.
+/// Encodes an entry with this step, which must be under [`LONG_STEP`], and this weight.
 pub(super) fn entry(step: u32, weight: i8) -> [u8; ENTRY_BYTES] {
     ((step as u16) << WEIGHT_BITS | (weight as u16) & ((1 << WEIGHT_BITS) - 1)).to_le_bytes()
 }
 
-/// How far an entry moves the position, and its weight.
+/// Decodes an entry into how far it moves the position, and its weight.
 #[inline(always)]
 pub(super) fn read_entry(entry: [u8; ENTRY_BYTES]) -> (usize, i8) {
     let step = usize::from(u16::from_le_bytes(entry) >> WEIGHT_BITS);
@@ -119,17 +121,17 @@ pub(super) fn read_entry(entry: [u8; ENTRY_BYTES]) -> (usize, i8) {
 /// All that the file has for each feature but its weights. With millions of rare terms it would be
 /// most of the file, so it is stored compressed.
 pub(super) struct Vocabulary {
-    /// By feature, the weight that a stored 1 stands for.
+    /// For each feature, its *unit*: the weight that a stored 1 stands for.
     pub units: Vec<f32>,
-    /// By feature, the bytes of its list.
+    /// For each feature, the size of its list in bytes.
     pub lengths: Vec<u32>,
     /// The stored form of the catalogue.
     pub catalogue: Vec<u8>,
 }
 
 impl Vocabulary {
-    /// Zstandard frames of the units, the lengths and the catalogue. The numbers' first bytes come
-    /// before all their second bytes and so on, which compresses better.
+    /// Returns Zstandard frames of the units, the lengths and the catalogue. The numbers' first
+    /// bytes come before all their second bytes and so on, which compresses better.
     pub fn compress(&self) -> Vec<u8> {
         let mut plain = Vec::new();
         for numbers in [cast_slice::<_, u8>(&self.units), cast_slice(&self.lengths)] {
@@ -140,7 +142,7 @@ impl Vocabulary {
         plain.par_chunks(FRAME_BYTES).map(compress).collect::<Vec<_>>().concat()
     }
 
-    /// Undoes [`Self::compress`]. It is `None` if the bytes are damaged.
+    /// Undoes [`Self::compress`]. Returns `None` if the bytes are damaged.
     pub fn expand(mut bytes: &[u8], features: usize) -> Option<Self> {
         let mut frames = Vec::new();
         while !bytes.is_empty() {
@@ -166,8 +168,8 @@ impl Vocabulary {
     }
 }
 
-/// Covers every byte after the checksum itself. It is a hash of the hashes of chunks, so that
-/// several threads can check a large file.
+/// Returns the checksum of every byte after the checksum field. It is a hash of the hashes of
+/// chunks, so that several threads can check a large file.
 pub(super) fn checksum(file: &[u8]) -> Digest {
     let chunks = file[CHECKSUM_BYTES.end..].par_chunks(CHECKSUM_CHUNK_BYTES);
     let mut hasher = Hasher::default();

@@ -1,4 +1,5 @@
-//! Opens a compact file. The weights are used where they lie, once the checksum has been checked.
+//! Opens a compact file. Once the checksum has been verified, the weights are used in place,
+//! without being decoded.
 
 use std::{
     fs::File,
@@ -33,11 +34,11 @@ pub struct CompactModel {
     checksum: Digest,
     description: Description,
     catalogue: Catalogue,
-    /// By feature, the weight that a stored 1 stands for.
+    /// For each feature, the weight that a stored 1 stands for.
     units: Vec<f32>,
     /// Where each feature's list starts, and where the last one ends.
     starts: Vec<usize>,
-    /// By class.
+    /// The position of each class.
     positions: Vec<u32>,
 }
 
@@ -173,7 +174,7 @@ impl Scorer for CompactModel {
     }
 }
 
-/// The running totals of `lengths`, from zero.
+/// Returns the running totals of `lengths`, starting from zero.
 pub(super) fn list_starts(lengths: &[u32]) -> Vec<usize> {
     let mut end = 0;
     let ends = lengths.iter().map(|&length| {
@@ -183,7 +184,7 @@ pub(super) fn list_starts(lengths: &[u32]) -> Vec<usize> {
     std::iter::once(0).chain(ends).collect()
 }
 
-/// The position of each class, or `None` unless each class has exactly one.
+/// Returns the position of each class, or `None` unless each class has exactly one.
 fn invert(classes: &[u32]) -> Option<Vec<u32>> {
     let mut positions = vec![u32::MAX; classes.len()];
     for (position, &class) in (0..).zip(classes) {

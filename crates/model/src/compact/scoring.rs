@@ -22,16 +22,16 @@ const RUN: usize = 4 * LANES;
 const TILE: usize = 64 * RUN;
 /// A score this far below the largest adds under 1e-13 to the softmax's sum, which is at least 1.
 const NEGLIGIBLE: f32 = 30.0;
-/// A value times its unit is held to this, so that no row gives an infinite score.
+/// A value times its unit is clamped to this, so that no row gives an infinite score.
 const LARGEST_MULTIPLIER: f32 = 1e20;
-/// Fills the last run after the last class.
+/// The score that pads the last run after the last class.
 const NO_SCORE: f32 = -1e37;
 
 /// The sections of a compact file, as numbers.
 pub(super) struct Table<'a> {
-    /// By position.
+    /// The class at each position.
     pub classes: &'a [u32],
-    /// By class.
+    /// The position of each class.
     pub positions: &'a [u32],
     pub intercepts: &'a [f32],
     pub units: &'a [f32],
@@ -45,7 +45,7 @@ pub(super) struct Table<'a> {
 /// Memory that a thread uses again for each row.
 #[derive(Default)]
 struct Scratch {
-    /// By position, and padded to whole runs.
+    /// The score at each position, padded to whole runs.
     scores: Vec<f32>,
     /// The largest score of each run.
     peaks: Vec<f32>,
@@ -56,14 +56,14 @@ thread_local! {
 }
 
 impl Table<'_> {
-    /// The whole answer to a query, with its `top` best classes.
+    /// Returns the complete answer to a query, with its `top` best classes.
     pub fn answer(&self, query: &Query, top: u32) -> Partial {
         SCRATCH.with_borrow_mut(|scratch| {
             pulp::Arch::new().dispatch(Scoring { table: self, query, top, scratch })
         })
     }
 
-    /// Each of the query's lists, and what its weights are to be multiplied by.
+    /// Returns the list of each of the query's features, and the factor for its weights.
     #[inline(always)]
     fn terms<'a>(&'a self, query: &'a Query) -> impl Iterator<Item = (&'a [u8], f32)> {
         query.nonzeros.iter().filter(|(_, value)| value.is_finite()).filter_map(
@@ -114,7 +114,8 @@ fn add_sparse(entries: impl Iterator<Item = (usize, i8)>, multiplier: f32, score
     }
 }
 
-/// One row's work. It is not a closure, which would be compiled without the chosen instructions.
+/// The work of scoring one row. It is not a closure, because that would be compiled without the
+/// vector instructions that were chosen.
 struct Scoring<'a> {
     table: &'a Table<'a>,
     query: &'a Query,
@@ -187,7 +188,7 @@ fn add_exponentials(run: &[f32; RUN], largest: f32, needs_odds: bool, totals: &m
     }
 }
 
-/// The `top` best classes, best first. Ties go to the earlier class.
+/// Returns the `top` best classes, best first. Ties go to the earlier class.
 #[inline(always)]
 fn best_classes(classes: &[u32], scores: &[f32], peaks: &[f32], top: usize) -> Vec<Scored> {
     let Some(last) = top.checked_sub(1) else { return Vec::new() };

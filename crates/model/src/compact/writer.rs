@@ -1,7 +1,8 @@
 //! Makes a compact file from any model, one class block at a time.
 //!
 //! The source is read once, into a temporary file. Three passes over that file then choose the
-//! features' units, size their lists and fill them. Memory holds one class block, and a few numbers for each feature and class.
+//! features' units, size their lists and fill them. Memory holds one class block, and a few numbers
+//! for each feature and class.
 
 use std::{
     fs::{File, Permissions},
@@ -30,7 +31,8 @@ pub const DEFAULT_PRUNE: f64 = 0.002;
 /// A list is dense once it would have an entry for one class in this many. From there a dense list
 /// is much faster to add up, at up to three times the bytes.
 const DENSE_FROM_ONE_IN: u64 = 6;
-/// A size's bucket is its bits as an `f32` without this many low ones: 128 buckets for each doubling.
+/// Weights are counted in buckets by size. A size's bucket is its bits as an `f32`, shifted right
+/// by this much, which gives 128 buckets for each doubling.
 const BUCKET_SHIFT: u32 = 16;
 /// A sparse list's unit is rounded up until this many of its low bits are zero, so that it compresses.
 const UNIT_ZERO_BITS: u32 = 20;
@@ -66,7 +68,8 @@ pub(super) fn replace(out: &Path, write: impl FnOnce(&File, &Path) -> Result<()>
     File::open(folder).and_then(|folder| folder.sync_all()).map_err(at_out)
 }
 
-/// Only an older compact file, or an empty file, may be replaced.
+/// Fails if `out` exists and is neither a compact file nor empty, so that nothing else is
+/// overwritten.
 fn check_destination(out: &Path) -> Result<()> {
     let mut start = Vec::new();
     if out.is_file() {
@@ -104,7 +107,7 @@ impl List {
     }
 }
 
-/// The nearest multiple of the unit. A list with no weights has a unit of zero.
+/// Rounds a weight to the nearest multiple of `unit`, which is zero for a list with no weights.
 fn in_units(weight: f32, unit: f32) -> i8 {
     if unit > 0.0 { (weight / unit).round_ties_even() as i8 } else { 0 }
 }
@@ -114,7 +117,7 @@ fn in_units(weight: f32, unit: f32) -> i8 {
 struct Scale {
     /// The value that the feature's values lie around.
     centre: f32,
-    /// What brings the feature's values to the size of the others.
+    /// The factor that brings the feature's values to the size of the others.
     factor: f32,
 }
 
@@ -128,8 +131,8 @@ impl Scale {
         scales
     }
 
-    /// A weight's size in units that all features share. A feature with large values has small
-    /// weights, which matter no less for that.
+    /// Returns a weight's size in units that all features share. A feature with large values has
+    /// small weights, which are no less important for being small.
     fn size(self, weight: f32) -> f32 {
         weight.abs() / self.factor
     }
@@ -186,7 +189,7 @@ impl Spool {
         Ok(())
     }
 
-    /// The size from which weights are kept.
+    /// Returns the smallest size of weight that is kept.
     fn threshold(&self, prune: f64) -> f32 {
         let mut allowance = prune * self.squares.iter().sum::<f64>();
         let first_kept = self.squares.iter().position(|squares| {
@@ -196,7 +199,7 @@ impl Spool {
         f32::from_bits((first_kept.unwrap_or(0) as u32) << BUCKET_SHIFT)
     }
 
-    /// Each feature's unit, and the bytes of its list.
+    /// Returns each feature's unit, and the size of its list in bytes.
     fn size_lists(&self, threshold: f32) -> Result<(Vec<f32>, Vec<u32>)> {
         let is_kept = |feature: usize, weight| self.scales[feature].size(weight) >= threshold;
         let mut largest = vec![0.0_f32; self.scales.len()];

@@ -2,18 +2,23 @@
 
 use serde::Serialize;
 
+/// The normal distribution's quantile for a two-sided 95% interval.
 const Z: f64 = 1.959_963_984_540_054;
 
+/// A measured value with its 95% confidence interval.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Estimate {
+    /// The value on the test rows.
     pub value: f64,
+    /// The lower end of the interval.
     pub low: f64,
+    /// The upper end of the interval.
     pub high: f64,
 }
 
 impl Estimate {
-    /// Wilson's interval for a share, which stays honest near 0 and 1.
-    pub fn share(count: u64, of: u64) -> Self {
+    /// Estimates the share `count / of` with Wilson's interval, which stays accurate near 0 and 1.
+    pub(super) fn share(count: u64, of: u64) -> Self {
         let (value, n) = (count as f64 / of as f64, of as f64);
         let centre = value + Z * Z / (2.0 * n);
         let reach = Z * (value * (1.0 - value) / n + Z * Z / (4.0 * n * n)).sqrt();
@@ -21,7 +26,7 @@ impl Estimate {
         Self { value, low: low.clamp(0.0, value), high: high.clamp(value, 1.0) }
     }
 
-    pub fn excludes_zero(&self) -> bool {
+    pub(super) fn excludes_zero(&self) -> bool {
         self.low > 0.0 || self.high < 0.0
     }
 
@@ -34,8 +39,11 @@ impl Estimate {
 /// right or wrong cancels: its interval is usually far narrower than either model's own.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Paired {
+    /// The old model's figure.
     pub old: Estimate,
+    /// The new model's figure.
     pub new: Estimate,
+    /// The new figure minus the old one.
     pub change: Estimate,
 }
 
@@ -57,12 +65,13 @@ impl Mean {
         let n = self.count as f64;
         let value = self.sum / n;
         let variance = (self.sum_of_squares - self.sum * value).max(0.0) / (n - 1.0);
-        // One value says nothing about its own spread.
+        // The spread cannot be estimated from one value.
         let reach = if self.count > 1 { Z * (variance / n).sqrt() } else { f64::INFINITY };
         Estimate { value, low: value - reach, high: value + reach }
     }
 }
 
+/// Collects the two models' values of one metric, a row at a time.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Pairs {
     old: Mean,
@@ -82,13 +91,13 @@ impl Pairs {
         self.change.count
     }
 
-    /// For values from 0 to `most`.
+    /// Returns the means of values that range from 0 to `most`.
     pub fn means(&self, most: f64) -> Paired {
         let [old, new] = [self.old, self.new].map(|mean| mean.estimate().within(0.0, most));
         Paired { old, new, change: self.change.estimate().within(-most, most) }
     }
 
-    /// For values that are 0 or 1.
+    /// Returns the means of values that are either 0 or 1.
     pub fn shares(&self) -> Paired {
         let [old, new] = [self.old, self.new].map(|m| Estimate::share(m.sum as u64, m.count));
         Paired { old, new, ..self.means(1.0) }

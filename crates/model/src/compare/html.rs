@@ -11,6 +11,7 @@ use crate::CoverageCurve;
 const CLASSES_SHOWN: usize = 20;
 
 impl Comparison {
+    /// Returns the whole report as a web page.
     pub fn to_html(&self) -> String {
         let identity = &self.identity;
         let page = html! {
@@ -97,10 +98,10 @@ fn test_set(test: &TestSet) -> Markup {
     }
 }
 
-/// Each model's precision, by the share of rows that it answers.
+/// Plots each model's precision against the share of rows that it answers.
 fn coverage_plot(test: &TestSet) -> Markup {
     let (left, right, top, bottom) = (48.0, 440.0, 10.0, 220.0);
-    // The precision is lowest, but for luck, when every row is answered. That is the top-1.
+    // Except by luck, the precision is lowest when every row is answered, and is then the top-1.
     let least_top1 = test.top1.old.value.min(test.top1.new.value);
     let floor = ((least_top1 * 20.0).floor() / 20.0).min(0.95);
     let x = |share: f64| format!("{:.1}", left + (right - left) * share);
@@ -131,7 +132,7 @@ fn coverage_plot(test: &TestSet) -> Markup {
     }
 }
 
-/// A change's interval against a line at zero, on a scale from `−reach` to `reach`.
+/// Draws a change's interval against a line at zero, on a scale from `−reach` to `reach`.
 fn interval(change: Estimate, reach: f64) -> Markup {
     let x = |value: f64| match value / reach {
         share if share.is_finite() => format!("{:.1}", 70.0 + 64.0 * share),

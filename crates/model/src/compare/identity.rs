@@ -6,20 +6,29 @@ use serde_json::Value;
 
 use crate::{Provenance, Scorer};
 
+/// What two models are, and how their inputs differ. It needs no test rows.
 #[derive(Clone, Debug, Serialize)]
 pub struct Identity {
-    /// The same weights, for the same labels and features.
+    /// Whether they have the same weights, for the same labels and features.
     pub identical: bool,
+    /// The model that was named first.
     pub old: Side,
+    /// The model that was named second.
     pub new: Side,
+    /// Every input in which they differ.
     pub differences: Vec<Difference>,
+    /// The labels that only the new model has.
     pub classes_added: Vec<String>,
+    /// The labels that only the old model has.
     pub classes_gone: Vec<String>,
 }
 
+/// One of the two models that are compared.
 #[derive(Clone, Debug, Serialize)]
 pub struct Side {
+    /// What the report calls it, which is usually its path or its job.
     pub name: String,
+    /// What it was made from.
     #[serde(flatten)]
     pub provenance: Provenance,
 }
@@ -28,21 +37,30 @@ pub struct Side {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Input {
+    /// The training rows.
     Data,
+    /// The training options and the reading options, other than the seed.
     Configuration,
+    /// The seed of training.
     Seed,
+    /// The version of the training algorithm.
     Recipe,
-    /// One job, looked at after different numbers of epochs.
+    /// The number of epochs that had been run when the model was saved.
     Epoch,
     /// One of the models is a compact file, or they are different compact files.
     Compaction,
 }
 
+/// One input that two models do not share.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Difference {
+    /// The kind of input.
     pub input: Input,
+    /// The name of the option or the figure that differs.
     pub key: String,
+    /// Its value for the old model.
     pub old: Value,
+    /// Its value for the new model.
     pub new: Value,
 }
 
@@ -82,7 +100,7 @@ fn differences(old: &dyn Scorer, new: &dyn Scorer) -> Vec<Difference> {
     found
 }
 
-/// The same keys in the same order for every model.
+/// Lists a model's inputs, with the same keys in the same order for every model.
 fn inputs(model: &dyn Scorer) -> Vec<(Input, String, Value)> {
     let Provenance { epoch, data_hash, config, .. } = model.provenance();
     let (shape, options) = (model.catalogue().shape(), model.catalogue().options());

@@ -1,4 +1,4 @@
-//! Two models side by side: first whether they are the same, and if not why, then how they do.
+//! Compares two models: whether they are the same, why not, and how they do on test rows.
 
 mod estimate;
 mod html;
@@ -19,14 +19,18 @@ pub use self::{
 };
 use crate::Scorer;
 
+/// The result of [`compare`]. It can be shown as text, as JSON or as a web page.
 #[derive(Clone, Debug, Serialize)]
 pub struct Comparison {
+    /// Whether the models are the same, and how their inputs differ.
     #[serde(flatten)]
     pub identity: Identity,
+    /// How they do on the test rows, if any were given.
     pub test: Option<TestSet>,
 }
 
-/// Each model comes with the name that the report should call it by. `data` may be empty.
+/// Compares two models, each of which comes with the name that the report should call it by. `data`
+/// are files of test rows, and may be empty.
 pub fn compare(
     old: (&str, &dyn Scorer),
     new: (&str, &dyn Scorer),

@@ -1,4 +1,4 @@
-//! A comparison in words. The terminal and the HTML page say the same things.
+//! Puts a comparison into words. The terminal and the HTML page share these texts.
 
 use std::fmt;
 
@@ -16,7 +16,7 @@ pub(super) const INTERVALS: &str = "Brackets hold 95% confidence intervals. They
     of the test rows, not that of the seed.";
 
 impl Identity {
-    /// One sentence that says whether the models are the same, and if not why.
+    /// Returns one sentence that says whether the models are the same, and if not why.
     pub fn verdict(&self) -> String {
         let mut inputs: Vec<_> = self.differences.iter().map(|d| d.input.name()).collect();
         inputs.dedup();
@@ -49,7 +49,7 @@ impl Input {
 }
 
 impl Difference {
-    /// What differs, and its old and new values.
+    /// Returns the name of what differs, and its old and new values.
     pub(super) fn cells(&self) -> [String; 3] {
         let shown = |value: &Value| match value {
             Value::Null => "unset".to_owned(),
@@ -67,17 +67,18 @@ impl Difference {
     }
 }
 
+/// One row of the table of metrics.
 pub(super) struct Metric {
     /// Its key in JSON.
     pub key: &'static str,
     pub name: &'static str,
     pub paired: Paired,
-    /// A share, of which more is better. Otherwise it is a loss.
+    /// Whether it is a share, of which more is better. Otherwise it is a loss.
     pub is_share: bool,
 }
 
 impl Metric {
-    /// The old value, the new one and the change, each with its interval.
+    /// Returns the old value, the new one and the change, each with its interval.
     pub fn cells(&self) -> [(String, String); 3] {
         let Paired { old, new, change } = self.paired;
         let (scale, digits, unit) = if self.is_share { (100.0, 2, "%") } else { (1.0, 4, "") };
@@ -115,12 +116,13 @@ impl TestSet {
             .collect()
     }
 
-    /// The metrics on which the new model fails the gate. Top-5 is not one of those that count.
+    /// Returns the metrics for which `--fail-if-worse` rejects the new model. Top-5 never counts.
     pub(super) fn worse_metrics(&self) -> impl Iterator<Item = Metric> + use<> {
         self.metrics().into_iter().filter(|it| it.key != "top5" && it.verdict() == "worse")
     }
 
-    /// For each usual precision, the share of rows that each model answers, and its threshold.
+    /// Returns, for each usual precision, the share of rows that each model answers and its
+    /// threshold.
     pub(super) fn coverage_cells(&self) -> impl Iterator<Item = [String; 3]> {
         let cell = |it: &Coverage| match it.threshold {
             Some(threshold) => format!("{:.2}% ({threshold})", 100.0 * it.share),
@@ -132,7 +134,8 @@ impl TestSet {
         })
     }
 
-    /// For each column that either model reads, the share of its values that each has never seen.
+    /// Returns, for each column that either model reads, the share of its values that each has
+    /// never seen.
     pub(super) fn unseen_cells(&self) -> impl Iterator<Item = [String; 3]> {
         let OldAndNew { old, new } = &self.unseen;
         let only_new = new.iter().filter(|it| old.iter().all(|old| old.column != it.column));
@@ -145,6 +148,7 @@ impl TestSet {
         })
     }
 
+    /// Returns a sentence that says how many predictions changed.
     pub(super) fn churn(&self) -> String {
         let Self { changed, fixed_rows, broken_rows, .. } = self;
         let [value, low, high] = [changed.value, changed.low, changed.high].map(|s| s * 100.0);
@@ -154,14 +158,16 @@ impl TestSet {
         )
     }
 
-    /// A title, the classes, and the heading of their `confused_with` column.
+    /// Returns the tables of the classes that gained and lost: for each its title, its classes, and
+    /// the heading of their `confused_with` column.
     pub(super) fn movers(&self) -> [(&'static str, &[ClassChange], &'static str); 2] {
         [("Gained most", &self.gained, "was taken for"), ("Lost most", &self.lost, "now taken for")]
     }
 }
 
 impl Comparison {
-    /// A sentence for each column in which the test rows are unlike a model's training rows.
+    /// Returns a sentence for each column in which the test rows are unlike a model's training
+    /// rows.
     pub fn warnings(&self) -> impl Iterator<Item = String> {
         let sides =
             self.test.iter().flat_map(|it| [("old", &it.unseen.old), ("new", &it.unseen.new)]);
@@ -170,7 +176,8 @@ impl Comparison {
         })
     }
 
-    /// If the new model is worse on the test rows, a sentence that says in what and by how much.
+    /// If the new model is worse on the test rows, returns a sentence that says in what and by how
+    /// much.
     pub fn why_worse(&self) -> Option<String> {
         let reasons = Vec::from_iter(self.test.as_ref()?.worse_metrics().map(|metric| {
             let [(old, _), (new, _), (change, interval)] = metric.cells();
@@ -234,7 +241,7 @@ impl fmt::Display for TestSet {
     }
 }
 
-/// `alignment` has a `<` or a `>` for each column.
+/// Writes a table. `alignment` has a `<` or a `>` for each column.
 fn table<const N: usize>(
     f: &mut fmt::Formatter<'_>,
     head: [&str; N],

@@ -7,18 +7,23 @@ use rotamax_data::{QueryOptions, RowReader, UnseenValues};
 use serde::Serialize;
 
 use super::estimate::{Estimate, Paired, Pairs};
-use crate::{Answer, Answers, Batches, Coverage, CoverageCurve, EVALUATED_TOP, Scorer};
+use crate::{Answer, Answers, Batches, Coverage, CoverageCurve, EVALUATED_TOP, Scorer, is_pipe};
 
+/// The figures of two models on the same test rows.
 #[derive(Clone, Debug, Serialize)]
 pub struct TestSet {
+    /// The number of test rows.
     pub rows: u64,
     /// Rows that could not be read, and were left out under `--max-bad-rows`.
     pub bad_rows: u64,
+    /// The share of rows whose label is the best answer.
     pub top1: Paired,
+    /// The share of rows whose label is among the five best answers.
     pub top5: Paired,
-    /// Its interval treats the labels, not the rows, as the sample.
+    /// The mean of each label's recall. Its interval treats the labels, not the rows, as the
+    /// sample.
     pub macro_recall: Paired,
-    /// Over the rows whose label both models have, if there are any.
+    /// The mean log-loss of the rows whose label both models have, if there are any.
     pub log_loss: Option<Paired>,
     /// Those of `top1`, `macro_recall` and `log_loss` whose change is worse beyond its interval.
     pub worse: Vec<&'static str>,
@@ -26,18 +31,18 @@ pub struct TestSet {
     pub coverage: OldAndNew<[Coverage; 3]>,
     /// How much of each column each model has never seen.
     pub unseen: OldAndNew<Vec<UnseenValues>>,
-    /// What every threshold gives, for the page to plot.
+    /// Each model's precision and coverage at every threshold, for the page to plot.
     #[serde(skip)]
     pub(super) curves: [CoverageCurve; 2],
     /// The share of rows whose best label changed.
     pub changed: Estimate,
-    /// Rows that went from wrong to right.
+    /// How many rows went from wrong to right.
     pub fixed_rows: u64,
-    /// Rows that went from right to wrong.
+    /// How many rows went from right to wrong.
     pub broken_rows: u64,
     /// Every class with more right answers than before, the largest gain first.
     pub gained: Vec<ClassChange>,
-    /// Every class with fewer, the largest loss first.
+    /// Every class with fewer right answers than before, the largest loss first.
     pub lost: Vec<ClassChange>,
 }
 
@@ -50,39 +55,42 @@ pub struct OldAndNew<T> {
     pub new: T,
 }
 
+/// How the two models do on the rows of one label.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct ClassChange {
+    /// The rows' label, which either model may lack.
     pub label: String,
+    /// How many test rows have the label.
     pub rows: u64,
+    /// How many of them the old model answers correctly.
     pub old_right: u64,
+    /// How many of them the new model answers correctly.
     pub new_right: u64,
     /// The wrong label that most often stands in the place of the other model's right answer.
     pub confused_with: Option<String>,
 }
 
 impl ClassChange {
-    pub fn change(&self) -> i64 {
+    pub(super) fn change(&self) -> i64 {
         self.new_right as i64 - self.old_right as i64
     }
 }
 
 impl TestSet {
-    /// Each model reads the data for itself, because they may cut text into different features.
-    /// Numbered features are taken to be numbered as the new model has them.
+    /// Scores `data` with both models. Each reads it for itself, because they may cut text into
+    /// different features. Numbered features are taken to be numbered as the new model has them.
     pub(super) fn measure(
         old: &dyn Scorer,
         new: &dyn Scorer,
         data: &[impl AsRef<Path>],
         mut options: QueryOptions,
     ) -> Result<Self> {
-        let twice =
-            || Error::bad_input("the data is read once for each model, so it must be files");
-        let is_stream =
-            |path: &Path| path == "-" || (path.exists() && !path.is_file() && !path.is_dir());
-        if data.iter().any(|path| is_stream(path.as_ref())) {
-            return Err(twice());
+        if data.iter().any(is_pipe) {
+            return Err(Error::bad_input(
+                "the data is read once for each model, so it must be files",
+            ));
         }
-        // Both must skip the same rows.
+        // Both models must skip the same rows.
         options.max_bad_rows = options.max_bad_rows.or(new.catalogue().options().max_bad_rows);
         options.max_bad_rows.get_or_insert(0);
         let rows = |model| {
@@ -124,9 +132,9 @@ struct Counts<'a> {
 struct LabelCounts<'a> {
     rows: u64,
     both_right: u64,
-    /// What the old model said, where only the new one is right.
+    /// For the rows that only the new model gets right, how often the old one gave each label.
     fixed: BTreeMap<&'a str, u64>,
-    /// What the new model says, where only the old one was right.
+    /// For the rows that only the old model gets right, how often the new one gives each label.
     broken: BTreeMap<&'a str, u64>,
 }
 

@@ -13,9 +13,9 @@ use crate::{Row, Weights};
 /// One class block of a saved model. Use it through [`Weights`].
 #[derive(Debug)]
 pub enum StoredBlock {
-    /// From a folder of the current format.
+    /// A block from a folder of format 2 or later.
     Sparse(ClassBlock),
-    /// From a folder of format 1.
+    /// A block from a folder of format 1.
     Dense(DenseBlock),
 }
 

@@ -1,4 +1,5 @@
-//! The hash of every other file, in the form that `b3sum --check` reads.
+//! The file `checksums.b3`, which lists the hash of every other file in the form that `b3sum
+//! --check` reads.
 
 use std::{collections::BTreeMap, fmt};
 

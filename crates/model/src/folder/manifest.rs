@@ -1,5 +1,5 @@
-//! What a model is, and what it was made from. It holds no times or host names, so the same job
-//! writes the same bytes anywhere.
+//! The manifest, which says what a model is and what it was made from. It holds no times or host
+//! names, so the same job writes the same bytes anywhere.
 
 use std::ops::Range;
 
@@ -18,10 +18,13 @@ const DENSE_FORMAT: u32 = 1;
 /// The inputs that decide a model's bits, and the bits that they gave.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Provenance {
+    /// The hash of the weights, the labels and the features, which identifies the model.
     pub fingerprint: Digest,
+    /// The number of epochs that had been run when the model was saved.
     pub epoch: u32,
+    /// The hash of the training rows.
     pub data_hash: Digest,
-    /// It includes the seed and the recipe's version.
+    /// The training options, including the seed and the recipe's version.
     pub config: Config,
 }
 
@@ -30,11 +33,13 @@ pub struct Provenance {
 pub struct Manifest {
     /// The version of the folder.
     pub format: u32,
+    /// The model's fingerprint and its inputs.
     #[serde(flatten)]
     pub provenance: Provenance,
     /// The catalogue's part of the fingerprint. Formats 1 and 2 have none.
     #[serde(default)]
     pub catalogue_digest: Option<Digest>,
+    /// The size of the training data.
     pub shape: Shape,
     /// The most classes that a class block has.
     pub block_width: u32,
@@ -42,10 +47,12 @@ pub struct Manifest {
     pub penalty: f64,
     /// Each epoch's mean training loss.
     pub losses: Vec<f64>,
+    /// Where each class block is stored, and what it holds.
     pub class_blocks: Vec<BlockEntry>,
 }
 
-/// One class block. The fields that format 1 lacks are filled in when its manifest is read.
+/// The manifest's description of one class block. The fields that format 1 lacks are filled in when
+/// its manifest is read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct BlockEntry {
@@ -55,7 +62,7 @@ pub struct BlockEntry {
     pub file: u32,
     /// Where it starts in that file.
     pub offset: u64,
-    /// Its length.
+    /// Its length in bytes.
     pub bytes: u64,
     /// How many classes it has.
     pub classes: u32,
@@ -68,7 +75,7 @@ pub struct BlockEntry {
 }
 
 impl BlockEntry {
-    /// What decides the memory that scoring the block takes.
+    /// Returns the figures that decide how much memory scoring the block takes.
     pub fn size(&self) -> TableSize {
         let (classes, rows) = (self.classes.into(), self.stored_rows.into());
         TableSize { classes, rows, nonzeros: self.nonzeros }
@@ -103,7 +110,7 @@ impl Manifest {
         self.format == DENSE_FORMAT
     }
 
-    /// The classes of a block of format 1.
+    /// Returns the classes of a block of format 1.
     pub(super) fn dense_classes(&self, class_block: u32) -> Range<u32> {
         let first = |block: u32| block.saturating_mul(self.block_width).min(self.shape.classes);
         first(class_block)..first(class_block + 1)

@@ -15,7 +15,7 @@ pub use self::{
     manifest::{BlockEntry, Manifest, Provenance},
     normalizers::{NormalizerReader, NormalizerWriter},
     reader::{Folder, SavedBlocks},
-    staging::Durability,
+    staging::{Durability, lock_folder},
     writer::ModelWriter,
 };
 
@@ -28,7 +28,7 @@ const WORDS: &str = "words.json";
 const SCHEDULE: &str = "schedule.bin";
 const WEIGHTS: &str = "weights";
 const NORMALIZERS: &str = "normalizers";
-/// Only a checkpoint has it.
+/// The trainer's progress, which only a checkpoint has.
 const PROGRESS: &str = "progress.json";
 
 /// Everything that a model's folder may hold at its top.

@@ -46,7 +46,8 @@ impl NormalizerWriter {
     }
 }
 
-/// Reads from the disk each time, so it takes next to no memory.
+/// Reads one epoch's file of normalizers. It reads from the disk each time, so it takes almost no
+/// memory.
 #[derive(Debug)]
 pub struct NormalizerReader {
     path: PathBuf,
@@ -77,7 +78,7 @@ impl NormalizerReader {
         Ok(Self { path: path.to_owned(), file, starts })
     }
 
-    /// The normalizers of an example block that has so many rows.
+    /// Reads the normalizers of an example block that has `rows` rows.
     pub fn read(&self, example_block: u32, rows: usize) -> Result<Vec<Normalizer>> {
         let [start, end] = [0, 1].map(|i| self.starts[example_block as usize + i]);
         let mut packed = vec![0; (end - start) as usize];

@@ -27,24 +27,28 @@ pub struct Folder {
 }
 
 impl Folder {
+    /// Opens the model at `path`, which may be of any format that this release reads.
     pub fn open(path: &Path) -> Result<Self> {
         let saved = SavedBlocks::open(path)?;
         let SavedBlocks { files, manifest } = &saved;
         let catalogue = files.parse(CATALOGUE, |bytes| match Catalogue::from_bytes(&bytes)? {
             catalogue if catalogue.shape() == manifest.shape => Ok(catalogue),
-            _ => Err(Error::damaged("it is another model's")),
+            _ => Err(Error::damaged("it belongs to another model")),
         })?;
         Ok(Self { saved, catalogue })
     }
 
+    /// Returns the path that it was opened at.
     pub fn path(&self) -> &Path {
         &self.saved.files.path
     }
 
+    /// Returns the contents of `manifest.json`.
     pub fn manifest(&self) -> &Manifest {
         &self.saved.manifest
     }
 
+    /// Returns the model's labels and features.
     pub fn catalogue(&self) -> &Catalogue {
         &self.catalogue
     }
@@ -54,8 +58,8 @@ impl Folder {
         self.saved.block(class_block)
     }
 
-    /// The schedule that the model was trained with. For a model of another recipe, the error says
-    /// which version of rotamax can train it again.
+    /// Reads the schedule that the model was trained with. For a model of another recipe, the error
+    /// says which version of rotamax can train it again.
     pub fn schedule(&self) -> Result<Schedule> {
         self.saved.manifest.provenance.config.validate().map_err(at(self.path()))?;
         self.saved.files.parse(SCHEDULE, |bytes| Schedule::from_bytes(&bytes))
@@ -71,12 +75,12 @@ impl Folder {
         self.saved.manifest.class_blocks.par_iter().enumerate().map(describe).collect()
     }
 
-    /// False if the model was saved [without them](Parts::WithoutNormalizers).
+    /// Returns false if the model was saved [without its normalizers](Parts::WithoutNormalizers).
     pub fn has_normalizers(&self) -> bool {
         self.saved.files.checksums.0.keys().any(|name| name.starts_with(NORMALIZERS))
     }
 
-    /// The normalizers that `epoch` ended with, from 1.
+    /// Opens the normalizers that `epoch` ended with. Epochs are numbered from 1.
     pub fn normalizers(&self, epoch: u32) -> Result<NormalizerReader> {
         let name = normalizers_name(epoch);
         let file = self.saved.files.stream(&name, |_| Ok(()))?;
@@ -117,12 +121,8 @@ impl SavedBlocks {
         Ok(Self { files, manifest })
     }
 
-    /// What the folder says about itself.
-    pub fn manifest(&self) -> &Manifest {
-        &self.manifest
-    }
-
-    /// What was given to [`ModelWriter::checkpoint`](super::ModelWriter::checkpoint).
+    /// Returns the bytes that were given to
+    /// [`ModelWriter::checkpoint`](super::ModelWriter::checkpoint).
     pub fn progress(&self) -> Result<Buffer> {
         self.files.parse(PROGRESS, Ok)
     }
@@ -164,6 +164,7 @@ impl SavedBlocks {
     }
 }
 
+/// A folder whose files are checked against its list of checksums as they are read.
 #[derive(Debug)]
 struct Files {
     path: PathBuf,
@@ -192,7 +193,8 @@ impl Files {
         parse(bytes).map_err(at(&path))
     }
 
-    /// Passes a file of any size through `each`, and returns it if it was sound.
+    /// Passes a file of any size through `each`, and returns the open file if it matches its
+    /// checksum.
     fn stream(&self, name: &str, each: impl FnMut(&[u8]) -> Result<()>) -> Result<File> {
         let path = self.path.join(name);
         let mut file = self.open_file(&path)?;
@@ -211,7 +213,8 @@ impl Files {
         Err(self.if_replaced().unwrap_or(mismatch))
     }
 
-    /// Files that are not as they were may be a new model's, and not damaged at all.
+    /// Returns an error if another model has replaced this one, since its files are then different
+    /// but not damaged.
     fn if_replaced(&self) -> Option<Error> {
         let problem = "the model was replaced while it was being read; try again";
         let replaced = Self::open(&self.path).ok()?.checksums.0 != self.checksums.0;

@@ -1,4 +1,4 @@
-//! A folder that is filled beside its destination, and takes its place whole or not at all.
+//! Fills a new folder beside its destination, and then puts it in place atomically.
 
 use std::{
     fs::{self, File, TryLockError},
@@ -28,11 +28,14 @@ pub enum Durability {
     Unsynced,
 }
 
+/// A model's folder that is being written. Nothing appears at the destination until
+/// [`Self::commit`].
 pub(super) struct Staging {
     durability: Durability,
     destination: PathBuf,
-    /// `.NAME.partial`. Its name is fixed, so that the next writer clears up after a killed one.
-    workshop: PathBuf,
+    /// The folder `.NAME.partial`, which holds the new model and briefly the old one. Its name is
+    /// fixed, so that the next writer cleans up after one that was killed.
+    partial_folder: PathBuf,
     checksums: Arc<Mutex<Checksums>>,
     scratch_files: AtomicU32,
     _lock: File,
@@ -43,26 +46,27 @@ impl Staging {
         let destination = resolve(destination)?;
         check_replaceable(&destination)?;
         let name = destination.file_name().unwrap_or_default().to_string_lossy();
-        let workshop = destination.with_file_name(format!(".{name}.partial"));
-        let _lock = lock(&workshop).map_err(at(&destination))?;
+        let partial_folder = destination.with_file_name(format!(".{name}.partial"));
+        let _lock = lock_folder(&partial_folder, "writing").map_err(at(&destination))?;
         let (checksums, scratch_files) = Default::default();
-        let staging = Self { durability, destination, workshop, checksums, scratch_files, _lock };
+        let staging =
+            Self { durability, destination, partial_folder, checksums, scratch_files, _lock };
         staging.clear().map_err(at(&staging.destination))?;
         Ok(staging)
     }
 
     fn clear(&self) -> io::Result<()> {
         self.restore_old()?;
-        for leftover in fs::read_dir(&self.workshop)? {
+        for leftover in fs::read_dir(&self.partial_folder)? {
             fs::remove_dir_all(leftover?.path())?;
         }
-        let new = self.workshop.join(NEW);
+        let new = self.partial_folder.join(NEW);
         [WEIGHTS, NORMALIZERS].iter().try_for_each(|name| fs::create_dir_all(new.join(name)))
     }
 
     pub fn create(&self, name: &str) -> Result<NewFile> {
         let shown = self.destination.join(name);
-        let file = File::create(self.workshop.join(NEW).join(name)).map_err(at(&shown))?;
+        let file = File::create(self.partial_folder.join(NEW).join(name)).map_err(at(&shown))?;
         let entry = Some((self.checksums.clone(), name.to_owned()));
         Ok(NewFile { entry, durability: self.durability, shown, out: Hashed::buffered(file) })
     }
@@ -70,7 +74,7 @@ impl Staging {
     /// Adds a file whose hash is known, as a hard link to the first of `sources` that can be linked.
     /// Failing that, it copies the last.
     pub fn link(&self, name: &str, sources: &[PathBuf], digest: Digest) -> Result<()> {
-        let (path, shown) = (self.workshop.join(NEW).join(name), self.destination.join(name));
+        let (path, shown) = (self.partial_folder.join(NEW).join(name), self.destination.join(name));
         if !sources.iter().any(|source| fs::hard_link(source, &path).is_ok()) {
             fs::copy(sources.last().expect("there is a source"), &path).map_err(at(&shown))?;
         }
@@ -86,10 +90,10 @@ impl Staging {
         }
     }
 
-    /// A file on the same disk that has no name, and so disappears when it is closed.
+    /// Creates a file on the same disk that has no name, and so disappears when it is closed.
     pub fn scratch_file(&self) -> io::Result<File> {
         let number = self.scratch_files.fetch_add(1, Ordering::Relaxed);
-        let path = self.workshop.join(NEW).join(format!("scratch-{number}"));
+        let path = self.partial_folder.join(NEW).join(format!("scratch-{number}"));
         let file = File::options().read(true).write(true).create_new(true).open(&path)?;
         fs::remove_file(path).map(|()| file)
     }
@@ -112,24 +116,25 @@ impl Staging {
     }
 
     fn swap_in(&self) -> io::Result<()> {
-        let (new, sync) = (self.workshop.join(NEW), |path: &Path| self.sync(path));
+        let (new, sync) = (self.partial_folder.join(NEW), |path: &Path| self.sync(path));
         [new.join(WEIGHTS), new.join(NORMALIZERS), new.clone()].iter().try_for_each(|f| sync(f))?;
         if !self.destination.try_exists()? {
             fs::rename(&new, &self.destination)?;
         } else if renameat_with(CWD, &new, CWD, &self.destination, RenameFlags::EXCHANGE).is_err() {
-            // NFS, for one, cannot exchange. If this stops half way, `restore_old` undoes it.
-            fs::rename(&self.destination, self.workshop.join(OLD))?;
+            // Some file systems, such as NFS, cannot exchange two names. If these two renames are
+            // interrupted, `restore_old` undoes the first.
+            fs::rename(&self.destination, self.partial_folder.join(OLD))?;
             fs::rename(&new, &self.destination)?;
         }
         self.destination.parent().map_or(Ok(()), sync)?;
-        // The folders above may have been made for this model, which a power cut would lose with
-        // them. Those that were not may be unreadable, or on a file system that cannot sync.
+        // The folders above may have been made for this model, and a power cut would lose it with
+        // them. Errors are ignored, because older ones may be unreadable or unable to sync.
         self.destination.ancestors().skip(2).for_each(|folder| drop(sync(folder)));
         Ok(())
     }
 
     fn restore_old(&self) -> io::Result<()> {
-        let old = self.workshop.join(OLD);
+        let old = self.partial_folder.join(OLD);
         if old.try_exists()? && !self.destination.try_exists()? {
             fs::rename(old, &self.destination)?;
         }
@@ -140,7 +145,7 @@ impl Staging {
 impl Drop for Staging {
     /// Removes an unfinished model, or the one that was replaced. Failing that, the next writer will.
     fn drop(&mut self) {
-        let _ = self.restore_old().and_then(|()| fs::remove_dir_all(&self.workshop));
+        let _ = self.restore_old().and_then(|()| fs::remove_dir_all(&self.partial_folder));
     }
 }
 
@@ -156,13 +161,15 @@ pub(super) fn resolve(path: &Path) -> Result<PathBuf> {
     Ok(resolved.unwrap_or(path))
 }
 
-/// No rename can move one. It is what a container's `--volume` makes.
+/// Returns whether `path` is a mount point, which no rename can move. A container's `--volume`
+/// makes one.
 fn is_mount_point(path: &Path) -> bool {
     statx(CWD, path, AtFlags::empty(), StatxFlags::empty())
         .is_ok_and(|about| about.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
 }
 
-/// Replacing a folder deletes what it held, so that must be a model or nothing.
+/// Fails unless `destination` is missing, empty or a model, because replacing a folder deletes what
+/// it held.
 pub(super) fn check_replaceable(destination: &Path) -> Result<()> {
     let refuse = |problem: String| {
         Err(Error::bad_input(format!("{problem}; choose another folder")).at(destination.display()))
@@ -190,16 +197,18 @@ pub(super) fn check_replaceable(destination: &Path) -> Result<()> {
     Ok(())
 }
 
-fn lock(workshop: &Path) -> Result<File> {
-    fs::create_dir_all(workshop)?;
-    let folder = File::open(workshop)?;
-    let busy = || Error::unavailable("another process is writing this model");
+/// Creates and locks a temporary folder that belongs to one model, and returns the handle that holds
+/// the lock. If another process has it, the error says that that process is `doing` the model.
+pub fn lock_folder(path: &Path, doing: &str) -> Result<File> {
+    fs::create_dir_all(path)?;
+    let folder = File::open(path)?;
+    let busy = || Error::unavailable(format!("another process is {doing} this model"));
     // Where folders cannot be locked at all, it is better to write the model than to refuse.
     if let Err(TryLockError::WouldBlock) = folder.try_lock() {
         return Err(busy());
     }
     // The last owner may have removed the folder between our opening it and locking it.
-    let is_current = fs::metadata(workshop)?.ino() == folder.metadata()?.ino();
+    let is_current = fs::metadata(path)?.ino() == folder.metadata()?.ino();
     is_current.then_some(folder).ok_or_else(busy)
 }
 
@@ -214,22 +223,23 @@ pub(super) struct NewFile {
 }
 
 impl NewFile {
-    /// A file outside any folder. It must not exist, since a model may be linked to an old one.
+    /// Creates a file outside any [`Staging`]. It must not exist, since a model may have a hard
+    /// link to an old one.
     pub fn alone(path: &Path) -> Result<Self> {
         let out = Hashed::buffered(File::create_new(path).map_err(at(path))?);
         Ok(Self { entry: None, durability: Durability::Unsynced, shown: path.to_owned(), out })
     }
 
     pub fn write(&mut self, bytes: &[u8]) -> Result<()> {
-        self.out.write_all(bytes).map_err(|error| self.blame(error))
+        self.out.write_all(bytes).map_err(|error| self.explain(error))
     }
 
-    /// Returns the file's hash.
+    /// Completes the file, and returns its hash.
     pub fn finish(mut self) -> Result<Digest> {
-        self.out.flush().map_err(|error| self.blame(error))?;
+        self.out.flush().map_err(|error| self.explain(error))?;
         let Hashed { file, hasher } = self.out.get_ref();
         if self.durability == Durability::Synced {
-            file.sync_all().map_err(|error| self.blame(error))?;
+            file.sync_all().map_err(|error| self.explain(error))?;
         }
         let digest = hasher.finish();
         if let Some((checksums, name)) = self.entry {
@@ -239,7 +249,7 @@ impl NewFile {
     }
 
     /// Names this file in an error.
-    pub fn blame(&self, error: io::Error) -> Error {
+    pub fn explain(&self, error: io::Error) -> Error {
         at(&self.shown)(error)
     }
 }

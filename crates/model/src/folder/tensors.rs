@@ -12,7 +12,7 @@ const ALIGNMENT: usize = 128;
 /// A tensor's name, type and shape.
 pub(super) type Spec<'a> = (&'a str, Dtype, &'a [usize]);
 
-/// What stands before the bytes of these tensors, if they follow in this order.
+/// Returns the header of a file in which the bytes of these tensors follow in this order.
 pub(super) fn header(tensors: &[Spec]) -> Vec<u8> {
     let mut end = 0;
     let entries = tensors.iter().map(|&(name, dtype, shape)| {
@@ -28,7 +28,8 @@ pub(super) fn header(tensors: &[Spec]) -> Vec<u8> {
     [&(width as u64).to_le_bytes(), format!("{text:width$}").as_bytes()].concat()
 }
 
-/// Where each tensor's bytes are in a whole file, which must have exactly these types and shapes.
+/// Finds each tensor's bytes in a whole file. Fails unless they have exactly these types and
+/// shapes.
 pub(super) fn locate<const N: usize>(file: &[u8], tensors: [Spec; N]) -> Result<[Range<usize>; N]> {
     let (header_bytes, metadata) = SafeTensors::read_metadata(file).map_err(Error::damaged)?;
     let mut ranges = [const { 0..0 }; N];

@@ -12,8 +12,9 @@ use super::{
 /// Blocks that came early are copied into place this many bytes at a time.
 const COPY_BYTES: u64 = 256 << 10;
 
-/// A block that arrives before its turn waits in a scratch file, so none is kept in memory. The file
-/// is made durable as soon as it has its last block.
+/// One of the files in `weights/`, while it is being written. A block that arrives before its turn
+/// waits in a scratch file, so none is kept in memory. The file is made durable as soon as it has
+/// its last block.
 pub(super) struct WeightsFile {
     number: u32,
     /// The blocks that are not yet in the file.
@@ -32,7 +33,7 @@ impl WeightsFile {
         Self { number, remaining: blocks, file, scratch, scratch_bytes, early }
     }
 
-    /// Each of the file's blocks must be given once.
+    /// Adds the class block `index`. Each of the file's blocks must be given exactly once.
     pub fn write(&mut self, staging: &Staging, index: u32, bytes: &[u8]) -> Result<()> {
         assert!(self.remaining.contains(&index), "class block {index} was written twice");
         let file = match &mut self.file {
@@ -42,10 +43,10 @@ impl WeightsFile {
         if index != self.remaining.start {
             let scratch = match &mut self.scratch {
                 Some(scratch) => scratch,
-                none => none.insert(staging.scratch_file().map_err(|error| file.blame(error))?),
+                none => none.insert(staging.scratch_file().map_err(|error| file.explain(error))?),
             };
             let start = self.scratch_bytes;
-            scratch.write_all_at(bytes, start).map_err(|error| file.blame(error))?;
+            scratch.write_all_at(bytes, start).map_err(|error| file.explain(error))?;
             self.scratch_bytes += bytes.len() as u64;
             self.early.insert(index, start..self.scratch_bytes);
             return Ok(());
@@ -57,7 +58,7 @@ impl WeightsFile {
             let scratch = self.scratch.as_ref().expect("a block was written to it");
             for start in range.clone().step_by(COPY_BYTES as usize) {
                 chunk.resize(COPY_BYTES.min(range.end - start) as usize, 0);
-                scratch.read_exact_at(&mut chunk, start).map_err(|error| file.blame(error))?;
+                scratch.read_exact_at(&mut chunk, start).map_err(|error| file.explain(error))?;
                 file.write(&chunk)?;
             }
             self.remaining.start += 1;

@@ -27,17 +27,20 @@ use crate::BlockSummary;
 /// but several can be written at once.
 const WEIGHTS_FILES: u32 = 8;
 
-/// Blocks and normalizers may come in any order and from any thread: the bytes are the same.
-/// Nothing appears at the destination before [`Self::commit`], and dropping it leaves no trace.
+/// Writes a new model's folder.
+///
+/// Class blocks and normalizers may be given in any order and from any thread, and the folder's
+/// bytes are always the same. Nothing appears at the destination before [`Self::commit`], and
+/// dropping the writer leaves no trace.
 pub struct ModelWriter {
     staging: Staging,
     config: Config,
     data_hash: Digest,
-    /// `None` for a checkpoint, which has no catalogue.
+    /// The catalogue's part of the fingerprint, or `None` for a checkpoint, which has no catalogue.
     catalogue_digest: Option<Digest>,
     shape: Shape,
     block_width: u32,
-    /// By class block.
+    /// The classes of each class block.
     classes: Vec<Vec<u32>>,
     blocks_per_file: u32,
     files: Vec<Mutex<WeightsFile>>,
@@ -51,12 +54,12 @@ impl ModelWriter {
         check_replaceable(destination)
     }
 
-    /// Where a model for `destination` really goes: an absolute path, with links followed.
+    /// Returns where a model for `destination` really goes: an absolute path, with links followed.
     pub fn resolve(destination: &Path) -> Result<PathBuf> {
         resolve(destination)
     }
 
-    /// `destination` must be missing, empty, or a model, which the commit replaces.
+    /// Begins a model. `destination` must be missing, empty, or a model, which the commit replaces.
     pub fn create(
         destination: &Path,
         config: &Config,
@@ -123,7 +126,7 @@ impl ModelWriter {
             && block.features() == self.shape.features
             && block.is_finished();
         if !belongs {
-            return Err(Error::damaged(format!("class block {index} is another model's")));
+            return Err(Error::damaged(format!("class block {index} belongs to another model")));
         }
         let BlockSummary { rows, nonzeros, squared_norm } = match self.catalogue_digest {
             Some(_) => BlockSummary::of(block)?,
@@ -150,7 +153,8 @@ impl ModelWriter {
         Ok(entry.digest)
     }
 
-    /// For the normalizers that `epoch` ended with. Those of epoch 0 follow from the data.
+    /// Begins the file of the normalizers that `epoch` ended with. Those of epoch 0 are not stored,
+    /// because they follow from the data.
     pub fn normalizers(&self, epoch: u32) -> Result<NormalizerWriter> {
         assert!(epoch > 0, "the initial normalizers are not stored");
         Ok(NormalizerWriter::new(self.staging.create(&normalizers_name(epoch))?, self.shape))

@@ -12,21 +12,24 @@ use serde::{Deserialize, Serialize};
 
 const BAND: f64 = 32.0;
 
-/// The value of a term at the foot of its band. One at the head takes 83 bits of the 128.
+/// The integer for a term at the lower end (the *foot*) of its band. A term at the upper end takes
+/// 83 bits of the 128.
 const ONE: f64 = (1 << 30) as f64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct ExpSum {
     /// The foot of the highest band: a multiple of [`BAND`].
     foot: f64,
+    /// The sum of the terms in the highest band.
     highest: u128,
+    /// The sum of the terms in the band below it.
     below: u128,
 }
 
 impl ExpSum {
     pub const EMPTY: Self = Self { foot: f64::MIN, highest: 0, below: 0 };
 
-    /// `factor · e^score`.
+    /// Returns a sum of the single term `factor · e^score`.
     #[inline(always)]
     pub fn term(score: f32, factor: f64) -> Self {
         let score = f64::from(score);
@@ -48,7 +51,7 @@ impl ExpSum {
         }
     }
 
-    /// `ln(e^score / sum)`.
+    /// Returns `ln(e^score / sum)`.
     pub fn log_share(&self, score: f32) -> f64 {
         let sum = (self.highest as f64 + self.below as f64 * exp(-BAND)) / ONE;
         (f64::from(score) - self.foot - ln(sum)).min(0.0)

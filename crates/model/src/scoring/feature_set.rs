@@ -1,6 +1,7 @@
 //! A set of features that numbers its members consecutively.
 
-/// It takes two bits for each feature of the model, and finds a member's number in one read.
+/// A bitmap of features with running counts. It takes two bits for each feature of the model, and
+/// finds a member's rank in one read.
 #[derive(Clone, Debug)]
 pub(super) struct FeatureSet {
     words: Vec<Word>,
@@ -15,7 +16,8 @@ struct Word {
 }
 
 impl FeatureSet {
-    /// `members` may repeat and come in any order. Those from `features` up are left out.
+    /// Makes a set for a model with `features` features. `members` may repeat and come in any
+    /// order, and those out of range are left out.
     pub fn new(features: u32, members: impl Iterator<Item = u32>) -> Self {
         let mut words = vec![Word::default(); features.div_ceil(32) as usize];
         for feature in members.filter(|&feature| feature < features) {
@@ -29,21 +31,16 @@ impl FeatureSet {
         Self { words, len }
     }
 
-    /// The memory that any set takes in a model with this many features.
+    /// Returns the memory that any set takes in a model with this many features.
     pub fn memory_bytes(features: u32) -> u64 {
         u64::from(features.div_ceil(32)) * size_of::<Word>() as u64
-    }
-
-    /// The memory that this set takes.
-    pub fn bytes(&self) -> usize {
-        size_of_val(&self.words[..])
     }
 
     pub fn len(&self) -> u32 {
         self.len
     }
 
-    /// How many members are smaller than `feature`, if it is a member itself.
+    /// Returns how many members are smaller than `feature`, if it is a member itself.
     #[inline(always)]
     pub fn rank(&self, feature: u32) -> Option<usize> {
         let (word, bit) = (self.words.get(feature as usize / 32)?, 1 << (feature % 32));

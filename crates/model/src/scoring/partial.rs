@@ -1,18 +1,21 @@
-//! What some of the class blocks say about one query.
+//! The share of a query's answer that comes from some of the class blocks.
 
 use rotamax_kernel::{exp, fast_exp, ln, lowering_of_best_score};
 use serde::{Deserialize, Serialize};
 
 use super::exp_sum::ExpSum;
 
+/// A class with the score that a query gave it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Scored {
+    /// The class's number in the catalogue.
     pub class: u32,
+    /// The class's intercept plus its weights times the query's values.
     pub score: f32,
 }
 
 impl Scored {
-    /// Ties go to the earlier class.
+    /// Returns whether this class ranks above `other`. Ties go to the earlier class.
     fn beats(self, other: Self) -> bool {
         self.score > other.score || (self.score == other.score && self.class < other.class)
     }
@@ -21,7 +24,9 @@ impl Scored {
 /// Scores are summed as multiples of this, so that the order of the terms changes no bit.
 const SCORE_SUM_UNIT: f64 = 1.0 / (1 << 24) as f64;
 
-/// Once every class block is in it exactly once, it is the model's answer.
+/// What some class blocks contribute to one query's answer: their best classes, and their part of
+/// the softmax's denominator. Once it covers every class block exactly once, it is the model's
+/// answer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Partial {
     top: u32,
@@ -29,16 +34,16 @@ pub struct Partial {
     sum: ExpSum,
     /// The largest score so far.
     largest: f32,
-    /// The model's. See [`rotamax_algorithm::Calibration`].
+    /// The model's odds compression. See [`rotamax_algorithm::Calibration`].
     odds_compression: f32,
     true_score: Option<f32>,
     classes_seen: u32,
-    /// Kept only if `top` is 0. See [`Self::centred_true_score`].
+    /// The sum of all scores, which is kept only if `top` is 0. See [`Self::centred_true_score`].
     score_sum: i128,
 }
 
 impl Partial {
-    /// An empty one, which will keep the `top` best classes.
+    /// Makes an empty partial, which will keep the `top` best classes.
     pub fn new(top: u32) -> Self {
         Self {
             top,
@@ -52,8 +57,8 @@ impl Partial {
         }
     }
 
-    /// The answer of a model that worked out all its `scores` at once. `best` is in order, and
-    /// `sum_exp` is `Σ exp(score − largest)`.
+    /// Makes the complete answer of a model that worked out all its `scores` at once. `best` is in
+    /// order, and `sum_exp` is `Σ exp(score − largest)`.
     pub(crate) fn whole(
         top: u32,
         best: Vec<Scored>,
@@ -77,19 +82,19 @@ impl Partial {
         whole
     }
 
-    /// The score of the query's true class, less the mean of all classes' scores. Predictions should
-    /// not pay for that mean, so only an answer with a `top` of 0 has it.
-    pub fn centred_true_score(&self) -> Option<f32> {
+    /// Returns the score of the query's true class minus the mean of all classes' scores. The mean
+    /// would slow predictions down, so only an answer with a `top` of 0 has it.
+    pub(crate) fn centred_true_score(&self) -> Option<f32> {
         let mean = self.score_sum as f64 * SCORE_SUM_UNIT / f64::from(self.classes_seen);
         self.true_score.filter(|_| self.top == 0).map(|score| (f64::from(score) - mean) as f32)
     }
 
-    /// The score of the query's true class, if it has one.
+    /// Returns the score of the query's true class, if it has one.
     pub fn true_score(&self) -> Option<f32> {
         self.true_score
     }
 
-    /// Takes in what other class blocks found. Neither order nor grouping changes the result.
+    /// Adds the share of other class blocks. Neither order nor grouping changes the result.
     pub fn merge(&mut self, other: &Self) {
         self.offer_all(other.best.iter().copied());
         self.sum.add(other.sum);
@@ -100,25 +105,26 @@ impl Partial {
         self.classes_seen = self.classes_seen.saturating_add(other.classes_seen);
     }
 
-    /// Best first.
+    /// Returns the best classes so far, best first.
     pub fn best(&self) -> &[Scored] {
         &self.best
     }
 
-    /// A whole answer has seen as many classes as the model has.
+    /// Returns how many classes it covers. A complete answer covers as many as the model has.
     pub fn classes_seen(&self) -> u32 {
         self.classes_seen
     }
 
-    /// The softmax of the class's score, after the odds of the best class are compressed.
+    /// Returns a class's probability: the softmax of its score, after the odds of the best class
+    /// are compressed.
     pub fn probability(&self, scored: Scored) -> f64 {
         // `exp` stops falling at −700.
         let log_share = self.log_probability(scored.score);
         if log_share > -700.0 { exp(log_share) } else { 0.0 }
     }
 
-    /// Each of the best classes with its probability, to about five digits. For a long list this is
-    /// much quicker than [`Self::probability`].
+    /// Returns each of the best classes with its probability, to about five digits. For a long list
+    /// this is much quicker than [`Self::probability`].
     pub(crate) fn probabilities(&self) -> impl Iterator<Item = (u32, f64)> {
         // Only the best class's odds are compressed, so the others are in proportion to the second.
         let second = self.best.get(1).map(|&it| (it.score, self.probability(it)));
@@ -130,7 +136,7 @@ impl Partial {
         })
     }
 
-    /// `−ln p` of the query's true class, if it has one.
+    /// Returns `−ln p` of the query's true class, if it has one.
     pub fn loss(&self) -> Option<f64> {
         self.true_score.map(|score| 0.0 - self.log_probability(score))
     }
@@ -142,7 +148,7 @@ impl Partial {
         if lowering == 0.0 {
             return log_share;
         }
-        // Its odds are over 1, so no other class ties with the best one.
+        // The best class's odds are over 1 here, so no other class ties with it.
         let lowered = if score == self.largest { log_share - lowering } else { log_share };
         (lowered - ln(best * exp(-lowering) + rest)).min(0.0)
     }

@@ -9,14 +9,14 @@ use super::{
     weights::{Squares, with_row},
 };
 
-/// Fills the bytes from that offset of a stored class block.
+/// A function that fills a buffer with the bytes at an offset of a stored class block.
 pub trait ReadAt: FnMut(u64, &mut [u8]) -> Result<()> {}
 impl<F: FnMut(u64, &mut [u8]) -> Result<()>> ReadAt for F {}
 
-/// Some queries, and the features that they use.
+/// A batch of queries, with the features that they use.
 #[derive(Debug)]
 pub struct Selection {
-    /// Their features are renumbered, as places in `features`.
+    /// The queries, with their features renumbered as indexes into `features`.
     queries: Vec<Query>,
     features: Vec<u32>,
     /// The memory that [`Self::score`] may use.
@@ -24,10 +24,12 @@ pub struct Selection {
 }
 
 impl Selection {
-    /// What each selected feature of one block takes: its row, its count, and its place in a table.
+    /// The memory for each selected feature of one block: its row, its count, and its place in a
+    /// table.
     const FEATURE_BYTES: usize = 2 * LANES * size_of::<f32>() + 48;
 
-    /// Cuts the queries into runs that can each be scored in `bytes`, or else are one query.
+    /// Cuts the queries into runs that can each be scored in `bytes` of memory. A query that alone
+    /// needs more is a run of its own.
     pub fn cut(mut queries: Vec<Query>, bytes: usize) -> Vec<Self> {
         let nonzeros = queries.iter().flat_map(|query| &query.nonzeros);
         let mut features: Vec<u32> = nonzeros.map(|&(feature, _)| feature).collect();
@@ -45,12 +47,12 @@ impl Selection {
         vec![Self { queries, features, memory_bytes: bytes }]
     }
 
-    /// The least that [`Self::score`] needs for this many distinct features.
+    /// Returns the least memory that [`Self::score`] needs for this many distinct features.
     pub fn memory_bytes(features: usize) -> usize {
         features * Self::FEATURE_BYTES + 3 * STREAM_PIECE_BYTES
     }
 
-    /// How many queries it has.
+    /// Returns the number of queries.
     pub fn queries(&self) -> usize {
         self.queries.len()
     }
@@ -157,7 +159,8 @@ impl Weights for Excerpt {
     }
 }
 
-/// The block's index, and the same bits as [`squared_norm`](super::squared_norm) of it.
+/// Reads a whole block, and returns its index and the same bits as its
+/// [`squared_norm`](super::BlockSummary::squared_norm).
 pub fn streamed_squared_norm(block: BlockStream<impl ReadAt>) -> Result<(u32, f64)> {
     let mut squares = Squares::default();
     let front = block.visit_rows(|_| true, |row| with_row(row, LANES, |row| squares.add(row)))?;

@@ -9,7 +9,7 @@ use rotamax_kernel::{LANES, fast_exp, prefetch};
 
 use super::{Partial, Query, Scored, Weights, feature_set::FeatureSet};
 
-/// Scores are held to this, so that no row, however large, gives a NaN or an infinity.
+/// Scores are clamped to this, so that no row, however large, gives a NaN or an infinity.
 const MAX_SCORE: f32 = 1e30;
 
 /// A feature with weights for at least one class in this many is stored dense.
@@ -21,7 +21,7 @@ const MAX_CLASSES: u64 = 4096;
 /// Blocks with more weights than this gain little from sharing a table.
 const MAX_NONZEROS: u64 = 1 << 20;
 
-/// How many words of a feature's weights are fetched ahead. The processor follows on by itself.
+/// How many words of a feature's weights are prefetched. The processor fetches the rest by itself.
 const PREFETCHED_WORDS: usize = 64;
 
 /// Scores queries against one or more class blocks. How blocks are grouped into tables changes the
@@ -30,9 +30,9 @@ const PREFETCHED_WORDS: usize = 64;
 /// A class's *column* is its place among the classes of all the table's blocks.
 #[derive(Debug)]
 pub struct ScoreTable {
-    /// By column.
+    /// The class in each column.
     classes: Vec<u32>,
-    /// By column.
+    /// The intercept of each column.
     intercepts: Vec<f32>,
     /// Each class with its column, sorted by class.
     columns: Vec<(u32, u32)>,
@@ -41,10 +41,10 @@ pub struct ScoreTable {
     features: FeatureSet,
     /// For each of `features`, where its weights start in `words`; and then the end of the last.
     starts: Vec<u32>,
-    /// 32-bit words. A dense feature has one weight for each column. Any other has pairs of a column
-    /// and a weight, which take fewer words than that.
+    /// The weights, as 32-bit words. A dense feature has one weight for each column. Any other has
+    /// pairs of a column and a weight, which take fewer words than that.
     words: Buffer,
-    /// The model's. See [`rotamax_algorithm::Calibration`].
+    /// The model's odds compression. See [`rotamax_algorithm::Calibration`].
     odds_compression: f32,
 }
 
@@ -82,14 +82,15 @@ impl TableSize {
         groups
     }
 
-    /// The most memory that the table takes, in a model with this many features.
+    /// Returns the most memory that a table of this size takes, in a model with this many features.
     pub fn table_bytes(self, features: u32) -> u64 {
         let rows = self.rows.min(features.into());
         let words = (self.nonzeros * DENSE_FROM as u64).min(rows * self.classes);
         4 * (words + rows) + 32 * self.classes + FeatureSet::memory_bytes(features) + 4096
     }
 
-    /// The further memory that making the table takes, without the blocks themselves.
+    /// Returns the further memory that building the table takes, not counting the blocks
+    /// themselves.
     pub fn building_bytes(self) -> u64 {
         20 * self.rows
     }
@@ -174,11 +175,6 @@ impl ScoreTable {
         Ok(())
     }
 
-    /// The memory that it takes.
-    pub fn memory_bytes(&self) -> usize {
-        self.words.len() + 4 * self.starts.len() + 32 * self.classes.len() + self.features.bytes()
-    }
-
     /// Adds the blocks' share to each query's partial.
     pub fn score(&self, queries: &[Query], partials: &mut [Partial]) {
         assert_eq!(queries.len(), partials.len());
@@ -205,7 +201,7 @@ impl ScoreTable {
         );
     }
 
-    /// The model's. See [`rotamax_algorithm::Calibration`].
+    /// Returns the model's odds compression. See [`rotamax_algorithm::Calibration`].
     pub fn odds_compression(&self) -> f32 {
         self.odds_compression
     }
@@ -254,7 +250,8 @@ fn lay_out(features: &FeatureSet, counts: Vec<(u32, u32)>, classes: usize) -> Re
     Ok(starts)
 }
 
-/// Not a closure, which would be compiled apart from the instructions that were chosen.
+/// The work of scoring some queries. It is not a closure, because that would be compiled without
+/// the vector instructions that were chosen.
 struct EachScore<'a, F> {
     table: &'a ScoreTable,
     queries: &'a [Query],
@@ -278,8 +275,9 @@ impl<F: FnMut(usize, &[f32])> WithSimd for EachScore<'_, F> {
 }
 
 impl<F: FnMut(usize, &[f32])> EachScore<'_, F> {
-    /// As [`Self::run`], for a table whose features are all dense. A feature's rank then says where
-    /// its weights are, and a width that is known when compiling keeps the scores in registers.
+    /// Like [`Self::run`], but for a table whose features are all dense. A feature's rank then says
+    /// where its weights are, and a width that is known when compiling keeps the scores in
+    /// registers.
     #[inline(always)]
     fn run_dense<const WIDTH: usize>(mut self, simd: impl Simd) {
         let ScoreTable { intercepts, features, words, .. } = self.table;
@@ -323,7 +321,8 @@ impl<F: FnMut(usize, &[f32])> EachScore<'_, F> {
                 next_terms.push((weights, value));
             }
             for &(feature, value) in self.queries.get(round).map_or(&[][..], |q| &q.nonzeros) {
-                // Readers give finite values. Any other would tell a stored zero from a missing one.
+                // Readers give only finite values. Any other is skipped, because it would make a
+                // stored zero weight score differently from a missing one.
                 if let Some(rank) = features.rank(feature).filter(|_| value.is_finite()) {
                     prefetch(&raw const starts[rank], 1);
                     ranks.push((rank, value));
@@ -338,8 +337,8 @@ impl<F: FnMut(usize, &[f32])> EachScore<'_, F> {
     }
 }
 
-/// `s = c + Σ x_j·w_j`, a fused multiply-add for each of the query's non-zeros in turn. A weight of
-/// zero changes no score, so dense and sparse features give the same bits.
+/// Computes `s = c + Σ x_j·w_j`, with a fused multiply-add for each of the query's non-zeros in
+/// turn. A weight of zero changes no score, so dense and sparse features give the same bits.
 #[inline(always)]
 fn add_up<S: Simd>(simd: S, intercepts: &[f32], terms: &[(&[f32], f32)], scores: &mut [f32]) {
     scores.copy_from_slice(intercepts);
@@ -377,8 +376,9 @@ fn clamp(scores: &mut [f32]) {
     }
 }
 
-/// The largest `m` of the first `count` scores, and their `Σ exp(s − m)` in a fixed order.
-/// If it `needs_odds`, the sum keeps the small terms that an `f32` would lose beside a term of 1.
+/// Returns the largest `m` of the first `count` scores, and their `Σ exp(s − m)`, added in a fixed
+/// order. If the model `needs_odds`, the sum keeps the small terms that an `f32` would lose beside
+/// a term of 1.
 #[inline(always)]
 fn sum_exp(padded: &[f32; LANES], count: usize, needs_odds: bool) -> (f32, f64) {
     let mut scores = *padded;

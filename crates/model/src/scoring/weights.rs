@@ -9,13 +9,14 @@ pub(crate) const MAX_WIDTH: usize = 64;
 
 /// One finished class block. A class's *lane* is its place in [`Self::classes`].
 pub trait Weights {
-    /// The numbers of its classes in the catalogue.
+    /// Returns the numbers of the block's classes in the catalogue.
     fn classes(&self) -> &[u32];
-    /// One for each class.
+    /// Returns the intercept of each class.
     fn intercepts(&self) -> &[f32];
-    /// The model's number of features. Every row's feature is below it.
+    /// Returns the model's number of features. Every row's feature is below it.
     fn features(&self) -> u32;
-    /// Its temperature is already part of the weights and intercepts.
+    /// Returns the model's calibration, whose temperature is already part of the weights and
+    /// intercepts.
     fn calibration(&self) -> Calibration;
     /// Calls `visit` for each feature that has weights here, in rising order.
     fn each_row(&self, visit: impl FnMut(Row)) -> Result<()>;
@@ -26,14 +27,14 @@ pub trait Weights {
 pub struct Row<'a> {
     /// The feature's number.
     pub feature: u32,
-    /// One for each class of the block.
+    /// The weight of each class of the block.
     pub weights: &'a [f32],
     /// A bit for each lane. The weight is zero wherever the bit is clear.
     pub lanes: u64,
 }
 
 impl Row<'_> {
-    /// The weights that are not zero, each after its lane.
+    /// Returns the lane and the value of each weight that is not zero.
     #[inline]
     pub fn nonzeros(&self) -> impl Iterator<Item = (usize, f32)> {
         let mut lanes = self.lanes;
@@ -124,9 +125,4 @@ impl BlockSummary {
         })?;
         Ok(Self { rows, nonzeros, squared_norm: squares.total() })
     }
-}
-
-/// A class block's share of `‖W‖²`. See [`BlockSummary::squared_norm`].
-pub fn squared_norm(block: &impl Weights) -> Result<f64> {
-    BlockSummary::of(block).map(|summary| summary.squared_norm)
 }

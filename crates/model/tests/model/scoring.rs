@@ -5,8 +5,8 @@ use rotamax_algorithm::{BlockStream, ClassBlock, Config};
 use rotamax_base::{ByteSize, ErrorKind, Result};
 use rotamax_data::Format;
 use rotamax_model::{
-    LocalModel, Partial, Query, ReadAt, ScoreTable, Scorer, Selection, evaluate, score,
-    squared_norm, streamed_squared_norm,
+    BlockSummary, LocalModel, Partial, Query, ReadAt, ScoreTable, Scorer, Selection, evaluate,
+    streamed_squared_norm,
 };
 
 use crate::fixture::Fixture;
@@ -69,8 +69,8 @@ proptest! {
         let empty = vec![Partial::new(top); queries.len()];
         let (mut alone, mut grouped, mut merged) = (empty.clone(), empty.clone(), empty);
         for block in &blocks {
-            score(block, &queries, &mut alone).unwrap();
-            let norm = (block.index(), squared_norm(block).unwrap());
+            ScoreTable::new([block]).unwrap().score(&queries, &mut alone);
+            let norm = (block.index(), BlockSummary::of(block).unwrap().squared_norm);
             prop_assert_eq!(streamed_squared_norm(stream(block).unwrap()).unwrap(), norm);
         }
         for blocks in blocks.chunks(group) {
@@ -119,7 +119,7 @@ fn blocks_that_are_streamed_in_many_pieces_give_the_same_bits() {
     let expected = fixture.model().score(&queries, 5).unwrap();
     assert_eq!(node_answer(&fixture.blocks, &queries, 5, 0), expected);
     let norm = streamed_squared_norm(stream(&fixture.blocks[0]).unwrap()).unwrap().1;
-    assert_eq!(norm, squared_norm(&fixture.blocks[0]).unwrap());
+    assert_eq!(norm, BlockSummary::of(&fixture.blocks[0]).unwrap().squared_norm);
 }
 
 #[test]

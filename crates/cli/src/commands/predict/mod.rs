@@ -7,16 +7,11 @@ use std::path::{Path, PathBuf};
 
 use rotamax_base::{Error, Result};
 use rotamax_data::{RowReader, UnseenValues, ValueCounts};
-use rotamax_model::{Abstention, Batch, Batches, Prediction, Scorer, Taxonomy, predict};
+use rotamax_model::{Abstention, Batch, Batches, Prediction, Scorer, Taxonomy, is_pipe, predict};
 use serde_json::json;
 
 use self::printer::{Printer, Style};
-use crate::{
-    Global,
-    arrivals::{Arrivals, is_pipe},
-    models::ScoreArgs,
-    output,
-};
+use crate::{Global, arrivals::Arrivals, models::ScoreArgs, output};
 
 /// Give each row's likeliest labels
 ///

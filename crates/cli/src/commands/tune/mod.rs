@@ -10,7 +10,7 @@ use std::{num::NonZero, path::PathBuf};
 
 use rotamax_base::{Error, Result};
 use rotamax_data::{ReadOptions, list_parts};
-use rotamax_model::ModelWriter;
+use rotamax_model::{ModelWriter, is_pipe};
 
 use self::{
     grid::{Axis, Grid, Trial},
@@ -18,8 +18,8 @@ use self::{
     results::{Metric, Report, Results},
 };
 use crate::{
-    Global, arrivals::is_pipe, bounds_args::BoundsArgs, job_args::JobArgs,
-    machine_args::MachineArgs, read_args::ReadArgs,
+    Global, bounds_args::BoundsArgs, job_args::JobArgs, machine_args::MachineArgs,
+    read_args::ReadArgs,
 };
 
 /// By default one row in this many is held out, or fewer if they would take over `HELD_OUT_BYTES`.
