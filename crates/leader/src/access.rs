@@ -1,11 +1,11 @@
 //! Who may do what, how much disk each user may keep, and when old jobs are deleted.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use rotamax_base::{ByteSize, Caller, Error, Result};
 use rotamax_wire::{
     AdminChange, AuditAction, CancelJob, CheckSize, ClientRequest, Command, DeleteJob, JobId,
-    KeepJob, NodeSpec, Policy, Priority, Source, SubmitJob, UserRecord, UserView, record::Key,
+    KeepJob, Policy, Priority, Source, SubmitJob, UserRecord, UserView, Users, record::Key,
 };
 
 use crate::{Action, Leader, job::Job};
@@ -14,6 +14,11 @@ use crate::{Action, Leader, job::Job};
 const MAX_USERS: usize = 4000;
 /// So that a new policy cannot flood etcd with deletions.
 const MAX_EXPIRIES_PER_REVIEW: usize = 4;
+
+/// The user's own quota, or else the policy's default.
+pub(crate) fn quota_bytes(users: &Users, policy: Policy, name: &str) -> Option<u64> {
+    users.get(name).and_then(|user| user.quota_bytes).or(policy.default_quota_bytes)
+}
 
 impl Leader {
     /// Refuses a request that this caller may not make.
@@ -34,7 +39,7 @@ impl Leader {
             ClientRequest::CancelJob(CancelJob { job: id })
             | ClientRequest::DeleteJob(DeleteJob { job: id })
             | ClientRequest::KeepJob(KeepJob { job: id, .. }) => {
-                let owner = self.jobs.get(id).map(|job| &job.submission.user);
+                let owner = self.jobs.get(*id).map(|job| &job.submission().user);
                 let other = owner.filter(|&owner| owner != name);
                 other.map(|owner| format!("change job {id}, which belongs to {owner}"))
             }
@@ -155,25 +160,9 @@ impl Leader {
             revoked: user.revoked,
             expires_at: user.certificate.expires_at,
             quota_bytes: self.quota_bytes(&user.certificate.name),
-            used_bytes: self.used_bytes(&user.certificate.name, None),
+            used_bytes: self.used_bytes(&user.certificate.name),
         };
         (self.users.iter().map(view).collect(), self.policy)
-    }
-
-    /// Why a job that is not yet admitted must be refused, if it would take its owner over quota.
-    pub(crate) fn excess_of_quota(&self, job: &Job) -> Option<Error> {
-        let owner = &job.submission.user;
-        let quota = self.quota_bytes(owner).filter(|_| job.progress.shape.is_none())?;
-        let need = job.needs(job.shape()?).reservation(&self.nodes_up()).retained_bytes;
-        let used = self.used_bytes(owner, Some(job.id));
-        (need.saturating_add(used) > quota).then(|| {
-            let [need, used, quota] = [need, used, quota].map(ByteSize);
-            Error::over_quota(format!(
-                "the job is over the quota of {owner}: it needs {need} of disk, their other jobs \
-                 and uploads take {used}, and the quota is {quota}. Delete some jobs, or ask an admin \
-                 to raise it"
-            ))
-        })
     }
 
     /// Lets a node store `bytes` more of an upload, unless that would take its owner over quota.
@@ -181,7 +170,7 @@ impl Leader {
         let now = self.cluster.now;
         self.cluster.replicas.uploads_mut().renew(upload, owner, 0, now)?;
         if let Some(quota) = self.quota_bytes(owner) {
-            let used = self.used_bytes(owner, None);
+            let used = self.used_bytes(owner);
             if used.saturating_add(bytes) > quota {
                 let unfinished = self.cluster.replicas.uploads().bytes_of(owner);
                 let [bytes, jobs, unfinished, quota] =
@@ -209,24 +198,14 @@ impl Leader {
     }
 
     fn quota_bytes(&self, name: &str) -> Option<u64> {
-        self.users.get(name).and_then(|user| user.quota_bytes).or(self.policy.default_quota_bytes)
+        quota_bytes(&self.users, self.policy, name)
     }
 
-    /// What the user's jobs but for `except` keep or have reserved, and what their uploads take.
-    /// Every replica counts.
-    fn used_bytes(&self, name: &str, except: Option<JobId>) -> u64 {
-        let (nodes, mut counted) = (self.nodes_up(), BTreeSet::new());
-        let owned = self.jobs.values().filter(|job| job.submission.user == name);
-        let bytes = |job: &Job| match job.progress.shape {
-            Some(_) => job.reservation(&nodes, &mut counted).retained_bytes,
-            None => job.uncounted_bytes(job.uploads(), &mut counted),
-        };
-        let jobs: u64 = owned.filter(|job| Some(job.id) != except).map(bytes).sum();
-        jobs.saturating_add(self.cluster.replicas.uploads().bytes_of(name))
-    }
-
-    fn nodes_up(&self) -> Vec<&NodeSpec> {
-        self.cluster.members.up().map(|member| &member.spec).collect()
+    /// What the user's jobs keep or have reserved, and what their uploads take.
+    fn used_bytes(&self, name: &str) -> u64 {
+        self.jobs
+            .bytes_of(&self.cluster, name)
+            .saturating_add(self.cluster.replicas.uploads().bytes_of(name))
     }
 
     /// Deletes the jobs that ended longer ago than the policy allows, unless they are kept.
@@ -234,9 +213,9 @@ impl Leader {
         let Some(age) = self.policy.expire_after_seconds else { return };
         let now = self.cluster.unix_seconds();
         let is_old =
-            |job: &Job| job.progress.ended_at.is_some_and(|at| now > at.saturating_add(age));
-        let expired = self.jobs.values().filter(|job| is_old(job) && !job.progress.kept);
-        let expired: Vec<JobId> = expired.map(|job| job.id).take(MAX_EXPIRIES_PER_REVIEW).collect();
+            |job: &Job| job.progress().ended_at.is_some_and(|at| now > at.saturating_add(age));
+        let expired = self.jobs.iter().filter(|job| is_old(job) && !job.progress().kept);
+        let expired: Vec<JobId> = expired.map(Job::id).take(MAX_EXPIRIES_PER_REVIEW).collect();
         for id in expired {
             self.delete(id, None, AuditAction::Expire);
         }

@@ -89,6 +89,13 @@ impl CommittedEpochs {
         if epoch <= self.last_epoch() { 1 } else { self.disk_replicas }
     }
 
+    /// The objects that stay on disk: every epoch's normalizers, and the weights that are kept.
+    pub fn kept_objects(&self) -> impl Iterator<Item = &Object> {
+        let kept = self.epochs.iter().filter(|committed| self.keeps(committed.view.epoch));
+        let blocks = kept.flat_map(|committed| &committed.blocks).map(|block| &block.object);
+        blocks.chain(self.epochs.iter().flat_map(|it| &it.normalizers).map(|shard| &shard.object))
+    }
+
     pub fn largest_epoch_bytes(&self) -> u64 {
         let bytes = |it: &Committed| it.blocks.iter().map(|block| block.object.bytes).sum();
         self.epochs.iter().map(bytes).max().unwrap_or(0)

@@ -3,15 +3,11 @@
 //! from etcd, learn from the nodes, or have computed again.
 
 mod access;
-mod archive;
 mod audit;
-mod capacity;
 mod cluster;
 mod committed_epochs;
 mod destinations;
-mod early_refusal;
 mod fencing;
-mod health;
 mod ingest;
 mod job;
 mod membership;
@@ -29,19 +25,16 @@ mod write_log;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use rotamax_base::{Caller, Error, JobScope, Result};
+use rotamax_base::{Caller, Error, Result};
 
 pub use self::write_log::Write;
 use rotamax_wire::{
-    ClientRequest, ClientResponse, Command, FencingToken, Hello, JobId, NodeName, Policy, Report,
-    Term, Timeouts, Users, Welcome,
+    ClientRequest, ClientResponse, Command, FencingToken, Hello, NodeName, Policy, Report, Term,
+    Timeouts, Users, Welcome,
     record::{ClusterRecord, Key},
 };
 
-use self::{
-    audit::AuditLog, capacity::Shortage, cluster::Cluster, fencing::Fault, job::Job,
-    repair::DesiredObjects, requests::Waiter,
-};
+use self::{audit::AuditLog, cluster::Cluster, fencing::Fault, queue::JobQueue, requests::Waiter};
 
 /// Chosen by the caller, and never repeated.
 pub type SessionId = u64;
@@ -87,11 +80,10 @@ pub struct Leader {
     term: Term,
     record: ClusterRecord,
     cluster: Cluster,
-    jobs: BTreeMap<JobId, Job>,
+    jobs: JobQueue,
     users: Arc<Users>,
     policy: Policy,
     audit: AuditLog,
-    shortage: Option<Shortage>,
     waiters: Vec<Waiter>,
     /// Something has happened since jobs were last advanced.
     dirty: bool,
@@ -115,11 +107,10 @@ impl Leader {
             term,
             record: ClusterRecord { id: random, next_job: 1, deleted: Default::default() },
             cluster: Cluster::new(name, term, timeouts, now),
-            jobs: BTreeMap::new(),
+            jobs: JobQueue::default(),
             users: Arc::default(),
             policy: Policy::default(),
             audit: AuditLog::default(),
-            shortage: None,
             waiters: Vec::new(),
             dirty: true,
             next_review: now,
@@ -145,9 +136,9 @@ impl Leader {
         let (up, known) = (members.up_count(), members.len());
         let needs_the_rest = 2 * up <= known && replicas.unavailable().next().is_some();
         let is_stalled = up < known
-            && self.trainings().all(|training| !training.is_placed())
-            && self.jobs.values().filter(|job| job.has_laps_to_run()).any(|job| {
-                job.data
+            && self.jobs.trainings().all(|training| !training.is_placed())
+            && self.jobs.iter().filter(|job| job.has_laps_to_run()).any(|job| {
+                job.data()
                     .iter()
                     .flat_map(|data| data.objects())
                     .any(|it| self.cluster.replicas.is_lost(it))
@@ -189,6 +180,7 @@ impl Leader {
         self.dirty |= self.cluster.members.find_suspected_nodes(&mut self.cluster.actions);
         let review_is_due = now >= self.next_review;
         let backoff_ended = self
+            .jobs
             .trainings()
             .any(|training| training.backoff_until() + self.cluster.timeouts.heartbeat() > now);
         if self.cluster.members.is_settled()
@@ -196,7 +188,7 @@ impl Leader {
         {
             self.advance_jobs(review_is_due);
         } else if !self.is_settled() && self.cluster.members.have_most_joined() {
-            self.resume_training();
+            self.jobs.resume_training(&mut self.cluster);
         }
         self.answer_waiters();
         let cluster = &mut self.cluster;
@@ -207,52 +199,15 @@ impl Leader {
 
     fn advance_jobs(&mut self, review_is_due: bool) {
         repair::collect_finished_transfers(&mut self.cluster);
-        // A job's work begins only once the job is in etcd. Otherwise, if that work crashed this
-        // leader, the next would have no job to count the crash against, and would take it again.
-        self.for_each_job(|job, cluster| {
-            if !cluster.log.unrecorded_jobs().contains(&job.id) {
-                job.collect(cluster);
-            }
-        });
-        self.admit_jobs();
+        self.jobs.collect(&mut self.cluster);
+        let (users, policy) = (&self.users, self.policy);
+        self.jobs.admit(&mut self.cluster, |user| access::quota_bytes(users, policy, user));
         if review_is_due {
-            self.refuse_partly_parsed_jobs();
             self.review();
         }
-        self.for_each_job(Job::finish);
-        self.dispatch_training();
+        self.jobs.dispatch(&mut self.cluster);
         if review_is_due {
-            self.find_stalled_jobs();
-        }
-    }
-
-    fn dispatch_training(&mut self) {
-        self.share_nodes();
-        self.for_each_job(|job, cluster| {
-            if let Some(training) = &mut job.training {
-                training.dispatch(cluster, &job.committed_epochs);
-            }
-        });
-    }
-
-    /// Runs the laps of jobs that were training, which is harmless whatever the missing nodes have.
-    /// Nothing is committed, removed or taken for lost until the leader has settled.
-    fn resume_training(&mut self) {
-        self.for_each_job(|job, cluster| {
-            if job.is_active() && job.progress.committed_epoch > 0 {
-                job.collect(cluster);
-            }
-        });
-        self.dispatch_training();
-    }
-
-    /// Runs one step for each job. The tasks that it starts, and any crash, are charged to that job.
-    fn for_each_job(&mut self, mut step: impl FnMut(&mut Job, &mut Cluster)) {
-        for job in self.jobs.values_mut() {
-            JobScope::enter(Some(job.id), || {
-                health::leader_failpoint(job);
-                step(job, &mut self.cluster)
-            });
+            self.jobs.find_stalled(&mut self.cluster);
         }
     }
 
@@ -260,9 +215,7 @@ impl Leader {
     fn review(&mut self) {
         self.cluster.members.find_slow_links();
         self.expire_jobs();
-        self.make_room();
-        let mut desired = DesiredObjects::default();
-        self.for_each_job(|job, cluster| job.review(cluster, &mut desired));
+        let desired = self.jobs.review(&mut self.cluster);
         self.end_unfinished_uploads();
         let objects = repair::reconcile(&mut self.cluster, desired);
         let (now, timeouts) = (self.cluster.now, self.cluster.timeouts);
@@ -295,12 +248,12 @@ impl Leader {
             self.leave(old);
             self.cluster.actions.push(Action::Close(old));
         }
-        if let Some(job) = crashed_by {
-            self.count_crash(job, &spec);
+        if let Some(job) = crashed_by.and_then(|id| self.jobs.get_mut(id)) {
+            job.count_crash(&mut self.cluster, &spec);
         }
         held.into_iter().for_each(|token| self.reject(&name, token));
         if let Some((job, epoch, age)) = epoch
-            && let Some(job) = self.jobs.get_mut(&job)
+            && let Some(job) = self.jobs.get_mut(job)
         {
             job.backdate(self.cluster.now, epoch, age);
         }
@@ -343,7 +296,7 @@ impl Leader {
         };
         tracing::debug!(target: "tasks", "{token} has ended");
         if let Err(failure) = &result {
-            self.fail_job_if_panicked(token, &node, failure);
+            self.jobs.fail_job_if_panicked(&mut self.cluster, token, &node, failure);
         }
         let cluster = &mut self.cluster;
         let succeeded = result.is_ok();

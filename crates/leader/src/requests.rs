@@ -2,16 +2,19 @@
 
 use std::time::Duration;
 
-use rotamax_base::{Caller, Digest, Error, Result, Variant};
+use rotamax_base::{Caller, Error, Result, Variant};
 use rotamax_wire::{
     AbandonUpload, AuditAction, CancelJob, ChargeUpload, CheckSize, ClientRequest, ClientResponse,
-    DeleteJob, Destination, Durability, ForgetNode, GetModel, GetNormalizers, JobId, JobView,
-    KeepJob, LONGEST_WAIT, NodeName, Object, PlaceUpload, Source, Submission, Submitted,
-    WaitForJob,
+    DeleteJob, Destination, Durability, ForgetNode, GetModel, GetNormalizers, JobId, KeepJob,
+    LONGEST_WAIT, NodeName, Object, PlaceUpload, Source, Submission, Submitted, WaitForJob,
     record::{DataRecord, JobKey, Key, ParentRecord, Progress},
 };
 
-use crate::{Action, Leader, RequestId, committed_epochs::Committed, job::Job, write_log::put};
+use crate::{
+    Action, Leader, RequestId,
+    job::{Job, JobRecords},
+    write_log::put,
+};
 
 /// A copy of a submission may lie in a paused node for as long as it is paused.
 const DELETIONS_REMEMBERED: usize = 256;
@@ -45,16 +48,8 @@ impl Leader {
     pub(crate) fn answer_waiters(&mut self) {
         let (jobs, now) = (&self.jobs, self.cluster.now);
         let is_due = |waiter: &mut Waiter| {
-            let has_got_there = |job: &Job| {
-                let Progress { shape, committed_epoch, .. } = job.progress;
-                waiter.wait.until.holds(
-                    job.state(),
-                    job.awaits_validation(),
-                    shape.is_some(),
-                    committed_epoch,
-                )
-            };
-            now >= waiter.deadline || jobs.get(&waiter.wait.job).is_none_or(has_got_there)
+            let WaitForJob { job, until, .. } = waiter.wait;
+            now >= waiter.deadline || jobs.get(job).is_none_or(|job| job.has_reached(until))
         };
         for Waiter { request, wait, .. } in Vec::from_iter(self.waiters.extract_if(.., is_due)) {
             let response = self.response(&Caller::Node, wait.into());
@@ -89,29 +84,25 @@ impl Leader {
             }),
             ClientRequest::CheckSize(it) => {
                 it.answer(|CheckSize { submission, sampled, upload_bytes }| {
-                    self.check_size(&submission, sampled, upload_bytes)
+                    self.jobs.check_size(&self.cluster, &submission, sampled, upload_bytes)
                 })
             }
             ClientRequest::SubmitJob(it) => it.answer(|it| self.submit(caller, *it.submission)),
-            ClientRequest::GetJob(it) => it.answer(|it| self.job_view(it.job)),
-            ClientRequest::WaitForJob(it) => it.answer(|it| self.job_view(it.job)),
-            ClientRequest::ListJobs(it) => it.answer(|_| Ok(self.job_list())),
+            ClientRequest::GetJob(it) => it.answer(|it| self.job(it.job).map(Job::view)),
+            ClientRequest::WaitForJob(it) => it.answer(|it| self.job(it.job).map(Job::view)),
+            ClientRequest::ListJobs(it) => it.answer(|_| Ok(self.jobs.list())),
             ClientRequest::CancelJob(it) => it.answer(|CancelJob { job: id }| {
-                let job = self.jobs.get_mut(&id).ok_or_else(|| no_such_job(id))?;
-                if job.is_active() {
-                    let cluster = &mut self.cluster;
-                    job.progress.cancelled = true;
-                    job.save_progress(cluster);
-                    job.stop(cluster);
+                let job = self.jobs.get_mut(id).ok_or_else(|| no_such_job(id))?;
+                let cluster = &mut self.cluster;
+                if job.cancel(cluster) {
                     let (key, detail) = (job.key(JobKey::Progress), job.description());
                     self.audit.record(cluster, key, Some(user), AuditAction::Cancel, detail);
                 }
                 Ok(job.view())
             }),
             ClientRequest::KeepJob(it) => it.answer(|KeepJob { job: id, kept }| {
-                let job = self.jobs.get_mut(&id).ok_or_else(|| no_such_job(id))?;
-                if std::mem::replace(&mut job.progress.kept, kept) != kept {
-                    job.save_progress(&mut self.cluster);
+                let job = self.jobs.get_mut(id).ok_or_else(|| no_such_job(id))?;
+                if job.set_kept(&mut self.cluster, kept) {
                     let (key, detail) = (job.key(JobKey::Progress), job.description());
                     let action = if kept { AuditAction::Keep } else { AuditAction::Release };
                     self.audit.record(&mut self.cluster, key, Some(user), action, detail);
@@ -120,18 +111,18 @@ impl Leader {
             }),
             ClientRequest::DeleteJob(it) => it.answer(|DeleteJob { job: id }| {
                 // A job that has gone already is no error: an earlier response may have been lost.
-                if !(1..self.record.next_job).contains(&id) && !self.jobs.contains_key(&id) {
+                if !(1..self.record.next_job).contains(&id) && self.jobs.get(id).is_none() {
                     return Err(no_such_job(id));
                 }
                 self.delete(id, Some(user), AuditAction::Delete);
                 Ok(())
             }),
             ClientRequest::GetModel(it) => it.answer(|GetModel { job: id, epoch }| {
-                let job = self.jobs.get_mut(&id).ok_or_else(|| no_such_job(id))?;
+                let job = self.jobs.get_mut(id).ok_or_else(|| no_such_job(id))?;
                 job.read_model(&mut self.cluster, epoch)
             }),
             ClientRequest::GetNormalizers(it) => it.answer(|GetNormalizers { job: id, epoch }| {
-                let job = self.jobs.get(&id).ok_or_else(|| no_such_job(id))?;
+                let job = self.jobs.get(id).ok_or_else(|| no_such_job(id))?;
                 job.locate_normalizers(&mut self.cluster, epoch)
             }),
             ClientRequest::GetCluster(it) => it.answer(|_| Ok(self.cluster_view())),
@@ -152,18 +143,18 @@ impl Leader {
         }
     }
 
-    fn job_view(&self, id: JobId) -> Result<JobView> {
-        self.jobs.get(&id).map(Job::view).ok_or_else(|| no_such_job(id))
+    fn job(&self, id: JobId) -> Result<&Job> {
+        self.jobs.get(id).ok_or_else(|| no_such_job(id))
     }
 
     /// Deletes a job if it exists, and records who did that and why.
     pub(crate) fn delete(&mut self, id: JobId, user: Option<&str>, action: AuditAction) {
-        let Some(job) = self.jobs.remove(&id) else { return };
+        let Some(job) = self.jobs.remove(id) else { return };
         let (key, detail) = (job.key(JobKey::Submission), job.description());
         if self.record.deleted.len() == DELETIONS_REMEMBERED {
             self.record.deleted.pop_front();
         }
-        self.record.deleted.push_back(job.submission.nonce);
+        self.record.deleted.push_back(job.submission().nonce);
         self.cluster.log.put(Key::Cluster, &self.record);
         job.delete(&mut self.cluster);
         self.audit.record(&mut self.cluster, key, user, action, detail);
@@ -196,7 +187,9 @@ impl Leader {
                 None if !cluster.members.are_all_up() => {
                     return Err(Error::unavailable("too few nodes are up to store the data"));
                 }
-                None => return Err(self.lack_of_capacity_for_upload(bytes, replicas)),
+                None => {
+                    return Err(self.jobs.lack_of_capacity_for_upload(cluster, bytes, replicas));
+                }
             }
         }
         Ok(places)
@@ -204,7 +197,7 @@ impl Leader {
 
     fn submit(&mut self, caller: &Caller, mut submission: Submission) -> Result<Submitted> {
         let is_same = |it: &Submission| it.key == submission.key && it.user == submission.user;
-        if let Some(job) = self.jobs.values().find(|job| is_same(&job.submission)) {
+        if let Some(job) = self.jobs.iter().find(|job| is_same(job.submission())) {
             return Ok(Submitted::Job(Box::new(job.view())));
         }
         if self.record.deleted.contains(&submission.nonce) {
@@ -213,12 +206,12 @@ impl Leader {
         let data = self.check(&submission)?;
         if let Source::SameAs(id) = submission.source {
             // The record then says how its data was read, even after that job is deleted.
-            submission.options = self.jobs[&id].submission.options.clone();
+            submission.options = self.job(id)?.submission().options.clone();
         }
         if !submission.bounds.is_empty() {
-            self.check_size(&submission, Default::default(), 0)?;
+            self.jobs.check_size(&self.cluster, &submission, Default::default(), 0)?;
         }
-        self.check_number_of_jobs(&submission)?;
+        self.jobs.check_number_of_jobs(&submission)?;
         let unsaved = submission
             .uploads()
             .filter(|it| !self.cluster.replicas.is_saved(it, submission.replicas));
@@ -238,34 +231,29 @@ impl Leader {
         let parent = self.take_parent(&mut submission)?;
         // A job on stored data reports what was found when that data was read.
         let Progress { bad_rows, warnings, chosen_features, .. } = match submission.source {
-            Source::SameAs(id) => self.jobs[&id].progress.clone(),
+            Source::SameAs(id) => self.job(id)?.progress().clone(),
             _ => Progress::default(),
         };
         let progress = Progress {
             bad_rows,
             warnings,
             chosen_features,
-            turn: self.next_turn(&submission.user),
+            turn: self.jobs.next_turn(&submission.user),
             submitted_at: Some(self.cluster.unix_seconds()),
             ..Progress::default()
         };
-        let mut job = Job::new(self.record.next_job, submission, progress);
-        (job.data, job.parent, job.submitted_at) = (data, parent, Some(self.cluster.now));
+        let records = JobRecords { data, parent, ..JobRecords::new(submission, progress) };
+        let job = Job::submitted(self.record.next_job, records, self.cluster.now);
         self.record.next_job += 1;
-        let mut writes = vec![
-            put(Key::Cluster, &self.record),
-            put(job.key(JobKey::Submission), &job.submission),
-            put(job.key(JobKey::Progress), &job.progress),
-        ];
-        writes.extend(job.data.as_ref().map(|data| put(job.key(JobKey::Data), data)));
-        writes.extend(job.parent.as_ref().map(|parent| put(job.key(JobKey::Parent), parent)));
+        let mut writes = vec![put(Key::Cluster, &self.record)];
+        writes.extend(job.first_writes());
         self.cluster.log.atomically(writes);
-        self.cluster.log.note_submitted(job.id);
-        self.cluster.replicas.uploads_mut().hand_over(job.submission.key);
+        self.cluster.log.note_submitted(job.id());
+        self.cluster.replicas.uploads_mut().hand_over(job.submission().key);
         let (key, user) = (job.key(JobKey::Submission), Some(caller.name()));
         self.audit.record(&mut self.cluster, key, user, AuditAction::Submit, job.description());
         let view = job.view();
-        self.jobs.insert(job.id, job);
+        self.jobs.insert(job);
         Ok(Submitted::Job(Box::new(view)))
     }
 
@@ -273,7 +261,7 @@ impl Leader {
     fn take_parent(&self, submission: &mut Submission) -> Result<Option<ParentRecord>> {
         let Some(fingerprint) = submission.config.parent else { return Ok(None) };
         let parent = match (submission.parent, submission.uploaded_parent.take()) {
-            (Some(job), None) => self.parent_model(job, fingerprint)?,
+            (Some(job), None) => self.job(job)?.model_as_parent(&self.cluster, fingerprint)?,
             (None, Some(uploaded)) => uploaded,
             _ => return Err(Error::bad_input("a warm start needs exactly one parent model")),
         };
@@ -282,32 +270,6 @@ impl Leader {
             return Err(Error::bad_input("the parent's class blocks do not give its fingerprint"));
         }
         Ok(Some(parent))
-    }
-
-    fn parent_model(&self, id: JobId, fingerprint: Digest) -> Result<ParentRecord> {
-        let job = self.jobs.get(&id).ok_or_else(|| no_such_job(id))?;
-        let is_there = |model: &&Committed| {
-            job.committed_epochs.keeps(model.view.epoch)
-                || model.blocks.iter().all(|block| self.cluster.replicas.has(&block.object))
-        };
-        let named =
-            job.committed_epochs.epochs.iter().filter(|it| it.view.fingerprint == fingerprint);
-        let found = named.rev().find(is_there).zip(job.data.as_ref()).zip(job.schedule);
-        let Some(((model, data), schedule)) = found else {
-            return Err(Error::not_found(format!("job {id} has no model {}", fingerprint.short())));
-        };
-        let footprint = job.needs(data.shape).footprint;
-        let most_rows = footprint.layout().blocks().iter().map(|block| block.max_features).max();
-        // A row of weights takes at least three bytes.
-        let stored_rows = model.blocks.iter().map(|block| block.object.bytes / 3).max();
-        Ok(ParentRecord {
-            shape: data.shape,
-            most_block_rows: u64::from(most_rows.unwrap_or(0)).min(stored_rows.unwrap_or(0)) as u32,
-            schedule,
-            catalogue: data.catalogue.clone(),
-            catalogue_digest: Some(data.catalogue_digest),
-            blocks: model.blocks.iter().map(|block| block.object).collect(),
-        })
     }
 
     /// Returns the stored data set, if the submission names one.
@@ -322,8 +284,8 @@ impl Leader {
                 "--rows, --features and --classes cannot apply to data that is stored already"
             }
             Submission { source: Source::SameAs(id), .. } => {
-                let job = self.jobs.get(id).ok_or_else(|| no_such_job(*id))?;
-                if let Some(key) = submission.options.contradiction_of(&job.submission.options) {
+                let job = self.job(*id)?;
+                if let Some(key) = submission.options.contradiction_of(&job.submission().options) {
                     return Err(Error::bad_input(format!(
                         "--{} cannot apply with --data-of: job {id} has read its data already, \
                          with other options. Submit the files again",
@@ -331,8 +293,8 @@ impl Leader {
                     )));
                 }
                 return job
-                    .data
-                    .clone()
+                    .data()
+                    .cloned()
                     .map(Some)
                     .ok_or_else(|| Error::bad_input(format!("job {id} has not stored its data")));
             }

@@ -4,13 +4,17 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use rotamax_base::{Error, Result};
 use rotamax_wire::{
-    JobId, READ_PIN_TIME, SavedBlock,
+    JobId, SavedBlock,
     pages::Pages,
     record::{JobKey, Key},
 };
 use serde::de::DeserializeOwned;
 
-use crate::{Leader, committed_epochs::Committed, job::Job};
+use crate::{
+    Leader,
+    committed_epochs::Committed,
+    job::{Job, JobRecords},
+};
 
 /// Records are taken out as they are used. What is left over is stale, and is deleted.
 struct Records(BTreeMap<Key, Vec<u8>>);
@@ -24,6 +28,26 @@ impl Records {
     fn require<T: DeserializeOwned>(&mut self, job: JobId, key: JobKey) -> Result<T> {
         let key = Key::Job(job, key);
         self.take(key.clone())?.ok_or_else(|| Error::damaged("the record is missing").at(key))
+    }
+
+    fn take_job(&mut self, id: JobId) -> Result<JobRecords> {
+        let submission = self.require(id, JobKey::Submission)?;
+        let mut job = JobRecords::new(submission, self.require(id, JobKey::Progress)?);
+        job.data = self.take(Key::Job(id, JobKey::Data))?;
+        job.schedule = self.take(Key::Job(id, JobKey::Schedule))?;
+        job.parent = self.take(Key::Job(id, JobKey::Parent))?;
+        for epoch in 1..=job.progress.committed_epoch {
+            let mut blocks: Vec<SavedBlock> = Vec::new();
+            for page in 0.. {
+                let key = Key::Job(id, JobKey::Blocks(epoch, page));
+                let Some(page) = self.take::<Vec<SavedBlock>>(key)? else { break };
+                blocks.extend(page);
+            }
+            let view = self.require(id, JobKey::Epoch(epoch))?;
+            let normalizers = self.require(id, JobKey::Normalizers(epoch))?;
+            job.epochs.push(Committed { view, blocks, normalizers });
+        }
+        Ok(job)
     }
 }
 
@@ -53,8 +77,7 @@ impl Leader {
                 Key::Policy => self.policy = records.take(key)?.expect("it was listed"),
                 Key::Event(_) => self.audit.restore(records.take(key)?.expect("it was listed")),
                 &Key::Job(id, JobKey::Submission) => {
-                    let job = self.restore_job(id, &mut records)?;
-                    self.jobs.insert(id, job);
+                    self.jobs.insert(Job::restored(id, records.take_job(id)?, self.cluster.now));
                 }
                 _ => {}
             }
@@ -62,30 +85,5 @@ impl Leader {
         // Among them are the placements of the last term, which the election has already fenced off.
         records.0.into_keys().for_each(|key| self.cluster.log.delete(key));
         Ok(())
-    }
-
-    fn restore_job(&self, id: JobId, records: &mut Records) -> Result<Job> {
-        let submission = records.require(id, JobKey::Submission)?;
-        let mut job = Job::new(id, submission, records.require(id, JobKey::Progress)?);
-        job.data = records.take(job.key(JobKey::Data))?;
-        job.schedule = records.take(job.key(JobKey::Schedule))?;
-        job.parent = records.take(job.key(JobKey::Parent))?;
-        for epoch in 1..=job.progress.committed_epoch {
-            let mut blocks: Vec<SavedBlock> = Vec::new();
-            for page in 0.. {
-                let Some(page) =
-                    records.take::<Vec<SavedBlock>>(job.key(JobKey::Blocks(epoch, page)))?
-                else {
-                    break;
-                };
-                blocks.extend(page);
-            }
-            let view = records.require(id, JobKey::Epoch(epoch))?;
-            let normalizers = records.require(id, JobKey::Normalizers(epoch))?;
-            job.committed_epochs.epochs.push(Committed { view, blocks, normalizers });
-            // Read pins are not recorded, so any epoch might be being read.
-            job.committed_epochs.read_pins.insert(epoch, self.cluster.now + READ_PIN_TIME);
-        }
-        Ok(job)
     }
 }

@@ -1,0 +1,128 @@
+//! How much disk a job has reserved, and what it does when the disks are full.
+
+use std::collections::BTreeSet;
+
+use rotamax_base::{ByteSize, Digest};
+use rotamax_planner::Reservation;
+use rotamax_wire::{JobId, NodeSpec, Object, record::ParentRecord};
+
+use super::Job;
+use crate::cluster::Cluster;
+
+/// How a shortage of disk is holding a job up.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum DiskWait {
+    /// It has dropped its temporary files, and does nothing until this other job has made progress.
+    PreemptedBy(JobId),
+    /// It has pre-empted the other jobs and is still short of disk, for the reason given.
+    Short(String),
+}
+
+/// Progress that is kept even if the job's temporary files are freed.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct DurableProgress {
+    admitted: bool,
+    data_stored: bool,
+    committed_epoch: u32,
+}
+
+impl Job {
+    /// Whether it is writing to the disks, or is trying to.
+    pub fn is_writing(&self) -> bool {
+        (self.has_laps_to_run() && !self.is_preempted()) || self.work.ingest().is_some()
+    }
+
+    pub fn durable_progress(&self) -> DurableProgress {
+        DurableProgress {
+            admitted: self.is_admitted(),
+            data_stored: self.data.is_some(),
+            committed_epoch: self.progress.committed_epoch,
+        }
+    }
+
+    pub(super) fn is_preempted(&self) -> bool {
+        matches!(self.disk_wait, Some(DiskWait::PreemptedBy(_)))
+    }
+
+    /// Tells the job how a shortage of disk affects it, or with `None` that none does.
+    pub fn set_disk_wait(&mut self, cluster: &mut Cluster, wait: Option<DiskWait>) {
+        self.disk_wait = wait;
+        if self.is_preempted() {
+            self.stop(cluster);
+        }
+    }
+
+    /// The most that any one epoch's class blocks have taken so far, for one copy.
+    fn written_bytes(&self) -> u64 {
+        let next = self.training().into_iter().flat_map(|training| training.next_blocks());
+        self.committed_epochs.largest_epoch_bytes().max(next.map(|block| block.object.bytes).sum())
+    }
+
+    /// How it uses disk that was not reserved for it, if it does. Such a job may be failed to make
+    /// space for others. An admitted job that has kept within its reservation never is.
+    pub fn unreserved_use(&self) -> Option<String> {
+        if !self.is_active() {
+            return None;
+        }
+        let Some(shape) = self.progress.shape else {
+            let counted = &mut BTreeSet::new();
+            let bytes = self.upload_bytes(counted) + self.parent_bytes(counted);
+            return (bytes > 0).then(|| {
+                format!(
+                    "its uploaded files and any parent model take {} of disk that is reserved for \
+                     earlier jobs",
+                    ByteSize(bytes)
+                )
+            });
+        };
+        let (reserved, written) = (self.needs(shape).stored_weights_bytes(), self.written_bytes());
+        (written > reserved).then(|| {
+            let [reserved, written] = [reserved, written].map(ByteSize);
+            format!(
+                "{reserved} of disk was reserved for its weights, and they have reached {written}"
+            )
+        })
+    }
+
+    /// The disk that is set aside for it on these nodes, without its parent model. An admitted job
+    /// has the most that it can come to need, until it ends. Any other job has what it has stored.
+    ///
+    /// Jobs may share objects. Those in `counted` are left out, and the job's own are added to it.
+    pub fn reservation(&self, nodes: &[&NodeSpec], counted: &mut BTreeSet<Digest>) -> Reservation {
+        let needs = self.progress.shape.map(|shape| self.needs(shape));
+        if let Some(needs) = needs.as_ref().filter(|_| self.is_active()) {
+            let weights_bytes = needs.stored_weights_bytes().max(self.written_bytes());
+            return needs.reservation_for(weights_bytes, nodes);
+        }
+        let objects = (self.committed_epochs.kept_objects())
+            .chain(self.data.iter().flat_map(|data| data.objects()))
+            .chain(&self.schedule);
+        let may_rebuild = self.progress.failure.is_none() && self.progress.committed_epoch > 0;
+        let rebuild = needs
+            .filter(|_| may_rebuild)
+            .map(|needs| needs.reservation_for(self.written_bytes(), nodes).working_bytes);
+        Reservation {
+            retained_bytes: self.uncounted_bytes(objects, counted),
+            working_bytes: rebuild.unwrap_or(0),
+        }
+    }
+
+    /// The disk that all copies of its uploaded files take, leaving out those in `counted`.
+    pub fn upload_bytes(&self, counted: &mut BTreeSet<Digest>) -> u64 {
+        self.uncounted_bytes(self.uploads(), counted)
+    }
+
+    /// The disk that all copies of its parent model take, leaving out the objects in `counted`.
+    pub fn parent_bytes(&self, counted: &mut BTreeSet<Digest>) -> u64 {
+        self.uncounted_bytes(self.parent.iter().flat_map(ParentRecord::objects), counted)
+    }
+
+    fn uncounted_bytes<'a>(
+        &self,
+        objects: impl Iterator<Item = &'a Object>,
+        counted: &mut BTreeSet<Digest>,
+    ) -> u64 {
+        let uncounted = objects.filter(|object| counted.insert(object.digest));
+        uncounted.map(Object::file_bytes).sum::<u64>() * u64::from(self.submission.replicas)
+    }
+}

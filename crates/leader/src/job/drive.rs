@@ -1,0 +1,398 @@
+//! Advances a job's drivers, and moves the job from one phase to the next.
+
+use std::time::Duration;
+
+use rotamax_base::{ByteSize, Error, Result};
+use rotamax_wire::{
+    limits::{printable, printable_rows},
+    record::{JobKey, Key, ParentRecord},
+};
+
+use super::{
+    Job,
+    phase::{Laps, Phase, Rebuilding, Replay},
+};
+use crate::{
+    cluster::Cluster,
+    committed_epochs::{CommittedEpochs, DELAYS_BEFORE_AN_UNHURRIED_REBUILD, Rebuild},
+    ingest::{Ingest, Inheriting, Scheduling, Validating},
+    repair::{DesiredObjects, DesiredReplicas},
+    training::Training,
+};
+
+impl Job {
+    /// The first phase whose result is missing, with a new driver.
+    fn next_phase(&self) -> Phase {
+        let steps = |shape| self.needs(shape).steps;
+        match &self.data {
+            Some(data) if !self.is_active() && self.awaits_validation() => {
+                Phase::Validating(Validating::new(steps(data.shape)))
+            }
+            _ if !self.is_active() => Phase::Ended,
+            _ if self.is_queued() || self.is_preempted() => Phase::Waiting,
+            None => Phase::Ingesting(Ingest::new()),
+            // It uses another job's data set, and has not been admitted yet.
+            Some(_) if !self.progress.started => Phase::Waiting,
+            Some(data) => match self.new_laps() {
+                Some(laps) => Phase::Training(laps),
+                None => Phase::Scheduling(Scheduling::new(steps(data.shape))),
+            },
+        }
+    }
+
+    /// Leaves [`Phase::Waiting`], if the job no longer has a reason to wait.
+    fn resume(&mut self) {
+        if matches!(self.work.phase, Phase::Waiting) {
+            self.work.phase = self.next_phase();
+        }
+    }
+
+    /// Returns `None` until the job has its data, its schedule and the schedule's layout.
+    fn new_laps(&self) -> Option<Box<Laps>> {
+        self.layout.as_ref()?;
+        let (data, schedule) = (self.data.clone()?, self.schedule?);
+        let footprint = self.needs(data.shape).footprint;
+        let mut training = Training::new(self.id, &self.submission, data, schedule, footprint);
+        training.aim_at(self.next_epoch());
+        Some(Box::new(Laps { training, inheriting: None }))
+    }
+
+    fn next_epoch(&self) -> Option<u32> {
+        self.is_active().then_some(self.progress.committed_epoch + 1)
+    }
+
+    /// Whether it has an epoch to train or to rebuild, and the data to do that with.
+    pub fn has_laps_to_run(&self) -> bool {
+        let must_replay = !matches!(self.work.rebuilding.epochs, Replay::NotNeeded);
+        self.data.is_some() && (must_replay || (self.is_active() && self.progress.started))
+    }
+
+    /// Drops every driver that writes to disk, so that all of the job's temporary files are freed.
+    /// If the job is still active, it starts its present phase again.
+    pub fn stop(&mut self, cluster: &mut Cluster) {
+        self.release_nodes(cluster);
+        self.work.rebuilding = Rebuilding::default();
+        self.committed_epochs.inherited.clear();
+        if self.is_active() {
+            self.work.phase = Phase::Waiting;
+        } else if !self.awaits_validation() {
+            self.work.phase = Phase::Ended;
+        }
+    }
+
+    /// Call it before dropping the job's laps, so that its placement is removed from the records.
+    fn release_nodes(&mut self, cluster: &mut Cluster) {
+        if let Some(laps) = self.work.laps_mut() {
+            laps.training.release_nodes(cluster, "the job has no more laps to run");
+        }
+        self.waiting_for = None;
+    }
+
+    /// Takes in what the nodes have finished, and commits an epoch if that completes one.
+    pub fn collect(&mut self, cluster: &mut Cluster) {
+        self.resume();
+        if self.is_preempted() {
+            return;
+        }
+        // A phase that ends is followed at once by the next, since no report would come to start it.
+        if let Err(error) = self
+            .advance_ingest(cluster)
+            .and_then(|()| self.advance_schedule(cluster))
+            .and_then(|()| self.advance_training(cluster))
+            .and_then(|()| self.advance_inheritance(cluster))
+        {
+            self.fail(cluster, error);
+        }
+    }
+
+    fn advance_ingest(&mut self, cluster: &mut Cluster) -> Result<()> {
+        let Some(ingest) = self.work.ingest_mut() else { return Ok(()) };
+        let data = ingest.advance(cluster, &self.submission, &self.progress)?;
+        if let Some(report) = ingest.report().filter(|_| self.progress.shape.is_none()) {
+            self.progress.warnings = report.warnings.iter().map(|it| printable(it)).collect();
+            self.progress.chosen_features = report.chosen_features.as_deref().map(printable);
+            self.progress.bad_rows = printable_rows(&report.bad_rows);
+        }
+        if self.progress.started || ingest.shape().is_none() {
+            self.waiting_for = ingest.waiting_for();
+        }
+        if let Some(submitted) = self.submitted_at {
+            self.progress.ingest_steps = ingest.phases_since(submitted);
+        }
+        let Some(data) = data else { return Ok(()) };
+        if self.data.as_ref().is_some_and(|stored| stored.example_blocks != data.example_blocks) {
+            return Err(Error::not_found(
+                "some example blocks are gone, and they cannot be made again because the files \
+                 have changed. Submit the data again",
+            ));
+        }
+        cluster.log.put(self.key(JobKey::Data), &data);
+        cluster.log.announce(format!("job {} has stored data set {}", self.id, data.hash.short()));
+        (self.data, self.waiting_for) = (Some(data), None);
+        if self.work.rebuilding.data.take().is_none() {
+            self.work.phase = self.next_phase();
+        }
+        Ok(())
+    }
+
+    fn advance_schedule(&mut self, cluster: &mut Cluster) -> Result<()> {
+        self.recover_schedule(cluster);
+        let (Some(scheduling), Some(data)) = (self.work.scheduling_mut(), &self.data) else {
+            return Ok(());
+        };
+        let inputs = (data, self.parent.as_ref());
+        let made = scheduling.advance(cluster, &self.submission, inputs, self.schedule)?;
+        self.waiting_for = scheduling.waiting_for();
+        let Some((schedule, layout)) = made else { return Ok(()) };
+        if self.schedule.replace(schedule).is_none() {
+            cluster.log.put(self.key(JobKey::Schedule), &schedule);
+        }
+        (self.layout, self.waiting_for) = (Some(layout), None);
+        if self.work.rebuilding.schedule.take().is_none() {
+            self.work.phase = self.next_phase();
+        }
+        Ok(())
+    }
+
+    /// Notes that a node has been working on `epoch` for `age`, perhaps since before this leader's
+    /// term. The epoch's recorded time then includes that work.
+    pub fn backdate(&mut self, now: Duration, epoch: u32, age: Duration) {
+        let is_older = self.epoch_age.is_none_or(|(then, known)| age > known + (now - then));
+        if self.next_epoch() == Some(epoch) && is_older {
+            self.epoch_age = Some((now, age));
+        }
+    }
+
+    fn advance_training(&mut self, cluster: &mut Cluster) -> Result<()> {
+        let planned_epochs = self.planned_epochs();
+        let Some(Laps { training, .. }) = self.work.laps_mut() else { return Ok(()) };
+        if let Some((then, age)) = self.epoch_age.take() {
+            training.backdate(cluster.now, age + (cluster.now - then));
+        }
+        training.collect(cluster, &mut self.committed_epochs)?;
+        let epoch = self.progress.committed_epoch + 1;
+        if let Some(declared) = self.submission.max_model_bytes {
+            let written: u64 = training.next_blocks().map(|block| block.object.bytes).sum();
+            if written > declared {
+                let [written, declared] = [written, declared].map(ByteSize);
+                return Err(Error::bad_input(format!(
+                    "the model of epoch {epoch} has reached {written}, but --max-model-size \
+                     {declared} was declared; raise it, or leave it out"
+                )));
+            }
+        }
+        if let (Some(submitted), Some(began)) = (self.submitted_at, training.began()) {
+            (self.submitted_at, self.progress.loading_seconds) =
+                (None, Some((began - submitted).as_secs_f64()));
+            cluster.log.put(Key::Job(self.id, JobKey::Progress), &self.progress);
+        }
+        if training.commit(cluster, &mut self.committed_epochs, &mut self.progress) {
+            training.aim_at((epoch < planned_epochs).then_some(epoch + 1));
+            if epoch == planned_epochs {
+                self.end_training(cluster);
+            }
+        }
+        Ok(())
+    }
+
+    /// Leaves [`Phase::Training`] after the last commit. A replay that is under way carries on.
+    fn end_training(&mut self, cluster: &mut Cluster) {
+        let is_replaying = self.training().is_some_and(Training::has_laps_to_run);
+        if !is_replaying {
+            self.release_nodes(cluster);
+        }
+        let next = self.next_phase();
+        if let Phase::Training(laps) = std::mem::replace(&mut self.work.phase, next)
+            && is_replaying
+        {
+            self.work.rebuilding.epochs = Replay::Running(laps);
+        }
+    }
+
+    fn advance_inheritance(&mut self, cluster: &mut Cluster) -> Result<()> {
+        self.committed_epochs.inherited.clear();
+        let (Some(laps), Some(parent), Some(schedule)) =
+            (self.work.laps(), &self.parent, self.schedule)
+        else {
+            return Ok(());
+        };
+        let new = (laps.training.inherits() && laps.inheriting.is_none()).then(|| {
+            Inheriting::new(cluster, schedule, &self.needs(laps.training.data().shape), parent)
+        });
+        let Laps { training, inheriting } = self.work.laps_mut().expect("it has just been seen");
+        *inheriting = inheriting.take().filter(|_| training.inherits()).or(new);
+        let Some(inheriting) = inheriting else { return Ok(()) };
+        match inheriting.advance(cluster, &self.submission, training.data(), parent)? {
+            Some(blocks) => self.committed_epochs.inherited = blocks,
+            None => {
+                training.release_nodes(cluster, "its memory is needed to make the first weights")
+            }
+        }
+        Ok(())
+    }
+
+    /// Does what follows the end of training: records the time, and scores the held-out rows.
+    pub fn finish(&mut self, cluster: &mut Cluster) {
+        if !self.is_active() && self.progress.ended_at.is_none() {
+            self.progress.ended_at = Some(cluster.unix_seconds());
+            self.save_progress(cluster);
+        }
+        if let Phase::Validating(validating) = &mut self.work.phase
+            && let (Some(data), Some(schedule)) = (&self.data, self.schedule)
+            && let Some(model) = self.committed_epochs.epochs.last()
+            && let Some(result) =
+                validating.advance(cluster, &self.submission, data, schedule, model)
+        {
+            (self.progress.validation, self.work.phase) = (Some(result), Phase::Ended);
+            self.save_progress(cluster);
+        }
+    }
+
+    /// The driver of its laps and the epochs that they start from, so that the job queue can give
+    /// it nodes.
+    pub fn training_mut(&mut self) -> Option<(&mut Training, &CommittedEpochs)> {
+        Some((&mut self.work.laps_mut()?.training, &self.committed_epochs))
+    }
+
+    /// Why it could not run a lap however many nodes it had, if it could not.
+    pub fn missing_input(&self, cluster: &Cluster) -> Option<String> {
+        let Laps { training, inheriting } = self.work.laps()?;
+        let inheriting = inheriting.as_ref().filter(|_| self.committed_epochs.inherited.is_empty());
+        inheriting.map(Inheriting::waiting_for).or_else(|| {
+            (!training.can_reach_data(cluster))
+                .then(|| "example blocks of which every copy is on a node that is down".to_owned())
+        })
+    }
+
+    /// Sets what its laps are waiting for.
+    pub fn set_waiting_for(&mut self, reason: Option<String>) {
+        self.waiting_for = reason;
+    }
+
+    /// Gives its slice replicas all the work that they should have now.
+    pub fn dispatch(&mut self, cluster: &mut Cluster) {
+        if let Some((training, committed_epochs)) = self.training_mut() {
+            training.dispatch(cluster, committed_epochs);
+        }
+    }
+
+    /// Whether it has been admitted, and is storing its data with nothing holding it up.
+    pub fn is_storing_data(&self) -> bool {
+        matches!(self.work.phase, Phase::Ingesting(_)) && self.waiting_for.is_none()
+    }
+
+    /// How many rows have been parsed, if it has been reading its files for at least `delay` and
+    /// their size is still unknown.
+    pub fn rows_parsed_after(&self, delay: Duration, now: Duration) -> Option<u64> {
+        let Phase::Ingesting(ingest) = &self.work.phase else { return None };
+        let is_due = self.submitted_at.is_none_or(|at| now >= at + delay);
+        (is_due && self.shape().is_none()).then(|| ingest.parsed_rows())
+    }
+
+    /// Adds the objects that it needs to `desired`, and starts to rebuild those that are lost.
+    pub fn review(&mut self, cluster: &mut Cluster, desired: &mut DesiredObjects) {
+        self.resume();
+        // A node that restarts reports its uploads as pinned again, but the job has taken them over.
+        cluster.replicas.uploads_mut().hand_over(self.submission.key);
+        let replicas = self.submission.replicas;
+        let stored = (self.schedule.iter().chain(self.uploads()))
+            .chain(self.data.iter().flat_map(|data| data.objects()))
+            .chain(self.parent.iter().flat_map(ParentRecord::objects));
+        desired.add(stored, DesiredReplicas::saved(replicas));
+        if self.progress.failure.is_some() || self.is_preempted() {
+            self.committed_epochs.review(cluster, desired, Rebuild::Never);
+            return;
+        }
+        self.recover_epochs(cluster, desired);
+        if let Err(error) = self.recover_data(cluster) {
+            self.fail(cluster, error);
+        }
+        if let Some(Laps { training, inheriting }) = self.work.laps_mut() {
+            training.review(cluster, desired, &self.committed_epochs);
+            if let Some(inheriting) = inheriting {
+                inheriting.add_desired(desired, self.committed_epochs.copies_for(1));
+            }
+        }
+        if let Some(scheduling) = self.work.scheduling() {
+            scheduling.add_desired(desired, replicas);
+        }
+        if let Some(ingest) = self.work.ingest() {
+            ingest.add_desired(cluster, desired, replicas);
+        }
+    }
+
+    /// Finds what is lost of the committed epochs, and tells the job's laps to run it again.
+    fn recover_epochs(&mut self, cluster: &mut Cluster, desired: &mut DesiredObjects) {
+        let is_blocked =
+            self.training().is_some_and(|it| it.is_blocked(cluster, &self.committed_epochs));
+        let urgency = if is_blocked { Rebuild::Urgent } else { Rebuild::Unhurried };
+        let goal = self.committed_epochs.review(cluster, desired, urgency);
+        match (&goal, &self.work.rebuilding.epochs) {
+            (None, Replay::Needed | Replay::Running(_)) => {
+                self.release_nodes(cluster);
+                self.work.rebuilding.epochs = Replay::NotNeeded;
+            }
+            (Some(_), Replay::NotNeeded | Replay::Needed) if !self.is_active() => {
+                self.work.rebuilding.epochs =
+                    self.new_laps().map_or(Replay::Needed, Replay::Running);
+            }
+            _ => {}
+        }
+        if let Some(laps) = self.work.laps_mut() {
+            laps.training.rebuild(goal);
+        }
+    }
+
+    /// Starts or stops getting the schedule outside [`Phase::Scheduling`]. That is needed if it is
+    /// lost, or if a replay is waiting for its layout.
+    fn recover_schedule(&mut self, cluster: &Cluster) {
+        let is_lost = self.schedule.is_some_and(|schedule| cluster.replicas.is_lost(&schedule));
+        let lacks_layout = self.has_laps_to_run() && self.layout.is_none();
+        let is_needed = (is_lost || lacks_layout)
+            && self.progress.failure.is_none()
+            && !matches!(self.work.phase, Phase::Scheduling(_));
+        match (&self.data, &self.work.rebuilding.schedule) {
+            (Some(data), None) if is_needed => {
+                self.work.rebuilding.schedule = Some(Scheduling::new(self.needs(data.shape).steps));
+            }
+            (_, Some(_)) if !is_needed => {
+                (self.work.rebuilding.schedule, self.waiting_for) = (None, None);
+            }
+            _ => {}
+        }
+    }
+
+    /// Reads lost data again if the nodes can still read its files. Otherwise the job waits while a
+    /// node that is down might have the data, and fails when no such node is left.
+    fn recover_data(&mut self, cluster: &Cluster) -> Result<()> {
+        let Some(data) = &self.data else { return Ok(()) };
+        let is_scheduling = self.work.scheduling().is_some();
+        let lost = data.objects().find(|object| cluster.replicas.is_lost(object));
+        let Some(lost) = lost.filter(|_| self.has_laps_to_run() || is_scheduling) else {
+            self.work.rebuilding.data = None;
+            return Ok(());
+        };
+        let are_all_up = cluster.members.are_all_up();
+        if self.can_read_files_again() {
+            // Reading the files would slow the training, and the missing nodes will probably return.
+            let can_wait = !are_all_up
+                && !is_scheduling
+                && self.training().is_some_and(|it| it.has_data_in_reach(cluster))
+                && !cluster.replicas.is_lost_for(lost, DELAYS_BEFORE_AN_UNHURRIED_REBUILD);
+            if !can_wait {
+                self.work.rebuilding.data.get_or_insert_with(Ingest::new);
+            }
+        } else if are_all_up {
+            let what = match data.example_blocks.iter().position(|block| block == lost) {
+                Some(index) => format!("example block {index}"),
+                None => "the catalogue".to_owned(),
+            };
+            let digest = lost.digest;
+            return Err(Error::not_found(format!(
+                "every copy of {what} ({digest}) is gone, and it cannot be made again. \
+                 Submit the data again"
+            )));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,409 @@
+//! One job, from its submission until it is deleted.
+//!
+//! This module has the job's records and the facts that follow from them. `phase` lists what a job
+//! can be doing, and `drive` moves it from one phase to the next. `disk` works out its reservation,
+//! and `view` describes it to clients.
+
+mod disk;
+mod drive;
+mod phase;
+mod view;
+
+use std::{sync::Arc, time::Duration};
+
+use rotamax_algorithm::{Layout, Shape};
+use rotamax_base::{Digest, Error, Result};
+use rotamax_planner::{Footprint, Needs, StepMemory};
+use rotamax_wire::{
+    JobId, Measured, NodeSpec, Object, READ_PIN_TIME, Source, Submission,
+    limits::printable,
+    record::{BLOCKS_PER_PAGE, DataRecord, JobKey, Key, ParentRecord, Progress},
+};
+
+pub(crate) use self::disk::{DiskWait, DurableProgress};
+use self::{
+    phase::{Phase, Work},
+    view::StallState,
+};
+use crate::{
+    cluster::Cluster,
+    committed_epochs::{Committed, CommittedEpochs},
+    ingest::Ingest,
+    training::Training,
+    write_log::{Write, put},
+};
+
+/// A job is stopped when its work has crashed nodes this many times. One crash could be the fault
+/// of a machine, or of another job that had taken the memory.
+const MAX_CRASHES: usize = 3;
+
+/// Everything that etcd holds about one job. A [`Job`] is made from these.
+pub(crate) struct JobRecords {
+    pub submission: Submission,
+    pub progress: Progress,
+    pub data: Option<DataRecord>,
+    pub parent: Option<ParentRecord>,
+    pub schedule: Option<Object>,
+    pub epochs: Vec<Committed>,
+}
+
+impl JobRecords {
+    /// The records of a job that has stored nothing yet.
+    pub fn new(submission: Submission, progress: Progress) -> Self {
+        Self { submission, progress, data: None, parent: None, schedule: None, epochs: Vec::new() }
+    }
+}
+
+/// A job's records, and the work that this leader is doing for it.
+///
+/// Each time that the leader advances, it calls [`collect`](Self::collect),
+/// [`finish`](Self::finish) and [`dispatch`](Self::dispatch). A few times a second it also calls
+/// [`review`](Self::review). The job queue decides when the job may start, and on which nodes.
+pub(crate) struct Job {
+    id: JobId,
+    submission: Submission,
+    /// The size of the submission's record. It is kept because measuring it is slow.
+    submission_bytes: usize,
+    progress: Progress,
+    /// The data set, once all of it is saved.
+    data: Option<DataRecord>,
+    /// The model that a warm start begins from.
+    parent: Option<ParentRecord>,
+    /// The saved schedule. It is made after the data is stored.
+    schedule: Option<Object>,
+    /// The schedule's layout. It is in no record, so each leader fetches it when it first needs it.
+    layout: Option<Arc<Layout>>,
+    committed_epochs: CommittedEpochs,
+    work: Work,
+    /// What its work or its admission is waiting for, in words that follow "waiting for".
+    waiting_for: Option<String>,
+    /// How a shortage of disk is holding it up, if one is.
+    disk_wait: Option<DiskWait>,
+    stall_state: StallState,
+    /// When this leader took the submission. It is cleared once the loading time is recorded.
+    submitted_at: Option<Duration>,
+    /// When a node last said how long it had been working on the next epoch, and what it said.
+    epoch_age: Option<(Duration, Duration)>,
+}
+
+impl Job {
+    /// A job that this leader has read back from etcd.
+    pub fn restored(id: JobId, records: JobRecords, now: Duration) -> Self {
+        let JobRecords { submission, progress, data, parent, schedule, epochs } = records;
+        let committed_epochs = CommittedEpochs {
+            inherited: Vec::new(),
+            // Read pins are not recorded, so a client might be reading any epoch.
+            read_pins: epochs.iter().map(|it| (it.view.epoch, now + READ_PIN_TIME)).collect(),
+            epochs,
+            disk_replicas: submission.replicas,
+            keep_epochs: submission.keep_epochs,
+        };
+        Self {
+            id,
+            submission_bytes: submission.stored_bytes(),
+            submission,
+            progress,
+            data,
+            parent,
+            schedule,
+            layout: None,
+            committed_epochs,
+            work: Work::default(),
+            waiting_for: None,
+            disk_wait: None,
+            stall_state: StallState::Unblocked,
+            submitted_at: None,
+            epoch_age: None,
+        }
+    }
+
+    /// A job that a client is submitting now. The caller writes its [`first_writes`](Self::first_writes).
+    pub fn submitted(id: JobId, records: JobRecords, now: Duration) -> Self {
+        Self { submitted_at: Some(now), ..Self::restored(id, records, now) }
+    }
+
+    /// The records of a new job. They must be written in one transaction.
+    pub fn first_writes(&self) -> Vec<Write> {
+        let mut writes = vec![
+            put(self.key(JobKey::Submission), &self.submission),
+            put(self.key(JobKey::Progress), &self.progress),
+        ];
+        writes.extend(self.data.as_ref().map(|data| put(self.key(JobKey::Data), data)));
+        writes.extend(self.parent.as_ref().map(|parent| put(self.key(JobKey::Parent), parent)));
+        writes
+    }
+
+    pub fn id(&self) -> JobId {
+        self.id
+    }
+
+    pub fn submission(&self) -> &Submission {
+        &self.submission
+    }
+
+    pub fn submission_bytes(&self) -> usize {
+        self.submission_bytes
+    }
+
+    pub fn progress(&self) -> &Progress {
+        &self.progress
+    }
+
+    pub fn data(&self) -> Option<&DataRecord> {
+        self.data.as_ref()
+    }
+
+    pub fn parent(&self) -> Option<&ParentRecord> {
+        self.parent.as_ref()
+    }
+
+    /// The driver of its laps, while it is training or is rebuilding a committed epoch.
+    pub fn training(&self) -> Option<&Training> {
+        self.work.laps().map(|laps| &laps.training)
+    }
+
+    /// The etcd key of one of its records.
+    pub fn key(&self, key: JobKey) -> Key {
+        Key::Job(self.id, key)
+    }
+
+    /// Its name and its owner, as the audit log shows them.
+    pub fn description(&self) -> String {
+        let Submission { name, user, .. } = &self.submission;
+        name.as_ref()
+            .map_or_else(|| format!("owned by {user}"), |it| format!("{it}, owned by {user}"))
+    }
+
+    /// How many epochs it will have committed when it is done.
+    pub fn planned_epochs(&self) -> u32 {
+        self.submission.config.last_epoch()
+    }
+
+    /// Whether it has epochs still to train, and has neither failed nor been cancelled.
+    pub fn is_active(&self) -> bool {
+        !self.progress.cancelled
+            && self.progress.failure.is_none()
+            && self.progress.committed_epoch < self.planned_epochs()
+    }
+
+    /// Whether admission has promised that it fits. It may still be queued behind other jobs.
+    pub fn is_admitted(&self) -> bool {
+        self.progress.shape.is_some()
+    }
+
+    /// Whether it has been admitted, but may not use its disk yet.
+    fn is_queued(&self) -> bool {
+        self.is_admitted() && !self.progress.started
+    }
+
+    /// Whether it has held-out rows that are still to be scored.
+    pub fn awaits_validation(&self) -> bool {
+        let Progress { validation, cancelled, failure, .. } = &self.progress;
+        !self.submission.validation.is_empty()
+            && validation.is_none()
+            && !cancelled
+            && failure.is_none()
+    }
+
+    /// The shape of its data, once that is known.
+    pub fn shape(&self) -> Option<Shape> {
+        let stored = self.data.as_ref().map(|data| data.shape);
+        stored.or(self.progress.shape).or_else(|| self.work.ingest()?.shape())
+    }
+
+    /// The sizes that admission needs beside the shape, as far as they are known.
+    fn measured(&self) -> Measured {
+        match &self.data {
+            _ if self.is_admitted() => self.progress.measured,
+            Some(data) => Measured {
+                scaled_columns: data.scaled_columns,
+                header_bytes: data.catalogue[0].bytes + data.stats.bytes,
+                ..Measured::new(Object::total_bytes(&data.catalogue) + data.stats.bytes, &[], &[])
+            },
+            None => self.work.ingest().map(Ingest::measured).unwrap_or_default(),
+        }
+    }
+
+    /// The memory and the disk that it needs, if its data has this shape.
+    pub fn needs(&self, shape: Shape) -> Needs {
+        let Submission { replicas, keep_epochs, replicas_per_slice, ref config, .. } =
+            self.submission;
+        let measured = self.measured();
+        let layout = self.layout.clone().unwrap_or_else(|| {
+            let parent = self.parent.iter().flat_map(|parent| &parent.blocks);
+            let parent = Vec::from_iter(parent.map(|block| block.bytes));
+            Arc::new(Layout::worst_case(config, shape, measured.scaled_columns, &parent))
+        });
+        let mut steps = StepMemory::new(&layout, measured);
+        steps = steps.with_validation(&layout, measured, &self.submission);
+        if let Some(parent) = &self.parent {
+            steps = steps.with_parent(shape, measured, parent);
+        }
+        let footprint = match &self.data {
+            Some(data) => {
+                let stored = Vec::from_iter(data.example_blocks.iter().map(|block| block.bytes));
+                Footprint::measured(layout, &stored)
+            }
+            None => Footprint::estimated(layout),
+        };
+        Needs {
+            warm_start: config.parent.is_some(),
+            footprint,
+            epochs: self.planned_epochs(),
+            replicas,
+            keep_epochs,
+            max_model_bytes: self.submission.max_model_bytes,
+            replicas_per_slice,
+            upload_bytes: self.uploads().map(|object| object.bytes).sum(),
+            reads_files: self.data.is_none() || self.can_read_files_again(),
+            measured,
+            steps,
+        }
+    }
+
+    /// How many class blocks it has. This is 0 until the shape of its data is known, and then an
+    /// estimate until it has its schedule.
+    pub fn class_blocks(&self) -> u32 {
+        let committed = self.committed_epochs.epochs.last().map(|last| last.blocks.len() as u32);
+        let estimate = |shape| Layout::estimate(&self.submission.config, shape).class_blocks();
+        let known = self.layout.as_ref().map(|layout| layout.class_blocks()).or(committed);
+        known.or_else(|| self.shape().map(estimate)).unwrap_or(0)
+    }
+
+    /// Whether the nodes read its files themselves, so that lost data can be made again.
+    fn can_read_files_again(&self) -> bool {
+        matches!(self.submission.source, Source::Shared(_) | Source::Local { .. })
+    }
+
+    /// The uploaded files that it still needs. Training rows are needed until the data set is
+    /// stored, and held-out rows until they have been scored.
+    fn uploads(&self) -> impl Iterator<Item = &Object> {
+        let pieces = match &self.submission.source {
+            Source::Uploaded(pieces) if self.data.is_none() && self.is_active() => &pieces[..],
+            _ => &[],
+        };
+        let held_out = self.submission.validation.iter().filter(|_| self.awaits_validation());
+        pieces.iter().chain(held_out).map(|(_, object)| object)
+    }
+
+    /// Its model with this fingerprint, as the parent of a warm start.
+    pub fn model_as_parent(&self, cluster: &Cluster, fingerprint: Digest) -> Result<ParentRecord> {
+        let is_stored = |model: &&Committed| {
+            self.committed_epochs.keeps(model.view.epoch)
+                || model.blocks.iter().all(|block| cluster.replicas.has(&block.object))
+        };
+        let named =
+            self.committed_epochs.epochs.iter().filter(|it| it.view.fingerprint == fingerprint);
+        let found = named.rev().find(is_stored).zip(self.data.as_ref()).zip(self.schedule);
+        let Some(((model, data), schedule)) = found else {
+            let (id, fingerprint) = (self.id, fingerprint.short());
+            return Err(Error::not_found(format!("job {id} has no model {fingerprint}")));
+        };
+        let footprint = self.needs(data.shape).footprint;
+        let most_rows = footprint.layout().blocks().iter().map(|block| block.max_features).max();
+        // A row of weights takes at least three bytes.
+        let stored_rows = model.blocks.iter().map(|block| block.object.bytes / 3).max();
+        Ok(ParentRecord {
+            shape: data.shape,
+            most_block_rows: u64::from(most_rows.unwrap_or(0)).min(stored_rows.unwrap_or(0)) as u32,
+            schedule,
+            catalogue: data.catalogue.clone(),
+            catalogue_digest: Some(data.catalogue_digest),
+            blocks: model.blocks.iter().map(|block| block.object).collect(),
+        })
+    }
+
+    fn save_progress(&self, cluster: &mut Cluster) {
+        cluster.log.put(self.key(JobKey::Progress), &self.progress);
+    }
+
+    /// Records that the job fits. It starts now, unless it is `waiting_for` something. Call this
+    /// again for a job that had to wait, until it starts.
+    pub fn admit(&mut self, cluster: &mut Cluster, waiting_for: Option<String>) {
+        let was_admitted = self.is_admitted();
+        (self.progress.shape, self.progress.measured) = (self.shape(), self.measured());
+        self.progress.started = waiting_for.is_none();
+        self.waiting_for = waiting_for;
+        if !self.progress.started {
+            // Its parsed rows are dropped, or they would take the disk of the jobs ahead of it.
+            self.work.phase = Phase::Waiting;
+        }
+        if self.progress.started || !was_admitted {
+            self.save_progress(cluster);
+        }
+    }
+
+    /// Ends the job with an error, unless it has failed already. Its committed epochs stay.
+    pub fn fail(&mut self, cluster: &mut Cluster, error: Error) {
+        if self.progress.failure.is_some() {
+            return;
+        }
+        // The message may quote the job's data, and every user will see it.
+        let error = Error::new(error.kind, printable(&error.message));
+        cluster.log.announce(format!("job {} failed: {error}", self.id));
+        self.progress.failure = Some(error);
+        self.stop(cluster);
+        self.save_progress(cluster);
+    }
+
+    /// Ends the job, and keeps its committed epochs. Returns false if it had ended already.
+    pub fn cancel(&mut self, cluster: &mut Cluster) -> bool {
+        let was_active = self.is_active();
+        if was_active {
+            self.progress.cancelled = true;
+            self.save_progress(cluster);
+            self.stop(cluster);
+        }
+        was_active
+    }
+
+    /// Sets whether the job is exempt from expiry. Returns whether that is a change.
+    pub fn set_kept(&mut self, cluster: &mut Cluster, kept: bool) -> bool {
+        let is_change = std::mem::replace(&mut self.progress.kept, kept) != kept;
+        if is_change {
+            self.save_progress(cluster);
+        }
+        is_change
+    }
+
+    /// Records that the job's work crashed a node. The node says so to every leader that it joins,
+    /// so its incarnation is used to count the crash only once.
+    pub fn count_crash(&mut self, cluster: &mut Cluster, node: &NodeSpec) {
+        let crash = (node.peer.name.clone(), node.incarnation);
+        if self.progress.failure.is_some() || self.progress.crashes.contains(&crash) {
+            return;
+        }
+        cluster.log.announce(format!("job {} crashed {}", self.id, crash.0));
+        self.progress.crashes.push(crash);
+        if self.progress.crashes.len() < MAX_CRASHES {
+            return self.save_progress(cluster);
+        }
+        let nodes: Vec<&str> = self.progress.crashes.iter().map(|(node, _)| &**node).collect();
+        let error = Error::internal(format!(
+            "the job was stopped because its work crashed nodes {MAX_CRASHES} times ({}). Their \
+             logs say why; if they ran out of memory, raise --memory",
+            nodes.join(", ")
+        ));
+        self.fail(cluster, error);
+    }
+
+    /// Stops the job's work and deletes its records. The submission is deleted first, because a new
+    /// leader that finds the other records without it deletes them too.
+    pub fn delete(mut self, cluster: &mut Cluster) {
+        self.stop(cluster);
+        let mut keys = vec![
+            JobKey::Submission,
+            JobKey::Progress,
+            JobKey::Data,
+            JobKey::Parent,
+            JobKey::Schedule,
+        ];
+        for committed in &self.committed_epochs.epochs {
+            let (epoch, pages) =
+                (committed.view.epoch, committed.blocks.len().div_ceil(BLOCKS_PER_PAGE));
+            keys.extend([JobKey::Epoch(epoch), JobKey::Normalizers(epoch)]);
+            keys.extend((0..pages as u32).map(|page| JobKey::Blocks(epoch, page)));
+        }
+        keys.into_iter().for_each(|key| cluster.log.delete(self.key(key)));
+    }
+}

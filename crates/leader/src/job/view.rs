@@ -1,0 +1,194 @@
+//! Describes a job to clients: its status, why it is waiting, and its committed models.
+
+use std::time::Duration;
+
+use rotamax_base::{Error, Result};
+use rotamax_wire::{
+    JobState, JobView, Located, ModelView, NormalizerShard, READ_PIN_TIME, Until, Validation,
+    limits::printable, record::Progress,
+};
+
+use super::{DiskWait, Job};
+use crate::{cluster::Cluster, training::Training};
+
+/// A job is shown as stalled once it has been blocked for this many failure timeouts, which is
+/// longer than a node takes to restart.
+const TIMEOUTS_BEFORE_STALLED: u32 = 2;
+
+/// Whether a job is able to make progress.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum StallState {
+    /// It is working, is waiting behind other jobs, or has ended.
+    Unblocked,
+    /// It has been unable to work since this time.
+    BlockedSince(Duration),
+    /// It has been unable to work for so long that someone should look at it.
+    Stalled,
+}
+
+impl Job {
+    /// The one word that `status` shows for the job.
+    pub fn state(&self) -> JobState {
+        let training = self.training();
+        let has_nodes =
+            self.work.scheduling().is_some() || training.is_some_and(|it| it.nodes().len() > 0);
+        let has_begun =
+            self.progress.committed_epoch > 0 || training.and_then(Training::began).is_some();
+        match &self.progress {
+            Progress { failure: Some(_), .. } => JobState::Failed,
+            Progress { cancelled: true, .. } => JobState::Cancelled,
+            _ if !self.is_active() => JobState::Done,
+            // `stall_state` is updated only now and then, so the job may have moved on since.
+            _ if self.stall_state == StallState::Stalled && self.reason_for_waiting().is_some() => {
+                JobState::Stalled
+            }
+            _ if has_begun => JobState::Training,
+            Progress { shape: None, .. } => JobState::Loading,
+            Progress { started: true, .. } if self.data.is_none() || has_nodes => JobState::Loading,
+            _ => JobState::Queued,
+        }
+    }
+
+    /// Whether it has got as far as a client is waiting for.
+    pub fn has_reached(&self, until: Until) -> bool {
+        let committed_epoch = self.progress.committed_epoch;
+        until.holds(self.state(), self.awaits_validation(), self.is_admitted(), committed_epoch)
+    }
+
+    fn reason_for_waiting(&self) -> Option<String> {
+        match &self.disk_wait {
+            Some(DiskWait::PreemptedBy(first)) if self.is_active() => {
+                Some(format!("capacity on the disks, where job {first} goes first"))
+            }
+            Some(DiskWait::Short(reason)) if self.progress.failure.is_none() => {
+                Some(reason.clone())
+            }
+            _ => self.waiting_for.as_deref().map(printable),
+        }
+    }
+
+    /// Updates whether the job counts as stalled. It is blocked if it is waiting for something, has
+    /// no task running, and will not be helped by other jobs finishing: either none of them is
+    /// running, or its own data is out of reach.
+    pub fn check_for_stall(&mut self, cluster: &mut Cluster, is_running: bool, any_running: bool) {
+        let delay = TIMEOUTS_BEFORE_STALLED * cluster.timeouts.failure_timeout;
+        let may_be_blocked = self.is_active() && !self.is_queued() && !is_running;
+        let reason = self.reason_for_waiting().filter(|_| may_be_blocked);
+        let reason = reason.filter(|_| !any_running || self.lacks_data(cluster));
+        self.stall_state = match (reason, self.stall_state) {
+            (None, _) => StallState::Unblocked,
+            (Some(_), StallState::Unblocked) => StallState::BlockedSince(cluster.now),
+            (Some(reason), StallState::BlockedSince(since)) if cluster.now >= since + delay => {
+                cluster.log.announce(format!("job {} is stalled, waiting for {reason}", self.id));
+                StallState::Stalled
+            }
+            (Some(_), unchanged) => unchanged,
+        };
+    }
+
+    /// Whether some of its data has no copy on any node that is up.
+    fn lacks_data(&self, cluster: &Cluster) -> bool {
+        let stored = self.data.iter().flat_map(|data| data.objects());
+        stored.chain(self.uploads()).any(|object| !cluster.replicas.has(object))
+    }
+
+    /// The job's status.
+    pub fn view(&self) -> JobView {
+        let training = self.training();
+        JobView {
+            job: self.id,
+            name: self.submission.name.clone(),
+            user: self.submission.user.clone(),
+            state: self.state(),
+            priority: self.submission.priority,
+            kept: self.progress.kept,
+            admitted: self.is_admitted(),
+            waiting_for: self.reason_for_waiting(),
+            submitted_at: self.progress.submitted_at,
+            ended_at: self.progress.ended_at,
+            options: self.submission.chosen_options(),
+            sources: self.submission.source_names(),
+            validation: match self.awaits_validation() {
+                true => Some(Validation::Pending),
+                false => self.progress.validation.clone(),
+            },
+            error: self.progress.failure.clone(),
+            warnings: self.progress.warnings.clone(),
+            chosen_features: self.progress.chosen_features.clone(),
+            bad_rows: self.progress.bad_rows.count,
+            first_bad_rows: self.progress.bad_rows.first.clone(),
+            shape: self.shape(),
+            planned_epochs: self.planned_epochs(),
+            committed_epoch: self.progress.committed_epoch,
+            fingerprint: self.committed_epochs.epochs.last().map(|last| last.view.fingerprint),
+            epochs: self
+                .committed_epochs
+                .epochs
+                .iter()
+                .map(|committed| committed.view.clone())
+                .collect(),
+            laps_done: training.map_or(0, Training::laps_done) as u32,
+            laps_in_flight: training.map_or(0, Training::laps_in_flight) as u32,
+            class_blocks: self.class_blocks(),
+            loading_seconds: self.progress.loading_seconds,
+            ingest_steps: self.progress.ingest_steps.clone(),
+            slices: training.map(Training::slices).unwrap_or_default(),
+        }
+    }
+
+    /// Locates the model of `epoch`, or of the last committed one, and takes a read pin on it.
+    ///
+    /// This keeps promise 4, because it reads only `committed_epochs`, to which only a commit adds.
+    pub fn read_model(&mut self, cluster: &mut Cluster, epoch: Option<u32>) -> Result<ModelView> {
+        let (id, committed_epochs) = (self.id, &mut self.committed_epochs);
+        let epoch = epoch.unwrap_or(committed_epochs.last_epoch());
+        let (Some(committed), Some(data), Some(schedule)) =
+            (committed_epochs.epoch(epoch), &self.data, &self.schedule)
+        else {
+            return Err(self.uncommitted(epoch));
+        };
+        let whole = || committed.blocks.iter().all(|block| cluster.replicas.has(&block.object));
+        // An old epoch that nobody is reading may be removed at any moment, so no read of it begins.
+        let is_being_read = committed_epochs.read_pins.contains_key(&epoch);
+        if !(committed_epochs.keeps(epoch) || (is_being_read && whole())) {
+            return Err(Error::not_found(format!(
+                "the weights of job {id} at epoch {epoch} have been collected; submit with \
+                 --keep-epochs to keep them"
+            )));
+        }
+        let past = &committed_epochs.epochs[..epoch as usize];
+        let view = ModelView {
+            job: id,
+            epoch,
+            fingerprint: committed.view.fingerprint,
+            config: self.submission.config.clone(),
+            shape: data.shape,
+            data_hash: data.hash,
+            catalogue: cluster.locate_all(&data.catalogue),
+            schedule: cluster.locate(*schedule),
+            blocks: committed.blocks.iter().map(|block| cluster.locate(block.object)).collect(),
+            epochs: past.iter().map(|past| past.view.clone()).collect(),
+        };
+        committed_epochs.read_pins.insert(epoch, cluster.now + READ_PIN_TIME);
+        Ok(view)
+    }
+
+    /// Locates the normalizers of a committed epoch.
+    pub fn locate_normalizers(
+        &self,
+        cluster: &mut Cluster,
+        epoch: u32,
+    ) -> Result<Vec<NormalizerShard<Located>>> {
+        let committed =
+            self.committed_epochs.epoch(epoch).ok_or_else(|| self.uncommitted(epoch))?;
+        Ok(cluster.locate_shards(&committed.normalizers))
+    }
+
+    fn uncommitted(&self, epoch: u32) -> Error {
+        let id = self.id;
+        Error::not_found(match self.committed_epochs.last_epoch() {
+            0 => format!("job {id} has not committed an epoch yet"),
+            last => format!("job {id} has committed epochs 1 to {last}, not epoch {epoch}"),
+        })
+    }
+}

@@ -1,0 +1,452 @@
+//! The jobs, their order, their shares of the nodes and their disk reservations.
+//!
+//! Jobs are ordered by their priority, and then by their turn, which interleaves users. That order
+//! decides which job starts first, which gets nodes first, and which goes first on full disks.
+//!
+//! [`JobQueue`] holds the state and acts on the jobs. The modules below it only make decisions:
+//! `admission` judges a job, `limits` bounds the records, `capacity` adds up the reservations,
+//! `shortage` says what to do about full disks, and `shares` divides the nodes.
+
+mod admission;
+mod capacity;
+mod limits;
+mod shares;
+mod shortage;
+
+use std::{collections::BTreeSet, time::Duration};
+
+use rotamax_base::{ByteSize, Error, ErrorKind, Failpoint, JobScope, Result};
+use rotamax_data::LeastSize;
+use rotamax_planner::Verdict;
+use rotamax_wire::{Failure, FencingToken, JobId, JobView, NodeName, Submission, record::Progress};
+
+use self::{
+    shares::{Share, share_out},
+    shortage::{Remedy, Shortage},
+};
+use crate::{
+    cluster::Cluster,
+    job::{DiskWait, Job, JobRecords},
+    repair::DesiredObjects,
+    training::{Offer, Training},
+};
+
+/// Data that is parsed sooner than this is judged by its exact size, which makes a better refusal.
+const JUDGE_PARSED_ROWS_AFTER: Duration = Duration::from_millis(1500);
+/// The most epochs in the list of all jobs, which has to fit in one message.
+const MAX_LISTED_EPOCHS: usize = 16_000;
+/// For the same reason, only this many of the newest jobs are listed with their longer texts.
+const MAX_JOBS_LISTED_IN_FULL: usize = 250;
+
+/// Every job that has been submitted and not deleted, by its number.
+type Jobs = std::collections::BTreeMap<JobId, Job>;
+
+/// Decides which jobs run, and advances them.
+///
+/// Whenever something has happened, the leader calls [`collect`](Self::collect),
+/// [`admit`](Self::admit) and [`dispatch`](Self::dispatch), in that order. A few times a second it
+/// also calls [`review`](Self::review) before the dispatch, and
+/// [`find_stalled`](Self::find_stalled) after it.
+#[derive(Default)]
+pub(crate) struct JobQueue {
+    jobs: Jobs,
+    /// Present from when the disks are found full until the first job has made progress.
+    shortage: Option<Shortage>,
+}
+
+/// Jobs are served in ascending order of this.
+fn place_in_queue(job: &Job) -> impl Ord + use<> {
+    (job.submission().priority, job.progress().turn, job.id())
+}
+
+impl JobQueue {
+    pub fn get(&self, id: JobId) -> Option<&Job> {
+        self.jobs.get(&id)
+    }
+
+    pub fn get_mut(&mut self, id: JobId) -> Option<&mut Job> {
+        self.jobs.get_mut(&id)
+    }
+
+    /// Every job, the oldest first.
+    pub fn iter(&self) -> impl Iterator<Item = &Job> {
+        self.jobs.values()
+    }
+
+    pub fn insert(&mut self, job: Job) {
+        self.jobs.insert(job.id(), job);
+    }
+
+    /// Takes a job out of the queue. The caller then calls [`Job::delete`] on it.
+    pub fn remove(&mut self, id: JobId) -> Option<Job> {
+        self.jobs.remove(&id)
+    }
+
+    /// The drivers of all the jobs that are running laps.
+    pub fn trainings(&self) -> impl Iterator<Item = &Training> {
+        self.iter().filter_map(Job::training)
+    }
+
+    /// The status of every job. It is shortened if it would not fit in one message.
+    pub fn list(&self) -> Vec<JobView> {
+        let mut jobs: Vec<JobView> = self.iter().map(Job::view).collect();
+        if jobs.iter().map(|job| job.epochs.len()).sum::<usize>() > MAX_LISTED_EPOCHS {
+            let share = (MAX_LISTED_EPOCHS / jobs.len()).max(1);
+            for job in &mut jobs {
+                job.epochs.drain(..job.epochs.len().saturating_sub(share));
+            }
+        }
+        jobs.iter_mut().for_each(|job| job.first_bad_rows = Vec::new());
+        let older = jobs.len().saturating_sub(MAX_JOBS_LISTED_IN_FULL);
+        for job in &mut jobs[..older] {
+            (job.options, job.sources, job.warnings) = Default::default();
+        }
+        jobs
+    }
+
+    /// The turn of a user's next job. It is one after that of their last active job, or else that
+    /// of the job at the front. So one user's ten jobs do not hold back another's first, and a user
+    /// gains nothing by having been idle.
+    pub fn next_turn(&self, user: &str) -> u64 {
+        let active = || self.iter().filter(|job| job.is_active());
+        let own = active().filter(|job| job.submission().user == user);
+        let front = active().map(|job| job.progress().turn).min().unwrap_or(0);
+        own.map(|job| job.progress().turn + 1).max().unwrap_or(front)
+    }
+
+    /// The jobs that pass the filter, in the order in which they are served.
+    fn in_order(&self, include: impl Fn(&Job) -> bool) -> Vec<JobId> {
+        let mut jobs: Vec<&Job> = self.iter().filter(|job| include(job)).collect();
+        jobs.sort_by_key(|job| place_in_queue(job));
+        jobs.into_iter().map(Job::id).collect()
+    }
+
+    fn job_mut(&mut self, id: JobId) -> &mut Job {
+        self.get_mut(id).expect("the number was taken from the queue")
+    }
+
+    /// Runs one step for each job. The tasks that it starts, and any crash, are charged to that job.
+    fn for_each(&mut self, mut step: impl FnMut(&mut Job)) {
+        for job in self.jobs.values_mut() {
+            JobScope::enter(Some(job.id()), || {
+                let is_faulty = Failpoint::FaultyJobs.is_on() && job.id() == 3 && job.is_active();
+                assert!(!(is_faulty && job.data().is_some()), "the failpoint of job 3");
+                step(job)
+            });
+        }
+    }
+
+    /// Refuses a submission if the cluster, or its user, has as many jobs as it may keep.
+    pub fn check_number_of_jobs(&self, submission: &Submission) -> Result<()> {
+        limits::check_number_of_jobs(&self.jobs, submission)
+    }
+
+    /// Fails if a job that has not been submitted yet is certain to be refused. `sampled` is what
+    /// its client has found in the files, and `upload_bytes` is the least that it would send.
+    pub fn check_size(
+        &self,
+        cluster: &Cluster,
+        submission: &Submission,
+        sampled: LeastSize,
+        upload_bytes: u64,
+    ) -> Result<()> {
+        // A submission that is repeated must not be refused for the capacity that its own job takes.
+        if self.iter().any(|job| job.submission().key == submission.key) {
+            return Ok(());
+        }
+        let source = match (submission.bounds.is_empty(), sampled == LeastSize::default()) {
+            (false, true) => "the declared bounds",
+            (false, false) => "the declared bounds and a sample of the files",
+            (true, true) => "the sizes of the files",
+            (true, false) => "a sample of the files",
+        };
+        // Real jobs are numbered from 1.
+        let records = JobRecords::new(submission.clone(), Progress::default());
+        let job = Job::submitted(0, records, cluster.now);
+        // The numbers are the client's, and there is no job yet to charge a crash to. Nothing is
+        // changed here, so it is safe to carry on after a panic.
+        let refusal = JobScope::catch(None, || {
+            admission::early_refusal(&self.jobs, cluster, &job, sampled, upload_bytes, source)
+        });
+        refusal.map_err(|panic| Error::internal(panic.message()))?.map_or(Ok(()), Err)
+    }
+
+    /// The disk that a user's jobs keep or have reserved. Every copy counts.
+    pub fn bytes_of(&self, cluster: &Cluster, user: &str) -> u64 {
+        capacity::bytes_of_user(&self.jobs, cluster, user, None)
+    }
+
+    /// The error for a client whose next piece of `bytes` fits on fewer than `replicas` machines.
+    pub fn lack_of_capacity_for_upload(
+        &self,
+        cluster: &Cluster,
+        bytes: u64,
+        replicas: u8,
+    ) -> Error {
+        capacity::lack_of_capacity_for_upload(&self.jobs, cluster, bytes, replicas)
+    }
+
+    /// Takes in what the nodes have finished for every job.
+    pub fn collect(&mut self, cluster: &mut Cluster) {
+        self.for_each(|job| collect_if_recorded(job, cluster));
+    }
+
+    /// Runs the laps of the jobs that were training, for a new leader that has not settled yet.
+    /// That is harmless whatever the missing nodes have, because nothing is committed, removed or
+    /// taken for lost until the leader has settled.
+    pub fn resume_training(&mut self, cluster: &mut Cluster) {
+        self.for_each(|job| {
+            if job.is_active() && job.progress().committed_epoch > 0 {
+                job.collect(cluster);
+            }
+        });
+        self.share_nodes(cluster);
+        self.for_each(|job| job.dispatch(cluster));
+    }
+
+    /// Refuses, queues or starts each job whose size is known and that has not started yet.
+    /// `quota_bytes` gives a user's quota, if they have one.
+    pub fn admit(&mut self, cluster: &mut Cluster, quota_bytes: impl Fn(&str) -> Option<u64>) {
+        let mut is_blocked = false;
+        let awaits_start = |job: &Job| job.is_active() && !job.progress().started;
+        for id in self.in_order(|job| awaits_start(job) && job.shape().is_some()) {
+            let job = &self.jobs[&id];
+            let quota_bytes = quota_bytes(&job.submission().user);
+            let verdict = JobScope::enter(Some(id), || {
+                admission::verdict(&self.jobs, cluster, job, quota_bytes)
+            });
+            let job = self.job_mut(id);
+            let waiting_for = match verdict {
+                None => continue,
+                Some(Verdict::Never(error)) if !job.is_admitted() => {
+                    job.fail(cluster, error);
+                    continue;
+                }
+                // Nodes have been lost since it was admitted.
+                Some(Verdict::Never(error)) => Some(format!("more capacity: {error}")),
+                Some(Verdict::Later(why)) => {
+                    is_blocked = true;
+                    Some(why)
+                }
+                Some(Verdict::Fits) => is_blocked.then(|| "its turn".to_owned()),
+            };
+            job.admit(cluster, waiting_for);
+            if job.progress().started {
+                // No task of the job is running, so no report would come to set it going.
+                JobScope::enter(Some(id), || collect_if_recorded(job, cluster));
+            }
+        }
+    }
+
+    /// Returns the objects that the jobs need, and starts to rebuild those that are lost. Jobs are
+    /// refused and pre-empted first, so that what they drop is removed in the same review.
+    pub fn review(&mut self, cluster: &mut Cluster) -> DesiredObjects {
+        self.refuse_partly_parsed_jobs(cluster);
+        cluster
+            .members
+            .set_largest_object_bytes(capacity::largest_object_bytes(&self.jobs, cluster));
+        self.handle_shortage(cluster);
+        let mut desired = DesiredObjects::default();
+        self.for_each(|job| job.review(cluster, &mut desired));
+        desired
+    }
+
+    /// Fails each job whose files are being parsed, if the rows that it has already cannot fit.
+    fn refuse_partly_parsed_jobs(&mut self, cluster: &mut Cluster) {
+        let refusal = |job: &Job| {
+            let rows = job.rows_parsed_after(JUDGE_PARSED_ROWS_AFTER, cluster.now);
+            let size = LeastSize::of_rows(rows.filter(|&rows| rows > 0)?);
+            let source = "the part that has been read";
+            Some((job.id(), admission::early_refusal(&self.jobs, cluster, job, size, 0, source)?))
+        };
+        for (id, error) in Vec::from_iter(self.iter().filter_map(refusal)) {
+            self.job_mut(id).fail(cluster, error);
+        }
+    }
+
+    /// Starts, continues or ends a shortage of disk, and tells every job how that affects it.
+    fn handle_shortage(&mut self, cluster: &mut Cluster) {
+        let jobs = &self.jobs;
+        let is_full_for = |job: &Job| capacity::is_full(cluster, job.submission().replicas);
+        let lasts = |shortage: &Shortage| {
+            let job = jobs.get(&shortage.job());
+            job.is_some_and(|job| job.is_writing() && !shortage.is_over(job.durable_progress()))
+        };
+        let mut shortage = self.shortage.take().filter(lasts).or_else(|| {
+            let writing = jobs.values().filter(|job| job.is_writing());
+            let first = writing.min_by_key(|job| (!job.is_admitted(), place_in_queue(job)))?;
+            is_full_for(first)
+                .then(|| Shortage::new(first.id(), first.durable_progress(), cluster.now))
+        });
+        if let Some(shortage) = &mut shortage {
+            let is_full = is_full_for(&jobs[&shortage.job()]);
+            let remedy = shortage.observe(cluster.now, is_full, cluster.timeouts.repair_delay());
+            if let Some(remedy) = remedy {
+                self.apply_remedy(cluster, shortage, remedy);
+            }
+            if is_full && shortage.preempts() {
+                shortage.set_reason(capacity::why_full(&self.jobs, cluster, shortage.job()));
+            }
+        }
+        for job in self.jobs.values_mut() {
+            let wait: Option<DiskWait> = shortage.as_ref().and_then(|it| it.wait_of(job.id()));
+            job.set_disk_wait(cluster, wait);
+        }
+        self.shortage = shortage;
+    }
+
+    fn apply_remedy(&mut self, cluster: &mut Cluster, shortage: &mut Shortage, remedy: Remedy) {
+        let id = shortage.job();
+        if remedy == Remedy::Preempt {
+            cluster
+                .log
+                .announce(format!("job {id}: pre-empts the other jobs, as the disks are full"));
+        }
+        let lacking_bytes = self.fail_jobs_without_reservations(cluster, id);
+        let job = self.job_mut(id);
+        if remedy == Remedy::Preempt || lacking_bytes > 0 || !job.is_writing() {
+            return;
+        }
+        let are_all_up = cluster.members.are_all_up();
+        if remedy == Remedy::GiveUp && !job.is_admitted() && are_all_up {
+            let error = Error::no_capacity(
+                "the job cannot fit: the disks have no capacity even for the summaries of its \
+                 files. It would fit with more disk or nodes, or with other jobs deleted",
+            );
+            return job.fail(cluster, error);
+        }
+        cluster
+            .log
+            .announce(format!("job {id}: starts its step again, to free its temporary files"));
+        job.stop(cluster);
+        shortage.note_started_over();
+    }
+
+    /// Fails the newest jobs that use disk which is reserved for job `id`, until it has enough.
+    /// Returns how much it still lacks, which only more nodes can give it.
+    fn fail_jobs_without_reservations(&mut self, cluster: &mut Cluster, id: JobId) -> u64 {
+        // If a node is down, the disk that is lacking may come back with it.
+        let are_all_up = cluster.members.are_all_up();
+        loop {
+            let lacking = capacity::lacking_bytes(&self.jobs, cluster, id);
+            let mut newest_first =
+                self.jobs.values_mut().rev().filter(|_| lacking > 0 && are_all_up);
+            let found = newest_first.find_map(|job| Some((job.unreserved_use()?, job)));
+            let Some((problem, job)) = found else { return lacking };
+            let error = Error::no_capacity(format!(
+                "the job cannot fit: {problem}. It would fit with at least {} more: add disk or \
+                 nodes, or delete jobs",
+                ByteSize(lacking)
+            ));
+            job.fail(cluster, error);
+        }
+    }
+
+    /// Starts the work that every job should have now, on its share of the nodes.
+    pub fn dispatch(&mut self, cluster: &mut Cluster) {
+        self.for_each(|job| job.finish(cluster));
+        self.share_nodes(cluster);
+        self.for_each(|job| job.dispatch(cluster));
+    }
+
+    /// Moves each job towards its share of the nodes.
+    fn share_nodes(&mut self, cluster: &mut Cluster) {
+        let shares = self.shares(cluster);
+        let held =
+            |share: &Share| self.jobs[&share.job].training().map_or(0, |it| it.nodes().len());
+        let wanted: usize = shares.iter().map(|share| share.nodes.max(held(share))).sum();
+        let others_are_short = wanted > cluster.members.up_count();
+        for share in shares {
+            let training = self.jobs[&share.job].training().expect("it has a share");
+            if !training.wants_a_change(share.nodes, others_are_short) {
+                continue;
+            }
+            let (free, last_resort) = self.free_nodes(cluster);
+            let offer = Offer { free, last_resort, share: share.nodes, others_are_short };
+            let (training, epochs) =
+                self.job_mut(share.job).training_mut().expect("it has a share");
+            JobScope::enter(Some(share.job), || training.use_nodes(cluster, epochs, offer));
+        }
+    }
+
+    /// Gives each job in order the fewest nodes that it needs, and then shares out the rest. A job
+    /// that gets none is told why.
+    fn shares(&mut self, cluster: &Cluster) -> Vec<Share> {
+        let mut memories: Vec<u64> =
+            cluster.members.up().map(|member| member.spec.memory_bytes).collect();
+        memories.sort_unstable();
+        let running = self.in_order(|job| job.training().is_some());
+        let is_alone = running.len() == 1;
+        let (mut shares, mut left) = (Vec::new(), memories.len());
+        for id in running {
+            let most = memories.len() / shares::rivals(&self.jobs, &self.jobs[&id]);
+            let job = self.job_mut(id);
+            let missing_input = job.missing_input(cluster);
+            let (training, epochs) = job.training_mut().expect("it was filtered for");
+            training.squeeze_into(&memories);
+            let useful = if is_alone { left } else { training.useful_nodes(cluster, epochs) };
+            let footprint = training.footprint();
+            let (least, waiting_for) = match footprint.length_from_any_of(&memories) {
+                _ if missing_input.is_some() => (0, missing_input),
+                None => {
+                    let (up, data) = (memories.len(), ByteSize(footprint.all_slices_bytes()));
+                    let why = format!("the {up} that are up cannot hold {data} of data in memory");
+                    (0, Some(format!("more nodes: {why}")))
+                }
+                Some(least) if least > left => {
+                    (0, Some(format!("{least} nodes, which jobs ahead of it are using")))
+                }
+                Some(least) => (least, training.waiting_for(cluster, epochs)),
+            };
+            job.set_waiting_for(waiting_for);
+            left -= least;
+            shares.push(Share { job: id, least, useful: useful.min(most), nodes: least });
+        }
+        share_out(&mut shares, left);
+        shares
+    }
+
+    /// The nodes that hold no slice. The first list has the sound ones, and the second has those
+    /// that are to be used only as a last resort.
+    fn free_nodes(&self, cluster: &Cluster) -> (Vec<NodeName>, Vec<NodeName>) {
+        let busy: BTreeSet<&NodeName> = self.trainings().flat_map(Training::nodes).collect();
+        let free =
+            cluster.members.up().map(|member| member.name()).filter(|name| !busy.contains(name));
+        free.cloned().partition(|it| {
+            !cluster.members.is_full_time_leader(it)
+                && !cluster.members.is_quarantined(&cluster.members[it])
+        })
+    }
+
+    /// Updates which jobs are shown as stalled.
+    pub fn find_stalled(&mut self, cluster: &mut Cluster) {
+        let running = cluster.tokens.jobs_with_running_tasks();
+        for (id, job) in &mut self.jobs {
+            job.check_for_stall(cluster, running.contains(id), !running.is_empty());
+        }
+    }
+
+    /// Fails the job of a task that has panicked. Tasks are deterministic, so it would panic again
+    /// on any other node.
+    pub fn fail_job_if_panicked(
+        &mut self,
+        cluster: &mut Cluster,
+        token: FencingToken,
+        node: &NodeName,
+        failure: &Failure,
+    ) {
+        if failure.error.kind == ErrorKind::Internal
+            && let Some(job) = cluster.tokens.job_of(token).and_then(|id| self.get_mut(id))
+        {
+            job.fail(cluster, failure.error.clone().at(node));
+        }
+    }
+}
+
+/// A job's work begins only once the job is in etcd. Otherwise, if that work crashed this leader,
+/// the next would have no job to count the crash against, and would accept the submission again.
+fn collect_if_recorded(job: &mut Job, cluster: &mut Cluster) {
+    if !cluster.log.unrecorded_jobs().contains(&job.id()) {
+        job.collect(cluster);
+    }
+}
