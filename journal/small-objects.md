@@ -46,7 +46,7 @@ Now two threads write all small objects, and each takes as many batches as are w
 ## Batches of reads and writes
 
 A task asks each holder for all its small objects in one request, and sends all its results to a node in
-one request (`worker/src/batches.rs`). A batch that fails to be read is read again object by object, which finds the object or the holder that is at fault.
+one request (`worker/src/peer_client/mod.rs`). A batch that fails to be read is read again object by object, which finds the object or the holder that is at fault.
 
 ## One file for each object was still too slow
 

@@ -1,7 +1,8 @@
-//! The threads that run tiles.
+//! A fixed number of threads that share a queue of work, such as stages.
 //!
-//! A thread that ends one stage starts the next itself. Waking another for each would put it on
-//! whatever processor the system picks, often a busy one. See journal/retrain.md.
+//! A thread that ends one piece of work starts the next itself. Waking another thread for each
+//! would put the work on whatever processor the system picks, which is often a busy one.
+//! `journal/retrain.md` has the measurements.
 
 use std::{
     collections::VecDeque,
@@ -13,6 +14,7 @@ use tokio::sync::oneshot;
 
 type Work = Box<dyn FnOnce() + Send>;
 
+/// Runs work on at most a given number of the runtime's blocking threads at once.
 pub(crate) struct Cores {
     runtime: Arc<dyn Runtime>,
     queue: Arc<Mutex<Queue>>,
@@ -20,11 +22,12 @@ pub(crate) struct Cores {
 
 struct Queue {
     idle_threads: u32,
-    /// With the highest priority first.
+    /// The work that waits for a thread, with its priority. The highest priority comes first.
     waiting: VecDeque<(u64, Work)>,
 }
 
 impl Queue {
+    /// Takes the next piece of work, or counts the calling thread as idle if there is none.
     fn next_or_idle(&mut self) -> Option<Work> {
         self.idle_threads += u32::from(self.waiting.is_empty());
         self.waiting.pop_front().map(|(_, work)| work)
@@ -37,12 +40,13 @@ impl Cores {
         Self { runtime, queue: Arc::new(Mutex::new(queue)) }
     }
 
-    /// First come, first served. Work whose future is dropped before its turn is never begun.
+    /// Runs `work` after all the work that is already waiting. If the future is dropped before a
+    /// thread is free, the work is never begun.
     pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         self.run_with_priority(0, work).await
     }
 
-    /// The same, ahead of all waiting work that has a lower priority.
+    /// Does what [`run`](Self::run) does, but goes ahead of waiting work that has a lower priority.
     pub async fn run_with_priority<T: Send + 'static>(
         &self,
         priority: u64,
@@ -60,7 +64,7 @@ impl Cores {
         );
         match result.await {
             Ok(result) => result.unwrap_or_else(|panic| panic.resume()),
-            // The work was dropped unrun, so the process is on its way out.
+            // The runtime has dropped the work without running it, so the process is exiting.
             Err(_) => std::future::pending().await,
         }
     }

@@ -1,40 +1,43 @@
-//! All that a node does: it follows a leader, runs its tasks, serves its peers, and leads when it
-//! wins an election. It knows no socket, file, clock or thread, only the traits of `rotamax-runtime`,
-//! so the simulator runs exactly this code.
+//! Everything that a node does: it follows a leader, runs the leader's tasks, serves its peers, and
+//! leads when it wins an election. It reaches sockets, files, clocks and threads only through the
+//! traits of `rotamax-runtime`, so the simulator runs exactly this code.
+//!
+//! [`Node`] builds these components, and passes each request to one of them. A component uses only
+//! those that are listed before it.
+//!
+//! | Component | Its job |
+//! |---|---|
+//! | `ObjectStore` | Keeps the copies on this node's disk. |
+//! | `PeerClient` | Reads and saves objects, on this node or on others. |
+//! | `QueryServer` | Scores clients' rows against the class blocks on this node's disk. |
+//! | `SliceExecutor` | Holds slices in memory, and trains on them. |
+//! | `Ingester` | Runs the steps that prepare a job's data, and validation. |
+//! | `TaskRunner` | Starts and stops the leader's tasks. |
+//! | `RecordReplica` | Keeps a replica of etcd's records, and recovers etcd from the replicas. |
+//! | `LeaderDriver` | Stands for election, and does the I/O of the leader's state machine. |
+//! | `Follower` | Finds the leader, keeps a session with it, and carries out its commands. |
 
-mod accumulator;
-mod batches;
+#![warn(missing_docs)]
+
+mod call;
 mod cores;
-mod election;
-mod exchange;
-mod follow;
-mod ingest;
-mod inherit;
-mod lead;
+mod etcd;
+mod follower;
+mod host;
+mod ingester;
+mod leader_driver;
 mod memory;
-mod merge;
 mod metrics;
 mod node;
-mod numbering;
-mod pages;
-mod parse;
-mod pull;
-mod range_reader;
+mod peer_client;
+mod query_server;
 mod records;
-mod schedule;
-mod score;
-mod sections;
-mod shuffle;
-mod slice;
-mod stage;
+mod reports;
+mod slice_executor;
 mod store;
-mod suspected_peers;
-mod tasks;
-mod transfer;
-mod validate;
-mod watchdog;
+mod task_runner;
 
-pub use election::{LEADER_KEY, LINEAGE_KEY, STATE_PREFIX};
-pub use node::{Host, Machine, Node};
-pub use records::ALARM_KEY;
+pub use etcd::{ALARM_KEY, LEADER_KEY, LINEAGE_KEY, STATE_PREFIX};
+pub use host::{Host, Machine};
+pub use node::Node;
 pub use store::CopyFile;

@@ -1,4 +1,4 @@
-//! The node's memory budget. Whatever is large takes a memory permit before it is allocated.
+//! The node's memory budget. Code that allocates anything large takes a memory permit first.
 
 use std::{
     collections::BTreeMap,
@@ -19,8 +19,9 @@ pub(crate) struct CachedBlock {
     _permit: MemoryPermit,
 }
 
-/// An example block is indexed differently for each schedule and for each number that it has. Two
-/// example blocks of one data set can have the same bytes.
+/// Names a cached block. The digest of its bytes is not enough, because an example block is indexed
+/// differently for each schedule and each number, and two example blocks of one data set can have
+/// the same bytes.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct CachedBlockKey {
     pub schedule: Digest,
@@ -28,15 +29,18 @@ pub(crate) struct CachedBlockKey {
     pub example_block: Digest,
 }
 
+/// Hands out memory permits within the node's budget. It also keeps the cached blocks, because it
+/// evicts those that no slice is using when a permit needs their memory.
 pub(crate) struct Memory {
     budget_bytes: u64,
-    /// Unused example blocks are kept only below this, so that a node is seldom quite full.
+    /// Unused cached blocks are evicted above this much, so that a node is seldom quite full.
     comfortable_bytes: u64,
     reserved_bytes: Mutex<u64>,
     freed: Notify,
     cached_blocks: Mutex<BTreeMap<CachedBlockKey, Arc<CachedBlock>>>,
 }
 
+/// A share of the memory budget, which is given back when this is dropped.
 pub(crate) struct MemoryPermit {
     memory: Arc<Memory>,
     bytes: u64,
@@ -53,7 +57,8 @@ impl Memory {
         }
     }
 
-    /// Waits until there is room. A small permit may pass a large one, so that queries go on.
+    /// Waits until this much memory is free, and fails if it never can be. A small permit may be
+    /// given before a large one that has waited longer, so that queries are not held up.
     pub async fn permit(self: &Arc<Self>, bytes: u64) -> Result<MemoryPermit, Failure> {
         if bytes > self.budget_bytes {
             return Err(self.shortage(bytes));
@@ -86,12 +91,13 @@ impl Memory {
             .is_some()
     }
 
-    /// Whether a step that needs this much can ever run here.
+    /// Returns whether a step that needs this much can ever run on this node.
     pub fn can_hold(&self, bytes: u64) -> bool {
         bytes <= self.budget_bytes
     }
 
-    /// Says that a step needs this much, and how much memory a node must have for that.
+    /// Returns the failure of a step that needs this much. It says how much memory a node must
+    /// have.
     pub fn shortage(&self, bytes: u64) -> Failure {
         let (need, budget) = (ByteSize(bytes), ByteSize(self.budget_bytes));
         let error = Error::no_capacity(format!(
@@ -106,6 +112,7 @@ impl Memory {
         self.cached_blocks.lock().unwrap().get(&key).cloned()
     }
 
+    /// Adds an example block to the cache. It is not evicted while the returned handle exists.
     pub fn keep(
         &self,
         key: CachedBlockKey,
@@ -119,8 +126,8 @@ impl Memory {
 }
 
 impl MemoryPermit {
-    /// For work that learns its size as it goes. It does not wait, because two that did could
-    /// each be waiting for the other's memory.
+    /// Enlarges the permit, for work that learns its size as it goes. It fails if the memory is not
+    /// free now, because two tasks that waited could each be waiting for the other's memory.
     pub fn grow_to(&mut self, bytes: u64) -> Result<(), Failure> {
         if bytes > self.bytes {
             if !self.memory.take(bytes - self.bytes) {
@@ -139,10 +146,10 @@ impl Drop for MemoryPermit {
     }
 }
 
-/// One of the things that a step which reads rows needs memory for.
+/// One of the things that a step of ingest needs memory for. Most steps use only `Fixed`.
 #[derive(Clone, Copy)]
 pub(crate) enum Need {
-    /// What it holds from its start to its end.
+    /// What the step holds from its start to its end.
     Fixed,
     /// The piece that it is reading, or a decompressor's window on it.
     Piece,
@@ -154,15 +161,16 @@ pub(crate) enum Need {
     Work,
 }
 
-/// One permit for all the needs of a step that learns their sizes as it reads. It is shared with the
-/// reader, which may run on any thread.
+/// One permit for all the needs of a step, which learns their sizes as it goes. It is shared with
+/// the threads that work for the step, so the memory stays taken until they have finished, even if
+/// the step is stopped first.
 pub(crate) struct GrowingPermit(Mutex<Needs>);
 
 struct Needs {
     permit: MemoryPermit,
-    /// By [`Need`].
+    /// The size of each [`Need`].
     bytes: [u64; 5],
-    /// A reader's errors cannot say how much it wanted, so that is kept here.
+    /// The last failure to grow. A reader's errors cannot carry the size that it wanted.
     shortage: Option<Failure>,
 }
 
@@ -170,12 +178,12 @@ impl GrowingPermit {
     /// Sizes are read from the user's files, so they are limited to this before they are added up.
     const MOST_BYTES: u64 = 1 << 40;
 
-    /// Starts with no needs.
+    /// Starts with every need at zero.
     pub fn new(permit: MemoryPermit) -> Arc<Self> {
         Arc::new(Self(Mutex::new(Needs { permit, bytes: [0; 5], shortage: None })))
     }
 
-    /// The size that a need was last given, even if there was no room for it.
+    /// Returns the size that a need was last given, even if there was no room for it.
     pub fn get(&self, need: Need) -> u64 {
         self.0.lock().unwrap().bytes[need as usize]
     }
@@ -188,7 +196,7 @@ impl GrowingPermit {
         grown.map_err(|failure| needs.shortage.insert(failure).error.clone())
     }
 
-    /// The lack of memory that is behind the step's error, if that is what it was.
+    /// Returns the lack of memory that made [`set`](Self::set) fail, if it has failed.
     pub fn take_shortage(&self) -> Option<Failure> {
         self.0.lock().unwrap().shortage.take()
     }

@@ -1,61 +1,71 @@
-//! The totals that a node sends with each heartbeat.
+//! The running totals that a node sends to the leader with each heartbeat.
 
-use std::{sync::Mutex, time::Duration};
+use std::{fmt::Display, ops::Range, sync::Mutex, time::Duration};
 
-use rotamax_wire::{NodeMetrics, Rate};
+use rotamax_base::Error;
+use rotamax_wire::{NodeMetrics, NodeName, Rate};
 
-use crate::Node;
-
-/// A smaller transfer says more about the two nodes' load than about their links.
+/// Smaller transfers are not timed, because they measure the two nodes' load and not their links.
 const LEAST_TIMED_BYTES: u64 = 128 << 10;
 
+/// Whether this node sent a transfer or received it.
 #[derive(Clone, Copy)]
 pub(crate) enum Direction {
     Out,
     In,
 }
 
-#[derive(Default)]
+/// Counts a node's arithmetic, transfers and rejections. From the first two the leader estimates
+/// the node's throughput.
 pub(crate) struct Counters {
+    node: NodeName,
     totals: Mutex<NodeMetrics>,
-    /// When the last transfer in each direction ended.
+    /// When the last transfer in each [`Direction`] ended.
     counted_until: Mutex<[Duration; 2]>,
 }
 
 impl Counters {
-    pub fn update(&self, change: impl FnOnce(&mut NodeMetrics)) {
-        change(&mut self.totals.lock().unwrap());
-    }
-}
-
-pub(crate) fn add(rate: &mut Rate, amount: u64, time: Duration) {
-    rate.amount += amount as f64;
-    rate.seconds += time.as_secs_f64();
-}
-
-impl Node {
-    pub(crate) fn metrics(&self) -> NodeMetrics {
-        let (memory_bytes, peak_memory_bytes) = self.machine.memory_bytes();
-        NodeMetrics {
-            sent_bytes: self.machine.sent_bytes(),
-            memory_bytes,
-            peak_memory_bytes,
-            damaged_copies: self.store.damaged_copies(),
-            ..*self.counters.totals.lock().unwrap()
-        }
+    /// `node` is this node's name, which appears in rejections.
+    pub fn new(node: NodeName) -> Self {
+        Self { node, totals: Mutex::default(), counted_until: Mutex::default() }
     }
 
-    /// Transfers that overlap share the link, so time in which an earlier one ran is not counted again.
-    pub(crate) fn count_transfer(&self, direction: Direction, bytes: u64, began: Duration) {
+    /// Returns the totals so far. The fields that are not counted here are zero.
+    pub fn totals(&self) -> NodeMetrics {
+        *self.totals.lock().unwrap()
+    }
+
+    /// Counts the work of one stage, and the time that it took on its thread.
+    pub fn count_arithmetic(&self, rows_scored: u64, time: Duration) {
+        add(&mut self.totals.lock().unwrap().arithmetic, rows_scored, time);
+    }
+
+    /// Counts a transfer that has just ended. Transfers that overlap share the link, so the time in
+    /// which an earlier one was running is not counted again.
+    pub fn count_transfer(&self, direction: Direction, bytes: u64, during: Range<Duration>) {
         if bytes < LEAST_TIMED_BYTES {
             return;
         }
-        let now = self.runtime.now();
-        let counted_until = &mut self.counters.counted_until.lock().unwrap()[direction as usize];
-        let time = now.saturating_sub(began.max(std::mem::replace(counted_until, now)));
-        self.counters.update(|metrics| match direction {
-            Direction::Out => add(&mut metrics.sending, bytes, time),
-            Direction::In => add(&mut metrics.receiving, bytes, time),
-        });
+        let counted_until = &mut self.counted_until.lock().unwrap()[direction as usize];
+        let time = during.end.saturating_sub(during.start.max(*counted_until));
+        *counted_until = during.end.max(*counted_until);
+        let totals = &mut *self.totals.lock().unwrap();
+        match direction {
+            Direction::Out => add(&mut totals.sending, bytes, time),
+            Direction::In => add(&mut totals.receiving, bytes, time),
+        }
     }
+
+    /// Counts and logs that `what` was refused because its sender had been fenced off. Returns the
+    /// error to give the sender.
+    pub fn reject(&self, what: impl Display) -> Error {
+        self.totals.lock().unwrap().rejections += 1;
+        tracing::warn!("rejected {what}, which has been fenced off");
+        Error::fenced(format!("{} rejected {what}", self.node))
+    }
+}
+
+fn add(rate: &mut Rate, amount: u64, time: Duration) {
+    rate.amount += amount as f64;
+    rate.seconds += time.as_secs_f64();
 }

@@ -1,4 +1,4 @@
-//! Stopping the cluster when etcd has lost changes.
+//! Stops the cluster when etcd has lost changes.
 //!
 //! A leader that worked from old records would remove the files of newer models as garbage, and
 //! give out job numbers again. So whoever notices writes an alarm to etcd, and no election can be
@@ -9,16 +9,8 @@ use rotamax_runtime::{Compare, Operation, Transaction};
 use rotamax_wire::{LogPosition, NodeName, RecordLineage, Term};
 use serde::{Deserialize, Serialize};
 
-use super::Records;
-use crate::{
-    Node,
-    election::{Fence, LEADER_KEY, put},
-};
-
-/// While this key exists there is no leader.
-pub const ALARM_KEY: &str = "rotamax/recovery/alarm";
-/// Below this, each node that has seen the alarm gives its address, so that a recovery can find it.
-pub(super) const WAITING_PREFIX: &str = "rotamax/recovery/nodes/";
+use super::{RecordReplica, Records};
+use crate::etcd::{ALARM_KEY, Fence, LEADER_KEY, WAITING_PREFIX, put};
 
 /// Evidence that etcd has lost changes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -57,13 +49,13 @@ impl Alarm {
         Err(Self { reporting_node: node.clone(), position, reason })
     }
 
-    /// For a node that has served a later term than the one that etcd says is the present one.
+    /// Returns the alarm for a node that has served a later term than etcd's present one.
     pub(super) fn for_later_term(node: &NodeName, term: Term, position: LogPosition) -> Self {
         let reason = format!("etcd has gone back: it lacks term {term}, which {node} has served");
         Self { reporting_node: node.clone(), position, reason }
     }
 
-    /// What operators and clients are told.
+    /// Returns the error that operators and clients are shown.
     pub fn to_error(&self) -> Error {
         let advice = "Nothing has been deleted, and the cluster will not run until you start every \
                       node and run `rotamax cluster recover`";
@@ -71,28 +63,29 @@ impl Alarm {
     }
 }
 
-impl Node {
-    /// Ends this node's term and stops elections. A leader that has been replaced may only think
-    /// that etcd is behind, and its fence stops it. Returns why the node no longer leads.
-    pub(crate) async fn raise_alarm(&self, fence: Fence, alarm: Alarm) -> Error {
+impl RecordReplica {
+    /// Ends this node's term and stops elections, and returns why the node no longer leads. A
+    /// leader that has been replaced may wrongly think that etcd is behind, but its fence keeps it
+    /// from raising the alarm.
+    pub async fn raise_alarm(&self, fence: Fence, alarm: Alarm) -> Error {
         let json = serde_json::to_vec(&alarm).expect("an alarm is plain data");
         let then = vec![put(ALARM_KEY, json), Operation::Delete { key: LEADER_KEY.to_owned() }];
         match self.etcd.transact(Transaction { when: fence.is_held(), then }).await {
             Ok(verdict) if verdict.applied => alarm.to_error(),
-            Ok(_) => self.reject("a transaction of a former leader"),
+            Ok(_) => self.counters.reject("a transaction of a former leader"),
             // The next leader will be shown the same evidence.
             Err(error) => error,
         }
     }
 
-    /// The alarm and the revision at which it was raised. It is a hint: it may be out of date.
+    /// Returns the alarm, and the revision at which it was raised. The answer may be out of date.
     pub(super) async fn find_alarm(&self) -> Result<Option<(Alarm, u64)>> {
         let Some(found) = self.etcd.peek(ALARM_KEY).await?.pop() else { return Ok(None) };
         Ok(Some((serde_json::from_slice(&found.value).map_err(Error::damaged)?, found.created_at)))
     }
 
     /// Fails with the alarm, if there is one, after making sure that a recovery can find this node.
-    pub(crate) async fn check_alarm(&self) -> Result<()> {
+    pub async fn check_alarm(&self) -> Result<()> {
         let Some((alarm, revision)) = self.find_alarm().await? else { return Ok(()) };
         let key = format!("{WAITING_PREFIX}{}", self.spec.peer.name);
         let address = self.spec.peer.address.as_bytes();

@@ -1,4 +1,5 @@
-//! What a node's disk holds about the records. Anything that touches the disk may block.
+//! The files in which a node keeps the records' position and its replica of them. Every call that
+//! touches the disk may block.
 //!
 //! ```text
 //! position.P        empty; P is the latest position that the node has been told
@@ -12,14 +13,13 @@ use std::sync::{Arc, Mutex};
 
 use rotamax_base::{Error, Result};
 use rotamax_runtime::{Disk, NewFile, OpenFile};
-use rotamax_wire::{DiskPositions, LogPosition};
-
-use super::Change;
+use rotamax_wire::{DiskPositions, LogPosition, RecordChange};
 
 const POSITION_PREFIX: &str = "position.";
 const RECORDS_PREFIX: &str = "records.";
 const MAX_PAGE_BYTES: u32 = 8 << 20;
-/// A replica is rewritten whole once its changes take this much more room than its base does.
+/// A replica is rewritten whole once its files of changes are this much larger than its first file,
+/// which has every record.
 const CHANGES_SLACK_BYTES: u64 = 256 << 10;
 /// The least room that a file takes on a disk.
 const SMALLEST_FILE_BYTES: u64 = 4096;
@@ -27,9 +27,9 @@ const SMALLEST_FILE_BYTES: u64 = 4096;
 /// A node's latest known position, and its replica of the records if it has one.
 pub(crate) struct RecordFiles {
     disk: Arc<dyn Disk>,
-    /// Never held during disk work, so async code may take it.
+    /// This lock is never held during disk work, so async code may take it.
     positions: Mutex<Positions>,
-    /// Held during disk work.
+    /// This lock is held during disk work.
     files: Mutex<Files>,
 }
 
@@ -45,7 +45,8 @@ struct Positions {
 struct Files {
     /// The replica: a file with every record, and then the changes in order.
     chain: Vec<RecordFile>,
-    /// Files of records that are superseded or damaged. They go when a new base is saved.
+    /// Files of records that are superseded or damaged. They are removed when a file with every
+    /// record is next saved.
     unused: Vec<String>,
     position_files: Vec<String>,
 }
@@ -53,7 +54,7 @@ struct Files {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct RecordFile {
     position: LogPosition,
-    /// `None` if it has every record.
+    /// The position that the file's changes start from, or `None` if the file has every record.
     after: Option<LogPosition>,
     bytes: u64,
 }
@@ -73,7 +74,8 @@ impl RecordFile {
     }
 }
 
-/// The later of two positions. One of another cluster wins, since the node has changed clusters.
+/// Returns the later of two positions. If `new` is of another cluster it wins, because the node has
+/// changed clusters.
 fn later(old: Option<LogPosition>, new: LogPosition) -> LogPosition {
     old.filter(|old| old.cluster() == new.cluster()).map_or(new, |old| old.max(new))
 }
@@ -133,7 +135,7 @@ impl RecordFiles {
         self.scan()
     }
 
-    /// It does not block.
+    /// Returns the latest known position and that of the replica. It does not block.
     pub fn positions(&self) -> DiskPositions {
         self.positions.lock().unwrap().known
     }
@@ -144,8 +146,8 @@ impl RecordFiles {
         *latest = Some(later(*latest, position));
     }
 
-    /// The work of saving the latest position, unless it is saved or being saved. This call does
-    /// not block, but the work does.
+    /// Returns the work of saving the latest position, unless that is saved or being saved. This
+    /// call does not block, but the work does.
     pub fn position_to_save(self: &Arc<Self>) -> Option<Box<dyn FnOnce() + Send>> {
         let mut positions = self.positions.lock().unwrap();
         let is_due = !positions.is_saving && positions.known.latest != positions.saved;
@@ -172,7 +174,8 @@ impl RecordFiles {
         Ok(())
     }
 
-    /// A file that cannot be removed is found again by the next scan.
+    /// Removes these files, except for `kept`. One that cannot be removed is found again by the
+    /// next scan.
     fn remove_all_but(&self, names: Vec<String>, kept: &str) {
         names.iter().filter(|name| *name != kept).for_each(|name| drop(self.disk.remove(name)));
     }
@@ -214,8 +217,10 @@ impl RecordFiles {
         Ok(changes.sum::<u64>() > files.chain[0].bytes + CHANGES_SLACK_BYTES)
     }
 
-    /// The replica's pages, to be applied in order.
-    pub fn pages(self: &Arc<Self>) -> impl Iterator<Item = Result<Vec<Change>>> + Send + use<> {
+    /// Returns the replica's pages, which must be applied in order.
+    pub fn pages(
+        self: &Arc<Self>,
+    ) -> impl Iterator<Item = Result<Vec<RecordChange>>> + Send + use<> {
         let (this, chain) = (self.clone(), self.files.lock().unwrap().chain.clone());
         chain.into_iter().flat_map(move |file| {
             let (pages, error) = match this.read(&file) {
@@ -238,8 +243,8 @@ pub(crate) struct PageWriter {
 }
 
 impl PageWriter {
-    /// An empty page ends the file.
-    pub fn append(&mut self, page: &[Change]) -> Result<()> {
+    /// Appends a page of changes. An empty page ends the file.
+    pub fn append(&mut self, page: &[RecordChange]) -> Result<()> {
         let body = postcard::to_stdvec(page).expect("changes are plain data");
         let header = [body.len() as u32, crc32fast::hash(&body)].map(u32::to_le_bytes);
         self.bytes += (size_of_val(&header) + body.len()) as u64;
@@ -248,14 +253,14 @@ impl PageWriter {
     }
 }
 
-/// Reads one file's pages. Stop at the first error.
+/// Reads the pages of one file. The caller must stop at the first error.
 struct PageReader {
     file: Arc<dyn OpenFile>,
     offset: u64,
 }
 
 impl PageReader {
-    fn read_page(&mut self) -> Result<Vec<Change>> {
+    fn read_page(&mut self) -> Result<Vec<RecordChange>> {
         let damaged = || Error::damaged("a page of records does not match its checksum");
         let mut header = [[0; 4]; 2];
         self.file.read_exact_at(self.offset, header.as_flattened_mut())?;
@@ -275,7 +280,7 @@ impl PageReader {
 }
 
 impl Iterator for PageReader {
-    type Item = Result<Vec<Change>>;
+    type Item = Result<Vec<RecordChange>>;
 
     fn next(&mut self) -> Option<Self::Item> {
         Some(self.read_page()).filter(|page| !page.as_ref().is_ok_and(Vec::is_empty))

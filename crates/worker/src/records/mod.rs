@@ -1,125 +1,92 @@
-//! Surviving the loss of etcd's data. `docs/recovery.md` describes it for operators.
+//! Lets a cluster survive the loss of etcd's data. `docs/recovery.md` describes this for operators.
 //!
-//! The leader copies every change of its records to a few nodes' disks (`replicator`, `files`) and
-//! tells every node the records' position. A node whose position etcd does not have raises an alarm,
-//! which stops all elections (`alarm`) until `rotamax cluster recover` has written the latest
-//! replica back to etcd (`recover`). Keys and values are opaque here, so a new kind of record needs
-//! no change in this module.
+//! The leader copies every change of its records to a few nodes' disks (`replicator`, `transfer`,
+//! `files`), and tells every node the records' log position. If a node knows a position that etcd
+//! does not have, an alarm is raised. It stops all elections (`alarm`) until `rotamax cluster
+//! recover` has written the latest replica back to etcd (`recover`). Keys and values are opaque
+//! here, so a new kind of record needs no change in this module.
 
 mod alarm;
+mod contents;
 mod files;
 mod recover;
 mod replicator;
 mod transfer;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
-pub use alarm::ALARM_KEY;
-pub(crate) use alarm::Alarm;
-pub(crate) use files::RecordFiles;
-pub(crate) use replicator::Replicator;
-use rotamax_base::{Error, Result};
-use rotamax_runtime::KeyValue;
-pub(crate) use rotamax_wire::RecordChange as Change;
-use rotamax_wire::{
-    RecordLineage,
-    record::{ClusterRecord, Key},
-    versions::RECORDS,
+use rotamax_base::Result;
+use rotamax_runtime::{Etcd, Runtime};
+use rotamax_wire::{DiskPositions, LogPosition, NodeSpec, Timeouts};
+
+pub(crate) use self::{
+    alarm::Alarm, contents::Records, files::RecordFiles, replicator::Replicator,
 };
+use crate::{host::Shared, metrics::Counters, peer_client::PeerClient, store::ObjectStore};
 
-use crate::election::{LINEAGE_KEY, STATE_PREFIX};
-
-/// Below etcd's default limits of 128 operations and 1.5 MiB in one request.
-const PAGE_CHANGES: usize = 100;
-const PAGE_BYTES: usize = 1 << 20;
-
-/// Cuts changes into pages that each fit in one message, and in one etcd transaction.
-fn into_pages(changes: impl IntoIterator<Item = Change>) -> Vec<Vec<Change>> {
-    let (mut pages, mut page_bytes) = (Vec::<Vec<Change>>::new(), 0);
-    for change in changes {
-        let bytes = change.1.as_ref().map_or(0, |value| value.len());
-        let has_capacity = page_bytes + bytes <= PAGE_BYTES;
-        match pages.last_mut().filter(|page| has_capacity && page.len() < PAGE_CHANGES) {
-            Some(page) => {
-                page.push(change);
-                page_bytes += bytes;
-            }
-            None => {
-                pages.push(vec![change]);
-                page_bytes = bytes;
-            }
-        }
-    }
-    pages
+/// What this node knows about the records, apart from etcd: the latest log position that it has
+/// been told, and a replica if the leader has chosen it to keep one. It also raises and checks the
+/// alarm, and runs a recovery when an operator asks for one.
+pub(crate) struct RecordReplica {
+    spec: Arc<NodeSpec>,
+    timeouts: Timeouts,
+    runtime: Arc<dyn Runtime>,
+    counters: Arc<Counters>,
+    etcd: Arc<dyn Etcd>,
+    store: Arc<ObjectStore>,
+    peers: Arc<PeerClient>,
+    files: Arc<RecordFiles>,
 }
 
-/// The leader's state and its lineage, by their etcd keys.
-#[derive(Default)]
-pub(crate) struct Records(BTreeMap<String, Arc<[u8]>>);
-
-impl Records {
-    /// Keeps those of `found` that are records.
-    pub fn from_etcd(found: Vec<KeyValue>) -> Self {
-        let is_record = |it: &KeyValue| it.key.starts_with(STATE_PREFIX) || it.key == LINEAGE_KEY;
-        Self(found.into_iter().filter(is_record).map(|it| (it.key, it.value.into())).collect())
+impl RecordReplica {
+    pub fn new(
+        shared: &Shared,
+        etcd: &Arc<dyn Etcd>,
+        files: RecordFiles,
+        store: &Arc<ObjectStore>,
+        peers: &Arc<PeerClient>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            spec: shared.spec.clone(),
+            timeouts: shared.timeouts,
+            runtime: shared.runtime.clone(),
+            counters: shared.counters.clone(),
+            etcd: etcd.clone(),
+            store: store.clone(),
+            peers: peers.clone(),
+            files: Arc::new(files),
+        })
     }
 
-    /// `None` if there are no records. Records of another version are an error.
-    pub fn lineage(&self) -> Result<Option<RecordLineage>> {
-        match self.0.get(LINEAGE_KEY) {
-            Some(json) => RecordLineage::from_json(json).map(Some),
-            None if self.0.is_empty() => Ok(None),
-            // Version 1 had no lineage.
-            None => RECORDS.check(1).map(|()| None),
+    /// Returns the latest position that this node knows, and that of its replica. A node that has
+    /// joined a cluster knows at least the position at which that cluster started.
+    pub fn positions(&self) -> DiskPositions {
+        let mut positions = self.files.positions();
+        positions.latest = positions.latest.or(self.store.cluster().map(LogPosition::start));
+        positions
+    }
+
+    /// Remembers the position that the leader has announced, and saves it in the background.
+    pub fn note_position(&self, position: LogPosition) {
+        self.files.note(position);
+        self.save_position();
+    }
+
+    /// Saves the latest position in the background, unless it is saved already. Call it regularly,
+    /// because an earlier attempt may have failed or been busy with an older position.
+    pub fn save_position(&self) {
+        if let Some(save) = self.files.position_to_save() {
+            self.runtime.spawn_blocking(save);
         }
     }
 
-    /// The state in the form that a new leader reads.
-    pub fn state(&self) -> Result<BTreeMap<Key, Vec<u8>>> {
-        let state = self.below("");
-        state.map(|(key, value)| Ok((key.parse()?, value.to_vec()))).collect()
-    }
-
-    /// The records whose keys begin with `STATE_PREFIX` and then `prefix`, without both.
-    fn below<'a>(&'a self, prefix: &str) -> impl Iterator<Item = (&'a str, &'a [u8])> + use<'a> {
-        let prefix = format!("{STATE_PREFIX}{prefix}");
-        let rest = self.0.range(prefix.clone()..);
-        rest.map_while(move |(key, value)| Some((key.strip_prefix(&prefix)?, &**value)))
-    }
-
-    fn apply(&mut self, (key, value): Change) {
-        match value {
-            Some(value) => self.0.insert(key, value),
-            None => self.0.remove(&key),
-        };
-    }
-
-    fn all(&self) -> impl Iterator<Item = Change> {
-        self.0.iter().map(|(key, value)| (key.clone(), Some(value.clone())))
-    }
-
-    fn cluster_record(&self) -> Result<Option<ClusterRecord>> {
-        let json = self.0.get(&format!("{STATE_PREFIX}{}", Key::Cluster));
-        json.map(|json| serde_json::from_slice(json).map_err(Error::damaged)).transpose()
-    }
-
-    fn cluster_change(&self) -> Option<Change> {
-        let (key, value) = self.0.get_key_value(&format!("{STATE_PREFIX}{}", Key::Cluster))?;
-        Some((key.clone(), Some(value.clone())))
-    }
-
-    /// Whether a job has ever been submitted. If not, the records are safe to overwrite.
-    fn have_had_jobs(&self) -> bool {
-        self.cluster_record().map_or(true, |record| record.is_some_and(|it| it.next_job > 1))
-    }
-
-    /// Makes sure that the next `count` job numbers are not given out.
-    fn skip_job_numbers(&mut self, count: u64) -> Result<()> {
-        if let Some(mut record) = self.cluster_record()?.filter(|_| count > 0) {
-            record.next_job += count;
-            let json = serde_json::to_vec(&record).expect("records are plain data");
-            self.0.insert(format!("{STATE_PREFIX}{}", Key::Cluster), json.into());
+    /// Marks this node's disk as belonging to `cluster`, after removing any other cluster's records.
+    pub async fn join_cluster(&self, cluster: u64) -> Result<()> {
+        if self.store.cluster() == Some(cluster) {
+            return Ok(());
         }
-        Ok(())
+        let (store, files) = (self.store.clone(), self.files.clone());
+        let join = move || files.keep_only(cluster).and_then(|()| store.join_cluster(cluster));
+        self.runtime.blocking(join).await
     }
 }

@@ -1,4 +1,4 @@
-//! `rotamax cluster recover`: writes the latest replica of the records back to etcd.
+//! Writes the latest replica of the records back to etcd, for `rotamax cluster recover`.
 //!
 //! The alarm stays until the last transaction, so no leader sees half-written records, and a
 //! recovery that is interrupted can simply be run again. The nodes' disks are only read.
@@ -9,21 +9,20 @@ use futures::{StreamExt, stream};
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_runtime::{Operation, Transaction};
 use rotamax_wire::{
-    DiskPositions, ListJobs, LogPosition, NodeName, NodeSpec, RecordLineage, RecoverOptions,
+    DiskPositions, LogPosition, NodeName, NodeSpec, RecordChange, RecordLineage, RecoverOptions,
     Recovery,
 };
 
 use super::{
-    Change, Records,
-    alarm::{ALARM_KEY, Alarm, WAITING_PREFIX},
-    into_pages,
+    RecordReplica,
+    alarm::Alarm,
+    contents::{Records, into_pages},
 };
-use crate::{
-    Node,
-    election::{Fence, KEY_PREFIX, LINEAGE_KEY},
+use crate::etcd::{
+    ALARM_KEY, Fence, KEY_PREFIX, LINEAGE_KEY, WAITING_PREFIX, transact_in_sequence,
 };
 
-/// How many nodes a message names.
+/// The most nodes that an error message lists by name.
 const NAMES_SHOWN: usize = 8;
 
 /// What the nodes have said about their disks.
@@ -35,7 +34,8 @@ struct ReplicaScan {
 }
 
 impl ReplicaScan {
-    /// The replica to recover from: the latest one of this cluster, or that of the node `from`.
+    /// Returns the replica to recover from: the latest one of this cluster, or that of the node
+    /// `from`.
     fn best(
         &self,
         cluster: u64,
@@ -47,7 +47,7 @@ impl ReplicaScan {
         replicas.filter(|(position, ..)| position.cluster() == cluster).max()
     }
 
-    /// Every position of this cluster that some node knows of.
+    /// Returns every position of this cluster that some node knows of.
     fn known<'a>(&'a self, alarm: &'a Alarm) -> impl Iterator<Item = (&'a NodeName, LogPosition)> {
         let known = self.answers.iter().filter_map(|(name, (_, it))| Some((name, it.latest?)));
         let known = known.chain([(&alarm.reporting_node, alarm.position)]);
@@ -57,7 +57,7 @@ impl ReplicaScan {
 
 /// Records to recover from.
 struct Source {
-    /// `None` for etcd's own.
+    /// The node whose replica they are, or `None` if they are the records that etcd still has.
     node: Option<NodeName>,
     records: Records,
     lineage: RecordLineage,
@@ -77,7 +77,8 @@ fn list<'a>(names: impl IntoIterator<Item = &'a NodeName>) -> String {
     }
 }
 
-/// Why recovering from `source` might lose something. Only `--force` goes on in spite of these.
+/// Returns the reasons why recovering from `source` might lose something. Only `--force` overrides
+/// them.
 fn objections(source: &Source, scan: &ReplicaScan, alarm: &Alarm) -> Result<Vec<Error>> {
     let mut objections = Vec::new();
     let nodes = nodes_in(&source.records)?;
@@ -99,12 +100,20 @@ fn objections(source: &Source, scan: &ReplicaScan, alarm: &Alarm) -> Result<Vec<
     Ok(objections)
 }
 
-impl Node {
-    /// An `Unavailable` error may pass by itself, as nodes start or notice that etcd has changed.
-    pub(crate) async fn recover(&self, options: RecoverOptions) -> Result<Recovery> {
+impl RecordReplica {
+    /// Recovers the records if the alarm is raised. An `Unavailable` error is worth another try,
+    /// since nodes may yet start or notice that etcd has changed.
+    ///
+    /// If there is no alarm, it awaits `ask_leader`, which must be a request to the leader. The
+    /// leader makes a transaction before it responds, so a response shows that etcd has lost
+    /// nothing.
+    pub async fn recover<T>(
+        &self,
+        options: RecoverOptions,
+        ask_leader: impl Future<Output = Result<T>>,
+    ) -> Result<Recovery> {
         let Some((alarm, revision)) = self.find_alarm().await? else {
-            // A response needs a transaction, which fails if etcd has gone back under the leader.
-            return match self.ask(ListJobs).await {
+            return match ask_leader.await {
                 Ok(_) => Ok(Recovery::default()),
                 Err(error) if error.kind == ErrorKind::BadInput => Err(error),
                 Err(error) => Err(Error::unavailable(error)),
@@ -199,7 +208,8 @@ impl Node {
             addresses.retain(|address| scan.asked.insert(address.clone()));
             let ask = async |address: String| (self.scan(&address).await, address);
             let asking = stream::iter(std::mem::take(&mut addresses)).map(ask);
-            for (answer, address) in asking.buffered(self.calls_at_once()).collect::<Vec<_>>().await
+            for (answer, address) in
+                asking.buffered(self.peers.calls_at_once()).collect::<Vec<_>>().await
             {
                 match answer {
                     Ok((name, positions)) => drop(scan.answers.insert(name, (address, positions))),
@@ -230,8 +240,9 @@ impl Node {
         }
     }
 
-    async fn write_page(&self, fence: Fence, sequence: u64, page: Vec<Change>) -> Result<()> {
-        match self.transact_in_sequence(fence.transaction(sequence, page)).await? {
+    async fn write_page(&self, fence: Fence, sequence: u64, page: Vec<RecordChange>) -> Result<()> {
+        let transaction = fence.transaction(sequence, page);
+        match transact_in_sequence(&*self.etcd, &*self.runtime, self.timeouts, transaction).await? {
             true => Ok(()),
             false => Err(Error::unavailable("another recovery has taken over")),
         }

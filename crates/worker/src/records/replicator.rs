@@ -14,17 +14,20 @@ use std::{
 
 use rotamax_base::Result;
 use rotamax_leader::{SessionId, Write};
-use rotamax_wire::{Hello, LogPosition, NodeSpec, RecordLineage, Term, Timeouts};
+use rotamax_wire::{Hello, LogPosition, NodeSpec, RecordChange, RecordLineage, Term, Timeouts};
 
-use super::{Change, Records, alarm::Alarm, into_pages};
-use crate::election::{LINEAGE_KEY, STATE_PREFIX};
+use super::{
+    alarm::Alarm,
+    contents::{Records, into_pages},
+};
+use crate::etcd::{LINEAGE_KEY, STATE_PREFIX};
 
-/// One more than is waited for, so that a slow replica delays nothing.
+/// There is one more replica than is waited for, so that a slow replica delays nothing.
 const REPLICAS: usize = 3;
 const REPLICAS_WAITED_FOR: usize = 2;
 /// A replica that is more transactions behind than this is sent all the records.
 const RECENT_TRANSACTIONS: usize = 1024;
-/// An update may take one failure timeout, and time to move its bytes this slowly.
+/// An update may take one failure timeout, plus the time to move its bytes at this rate.
 const SLOWEST_BYTES_PER_SECOND: f64 = 5e6;
 
 /// What to send to one replica.
@@ -32,10 +35,10 @@ pub(crate) struct Update {
     pub session: SessionId,
     pub(super) address: Arc<str>,
     pub(super) incarnation: u64,
-    /// `None` if the pages have every record.
+    /// The position that the changes start from, or `None` if the pages have every record.
     pub(super) after: Option<LogPosition>,
     pub(super) position: LogPosition,
-    pub(super) pages: Vec<Vec<Change>>,
+    pub(super) pages: Vec<Vec<RecordChange>>,
 }
 
 /// A node in session, which may be chosen to hold a replica.
@@ -44,7 +47,8 @@ struct Candidate {
     replica: Option<LogPosition>,
     needs_all: bool,
     is_sending: bool,
-    /// Set by an update, and cleared when one succeeds. After this time the node is not waited for.
+    /// When the node stops being waited for. It is set when an update starts, and cleared when one
+    /// succeeds.
     due_at: Option<Duration>,
     retry_at: Duration,
 }
@@ -63,7 +67,7 @@ pub(crate) struct Replicator {
     records: Records,
     lineage: RecordLineage,
     /// The transaction in flight, and the lineage that it stores.
-    unconfirmed: Option<(Vec<Change>, RecordLineage)>,
+    unconfirmed: Option<(Vec<RecordChange>, RecordLineage)>,
     /// For the latest transactions, the position before each and the keys that it changed.
     recent: VecDeque<(LogPosition, Vec<String>)>,
     candidates: BTreeMap<SessionId, Candidate>,
@@ -71,7 +75,8 @@ pub(crate) struct Replicator {
 }
 
 impl Replicator {
-    /// `writer` is random, and names this term's changes.
+    /// Starts from the records that the election read. `writer` is a random number that marks this
+    /// term's changes in the lineage.
     pub fn new(
         records: Records,
         lineage: RecordLineage,
@@ -92,15 +97,15 @@ impl Replicator {
         }
     }
 
-    /// The position that etcd has confirmed.
+    /// Returns the position that etcd has confirmed.
     pub fn position(&self) -> LogPosition {
         self.lineage.position()
     }
 
     /// Returns the changes to make in etcd for the leader's next transaction.
-    pub fn begin(&mut self, writes: Vec<Write>) -> Vec<Change> {
+    pub fn begin(&mut self, writes: Vec<Write>) -> Vec<RecordChange> {
         let change = |(key, value): Write| (format!("{STATE_PREFIX}{key}"), value.map(Arc::from));
-        let mut changes: Vec<Change> = writes.into_iter().map(change).collect();
+        let mut changes: Vec<RecordChange> = writes.into_iter().map(change).collect();
         if !changes.is_empty() {
             let mut lineage = self.lineage.clone();
             lineage.advance(self.writer);
@@ -110,7 +115,7 @@ impl Replicator {
         changes
     }
 
-    /// etcd has applied the transaction that was last begun.
+    /// Records that etcd has applied the transaction that was last begun.
     pub fn confirm(&mut self) {
         let Some((changes, lineage)) = self.unconfirmed.take() else { return };
         if self.recent.len() == RECENT_TRANSACTIONS {
@@ -153,13 +158,13 @@ impl Replicator {
         Ok(())
     }
 
-    /// The session has ended.
+    /// Forgets a node whose session has ended.
     pub fn remove(&mut self, session: SessionId) {
         self.candidates.remove(&session);
         self.chosen.retain(|&chosen| chosen != session);
     }
 
-    /// The updates to start now. Give each one's result to [`Self::finish`].
+    /// Returns the updates to start now. Give each one's result to [`Self::finish`].
     pub fn next_updates(&mut self, now: Duration) -> Vec<Update> {
         while let Some(session) = self.next_choice(now) {
             self.chosen.push(session);
@@ -182,7 +187,7 @@ impl Replicator {
         updates
     }
 
-    /// One more node to hold a replica, if too few machines that keep up have one.
+    /// Chooses one more node to hold a replica, if too few machines that keep up have one.
     fn next_choice(&self, now: Duration) -> Option<SessionId> {
         let chosen = || self.chosen.iter().map(|session| &self.candidates[session]);
         let keeping_up = || chosen().filter(|it| !it.is_overdue(now));
@@ -224,7 +229,8 @@ impl Replicator {
         }
     }
 
-    /// `result` says whether the replica wants all the records next time.
+    /// Records the result of an update. A successful result says whether the replica wants all the
+    /// records next time.
     pub fn finish(&mut self, now: Duration, update: &Update, result: Result<bool>) {
         let Some(candidate) = self.candidates.get_mut(&update.session) else { return };
         candidate.is_sending = false;
@@ -245,8 +251,9 @@ impl Replicator {
         self.chosen.retain(|&chosen| chosen != update.session);
     }
 
-    /// The latest position that two machines have saved. Where fewer than two are able to, it is
-    /// what those have: otherwise nobody could delete a job to make room on full disks.
+    /// Returns the latest position that two machines have saved. If fewer than two machines are
+    /// able to save the records, only those are waited for. Otherwise nobody could delete a job to
+    /// make room on full disks.
     pub fn safe_position(&self, now: Duration) -> Option<LogPosition> {
         let mut able = BTreeSet::new();
         for candidate in self.candidates.values().filter(|it| !it.is_overdue(now)) {
@@ -260,12 +267,12 @@ impl Replicator {
         }
     }
 
-    /// How many machines that are up have the records as they were at `position`, or later.
+    /// Returns how many machines that are up have the records as they were at `position`, or later.
     pub fn replicas_at(&self, position: LogPosition) -> usize {
         self.saved_by_machine().iter().filter(|&&saved| saved >= position).count()
     }
 
-    /// Each chosen machine's position, latest first.
+    /// Returns the position of each chosen machine, the latest first.
     fn saved_by_machine(&self) -> Vec<LogPosition> {
         let chosen = self.chosen.iter().map(|session| &self.candidates[session]);
         let mut saved: Vec<_> =

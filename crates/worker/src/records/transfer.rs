@@ -1,82 +1,68 @@
-//! Sending records to a replica, and reading them back. Pages travel as messages, and an empty page
-//! ends them.
+//! Sends records to a replica, and reads them back. Each page of records is one message, and an
+//! empty page marks the end.
 
 use rotamax_base::{Error, Result};
 use rotamax_runtime::Responder;
-use rotamax_wire::{DiskPositions, LogPosition, NodeName, ReadRecords, SaveRecords, ScanRecords};
+use rotamax_wire::{DiskPositions, NodeName, ReadRecords, RecordChange, SaveRecords, ScanRecords};
 
-use super::{Change, Records, replicator::Update};
-use crate::Node;
+use super::{RecordReplica, Records, replicator::Update};
+use crate::call::{CallError, Served, reply_with, wait_for};
 
-impl Node {
-    /// What this node's disk says about the records.
-    pub(crate) fn disk_positions(&self) -> DiskPositions {
-        let mut positions = self.record_files.positions();
-        positions.latest = positions.latest.or(self.store.cluster().map(LogPosition::start));
-        positions
-    }
-
-    /// Saves the position that the leader gave last, in the background, if it is not saved yet.
-    pub(crate) fn save_position(&self) {
-        if let Some(save) = self.record_files.position_to_save() {
-            self.runtime.spawn_blocking(save);
-        }
-    }
-
-    /// Returns whether the replica wants all the records next time.
-    pub(crate) async fn send_update(&self, update: &Update) -> Result<bool> {
+impl RecordReplica {
+    /// Sends the leader's update to one replica. Returns whether that replica wants all the records
+    /// next time.
+    pub async fn send_update(&self, update: &Update) -> Result<bool> {
         let &Update { incarnation, after, position, .. } = update;
         let request = SaveRecords { incarnation, after, position };
-        let mut call = self.dialer.open_to_send(&update.address, request).await?;
+        let mut call = self.peers.dialer().open_to_send(&update.address, request).await?;
         call.sender.send_all(&update.pages).await?;
-        call.sender.send(&Vec::<Change>::new()).await?;
+        call.sender.send(&Vec::<RecordChange>::new()).await?;
         let wants_all = call.next_reply().await?;
         call.end();
         Ok(wants_all)
     }
 
-    pub(crate) async fn serve_save_records(
+    /// Serves [`SaveRecords`]. It replies only once the changes are durable.
+    pub async fn serve_update(
         &self,
         mut connection: Responder<'_, SaveRecords>,
         SaveRecords { incarnation, after, position }: SaveRecords,
-    ) -> Result<()> {
+    ) -> Served {
         // After a restart the disk may be another one, which the leader has not checked.
         if incarnation != self.spec.incarnation {
-            return connection.reply(Err(Error::fenced("the node has restarted"))).await;
+            return Err(CallError::Refused(Error::fenced("the node has restarted")));
         }
         connection.go_ahead().await?;
-        let files = self.record_files.clone();
+        let files = self.files.clone();
         let mut writer = self.runtime.blocking(move || files.writer()).await;
         loop {
-            let page: Vec<Change> = connection.receiver.receive().await?;
+            let page: Vec<RecordChange> = connection.receiver.receive().await?;
             if page.is_empty() {
                 break;
             }
             let append = move || writer.and_then(|mut it| it.append(&page).map(|()| it));
             writer = self.runtime.blocking(append).await;
         }
-        let files = self.record_files.clone();
+        let files = self.files.clone();
         let add = self.runtime.blocking(move || files.add(writer?, after, position));
-        let wants_all = connection.keep_waiting(add).await?;
-        connection.reply(wants_all).await
+        reply_with(&mut connection, add).await
     }
 
-    /// Asks a node for its name, and to check what its disk holds.
+    /// Has the node at this address check its replica, and returns its name and its positions.
     pub(super) async fn scan(&self, address: &str) -> Result<(NodeName, DiskPositions)> {
-        self.dialer.call(address, ScanRecords).await
+        self.peers.dialer().call(address, ScanRecords).await
     }
 
-    pub(crate) async fn serve_scan(
-        &self,
-        mut connection: Responder<'_, ScanRecords>,
-    ) -> Result<()> {
-        let files = self.record_files.clone();
-        let scan = connection.keep_waiting(self.runtime.blocking(move || files.scan())).await?;
-        connection.reply(scan.map(|()| (self.spec.peer.name.clone(), self.disk_positions()))).await
+    /// Serves [`ScanRecords`].
+    pub async fn serve_scan(&self, mut connection: Responder<'_, ScanRecords>) -> Served {
+        let files = self.files.clone();
+        wait_for(&mut connection, self.runtime.blocking(move || files.scan())).await?;
+        Ok(connection.reply(Ok((self.spec.peer.name.clone(), self.positions()))).await?)
     }
 
+    /// Reads all the records from the replica at this address.
     pub(super) async fn read_replica(&self, address: &str) -> Result<Records> {
-        let (mut call, mut page) = self.dialer.open(address, ReadRecords).await?;
+        let (mut call, mut page) = self.peers.dialer().open(address, ReadRecords).await?;
         let mut records = Records::default();
         while !page.is_empty() {
             page.into_iter().for_each(|change| records.apply(change));
@@ -86,11 +72,9 @@ impl Node {
         Ok(records)
     }
 
-    pub(crate) async fn serve_read_records(
-        &self,
-        mut connection: Responder<'_, ReadRecords>,
-    ) -> Result<()> {
-        let files = self.record_files.clone();
+    /// Serves [`ReadRecords`].
+    pub async fn serve_read(&self, mut connection: Responder<'_, ReadRecords>) -> Served {
+        let files = self.files.clone();
         let mut pages =
             connection.keep_waiting(self.runtime.blocking(move || files.pages())).await?;
         loop {

@@ -1,4 +1,4 @@
-//! Reading one copy, and writing a file of new copies. Every call here may block.
+//! Reads one copy, or writes a file of new copies. Every call here may block.
 
 use std::{io, sync::Arc};
 
@@ -6,8 +6,7 @@ use rotamax_base::{Digest, Error, Failpoint, Hasher, Result};
 use rotamax_runtime::{NewFile, OpenFile, PIECE_BYTES};
 use rotamax_wire::{Durability, Object, Pin, StoredCopy};
 
-use super::{CopyFile, ObjectStore};
-use crate::pages;
+use super::{CopyFile, ObjectStore, pages};
 
 /// Reads one copy, and never returns a byte that fails its checksum. A copy that fails is discarded.
 pub(crate) struct Reader {
@@ -44,12 +43,12 @@ impl Reader {
         self.read_pages(offset, into).map_err(|error| self.store.discard(self.file, error))
     }
 
-    /// Checks the whole copy against its name.
+    /// Checks the whole copy against its hash, and discards the copy if they differ.
     pub fn verify(&self) -> Result<()> {
         self.check_hash().map_err(|error| self.store.discard(self.file, error))
     }
 
-    /// Like [`Self::verify`], but discards nothing.
+    /// Does what [`Self::verify`] does, but discards nothing.
     pub(super) fn check_hash(&self) -> Result<()> {
         let Object { digest, bytes } = self.object();
         let (mut hasher, mut piece) = (Hasher::default(), vec![0; PIECE_BYTES.min(bytes as usize)]);
@@ -78,7 +77,8 @@ impl io::Read for Reader {
     }
 }
 
-/// The copies that a new file will hold, end to end. Their disk is given back if this is dropped.
+/// The disk that is set aside for the copies that a new file will hold, end to end. It is given
+/// back if this is dropped before [`publish`](Self::publish).
 pub(super) struct Reservation {
     store: Arc<ObjectStore>,
     durability: Durability,
@@ -138,6 +138,7 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
+    /// Sets disk aside for the object, and creates its file.
     pub fn create(
         store: &Arc<ObjectStore>,
         object: Object,
@@ -150,7 +151,8 @@ impl Writer {
         Ok(Self { file, reservation, object, checksums: Vec::new(), hasher })
     }
 
-    /// Every piece but the last must be whole pages.
+    /// Appends the next piece of the object. Every piece but the last must be a whole number of
+    /// pages.
     pub fn append(&mut self, piece: &[u8]) -> Result<()> {
         self.hasher.update(piece);
         self.append_trusted(piece)
@@ -182,7 +184,7 @@ impl Writer {
     }
 }
 
-/// The error for bytes that do not have the hash of the object that they were sent as.
-pub(crate) fn not_received(object: &Object) -> Error {
+/// Returns the error for bytes that do not have the hash of the object that they were sent as.
+pub(super) fn not_received(object: &Object) -> Error {
     Error::damaged(format!("the bytes received are not {:?}", object.digest))
 }

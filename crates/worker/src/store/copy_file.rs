@@ -1,10 +1,11 @@
-//! The name of a copy on disk, which says all that there is to know about it.
+//! The file name of a copy. It holds everything that the store knows about the copy, so the store
+//! needs no index.
 
 use std::ops::Range;
 
 use rotamax_wire::{Durability, Object, Pin, StoredCopy};
 
-use crate::pages;
+use super::pages;
 
 /// A copy, and where its bytes are.
 ///
@@ -16,17 +17,17 @@ pub struct CopyFile {
     pub copy: StoredCopy,
     /// The number of the pack that it is in, if it shares a file with other copies.
     pub pack: Option<u64>,
-    /// Where it starts in its file.
+    /// The offset of its first byte in its file.
     pub offset: u64,
 }
 
 impl CopyFile {
-    /// The part of the file that holds the object and its checksums.
+    /// Returns the part of the file that holds the object and its checksums.
     pub fn range(&self) -> Range<u64> {
         self.offset..self.offset.saturating_add(self.copy.object.file_bytes())
     }
 
-    /// Its name in the node's folder.
+    /// Returns the copy's name in the node's folder.
     pub fn name(&self) -> String {
         let StoredCopy { number, object: Object { digest, bytes }, durability, pin } = self.copy;
         let kind = match (durability, pin) {
@@ -42,7 +43,7 @@ impl CopyFile {
         }
     }
 
-    /// The copy that a file of this name and size holds, if it is a copy at all.
+    /// Returns the copy that a file of this name and size holds, or `None` for any other file.
     pub fn parse(name: &str, file_bytes: u64) -> Option<Self> {
         let hex = |text| u64::from_str_radix(text, 16).ok();
         let (digest, rest) = name.split_once('.')?;

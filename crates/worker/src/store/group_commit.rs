@@ -17,8 +17,9 @@ use tokio::sync::oneshot;
 use super::{
     ObjectStore,
     access::{Reservation, Writer, not_received},
+    pages,
 };
-use crate::{cores::Cores, pages};
+use crate::cores::Cores;
 
 /// One thread fills a pack while the other waits for the disk.
 const WRITING_THREADS: u32 = 2;
@@ -30,7 +31,7 @@ const FULL_PACK_OBJECTS: usize = 256;
 #[derive(Clone)]
 pub(crate) struct Batch {
     pub objects: Vec<Object>,
-    /// Their bytes, end to end.
+    /// The objects' bytes, end to end.
     pub bytes: Arc<Vec<u8>>,
     /// False if the bytes came over the network, and have yet to be checked against their hashes.
     pub is_trusted: bool,
@@ -66,7 +67,7 @@ impl GroupCommit {
         Self { threads: Cores::new(runtime, WRITING_THREADS), queue: Mutex::default() }
     }
 
-    /// The first waiting batch of this durability whose task still wants it written.
+    /// Takes the first waiting batch of this durability whose task still wants it written.
     fn next(&self, durability: Durability) -> Option<(Arc<Batch>, Waiter)> {
         let mut queue = self.queue.lock().unwrap();
         queue.retain(|(_, waiter)| !waiter.is_closed());
@@ -84,7 +85,7 @@ impl ObjectStore {
     pub async fn write_batch(self: &Arc<Self>, batch: Batch) -> Result<()> {
         let (store, batch, (waiter, written)) = (self.clone(), Arc::new(batch), oneshot::channel());
         self.group_commit.queue.lock().unwrap().push_back((batch.clone(), waiter));
-        // Each batch asks for a thread, and gives up its turn if an earlier one takes it along.
+        // Each batch asks for a thread, but has nothing to do if an earlier thread has written it.
         let take_turn = async {
             let write = move || {
                 while store.group_commit.is_waiting(&batch) {
@@ -131,7 +132,8 @@ impl ObjectStore {
         }
     }
 
-    /// The slow way, for a file system that cannot hold packs.
+    /// Writes each object to a file of its own. This is slow, and is used only on a file system
+    /// that cannot hold packs.
     fn write_separately(self: &Arc<Self>, batch: &Batch, contents: &[&[u8]]) -> Result<()> {
         batch.objects.iter().zip(contents).try_for_each(|(&object, bytes)| {
             Writer::create(self, object, batch.durability, batch.pin)?.write_trusted(bytes)

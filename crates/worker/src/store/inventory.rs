@@ -1,4 +1,4 @@
-//! What is on the node's disk and how much of it that takes. This module does no I/O.
+//! Keeps track of the copies on the node's disk, and of how much disk they take. It does no I/O.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
@@ -9,7 +9,7 @@ use rotamax_base::{ByteSize, Digest, Error, Result};
 use rotamax_wire::{Report, StoredCopy};
 
 use super::CopyFile;
-use crate::follow::Reports;
+use crate::reports::Reports;
 
 const COPIES_PER_REPORT: usize = 4096;
 
@@ -70,7 +70,7 @@ impl Inventory {
         inventory
     }
 
-    /// Sends a new session every copy, and every change from then on.
+    /// Reports every copy to a new session, and then every change as it happens.
     pub fn report_to(&mut self, reports: Reports) {
         let copies = Vec::from_iter(self.files().map(|file| file.copy));
         for copies in copies.chunks(COPIES_PER_REPORT) {
@@ -88,13 +88,14 @@ impl Inventory {
         self.files.get(&number).copied()
     }
 
-    /// The newest copy of an object, which is the one that the leader keeps if there are several.
+    /// Returns the newest copy of an object, which is the one that the leader keeps if there are
+    /// several.
     pub fn find(&self, digest: Digest) -> Option<CopyFile> {
         let (_, number) = self.numbers.range((digest, 0)..=(digest, u64::MAX)).next_back()?;
         self.get(*number)
     }
 
-    /// The copies that can be read from this pack.
+    /// Returns the copies that can be read from this pack.
     pub fn files_in(&self, pack: u64) -> Vec<CopyFile> {
         let named = self.packs.get(&pack).into_iter().flat_map(|pack| &pack.named);
         named.filter_map(|file| self.get(file.copy.number)).collect()
@@ -147,7 +148,7 @@ impl Inventory {
         self.withdraw(copy.number).inspect(|_| self.report(Report::Lost(copy))).is_some()
     }
 
-    /// The name of a withdrawn copy has been removed from the disk.
+    /// Records that the name of a withdrawn copy has been removed from the disk.
     pub fn note_unlinked(&mut self, file: &CopyFile) {
         let bytes = file.copy.object.file_bytes();
         let Some(number) = file.pack else { return self.release(bytes) };
@@ -181,7 +182,8 @@ impl Inventory {
         std::mem::take(&mut self.packs_with_garbage).into_iter().map(garbage_of).collect()
     }
 
-    /// If the garbage was not freed, it still counts, and is handed over again next time.
+    /// Records an attempt to free some garbage. If it failed, the garbage still counts against the
+    /// budget, and [`Self::take_garbage`] returns it again.
     pub fn note_trimmed(&mut self, garbage: &Garbage, was_freed: bool) {
         match self.packs.get_mut(&garbage.pack) {
             Some(pack) if !was_freed => {

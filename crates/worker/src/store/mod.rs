@@ -10,8 +10,12 @@ mod access;
 mod copy_file;
 mod group_commit;
 mod inventory;
+mod pages;
+mod range_reader;
 #[cfg(test)]
 mod tests;
+mod transfer;
+mod watchdog;
 
 use std::{
     sync::{
@@ -30,9 +34,10 @@ pub use self::copy_file::CopyFile;
 pub(crate) use self::{
     access::{Reader, Writer},
     group_commit::{Batch, split_objects},
+    range_reader::Ranges,
 };
-use self::{group_commit::GroupCommit, inventory::Inventory};
-use crate::{follow::Reports, watchdog::Watchdog};
+use self::{group_commit::GroupCommit, inventory::Inventory, watchdog::Watchdog};
+use crate::reports::Reports;
 
 const CLUSTER_FILE_PREFIX: &str = "cluster.";
 const FORMAT_FILE_PREFIX: &str = "format.";
@@ -50,7 +55,7 @@ pub(crate) enum Traffic {
     Upload,
 }
 
-/// How many transfers of each kind run at once, in that order. Each takes a piece or two of memory.
+/// How many transfers of each kind of [`Traffic`] run at once. Each holds a piece or two in memory.
 const TRANSFERS_AT_ONCE: [usize; 4] = [12, 8, 8, 8];
 
 /// Stores, reads, checks and removes copies, keeps them within the disk budget, and tells the leader
@@ -85,7 +90,8 @@ impl ObjectStore {
                 cluster = u64::from_str_radix(number, 16).ok();
             }
             let Some(file) = CopyFile::parse(&name, bytes) else { continue };
-            // Scratch was never fsynced, so it may be torn. A pack may have been cut short by damage.
+            // A scratch copy was never fsynced, so it may be torn. A damaged pack may have lost
+            // its end.
             match file.copy.durability == Durability::Scratch || file.range().end > bytes {
                 true => disk.remove(&name)?,
                 false => found.push((file, bytes)),
@@ -110,7 +116,7 @@ impl ObjectStore {
         self.inventory.lock().unwrap()
     }
 
-    /// It knows whether the disk has stopped answering.
+    /// Returns the watchdog, which knows whether the disk has stopped answering.
     pub fn watchdog(&self) -> &Arc<Watchdog> {
         &self.watchdog
     }
@@ -120,11 +126,12 @@ impl ObjectStore {
         self.permits[traffic as usize].acquire().await.expect("the semaphore is never closed")
     }
 
-    /// The cluster that the disk belongs to, once it has joined one.
+    /// Returns the cluster that the disk belongs to, if it has joined one.
     pub fn cluster(&self) -> Option<u64> {
         *self.cluster.lock().unwrap()
     }
 
+    /// Durably marks the disk as belonging to this cluster, and to no other.
     pub fn join_cluster(&self, cluster: u64) -> Result<()> {
         let format = format!("{FORMAT_FILE_PREFIX}{}", NODE_FOLDER.number());
         self.disk.create()?.finish(&format, true)?;
@@ -137,17 +144,17 @@ impl ObjectStore {
         Ok(())
     }
 
-    /// How many copies this process has discarded.
+    /// Returns how many damaged copies this process has discarded.
     pub fn damaged_copies(&self) -> u64 {
         self.damaged_copies.load(Ordering::Relaxed)
     }
 
-    /// Sends a new session every copy, and every change from then on.
+    /// Reports every copy to a new session, and then every change as it happens.
     pub fn report_to(&self, reports: Reports) {
         self.inventory().report_to(reports);
     }
 
-    /// The newest copy of an object.
+    /// Returns the newest copy of an object.
     pub fn find(&self, digest: Digest) -> Option<StoredCopy> {
         self.inventory().find(digest).map(|file| file.copy)
     }
@@ -158,6 +165,7 @@ impl ObjectStore {
         self.open_copy(file.ok_or_else(|| no_copy(digest))?)
     }
 
+    /// Opens one particular copy.
     pub fn reader_of(self: &Arc<Self>, copy: StoredCopy) -> Result<Reader> {
         let file = self.inventory().get(copy.number);
         self.open_copy(file.ok_or_else(|| no_copy(copy.object.digest))?)
@@ -187,7 +195,8 @@ impl ObjectStore {
         }));
     }
 
-    /// A copy whose name cannot be removed goes on counting against the budget.
+    /// Removes a copy's name from the disk. If that fails, the copy goes on counting against the
+    /// budget.
     fn unlink(&self, file: &CopyFile) {
         match self.disk.remove(&file.name()) {
             Err(error) if error.kind != ErrorKind::NotFound => {
@@ -238,7 +247,7 @@ impl ObjectStore {
         why.at(format!("the copy of {digest:?}"))
     }
 
-    /// Returns false if the copy had been withdrawn already.
+    /// Withdraws and removes one damaged copy. Returns false if it had been withdrawn already.
     fn discard_one(&self, file: CopyFile, why: &Error) -> bool {
         let was_present = self.inventory().withdraw_damaged(file.copy);
         if was_present {
@@ -274,7 +283,8 @@ fn no_copy(digest: Digest) -> Error {
     Error::not_found(format!("there is no copy of {digest:?}"))
 }
 
-/// The format file is written before the cluster file. Version 1 had only the cluster file.
+/// Fails if the folder was written by another version. The format file is written before the
+/// cluster file, so a folder that has only the cluster file is of version 1.
 fn check_format(files: &[(String, u64)]) -> Result<()> {
     let find = |prefix| files.iter().find_map(|(name, _)| name.strip_prefix(prefix));
     match (find(FORMAT_FILE_PREFIX), find(CLUSTER_FILE_PREFIX)) {

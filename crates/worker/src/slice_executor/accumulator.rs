@@ -1,4 +1,5 @@
-//! One epoch on one slice replica: the normalizers that its tiles read, and the mass that they find.
+//! What a slice replica keeps for one epoch: the normalizers that its tiles read, and the mass that
+//! they find.
 
 use std::{
     ops::Range,
@@ -15,14 +16,15 @@ use rotamax_algorithm::{
 use rotamax_base::{Arena, ArenaArray, Error, Failpoint, Result};
 use rotamax_wire::{Failure, FencingToken, Located, NormalizerShard, Open};
 
-use crate::{Node, slice::HeldSlice, transfer::staggered};
+use super::{Held, SliceExecutor, sections::Sections, slice::HeldSlice};
+use crate::peer_client::staggered;
 
 /// The mass that some class blocks have found for one example block.
 #[derive(Clone)]
 pub(crate) struct Sum {
-    /// By class block, how often its mass has been added.
+    /// For each class block, how often its mass has been added.
     counts: Vec<u8>,
-    /// By row.
+    /// There is one partial sum for each row.
     partial_sums: ArenaArray<PartialSum>,
 }
 
@@ -38,7 +40,8 @@ impl Sum {
         add_packed_partial_sums(&mut self.partial_sums, partial_sums)
     }
 
-    /// The partial sums if every class block is counted exactly once, and otherwise what is wrong.
+    /// Returns the partial sums if every class block is counted exactly once. Otherwise the error
+    /// says which one is not.
     pub fn complete_partial_sums(&self) -> Result<&[PartialSum], String> {
         let Some(class_block) = self.counts.iter().position(|&count| count != 1) else {
             return Ok(&self.partial_sums);
@@ -52,7 +55,7 @@ impl Sum {
 pub(crate) struct Accumulator {
     epoch: u32,
     slice: Arc<HeldSlice>,
-    /// These two have an entry for each example block.
+    /// `normalizers` and `sums` each have an entry for every example block of the slice.
     normalizers: Vec<Normalizers>,
     sums: Vec<Mutex<Sum>>,
     is_released: AtomicBool,
@@ -91,12 +94,12 @@ impl Accumulator {
         }
     }
 
-    /// A copy of one example block's sum.
+    /// Returns a copy of one example block's sum.
     pub fn sum(&self, example_block: u32) -> Sum {
         self.sums[self.slice.place_of(example_block)].lock().unwrap().clone()
     }
 
-    /// Each of these example blocks' sums, in the form that [`Sum::add_packed`] takes.
+    /// Returns each of these example blocks' sums, in the form that [`Sum::add_packed`] takes.
     pub fn packed_sums(&self, blocks: Range<u32>) -> Vec<Vec<u8>> {
         let mut bytes = Vec::new();
         let pack = |block| {
@@ -127,15 +130,16 @@ impl Arenas {
 /// An example block's number, and its part of an accumulator.
 type Prepared = (u32, (Normalizers, Mutex<Sum>));
 
-impl Node {
-    /// Makes an empty accumulator. Each shard of normalizers is unpacked as soon as it has arrived.
-    pub(crate) async fn open_epoch(
+impl SliceExecutor {
+    /// Runs [`Open`], which makes an accumulator with no mass. Each shard of normalizers is
+    /// unpacked as soon as it has arrived.
+    pub async fn open_epoch(
         &self,
         token: FencingToken,
         open: Open,
-    ) -> Result<Accumulator, Failure> {
+    ) -> Result<Held<'_, Accumulator>, Failure> {
         let Open { hold, epoch, normalizers: shards } = open;
-        let slice = self.tasks.slices.get(hold)?;
+        let slice = self.slices.get(hold)?;
         self.note_epoch(slice.job(), epoch);
         let held = slice.blocks();
         let mut runs: Vec<(Range<u32>, Option<&NormalizerShard<Located>>)> = Vec::new();
@@ -143,7 +147,7 @@ impl Node {
             runs.extend(held.intersect(shard.blocks.clone()).map(|blocks| (blocks, Some(shard))));
         }
         for Range { start, end } in held.ranges().filter(|_| shards.is_empty()) {
-            let length = held.count().div_ceil(self.spec.threads);
+            let length = held.count().div_ceil(self.threads);
             let run = |first: u32| (first..end.min(first + length), None);
             runs.extend((start..end).step_by(length as usize).map(run));
         }
@@ -151,15 +155,20 @@ impl Node {
         let runs = runs
             .into_iter()
             .map(|(blocks, shard)| self.prepare_run(&slice, &arenas, blocks, shard));
-        let runs = stream::iter(staggered(runs, token)).buffer_unordered(self.calls_at_once());
+        let runs =
+            stream::iter(staggered(runs, token)).buffer_unordered(self.peers.calls_at_once());
         let mut prepared: Vec<Prepared> = runs.try_concat().await?;
         prepared.sort_by_key(|&(block, _)| held.place_of(block));
         assert!(prepared.iter().map(|it| it.0).eq(held.blocks()), "the shards cover the slice");
         let (normalizers, sums) = prepared.into_iter().map(|(_, parts)| parts).unzip();
-        Ok(Accumulator { epoch, slice, normalizers, sums, is_released: AtomicBool::new(false) })
+        let is_released = AtomicBool::new(false);
+        Ok(self
+            .accumulators
+            .insert(token, Accumulator { epoch, slice, normalizers, sums, is_released }))
     }
 
-    /// With no `shard`, the example blocks have the normalizers that every job starts from.
+    /// Makes the accumulator's entries for some consecutive example blocks. With no `shard`, they
+    /// get the normalizers that every job starts from.
     async fn prepare_run(
         &self,
         slice: &Arc<HeldSlice>,
@@ -168,7 +177,7 @@ impl Node {
         shard: Option<&NormalizerShard<Located>>,
     ) -> Result<Vec<Prepared>, Failure> {
         let stored = match shard {
-            Some(shard) => Some(self.read_sections(shard, blocks.clone()).await?),
+            Some(shard) => Some(Sections::read(&self.peers, shard, blocks.clone()).await?),
             None => None,
         };
         let (slice, arenas) = (slice.clone(), arenas.clone());

@@ -6,29 +6,33 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use rayon::ThreadPoolBuilder;
 use rotamax_algorithm::{ClassOrder, DataStats, Sampler};
-use rotamax_base::{Buffer, Error, Result};
+use rotamax_base::{Error, Result};
 use rotamax_data::{Numbering, Run, Scatterer, assemble_page};
 use rotamax_wire::{
     Assemble, Assembled, Failure, Located, Object, OrderClasses, ProfileClasses, Scatter,
 };
 
-use crate::{exchange::Indexes, ingest::StepContext};
+use super::{StepContext, sources::Indexes};
 
 /// A step that scatters asks the shards for the ranks of this many chunks at once.
 const CHUNKS_ASKED_TOGETHER: usize = 2;
 
-/// The data's statistics, and about how much memory they take.
-async fn read_stats(cx: &StepContext, stats: &Located) -> Result<(Arc<DataStats>, u64), Failure> {
-    let bytes = cx.node.fetch(stats).await?;
+/// Returns the data's statistics, and about how much memory they take.
+async fn read_stats(
+    cx: &StepContext<'_>,
+    stats: &Located,
+) -> Result<(Arc<DataStats>, u64), Failure> {
+    let bytes = cx.fetch(stats).await?;
     let decoded = cx.compute(move || postcard::from_bytes(&bytes).map_err(Error::damaged)).await?;
     Ok((Arc::new(decoded), 2 * stats.object.bytes))
 }
 
-/// See [`Scatter`].
-pub(crate) async fn scatter(cx: StepContext, step: &Scatter) -> Result<Vec<Object>, Failure> {
+/// Sorts the rows of each chunk by the example block that they go to, and saves one run for each
+/// chunk.
+pub(super) async fn scatter(cx: &StepContext<'_>, step: &Scatter) -> Result<Vec<Object>, Failure> {
     let chunk_bytes = step.chunks.iter().map(|chunk| chunk.object.bytes).max().unwrap_or(0);
     cx.reserve(Scatterer::memory_bytes(step.numbering.object.bytes, chunk_bytes))?;
-    let bytes = cx.node.fetch(&step.numbering).await?;
+    let bytes = cx.fetch(&step.numbering).await?;
     let scatterer =
         Arc::new(cx.compute(move || Numbering::from_bytes(&bytes).map(Scatterer::new)).await?);
     let (mut first_row, mut runs) = (step.first_row, Vec::new());
@@ -36,8 +40,7 @@ pub(crate) async fn scatter(cx: StepContext, step: &Scatter) -> Result<Vec<Objec
         let first = step.first_chunk + runs.len() as u32;
         let ranks = cx.gather(&step.shards, first..first + chunks.len() as u32, |_| 0).await?;
         for (place, chunk) in chunks.iter().enumerate() {
-            let length = chunk.object.bytes;
-            let rows = cx.node.read_part(chunk, 0..length, Buffer::zeroed(length as usize)).await?;
+            let rows = cx.ingester.peers.read_part(chunk, 0..chunk.object.bytes).await?;
             let (scatterer, ranks) = (scatterer.clone(), ranks.clone());
             let scatter =
                 move || scatterer.scatter(&rows, first_row, &Vec::from_iter(ranks.sections(place)));
@@ -49,9 +52,13 @@ pub(crate) async fn scatter(cx: StepContext, step: &Scatter) -> Result<Vec<Objec
     Ok(runs)
 }
 
-/// See [`Assemble`].
-pub(crate) async fn assemble(cx: StepContext, step: &Assemble) -> Result<Vec<Assembled>, Failure> {
-    let (stats, stats_bytes) = read_stats(&cx, &step.stats).await?;
+/// Builds example blocks, or pages of the catalogue, from their sections of every run, and saves
+/// them.
+pub(super) async fn assemble(
+    cx: &StepContext<'_>,
+    step: &Assemble,
+) -> Result<Vec<Assembled>, Failure> {
+    let (stats, stats_bytes) = read_stats(cx, &step.stats).await?;
     let (shape, at_once) = (stats.shape, step.sections.len().min(2));
     // A block is held twice while it is built. Rescaling can make it larger than its sections.
     let rescaled_bytes = match stats.columns.is_empty() {
@@ -64,7 +71,7 @@ pub(crate) async fn assemble(cx: StepContext, step: &Assemble) -> Result<Vec<Ass
     };
     let gathered = cx.gather(&step.runs, step.sections.clone(), working_bytes).await?;
     let make = |(place, (section, to)): (usize, (u32, _))| {
-        let (cx, gathered, stats) = (&cx, gathered.clone(), stats.clone());
+        let (gathered, stats) = (gathered.clone(), stats.clone());
         async move {
             if let Some(page) = section.checked_sub(shape.example_blocks) {
                 let page = cx.compute(move || assemble_page(shape, page, gathered.sections(place)));
@@ -81,9 +88,12 @@ pub(crate) async fn assemble(cx: StepContext, step: &Assemble) -> Result<Vec<Ass
     stream::iter(makes).buffered(at_once).try_collect().await
 }
 
-/// See [`ProfileClasses`]. The profiles are saved end to end.
-pub(crate) async fn profile(cx: StepContext, step: &ProfileClasses) -> Result<Object, Failure> {
-    let (stats, stats_bytes) = read_stats(&cx, &step.stats).await?;
+/// Profiles some ranges of classes from the sampled rows, and saves the profiles end to end.
+pub(super) async fn profile(
+    cx: &StepContext<'_>,
+    step: &ProfileClasses,
+) -> Result<Object, Failure> {
+    let (stats, stats_bytes) = read_stats(cx, &step.stats).await?;
     let (sampler, ranges) = (Sampler::new(&stats), step.ranges.clone());
     let first = Run::first_sample_section(stats.shape);
     let working_bytes = stats_bytes + sampler.profile_memory_bytes();
@@ -99,10 +109,10 @@ pub(crate) async fn profile(cx: StepContext, step: &ProfileClasses) -> Result<Ob
     cx.save(cx.compute(make).await?, &step.to).await
 }
 
-/// See [`OrderClasses`].
-pub(crate) async fn order(cx: StepContext, step: &OrderClasses) -> Result<Object, Failure> {
+/// Puts the classes in order by their profiles, and saves the order.
+pub(super) async fn order(cx: &StepContext<'_>, step: &OrderClasses) -> Result<Object, Failure> {
     let ((stats, _), profiles) =
-        futures::try_join!(read_stats(&cx, &step.stats), cx.node.fetch_many(&step.profiles))?;
+        futures::try_join!(read_stats(cx, &step.stats), cx.fetch_many(&step.profiles))?;
     let threads = step.threads as usize;
     let make = move || {
         let order = |is_parallel| ClassOrder::from_profiles(&stats, profiles, is_parallel);

@@ -15,14 +15,16 @@ use rotamax_base::{Error, Result};
 use rotamax_runtime::{Disk, NewFile, OpenFile, Runtime};
 use rotamax_wire::Timeouts;
 
-/// An operation is allowed this many failure timeouts, and time to write its file this slowly.
+/// An operation may take this many failure timeouts, plus the time to move its bytes at
+/// [`SLOWEST_BYTES_PER_SECOND`].
 const LIMIT_IN_FAILURE_TIMEOUTS: u32 = 5;
 const SLOWEST_BYTES_PER_SECOND: f64 = 5e6;
 
+/// Gives each operation on a watched disk a deadline.
 pub(crate) struct Watchdog {
     runtime: Arc<dyn Runtime>,
     timeouts: Timeouts,
-    /// The operations in progress, by deadline and number, and how many there have been.
+    /// The deadline and serial number of each operation in progress, and the last serial number.
     deadlines: Mutex<(BTreeSet<(Duration, u64)>, u64)>,
 }
 
@@ -31,10 +33,12 @@ impl Watchdog {
         Arc::new(Self { runtime, timeouts, deadlines: Mutex::default() })
     }
 
+    /// Wraps a disk, so that its operations are timed.
     pub fn watch(self: &Arc<Self>, disk: Arc<dyn Disk>) -> Arc<dyn Disk> {
         Arc::new(self.wrap(disk))
     }
 
+    /// Fails while any operation is past its deadline.
     pub fn check(&self) -> Result<()> {
         match self.deadlines.lock().unwrap().0.first() {
             Some(&(deadline, _)) if deadline < self.runtime.now() => {
@@ -44,8 +48,11 @@ impl Watchdog {
         }
     }
 
-    /// Gives up on `work` if the disk hangs.
-    pub async fn guard(&self, work: impl Future<Output = Result<()>>) -> Result<()> {
+    /// Runs `work`, and fails it if the disk hangs.
+    pub async fn guard<E: From<Error>>(
+        &self,
+        work: impl Future<Output = Result<(), E>>,
+    ) -> Result<(), E> {
         let hangs = async {
             loop {
                 self.runtime.sleep(self.timeouts.heartbeat()).await;
@@ -80,6 +87,7 @@ impl Watchdog {
     }
 }
 
+/// A disk or a file whose operations the watchdog times.
 struct Watched<T> {
     inner: T,
     watchdog: Arc<Watchdog>,

@@ -1,31 +1,32 @@
-//! A copy on disk: the object's bytes, then a CRC-32 for each page of them. The object's hash
-//! vouches for all of it, and the pages let any part be read, and checked, alone.
+//! The layout of a copy on disk: the object's bytes, and then a CRC-32 for each page of them. The
+//! object's hash can only check the whole copy, while the checksums let any part be read and
+//! checked alone.
 
 use rotamax_base::{Error, Result};
 use rotamax_runtime::OpenFile;
 
-use crate::CopyFile;
+use super::CopyFile;
 
 const PAGE_BYTES: u64 = 4096;
 const CHECKSUM_BYTES: u64 = 4;
 
-/// The checksums of bytes that start on a page.
-pub(crate) fn checksums(bytes: &[u8]) -> impl Iterator<Item = u8> {
+/// Returns the checksums of bytes that begin at the start of a page.
+pub(super) fn checksums(bytes: &[u8]) -> impl Iterator<Item = u8> {
     bytes.chunks(PAGE_BYTES as usize).flat_map(|page| crc32fast::hash(page).to_le_bytes())
 }
 
-/// What the checksums of an object of this size take.
-pub(crate) fn checksum_bytes(object_bytes: u64) -> usize {
+/// Returns the size of the checksums of an object of this size.
+pub(super) fn checksum_bytes(object_bytes: u64) -> usize {
     (object_bytes.div_ceil(PAGE_BYTES) * CHECKSUM_BYTES) as usize
 }
 
-/// The size of the object that takes `file_bytes` with its checksums.
-pub(crate) fn object_bytes(file_bytes: u64) -> u64 {
+/// Returns the size of the object that takes `file_bytes` together with its checksums.
+pub(super) fn object_bytes(file_bytes: u64) -> u64 {
     file_bytes.saturating_sub(file_bytes.div_ceil(PAGE_BYTES + CHECKSUM_BYTES) * CHECKSUM_BYTES)
 }
 
 /// Fills `into` from `offset` of a copy's object, checking every page that it touches.
-pub(crate) fn read(
+pub(super) fn read(
     file: &dyn OpenFile,
     copy: &CopyFile,
     offset: u64,

@@ -11,20 +11,20 @@ use rotamax_wire::{
     NumberedData, NumberingResult, Object, OrderNeeds, StoredSummary,
 };
 
-use crate::{exchange::Indexes, ingest::StepContext};
+use super::{StepContext, sources::Indexes};
 
 fn stored_bytes(objects: &[Located]) -> u64 {
     objects.iter().map(|it| it.object.bytes).sum()
 }
 
-/// See [`MergeSummaries`].
-pub(crate) async fn merge_summaries(
-    cx: StepContext,
+/// Adds up the summaries of some pieces, and saves the total.
+pub(super) async fn merge_summaries(
+    cx: &StepContext<'_>,
     step: &MergeSummaries,
 ) -> Result<StoredSummary, Failure> {
     let (stored_bytes, mut total) = (stored_bytes(&step.summaries), Summary::default());
     cx.reserve(stored_bytes)?;
-    for bytes in cx.node.fetch_many(&step.summaries).await? {
+    for bytes in cx.fetch_many(&step.summaries).await? {
         let part = cx.compute(move || Summary::from_bytes(&bytes)).await?;
         cx.reserve(stored_bytes + 2 * (total.memory_bytes() + part.memory_bytes()) as u64)?;
         let merge = move || {
@@ -33,11 +33,11 @@ pub(crate) async fn merge_summaries(
         };
         total = cx.compute(merge).await;
     }
-    cx.node.save_summary(total, &step.to, cx.token).await
+    cx.save_summary(total, &step.to).await
 }
 
-/// See [`CountTerms`].
-pub(crate) async fn count(cx: StepContext, step: &CountTerms) -> Result<Object, Failure> {
+/// Counts the terms of one term shard over all the chunks, and saves their ranks.
+pub(super) async fn count(cx: &StepContext<'_>, step: &CountTerms) -> Result<Object, Failure> {
     let working_bytes = |indexes: &Indexes| counting_memory_bytes(indexes.section_bytes().sum());
     let lists = cx.gather(&step.term_lists, step.buckets.clone(), working_bytes).await?;
     let options = step.options.clone();
@@ -45,15 +45,16 @@ pub(crate) async fn count(cx: StepContext, step: &CountTerms) -> Result<Object, 
     cx.save(ranks, &step.to).await
 }
 
-/// See [`NumberFeatures`].
-pub(crate) async fn number(
-    cx: StepContext,
+/// Numbers the features from the shards' counts. It stops early if the data must be read again with
+/// other options, or has passed its declared bounds.
+pub(super) async fn number(
+    cx: &StepContext<'_>,
     step: &NumberFeatures,
 ) -> Result<NumberingResult, Failure> {
     // Decoded, a shard's summary takes several times its stored size.
     let decoded_bytes = |indexes: &Indexes| 8 * indexes.section_bytes().sum::<u64>();
     let (summary, shards) = futures::try_join!(
-        cx.node.fetch(&step.summary),
+        cx.fetch(&step.summary),
         cx.gather(&step.shards, step.chunks..step.chunks + 1, decoded_bytes)
     )?;
     let summary = cx.compute(move || Summary::from_bytes(&summary)).await?;
@@ -79,11 +80,11 @@ pub(crate) async fn number(
     }
     let numbered = cx.compute(move || features.finish()).await?;
     let report = numbered.report.clone();
-    Ok(NumberingResult::Done(Box::new(save_numbered(&cx, numbered, &step.to).await?), report))
+    Ok(NumberingResult::Done(Box::new(save_numbered(cx, numbered, &step.to).await?), report))
 }
 
 async fn save_numbered(
-    cx: &StepContext,
+    cx: &StepContext<'_>,
     numbered: Numbered,
     to: &Destination,
 ) -> Result<NumberedData, Failure> {
@@ -117,14 +118,17 @@ async fn save_numbered(
     })
 }
 
-/// See [`FindExcess`].
-pub(crate) async fn find_excess(cx: StepContext, step: &FindExcess) -> Result<Excess, Failure> {
+/// Finds the first piece in which the data passes its declared bounds, and saves the state with
+/// which parsing can find the row.
+pub(super) async fn find_excess(
+    cx: &StepContext<'_>,
+    step: &FindExcess,
+) -> Result<Excess, Failure> {
     let (mut search, buckets) = (ExcessSearch::new(step.bounds, &step.options), step.buckets);
     for (piece, (summary, term_lists)) in (0..).zip(&step.pieces) {
         let piece_bytes = 8 * (summary.object.bytes + stored_bytes(term_lists));
         cx.reserve(2 * search.memory_bytes() + piece_bytes)?;
-        let (summary, lists) =
-            futures::try_join!(cx.node.fetch(summary), cx.node.fetch_many(term_lists))?;
+        let (summary, lists) = futures::try_join!(cx.fetch(summary), cx.fetch_many(term_lists))?;
         let skip = move || -> Result<_> {
             let lists = Vec::from_iter(lists.iter().map(|list| &list[..]));
             Ok((search.skip_piece(&Summary::from_bytes(&summary)?, &lists, buckets)?, search))

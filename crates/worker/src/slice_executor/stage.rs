@@ -1,4 +1,5 @@
-//! Running a stage, saving what the last one has made, and combining the parts of a split lap.
+//! Runs a stage, saves the class blocks that a lap's last stage has made, and combines the parts of
+//! a split lap.
 
 use std::{sync::Arc, time::Duration};
 
@@ -9,9 +10,9 @@ use rotamax_wire::{
     StageInput,
 };
 
-use crate::{Node, accumulator::Accumulator, metrics};
+use super::{Held, SliceExecutor, accumulator::Accumulator};
 
-/// Deciding whether to score a row takes about this many times less than scoring it.
+/// Scoring a row takes about this many times as long as deciding whether to score it.
 const SCREENINGS_PER_SCORED_ROW: u64 = 256;
 
 /// The class blocks that a stage has made, one for each of its laps.
@@ -20,84 +21,93 @@ pub(crate) type Output = Vec<Arc<Buffer>>;
 /// What a stage's tiles have made and cost.
 #[derive(Default)]
 struct Made {
-    /// Empty if they came to more than the stage's room.
+    /// It is left empty if the class blocks are larger than the stage's `capacity_bytes`.
     output: Output,
     bytes: u64,
     rows_scored: u64,
 }
 
-impl Node {
-    /// An error, unlike [`StageEnd::NotStarted`], may leave some of its mass in the accumulator.
-    pub(crate) async fn run_stage(
-        self: &Arc<Self>,
+impl SliceExecutor {
+    /// Runs `Task::Stage`. If it returns an error, some of the stage's mass may be in the
+    /// accumulator. With [`StageEnd::NotStarted`], none is.
+    pub async fn run_stage(
+        &self,
+        token: FencingToken,
         stage: Stage,
-    ) -> Result<(StageEnd, Output), Failure> {
-        let accumulator = self.tasks.accumulators.get(stage.accumulator)?;
+    ) -> Result<(StageEnd, Held<'_, Output>), Failure> {
+        let accumulator = self.accumulators.get(stage.accumulator)?;
         let inputs = match self.fetch_inputs(&stage.input).await {
             Ok(inputs) => inputs,
-            Err(failure) => return Ok((StageEnd::NotStarted(failure), Output::new())),
+            Err(failure) => {
+                return Ok((
+                    StageEnd::NotStarted(failure),
+                    self.outputs.insert(token, Output::new()),
+                ));
+            }
         };
-        let (node, priority) = (self.clone(), stage.priority);
+        let (runtime, priority) = (self.runtime.clone(), stage.priority);
         let work = move || -> Result<(Made, Duration)> {
-            let began = node.runtime.now();
+            let began = runtime.now();
             let run = |runner: &mut LapRunner| run_laps(runner, &accumulator, &stage, inputs);
             let made = accumulator.slice().with_runner(run)?;
-            Ok((made, node.runtime.now().saturating_sub(began)))
+            Ok((made, runtime.now().saturating_sub(began)))
         };
         let (Made { output, bytes, rows_scored }, time) =
             self.cores.run_with_priority(priority, work).await?;
-        self.counters.update(|totals| metrics::add(&mut totals.arithmetic, rows_scored, time));
-        Ok((StageEnd::Ran { bytes, seconds: time.as_secs_f32() }, output))
+        self.counters.count_arithmetic(rows_scored, time);
+        Ok((
+            StageEnd::Ran { bytes, seconds: time.as_secs_f32() },
+            self.outputs.insert(token, output),
+        ))
     }
 
     async fn fetch_inputs(&self, input: &StageInput) -> Result<Vec<Buffer>, Failure> {
         match input {
             StageInput::Initial => Ok(Vec::new()),
-            StageInput::Stored(blocks) => self.fetch_many(blocks).await,
-            StageInput::Output { from, stage } => self.pull_all(from, Pull::Output(*stage)).await,
+            StageInput::Stored(blocks) => self.peers.fetch_many(blocks).await,
+            StageInput::Output { from, stage } => {
+                self.peers.pull_all(from, Pull::Output(*stage)).await
+            }
         }
     }
 
-    /// Saves each class block that this node's task `stage` has made.
-    pub(crate) async fn save_output(
+    /// Runs `Task::Save`, which saves each class block that this node's task `stage` has made.
+    pub async fn save_output(
         &self,
         token: FencingToken,
         stage: FencingToken,
         to: &Destination,
     ) -> Result<Vec<Object>, Failure> {
-        self.save_many(&self.tasks.outputs.get(stage)?, to, token).await
+        self.peers.save_many(&self.outputs.get(stage)?, to, token).await
     }
 
-    /// The next part is fetched while the last one is being added.
-    pub(crate) async fn combine(
-        &self,
-        token: FencingToken,
-        combine: Combine,
-    ) -> Result<Object, Failure> {
+    /// Runs `Task::Combine`. Each part is fetched while the one before it is being added.
+    pub async fn combine(&self, token: FencingToken, combine: Combine) -> Result<Object, Failure> {
         let Combine { hold, class_block, start, parts, to } = combine;
-        let schedule = self.tasks.slices.get(hold)?.schedule().clone();
+        let schedule = self.slices.get(hold)?.schedule().clone();
         let start = match &start {
-            Some(start) => ClassBlock::from_buffer(self.fetch(start).await?)?,
+            Some(start) => ClassBlock::from_buffer(self.peers.fetch(start).await?)?,
             None => schedule.initial_block(class_block),
         };
         let mut combiner = self.runtime.blocking(move || Combiner::new(schedule, &start)).await?;
-        let mut next = Some(self.fetch(&parts[0]).await?);
+        let mut next = Some(self.peers.fetch(&parts[0]).await?);
         for index in 1..=parts.len() {
             let part = next.take().expect("it was fetched in the round before");
             let add = move || combiner.add(&ClassBlock::from_buffer(part)?).map(|()| combiner);
-            // It does not queue behind stages, because the end of the epoch may be waiting for it.
+            // This does not wait in line with the stages, because the epoch may be waiting for it.
             let added = self.runtime.blocking(add);
             if let Some(part) = parts.get(index) {
-                next = Some(self.fetch(part).await?);
+                next = Some(self.peers.fetch(part).await?);
             }
             combiner = added.await?;
         }
         let block = self.runtime.blocking(move || combiner.finish()).await?;
-        self.save(Arc::new(block.into_buffer()), &to, token).await
+        self.peers.save(Arc::new(block.into_buffer()), &to, token).await
     }
 }
 
-/// With no `inputs`, every lap starts from its initial block.
+/// Runs the stage's tiles for each of its laps. `inputs` has each lap's class block, unless the
+/// laps start from their initial blocks.
 fn run_laps(
     runner: &mut LapRunner,
     accumulator: &Accumulator,

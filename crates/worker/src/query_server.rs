@@ -1,4 +1,4 @@
-//! Answering a client's queries from the class blocks on this disk.
+//! Answers clients' queries from the class blocks on this disk.
 //!
 //! Queries have threads of their own, half as many as training has, so they never queue behind a
 //! lap and never take more than half the processor. A large batch gives up its thread after a few
@@ -7,13 +7,19 @@
 use std::sync::Arc;
 
 use rotamax_algorithm::BlockStream;
-use rotamax_base::{Buffer, Error, Result};
+use rotamax_base::{Buffer, Error, Failpoint, Result};
 use rotamax_model::{Partial, Query, ReadAt, Selection, row_bytes, streamed_squared_norm};
 use rotamax_planner::side_bytes;
-use rotamax_runtime::Responder;
+use rotamax_runtime::{Responder, Runtime};
 use rotamax_wire::{Object, Score, ScoreWork, Scores};
+use tokio::sync::Semaphore;
 
-use crate::{Node, memory::MemoryPermit, store::ObjectStore};
+use crate::{
+    call::{Served, wait_for},
+    host::Shared,
+    memory::{Memory, MemoryPermit},
+    store::ObjectStore,
+};
 
 /// One turn on a thread scores at most this many class blocks, and stops once it has read this many
 /// bytes of them.
@@ -34,29 +40,45 @@ struct Scoring {
     table_bytes: u64,
 }
 
-impl Node {
-    pub(crate) async fn serve_score(
-        self: &Arc<Self>,
-        mut connection: Responder<'_, Score>,
-        Score { blocks, work }: Score,
-    ) -> Result<()> {
-        let mut scoring = match connection.keep_waiting(self.make_room(work)).await? {
-            Ok(scoring) => scoring,
-            Err(error) => return connection.reply(Err(error)).await,
-        };
+/// Scores the rows of each query against the class blocks that it names. The client adds up the
+/// answers of all the nodes that it asked.
+pub(crate) struct QueryServer {
+    runtime: Arc<dyn Runtime>,
+    memory: Arc<Memory>,
+    store: Arc<ObjectStore>,
+    /// The memory that the node has beside its slice.
+    side_bytes: u64,
+    /// Has one permit for each thread that may be scoring.
+    scorers: Arc<Semaphore>,
+}
+
+impl QueryServer {
+    pub fn new(shared: &Shared, store: &Arc<ObjectStore>) -> Self {
+        Self {
+            runtime: shared.runtime.clone(),
+            memory: shared.memory.clone(),
+            store: store.clone(),
+            side_bytes: side_bytes(shared.spec.memory_bytes),
+            scorers: Arc::new(Semaphore::new(shared.spec.threads.div_ceil(2) as usize)),
+        }
+    }
+
+    /// Serves [`Score`]. The rows are received only once there is memory for them.
+    pub async fn serve(&self, mut connection: Responder<'_, Score>, request: Score) -> Served {
+        assert!(!Failpoint::FaultyQueries.is_on(), "the failpoint of queries");
+        let Score { blocks, work } = request;
+        let mut scoring = wait_for(&mut connection, self.reserve_memory(work)).await?;
         connection.go_ahead().await?;
         if let ScoreWork::Queries { bytes, .. } = work {
             let sent = scoring.sent.insert(Buffer::zeroed(bytes as usize));
             connection.receiver.receive_bytes(sent).await?;
         }
-        match connection.keep_waiting(self.score_blocks(scoring, &blocks)).await? {
-            Ok(mut scoring) => connection.reply(Ok(std::mem::take(&mut scoring.scores))).await,
-            Err(error) => connection.reply(Err(error)).await,
-        }
+        let mut scoring = wait_for(&mut connection, self.score_blocks(scoring, &blocks)).await?;
+        Ok(connection.reply(Ok(std::mem::take(&mut scoring.scores))).await?)
     }
 
-    /// All the memory is taken at once, so that no two requests each wait for the other's.
-    async fn make_room(&self, work: ScoreWork) -> Result<Scoring> {
+    /// Takes all of a request's memory at once, so that two requests cannot wait for each other's.
+    async fn reserve_memory(&self, work: ScoreWork) -> Result<Scoring> {
         let (rows_bytes, nonzeros) = match work {
             ScoreWork::SquaredNorms => (0, 0),
             ScoreWork::Queries { rows, top, bytes } => {
@@ -64,9 +86,9 @@ impl Node {
                 (answers.saturating_add(bytes.saturating_mul(3)), bytes / NONZERO_WIRE_BYTES)
             }
         };
-        let side_bytes = side_bytes(self.spec.memory_bytes);
+        let side_bytes = self.side_bytes;
         let every_feature = Selection::memory_bytes(nonzeros.min(side_bytes) as usize) as u64;
-        // With twice the least that will do, several blocks can share a table.
+        // A table of twice the least size that will do can be shared by several blocks.
         let table_bytes = (2 * every_feature).min(side_bytes / 3);
         let permit = self.memory.permit(rows_bytes.saturating_add(table_bytes)).await;
         let permit = permit.map_err(|failure| failure.error)?;
@@ -104,7 +126,7 @@ fn open_block(
     block: &Object,
 ) -> Result<BlockStream<impl ReadAt + use<>>> {
     let reader = store.reader(block.digest)?;
-    // The length is the client's word, and a shorter one would silently leave out weights.
+    // The length comes from the client, and one that is too short would silently leave out weights.
     if reader.object() != *block {
         return Err(Error::bad_input("a class block does not have the length that was given"));
     }
@@ -141,7 +163,8 @@ impl Scoring {
     }
 }
 
-/// The count is checked first, because the memory was set aside for that many rows.
+/// Decodes the queries. Their count is checked first, because memory was set aside for only that
+/// many.
 fn decode(sent: Buffer, rows: u32) -> Result<Vec<Query>> {
     if postcard::from_bytes::<u32>(&sent) != Ok(rows) {
         return Err(Error::bad_input("the request does not hold as many rows as it says"));

@@ -1,4 +1,5 @@
-//! Reads some sections of each of many objects, while the nodes that have them come and go.
+//! Reads some sections of each of a step's sources, which are the many objects that earlier steps
+//! have saved. A source may move to another node while the step waits for it.
 
 use std::{collections::BTreeMap, ops::Range, sync::Mutex, time::Duration};
 
@@ -7,7 +8,8 @@ use rotamax_base::{Buffer, Digest, ErrorKind};
 use rotamax_data::sections::{index_range, read_offsets};
 use rotamax_wire::{Failure, FencingToken, NodeName, Peer, Sources, SourcesAt};
 
-use crate::{Node, transfer::staggered};
+use super::Ingester;
+use crate::peer_client::staggered;
 
 /// A step that waits for its sources fails once it has read none for this many failure timeouts.
 const MOST_TIMEOUTS_OF_WAITING: u32 = 5;
@@ -17,23 +19,23 @@ const MOST_TIMEOUTS_OF_WAITING: u32 = 5;
 pub(crate) struct MovedSources(Mutex<BTreeMap<FencingToken, BTreeMap<Digest, Peer>>>);
 
 impl MovedSources {
-    /// Records what the leader has told one task.
+    /// Records where the leader says that some of one task's sources are now.
     pub fn note(&self, token: FencingToken, moved: &[SourcesAt]) {
         let moves = moved.iter().flat_map(|at| at.objects.iter().map(|it| (it.1, at.peer.clone())));
         self.0.lock().unwrap().entry(token).or_default().extend(moves);
     }
 
-    /// Call it when the task is released.
+    /// Forgets the moves of a task that has been released.
     pub fn forget(&self, token: FencingToken) {
         self.0.lock().unwrap().remove(&token);
     }
 
-    /// Call it when every task is released.
+    /// Forgets the moves of every task.
     pub fn forget_all(&self) {
         self.0.lock().unwrap().clear();
     }
 
-    /// The same objects, grouped by the nodes that have them now.
+    /// Returns the same objects, grouped by the nodes that have them now.
     fn regroup(&self, token: FencingToken, groups: Vec<SourcesAt>) -> Vec<SourcesAt> {
         let tasks = self.0.lock().unwrap();
         let Some(moved) = tasks.get(&token) else { return groups };
@@ -51,20 +53,21 @@ impl MovedSources {
 
 /// Where some consecutive sections lie in each source. A step learns from it how much memory they
 /// take, before it reads them.
-pub(crate) struct Indexes {
-    /// By position: where each of the sections starts, and where the last ends.
+pub(super) struct Indexes {
+    /// For each source, by its position in the step's list, the offsets at which the sections start,
+    /// and the offset at which the last one ends.
     offsets: BTreeMap<u32, Vec<u64>>,
     sections: usize,
 }
 
 impl Indexes {
-    /// The size of each section, once it is joined over all the sources.
+    /// Returns the size of each section, added up over all the sources.
     pub fn section_bytes(&self) -> impl Iterator<Item = u64> {
         let joined = |place: usize| self.offsets.values().map(|it| it[place + 1] - it[place]).sum();
         (0..self.sections).map(joined)
     }
 
-    /// The memory that all the sections take, with these indexes.
+    /// Returns the memory that all the sections take, together with these indexes.
     pub fn memory_bytes(&self) -> u64 {
         let tables = self.offsets.len() * (24 * self.sections + 128);
         self.section_bytes().sum::<u64>() + tables as u64
@@ -72,16 +75,17 @@ impl Indexes {
 }
 
 /// Some consecutive sections of every source.
-pub(crate) struct Gathered {
+pub(super) struct Gathered {
     indexes: Indexes,
     /// What each node has sent.
     buffers: Vec<Buffer>,
-    /// By position: which buffer has the source's sections, and where they start in it.
+    /// For each source, by its position, the buffer that has its sections and their offset in it.
     starts: BTreeMap<u32, (usize, usize)>,
 }
 
 impl Gathered {
-    /// For every source in order, the section at this place among those that were gathered.
+    /// Returns one section of every source, in order. `place` counts among the sections that were
+    /// gathered.
     pub fn sections(&self, place: usize) -> impl Iterator<Item = &[u8]> {
         let sources = self.starts.values().zip(self.indexes.offsets.values());
         sources.map(move |(&(buffer, start), offsets)| {
@@ -91,7 +95,7 @@ impl Gathered {
         })
     }
 
-    /// For every source in order, all the sections that were gathered.
+    /// Returns all the gathered sections of each source, in order.
     pub fn by_source(&self) -> Vec<Vec<&[u8]>> {
         let mut sources = vec![Vec::new(); self.starts.len()];
         for place in 0..self.indexes.sections {
@@ -106,16 +110,16 @@ impl Gathered {
 
 /// Reads one step's sources. Call [`indexes`](Self::indexes), take the memory that they call for,
 /// and then call [`gather`](Self::gather).
-pub(crate) struct SourceReader<'a> {
-    node: &'a Node,
+pub(super) struct SourceReader<'a> {
+    ingester: &'a Ingester,
     token: FencingToken,
     sources: &'a Sources,
 }
 
 impl<'a> SourceReader<'a> {
-    /// `token` is the step's.
-    pub fn new(node: &'a Node, token: FencingToken, sources: &'a Sources) -> Self {
-        Self { node, token, sources }
+    /// Prepares to read the sources of the step that has this fencing token.
+    pub fn new(ingester: &'a Ingester, token: FencingToken, sources: &'a Sources) -> Self {
+        Self { ingester, token, sources }
     }
 
     /// Finds where these sections lie in every source.
@@ -125,15 +129,13 @@ impl<'a> SourceReader<'a> {
         let read = |at: SourcesAt| {
             let ranges = at.objects.iter().map(|&(_, digest)| (digest, range.clone())).collect();
             async move {
-                let into = Buffer::zeroed(at.objects.len() * index_bytes);
-                let (indexes, read) = self.node.read_ranges(&at.peer, ranges, into).await;
-                read?;
+                let indexes = self.ingester.peers.read_ranges(&at.peer, ranges).await?;
                 let indexes = at.objects.iter().zip(indexes.chunks(index_bytes));
                 let offsets = indexes.map(|(&(position, _), it)| Ok((position, read_offsets(it)?)));
                 offsets.collect::<Result<Vec<_>, Failure>>()
             }
         };
-        let offsets = self.read_from_every_node(self.node.calls_at_once(), read).await?;
+        let offsets = self.read_from_every_node(self.ingester.peers.calls_at_once(), read).await?;
         Ok(Indexes { offsets: offsets.into_iter().flatten().collect(), sections: sections.len() })
     }
 
@@ -148,13 +150,10 @@ impl<'a> SourceReader<'a> {
                 length += (range.end - range.start) as usize;
                 ranges.push((digest, range));
             }
-            async move {
-                let into = Buffer::zeroed(length);
-                let (bytes, read) = self.node.read_ranges(&at.peer, ranges, into).await;
-                read.map(|()| (bytes, starts))
-            }
+            async move { Ok((self.ingester.peers.read_ranges(&at.peer, ranges).await?, starts)) }
         };
-        let results = self.read_from_every_node(self.node.calls_at_once() / 2, read).await?;
+        let results =
+            self.read_from_every_node(self.ingester.peers.calls_at_once() / 2, read).await?;
         let (mut buffers, mut starts) = (Vec::new(), BTreeMap::new());
         for (bytes, its_starts) in results {
             starts.extend(its_starts.into_iter().map(|(it, start)| (it, (buffers.len(), start))));
@@ -171,16 +170,17 @@ impl<'a> SourceReader<'a> {
         at_once: usize,
         read: impl Fn(SourcesAt) -> F,
     ) -> Result<Vec<T>, Failure> {
-        let Self { node, token, sources } = *self;
-        let timeout = MOST_TIMEOUTS_OF_WAITING * node.timeouts.failure_timeout;
-        let mut deadline = node.runtime.now() + timeout;
+        let Self { ingester: Ingester { timeouts, runtime, moved_sources, .. }, token, sources } =
+            *self;
+        let timeout = MOST_TIMEOUTS_OF_WAITING * timeouts.failure_timeout;
+        let mut deadline = runtime.now() + timeout;
         let (mut unread, mut results) = (sources.nodes.to_vec(), Vec::new());
         loop {
-            let groups = node.tasks.moved_sources.regroup(token, std::mem::take(&mut unread));
+            let groups = moved_sources.regroup(token, std::mem::take(&mut unread));
             let attempt = |at: SourcesAt| {
                 let reading = read(at.clone());
                 async move {
-                    let (began, result) = (node.runtime.now(), reading.await);
+                    let (began, result) = (runtime.now(), reading.await);
                     (at, began, result)
                 }
             };
@@ -191,9 +191,11 @@ impl<'a> SourceReader<'a> {
                 match result {
                     Ok(result) => {
                         results.push(result);
-                        deadline = node.runtime.now() + timeout;
+                        deadline = runtime.now() + timeout;
                     }
-                    Err(failure) if sources.may_wait && self.may_pass(&at, began, &failure) => {
+                    Err(failure)
+                        if sources.may_wait && self.is_worth_waiting(&at, began, &failure) =>
+                    {
                         unread.push(at);
                         last_failure = Some(failure);
                     }
@@ -202,20 +204,21 @@ impl<'a> SourceReader<'a> {
             }
             match last_failure {
                 None => return Ok(results),
-                Some(failure) if node.runtime.now() >= deadline => return Err(failure),
-                Some(_) => node.runtime.sleep(node.timeouts.heartbeat()).await,
+                Some(failure) if runtime.now() >= deadline => return Err(failure),
+                Some(_) => runtime.sleep(timeouts.heartbeat()).await,
             }
         }
     }
 
-    /// Whether it is worth waiting after this failure of a read that `began` then. It is if the node
-    /// is down or silent, or has restarted and lost the object, or if the objects have moved. But if
-    /// the read has timed out although the leader hears the node, the link to it is broken.
-    fn may_pass(&self, at: &SourcesAt, began: Duration, failure: &Failure) -> bool {
-        let (node, now) = (self.node, self.node.runtime.now());
-        let places = node.tasks.moved_sources.regroup(self.token, vec![at.clone()]);
-        let has_broken_link = now >= began + node.timeouts.failure_timeout
-            && !node.suspected_peers.contains(&at.peer.name, now)
+    /// Returns whether to try again after a read that `began` at this time has failed. That is
+    /// worth doing if the storage node is down or silent, if it has restarted and lost the object,
+    /// or if the objects have moved. It is not if the read timed out although the leader hears that
+    /// node, because then the link to it is broken.
+    fn is_worth_waiting(&self, at: &SourcesAt, began: Duration, failure: &Failure) -> bool {
+        let Ingester { timeouts, runtime, peers, moved_sources, .. } = self.ingester;
+        let places = moved_sources.regroup(self.token, vec![at.clone()]);
+        let has_broken_link = runtime.now() >= began + timeouts.failure_timeout
+            && !peers.is_suspected(&at.peer)
             && places.iter().any(|it| it.peer == at.peer);
         matches!(failure.error.kind, ErrorKind::Unavailable | ErrorKind::NotFound)
             && !has_broken_link

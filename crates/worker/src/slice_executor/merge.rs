@@ -1,5 +1,5 @@
-//! The end of an epoch: the slice replicas' mass for some example blocks becomes their next
-//! normalizers.
+//! Ends an epoch for some example blocks: adds up the mass that all the slice's replicas have for
+//! them, and turns it into their next normalizers.
 
 use std::{
     ops::Range,
@@ -11,32 +11,29 @@ use rotamax_algorithm::{LossSum, pack_normalizers};
 use rotamax_base::{Buffer, Error};
 use rotamax_wire::{Failure, FencingToken, Merge, MergeEnd, Peer, Pull};
 
-use crate::{
-    Node,
+use super::{
+    SliceExecutor,
     accumulator::{Accumulator, Sum},
-    transfer::staggered,
 };
+use crate::peer_client::staggered;
 
-impl Node {
-    /// Adds up the slice's accumulators for a run of example blocks, and saves one shard.
-    pub(crate) async fn merge(
-        &self,
-        token: FencingToken,
-        merge: Merge,
-    ) -> Result<MergeEnd, Failure> {
+impl SliceExecutor {
+    /// Runs [`Merge`], which saves one shard of normalizers.
+    pub async fn merge(&self, token: FencingToken, merge: Merge) -> Result<MergeEnd, Failure> {
         let Merge { accumulator, blocks, sources, to } = merge;
-        let own = self.tasks.accumulators.get(accumulator)?;
+        let own = self.accumulators.get(accumulator)?;
         let (held, run) = (own.clone(), blocks.clone());
         let copy = move || Vec::from_iter(run.map(|block| held.sum(block)));
         let totals = Mutex::new(self.runtime.blocking(copy).await);
         let others = sources.iter().filter(|(_, source)| *source != accumulator);
         let pulls =
             others.map(|(peer, source)| self.add_mass(peer, *source, blocks.clone(), &totals));
-        let pulls = stream::iter(staggered(pulls, token)).buffer_unordered(self.calls_at_once());
+        let pulls =
+            stream::iter(staggered(pulls, token)).buffer_unordered(self.peers.calls_at_once());
         pulls.try_collect::<()>().await?;
 
         // The next epoch is waiting, so every thread takes some of the example blocks.
-        let share = blocks.len().div_ceil(self.spec.threads as usize);
+        let share = blocks.len().div_ceil(self.threads as usize);
         let mut totals = blocks.zip(totals.into_inner().unwrap());
         let runs = std::iter::repeat_with(|| Vec::from_iter(totals.by_ref().take(share)));
         let finish_run = |run: Vec<(u32, Sum)>| {
@@ -56,7 +53,10 @@ impl Node {
             }
         }
         let shard = self.runtime.blocking(move || rotamax_data::sections::join(packed)).await;
-        Ok(MergeEnd::Merged { normalizers: self.save(Arc::new(shard), &to, token).await?, loss })
+        Ok(MergeEnd::Merged {
+            normalizers: self.peers.save(Arc::new(shard), &to, token).await?,
+            loss,
+        })
     }
 
     /// Adds one other replica's sums to `totals`, which has an entry for each of `blocks`.
@@ -72,7 +72,7 @@ impl Node {
             let place = places.next().ok_or_else(|| Error::damaged("it sent too much mass"))?;
             totals.lock().unwrap()[place].add_packed(&packed)
         };
-        self.pull(peer, Pull::Mass { accumulator, blocks }, take).await
+        self.peers.pull(peer, Pull::Mass { accumulator, blocks }, take).await
     }
 }
 

@@ -1,4 +1,4 @@
-//! Holding slices: a run of a job's example blocks, indexed and in memory.
+//! Loads a run of a job's example blocks, indexes them, and holds them in memory.
 
 use std::{
     collections::BTreeMap,
@@ -7,16 +7,16 @@ use std::{
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use rotamax_algorithm::{ExampleBlock, Examples, LapRunner, Schedule};
-use rotamax_base::{Buffer, Error};
 use rotamax_wire::{BlockRun, Failure, FencingToken, Hold, JobId, Located, Pull};
 
+use super::{Held, SliceExecutor};
 use crate::{
-    Node,
     memory::{CachedBlock, CachedBlockKey, MemoryPermit},
-    transfer::staggered,
+    peer_client::staggered,
 };
 
-/// Besides one for each thread, so that the link is busy while the threads are indexing.
+/// This many example blocks are fetched beyond one for each thread, so that the link is busy while
+/// the threads are indexing.
 const EXTRA_FETCHES: usize = 2;
 
 /// The run of slices that this node holds for a job.
@@ -27,7 +27,7 @@ pub(crate) struct HeldSlice {
     cached_blocks: Vec<Arc<CachedBlock>>,
     /// Workspaces that no stage is using. There are never more than stages that ran at once.
     idle_runners: Mutex<Vec<LapRunner>>,
-    /// For the workspaces, the normalizers, the accumulators and the class blocks.
+    /// Covers the workspaces, the normalizers, the accumulators and the class blocks.
     _permit: MemoryPermit,
 }
 
@@ -40,12 +40,12 @@ impl HeldSlice {
         &self.schedule
     }
 
-    /// Its example blocks' numbers.
+    /// Returns the numbers of the slice's example blocks.
     pub fn blocks(&self) -> BlockRun {
         self.blocks
     }
 
-    /// Where an example block is among the slice's.
+    /// Returns the index of an example block among those of the slice.
     pub fn place_of(&self, example_block: u32) -> usize {
         self.blocks.place_of(example_block).expect("this node holds the example block") as usize
     }
@@ -54,7 +54,7 @@ impl HeldSlice {
         &self.cached_blocks[self.place_of(example_block)].examples
     }
 
-    /// Lends `work` a workspace.
+    /// Calls `work` with a workspace that no other stage is using.
     pub fn with_runner<T>(&self, work: impl FnOnce(&mut LapRunner) -> T) -> T {
         let idle = self.idle_runners.lock().unwrap().pop();
         let mut runner = idle.unwrap_or_else(|| LapRunner::new(self.schedule.clone()));
@@ -64,22 +64,23 @@ impl HeldSlice {
     }
 }
 
-impl Node {
-    /// Loads what is not in memory already.
-    pub(crate) async fn load_slice(
+impl SliceExecutor {
+    /// Runs [`Hold`]. Example blocks that are still cached are not loaded again.
+    pub async fn hold(
         &self,
         token: FencingToken,
         hold: Hold,
-    ) -> Result<HeldSlice, Failure> {
+    ) -> Result<Held<'_, HeldSlice>, Failure> {
         let key = |(number, block): (u32, &Located)| CachedBlockKey {
             schedule: hold.schedule.object.digest,
             number,
             example_block: block.object.digest,
         };
         let keys = Vec::from_iter(hold.slice.blocks().zip(&hold.example_blocks).map(key));
-        // These are claimed first, so that making room for the rest does not evict them.
+        // The cached blocks are taken first, so that making room for the others does not evict them.
         let present = Vec::from_iter(keys.iter().map(|&key| self.memory.cached_block(key)));
-        let schedule = Arc::new(self.read_schedule(&hold.schedule).await?);
+        let bytes = self.peers.fetch(&hold.schedule).await?;
+        let schedule = Arc::new(self.runtime.blocking(move || Schedule::from_bytes(&bytes)).await?);
 
         let loads = keys.into_iter().zip(present).map(|(key, present)| {
             let (hold, schedule) = (&hold, &schedule);
@@ -91,24 +92,26 @@ impl Node {
             };
             load.map_ok(move |cached_block| (hold.slice.place_of(key.number), cached_block))
         });
-        // The stored blocks take the place of the working memory, which is not yet in use.
+        // While they are being indexed, the fetched blocks use the working memory, which is idle.
         let largest = hold.example_blocks.iter().map(|block| block.object.bytes).max().unwrap_or(1);
         let at_once = (hold.working_bytes / (3 * largest)) as usize;
-        let at_once = at_once.clamp(1, self.spec.threads as usize + EXTRA_FETCHES);
+        let at_once = at_once.clamp(1, self.threads as usize + EXTRA_FETCHES);
         let permit = self.memory.permit(hold.working_bytes).await?;
-        // The slice's other replicas are loading the same blocks from the same disks.
+        // The order is staggered, because other replicas are loading the same blocks from the same
+        // disks.
         let loads = stream::iter(staggered(loads, token)).buffer_unordered(at_once);
         let loaded: BTreeMap<_, Arc<CachedBlock>> = loads.try_collect().await?;
 
-        self.follower.lock().unwrap().slice = Some((hold.schedule.object.digest, hold.slice));
-        Ok(HeldSlice {
+        *self.last_slice.lock().unwrap() = Some((hold.schedule.object.digest, hold.slice));
+        let slice = HeldSlice {
             job: hold.job,
             schedule,
             blocks: hold.slice,
             cached_blocks: loaded.into_values().collect(),
             idle_runners: Mutex::default(),
             _permit: permit,
-        })
+        };
+        Ok(self.slices.insert(token, slice))
     }
 
     async fn load_block(
@@ -119,7 +122,7 @@ impl Node {
     ) -> Result<Arc<CachedBlock>, Failure> {
         let index = key.number;
         let place = hold.slice.place_of(index).expect("it is one of the hold's");
-        let examples = match self.fetch(&hold.example_blocks[place as usize]).await {
+        let examples = match self.peers.fetch(&hold.example_blocks[place as usize]).await {
             Ok(stored) => {
                 let schedule = schedule.clone();
                 let index = move || schedule.index(index, &ExampleBlock::from_buffer(stored)?);
@@ -131,27 +134,18 @@ impl Node {
         Ok(self.memory.keep(key, examples, permit))
     }
 
-    /// For when both disks that have an example block are out of reach.
+    /// Copies an example block from another slice replica's memory. This is the last resort, for
+    /// when no stored copy can be read.
     async fn copy_from_memory(&self, hold: &Hold, key: CachedBlockKey) -> Option<Examples> {
         let CachedBlockKey { schedule, number, example_block } = key;
         for (peer, _) in hold.in_memory_of.iter().filter(|(_, held)| held.contains(number)) {
-            let Ok(mut found) =
-                self.pull_all(peer, Pull::Examples { schedule, number, example_block }).await
-            else {
-                continue;
-            };
-            let bytes: Buffer = found.pop()?;
-            if let Ok(examples) = Examples::from_buffer(bytes) {
+            let what = Pull::Examples { schedule, number, example_block };
+            if let Ok(mut found) = self.peers.pull_all(peer, what).await
+                && let Ok(examples) = Examples::from_buffer(found.pop()?)
+            {
                 return Some(examples);
             }
         }
         None
-    }
-
-    pub(crate) async fn read_schedule(&self, schedule: &Located) -> Result<Schedule, Failure> {
-        let bytes = self.fetch(schedule).await?;
-        let schedule: Result<_, Error> =
-            self.runtime.blocking(move || Schedule::from_bytes(&bytes)).await;
-        Ok(schedule?)
     }
 }

@@ -8,10 +8,10 @@ use rotamax_base::{Buffer, Error, Result};
 use rotamax_data::sections::index_range;
 use rotamax_wire::{Failure, Located, NormalizerShard};
 
-use crate::Node;
+use crate::peer_client::PeerClient;
 
 /// Some consecutive sections that have been read from an object.
-pub(crate) struct Sections {
+pub(super) struct Sections {
     /// Where each one starts in the object, and where the last one ends.
     offsets: Vec<u64>,
     /// The object's bytes from `first_byte` on.
@@ -20,41 +20,36 @@ pub(crate) struct Sections {
 }
 
 impl Sections {
-    /// The section at this place among those that were read.
+    /// Returns the section at this place among those that were read.
     pub fn get(&self, place: usize) -> Result<&[u8]> {
         let offset = |place: usize| self.offsets.get(place)?.checked_sub(self.first_byte);
         let section = || self.bytes.get(offset(place)? as usize..offset(place + 1)? as usize);
         section().ok_or_else(garbled)
     }
-}
 
-fn garbled() -> Error {
-    Error::damaged("an object's sections are not where its index says")
-}
-
-impl Node {
     /// Reads a shard's sections for these example blocks. A whole shard takes only one call.
-    pub(crate) async fn read_sections(
-        &self,
+    pub async fn read(
+        peers: &PeerClient,
         shard: &NormalizerShard<Located>,
         blocks: Range<u32>,
-    ) -> Result<Sections, Failure> {
-        let read = |range: Range<u64>| {
-            let into = Buffer::zeroed((range.end - range.start) as usize);
-            self.read_part(&shard.object, range, into)
-        };
+    ) -> Result<Self, Failure> {
+        let read = |range| peers.read_part(&shard.object, range);
         let index = index_range(blocks.start - shard.blocks.start..blocks.end - shard.blocks.start);
         let object_bytes = shard.object.object.bytes;
         if blocks == shard.blocks {
             let bytes = read(0..object_bytes).await?;
             let index = bytes.get(..index.end as usize).ok_or_else(garbled)?;
-            return Ok(Sections { offsets: cast_slice(index).to_vec(), bytes, first_byte: 0 });
+            return Ok(Self { offsets: cast_slice(index).to_vec(), bytes, first_byte: 0 });
         }
         let offsets: Vec<u64> = cast_slice(&read(index).await?).to_vec();
         let (first_byte, end) = (offsets[0], offsets[blocks.len()]);
         if first_byte > end || end > object_bytes {
             return Err(garbled().into());
         }
-        Ok(Sections { offsets, bytes: read(first_byte..end).await?, first_byte })
+        Ok(Self { offsets, bytes: read(first_byte..end).await?, first_byte })
     }
+}
+
+fn garbled() -> Error {
+    Error::damaged("an object's sections are not where its index says")
 }

@@ -7,10 +7,13 @@ use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use rotamax_base::{Digest, Result};
 
-use crate::store::{ObjectStore, Reader};
+use super::{ObjectStore, Reader};
 
-/// The ranges that are still to be read. Reading blocks.
-pub(crate) struct RangeReader {
+/// Ranges of bytes, each with the digest of the object that it is in.
+pub(crate) type Ranges = Vec<(Digest, Range<u64>)>;
+
+/// The ranges that are still to be read.
+pub(super) struct RangeReader {
     store: Arc<ObjectStore>,
     ranges: VecDeque<(Digest, Range<u64>)>,
     bytes_left: u64,
@@ -19,7 +22,7 @@ pub(crate) struct RangeReader {
 }
 
 impl RangeReader {
-    pub fn new(store: Arc<ObjectStore>, mut ranges: Vec<(Digest, Range<u64>)>) -> Self {
+    pub fn new(store: Arc<ObjectStore>, mut ranges: Ranges) -> Self {
         ranges.retain(|(_, range)| !range.is_empty());
         let lengths = ranges.iter().map(|(_, range)| range.end - range.start);
         let bytes_left = lengths.fold(0, u64::saturating_add);
@@ -30,7 +33,8 @@ impl RangeReader {
         self.bytes_left
     }
 
-    /// Fills `into`, which must not be longer than what is left.
+    /// Fills `into` with the next bytes, and may block. `into` must not be longer than what is
+    /// left.
     pub fn fill(&mut self, mut into: &mut [u8]) -> Result<()> {
         while !into.is_empty() {
             let (digest, range) = self.ranges.front_mut().expect("there are bytes left");

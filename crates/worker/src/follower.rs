@@ -1,0 +1,363 @@
+//! Finds the leader, keeps a session with it, and carries out its commands.
+//!
+//! Every node follows, including the one that leads: it joins its own leader over the network, as
+//! the others do.
+
+use std::{
+    convert::Infallible,
+    sync::{Arc, Mutex, MutexGuard},
+};
+
+use rotamax_base::{Caller, Error, ErrorKind, Result};
+use rotamax_runtime::{Connection, Receiver, Runtime, Sender};
+use rotamax_wire::{
+    Ask, ChargeUpload, ClientRequest, ClientResponse, Command, FencingToken, Hello, Join,
+    NodeMetrics, NodeSpec, Peer, Report, Term, Timeouts, Users,
+};
+use tokio::sync::mpsc;
+
+use crate::{
+    etcd::Revision,
+    host::{Machine, Shared},
+    leader_driver::LeaderDriver,
+    metrics::Counters,
+    peer_client::PeerClient,
+    records::RecordReplica,
+    reports::{MESSAGES_AT_ONCE, Reports},
+    slice_executor::SliceExecutor,
+    store::ObjectStore,
+    task_runner::TaskRunner,
+};
+
+/// This node's link to the leader. Spawn [`run`](Self::run) once. The other methods answer from
+/// what the latest leader has said, or pass a request on to it.
+pub(crate) struct Follower {
+    spec: Arc<NodeSpec>,
+    timeouts: Timeouts,
+    runtime: Arc<dyn Runtime>,
+    machine: Arc<dyn Machine>,
+    counters: Arc<Counters>,
+    store: Arc<ObjectStore>,
+    peers: Arc<PeerClient>,
+    slices: Arc<SliceExecutor>,
+    tasks: Arc<TaskRunner>,
+    records: Arc<RecordReplica>,
+    driver: Arc<LeaderDriver>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The latest term that this node has served. It never goes back to an earlier one.
+    term: Term,
+    /// The leader's address, while this node is in a session.
+    leader_address: Option<Arc<str>>,
+    /// The users, as the latest leader gave them.
+    users: Option<Arc<Users>>,
+    /// Why this node cannot lead, if an operator must act. Clients get this error while there is no
+    /// leader.
+    obstacle: Option<Error>,
+}
+
+impl Follower {
+    pub fn new(
+        shared: &Shared,
+        store: &Arc<ObjectStore>,
+        peers: &Arc<PeerClient>,
+        slices: &Arc<SliceExecutor>,
+        tasks: Arc<TaskRunner>,
+        records: &Arc<RecordReplica>,
+        driver: &Arc<LeaderDriver>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            spec: shared.spec.clone(),
+            timeouts: shared.timeouts,
+            runtime: shared.runtime.clone(),
+            machine: shared.machine.clone(),
+            counters: shared.counters.clone(),
+            store: store.clone(),
+            peers: peers.clone(),
+            slices: slices.clone(),
+            tasks,
+            records: records.clone(),
+            driver: driver.clone(),
+            state: Mutex::default(),
+        })
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap()
+    }
+
+    /// Returns whether a leader has told this process who the users are.
+    pub fn knows_users(&self) -> bool {
+        self.state().users.is_some()
+    }
+
+    /// Fails if the caller is a user whose certificate is not valid now.
+    pub fn admit(&self, caller: &Caller) -> Result<()> {
+        let Caller::User(certificate) = caller else { return Ok(()) };
+        let (state, now) = (self.state(), self.runtime.unix_time().as_secs());
+        match state.users.as_ref().map(|users| users.admit(certificate, now)) {
+            Some(Ok(())) => Ok(()),
+            Some(Err(denied)) if state.leader_address.is_some() => Err(denied),
+            // Without a leader the list may lack a new user, so the client should try another node.
+            _ => Err(Error::unavailable(format!(
+                "{} has no leader to check the certificate with",
+                self.spec.peer.name
+            ))),
+        }
+    }
+
+    /// Fails if the task that wants to write here was started by an earlier leader.
+    pub fn check_writer(&self, token: FencingToken) -> Result<()> {
+        let term = self.state().term;
+        match token.term < term {
+            true => Err(self.counters.reject(format!("a write under token {token}"))),
+            false => Ok(()),
+        }
+    }
+
+    /// Passes a client's request to the leader, on whichever node that is.
+    pub async fn ask_leader(
+        &self,
+        caller: Caller,
+        request: ClientRequest,
+    ) -> Result<ClientResponse> {
+        let leader = self.state().leader_address.clone();
+        match leader.filter(|_| !self.driver.is_leading()) {
+            Some(leader) => {
+                let request = Ask { client_request: request, passed_on_for: Some(caller) };
+                self.peers.dialer().call(&leader, request).await
+            }
+            None => self.ask_own_leader(caller, request).await,
+        }
+    }
+
+    /// Passes a request to the leader if it runs on this node, and otherwise fails. Use it for a
+    /// request that another node has passed on, so that no request can go round in a circle.
+    pub async fn ask_own_leader(
+        &self,
+        caller: Caller,
+        request: ClientRequest,
+    ) -> Result<ClientResponse> {
+        match self.driver.handle() {
+            Some(handle) => handle.ask(caller, request).await,
+            None => Err(self.why_no_leader().await),
+        }
+    }
+
+    /// Fails if the leader says that `bytes` more would pass the caller's quota. If no leader
+    /// answers, the upload goes on: the next leader counts the copies that it finds, and refuses the
+    /// pieces after them.
+    pub async fn charge_upload(&self, caller: Caller, upload: u64, bytes: u64) -> Result<()> {
+        let response = self.ask_leader(caller, ChargeUpload { upload, bytes }.into());
+        match self.runtime.within(self.timeouts.failure_timeout, response).await {
+            Err(error) if error.kind != ErrorKind::Unavailable => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    async fn why_no_leader(&self) -> Error {
+        let mut obstacle = self.state().obstacle.clone();
+        // A recovery may have ended since this node last looked, and the client would not try again.
+        if obstacle.as_ref().is_some_and(|it| it.kind == ErrorKind::NeedsRecovery) {
+            obstacle = self.records.check_alarm().await.err();
+        }
+        let name = &self.spec.peer.name;
+        obstacle
+            .unwrap_or_else(|| Error::unavailable(format!("{name} has no leader at the moment")))
+    }
+
+    /// Follows one leader after another, and never returns.
+    pub async fn run(self: Arc<Self>) {
+        let (mut known, mut waiting_since) = (None, self.runtime.now());
+        let mut reported_term = 0;
+        loop {
+            let found = self.find_or_become_leader().await;
+            let reaches_etcd = found.is_ok();
+            match found {
+                Ok(found) => {
+                    // A new leader has a whole cluster to let in, so it is given the full time.
+                    if found != known {
+                        waiting_since = self.runtime.now();
+                    }
+                    known = found;
+                }
+                Err(error)
+                    if matches!(error.kind, ErrorKind::NeedsRecovery | ErrorKind::BadInput) =>
+                {
+                    known = None;
+                    let before = self.state().obstacle.replace(error.clone());
+                    if before.as_ref() != Some(&error) {
+                        tracing::error!("this node cannot lead: {error}");
+                    }
+                    self.runtime.sleep(self.timeouts.heartbeat()).await;
+                }
+                // The last known leader is tried all the same, since only etcd may be out of reach.
+                Err(error) => tracing::warn!("cannot reach etcd: {error}"),
+            }
+            if let Some((leader, term)) =
+                known.as_ref().filter(|_| self.store.watchdog().check().is_ok())
+            {
+                match self.join(leader).await {
+                    Ok(connection) => {
+                        let Err(error) = self.keep_session(connection, leader).await;
+                        tracing::warn!("the session with {} has ended: {error}", leader.name);
+                        self.end_term_if_dead(leader, *term).await;
+                        waiting_since = self.runtime.now();
+                    }
+                    Err(error) if error.kind == ErrorKind::BadInput => {
+                        tracing::error!("{} refuses this node: {error}", leader.name);
+                        self.runtime.sleep(self.timeouts.failure_timeout).await;
+                    }
+                    Err(error) => {
+                        tracing::debug!("cannot join {}: {error}", leader.name);
+                        // If etcd is out of reach, a report would only delay the next attempt.
+                        let should_report = reaches_etcd
+                            && *term > reported_term
+                            && self.runtime.now()
+                                > waiting_since + 2 * self.timeouts.failure_timeout;
+                        if should_report && self.driver.report_unreachable(*term).await.is_ok() {
+                            reported_term = *term;
+                        }
+                    }
+                }
+            }
+            // The pause is random, so that a thousand nodes do not all ask etcd at once.
+            self.sleep_at_random(0.1, 0.6).await;
+        }
+    }
+
+    /// Sleeps for at least `least_heartbeats`, and for up to `spread_heartbeats` more.
+    async fn sleep_at_random(&self, least_heartbeats: f64, spread_heartbeats: f64) {
+        let share = (self.runtime.random() % 1000) as f64 / 1000.0;
+        let heartbeats = least_heartbeats + spread_heartbeats * share;
+        self.runtime.sleep(self.timeouts.heartbeat().mul_f64(heartbeats)).await;
+    }
+
+    /// Ends the leader's term at once if its machine refuses connections, which shows that its
+    /// process is gone. The cluster then need not wait for the etcd lease to expire.
+    async fn end_term_if_dead(&self, leader: &Peer, term: Revision) {
+        // A dying leader's sessions close a moment before its port does. The pause is random
+        // because only the first node needs to act.
+        self.sleep_at_random(0.05, 0.5).await;
+        let still_leads =
+            |found: Option<(Peer, Revision)>| found.is_some_and(|(_, now)| now == term);
+        if self.peers.dialer().is_refused(&leader.address).await
+            && self.driver.find_leader().await.is_ok_and(still_leads)
+        {
+            // If this fails, the term still ends when its etcd lease expires.
+            let _ = self.driver.end_term(term).await;
+        }
+    }
+
+    /// Returns the leader that etcd names. If there is none, this node stands for election.
+    async fn find_or_become_leader(&self) -> Result<Option<(Peer, Revision)>> {
+        let is_leading = self.driver.is_leading();
+        match self.driver.find_leader().await? {
+            // etcd names this node's previous process, so there is no need to wait for its lease.
+            Some((leader, term)) if leader.name == self.spec.peer.name && !is_leading => {
+                self.driver.end_term(term).await?
+            }
+            None if !is_leading => {}
+            found => {
+                self.state().obstacle = None;
+                return Ok(found);
+            }
+        }
+        self.records.check_alarm().await?;
+        if self.driver.is_abstaining() {
+            return Ok(None);
+        }
+        self.state().obstacle = None;
+        match self.driver.try_to_lead().await? {
+            Some(term) => Ok(Some((self.spec.peer.clone(), term))),
+            None => self.driver.find_leader().await,
+        }
+    }
+
+    /// Opens a session with the leader, and marks this node's disk as belonging to its cluster.
+    async fn join(&self, leader: &Peer) -> Result<Connection> {
+        let hello = Hello {
+            spec: NodeSpec::clone(&self.spec),
+            cluster: self.store.cluster(),
+            records: self.records.positions(),
+            term: self.state().term,
+            held: self.slices.open_accumulators(),
+            slice: self.slices.last_slice(),
+            epoch: self.slices.last_epoch(),
+            crashed_by: self.machine.crashed_by(),
+        };
+        let mut connection = self.peers.dialer().connect(&leader.address).await?;
+        let welcome = connection.ask(Join { hello: Box::new(hello) }).await??;
+        self.records.join_cluster(welcome.cluster).await?;
+        self.state().term = welcome.term;
+        tracing::info!("following {} in term {}", leader.name, welcome.term);
+        Ok(connection)
+    }
+
+    /// Takes commands and sends reports until the session fails.
+    async fn keep_session(&self, connection: Connection, leader: &Peer) -> Result<Infallible> {
+        // The last session's fencing tokens have been retired, even if the leader is the same.
+        self.tasks.release_all();
+        self.peers.begin_session();
+        let (reports, unsent) = Reports::channel();
+        self.store.report_to(reports.clone());
+        self.state().leader_address = Some(leader.address.clone());
+        let ended = tokio::select! {
+            biased;
+            ended = self.take_commands(connection.receiver, &reports) => ended,
+            ended = send_reports(connection.sender, unsent) => ended,
+            ended = self.send_heartbeats(&reports) => ended,
+        };
+        self.state().leader_address = None;
+        ended
+    }
+
+    async fn take_commands(&self, mut receiver: Receiver, reports: &Reports) -> Result<Infallible> {
+        loop {
+            match receiver.receive().await? {
+                Command::Heartbeat => self.records.save_position(),
+                Command::LogPosition(position) => self.records.note_position(position),
+                Command::Users(users) => self.state().users = Some(users),
+                Command::Start(token, job, task) => {
+                    self.tasks.start(token, job, task, reports.clone())
+                }
+                Command::SourcesMoved(token, moved) => self.tasks.note_moved_sources(token, &moved),
+                Command::Release(token) => self.tasks.release(token),
+                Command::PeerIsSuspected(peer) => self.peers.note_suspected(peer),
+                Command::PeerIsBack(peer) => self.peers.note_back(&peer),
+                Command::Remove(numbers) => self.store.remove(&numbers),
+            }
+        }
+    }
+
+    /// Fails if the disk hangs, so that the leader takes this node to be down.
+    async fn send_heartbeats(&self, reports: &Reports) -> Result<Infallible> {
+        loop {
+            self.store.watchdog().check()?;
+            let (memory_bytes, peak_memory_bytes) = self.machine.memory_bytes();
+            reports.send(Report::Heartbeat(NodeMetrics {
+                sent_bytes: self.machine.sent_bytes(),
+                memory_bytes,
+                peak_memory_bytes,
+                damaged_copies: self.store.damaged_copies(),
+                ..self.counters.totals()
+            }));
+            self.runtime.sleep(self.timeouts.heartbeat()).await;
+        }
+    }
+}
+
+async fn send_reports(
+    mut sender: Sender,
+    mut unsent: mpsc::UnboundedReceiver<Report>,
+) -> Result<Infallible> {
+    let mut reports = Vec::new();
+    while unsent.recv_many(&mut reports, MESSAGES_AT_ONCE).await > 0 {
+        sender.send_all(&reports).await?;
+        reports.clear();
+    }
+    Err(Error::cancelled("the node is stopping"))
+}

@@ -1,0 +1,68 @@
+//! What a node is given by the program that runs it, and what all its components share.
+
+use std::sync::Arc;
+
+use rotamax_base::Result;
+use rotamax_runtime::{Disk, Etcd, Network, Runtime};
+use rotamax_wire::{JobId, NodeSpec, Timeouts};
+
+use crate::{memory::Memory, metrics::Counters};
+
+/// A node's only access to the world. `rotamax-server` supplies real parts, and `rotamax-sim`
+/// supplies simulated ones.
+pub struct Host {
+    /// Provides time, tasks, threads and random numbers.
+    pub runtime: Arc<dyn Runtime>,
+    /// Opens connections to other nodes.
+    pub network: Arc<dyn Network>,
+    /// Holds the copies of objects, within the node's disk budget.
+    pub disk: Arc<dyn Disk>,
+    /// Holds the replica of etcd's records, which is not counted in the node's disk budget.
+    pub records_disk: Arc<dyn Disk>,
+    /// Elects the leader, and stores its records.
+    pub etcd: Arc<dyn Etcd>,
+    /// Answers questions about the process and its machine.
+    pub machine: Arc<dyn Machine>,
+}
+
+/// The facts about a node's process and machine that only the operating system knows.
+pub trait Machine: Send + Sync + 'static {
+    /// Fails unless clients are allowed to have this node read the file at `path`.
+    fn readable(&self, path: &str) -> Result<()>;
+
+    /// Returns how many bytes the process has written to its sockets since it started.
+    fn sent_bytes(&self) -> u64;
+
+    /// Returns the memory that the process uses now, and the most that it has ever used.
+    fn memory_bytes(&self) -> (u64, u64);
+
+    /// Returns the job whose work crashed this node's previous process, if one did.
+    fn crashed_by(&self) -> Option<JobId> {
+        None
+    }
+}
+
+/// The settings and handles that several components use. Each component's constructor takes from
+/// here only those that it needs.
+pub(crate) struct Shared {
+    pub spec: Arc<NodeSpec>,
+    pub timeouts: Timeouts,
+    pub runtime: Arc<dyn Runtime>,
+    pub machine: Arc<dyn Machine>,
+    pub memory: Arc<Memory>,
+    pub counters: Arc<Counters>,
+}
+
+impl Shared {
+    /// Starts with all the node's memory free, and every counter at zero.
+    pub fn new(
+        spec: NodeSpec,
+        timeouts: Timeouts,
+        runtime: Arc<dyn Runtime>,
+        machine: Arc<dyn Machine>,
+    ) -> Self {
+        let memory = Arc::new(Memory::new(spec.memory_bytes));
+        let counters = Arc::new(Counters::new(spec.peer.name.clone()));
+        Self { spec: Arc::new(spec), timeouts, runtime, machine, memory, counters }
+    }
+}

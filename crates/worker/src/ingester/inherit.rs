@@ -1,0 +1,111 @@
+//! The steps of a warm start, which match the parent model to the new job and make the class blocks
+//! of epoch 0. They hold only a few pages of a catalogue, or one class block of each model, in
+//! memory at a time.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use rotamax_algorithm::{ClassBlock, ParentBlock, Schedule};
+use rotamax_base::Error;
+use rotamax_data::{CatalogueHeader, FeatureMatcher};
+use rotamax_model::Inheritance;
+use rotamax_planner::PAGES_AT_ONCE;
+use rotamax_wire::{Failure, Inherit, Located, Object, ParentModel};
+
+use super::StepContext;
+
+/// Describes the parent's class blocks for the child's [`Schedule::new`].
+pub(super) async fn parent_blocks(
+    cx: &StepContext<'_>,
+    parent: &ParentModel,
+) -> Result<Vec<ParentBlock>, Failure> {
+    let (inheritance, _) = match_classes(cx, parent).await?;
+    // A schedule takes a few times its stored size once it is read, and so does the result.
+    let held_bytes = inheritance.memory_bytes() as u64 + 4 * parent.schedule.object.bytes;
+    // All blocks have the same calibration, so the smallest one is read to find it.
+    let smallest = parent.blocks.iter().min_by_key(|block| block.object.bytes);
+    let smallest = smallest.ok_or_else(|| Error::damaged("the parent has no class blocks"))?;
+    cx.reserve(held_bytes + smallest.object.bytes)?;
+    let calibration = ClassBlock::from_buffer(cx.fetch(smallest).await?)?.calibration();
+    let schedule = cx.fetch(&parent.schedule).await?;
+    let sizes = Vec::from_iter(parent.blocks.iter().map(|block| block.object.bytes));
+    let describe = move || {
+        let schedule = Schedule::from_bytes(&schedule)?;
+        if schedule.layout().class_blocks() as usize != sizes.len() {
+            return Err(Error::damaged("the parent's class blocks do not match its schedule"));
+        }
+        let block = |(index, bytes)| {
+            inheritance.parent_block(schedule.classes_of(index), bytes, calibration)
+        };
+        Ok((0..).zip(sizes).map(block).collect())
+    };
+    Ok(cx.compute(describe).await?)
+}
+
+/// Makes and saves the step's class blocks, and returns them in order.
+pub(super) async fn inherit(cx: &StepContext<'_>, step: &Inherit) -> Result<Vec<Object>, Failure> {
+    let inheritance = match_parent(cx, &step.parent).await?;
+    let schedule = cx.fetch_schedule(&step.schedule).await?;
+    let held_bytes = (schedule.memory_bytes() + inheritance.memory_bytes()) as u64;
+    let (schedule, inheritance) = (Arc::new(schedule), Arc::new(inheritance));
+    let mut saved = Vec::new();
+    for index in step.class_blocks.clone() {
+        let (schedule, inheritance) = (schedule.clone(), inheritance.clone());
+        let block = match schedule.parent_block(index) {
+            None => cx.compute(move || schedule.initial_block(index)).await,
+            Some(parent) => {
+                let stored = &step.parent.blocks[parent as usize];
+                let held_bytes = held_bytes + stored.object.bytes;
+                cx.reserve(held_bytes)?;
+                let parent = ClassBlock::from_buffer(cx.fetch(stored).await?)?;
+                cx.reserve(held_bytes + Inheritance::working_bytes(parent.features_used()))?;
+                cx.compute(move || inheritance.inherit(&schedule, index, &parent)).await?
+            }
+        };
+        saved.push(cx.save(block.into_buffer(), &step.to).await?);
+    }
+    Ok(saved)
+}
+
+/// Matches the child's classes to the parent's. It also returns the headers of the child's
+/// catalogue and of the parent's.
+async fn match_classes(
+    cx: &StepContext<'_>,
+    parent: &ParentModel,
+) -> Result<(Inheritance, [CatalogueHeader; 2]), Failure> {
+    cx.reserve(parent.headers_bytes)?;
+    let (Some(child), Some(parent)) = (parent.child_catalogue.first(), parent.catalogue.first())
+    else {
+        return Err(Error::bad_input("the parent model has no catalogue").into());
+    };
+    let (child, parent) = futures::try_join!(cx.fetch(child), cx.fetch(parent))?;
+    let parse = move || -> Result<_, Failure> {
+        let headers = [CatalogueHeader::from_bytes(&child)?, CatalogueHeader::from_bytes(&parent)?];
+        Ok((Inheritance::of_classes(&headers[0], &headers[1])?, headers))
+    };
+    cx.compute(parse).await
+}
+
+/// Matches the classes, and then the features.
+async fn match_parent(cx: &StepContext<'_>, model: &ParentModel) -> Result<Inheritance, Failure> {
+    let (classes, [child, parent]) = match_classes(cx, model).await?;
+    let (child_pages, parent_pages) = (&model.child_catalogue[1..], &model.catalogue[1..]);
+    let pages: Vec<&Located> = child_pages.iter().chain(parent_pages).collect();
+    let page_bytes = pages.iter().map(|page| page.object.bytes).max().unwrap_or(0);
+    let table_bytes = FeatureMatcher::most_memory_bytes(child.stats().shape, parent.stats().shape);
+    cx.reserve(model.headers_bytes + table_bytes + PAGES_AT_ONCE as u64 * page_bytes)?;
+
+    let mut matcher = cx.compute(move || FeatureMatcher::new(child, parent)).await;
+    let mut fetches = stream::iter(Vec::from_iter(pages.iter().map(|page| cx.fetch(page))))
+        .buffered(PAGES_AT_ONCE)
+        .enumerate();
+    while let Some((place, page)) = fetches.next().await {
+        let (page, is_childs) = (page?, place < child_pages.len());
+        let add = move || match is_childs {
+            true => matcher.add_child_page(&page).map(|()| matcher),
+            false => matcher.add_parent_page(&page).map(|()| matcher),
+        };
+        matcher = cx.compute(add).await?;
+    }
+    Ok(classes.with_features(cx.compute(move || matcher.finish()).await?))
+}

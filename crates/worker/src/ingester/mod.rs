@@ -1,0 +1,170 @@
+//! Runs the steps that prepare a job for training, and the step that validates its model.
+//!
+//! The computations are pure functions in `rotamax-data`, `rotamax-algorithm` and `rotamax-model`.
+//! The steps here read their inputs, take memory for them, and save their outputs. In a job's order,
+//! they are in `parse`, `numbering`, `shuffle`, `schedule`, `inherit` and `validate`.
+
+mod inherit;
+mod numbering;
+mod parse;
+mod schedule;
+mod shuffle;
+mod sources;
+mod validate;
+
+use std::{
+    ops::{Deref, Range},
+    sync::Arc,
+};
+
+use rotamax_algorithm::Schedule;
+use rotamax_base::{Buffer, Variant};
+use rotamax_data::Summary;
+use rotamax_runtime::Runtime;
+use rotamax_wire::{
+    Destination, Failure, FencingToken, IngestStep, Located, Object, Sources, StepOutput,
+    StoredSummary, Timeouts,
+};
+
+use self::sources::{Gathered, Indexes, MovedSources, SourceReader};
+use crate::{
+    host::{Machine, Shared},
+    memory::{GrowingPermit, Memory, Need},
+    peer_client::PeerClient,
+    store::ObjectStore,
+};
+
+/// Runs the steps of ingest. Between steps it remembers only which of their sources have moved.
+pub(crate) struct Ingester {
+    timeouts: Timeouts,
+    runtime: Arc<dyn Runtime>,
+    machine: Arc<dyn Machine>,
+    memory: Arc<Memory>,
+    store: Arc<ObjectStore>,
+    peers: Arc<PeerClient>,
+    moved_sources: MovedSources,
+}
+
+impl Ingester {
+    pub fn new(shared: &Shared, store: &Arc<ObjectStore>, peers: &Arc<PeerClient>) -> Self {
+        Self {
+            timeouts: shared.timeouts,
+            runtime: shared.runtime.clone(),
+            machine: shared.machine.clone(),
+            memory: shared.memory.clone(),
+            store: store.clone(),
+            peers: peers.clone(),
+            moved_sources: MovedSources::default(),
+        }
+    }
+
+    /// Returns the list in which the caller notes where the running steps' sources have moved.
+    pub fn moved_sources(&self) -> &MovedSources {
+        &self.moved_sources
+    }
+
+    /// Runs any step, once `memory_bytes` are free for it.
+    pub async fn run(
+        &self,
+        token: FencingToken,
+        step: IngestStep,
+        memory_bytes: u64,
+    ) -> Result<StepOutput, Failure> {
+        let permit = GrowingPermit::new(self.memory.permit(memory_bytes).await?);
+        let cx = &StepContext { ingester: self, token, permit };
+        match &step {
+            IngestStep::ListParts(it) => output_of(it, parse::list(cx, it)).await,
+            IngestStep::Parse(it) => output_of(it, parse::parse(cx, it)).await,
+            IngestStep::MergeSummaries(it) => {
+                output_of(it, numbering::merge_summaries(cx, it)).await
+            }
+            IngestStep::CountTerms(it) => output_of(it, numbering::count(cx, it)).await,
+            IngestStep::NumberFeatures(it) => output_of(it, numbering::number(cx, it)).await,
+            IngestStep::FindExcess(it) => output_of(it, numbering::find_excess(cx, it)).await,
+            IngestStep::Scatter(it) => output_of(it, shuffle::scatter(cx, it)).await,
+            IngestStep::Assemble(it) => output_of(it, shuffle::assemble(cx, it)).await,
+            IngestStep::ProfileClasses(it) => output_of(it, shuffle::profile(cx, it)).await,
+            IngestStep::OrderClasses(it) => output_of(it, shuffle::order(cx, it)).await,
+            IngestStep::MakeSchedule(it) => output_of(it, schedule::make(cx, it)).await,
+            IngestStep::ReadSchedule(it) => output_of(it, schedule::describe(cx, it)).await,
+            IngestStep::Inherit(it) => output_of(it, inherit::inherit(cx, it)).await,
+            IngestStep::Validate(it) => output_of(it, validate::validate(cx, it)).await,
+        }
+    }
+}
+
+/// Waits for a step's output, whose type must be the one that the step names.
+async fn output_of<S: Variant<Of = IngestStep>>(
+    _: &S,
+    work: impl Future<Output = Result<S::Reply, Failure>>,
+) -> Result<StepOutput, Failure> {
+    Box::pin(work).await.map(S::wrap)
+}
+
+/// What a running step uses to read, compute and save.
+struct StepContext<'a> {
+    ingester: &'a Ingester,
+    /// The step's fencing token, which pins the objects that it saves.
+    token: FencingToken,
+    permit: Arc<GrowingPermit>,
+}
+
+impl StepContext<'_> {
+    /// Makes sure that the step may use this much memory, beside any other [`Need`] that it has set.
+    fn reserve(&self, bytes: u64) -> Result<(), Failure> {
+        let reserved = self.permit.set(Need::Fixed, bytes);
+        reserved.map_err(|error| self.permit.take_shortage().unwrap_or(error.into()))
+    }
+
+    /// Runs slow work on another thread, which keeps the step's memory permit until it is done.
+    async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let permit = self.permit.clone();
+        self.ingester.runtime.blocking(move || (work(), permit).0).await
+    }
+
+    async fn fetch(&self, object: &Located) -> Result<Buffer, Failure> {
+        self.ingester.peers.fetch(object).await
+    }
+
+    async fn fetch_many(&self, objects: &[Located]) -> Result<Vec<Buffer>, Failure> {
+        self.ingester.peers.fetch_many(objects).await
+    }
+
+    async fn fetch_schedule(&self, schedule: &Located) -> Result<Schedule, Failure> {
+        let bytes = self.fetch(schedule).await?;
+        Ok(self.compute(move || Schedule::from_bytes(&bytes)).await?)
+    }
+
+    /// Reads these sections of every source. `other_bytes` gives the memory that the step needs
+    /// beside them.
+    async fn gather(
+        &self,
+        sources: &Sources,
+        sections: Range<u32>,
+        other_bytes: impl FnOnce(&Indexes) -> u64,
+    ) -> Result<Arc<Gathered>, Failure> {
+        let reader = SourceReader::new(self.ingester, self.token, sources);
+        let indexes = reader.indexes(sections).await?;
+        self.reserve(indexes.memory_bytes() + other_bytes(&indexes))?;
+        reader.gather(indexes).await.map(Arc::new)
+    }
+
+    /// Saves an object that the step has made.
+    async fn save<B>(&self, bytes: B, to: &Destination) -> Result<Object, Failure>
+    where
+        B: Deref<Target = [u8]> + Send + Sync + 'static,
+    {
+        self.ingester.peers.save(Arc::new(bytes), to, self.token).await
+    }
+
+    /// Saves a summary, and notes how much memory it takes when it is read.
+    async fn save_summary(
+        &self,
+        summary: Summary,
+        to: &Destination,
+    ) -> Result<StoredSummary, Failure> {
+        let memory_bytes = summary.memory_bytes() as u64;
+        let bytes = self.compute(move || summary.to_bytes()).await;
+        Ok(StoredSummary { object: self.save(bytes, to).await?, memory_bytes })
+    }
+}

@@ -1,0 +1,185 @@
+//! The first steps of ingest, which read the user's files. One lists them, and the other turns a
+//! piece of a file into chunks of rows and a summary.
+
+use std::sync::Arc;
+
+use rotamax_base::{Error, ErrorKind, Result};
+use rotamax_data::{
+    Chunk, ExcessSearch, Parser, Part, StoredBytes, decompressor_bytes, list_parts,
+};
+use rotamax_wire::{Failure, ListParts, Object, Parse, Parsed, StoredChunk, StoredCopy};
+
+use super::StepContext;
+use crate::{
+    host::Machine,
+    memory::{GrowingPermit, Memory, Need},
+    store::{ObjectStore, Reader},
+};
+
+/// The memory that a reader takes for its own buffers.
+const READER_BYTES: u64 = 2 << 20;
+
+impl StoredBytes for Reader {
+    fn bytes(&self) -> u64 {
+        self.object().bytes
+    }
+
+    fn read_at(&self, offset: u64, into: &mut [u8]) -> Result<()> {
+        Reader::read_at(self, offset, into)
+    }
+}
+
+/// The part of a `Parse` step that is shared with the threads that do its work.
+struct Parsing {
+    machine: Arc<dyn Machine>,
+    memory: Arc<Memory>,
+    store: Arc<ObjectStore>,
+    step: Parse,
+    /// The copy of the piece on this node's disk, if the piece was uploaded.
+    copy: Option<StoredCopy>,
+    permit: Arc<GrowingPermit>,
+}
+
+/// Marks a missing file as the user's mistake, so that the leader does not try the step again.
+fn unreadable(error: Error) -> Error {
+    if error.kind == ErrorKind::NotFound { Error::bad_input(error) } else { error }
+}
+
+/// Lists the files under the job's paths, and checks that clients may have this node read each.
+pub(super) async fn list(cx: &StepContext<'_>, step: &ListParts) -> Result<Vec<Part>, Failure> {
+    let (machine, paths) = (cx.ingester.machine.clone(), step.paths.clone());
+    let list = move || {
+        paths.iter().try_for_each(|path| machine.readable(path)).map_err(unreadable)?;
+        let parts = list_parts(&paths).map_err(unreadable)?;
+        // A link inside a data root may lead out of it.
+        parts.iter().try_for_each(|part| machine.readable(&part.name))?;
+        Ok(parts)
+    };
+    cx.compute(list).await
+}
+
+/// Parses one piece, and saves its chunks and its summary. If the step has an `excess`, it only looks
+/// for the row at which the data passes its declared bounds, and fails with that row's place.
+pub(super) async fn parse(cx: &StepContext<'_>, step: &Parse) -> Result<Parsed, Failure> {
+    let copy = step.upload.map(|upload| {
+        let gone = || Error::not_found(format!("there is no copy of {:?}", upload.digest));
+        cx.ingester.store.find(upload.digest).ok_or_else(gone)
+    });
+    let work = Arc::new(Parsing {
+        machine: cx.ingester.machine.clone(),
+        memory: cx.ingester.memory.clone(),
+        store: cx.ingester.store.clone(),
+        step: step.clone(),
+        copy: copy.transpose()?,
+        permit: cx.permit.clone(),
+    });
+    let opening = work.clone();
+    let open = move || opening.open().map_err(|error| opening.explain(error));
+    let mut parser = cx.compute(open).await?;
+    if let Some(search) = &step.excess {
+        work.permit
+            .set(Need::Fixed, READER_BYTES + 6 * search.object.bytes)
+            .map_err(|it| work.explain(it))?;
+        let search = cx.fetch(search).await?;
+        let find = move || {
+            let search: ExcessSearch = postcard::from_bytes(&search).map_err(Error::damaged)?;
+            Err(work.explain(search.find_row(&mut parser)))
+        };
+        return cx.compute(find).await;
+    }
+
+    let (mut chunks, mut rows) = (Vec::new(), 0);
+    loop {
+        let work = work.clone();
+        let next = move || match work.next_chunk(&mut parser) {
+            Ok(chunk) => Ok((chunk, parser)),
+            Err(error) => Err(work.explain(error)),
+        };
+        let chunk;
+        (chunk, parser) = cx.compute(next).await?;
+        let Some(chunk) = chunk else { break };
+        rows += chunk.rows;
+        let saved = save_chunk(cx, chunk, step).await;
+        chunks.push(saved.map_err(|it| Failure { error: it.error.at(&step.piece.name), ..it })?);
+    }
+    let summary = cx.compute(move || parser.finish()).await;
+    Ok(Parsed { chunks, rows, summary: cx.save_summary(summary, &step.to).await? })
+}
+
+async fn save_chunk(
+    cx: &StepContext<'_>,
+    chunk: Chunk,
+    step: &Parse,
+) -> Result<StoredChunk, Failure> {
+    let Chunk { bytes, term_list, .. } = chunk;
+    let term_list = cx.save(term_list, &step.to).await?;
+    let rows = match step.keep_rows {
+        true => cx.save(bytes, &step.to).await?,
+        false => cx.compute(move || Object::of(&bytes)).await,
+    };
+    Ok(StoredChunk { rows, term_list })
+}
+
+impl Parsing {
+    fn open(&self) -> Result<Parser<'static>> {
+        let (Parse { piece, options, chunk_bytes, .. }, store) = (&self.step, &self.store);
+        let (upload, window_bytes) = match self.copy {
+            Some(copy) => {
+                let upload: Arc<dyn StoredBytes> = Arc::new(store.reader_of(copy)?);
+                (Some(upload), decompressor_bytes(store.reader_of(copy)?))
+            }
+            None => {
+                self.machine.readable(&piece.name).map_err(unreadable)?;
+                let whole = piece.range.is_none().then(|| piece.open().ok()).flatten();
+                (None, whole.map_or(0, decompressor_bytes))
+            }
+        };
+        self.permit.set(Need::Fixed, READER_BYTES)?;
+        self.permit.set(Need::Work, 2 * piece.bytes.saturating_mul(20).min(*chunk_bytes))?;
+        self.permit.set(Need::Piece, window_bytes)?;
+        let parser = Parser::within(self.permit.clone(), piece, upload, options);
+        let parser = if self.copy.is_some() { parser } else { parser.map_err(unreadable) };
+        Ok(parser?.with_longest_line(self.step.longest_line_bytes as usize))
+    }
+
+    fn next_chunk(&self, parser: &mut Parser) -> Result<Option<Chunk>> {
+        let Some(chunk) = parser.next_chunk(self.step.chunk_bytes as usize, self.step.buckets)?
+        else {
+            return Ok(None);
+        };
+        let bytes = chunk.bytes.len() + chunk.term_list.len() + parser.memory_bytes();
+        self.permit.set(Need::Work, bytes as u64)?;
+        Ok(Some(chunk))
+    }
+
+    /// Returns a better error for a long text that can never fit on this node. Such a text asks for
+    /// its memory in several steps, and a longer one may follow, so the error names an upper bound
+    /// for the whole piece.
+    fn advice_for_long_texts(&self, shortage: &Failure) -> Option<Error> {
+        let (memory, wanted_bytes) = (&self.memory, shortage.memory_bytes?);
+        let asked_bytes = self.permit.get(Need::Terms);
+        if asked_bytes == 0 || memory.can_hold(wanted_bytes) {
+            return None;
+        }
+        self.permit.set(Need::Terms, 0).ok()?;
+        let term_bytes = self.open().ok()?.most_term_bytes(&self.step.options).max(asked_bytes);
+        // The extra eighth is for chunks, which are larger on a larger node.
+        Some(memory.shortage(wanted_bytes - asked_bytes + term_bytes + term_bytes / 8).error)
+    }
+
+    /// Finds the real cause of a parser's error, which may be a lack of memory or a damaged copy.
+    fn explain(&self, error: Error) -> Failure {
+        if let Some(shortage) = self.permit.take_shortage() {
+            let error = self.advice_for_long_texts(&shortage).unwrap_or(shortage.error);
+            return Failure { error: error.at(&self.step.piece.name), ..shortage };
+        }
+        match self.copy {
+            // A damaged copy must not be taken for a fault in the user's file.
+            Some(copy) => {
+                let verified = self.store.reader_of(copy).and_then(|reader| reader.verify());
+                verified.err().unwrap_or(error).into()
+            }
+            None => error.into(),
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! Delivers the leader's actions to the sessions and the clients that they are for. It does no I/O.
+//!
+//! A response or a removal is held back until the replicas have saved the records behind it. If etcd
+//! then loses those records, a recovery brings them back, so no client has seen anything that is
+//! lost, and no file has been removed that the recovered records still need.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use rotamax_base::{Caller, ErrorKind, Result};
+use rotamax_leader::{Action, Event, RequestId, SessionId};
+use rotamax_runtime::check_message_size;
+use rotamax_wire::{ClientRequest, ClientResponse, Command, Hello, LogPosition, Report, Welcome};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::records::{Alarm, Replicator};
+
+/// The latest log position that enough replicas have saved. Every session passes it on to its node.
+pub(super) type SafePosition = Arc<Mutex<Option<LogPosition>>>;
+
+/// An event for the state machine, with the channel for its reply if it has one.
+pub(super) enum Message {
+    Plain(Event),
+    Join(SessionId, Box<Hello>, SessionEnd),
+    Ask(RequestId, Caller, ClientRequest, oneshot::Sender<Result<ClientResponse>>),
+}
+
+/// The channels through which the leader reaches one session.
+pub(super) struct SessionEnd {
+    pub welcome: Option<oneshot::Sender<Result<Welcome>>>,
+    /// This queue needs no limit. It holds at most a command or two for each task, and a node that
+    /// stops reading is dropped after one failure timeout.
+    pub commands: mpsc::UnboundedSender<Command>,
+}
+
+/// The sessions and the clients that wait to hear from the leader, and the actions that are held
+/// back from them. Pass each message through [`accept`](Self::accept), and each action but a
+/// transaction to [`deliver_or_hold`](Self::deliver_or_hold).
+pub(super) struct Dispatcher {
+    sessions: BTreeMap<SessionId, SessionEnd>,
+    waiting_clients: BTreeMap<RequestId, oneshot::Sender<Result<ClientResponse>>>,
+    replicator: Replicator,
+    /// Responses and removals, each with the position that must be safe before it goes out.
+    held: VecDeque<(LogPosition, Action)>,
+    /// The failures of tasks that could not be sent, which the leader has yet to hear of.
+    unsent_tasks: Vec<Event>,
+    safe_position: SafePosition,
+}
+
+impl Dispatcher {
+    pub fn new(replicator: Replicator) -> Self {
+        let (sessions, waiting_clients, held, unsent_tasks, safe_position) = Default::default();
+        Self { sessions, waiting_clients, replicator, held, unsent_tasks, safe_position }
+    }
+
+    /// Returns the replicator, which the caller must tell of transactions and of updates' results.
+    pub fn replicator(&mut self) -> &mut Replicator {
+        &mut self.replicator
+    }
+
+    /// Returns a handle to the safe position, which [`release_held`](Self::release_held) advances.
+    pub fn safe_position(&self) -> SafePosition {
+        self.safe_position.clone()
+    }
+
+    /// Returns a failure for each task that was too long to send, for the leader to handle.
+    pub fn take_unsent_tasks(&mut self) -> impl Iterator<Item = Message> {
+        self.unsent_tasks.drain(..).map(Message::Plain)
+    }
+
+    /// Remembers where the reply to a message goes, and returns its event. It fails if a node that
+    /// is joining shows that etcd has lost changes.
+    pub fn accept(&mut self, message: Message) -> Result<Event, Alarm> {
+        Ok(match message {
+            Message::Plain(event) => {
+                if let Event::Left(session) = event {
+                    self.sessions.remove(&session);
+                    self.replicator.remove(session);
+                }
+                event
+            }
+            Message::Join(session, mut hello, end) => {
+                self.replicator.admit(session, &mut hello)?;
+                self.sessions.insert(session, end);
+                Event::Joined(session, hello)
+            }
+            Message::Ask(id, caller, request, reply) => {
+                self.waiting_clients.insert(id, reply);
+                Event::Asked(id, caller, request)
+            }
+        })
+    }
+
+    /// Delivers an action, unless it would be wrong or harmful if etcd then lost the records behind
+    /// it. Such an action waits for [`release_held`](Self::release_held).
+    pub fn deliver_or_hold(&mut self, mut action: Action) {
+        let must_wait = match &mut action {
+            Action::ClientResponse(_, Ok(ClientResponse::GetCluster(view))) => {
+                let safe = self.safe_position.lock().unwrap().unwrap_or(self.replicator.position());
+                view.record_replicas = self.replicator.replicas_at(safe) as u64;
+                false
+            }
+            Action::ClientResponse(_, Err(error)) => error.kind != ErrorKind::Unavailable,
+            Action::ClientResponse(..) | Action::Command(_, Command::Remove(_)) => true,
+            _ => false,
+        };
+        if must_wait {
+            self.held.push_back((self.replicator.position(), action));
+        } else {
+            self.deliver(action);
+        }
+    }
+
+    /// Delivers the held actions whose records the replicas have now saved.
+    pub fn release_held(&mut self, now: Duration) {
+        let safe = {
+            let mut shared = self.safe_position.lock().unwrap();
+            *shared = self.replicator.safe_position(now).max(*shared);
+            *shared
+        };
+        while let Some((_, action)) = self.held.pop_front_if(|(needs, _)| Some(*needs) <= safe) {
+            self.deliver(action);
+        }
+    }
+
+    /// Returns `None` if the session or the client has gone away, which needs no handling.
+    fn deliver(&mut self, action: Action) -> Option<()> {
+        match action {
+            Action::Welcome(session, welcome) => {
+                self.sessions.get_mut(&session)?.welcome.take()?.send(welcome).ok()
+            }
+            Action::Command(session, command) => {
+                // A task that is too long to send fails, and the session goes on with the others.
+                if let Command::Start(token, ..) = command
+                    && let Err(error) = check_message_size(&command)
+                {
+                    let failure = error.at("a task names too many files or blocks").into();
+                    self.unsent_tasks
+                        .push(Event::Reported(session, Report::Finished(token, Err(failure))));
+                    return None;
+                }
+                self.sessions.get(&session)?.commands.send(command).ok()
+            }
+            Action::Close(session) => {
+                self.replicator.remove(session);
+                self.sessions.remove(&session).map(drop)
+            }
+            Action::ClientResponse(id, response) => {
+                self.waiting_clients.remove(&id)?.send(response).ok()
+            }
+            Action::Transact { .. } => unreachable!("transactions go to etcd"),
+        }
+    }
+}

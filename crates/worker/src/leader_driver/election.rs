@@ -1,0 +1,145 @@
+//! Decides who leads, and when a leader should give way.
+//!
+//! The leader is whoever created the leader key, and its term comes from the revision at which it
+//! did. The key's etcd lease only says when to hold another election. Safety comes from comparing
+//! the term in every transaction, so it does not depend on clocks, or on a leader noticing that its
+//! lease has expired.
+
+use std::{convert::Infallible, sync::Mutex};
+
+use rotamax_base::{Error, Result};
+use rotamax_leader::MembershipSummary;
+use rotamax_runtime::{Compare, LeaseId, Operation, Transaction};
+use rotamax_wire::Peer;
+
+use super::LeaderDriver;
+use crate::{
+    etcd::{
+        ALARM_KEY, Fence, LEADER_KEY, LINEAGE_KEY, Revision, STATE_PREFIX, UNREACHED_PREFIX,
+        number, put,
+    },
+    records::Records,
+};
+
+/// What the winner of an election needs in order to lead.
+pub(super) struct ElectionResult {
+    pub fence: Fence,
+    pub lease: LeaseId,
+    pub records: Records,
+}
+
+/// Returns a condition that holds while the leader of this term has the leader key. With a term of
+/// zero, it holds while there is no leader.
+fn leads(term: Revision) -> Compare {
+    Compare::CreatedAt { key: LEADER_KEY.to_owned(), revision: term }
+}
+
+impl LeaderDriver {
+    /// Returns the leader that etcd names, and the revision at which it won. The answer may be out
+    /// of date.
+    pub async fn find_leader(&self) -> Result<Option<(Peer, Revision)>> {
+        let Some(found) = self.etcd.peek(LEADER_KEY).await?.pop() else { return Ok(None) };
+        Ok(Some((serde_json::from_slice(&found.value).map_err(Error::damaged)?, found.created_at)))
+    }
+
+    /// Tries to create the leader key, and returns `None` if there is a leader or an alarm. The
+    /// winning transaction also reads the records, so they cannot be out of date.
+    pub(super) async fn campaign(&self) -> Result<Option<ElectionResult>> {
+        let lease = self.etcd.grant(self.timeouts.etcd_lease.as_secs_f64().ceil() as u64).await?;
+        let value = serde_json::to_vec(&self.this_node).expect("a peer is plain data");
+        let owner = self.runtime.random();
+        let when = vec![leads(0), Compare::CreatedAt { key: ALARM_KEY.to_owned(), revision: 0 }];
+        let then = vec![
+            Operation::Put { key: LEADER_KEY.to_owned(), value, lease: Some(lease) },
+            Fence::first_sequence(owner),
+            Operation::Read { prefix: LINEAGE_KEY.to_owned() },
+            Operation::Read { prefix: STATE_PREFIX.to_owned() },
+        ];
+        // Reading many records can take longer than the lease lasts, so the lease is renewed
+        // meanwhile. A node that loses has its answer before the first renewal.
+        let renewals = async {
+            self.runtime.sleep(self.timeouts.etcd_lease / 3).await;
+            self.keep_lease(lease).await
+        };
+        let verdict = tokio::select! {
+            biased;
+            verdict = self.etcd.transact(Transaction { when, then }) => verdict?,
+            ended = renewals => match ended? {},
+        };
+        if !verdict.applied {
+            return Ok(None);
+        }
+        let fence = Fence::new(LEADER_KEY, verdict.revision, owner);
+        Ok(Some(ElectionResult { fence, lease, records: Records::from_etcd(verdict.read) }))
+    }
+
+    /// Ends a term without waiting for its etcd lease to expire. It is safe for any node to do this
+    /// at any time.
+    pub async fn end_term(&self, term: Revision) -> Result<()> {
+        let then = vec![Operation::Delete { key: LEADER_KEY.to_owned() }];
+        self.etcd.transact(Transaction { when: vec![leads(term)], then }).await.map(drop)
+    }
+
+    /// Notes in etcd that this node cannot reach the leader of this term. See
+    /// [`stay_reachable`](Self::stay_reachable).
+    pub async fn report_unreachable(&self, term: Revision) -> Result<()> {
+        let then = vec![put(format!("{UNREACHED_PREFIX}{}", self.this_node.name), number(term))];
+        self.etcd.transact(Transaction { when: vec![leads(term)], then }).await.map(drop)
+    }
+
+    /// Returns how many nodes have reported that they can reach etcd but not this term's leader.
+    async fn unreachable_reports(&self, term: Revision) -> Result<usize> {
+        let reports = self.etcd.peek(UNREACHED_PREFIX).await?;
+        Ok(reports.iter().filter(|report| report.value == number(term)).count())
+    }
+
+    /// Renews the etcd lease, and fails once it is lost. Safety does not depend on this, because
+    /// every transaction checks the term. But stepping down lets the nodes look for the new leader.
+    pub(super) async fn keep_lease(&self, lease: LeaseId) -> Result<Infallible> {
+        let mut renewed_at = self.runtime.now();
+        loop {
+            match self.etcd.renew(lease).await {
+                Ok(true) => renewed_at = self.runtime.now(),
+                Ok(false) => break,
+                // etcd extends every lease when it elects a leader of its own, so this one may live.
+                Err(error) if self.runtime.now() > renewed_at + 2 * self.timeouts.etcd_lease => {
+                    return Err(error);
+                }
+                Err(error) => tracing::warn!("cannot renew the leader's lease: {error}"),
+            }
+            self.runtime.sleep(self.timeouts.etcd_lease / 8).await;
+        }
+        // This pause lets a transaction in flight get its response, so that its rejection is logged.
+        self.runtime.sleep(self.timeouts.heartbeat()).await;
+        Err(Error::fenced("its lease has expired"))
+    }
+
+    /// Fails when this leader should resign because other nodes report that they cannot reach it.
+    ///
+    /// It resigns if more nodes report this than are in session with it. If exactly half of the
+    /// nodes cannot reach it, it resigns only if a job needs their data. Otherwise the two halves
+    /// would keep electing each other's nodes. Once it has been unable to run any job for a while,
+    /// one report is enough.
+    pub(super) async fn stay_reachable(
+        &self,
+        term: Revision,
+        membership_summary: &Mutex<MembershipSummary>,
+    ) -> Result<Infallible> {
+        const FAILURE_TIMEOUTS_STALLED: u32 = 5;
+        let mut stalls = 0;
+        loop {
+            self.runtime.sleep(self.timeouts.failure_timeout).await;
+            let MembershipSummary { up, known, needs_the_rest, is_stalled } =
+                *membership_summary.lock().unwrap();
+            stalls = if is_stalled { stalls + 1 } else { 0 };
+            let has_stalled = stalls >= FAILURE_TIMEOUTS_STALLED;
+            let tolerated = if has_stalled { 0 } else { up.saturating_sub(needs_the_rest.into()) };
+            if (has_stalled || 2 * up <= known)
+                && self.unreachable_reports(term).await.is_ok_and(|reports| reports > tolerated)
+            {
+                self.abstain();
+                return Err(Error::unavailable("nodes that it needs cannot reach it"));
+            }
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Stands for election, and runs the leader's state machine while this node leads.
+//!
+//! The state machine is `rotamax_leader::Leader`, which does no I/O. `election` wins and keeps the
+//! right to lead. `term` is the loop that gives the state machine its events and writes its
+//! transactions to etcd. `session` carries the nodes' reports and commands, and `dispatcher` decides
+//! when each of the state machine's actions may be delivered.
+
+mod dispatcher;
+mod election;
+mod session;
+mod term;
+
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use rotamax_base::Result;
+use rotamax_runtime::{Etcd, Runtime};
+use rotamax_wire::{Peer, Timeouts};
+
+use self::session::LeaderHandle;
+use crate::{etcd::Revision, host::Shared, metrics::Counters, records::RecordReplica};
+
+/// A node that could not lead stays out of elections for this many failure timeouts, which is long
+/// enough for another node to win one.
+const ABSTAINING_TIMEOUTS: u32 = 4;
+
+/// This node's part in elections, and its leader while it has one.
+///
+/// The follower calls [`try_to_lead`](Self::try_to_lead) when etcd names no leader. After a win,
+/// [`handle`](Self::handle) and [`serve_session`](Self::serve_session) reach the leader until it
+/// steps down.
+pub(crate) struct LeaderDriver {
+    this_node: Peer,
+    timeouts: Timeouts,
+    runtime: Arc<dyn Runtime>,
+    counters: Arc<Counters>,
+    etcd: Arc<dyn Etcd>,
+    records: Arc<RecordReplica>,
+    /// It is present while this node leads.
+    handle: Mutex<Option<LeaderHandle>>,
+    abstain_until: Mutex<Duration>,
+}
+
+impl LeaderDriver {
+    pub fn new(shared: &Shared, etcd: &Arc<dyn Etcd>, records: &Arc<RecordReplica>) -> Arc<Self> {
+        Arc::new(Self {
+            this_node: shared.spec.peer.clone(),
+            timeouts: shared.timeouts,
+            runtime: shared.runtime.clone(),
+            counters: shared.counters.clone(),
+            etcd: etcd.clone(),
+            records: records.clone(),
+            handle: Mutex::default(),
+            abstain_until: Mutex::default(),
+        })
+    }
+
+    /// Returns the handle through which clients reach the leader, if this node leads.
+    pub fn handle(&self) -> Option<LeaderHandle> {
+        self.handle.lock().unwrap().clone()
+    }
+
+    /// Returns whether this node believes that it leads. Its term may already have ended.
+    pub fn is_leading(&self) -> bool {
+        self.handle.lock().unwrap().is_some()
+    }
+
+    /// Returns whether this node has lately failed as a leader, and should let another one try.
+    pub fn is_abstaining(&self) -> bool {
+        self.runtime.now() < *self.abstain_until.lock().unwrap()
+    }
+
+    /// Stands for election, and starts leading if this node wins. Returns the revision at which it
+    /// won. If it wins but cannot lead with etcd's records, it gives up the leader key and fails.
+    pub async fn try_to_lead(self: &Arc<Self>) -> Result<Option<Revision>> {
+        let Some(won) = self.campaign().await? else { return Ok(None) };
+        let (lease, revision) = (won.lease, won.fence.revision());
+        let started = self.start_term(won).await;
+        if started.is_err() {
+            let _ = self.etcd.revoke(lease).await;
+        }
+        started.map(|()| Some(revision))
+    }
+
+    fn abstain(&self) {
+        *self.abstain_until.lock().unwrap() =
+            self.runtime.now() + ABSTAINING_TIMEOUTS * self.timeouts.failure_timeout;
+    }
+}

@@ -1,0 +1,126 @@
+//! How the nodes' sessions and the clients' requests reach the leader that runs on this node.
+
+use std::{
+    convert::Infallible,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+use rotamax_base::{Caller, Error, Result};
+use rotamax_leader::{Event, SessionId};
+use rotamax_runtime::{Connection, Receiver, Responder, Sender};
+use rotamax_wire::{ClientRequest, ClientResponse, Command, Hello, Join};
+use tokio::sync::{mpsc, oneshot};
+
+use super::{
+    LeaderDriver,
+    dispatcher::{Message, SafePosition, SessionEnd},
+};
+use crate::{
+    call::{CallError, Served},
+    reports::MESSAGES_AT_ONCE,
+};
+
+/// Sends messages to the leader of one term. Once that term has ended, every call fails.
+#[derive(Clone)]
+pub(crate) struct LeaderHandle {
+    messages: mpsc::Sender<Message>,
+    next_id: Arc<AtomicU64>,
+    safe_position: SafePosition,
+}
+
+impl LeaderHandle {
+    pub(super) fn new(messages: mpsc::Sender<Message>, safe_position: SafePosition) -> Self {
+        Self { messages, next_id: Arc::default(), safe_position }
+    }
+
+    fn new_id(&self) -> u64 {
+        self.next_id.fetch_add(1, Ordering::Relaxed)
+    }
+
+    async fn send(&self, message: Message) -> Result<()> {
+        self.messages.send(message).await.map_err(stepped_down)
+    }
+
+    /// Gives the leader a client's request, and waits for its response.
+    pub async fn ask(&self, caller: Caller, request: ClientRequest) -> Result<ClientResponse> {
+        let (reply, response) = oneshot::channel();
+        self.send(Message::Ask(self.new_id(), caller, request, reply)).await?;
+        response.await.map_err(stepped_down)?
+    }
+}
+
+impl LeaderDriver {
+    /// Serves [`Join`], and then carries the node's session until either side ends it.
+    pub async fn serve_session(
+        &self,
+        mut connection: Responder<'_, Join>,
+        hello: Box<Hello>,
+    ) -> Served {
+        let handle = self.handle().ok_or_else(|| CallError::Refused(stepped_down(())))?;
+        let (welcome, welcomed) = oneshot::channel();
+        let (commands, unsent) = mpsc::unbounded_channel();
+        let (session, end) = (handle.new_id(), SessionEnd { welcome: Some(welcome), commands });
+        handle.send(Message::Join(session, hello, end)).await?;
+        let run = async {
+            let welcome = connection.keep_waiting(welcomed).await?.map_err(stepped_down).flatten();
+            connection.reply(welcome.clone()).await?;
+            welcome?;
+            let Connection { sender, receiver } = &mut *connection;
+            tokio::select! {
+                biased;
+                ended = self.send_commands(sender, unsent, &handle) => ended,
+                ended = take_reports(receiver, &handle, session) => ended,
+            }
+        };
+        let Err(why) = run.await;
+        handle.send(Message::Plain(Event::Left(session))).await?;
+        Err(CallError::Broken(why))
+    }
+
+    /// Sends the leader's commands, and a heartbeat whenever there has been none for a while.
+    async fn send_commands(
+        &self,
+        sender: &mut Sender,
+        mut unsent: mpsc::UnboundedReceiver<Command>,
+        handle: &LeaderHandle,
+    ) -> Result<Infallible> {
+        let (mut told, mut next_telling) = (None, self.runtime.now());
+        loop {
+            let mut commands = Vec::new();
+            tokio::select! {
+                biased;
+                _ = unsent.recv_many(&mut commands, MESSAGES_AT_ONCE) => {}
+                () = async { self.runtime.sleep(self.timeouts.heartbeat()).await } => {
+                    commands.push(Command::Heartbeat);
+                }
+            }
+            if commands.is_empty() {
+                return Err(stepped_down(()));
+            }
+            // The position is sent at most once a heartbeat, because the node writes it to its disk.
+            let position = *handle.safe_position.lock().unwrap();
+            if position != told && self.runtime.now() >= next_telling {
+                (told, next_telling) = (position, self.runtime.now() + self.timeouts.heartbeat());
+                commands.extend(position.map(Command::LogPosition));
+            }
+            sender.send_all(&commands).await?;
+        }
+    }
+}
+
+async fn take_reports(
+    receiver: &mut Receiver,
+    handle: &LeaderHandle,
+    session: SessionId,
+) -> Result<Infallible> {
+    loop {
+        handle.send(Message::Plain(Event::Reported(session, receiver.receive().await?))).await?;
+    }
+}
+
+fn stepped_down<T>(_: T) -> Error {
+    Error::unavailable("the leader has stepped down")
+}

@@ -1,0 +1,160 @@
+//! Runs one term of the leader's state machine: gives it events, writes its transactions to etcd,
+//! and sends the records to their replicas.
+
+use std::{
+    convert::Infallible,
+    sync::{Arc, Mutex},
+};
+
+use futures::{FutureExt, StreamExt, future::Fuse, stream::FuturesUnordered};
+use rotamax_base::{Error, Failpoint, Result};
+use rotamax_leader::{Action, Event, Leader, MembershipSummary};
+use rotamax_runtime::MAX_FRAME_BYTES;
+use rotamax_wire::{RecordChange, RecordLineage, limits::MAX_MESSAGE_BYTES};
+use tokio::sync::mpsc;
+
+use super::{
+    LeaderDriver,
+    dispatcher::{Dispatcher, Message},
+    election::ElectionResult,
+    session::LeaderHandle,
+};
+use crate::{
+    etcd::{Fence, transact_in_sequence},
+    records::{Alarm, Replicator},
+};
+
+/// When this many events are waiting, their senders wait too.
+const MAX_EVENTS: usize = 4096;
+
+const _: () = assert!(MAX_MESSAGE_BYTES <= MAX_FRAME_BYTES, "admission counts on this");
+
+impl LeaderDriver {
+    /// Checks the records against what this node's disk knows, builds the state machine from them,
+    /// and spawns the task that leads until the term ends.
+    pub(super) async fn start_term(self: &Arc<Self>, won: ElectionResult) -> Result<()> {
+        let ElectionResult { fence, lease, records } = won;
+        let (now, name) = (self.runtime.now(), self.this_node.name.clone());
+        let lineage = records.lineage().inspect_err(|_| self.abstain())?;
+        let lineage = lineage.unwrap_or_else(|| RecordLineage::new(self.runtime.random()));
+        let (cluster, term) =
+            (lineage.position().cluster(), lineage.position().term_at(fence.revision()));
+        let own = self.records.positions().latest;
+        if let Err(alarm) = Alarm::check(&name, own, &records, &lineage) {
+            return Err(self.records.raise_alarm(fence, alarm).await);
+        }
+        if own.is_some_and(|own| own.cluster() != cluster && !lineage.has_replaced(own.cluster())) {
+            self.abstain();
+            return Err(Error::bad_input(
+                "its disk belongs to another cluster than etcd's records",
+            ));
+        }
+        let mut leader = records
+            .state()
+            .and_then(|state| Leader::new(name, term, state, self.timeouts, now, cluster))
+            .map_err(|error| Error::bad_input(error).at("cannot read etcd's records"))
+            .inspect_err(|_| self.abstain())?;
+        leader.set_unix_time(self.runtime.unix_time());
+        tracing::info!("leading in term {term}");
+        let (messages, inbox) = mpsc::channel(MAX_EVENTS);
+        let replicator = Replicator::new(records, lineage, term, fence.owner(), self.timeouts);
+        let dispatcher = Dispatcher::new(replicator);
+        *self.handle.lock().unwrap() =
+            Some(LeaderHandle::new(messages, dispatcher.safe_position()));
+        let this = self.clone();
+        self.runtime.spawn_boxed(Box::pin(async move {
+            let membership_summary = Mutex::new(leader.membership_summary());
+            let Err(why) = tokio::select! {
+                biased;
+                ended = this.keep_lease(lease) => ended,
+                ended = this.stay_reachable(fence.revision(), &membership_summary) => ended,
+                ended = this.lead(fence, leader, dispatcher, inbox, &membership_summary) => ended,
+            };
+            tracing::warn!("no longer leading term {term}: {why}");
+            *this.handle.lock().unwrap() = None;
+            let _ = this.etcd.revoke(lease).await;
+        }));
+        Ok(())
+    }
+
+    /// Drives the state machine, and returns only when this node must stop leading. It keeps
+    /// `membership_summary` up to date.
+    async fn lead(
+        &self,
+        fence: Fence,
+        mut leader: Leader,
+        mut dispatcher: Dispatcher,
+        mut inbox: mpsc::Receiver<Message>,
+        membership_summary: &Mutex<MembershipSummary>,
+    ) -> Result<Infallible> {
+        let mut transaction = Box::pin(Fuse::terminated());
+        let mut updates = FuturesUnordered::new();
+        let mut messages = Vec::new();
+        loop {
+            for action in leader.advance(self.runtime.now()) {
+                match action {
+                    Action::Transact { sequence, writes } => {
+                        let changes = dispatcher.replicator().begin(writes);
+                        transaction.set(self.write_fenced(fence, sequence, changes).fuse())
+                    }
+                    action => dispatcher.deliver_or_hold(action),
+                }
+            }
+            // Replicas are not overwritten until the nodes have had time to join, because one of
+            // them may yet show that etcd has lost changes.
+            if leader.is_settled() {
+                let send =
+                    |update| async move { (self.records.send_update(&update).await, update) };
+                let next = dispatcher.replicator().next_updates(self.runtime.now());
+                updates.extend(next.into_iter().map(send));
+                dispatcher.release_held(self.runtime.now());
+            }
+            *membership_summary.lock().unwrap() = leader.membership_summary();
+            tokio::select! {
+                biased;
+                written = &mut transaction => {
+                    written?;
+                    dispatcher.replicator().confirm();
+                    messages.push(Message::Plain(Event::Confirmed));
+                }
+                Some((result, update)) = updates.next() => {
+                    dispatcher.replicator().finish(self.runtime.now(), &update, result);
+                }
+                _ = inbox.recv_many(&mut messages, MAX_EVENTS) => {}
+                () = self.runtime.sleep(self.timeouts.heartbeat() / 4) => {}
+            }
+            messages.extend(dispatcher.take_unsent_tasks());
+            for message in messages.drain(..) {
+                match dispatcher.accept(message) {
+                    Ok(event) => leader.handle(self.runtime.now(), event),
+                    Err(alarm) => return Err(self.records.raise_alarm(fence, alarm).await),
+                }
+            }
+        }
+    }
+
+    /// Makes one of the leader's transactions. After an error the node must stop leading.
+    async fn write_fenced(
+        &self,
+        fence: Fence,
+        sequence: u64,
+        changes: Vec<RecordChange>,
+    ) -> Result<()> {
+        let mut transaction = fence.transaction(sequence, changes);
+        if Failpoint::FencingOff.is_on() {
+            transaction.when.clear();
+        }
+        match transact_in_sequence(&*self.etcd, &*self.runtime, self.timeouts, transaction).await {
+            Ok(true) => Ok(()),
+            Ok(false) => {
+                let what = format!("a transaction of the leader of term {}", fence.revision());
+                Err(self.counters.reject(what))
+            }
+            // This node may still be able to renew its etcd lease, but another should try to lead.
+            Err(error) => {
+                self.abstain();
+                Err(error.at("etcd takes none of its transactions"))
+            }
+        }
+    }
+}

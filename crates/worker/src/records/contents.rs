@@ -1,0 +1,116 @@
+//! The leader's records as keys and values in memory, and how changes to them are cut into pages.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use rotamax_base::{Error, Result};
+use rotamax_runtime::KeyValue;
+use rotamax_wire::{
+    RecordChange, RecordLineage,
+    record::{ClusterRecord, Key},
+    versions::RECORDS,
+};
+
+use crate::etcd::{LINEAGE_KEY, STATE_PREFIX};
+
+/// A page stays below etcd's default limits of 128 operations and 1.5 MiB in one request.
+const PAGE_CHANGES: usize = 100;
+const PAGE_BYTES: usize = 1 << 20;
+
+/// Cuts changes into pages that each fit in one message, and in one etcd transaction.
+pub(super) fn into_pages(
+    changes: impl IntoIterator<Item = RecordChange>,
+) -> Vec<Vec<RecordChange>> {
+    let (mut pages, mut page_bytes) = (Vec::<Vec<RecordChange>>::new(), 0);
+    for change in changes {
+        let bytes = change.1.as_ref().map_or(0, |value| value.len());
+        let has_capacity = page_bytes + bytes <= PAGE_BYTES;
+        match pages.last_mut().filter(|page| has_capacity && page.len() < PAGE_CHANGES) {
+            Some(page) => {
+                page.push(change);
+                page_bytes += bytes;
+            }
+            None => {
+                pages.push(vec![change]);
+                page_bytes = bytes;
+            }
+        }
+    }
+    pages
+}
+
+/// The leader's state and its lineage, by their etcd keys.
+#[derive(Default)]
+pub(crate) struct Records(pub(super) BTreeMap<String, Arc<[u8]>>);
+
+impl Records {
+    /// Keeps those of `found` that are records.
+    pub fn from_etcd(found: Vec<KeyValue>) -> Self {
+        let is_record = |it: &KeyValue| it.key.starts_with(STATE_PREFIX) || it.key == LINEAGE_KEY;
+        Self(found.into_iter().filter(is_record).map(|it| (it.key, it.value.into())).collect())
+    }
+
+    /// Returns the lineage, or `None` if there are no records. Records of another version are an
+    /// error.
+    pub fn lineage(&self) -> Result<Option<RecordLineage>> {
+        match self.0.get(LINEAGE_KEY) {
+            Some(json) => RecordLineage::from_json(json).map(Some),
+            None if self.0.is_empty() => Ok(None),
+            // Version 1 had no lineage.
+            None => RECORDS.check(1).map(|()| None),
+        }
+    }
+
+    /// Returns the records in the form that a new leader reads.
+    pub fn state(&self) -> Result<BTreeMap<Key, Vec<u8>>> {
+        let state = self.below("");
+        state.map(|(key, value)| Ok((key.parse()?, value.to_vec()))).collect()
+    }
+
+    /// Returns the records whose keys begin with `STATE_PREFIX` and then `prefix`. Both are removed
+    /// from the keys.
+    pub(super) fn below<'a>(
+        &'a self,
+        prefix: &str,
+    ) -> impl Iterator<Item = (&'a str, &'a [u8])> + use<'a> {
+        let prefix = format!("{STATE_PREFIX}{prefix}");
+        let rest = self.0.range(prefix.clone()..);
+        rest.map_while(move |(key, value)| Some((key.strip_prefix(&prefix)?, &**value)))
+    }
+
+    pub(super) fn apply(&mut self, (key, value): RecordChange) {
+        match value {
+            Some(value) => self.0.insert(key, value),
+            None => self.0.remove(&key),
+        };
+    }
+
+    pub(super) fn all(&self) -> impl Iterator<Item = RecordChange> {
+        self.0.iter().map(|(key, value)| (key.clone(), Some(value.clone())))
+    }
+
+    pub(super) fn cluster_record(&self) -> Result<Option<ClusterRecord>> {
+        let json = self.0.get(&format!("{STATE_PREFIX}{}", Key::Cluster));
+        json.map(|json| serde_json::from_slice(json).map_err(Error::damaged)).transpose()
+    }
+
+    pub(super) fn cluster_change(&self) -> Option<RecordChange> {
+        let (key, value) = self.0.get_key_value(&format!("{STATE_PREFIX}{}", Key::Cluster))?;
+        Some((key.clone(), Some(value.clone())))
+    }
+
+    /// Returns whether a job has ever been submitted. If none has, the records are safe to
+    /// overwrite.
+    pub(super) fn have_had_jobs(&self) -> bool {
+        self.cluster_record().map_or(true, |record| record.is_some_and(|it| it.next_job > 1))
+    }
+
+    /// Makes sure that the next `count` job numbers are not given out.
+    pub(super) fn skip_job_numbers(&mut self, count: u64) -> Result<()> {
+        if let Some(mut record) = self.cluster_record()?.filter(|_| count > 0) {
+            record.next_job += count;
+            let json = serde_json::to_vec(&record).expect("records are plain data");
+            self.0.insert(format!("{STATE_PREFIX}{}", Key::Cluster), json.into());
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,59 @@
+//! Serves what this node has in memory to other slice replicas.
+
+use rotamax_base::Error;
+use rotamax_runtime::Responder;
+use rotamax_wire::Pull;
+
+use super::SliceExecutor;
+use crate::{
+    call::{CallError, Served},
+    memory::CachedBlockKey,
+    metrics::Direction,
+    store::Traffic,
+};
+
+impl SliceExecutor {
+    /// Serves [`Pull`]. It refuses to send anything that a released task had made.
+    pub async fn serve_pull(&self, mut connection: Responder<'_, Pull>, what: Pull) -> Served {
+        let reject =
+            |what| CallError::Refused(self.counters.reject(format!("a transfer of {what}")));
+        match what {
+            Pull::Output(stage) => {
+                let output = self.outputs.get(stage);
+                let output = output.map_err(|_| reject(format!("the output of stage {stage}")))?;
+                self.send(connection, output.iter().map(|block| &block[..]).collect()).await
+            }
+            Pull::Mass { accumulator, blocks } => {
+                let held = self.accumulators.get(accumulator).ok();
+                let held = held
+                    .filter(|held| blocks.clone().all(|it| held.slice().blocks().contains(it)))
+                    .ok_or_else(|| reject(format!("the mass of accumulator {accumulator}")))?;
+                let pack = self.runtime.blocking(move || held.packed_sums(blocks));
+                let sums = connection.keep_waiting(pack).await?;
+                self.send(connection, sums.iter().map(Vec::as_slice).collect()).await
+            }
+            Pull::Examples { schedule, number, example_block } => {
+                let key = CachedBlockKey { schedule, number, example_block };
+                let gone = || Error::not_found(format!("{example_block:?} is no longer in memory"));
+                let cached = self.memory.cached_block(key).ok_or_else(gone);
+                let cached = cached.map_err(CallError::Refused)?;
+                let _permit = connection.keep_waiting(self.store.permit(Traffic::PeerRead)).await?;
+                let encode = self.runtime.blocking(move || cached.examples.as_bytes().to_vec());
+                let bytes = connection.keep_waiting(encode).await?;
+                self.send(connection, vec![&bytes]).await
+            }
+        }
+    }
+
+    /// Sends some byte strings. The caller acknowledges them, which lets this node time its link.
+    async fn send(&self, mut connection: Responder<'_, Pull>, strings: Vec<&[u8]>) -> Served {
+        let began = self.runtime.now();
+        let lengths = Vec::from_iter(strings.iter().map(|bytes| bytes.len() as u64));
+        let bytes = lengths.iter().sum();
+        connection.reply(Ok(lengths)).await?;
+        connection.sender.send_byte_strings(&strings).await?;
+        connection.receiver.receive::<()>().await?;
+        self.counters.count_transfer(Direction::Out, bytes, began..self.runtime.now());
+        Ok(())
+    }
+}
