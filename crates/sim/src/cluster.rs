@@ -160,10 +160,8 @@ impl Cluster {
         (0..self.plans.len()).collect()
     }
 
-    /// Returns the mean time between the ends of two stages, on the node where that is longest. The
-    /// mean of [`random::up_to`] is a third of its limit.
-    pub(crate) fn slowest_stage(&self) -> Duration {
-        self.plans.iter().map(|it| it.longest_work / 3 / it.threads).max().unwrap_or_default()
+    pub(crate) fn plans(&self) -> &[NodePlan] {
+        &self.plans
     }
 
     /// Returns every node that is not one of `nodes`.

@@ -13,6 +13,7 @@ mod cluster;
 mod faults;
 mod job;
 mod logs;
+mod overtime;
 mod promises;
 mod random;
 mod scenario;
@@ -36,5 +37,5 @@ pub use wait::eventually;
 pub use world::{
     FaultRates, disk, etcd,
     executor::{now, sleep},
-    network,
+    network, set_latency,
 };

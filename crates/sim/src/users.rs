@@ -1,6 +1,6 @@
 //! What users do, through the production client. The checker sees everything that they are told.
 
-use std::{cell::Cell, time::Duration};
+use std::{cell::RefCell, time::Duration};
 
 use rotamax_base::{ErrorKind, Result};
 use rotamax_client::{Data, ModelName, NewJob};
@@ -9,14 +9,13 @@ use rotamax_wire::{JobId, JobView, Source};
 use crate::{
     Cluster, TinyJob,
     job::TOP,
+    overtime::Overtime,
     promises::{self, records},
     trace::{self, require},
     wait::{TIMEOUT, problem_after, until_resolved},
     world::executor::{self, now, sleep},
 };
 
-/// Jobs with more arithmetic than that allows may go on for this long after each commit.
-const OVERTIME: Duration = Duration::from_secs(60);
 /// This is a little longer than the cluster keeps an upload that was never submitted.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(900);
 
@@ -83,38 +82,28 @@ impl Cluster {
         self.client.delete(job).await
     }
 
-    /// Waits until every job has ended.
+    /// Waits until every job has ended. It is a violation if that takes longer than five minutes,
+    /// unless slow nodes explain the extra time.
     pub async fn finish_jobs(&self) {
-        // The other half is for merging, saving, and waiting for the other slices.
-        let deadline = now() + 2 * self.slowest_nodes_work_left();
-        let (commits, last_commit) = (Cell::new(0), Cell::new(now()));
+        let overtime = RefCell::new(Overtime::new(self.plans()));
         let unfinished = async || {
-            if commits.replace(trace::count_of("epochs committed")) != commits.get() {
-                last_commit.set(now());
-            }
-            Some(format!("job {} is not done", promises::unfinished_job()?))
+            overtime.borrow_mut().note_commits();
+            promises::unfinished_job()
         };
         let mut limit = TIMEOUT;
-        while problem_after(limit, unfinished).await.is_some() {
-            limit = deadline.min(last_commit.get() + OVERTIME).saturating_sub(now());
-            if limit.is_zero() {
-                let job = promises::unfinished_job().expect("there was one");
-                let view = self.client.job(job).await;
-                let view = view.map(|it| (it.committed_epoch, it.waiting_for));
-                return trace::violate(format_args!("hang: job {job} is stuck at {view:?}"));
-            }
+        while let Some(job) = problem_after(limit, unfinished).await {
+            let granted = overtime.borrow().grant();
+            limit = match granted {
+                Ok(limit) => limit,
+                Err(reason) => {
+                    let view = self.client.job(job).await;
+                    let view = view.map(|it| (it.committed_epoch, it.waiting_for));
+                    return trace::violate(format_args!(
+                        "hang: job {job} is stuck at {view:?}, and {reason}"
+                    ));
+                }
+            };
         }
-    }
-
-    /// How long the slowest node would take to run one visit of every lap that is still to run. It
-    /// may have to: with little memory each slice has one replica, and the job needs every node.
-    fn slowest_nodes_work_left(&self) -> Duration {
-        let jobs = promises::job_ids().into_iter().filter_map(records).filter(|it| it.is_active());
-        let laps = jobs.map(|it| {
-            let epochs = it.job.epochs() - it.progress.committed_epoch;
-            epochs * it.job.needs.footprint.layout().class_blocks()
-        });
-        self.slowest_stage() * laps.sum()
     }
 
     /// Waits until the jobs have finished, their models answer, and the disks and etcd hold exactly

@@ -28,10 +28,10 @@ pub async fn until_resolved(limit: Duration, problem: impl AsyncFnMut() -> Optio
 
 /// Polls `problem`, less and less often, until it returns `None`. Returns the problem if it is
 /// still there after `limit`.
-pub async fn problem_after(
+pub async fn problem_after<T>(
     limit: Duration,
-    mut problem: impl AsyncFnMut() -> Option<String>,
-) -> Option<String> {
+    mut problem: impl AsyncFnMut() -> Option<T>,
+) -> Option<T> {
     let began = now();
     loop {
         let problem = problem().await?;

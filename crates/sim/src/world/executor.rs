@@ -39,6 +39,9 @@ struct ProcessState {
     clock_rate: f64,
     clock_origin: Duration,
     longest_work: Duration,
+    /// The total time for which it has had some blocking work, and when the last of that ends.
+    busy: Duration,
+    busy_until: Duration,
 }
 
 struct Task {
@@ -178,6 +181,11 @@ pub fn set_tick(tick: Duration) {
     with(|executor| executor.tick_nanos = tick.as_nanos() as u64);
 }
 
+/// Returns, for each process that has run so far, how long it has had arithmetic or disk work.
+pub fn busy_times() -> Vec<Duration> {
+    with(|executor| executor.processes.iter().map(|state| state.busy).collect())
+}
+
 pub fn tasks() -> usize {
     with(|executor| executor.tasks.len())
 }
@@ -285,6 +293,15 @@ impl Process {
         with(|executor| executor.processes[self.0].pauses += 1);
     }
 
+    /// Notes that a piece of blocking work begins now. Time in which several run counts once.
+    fn add_busy_time(self, needed: Duration) {
+        with(|executor| {
+            let (now, state) = (executor.now, &mut executor.processes[self.0]);
+            state.busy += (now + needed).saturating_sub(state.busy_until.max(now));
+            state.busy_until = state.busy_until.max(now + needed);
+        });
+    }
+
     pub fn resume(self) {
         with(|executor| {
             let state = &mut executor.processes[self.0];
@@ -326,10 +343,13 @@ impl Runtime for Process {
     fn spawn_steps(&self, mut step: Box<dyn FnMut() -> bool + Send>) {
         let (mut began, longest) =
             with(|executor| (executor.now, executor.processes[self.0].longest_work));
+        let process = *self;
         self.spawn(async move {
             let mut has_more = true;
             while has_more {
-                sleep(random::up_to(longest)).await;
+                let needed = random::up_to(longest);
+                process.add_busy_time(needed);
+                sleep(needed).await;
                 with(|executor| executor.work_began = Some(began));
                 has_more = step();
                 with(|executor| (executor.work_began, began) = (None, executor.now));

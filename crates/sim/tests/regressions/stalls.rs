@@ -26,7 +26,7 @@ fn a_job_is_stalled_while_both_storage_nodes_of_some_of_its_data_are_down() {
     });
 }
 
-/// The checker allows 300 s, and after that a minute at a time, as long as each has a commit.
+/// The checker allows 300 s, and more only while slow nodes explain it.
 #[test]
 fn a_slow_job_is_not_taken_for_a_hang() {
     on_many_seeds(|| async {
@@ -38,6 +38,38 @@ fn a_slow_job_is_not_taken_for_a_hang() {
         assert_finishes(&cluster, job).await;
         assert!(now() - began > seconds(300), "it took only {:?}", now() - began);
     });
+}
+
+/// The slow node has three threads, but the memory for only one stage at a time.
+#[test]
+fn a_job_that_is_slow_for_lack_of_memory_is_not_taken_for_a_hang() {
+    on_many_seeds(|| async {
+        let plan = JobPlan { rows: 60, classes: 60, block_width: 1, ..JobPlan::default() };
+        let plan = JobPlan { epochs: 14, exact: true, ..plan };
+        let mut nodes = nodes_for_slices(2, &plan, 2);
+        (nodes[0].threads, nodes[0].longest_work) = (3, Duration::from_millis(750));
+        let (cluster, job) = start_job(nodes, plan).await;
+        let began = now();
+        assert_finishes(&cluster, job).await;
+        assert!(now() - began > seconds(340), "it took only {:?}", now() - began);
+    });
+}
+
+/// The job commits epochs throughout, and there is a very slow node. But that node has no work, and
+/// the time goes in waiting for the network.
+#[test]
+fn a_job_that_is_slow_while_every_node_is_idle_is_taken_for_a_hang() {
+    let run = simulate(0, async {
+        let mut nodes = NodePlan::large(3);
+        nodes[2].longest_work = seconds(1);
+        let plan = JobPlan { classes: 48, block_width: 1, epochs: 400, ..JobPlan::default() };
+        let (cluster, job) = start_job(nodes, plan).await;
+        cluster.crash(2);
+        rotamax_sim::set_latency(Duration::from_millis(150));
+        assert_finishes(&cluster, job).await;
+    });
+    let violation = run.violation.expect("the job finished");
+    assert!(violation.ends_with("every node has been idle for most of the time"), "{violation}");
 }
 
 /// While the follower is away, the leader combines its summaries again. The follower comes back with

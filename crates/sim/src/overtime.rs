@@ -1,0 +1,83 @@
+//! Tells jobs that are slow from jobs that hang.
+//!
+//! A few scenarios have so much work for a slow node that no scheduler could finish within the usual
+//! timeout. Their jobs get extra time, but only while all of these hold:
+//!
+//! - An epoch has been committed in the last minute.
+//! - Some node has been busy for at least half of the time, so the wait is for work.
+//! - The time is no more than the slowest node could need, so the work is not being repeated.
+
+use std::time::Duration;
+
+use crate::{
+    JobRecords, NodePlan, promises, trace,
+    world::executor::{busy_times, now},
+};
+
+const LONGEST_BETWEEN_COMMITS: Duration = Duration::from_secs(60);
+
+/// One wait for the jobs to end.
+pub struct Overtime {
+    began: Duration,
+    busy_at_first: Vec<Duration>,
+    deadline: Duration,
+    commits: u64,
+    last_commit: Duration,
+}
+
+impl Overtime {
+    /// Begins a wait for the jobs that are now active on these nodes.
+    pub fn new(nodes: &[NodePlan]) -> Self {
+        let jobs = promises::job_ids().into_iter().filter_map(promises::records);
+        let jobs = Vec::from_iter(jobs.filter(JobRecords::is_active));
+        let work_left = |node| jobs.iter().map(|job| work_left(job, node, nodes.len())).sum();
+        Self {
+            began: now(),
+            busy_at_first: busy_times(),
+            deadline: now() + nodes.iter().map(work_left).max().unwrap_or(Duration::ZERO),
+            commits: 0,
+            last_commit: now(),
+        }
+    }
+
+    /// Call it often, so that it knows when the last epoch was committed.
+    pub fn note_commits(&mut self) {
+        let commits = trace::count_of("epochs committed");
+        if commits != self.commits {
+            (self.commits, self.last_commit) = (commits, now());
+        }
+    }
+
+    /// Returns how much longer the jobs may take before this is asked again, or why they may not.
+    pub fn grant(&self) -> Result<Duration, &'static str> {
+        let at_first = self.busy_at_first.iter().chain(std::iter::repeat(&Duration::ZERO));
+        let busiest = busy_times().into_iter().zip(at_first).map(|(busy, then)| busy - *then).max();
+        let next_commit = self.last_commit + LONGEST_BETWEEN_COMMITS;
+        if now() >= next_commit {
+            Err("no epoch has been committed for a minute")
+        } else if 2 * busiest.unwrap_or_default() < now() - self.began {
+            Err("every node has been idle for most of the time")
+        } else if now() >= self.deadline {
+            Err("it has taken longer than the slowest node could need")
+        } else {
+            Ok(self.deadline.min(next_commit) - now())
+        }
+    }
+}
+
+/// Returns how long `node` could need for its share of the job's remaining laps.
+///
+/// It may have to run a stage of every lap, because with little memory each slice has one replica.
+/// As much again is allowed for its other work and for waiting. On a small cluster that is too
+/// little, because the node also has a large share of what each lap does only once: reading the
+/// class block, returning to the slice in which the lap began, and writing each copy.
+fn work_left(records: &JobRecords, node: &NodePlan, nodes: usize) -> Duration {
+    let (job, layout) = (&records.job, records.job.needs.footprint.layout());
+    let laps = (job.epochs() - records.progress.committed_epoch) * layout.class_blocks();
+    let once_in_a_lap = f64::from(2 + job.plan.replicas);
+    let pieces_of_work = f64::from(laps) * (1.0 + (once_in_a_lap / nodes as f64).max(1.0));
+    // Each thread that runs stages needs a workspace.
+    let threads = (node.slice_budget / layout.runner_bytes()).clamp(1, node.threads.into());
+    // The mean of `random::up_to` is a third of its limit.
+    (node.longest_work / 3).mul_f64(pieces_of_work / threads as f64)
+}
