@@ -79,7 +79,7 @@ pub async fn await_target(cluster: &Cluster) -> usize {
     let anyone = pick(&cluster.nodes());
     let mut aimed = None;
     if chance(0.7) {
-        let trigger = pick(&Trigger::ALL);
+        let trigger = pick(&Trigger::RANDOM);
         for _ in 0..pick(&[1, 1, 2, 3, 8]) {
             aimed = within(Duration::from_secs(2), trigger.wait()).await;
             if aimed.is_none() {

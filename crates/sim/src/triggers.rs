@@ -29,6 +29,8 @@ pub enum Trigger {
     AfterCommit,
     /// A node has removed a copy.
     Removed,
+    /// A slice replica is being asked for its partial sums, by another that is merging them.
+    Merge,
 }
 
 thread_local! {
@@ -40,8 +42,8 @@ pub fn reset() {
 }
 
 impl Trigger {
-    /// Every trigger, for a scenario to choose from.
-    pub const ALL: [Self; 9] = [
+    /// The triggers that a random scenario chooses from.
+    pub const RANDOM: [Self; 9] = [
         Self::Elected,
         Self::Submitted,
         Self::ScratchWritten,

@@ -60,9 +60,18 @@ fn mass_added_twice_is_caught() {
 /// The merge itself refuses such mass, so the job fails before it can commit a wrong epoch.
 #[test]
 fn a_stage_counted_twice_is_caught_by_the_merge() {
-    let violations =
-        (0..20).filter_map(|seed| Failpoint::PartTwice.during(|| run_seed(seed)).violation);
-    let violations = Vec::from_iter(violations);
+    assert_counted_twice(Scenario::default());
+}
+
+/// Every lap is split here, so the stage that is counted twice belongs to a part.
+#[test]
+fn a_part_of_a_split_lap_counted_twice_is_caught_by_the_merge() {
+    assert_counted_twice(Scenario { split_laps: true, ..Scenario::default() });
+}
+
+fn assert_counted_twice(scenario: Scenario) {
+    let run = |seed| Failpoint::PartTwice.during(|| scenario.run(seed));
+    let violations = Vec::from_iter((0..20).filter_map(|seed| run(seed).violation));
     assert!(violations.len() >= 10, "only {} seeds noticed", violations.len());
     for violation in violations {
         assert!(violation.contains("failed") && violation.contains("counted twice"), "{violation}");

@@ -86,10 +86,3 @@ fn a_seed_replays_exactly_on_any_thread_and_after_any_other() {
     }
     assert_ne!(forwards[0].trace, forwards[1].trace);
 }
-
-/// In this seed the job's footprint changes while a node is down, and with it the one replica that
-/// can combine split laps. That replica kept its old budget, and the epoch never ended.
-#[test]
-fn a_replica_gets_a_new_budget_when_the_footprint_changes() {
-    run_seed(1_008_135).assert_clean();
-}

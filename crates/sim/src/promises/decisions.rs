@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use rotamax_wire::{JobId, SavedBlock};
 
 use super::CHECKER;
-use crate::trace::require;
+use crate::trace::{self, require};
 
 /// The digest of each accepted result and its writer's fencing token, by the result's name, such as
 /// "class block 3 part 1".
@@ -77,6 +77,7 @@ pub(crate) fn see_log_line(leader: &str, line: &str) -> Option<()> {
                 runs.push(Accepted::new());
             }
             ["dropped", piece @ ..] => {
+                trace::count("recovered: lost results made again");
                 decisions.present_run(leader, job, epoch).remove(&piece.join(" "));
             }
             [

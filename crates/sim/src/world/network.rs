@@ -109,11 +109,12 @@ impl Connection {
             Some(true) => return self.watch_session(side, bytes),
             _ => self.is_session = Some(false),
         }
-        if side == 0
-            && Trigger::Transfer.is_awaited()
-            && matches!(request_in(bytes), Some((Request::Pull(Pull::Output(_)), _)))
-        {
-            Trigger::Transfer.fire(self.ends[1]);
+        if side == 0 && (Trigger::Transfer.is_awaited() || Trigger::Merge.is_awaited()) {
+            match request_in(bytes) {
+                Some((Request::Pull(Pull::Output(_)), _)) => Trigger::Transfer.fire(self.ends[1]),
+                Some((Request::Pull(Pull::Mass { .. }), _)) => Trigger::Merge.fire(self.ends[1]),
+                _ => {}
+            }
         }
     }
 

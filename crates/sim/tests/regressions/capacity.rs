@@ -1,9 +1,9 @@
 //! Disks and memory that are full, or only just enough.
 
-use std::collections::BTreeSet;
+use std::{cell::Cell, collections::BTreeSet, rc::Rc};
 
 use rotamax_base::ErrorKind;
-use rotamax_planner::{Needs, Taken, Verdict, admit};
+use rotamax_planner::{Footprint, Needs, Taken, Verdict, admit};
 use rotamax_sim::{Trigger, network, sleep};
 use rotamax_wire::{Durability, Pin, Source};
 
@@ -239,7 +239,7 @@ fn a_job_is_given_enough_nodes_in_whatever_order_they_are_given_slices() {
 /// Four of the six nodes can hold the data as admission counts it, in example blocks of equal size.
 #[test]
 fn a_job_whose_uneven_example_blocks_take_every_node_is_squeezed_when_one_is_lost() {
-    let took_every_node = std::rc::Rc::new(std::cell::Cell::new(0));
+    let took_every_node = Rc::new(Cell::new(0));
     for data_seed in 0..30 {
         let took_every_node = took_every_node.clone();
         let regression_test = async move {
@@ -256,4 +256,47 @@ fn a_job_whose_uneven_example_blocks_take_every_node_is_squeezed_when_one_is_los
         simulate(0, regression_test).assert_clean();
     }
     assert!(took_every_node.get() > 0, "no data was uneven enough");
+}
+
+/// Two of the nodes can hold the data only if its example blocks are taken to be of equal size. That
+/// changes each replica's budget, and with it which one can combine split laps. A replica once kept
+/// its old budget, and the epoch never ended.
+#[test]
+fn a_replica_gets_a_new_budget_when_the_footprint_changes() {
+    let footprints_changed = Rc::new(Cell::new(0));
+    for data_seed in 0..40 {
+        let footprints_changed = footprints_changed.clone();
+        let regression_test = async move {
+            let plan =
+                JobPlan { data_seed, rows: 80, classes: 6, block_width: 4, ..JobPlan::default() };
+            let plan =
+                JobPlan { part_rows: Some(2), replicas_per_slice: Some(1), epochs: 6, ..plan };
+            let job = plan.prepare();
+            let overhead = job.needs.footprint.least_overhead_bytes();
+            let slice_budget = least_memory(&job.needs, 3)[0].slice_budget;
+            let mut nodes = Vec::from_iter(
+                NodePlan::large(4).into_iter().map(|it| NodePlan { slice_budget, ..it }),
+            );
+            let (leader, larger) = (0, 1);
+            nodes[larger].slice_budget += (slice_budget - overhead) / 2;
+            let memories = [larger, leader].map(|node| nodes[node].memory_bytes());
+            let (cluster, layout) =
+                (start_led_by(leader, nodes).await, job.needs.footprint.layout());
+            let job = cluster.submit(&job).await.unwrap();
+            Trigger::AfterCommit.wait().await;
+            let blocks = records(job).unwrap().data.unwrap().example_blocks;
+            let sizes = Vec::from_iter(blocks.iter().map(|block| block.bytes));
+            let real = Footprint::measured(layout.clone(), &sizes);
+            let fits = |it: &Footprint| it.slice_count(memories.into_iter()).is_some();
+            let changes = !fits(&real) && real.evened().is_some_and(|even| fits(&even));
+            footprints_changed.set(footprints_changed.get() + u32::from(changes));
+            let smaller = cluster.others(&[leader, larger]);
+            smaller.iter().for_each(|&node| cluster.crash(node));
+            sleep(seconds(1)).await;
+            smaller.iter().for_each(|&node| cluster.boot(node));
+            assert_finishes(&cluster, job).await;
+        };
+        simulate(0, regression_test).assert_clean();
+    }
+    assert!(footprints_changed.get() > 0, "no data was uneven enough");
 }

@@ -59,6 +59,17 @@ fn replicas(job: JobId) -> Vec<usize> {
     records(job).unwrap().slices.concat().into_iter().filter(|&node| seen.insert(node)).collect()
 }
 
+/// Starts a cluster in which this node leads.
+async fn start_led_by(leader: usize, nodes: Vec<NodePlan>) -> Cluster {
+    let cluster = Cluster::start(nodes).await;
+    let others = cluster.others(&[leader]);
+    others.iter().for_each(|&node| cluster.crash(node));
+    eventually("the chosen node leads", async || cluster.leader().await == leader).await;
+    others.iter().for_each(|&node| cluster.boot(node));
+    sleep(seconds(5)).await;
+    cluster
+}
+
 async fn start_job(nodes: Vec<NodePlan>, plan: JobPlan) -> (Cluster, JobId) {
     let cluster = Cluster::start(nodes).await;
     let job = cluster.submit(&plan.prepare()).await.unwrap();

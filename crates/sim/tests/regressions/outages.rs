@@ -86,11 +86,7 @@ fn a_cut_link_that_only_saves_use_is_not_waited_for_in_every_epoch() {
             let quick = |node| NodePlan { longest_work: Duration::from_millis(2), ..node };
             let mut nodes = Vec::from_iter(NodePlan::large(4).into_iter().map(quick));
             [0, 2, 3].into_iter().for_each(|node| nodes[node].slice_budget = 0);
-            let cluster = Cluster::start(nodes).await;
-            (1..4).for_each(|node| cluster.crash(node));
-            eventually("a small node leads", async || cluster.leader().await == 0).await;
-            (1..4).for_each(|node| cluster.boot(node));
-            sleep(seconds(5)).await;
+            let cluster = start_led_by(0, nodes).await;
             let plan = JobPlan { rows: 400, classes: 48, epochs: 40, ..JobPlan::default() };
             let job = cluster.submit(&plan.prepare()).await.unwrap();
             as_soon_as("an epoch is committed", async || counter(job) > 0).await;

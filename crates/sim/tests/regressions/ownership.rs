@@ -139,11 +139,7 @@ fn a_suspect_whose_merge_fails_loses_its_slice() {
         // between them.
         let mut nodes = NodePlan::large(3);
         nodes[0].slice_budget = 0;
-        let cluster = Cluster::start(nodes).await;
-        (1..3).for_each(|node| cluster.crash(node));
-        eventually("the small node leads", async || cluster.leader().await == 0).await;
-        (1..3).for_each(|node| cluster.boot(node));
-        sleep(seconds(5)).await;
+        let cluster = start_led_by(0, nodes).await;
         let plan = JobPlan {
             rows: 400,
             classes: 48,
@@ -152,11 +148,14 @@ fn a_suspect_whose_merge_fails_loses_its_slice() {
             ..JobPlan::default()
         };
         let job = cluster.submit(&plan.prepare()).await.unwrap();
-        Trigger::BeforeAccept.wait().await;
-        assert_eq!(records(job).unwrap().slices, [[1, 2]]);
-        let _cut = network::cut(&[1], &[2]);
-        as_soon_as("a replica is fenced", async || replicas(job).len() < 2).await;
-        assert!(records(job).unwrap().is_active(), "both kept their slices to the end");
+        as_soon_as("both replicas are recorded", async || replicas(job).len() == 2).await;
+        // The request for the other replica's partial sums is on its way, and will never arrive.
+        Trigger::Merge.wait().await;
+        let (_cut, epoch) = (network::cut(&[1], &[2]), counter(job));
+        assert!(records(job).unwrap().slices.len() == 1 && replicas(job).len() == 2);
+        as_soon_as("a replica is fenced off", async || replicas(job).len() < 2).await;
+        assert!(counter(job) == epoch, "the epoch was merged across the cut link");
+        assert!(records(job).unwrap().is_active() && count_of("recovered: nodes quarantined") > 0);
         assert_finishes(&cluster, job).await;
     });
 }

@@ -199,29 +199,25 @@ fn example_blocks_with_the_same_bytes_are_told_apart_in_memory() {
 #[test]
 fn a_result_whose_only_copy_is_gone_before_it_is_reported_is_made_again() {
     on_many_seeds(|| async {
-        // Only node 0 can hold a slice, and it must save on the others.
+        // Only node 0 can hold a slice. It has no disk, and nor has the leader, so it must save each
+        // part on some other node.
+        let (replica, leader) = (0, 1);
         let mut nodes = NodePlan::large(5);
         nodes[1..].iter_mut().for_each(|node| node.slice_budget = 0);
-        nodes[0].disk_bytes = 0;
-        let cluster = Cluster::start(nodes).await;
-        while cluster.leader().await == 0 {
-            cluster.crash(0);
-            cluster.leader().await;
-            sleep(seconds(10)).await;
-            cluster.boot(0);
-        }
-        let leader = cluster.leader().await;
+        nodes[..2].iter_mut().for_each(|node| node.disk_bytes = 0);
+        let cluster = start_led_by(leader, nodes).await;
         let plan = JobPlan { classes: 2, epochs: 1, part_rows: Some(20), ..JobPlan::default() };
         let job = cluster.submit(&plan.prepare()).await.unwrap();
         as_soon_as("it is placed", async || !replicas(job).is_empty()).await;
-        let keeper = Trigger::ScratchWritten.wait().await;
-        if keeper != leader {
-            let delay = network::cut_one_way(&[0], &[leader]);
-            sleep(Duration::from_millis(100)).await;
-            cluster.crash(keeper);
-            sleep(Duration::from_millis(300)).await;
-            drop(delay);
-        }
+        let storage_node = Trigger::ScratchWritten.wait().await;
+        assert!(storage_node != leader && storage_node != replica);
+        // The leader hears that the node is down before it hears that the part was saved there.
+        let delay = network::cut_one_way(&[replica], &[leader]);
+        sleep(Duration::from_millis(100)).await;
+        cluster.crash(storage_node);
+        sleep(Duration::from_millis(300)).await;
+        drop(delay);
         assert_finishes(&cluster, job).await;
+        assert!(count_of("recovered: lost results made again") > 0, "no part was lost");
     });
 }

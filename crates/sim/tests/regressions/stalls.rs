@@ -72,11 +72,10 @@ fn a_job_that_is_slow_while_every_node_is_idle_is_taken_for_a_hang() {
     assert!(violation.ends_with("every node has been idle for most of the time"), "{violation}");
 }
 
-/// While the follower is away, the leader combines its summaries again. The follower comes back with
-/// the first ones, so nothing waits for those steps. If two were never collected, ingest stopped.
-/// About one seed in twelve comes to that.
+/// While the follower is away, the leader makes its outputs again. The follower then comes back with
+/// the first ones, and that must not leave any step holding a thread.
 #[test]
-fn a_step_that_is_no_longer_needed_frees_its_thread() {
+fn ingest_ends_though_the_only_other_node_is_cut_off_again_and_again() {
     on_many_seeds(|| async {
         let slow = |plan| NodePlan { longest_work: Duration::from_millis(100), ..plan };
         let cluster = Cluster::start(NodePlan::large(2).into_iter().map(slow).collect()).await;
