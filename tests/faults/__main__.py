@@ -1,13 +1,17 @@
 """Injects faults into real processes, and checks the record of the run. Run it from tests/."""
 
 import argparse
+import json
 import os
 import sys
+from dataclasses import fields
 from pathlib import Path
 
 from . import checks, machines, record, runner
+from .datasets import FORM_NAMES, LISTINGS
 from .failpoints import FAILPOINTS
 from .scenarios import SCENARIOS
+from .scenarios.soak import Soak
 
 ROOT = Path(__file__).resolve().parents[2]
 
@@ -21,37 +25,54 @@ def parser() -> argparse.ArgumentParser:
     top.add_argument("--binary", type=path, default=ROOT / "target/release/rotamax")
     commands = top.add_subparsers(dest="command", required=True)
 
-    aimed = commands.add_parser("aimed", help="the aimed faults, and the failpoints")
+    aimed = commands.add_parser("aimed", help="run the scenarios and the failpoints")
     aimed.add_argument("names", nargs="*", help=f"default: {', '.join([*SCENARIOS, *FAILPOINTS])}")
     aimed.add_argument("--debug-binary", type=path, default=ROOT / "target/debug/rotamax")
-    soak = commands.add_parser("soak", help="faults at random")
-    soak.add_argument("--faults", type=int, default=200, help="for each cluster")
-    soak.add_argument("--clusters", type=int, default=1, help="each with the next seed")
+    soak = commands.add_parser("soak", help="inject faults at random")
+    soak.add_argument("--faults", type=int, default=200, help="how many for each cluster")
+    soak.add_argument("--clusters", type=int, default=1, help="each has the next seed")
     kind = soak.add_mutually_exclusive_group()
     kind.add_argument(
-        "--replicated", action="store_true", help="one job at a time, on replicated slices"
+        "--replicated", action="store_true", help="run one job at a time, on replicated slices"
     )
-    kind.add_argument("--text", action="store_true", help="aimed at the steps of raw text's jobs")
+    kind.add_argument(
+        "--text", action="store_true", help="aim the faults at each step of jobs on raw text"
+    )
+    kind.add_argument(
+        "--data",
+        choices=[name for form, name in FORM_NAMES.items() if form != LISTINGS],
+        help="the rows of the users' jobs, except the one with several slices [default: a mix]",
+    )
+    recipe = soak.add_mutually_exclusive_group()
+    recipe.add_argument(
+        "--recipe", choices=["default", "exact"], help="of the users' jobs [default: a mix]"
+    )
+    recipe.add_argument(
+        "--split-laps", action="store_true", help="use the default recipe, and split most laps"
+    )
     for each in (aimed, soak):
-        each.add_argument("--seed", type=int, default=1)
-        each.add_argument("--out", type=path, default=ROOT / "target/faults")
-        each.add_argument("--at-once", type=int, default=max(2, min(8, os.cpu_count() // 2)))
+        each.add_argument("--seed", type=int, default=1, help="decides the data and the choices")
+        each.add_argument("--out", type=path, default=ROOT / "target/faults", help="for records")
+        at_once = max(2, min(8, os.cpu_count() // 2))
+        each.add_argument("--at-once", type=int, default=at_once, help="how many run side by side")
 
     check = commands.add_parser("check", help="check a record")
     check.add_argument("folder", type=path)
     check.add_argument("--slack", type=float, default=0.0, help="seconds between the clocks")
 
+    # The runner calls this one, inside a scenario's namespaces.
     play = commands.add_parser("play")
     play.add_argument("name")
     play.add_argument("folder", type=path)
     play.add_argument("seed", type=int)
+    play.add_argument("--soak", type=lambda text: Soak(**json.loads(text)))
 
     machines.add_commands(commands, path)
     return top
 
 
 def main() -> bool:
-    args = parser().parse_args()
+    args, soak = parser().parse_args(), None
     match args.command:
         case "aimed":
             if b"ROTAMAX_FAILPOINT" in args.binary.read_bytes():
@@ -61,19 +82,20 @@ def main() -> bool:
                 for name in args.names or [*SCENARIOS, *FAILPOINTS]
             ]
         case "soak":
-            name = f"soak-{args.faults}" + "-replicated" * args.replicated + "-text" * args.text
-            runs = [(name, args.seed + n, args.binary) for n in range(args.clusters)]
+            soak = Soak(*(getattr(args, field.name) for field in fields(Soak)))
+            runs = [(soak.name, args.seed + n, args.binary) for n in range(args.clusters)]
         case "check":
             run = checks.Run(record.load(args.folder), args.slack)
             found = runner.listing(checks.violations(run))
+            print(runner.coverage_table([checks.coverage(run)]))
             print(runner.describe(checks.totals(run)), *found or ["no violation"], sep="\n")
             return not found
         case "play":
-            return runner.play(args.name, args.binary, args.folder, args.seed)
+            return runner.play(args.name, args.binary, args.folder, args.seed, args.soak)
         case _:
             args.run(args)
             return True
-    return runner.run_all(runs, args.out, args.at_once)
+    return runner.run_all(runs, args.out, args.at_once, soak)
 
 
 sys.exit(0 if main() else 1)

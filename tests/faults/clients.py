@@ -109,6 +109,8 @@ class Client:
         call = self._call("status", [job.number], job=job.number)
         if view := call["answer"]:
             job.epoch, job.state = view["committed_epoch"], view["state"]
+            if job.state == "done" and view.get("validation") == "pending":
+                job.state = "validating"
         return call
 
     def wait(self, job: Job) -> dict:
@@ -159,6 +161,7 @@ class Traffic:
 
     def __init__(self, client: Client, seed: int):
         self.client, self._seed = client, seed
+        self.adjust = lambda spec: spec  # The soak sets this, to fix its jobs' data or recipe.
         self.jobs: list[Job] = []
         self._users, self._observers = [], []
         self._no_more_jobs, self._stop = threading.Event(), threading.Event()
@@ -166,8 +169,7 @@ class Traffic:
     def start(
         self, specs: list[Spec], users: int, observers: list[Client], sets_replica_count=True
     ):
-        for spec in specs:
-            self.client.datasets.data(spec)
+        specs = self._prepared(specs)
         self._users = [
             spawn(self._use, f"user-{user}", specs, sets_replica_count) for user in range(users)
         ]
@@ -175,25 +177,30 @@ class Traffic:
 
     def add_user(self, name: str, specs: list[Spec]):
         """Adds a user who leaves the number of each slice's replicas to the leader."""
-        for spec in specs:
-            self.client.datasets.data(spec)
+        specs = self._prepared(specs)
         self._users.append(spawn(self._use, name, specs, False))
 
-    def add_child_job(self, spec: Spec, shared_files: bool):
-        """Adds a user whose jobs take the data or the weights of a job that is then deleted."""
+    def add_user_of_derived_jobs(self, spec: Spec, shared_files: bool):
+        """Adds a user whose jobs take the data or the weights of a job that is then deleted.
+
+        Some of the warm starts begin from a folder instead, and half of the jobs are validated.
+        """
         specs = [replace(spec, form=form) for form in FORMS]
         specs += [replace(spec, exact=1), replace(spec, part_rows=40)]
-        for each in specs:
-            self.client.datasets.data(each)
-            self.client.datasets.data(each.parent)
+        specs = self._prepared(specs, with_parents=True)
         self._users.append(spawn(self._derive_jobs, specs, shared_files))
 
     def add_retrainer(self, name: str, specs: list[Spec]):
         """Adds a user who alternates between training a new model and warm-starting from it."""
-        for spec in specs:
-            self.client.datasets.data(spec)
-            self.client.datasets.data(spec.parent)
+        specs = self._prepared(specs, with_parents=True)
         self._users.append(spawn(self._retrain, name, specs))
+
+    def _prepared(self, specs: list[Spec], with_parents=False) -> list[Spec]:
+        """Adjusts the specs, and makes their data before any thread needs it."""
+        specs = list(map(self.adjust, specs))
+        for spec in specs + [spec.parent for spec in specs if with_parents]:
+            self.client.datasets.data(spec)
+        return specs
 
     def submit(self, spec: Spec, key: str, *options, client: Client | None = None) -> Job | None:
         """Submits a job, and retries under one key as a script would. Returns None if it is
@@ -249,6 +256,10 @@ class Traffic:
                 spec, options = replace(spec, warm=1), ["--warm-start", parent.number, *shared]
             else:
                 spec, options = replace(spec.parent, epochs=4), ["--data-of", parent.number]
+            if spec.warm and rng.random() < 0.4:
+                options[1] = self.client.datasets.parent_model(spec)
+            if rng.random() < 0.5:
+                options += ["--validation", self.client.datasets.validation_rows(spec)]
             if not (job := self.submit(spec, f"child/{serial}", *options)):
                 return
             self._delete(parent)

@@ -19,6 +19,17 @@ PLAIN, TEXT, PRICED, DENSE, TABLE = FORMS = range(5)
 # LISTINGS is `synth --listings` with some bad rows. Its text features are chosen from the data, and
 # the spec's `features` is its `--max-features`.
 LISTINGS = 5
+# SIGNED is as sparse as PLAIN, but half of its values are negative.
+SIGNED = 6
+FORM_NAMES = {
+    PLAIN: "sparse",
+    SIGNED: "signed",
+    DENSE: "dense",
+    PRICED: "out-of-scale",
+    TABLE: "table",
+    TEXT: "text",
+    LISTINGS: "listings",
+}
 _SUFFIXES = {TEXT: "tsv", TABLE: "csv", LISTINGS: "csv"}
 # These rows cannot be read. A job may skip exactly this many, so it fails if it counts one twice.
 _BAD_LISTINGS = [
@@ -112,6 +123,14 @@ def _add_prices(folder: Path, index: int):
         path.write_text("".join(f"{row} {index}:{crc32(row.encode()) % 500}\n" for row in rows))
 
 
+def _negate_some_values(folder: Path):
+    def signed(cell: re.Match) -> str:
+        return f"{cell[1]}:{'-' * (crc32(cell[0].encode()) % 2)}{cell[2]}"
+
+    for path in folder.rglob("*.svm"):
+        path.write_text(re.sub(r"(\d+):(\S+)", signed, path.read_text()))
+
+
 def _rewrite_as_dense(folder: Path):
     """Each class has a centre, and each row is that centre with noise."""
     for path in folder.rglob("*.svm"):
@@ -180,6 +199,8 @@ class DataSets:
                 _rewrite_as_text(folder)
             elif spec.form == PRICED:
                 _add_prices(folder, spec.features + 1)
+            elif spec.form == SIGNED:
+                _negate_some_values(folder)
             elif spec.form == DENSE:
                 _rewrite_as_dense(folder)
             elif spec.form == TABLE:
@@ -189,6 +210,18 @@ class DataSets:
     def query(self, spec: Spec, number: int) -> Path:
         return self.data(spec) / f"query-{number}.{_SUFFIXES.get(spec.form, 'svm')}"
 
+    def validation_rows(self, spec: Spec) -> Path:
+        """Returns the rows for `--validation`. They are many, so that a fault can interrupt it."""
+        return self.data(spec) / "train"
+
+    def parent_model(self, spec: Spec) -> Path:
+        """Returns the folder of the reference's model for `spec.parent`."""
+        folder = self._folder / f"parent-of-{spec.name}"
+        if not folder.exists():
+            options = [*spec.parent.options(), *spec.reading_options(), "--reference"]
+            self._run("train", self.data(spec.parent) / "train", *options, "--out", folder)
+        return folder
+
     def record_references(self, recorder: Recorder, calls: list[dict]):
         """Trains every job that was submitted, and asks it everything that the cluster answered."""
         names = {call["spec"] for call in calls if call["op"] == "submit" and call["exit"] != 3}
@@ -197,6 +230,10 @@ class DataSets:
 
     def _record(self, recorder: Recorder, spec: Spec, calls: list[dict]):
         models = self._train(recorder, spec)
+        if any(call.get("spec") == spec.name and "--validation" in call["args"] for call in calls):
+            model, rows = models / f"epoch-{spec.last_epoch}", self.validation_rows(spec)
+            figures = json.loads(self._run("evaluate", model, rows, "--json"))
+            recorder.add("reference", spec=spec.name, op="validate", query=None, **figures)
         questions = {
             (call["op"], call.get("query"), call["answer"]["epoch"])
             for call in calls
@@ -212,10 +249,7 @@ class DataSets:
         how = ["--reference", "--keep-epochs", models, "--out", models.with_suffix(".last")]
         reading = spec.reading_options()
         if spec.warm:
-            how += ["--warm-start", parent := models.with_suffix(".parent")]
-            rows = self.data(spec.parent) / "train"
-            options = [*spec.parent.options(), *reading]
-            self._run("train", rows, *options, "--reference", "--out", parent)
+            how += ["--warm-start", self.parent_model(spec)]
         how += [*spec.options(), *reading, "--json"]
         trained = json.loads(self._run("train", self.data(spec) / "train", *how))
         report = {field: trained.get(field) for field in REPORT_FIELDS}

@@ -64,7 +64,7 @@ def traffic(args):
     users = Traffic(client, args.seed)
     specs = list(map(Spec.named, args.spec))
     users.start(specs, args.users, [client, client, *pinned])
-    users.add_child_job(specs[-1], shared_files=False)
+    users.add_user_of_derived_jobs(specs[-1], shared_files=False)
     for number, name in enumerate(args.large):
         users.add_user(f"large-{number}", [Spec.named(name)])
     finished = threading.Event()

@@ -11,26 +11,29 @@ from .checks import Run
 from .disks import digest_of
 from .record import HISTORY, STATE
 
-# The record of this scenario is mutated, because it has several terms and destroyed copies.
-MUTATED_SCENARIO = "nodes_return_with_empty_and_old_disks"
-MUTATIONS = []
+# Most mutations use this scenario's record, because it has several terms and destroyed copies.
+_USUAL_SCENARIO = "nodes_return_with_empty_and_old_disks"
+_VALIDATED_SCENARIO = "validation_and_a_parent_folder"
+MUTATIONS = []  # Each is the check that must notice it, the scenario, and the function.
 
 
-def uncaught_mutations(folder: Path) -> list[str]:
-    """Describes each mutation of this good record that its check does not notice."""
+def caught_by(check: str, scenario: str = _USUAL_SCENARIO):
+    return lambda mutate: MUTATIONS.append((check, scenario, mutate))
+
+
+def uncaught_mutations(scenario: str, folder: Path) -> list[str]:
+    """Describes each mutation of this scenario's good record that its check does not notice."""
+    if not (mutations := [(check, it) for check, name, it in MUTATIONS if name == scenario]):
+        return []
+    untested = {check.__name__ for check in checks.CHECKS} - {each[0] for each in MUTATIONS}
+    missed = [f"no mutation tests {name}" for name in untested]
     # Unpickling a copy of the record is many times faster than `deepcopy`.
     pickled = pickle.dumps(record.load(folder))
-    missed = [check.__name__ for check in checks.CHECKS]
-    missed = [f"nothing tests {name}" for name in missed if name not in dict(MUTATIONS)]
-    for check, mutate in MUTATIONS:
-        mutate(mutated := pickle.loads(pickled))
-        if check not in checks.violations(checks.Run(mutated)):
+    for check, mutate in mutations:
+        mutate(events := pickle.loads(pickled))
+        if check not in checks.violations(Run(events)):
             missed.append(f"{check} missed that {mutate.__name__}")
     return missed
-
-
-def caught_by(check: str):
-    return lambda mutate: MUTATIONS.append((check, mutate))
 
 
 def _calls(events, op: str, wanted=lambda answer: True) -> list[dict]:
@@ -270,3 +273,31 @@ def a_node_takes_too_much(events):
 @caught_by("expectations_were_met")
 def nothing_is_answered(events):
     events[:] = [e for e in events if e.get("op") not in ("predict", "evaluate", "export")]
+
+
+def _last_validated_status(events) -> dict:
+    return _calls(events, "status", lambda view: isinstance(view.get("validation"), dict))[-1]
+
+
+@caught_by("validations_equal_the_reference", _VALIDATED_SCENARIO)
+def a_validation_has_another_loss(events):
+    _last_validated_status(events)["answer"]["validation"]["done"]["log_loss"] += 1e-12
+
+
+@caught_by("validations_equal_the_reference", _VALIDATED_SCENARIO)
+def a_validation_never_ends(events):
+    _last_validated_status(events)["answer"]["validation"] = "pending"
+
+
+@caught_by("saved_means_two_machines", _VALIDATED_SCENARIO)
+def validation_rows_are_not_saved(events):
+    job = next(job for job in Run(events).jobs.values() if job.validated_revision)
+    digest = job.submission["validation"][0][1]["digest"]
+    _forget_copies(events, lambda _, name: digest_of(name) == digest)
+
+
+@caught_by("saved_means_two_machines", _VALIDATED_SCENARIO)
+def an_uploaded_parent_is_not_saved(events):
+    job = next(job for job in Run(events).jobs.values() if job.starts_from_a_folder)
+    digest = job.parent["blocks"][0]["digest"]
+    _forget_copies(events, lambda _, name: digest_of(name) == digest)

@@ -1,5 +1,6 @@
 """Runs scenarios side by side, each in namespaces of its own, and checks their records."""
 
+import json
 import os
 import shutil
 import subprocess
@@ -8,16 +9,16 @@ import time
 import traceback
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict
 from pathlib import Path
 
 from . import checks, record
 from .cluster import Cluster
 from .failpoints import FAILPOINTS, is_caught
 from .hosts import HEAD_START
-from .mutations import MUTATED_SCENARIO, uncaught_mutations
+from .mutations import uncaught_mutations
 from .scenarios import LONG_SCENARIOS, SCENARIOS
-from .scenarios.raw_text import soak_raw_text
-from .scenarios.soak import soak
+from .scenarios.soak import Soak
 
 # When a scenario's process ends, however it does, the kernel ends its nodes and takes away its
 # mounts, loop devices and links. So runs can overlap, and there is nothing to clean up.
@@ -36,8 +37,16 @@ def listing(violations: dict[str, list[str]]) -> list[str]:
     ]
 
 
-def play(name: str, binary: Path, folder: Path, seed: int):
-    """Runs one scenario. This process is already inside the scenario's namespaces."""
+def coverage_table(coverages: list[Counter]) -> str:
+    """Shows how many jobs of each kind finished, and in how many of these runs."""
+    lines = [f"{'runs':>6} {'jobs':>6}  that finished with"]
+    for kind, jobs in sorted(sum(coverages, Counter()).items()):
+        lines.append(f"{sum(kind in each for each in coverages):6} {jobs:6}  {kind}")
+    return "\n".join(lines)
+
+
+def play(name: str, binary: Path, folder: Path, seed: int, soak: Soak | None):
+    """Runs one scenario or soak. This process is already inside its namespaces."""
     if name in FAILPOINTS:
         os.environ["ROTAMAX_FAILPOINT"] = name
     # The recorders must be prompt even on a busy machine, or faults would miss their triggers.
@@ -47,13 +56,8 @@ def play(name: str, binary: Path, folder: Path, seed: int):
     try:
         if name in FAILPOINTS:
             FAILPOINTS[name][0](cluster)
-        elif name.startswith("soak-") and name.endswith("-text"):
-            soak_raw_text(cluster, faults=int(name.split("-")[1]))
-        elif name.startswith("soak-"):
-            soak(cluster, faults=int(name.split("-")[1]), replicated=name.endswith("-replicated"))
         else:
-            (SCENARIOS | LONG_SCENARIOS)[name](cluster)
-        if name not in FAILPOINTS:
+            (soak or (SCENARIOS | LONG_SCENARIOS)[name])(cluster)
             cluster.finish()
     except Exception:
         cluster.expect(f"the scenario runs to its end\n{traceback.format_exc(-3)}", False)
@@ -65,17 +69,17 @@ def _failures(name: str, folder: Path, violations: dict) -> list[str]:
     if name in FAILPOINTS:
         caught = is_caught(name, violations)
         return [] if caught else ["the failpoint was not caught", *listing(violations)]
-    if name == MUTATED_SCENARIO and not violations:
-        return uncaught_mutations(folder)
-    return listing(violations)
+    return listing(violations) or uncaught_mutations(name, folder)
 
 
-def _run_one(name: str, seed: int, binary: Path, out: Path) -> tuple[bool, Counter]:
+def _run_one(name: str, seed: int, binary: Path, out: Path, soak: Soak | None):
+    """Returns whether the run passed, its totals and its coverage."""
     folder = out / f"{name}-seed-{seed}"
     shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir()
     start = time.monotonic()
     command = [sys.executable, "-m", "faults", "--binary", binary, "play", name, folder, str(seed)]
+    command += ["--soak", json.dumps(asdict(soak))] if soak else []
     done = subprocess.run(
         _UNSHARE + command, cwd=Path(__file__).parents[1], capture_output=True, text=True
     )
@@ -88,10 +92,10 @@ def _run_one(name: str, seed: int, binary: Path, out: Path) -> tuple[bool, Count
     seconds, totals = time.monotonic() - start, checks.totals(run)
     lines = [f"{verdict} {folder.name}: {seconds:.0f} s, {describe(totals)}", *failures]
     print("\n    ".join(lines + [f"record and logs: {folder}"] * bool(failures)), flush=True)
-    return not failures, totals
+    return not failures, totals, checks.coverage(run)
 
 
-def run_all(runs: list[tuple[str, int, Path]], out: Path, at_once: int) -> bool:
+def run_all(runs: list[tuple[str, int, Path]], out: Path, at_once: int, soak: Soak | None) -> bool:
     """Runs each (name, seed, binary), prints the verdicts, and returns whether all passed."""
     if os.geteuid() != 0:
         sys.exit("The fault tests make namespaces and mount disks, so they need root.")
@@ -102,11 +106,15 @@ def run_all(runs: list[tuple[str, int, Path]], out: Path, at_once: int) -> bool:
     copies = {b: shutil.copy(b, out / f"rotamax-{os.getpid()}-{n}") for n, b in enumerate(binaries)}
     try:
         with ThreadPoolExecutor(at_once) as pool:
-            results = list(pool.map(lambda run: _run_one(*run[:2], copies[run[2]], out), runs))
+            results = list(
+                pool.map(lambda run: _run_one(*run[:2], copies[run[2]], out, soak), runs)
+            )
     finally:
         for path in copies.values():
             os.unlink(path)
-    passed = sum(ok for ok, _ in results)
-    print(f"in all: {describe(sum((totals for _, totals in results), Counter()))}")
+    verdicts, totals, coverages = zip(*results, strict=True)
+    passed = sum(verdicts)
+    print(coverage_table(coverages))
+    print(f"in all: {describe(sum(totals, Counter()))}")
     print(f"faults: {passed} passed, {len(results) - passed} failed")
     return passed == len(results)

@@ -108,7 +108,7 @@ def once_written(cluster: Cluster, kind: str, user: str, choose, first):
     )
 
 
-def in_a_job(cluster: Cluster, name: str, users: str, choose):
+def in_a_job(cluster: Cluster, name: str, users: str, choose, first=lambda: None):
     """Fires as the step `name` starts, in a job of a user whose name begins with `users`.
 
     `name` is a step of ingest, "ParseAgain" for the second reading, or "Lap" for training. `choose`
@@ -133,7 +133,7 @@ def in_a_job(cluster: Cluster, name: str, users: str, choose):
         return name == ("ParseAgain" if is_again else started)
 
     return _when(
-        cluster, f"a job starts {name}", [cluster.logs], has_started, lambda: choose(*found)
+        cluster, f"a job starts {name}", [cluster.logs], has_started, lambda: choose(*found), first
     )
 
 

@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+from ..datasets import FORM_NAMES
 from . import answers, counter, jobs, saved, writers
 from .run import Run
 
@@ -17,6 +18,7 @@ CHECKS = [
     answers.commits_equal_the_reference,
     answers.answers_equal_the_reference,
     answers.reports_equal_the_reference,
+    answers.validations_equal_the_reference,
     jobs.accepted_jobs_are_never_lost,
     jobs.one_key_gives_one_job,
     jobs.jobs_finish_and_can_be_read,
@@ -45,3 +47,19 @@ def totals(run: Run) -> Counter:
         answers=sum("sha256" in (call["answer"] or {}) for call in run.of("call")),
         copies=len(run.of("copy")),
     )
+
+
+def coverage(run: Run) -> Counter:
+    """Counts the jobs that were trained to their end, by their kind of rows and their options."""
+    accepted = (step for step in run.of("step") if step["step"] == "accept")
+    with_parts = {step["job"] for step in accepted if step["part"] is not None}
+    counts = Counter()
+    for job in run.jobs.values():
+        if job.spec and job.spec.last_epoch in job.commits:
+            rows = f"{FORM_NAMES[job.spec.form]} rows"
+            counts[f"{rows}, {'--exact' if job.spec.exact else 'the default recipe'}"] += 1
+            counts[f"{rows}, split laps"] += job.number in with_parts
+            counts["validation"] += job.validated_revision is not None
+            counts["warm start from a folder"] += job.starts_from_a_folder
+            counts["warm start from a job"] += job.spec.warm and not job.starts_from_a_folder
+    return +counts

@@ -58,3 +58,19 @@ def reports_equal_the_reference(run: Run):
         for field in REPORT_FIELDS:
             if (found := view.get(field) or None) != (reference.get(field) or None):
                 yield f"{call['op']} at {call['t']:.3f} gave job {job} the {field} {found}"
+
+
+def validations_equal_the_reference(run: Run):
+    """A job with `--validation` ends with the figures that `evaluate` gives for the reference."""
+    for call, number, view in run.views():
+        job, found = run.jobs.get(number), view.get("validation")
+        if not (job and job.option("--validation")):
+            continue
+        what = f"{call['op']} at {call['t']:.3f} gave job {number} the validation {found}"
+        if isinstance(found, dict):
+            key = job.spec.name, "validate", None, job.spec.last_epoch
+            figures, reference = found.get("done", {}), run.references.get(key, {})
+            if "log_loss" not in figures or not figures.items() <= reference.items():
+                yield what
+        elif call["t"] > run.settled_at and view["state"] == "done":
+            yield what

@@ -7,6 +7,7 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass, field
 
+from ..datasets import Spec
 from ..record import HISTORY, LEADER, REVISIONS_PER_RECOVERY, STATE
 
 
@@ -44,8 +45,18 @@ class Job:
     data: dict | None = None
     data_revision: int | None = None
     schedule: tuple[dict, int] | None = None  # Its object, and the revision that recorded it.
+    parent: dict | None = None  # The record of the model that a warm start begins from.
+    validated_revision: int | None = None
     stopped_revision: int | None = None  # It was cancelled, or it failed.
     deleted_revision: int | None = None
+
+    @property
+    def spec(self) -> Spec | None:
+        return self.submit and Spec.named(self.submit["spec"])
+
+    @property
+    def starts_from_a_folder(self) -> bool:
+        return "/" in (self.option("--warm-start") or "")
 
     def option(self, flag: str) -> str | None:
         args = self.submit["args"] if self.submit else []
@@ -146,10 +157,15 @@ class Run:
                 elif kind == "blocks":
                     pages[number, int(rest[0])][int(rest[1])] = value or []
             for number, kind, rest, value in changes:
+                if kind == "progress" and value and isinstance(value.get("validation"), dict):
+                    job = jobs[number]
+                    job.validated_revision = job.validated_revision or revision.number
                 if kind == "data" and value and not jobs[number].data:
                     jobs[number].data, jobs[number].data_revision = value, revision.number
                 elif kind == "schedule" and value and not jobs[number].schedule:
                     jobs[number].schedule = value, revision.number
+                elif kind == "parent" and value:
+                    jobs[number].parent = value
                 elif kind == "progress" and value and (value["cancelled"] or value["failure"]):
                     jobs[number].stopped_revision = jobs[number].stopped_revision or revision.number
                 elif kind == "epochs" and value:

@@ -45,7 +45,15 @@ def _inputs(run: Run, job: Job):
     source = job.submission["source"]
     for piece, upload in source.get("Uploaded", []) if isinstance(source, dict) else []:
         yield Need(job, f"upload of {piece['name']}", upload["digest"], since, stored, False)
-    if parent := job.option("--warm-start"):
+    ends = filter(None, [job.validated_revision, job.stopped_revision, deleted])
+    validated = min(ends, default=None)
+    for piece, upload in job.submission.get("validation", []):
+        what = f"validation rows in {piece['name']}"
+        yield Need(job, what, upload["digest"], since, validated, False)
+    if job.starts_from_a_folder:
+        for each in [*job.parent["catalogue"], job.parent["schedule"], *job.parent["blocks"]]:
+            yield Need(job, "uploaded parent", each["digest"], since, deleted, False)
+    elif parent := job.option("--warm-start"):
         commits = run.jobs[int(parent)].commits
         for block in commits[max(commits)].blocks:
             yield Need(job, "parent", block["object"]["digest"], since, deleted, False)

@@ -1,10 +1,13 @@
 """The soak, which injects any fault at any time, and often two at once."""
 
 from contextlib import ExitStack
+from dataclasses import dataclass, replace
 
 from .. import inject, triggers
-from ..cluster import SPECS, Cluster
+from ..cluster import MULTI_SLICE, SPECS, Cluster
+from ..datasets import FORM_NAMES, Spec
 from .common import expect_repair, victims
+from .raw_text import soak_raw_text
 
 
 def _anyone(cluster: Cluster) -> list:
@@ -43,7 +46,45 @@ def _to_a_disk(cluster: Cluster):
     )
 
 
-def soak(cluster: Cluster, faults: int, replicated: bool):
+@dataclass(frozen=True)
+class Soak:
+    """The options of `python -m faults soak`. Calling it runs the soak on a cluster."""
+
+    faults: int
+    replicated: bool
+    text: bool
+    data: str | None
+    recipe: str | None
+    split_laps: bool
+
+    @property
+    def name(self) -> str:
+        flags = ["replicated"] * self.replicated + ["steps-of-text"] * self.text
+        words = ["soak", self.faults, self.data, self.recipe, *flags, self.split_laps and "split"]
+        return "-".join(str(word) for word in words if word)
+
+    def adjust(self, spec: Spec) -> Spec:
+        """Gives a job the rows and the recipe that were asked for."""
+        # The largest jobs keep their rows, whose size is what gives them several slices.
+        if self.data and spec.rows < MULTI_SLICE.rows:
+            spec = replace(spec, form={name: form for form, name in FORM_NAMES.items()}[self.data])
+        if self.split_laps:
+            # A lap is split if its class block has at least twice `part_rows` rows.
+            block_rows = spec.rows * spec.block_width // spec.classes
+            return replace(spec, exact=0, part_rows=block_rows // 3)
+        if self.recipe == "exact":
+            return replace(spec, exact=1, part_rows=0)
+        return replace(spec, exact=0) if self.recipe else spec
+
+    def __call__(self, cluster: Cluster):
+        cluster.traffic.adjust = self.adjust
+        if self.text:
+            soak_raw_text(cluster, self.faults)
+        else:
+            _soak(cluster, self.faults, self.replicated)
+
+
+def _soak(cluster: Cluster, faults: int, replicated: bool):
     """Injects faults at random until there have been this many.
 
     Only two copies of each object are kept. So copies are destroyed on one machine at a time, and
@@ -53,7 +94,7 @@ def soak(cluster: Cluster, faults: int, replicated: bool):
         cluster.start_with_replicated_slices()
     else:
         cluster.start_with_traffic()
-        cluster.traffic.add_child_job(SPECS[2], shared_files=True)
+        cluster.traffic.add_user_of_derived_jobs(SPECS[2], shared_files=True)
     while cluster.faults < faults:
         kinds = cluster.rng.choice(
             [[_to_processes]] * 3

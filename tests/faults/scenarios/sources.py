@@ -1,15 +1,17 @@
 """Faults as a job is submitted, for each source of its data or weights."""
 
+import functools
+import itertools
 import shutil
 import time
 from dataclasses import replace
 
-from .. import inject
+from .. import inject, triggers
 from ..clients import Job
 from ..cluster import SPECS, Cluster
 from ..datasets import DENSE, PRICED, TABLE, TEXT
 from ..record import spawn
-from .common import submit_and_freeze, trained
+from .common import expect_done, expect_repair, submit_and_freeze, trained, victims
 
 
 def every_source_of_data(cluster: Cluster):
@@ -41,6 +43,52 @@ def every_source_of_data(cluster: Cluster):
         job = accepted()
     cluster.client.delete(parent)
     _expect_wait_to_outlast_a_blackout(cluster, job)
+
+
+def validation_and_a_parent_folder(cluster: Cluster):
+    """Jobs start from a model's folder, and are validated. The cluster has the only copies of both.
+
+    One job meets a blackout as it is submitted and loses a disk afterwards. The others lose the
+    node that is scoring their validation rows, or the leader.
+    """
+    cluster.start_with_traffic()
+    spec = replace(SPECS[0], rows=20_000, epochs=2, warm=1)
+    options = ["--warm-start", cluster.datasets.parent_model(spec), "--shared"]
+    options += ["--validation", cluster.datasets.validation_rows(spec)]
+    frozen, accepted = submit_and_freeze(
+        cluster, "submission", "everything", spec, "folder/0", *options
+    )
+    with inject.power_loss(cluster, frozen):
+        time.sleep(1)
+    job = accepted()
+    block = cluster.job_state(job.number, "parent")["blocks"][0]["digest"]
+    with inject.empty_disk(cluster, cluster.copies_of(block)[0][0]):
+        pass
+    expect_done(cluster, job, "despite a blackout and a lost disk")
+    expect_repair(cluster)
+
+    serials = itertools.count()
+
+    def interrupts_a_validation(fault, choose) -> bool:
+        key, jobs = f"validated/{next(serials)}", []
+
+        def submit():
+            spawn(lambda: jobs.append(cluster.traffic.submit(spec, key, *options)))
+
+        with fault(cluster, triggers.in_a_job(cluster, "Validate", "validated", choose, submit)):
+            cluster.expect_fresh_view()
+            progress = cluster.job_state(jobs[0].number, "progress")
+            expect_done(cluster, jobs[0], f"despite a {fault.__name__} during its validation")
+        cluster.expect_all_up()
+        return not isinstance(progress["validation"], dict)
+
+    for fault, choose in (
+        (inject.power_loss, lambda scorer, _: [scorer]),
+        (inject.kill, lambda *_: victims(cluster, "leader")),
+    ):
+        # On a busy machine the validation may end before the fault lands.
+        that = f"a {fault.__name__} interrupts a validation"
+        cluster.expect_soon(that, functools.partial(interrupts_a_validation, fault, choose))
 
 
 def _expect_wait_to_outlast_a_blackout(cluster: Cluster, job: Job):
