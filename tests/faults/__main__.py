@@ -4,11 +4,9 @@ import argparse
 import json
 import os
 import sys
-from dataclasses import fields
 from pathlib import Path
 
 from . import checks, machines, record, runner
-from .datasets import FORM_NAMES, LISTINGS
 from .failpoints import FAILPOINTS
 from .scenarios import SCENARIOS
 from .scenarios.soak import Soak
@@ -38,18 +36,7 @@ def parser() -> argparse.ArgumentParser:
     kind.add_argument(
         "--text", action="store_true", help="aim the faults at each step of jobs on raw text"
     )
-    kind.add_argument(
-        "--data",
-        choices=[name for form, name in FORM_NAMES.items() if form != LISTINGS],
-        help="the rows of the users' jobs, except the one with several slices [default: a mix]",
-    )
-    recipe = soak.add_mutually_exclusive_group()
-    recipe.add_argument(
-        "--recipe", choices=["default", "exact"], help="of the users' jobs [default: a mix]"
-    )
-    recipe.add_argument(
-        "--split-laps", action="store_true", help="use the default recipe, and split most laps"
-    )
+    Soak.add_arguments(soak)
     for each in (aimed, soak):
         each.add_argument("--seed", type=int, default=1, help="decides the data and the choices")
         each.add_argument("--out", type=path, default=ROOT / "target/faults", help="for records")
@@ -82,7 +69,7 @@ def main() -> bool:
                 for name in args.names or [*SCENARIOS, *FAILPOINTS]
             ]
         case "soak":
-            soak = Soak(*(getattr(args, field.name) for field in fields(Soak)))
+            soak = Soak.from_arguments(args)
             runs = [(soak.name, args.seed + n, args.binary) for n in range(args.clusters)]
         case "check":
             run = checks.Run(record.load(args.folder), args.slack)

@@ -161,7 +161,7 @@ class Traffic:
 
     def __init__(self, client: Client, seed: int):
         self.client, self._seed = client, seed
-        self.adjust = lambda spec: spec  # The soak sets this, to fix its jobs' data or recipe.
+        self.adjust = lambda spec: spec  # `JobOverrides.adjust` may replace this.
         self.jobs: list[Job] = []
         self._users, self._observers = [], []
         self._no_more_jobs, self._stop = threading.Event(), threading.Event()

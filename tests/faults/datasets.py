@@ -1,12 +1,13 @@
 """Makes the data and the queries of each job, and records what the reference gives for them."""
 
+import argparse
 import hashlib
 import json
 import random
 import re
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import asdict, dataclass, replace
+from dataclasses import asdict, dataclass, fields, replace
 from pathlib import Path
 from zlib import crc32
 
@@ -42,6 +43,8 @@ _BAD_LISTINGS = [
 # The fields in which both `train` and `status` report on the reading of the data.
 REPORT_FIELDS = ("bad_rows", "first_bad_rows", "chosen_features", "warnings")
 _DENSE_COLUMNS = 24
+# A job this large is there to need several slices, so `--data` must not change its size.
+_LARGE_ROWS = 100_000
 
 
 @dataclass(frozen=True)
@@ -89,6 +92,47 @@ class Spec:
             limits = ["--max-bad-rows", len(_BAD_LISTINGS), "--max-features", self.features]
             return ["--label-column=category", *columns, *limits]
         return columns if self.form == TABLE else []
+
+
+@dataclass(frozen=True)
+class JobOverrides:
+    """The options that give the same kind of rows or the same recipe to all the jobs of a run."""
+
+    data: str | None
+    recipe: str | None
+    split_laps: bool
+
+    @staticmethod
+    def add_arguments(parser: argparse.ArgumentParser):
+        parser.add_argument(
+            "--data",
+            choices=[name for form, name in FORM_NAMES.items() if form != LISTINGS],
+            help=f"the rows of each job with under {_LARGE_ROWS:,} of them [default: a mix]",
+        )
+        recipe = parser.add_mutually_exclusive_group()
+        recipe.add_argument(
+            "--recipe", choices=["default", "exact"], help="of every job [default: a mix]"
+        )
+        recipe.add_argument(
+            "--split-laps", action="store_true", help="use the default recipe, and split most laps"
+        )
+
+    @classmethod
+    def from_arguments(cls, args: argparse.Namespace):
+        return cls(*(getattr(args, field.name) for field in fields(cls)))
+
+    def adjust(self, spec: Spec) -> Spec:
+        if self.data and spec.rows < _LARGE_ROWS and spec.form != LISTINGS:
+            spec = replace(spec, form={name: form for form, name in FORM_NAMES.items()}[self.data])
+        if self.split_laps:
+            # A lap is split if its class block has at least twice `part_rows` rows.
+            block_rows = spec.rows * spec.block_width // spec.classes
+            return replace(spec, exact=0, part_rows=block_rows // 3)
+        if self.recipe == "exact":
+            # Rows take less memory with `--exact`, so a large job needs more to outgrow a node.
+            grows = spec.rows >= _LARGE_ROWS and not spec.exact
+            return replace(spec, rows=spec.rows + spec.rows // 2 * grows, exact=1, part_rows=0)
+        return replace(spec, exact=0) if self.recipe else spec
 
 
 def summarise(answer: dict) -> dict:

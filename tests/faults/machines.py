@@ -14,7 +14,7 @@ from pathlib import Path
 
 from . import record
 from .clients import Client, Traffic
-from .datasets import DataSets, Spec
+from .datasets import DataSets, JobOverrides, Spec
 from .disks import DiskWatcher
 from .history import History
 from .logs import LOG_FILTER
@@ -62,6 +62,7 @@ def traffic(args):
     client = Client(args.binary, args.credentials / "connection.toml", datasets, recorder)
     pinned = [client.through(address, scratch) for address in args.through]
     users = Traffic(client, args.seed)
+    users.adjust = JobOverrides.from_arguments(args).adjust
     specs = list(map(Spec.named, args.spec))
     users.start(specs, args.users, [client, client, *pinned])
     users.add_user_of_derived_jobs(specs[-1], shared_files=False)
@@ -103,14 +104,18 @@ def add_commands(commands, path):
     load.add_argument("--etcd", required=True)
     load.add_argument("--credentials", type=path, required=True)
     load.add_argument(
-        "--spec", nargs="+", required=True, help="ROWS-FEATURES-CLASSES-EPOCHS[-SEED]"
+        "--spec",
+        nargs="+",
+        required=True,
+        help="each is ROWS-FEATURES-CLASSES-EPOCHS, and any further fields of `datasets.Spec`",
     )
     load.add_argument(
         "--large", nargs="*", default=[], help="specs too large for one node, each for its own user"
     )
     load.add_argument(
-        "--through", nargs="*", default=[], help="a node for each observer that knows only one"
+        "--through", nargs="*", default=[], help="add an observer that knows only this node"
     )
+    JobOverrides.add_arguments(load)
     load.add_argument("--users", type=int, default=3)
     load.add_argument("--seed", type=int, default=1)
     load.add_argument("--until", type=path, required=True, help="make this file once all is healed")

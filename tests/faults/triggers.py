@@ -59,7 +59,7 @@ def _in_etcd(cluster: Cluster, that: str, condition, choose, first=lambda: None)
 
 
 def _submit_one(cluster: Cluster):
-    spawn(cluster.traffic.submit, SPECS[2], f"aimed/{next(_serials)}")
+    spawn(cluster.traffic.submit, cluster.traffic.adjust(SPECS[2]), f"aimed/{next(_serials)}")
 
 
 def _is_mid_lap(step: dict, epoch: Epoch | None) -> bool:

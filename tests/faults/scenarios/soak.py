@@ -1,11 +1,11 @@
 """The soak, which injects any fault at any time, and often two at once."""
 
 from contextlib import ExitStack
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 from .. import inject, triggers
-from ..cluster import MULTI_SLICE, SPECS, Cluster
-from ..datasets import FORM_NAMES, Spec
+from ..cluster import SPECS, Cluster
+from ..datasets import JobOverrides
 from .common import expect_repair, victims
 from .raw_text import soak_raw_text
 
@@ -47,34 +47,18 @@ def _to_a_disk(cluster: Cluster):
 
 
 @dataclass(frozen=True)
-class Soak:
+class Soak(JobOverrides):
     """The options of `python -m faults soak`. Calling it runs the soak on a cluster."""
 
     faults: int
     replicated: bool
     text: bool
-    data: str | None
-    recipe: str | None
-    split_laps: bool
 
     @property
     def name(self) -> str:
         flags = ["replicated"] * self.replicated + ["steps-of-text"] * self.text
         words = ["soak", self.faults, self.data, self.recipe, *flags, self.split_laps and "split"]
         return "-".join(str(word) for word in words if word)
-
-    def adjust(self, spec: Spec) -> Spec:
-        """Gives a job the rows and the recipe that were asked for."""
-        # The largest jobs keep their rows, whose size is what gives them several slices.
-        if self.data and spec.rows < MULTI_SLICE.rows:
-            spec = replace(spec, form={name: form for form, name in FORM_NAMES.items()}[self.data])
-        if self.split_laps:
-            # A lap is split if its class block has at least twice `part_rows` rows.
-            block_rows = spec.rows * spec.block_width // spec.classes
-            return replace(spec, exact=0, part_rows=block_rows // 3)
-        if self.recipe == "exact":
-            return replace(spec, exact=1, part_rows=0)
-        return replace(spec, exact=0) if self.recipe else spec
 
     def __call__(self, cluster: Cluster):
         cluster.traffic.adjust = self.adjust
