@@ -5,18 +5,17 @@
 
 use std::time::Duration;
 
-use rotamax_base::{Failpoint, JobScope, Variant};
+use rotamax_base::Variant;
 use rotamax_wire::{
-    Command, Destination, Durability, JobId, Located, MakeCopy, NodeName, NormalizerShard, Object,
-    Peer, StoredCopy, Task, Term, Timeouts, limits::MAX_MESSAGE_BYTES,
+    Destination, Durability, Located, MakeCopy, NodeName, NormalizerShard, Object, StoredCopy,
+    Task, Term, Timeouts,
 };
 
 use crate::{
     Action, destinations,
-    fencing::{FencingTokens, TaskAssignment, TaskHandle},
     membership::{Member, Membership},
     replicas::Replicas,
-    tasks::Tasks,
+    tasks::{TaskHandle, Tasks},
     write_log::WriteLog,
 };
 
@@ -29,7 +28,6 @@ const FAN_OUT: usize = 6;
 pub(crate) struct Cluster {
     pub members: Membership,
     pub replicas: Replicas,
-    pub tokens: FencingTokens,
     pub tasks: Tasks,
     pub log: WriteLog,
     /// The actions that need not wait for etcd. Those that must wait go to `log` instead.
@@ -48,8 +46,7 @@ impl Cluster {
         Self {
             members: Membership::new(leader, timeouts, now),
             replicas: Replicas::new(timeouts.repair_delay(), now),
-            tokens: FencingTokens::new(term),
-            tasks: Tasks::default(),
+            tasks: Tasks::new(term),
             log: WriteLog::default(),
             actions: Vec::new(),
             timeouts,
@@ -93,36 +90,19 @@ impl Cluster {
         rotamax_kernel::mix(self.next_turn() as u64) as usize
     }
 
-    /// Gives a task to a node that is up. The task belongs to the job of the current [`JobScope`].
+    /// Gives a task to a node that is up. See [`Tasks::start`].
     pub fn start<T: Variant<Of = Task>>(
         &mut self,
         node: &NodeName,
         task: T,
         memory_bytes: u64,
     ) -> TaskHandle<T> {
-        let task: Task = task.into();
-        let session = self.members[node].session.expect("the node is up");
-        // Releases go first, so that the node has freed their memory when it reads this.
-        self.release_retired();
-        self.tasks.release_postponed(session, &mut self.actions);
-        let is_ingest = matches!(task, Task::Ingest(_));
-        let has_mass = matches!(task, Task::Open(_));
-        let assignment =
-            TaskAssignment { node: node.clone(), session, memory_bytes, is_ingest, has_mass };
-        self.tasks.assign(&assignment);
-        let handle = self.tokens.issue(assignment);
-        let name = if let Task::Ingest(ingest) = &task { ingest.step.name() } else { T::NAME };
-        tracing::debug!(target: "tasks", "{} starts on {node}: {name}", handle.token);
-        let job = JobScope::current().job();
-        let command =
-            Command::Start(handle.token, job, Box::new(oversized_task(job).unwrap_or(task)));
-        self.actions.push(Action::Command(session, command));
-        handle
+        self.tasks.start(&self.members, node, task, memory_bytes, &mut self.actions)
     }
 
     /// Retires the fencing tokens whose handles have been dropped, which frees their tasks' memory.
     pub fn release_retired(&mut self) {
-        self.tasks.release_retired(&mut self.tokens, &self.members, &mut self.actions);
+        self.tasks.release_retired(&self.members, &mut self.actions);
     }
 
     /// Records copies that a node has stored.
@@ -228,14 +208,4 @@ impl Cluster {
         }
         false
     }
-}
-
-/// With [`Failpoint::OversizedMessages`] on, returns a task that is too long to send, to be sent in
-/// place of each task of job 1.
-fn oversized_task(job: Option<JobId>) -> Option<Task> {
-    (Failpoint::OversizedMessages.is_on() && job == Some(1)).then(|| {
-        let storage_node = Peer { name: "x".repeat(MAX_MESSAGE_BYTES).into(), address: "".into() };
-        let from = Located { object: Object::of(&[]), storage_nodes: vec![storage_node] };
-        MakeCopy { from, durability: Durability::Scratch }.into()
-    })
 }

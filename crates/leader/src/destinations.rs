@@ -92,3 +92,41 @@ fn by_free_space(members: &Membership, bytes: u64) -> Vec<&Member> {
     nodes.sort_by_key(|it| (members.is_quarantined(it), Reverse(it.free_disk_bytes())));
     nodes
 }
+
+#[cfg(test)]
+mod tests {
+    use rotamax_wire::NodeSpec;
+
+    use super::*;
+    use crate::testing::{cluster_of, node, spec};
+
+    fn chosen(members: &Membership, near: &NodeName, swaps_followers: bool) -> Vec<NodeName> {
+        let chosen = candidates(members, near, 1000, 4, BTreeSet::new(), swaps_followers);
+        chosen.into_iter().map(Member::name).cloned().collect()
+    }
+
+    #[test]
+    fn candidates_follow_the_ring_and_a_nearly_full_disk_comes_last() {
+        let mut members = cluster_of((0..4).map(spec)).members;
+        let ring = members.hash_ring().to_vec();
+        let in_order = |places: [usize; 4]| places.map(|place| ring[place].clone());
+        assert_eq!(chosen(&members, &ring[2], false), in_order([2, 3, 0, 1]));
+        assert_eq!(chosen(&members, &ring[2], true), in_order([2, 0, 3, 1]));
+        members.add_stored_bytes(&ring[3], spec(0).disk_bytes - 2000);
+        assert_eq!(chosen(&members, &ring[2], false), in_order([2, 0, 1, 3]));
+    }
+
+    #[test]
+    fn the_second_copy_goes_to_another_zone_and_no_machine_gets_two() {
+        let places = [("a", "east"), ("a", "east"), ("b", "east"), ("c", "west")];
+        let specs = (0..).zip(places).map(|(session, (host, zone))| NodeSpec {
+            host: host.into(),
+            zone: Some(zone.into()),
+            ..spec(session)
+        });
+        let members = cluster_of(specs).members;
+        for swaps_followers in [false, true] {
+            assert_eq!(chosen(&members, &node(0), swaps_followers), [0, 3, 2].map(node));
+        }
+    }
+}

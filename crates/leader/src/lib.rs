@@ -7,7 +7,6 @@ mod audit;
 mod cluster;
 mod committed_epochs;
 mod destinations;
-mod fencing;
 mod ingest;
 mod job;
 mod membership;
@@ -18,6 +17,8 @@ mod requests;
 mod restore;
 mod retries;
 mod tasks;
+#[cfg(test)]
+mod testing;
 mod throughput;
 mod training;
 mod views;
@@ -29,12 +30,12 @@ use rotamax_base::{Caller, Error, Result};
 
 pub use self::write_log::Write;
 use rotamax_wire::{
-    ClientRequest, ClientResponse, Command, FencingToken, Hello, NodeName, Policy, Report, Term,
-    Timeouts, Users, Welcome,
+    ClientRequest, ClientResponse, Command, Hello, NodeName, Policy, Report, Term, Timeouts, Users,
+    Welcome,
     record::{ClusterRecord, Key},
 };
 
-use self::{audit::AuditLog, cluster::Cluster, fencing::Fault, queue::JobQueue, requests::Waiter};
+use self::{audit::AuditLog, cluster::Cluster, queue::JobQueue, requests::Waiter};
 
 /// Chosen by the caller, and never repeated.
 pub type SessionId = u64;
@@ -88,7 +89,6 @@ pub struct Leader {
     /// Something has happened since jobs were last advanced.
     dirty: bool,
     next_review: Duration,
-    rejections: u64,
     reports: u64,
 }
 
@@ -114,7 +114,6 @@ impl Leader {
             waiters: Vec::new(),
             dirty: true,
             next_review: now,
-            rejections: 0,
             reports: 0,
         };
         leader.restore(records)?;
@@ -251,7 +250,7 @@ impl Leader {
         if let Some(job) = crashed_by.and_then(|id| self.jobs.get_mut(id)) {
             job.count_crash(&mut self.cluster, &spec);
         }
-        held.into_iter().for_each(|token| self.reject(&name, token));
+        held.into_iter().for_each(|token| self.cluster.tasks.reject(&name, token));
         if let Some((job, epoch, age)) = epoch
             && let Some(job) = self.jobs.get_mut(job)
         {
@@ -270,7 +269,6 @@ impl Leader {
         let cluster = &mut self.cluster;
         if let Some(node) = cluster.members.leave(session) {
             tracing::warn!("{node} is down");
-            cluster.tokens.fail_session(session);
             cluster.tasks.end_session(session);
             cluster.replicas.forget(&node);
         }
@@ -280,37 +278,23 @@ impl Leader {
         let cluster = &mut self.cluster;
         let Some(node) = cluster.members.node_of(session).cloned() else { return };
         self.reports += 1;
-        let (token, result) = match report {
+        match report {
             Report::Heartbeat(metrics) => {
                 self.dirty |= cluster.members.heartbeat(&node, metrics, &mut cluster.actions);
-                let fenced = cluster.tasks.release_postponed(session, &mut cluster.actions);
-                return fenced.into_iter().for_each(|token| self.reject(&node, token));
+                cluster.tasks.release_postponed(session, &node, &mut cluster.actions);
             }
-            Report::Stored(copies) => return cluster.add_copies(&node, copies),
+            Report::Stored(copies) => cluster.add_copies(&node, copies),
             Report::InventoryDone => {
                 cluster.replicas.mark_up(&node, &cluster.members[&node].spec.host);
-                return cluster.members.mark_up(&node, &mut cluster.actions);
+                cluster.members.mark_up(&node, &mut cluster.actions);
             }
-            Report::Lost(copy) => return cluster.drop_copies(&node, &[copy]),
-            Report::Finished(token, result) => (token, result),
-        };
-        tracing::debug!(target: "tasks", "{token} has ended");
-        if let Err(failure) = &result {
-            self.jobs.fail_job_if_panicked(&mut self.cluster, token, &node, failure);
+            Report::Lost(copy) => cluster.drop_copies(&node, &[copy]),
+            Report::Finished(token, result) => {
+                if let Err(failure) = &result {
+                    self.jobs.fail_job_if_panicked(cluster, token, &node, failure);
+                }
+                cluster.tasks.finish(session, &node, token, result);
+            }
         }
-        let cluster = &mut self.cluster;
-        let succeeded = result.is_ok();
-        let result = result.map_err(|failure| Fault { node: node.clone(), failure });
-        if !cluster.tokens.settle(token, session, result) && succeeded {
-            self.reject(&node, token);
-        }
-    }
-
-    /// Promise 3: work under a retired fencing token is never merged.
-    fn reject(&mut self, node: &NodeName, token: FencingToken) {
-        self.rejections += 1;
-        tracing::warn!(
-            "rejected the work of {node} under token {token}, which has been fenced off"
-        );
     }
 }

@@ -88,15 +88,15 @@ impl DesiredObjects {
 /// Forgets the transfers that have succeeded, so that their nodes can be given more. A transfer
 /// that has failed stays until the next [`reconcile`], so that it is not retried at once.
 pub(crate) fn collect_finished_transfers(cluster: &mut Cluster) {
-    cluster.replicas.retain_transfers(|handle| !matches!(cluster.tokens.poll(handle), Ok(Some(_))));
+    cluster.replicas.retain_transfers(|handle| !matches!(cluster.tasks.poll(handle), Ok(Some(_))));
 }
 
 /// Starts repairs and removals. Returns the number of different objects that are desired.
 pub(crate) fn reconcile(cluster: &mut Cluster, desired: DesiredObjects) -> usize {
-    cluster.replicas.retain_transfers(|handle| match cluster.tokens.poll(handle) {
+    cluster.replicas.retain_transfers(|handle| match cluster.tasks.poll(handle) {
         Ok(reply) => reply.is_none(),
         Err(fault) => {
-            cluster.members.blame(&fault);
+            cluster.members.blame(&fault.node, &fault.failure);
             false
         }
     });
@@ -179,7 +179,7 @@ fn surplus<'a>(
     }
     surplus.retain(|it| match it.copy.pin {
         Pin::None => true,
-        Pin::FencingToken(token) => !cluster.tokens.is_live(token),
+        Pin::FencingToken(token) => !cluster.tasks.is_live(token),
         Pin::Upload(upload) => !cluster.replicas.uploads().is_pinned(upload, cluster.now),
     });
     surplus
@@ -274,5 +274,65 @@ fn remove(cluster: &mut Cluster, surplus: BTreeMap<NodeName, Vec<StoredCopy>>) {
         let session = cluster.members[&node].session.expect("only nodes in session have copies");
         let command = Command::Remove(copies.iter().map(|copy| copy.number).collect());
         cluster.log.once_confirmed(Action::Command(session, command));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{cluster_of, confirm_all, copy, node, object, spec, start_task};
+
+    /// Reviews the one object. Returns the sessions told to copy it, and those told to remove it.
+    fn review(cluster: &mut Cluster, wanted: Option<DesiredReplicas>) -> [Vec<u64>; 2] {
+        let mut desired = DesiredObjects::default();
+        wanted.into_iter().for_each(|wanted| desired.add([&object()], wanted));
+        reconcile(cluster, desired);
+        let copiers = cluster.actions.drain(..).filter_map(|action| match action {
+            Action::Command(session, Command::Start(..)) => Some(session),
+            Action::Command(_, Command::Remove(_)) => panic!("a removal must wait for etcd"),
+            _ => None,
+        });
+        let removers = confirm_all(&mut cluster.log).1.into_iter().map(|action| match action {
+            Action::Command(session, Command::Remove(_)) => session,
+            other => panic!("{other:?}"),
+        });
+        [copiers.collect(), removers.collect()]
+    }
+
+    #[test]
+    fn a_missing_copy_is_made_once_after_the_repair_delay_or_sooner_if_it_is_urgent() {
+        let delay = rotamax_wire::Timeouts::default().repair_delay();
+        for (wanted, due) in [(DesiredReplicas::saved(2), 2), (DesiredReplicas::urgently(2), 1)] {
+            let mut cluster = cluster_of((0..2).map(spec));
+            cluster.add_copies(&node(0), vec![copy(1)]);
+            for step in 0..4 {
+                cluster.set_time(delay / 2 * step);
+                let [copiers, _] = review(&mut cluster, Some(wanted));
+                assert_eq!(copiers, Vec::from_iter((step == due).then_some(1)), "at step {step}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_copy_that_no_job_wants_is_kept_only_while_its_task_pins_it() {
+        let mut cluster = cluster_of([spec(0)]);
+        let handle = start_task(&mut cluster, 0, 0);
+        cluster.actions.clear();
+        let pinned = StoredCopy { pin: Pin::FencingToken(handle.token), ..copy(1) };
+        cluster.add_copies(&node(0), vec![pinned]);
+        assert_eq!(review(&mut cluster, None), [Vec::<u64>::new(), vec![]]);
+        drop(handle);
+        assert_eq!(review(&mut cluster, None), [vec![], vec![0]]);
+        assert_eq!(cluster.members[&node(0)].stored_bytes, 0);
+    }
+
+    #[test]
+    fn a_copy_leaves_a_crowded_disk_only_after_another_has_been_made() {
+        let (mut cluster, wanted) = (cluster_of((0..3).map(spec)), Some(DesiredReplicas::saved(2)));
+        [0, 1].map(node).iter().for_each(|node| cluster.add_copies(node, vec![copy(1)]));
+        cluster.members.add_stored_bytes(&node(0), spec(0).disk_bytes);
+        assert_eq!(review(&mut cluster, wanted), [vec![2], vec![]]);
+        cluster.add_copies(&node(2), vec![copy(1)]);
+        assert_eq!(review(&mut cluster, wanted), [vec![], vec![0]]);
     }
 }

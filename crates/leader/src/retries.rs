@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use rotamax_base::{Error, ErrorKind, Result};
 
-use crate::{cluster::Cluster, fencing::Fault};
+use crate::{cluster::Cluster, tasks::Fault};
 
-/// A job fails after this many such failures, if they also span this many failure timeouts.
+/// A job fails after this many failures of its own.
 const MAX_FAILURES: u32 = 40;
+/// The failures must also span this many failure timeouts, so that one short burst fails no job.
 const TIMEOUTS_OF_FAILURES: u32 = 20;
 
 /// Counts the failures that the cluster does not explain, since the job last made progress.
@@ -22,7 +23,8 @@ pub(crate) struct RetryLimit {
 }
 
 impl RetryLimit {
-    /// Call it for each task that fails. An error means that the job must fail.
+    /// Counts a failed task, unless the cluster explains its failure. An error means that the limit
+    /// has been reached, and that the job must fail with that error.
     pub fn record_failure(&mut self, cluster: &Cluster, fault: &Fault) -> Result<()> {
         let Fault { node, failure } = fault;
         let is_its_own = match failure.memory_bytes {
@@ -52,7 +54,7 @@ impl RetryLimit {
         Err(Error::new(error.kind, problem))
     }
 
-    /// Call it when the job has made progress.
+    /// Starts the count again. Call it when the job has made progress.
     pub fn reset(&mut self) {
         self.failures = 0;
     }

@@ -1,25 +1,35 @@
-//! How fast each node has been going, from the totals in its heartbeats.
+//! Estimates how fast each node computes and transfers, from the running totals in its heartbeats.
+//!
+//! Speeds are judged against the median of a group of nodes, because they also depend on the job.
 
 use rotamax_planner::Throughput;
 use rotamax_wire::{NodeMetrics, Rate};
 
-/// Below this share of the median, a node is a straggler.
+/// A node whose speed is below this share of the median is a straggler.
 const STRAGGLER_BELOW: f64 = 0.6;
-/// Smaller differences from the median are taken for noise, which is not worth moving data for.
+/// A speed within this ratio of the median counts as equal to it. So small a difference is probably
+/// noise, and is not worth moving data for.
 const NOISE_RATIO: f64 = 1.15;
-/// A node is judged after this long. The median needs less, or only slow nodes would be in it.
+/// A node's speed is used only after it has been measured for this long.
 const LEAST_EVIDENCE_SECONDS: f64 = 0.2;
+/// The median also includes shorter measurements. Fast nodes finish their work sooner, so it would
+/// otherwise include only the slow ones.
 const LEAST_SECONDS_FOR_THE_MEDIAN: f64 = 0.02;
-/// Evidence fades over about this long, so that a passing slowness changes no slice.
+/// Measurements are averaged over about this long, so that a brief slowdown moves no slice.
 const MEMORY_SECONDS: f64 = 10.0;
-/// It fades more slowly while a node is idle, because trying a slow node again may take two new cuts.
+/// An idle node's measurements are kept for longer. Trying a slow node again is expensive, because
+/// the data may be cut once to include it and once more to leave it out.
 const IDLE_MEMORY_SECONDS: f64 = 60.0;
 
-/// Sums that fade with time. A node left out for being slow fades to unknown, and is tried again.
+/// A node's recent rates of arithmetic, sending and receiving, as sums that decay with time.
+///
+/// If a node is left out for being slow, its sums decay until its speed is unknown. It is then
+/// tried again.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct MovingAverage([Rate; 3]);
 
 impl MovingAverage {
+    /// Adds the work that was done between two heartbeats, which came `elapsed_seconds` apart.
     pub fn observe(&mut self, before: &NodeMetrics, after: &NodeMetrics, elapsed_seconds: f64) {
         let rates =
             |metrics: &NodeMetrics| [metrics.arithmetic, metrics.sending, metrics.receiving];
@@ -33,7 +43,9 @@ impl MovingAverage {
         }
     }
 
-    /// The arithmetic's and the link's. A slow neighbour slows one direction; a slow link, both.
+    /// Returns the speeds of the node's arithmetic and of its link, where they have been measured
+    /// for `least_seconds`. The link's speed is that of its faster direction, because a slow peer
+    /// slows only one direction, while a slow link slows both.
     fn speeds(&self, least_seconds: f64) -> [Option<f64>; 2] {
         let [arithmetic, sending, receiving] = self.0.map(|rate| {
             (rate.seconds > least_seconds && rate.amount > 0.0).then(|| rate.amount / rate.seconds)
@@ -42,7 +54,8 @@ impl MovingAverage {
     }
 }
 
-/// The throughput of each of a group of nodes, given with its threads, and whether it is a straggler.
+/// Returns each node's throughput, and whether it is a straggler in this group. A node is given as
+/// its moving average and its number of threads.
 pub(crate) fn throughputs(nodes: &[(&MovingAverage, u32)]) -> Vec<(Throughput, bool)> {
     let speeds: Vec<_> = nodes
         .iter()
@@ -70,7 +83,7 @@ pub(crate) fn throughputs(nodes: &[(&MovingAverage, u32)]) -> Vec<(Throughput, b
     speeds.iter().zip(nodes).map(throughput).collect()
 }
 
-/// For each node, whether its link is much slower than the others'.
+/// Returns for each node whether its link is much slower than the others'.
 pub(crate) fn slow_links(nodes: &[(&MovingAverage, u32)]) -> Vec<bool> {
     let links = Vec::from_iter(
         throughputs(nodes).iter().map(|(throughput, _)| throughput.link_bytes_per_second),
@@ -83,4 +96,32 @@ pub(crate) fn slow_links(nodes: &[(&MovingAverage, u32)]) -> Vec<bool> {
         is_measured(moving_average) && *link < STRAGGLER_BELOW * sorted[sorted.len() / 2]
     };
     links.iter().zip(nodes).map(is_slow).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A node that has done this much arithmetic, sending and receiving in one second.
+    fn measured(amounts: [f64; 3]) -> MovingAverage {
+        MovingAverage(amounts.map(|amount| Rate { amount, seconds: 1.0 }))
+    }
+
+    #[test]
+    fn a_slow_node_is_a_straggler_until_it_has_been_idle_for_long() {
+        let (usual, mut slow) = (measured([100.0; 3]), measured([50.0, 100.0, 100.0]));
+        let is_straggler =
+            |it: &MovingAverage| throughputs(&[(it, 1), (&usual, 1), (&usual, 1)])[0].1;
+        let idle = NodeMetrics::default();
+        (0..60).for_each(|_| slow.observe(&idle, &idle, 1.0));
+        assert!(is_straggler(&slow));
+        (0..60).for_each(|_| slow.observe(&idle, &idle, 1.0));
+        assert!(!is_straggler(&slow));
+    }
+
+    #[test]
+    fn a_link_is_slow_only_if_both_of_its_directions_are() {
+        let nodes = [[1.0, 9.0, 9.0], [1.0, 9.0, 99.0], [1.0, 99.0, 99.0]].map(measured);
+        assert_eq!(slow_links(&nodes.each_ref().map(|it| (it, 1))), [true, false, false]);
+    }
 }

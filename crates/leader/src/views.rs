@@ -29,8 +29,8 @@ impl Leader {
             copies_to_repair: cluster.replicas.shortages().len() as u64,
             objects_unavailable: cluster.replicas.unavailable().count() as u64,
             record_replicas: 0,
-            rejections: self.rejections,
-            transactions: cluster.log.transactions,
+            rejections: cluster.tasks.rejections(),
+            transactions: cluster.log.transactions(),
             reports: self.reports,
         }
     }

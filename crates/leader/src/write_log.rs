@@ -1,9 +1,12 @@
 //! The leader's writes to etcd, and the actions that must wait for them.
 //!
-//! The leader changes its memory at once and writes behind, one transaction at a time, each of which
-//! compares its term. Whatever could be seen or could destroy something (a response, a welcome, a
-//! removal) is held until a transaction made after it has been accepted. A deposed leader therefore
-//! goes on deciding for a moment, but none of it has any effect.
+//! The leader changes its memory at once, and writes the change to etcd afterwards. It sends one
+//! transaction at a time, and etcd applies a transaction only if this leader's term is still the
+//! latest.
+//!
+//! An action that a client could see or that could destroy data is held here until etcd has accepted
+//! a transaction that was sent after it. Those actions are responses, welcomes and removals. So a
+//! leader that has been replaced may go on deciding for a moment, but its decisions have no effect.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -16,40 +19,49 @@ use serde::Serialize;
 
 use crate::Action;
 
-/// Below etcd's default limits of 128 operations and 1.5 MiB.
+/// One transaction stays below etcd's default limits, which are 128 operations and 1.5 MiB.
 const MAX_WRITES: usize = 100;
 const MAX_BYTES: usize = 1 << 20;
 
-/// A new value, or a deletion.
+/// A change to one record in etcd: its key, and its new value or `None` to delete it.
 pub type Write = (Key, Option<Vec<u8>>);
 
+/// Returns the write that stores `value` as JSON under `key`.
 pub(crate) fn put(key: Key, value: &impl Serialize) -> Write {
     (key, Some(serde_json::to_vec(value).expect("records are plain data")))
 }
 
-/// An action or a notice waits until every write before it is in etcd.
+/// An item of the log. All but `Writes` take effect once every write before them is in etcd.
 enum Entry {
-    /// These go in one transaction.
+    /// Writes that must be in the same transaction.
     Writes(Vec<Write>),
     Action(Action),
+    /// A line for the leader's own log.
     Notice(String),
-    /// The job whose submission has just been written.
+    /// Marks the point after which this job's submission is in etcd.
     Submitted(JobId),
 }
 
+/// A queue of the writes that etcd has not confirmed, and of the actions that wait for them.
+///
+/// Any component may add to it. After each batch of events, the leader sends the
+/// [`next_transaction`](Self::next_transaction), and it calls [`confirm`](Self::confirm) when etcd
+/// has accepted that.
 #[derive(Default)]
 pub(crate) struct WriteLog {
+    /// The entries that no transaction has covered yet, oldest first.
     queue: VecDeque<Entry>,
-    /// What waits for the transaction in flight, if there is one.
+    /// The entries that wait for the transaction in flight. It is `None` if none is in flight.
     in_flight: Option<Vec<Entry>>,
     unrecorded_jobs: BTreeSet<JobId>,
     /// The pages of each long record, which are deleted when the record is replaced or deleted.
     pages: BTreeMap<Key, Pages>,
-    pub transactions: u64,
+    transactions: u64,
 }
 
 impl WriteLog {
-    /// Makes these writes in one transaction. A long record's pages are written before it.
+    /// Makes these writes in one transaction. A value that is too long for etcd is split into pages,
+    /// which are written first.
     pub fn atomically(&mut self, mut writes: Vec<Write>) {
         let mut unused_pages = Vec::new();
         for (key, value) in &mut writes {
@@ -77,6 +89,7 @@ impl WriteLog {
         self.pages.insert(key, pages);
     }
 
+    /// Stores `value` as JSON under `key`.
     pub fn put(&mut self, key: Key, value: &impl Serialize) {
         self.atomically(vec![put(key, value)]);
     }
@@ -94,16 +107,19 @@ impl WriteLog {
         group.expect("the key has just been written").push(write);
     }
 
+    /// Holds an action back until etcd has every write made so far. Even if there is no such write,
+    /// it waits for an empty transaction, which proves that this leader has not been replaced.
     pub fn once_confirmed(&mut self, action: Action) {
         self.queue.push_back(Entry::Action(action));
     }
 
-    /// Logs a line once it is true.
+    /// Logs a line once etcd has every write made so far, so that the log never claims a change
+    /// that was not stored.
     pub fn announce(&mut self, notice: String) {
         self.queue.push_back(Entry::Notice(notice));
     }
 
-    /// Call it after writing a job's submission.
+    /// Counts a job as unrecorded until etcd has the writes made so far, which include its submission.
     pub fn note_submitted(&mut self, job: JobId) {
         self.unrecorded_jobs.insert(job);
         self.queue.push_back(Entry::Submitted(job));
@@ -114,7 +130,12 @@ impl WriteLog {
         &self.unrecorded_jobs
     }
 
-    /// The next transaction, unless one is in flight or nothing needs one.
+    /// The number of transactions that this leader has sent.
+    pub fn transactions(&self) -> u64 {
+        self.transactions
+    }
+
+    /// Returns the transaction to send next, or `None` if one is in flight or the queue is empty.
     pub fn next_transaction(&mut self) -> Option<Action> {
         if self.in_flight.is_some() || self.queue.is_empty() {
             return None;
@@ -126,7 +147,7 @@ impl WriteLog {
                 continue;
             };
             bytes += group.iter().flat_map(|(_, value)| value).map(Vec::len).sum::<usize>();
-            // A key is not written twice in one transaction, so etcd's history hides no step.
+            // No key is written twice in one transaction, so etcd's history shows every value.
             let full = writes.len() + group.len() > MAX_WRITES
                 || bytes > MAX_BYTES
                 || group.iter().any(|(key, _)| writes.contains_key(key));
@@ -141,6 +162,7 @@ impl WriteLog {
         Some(Action::Transact { sequence: self.transactions, writes: writes.into_iter().collect() })
     }
 
+    /// Releases the entries that waited for the transaction in flight, which etcd has accepted.
     pub fn confirm(&mut self, actions: &mut Vec<Action>) {
         for entry in self.in_flight.take().expect("a transaction was in flight") {
             match entry {
@@ -150,5 +172,53 @@ impl WriteLog {
                 Entry::Writes(_) => unreachable!("writes do not wait"),
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::confirm_all;
+
+    fn sizes(log: &mut WriteLog) -> Vec<usize> {
+        confirm_all(log).0.iter().map(Vec::len).collect()
+    }
+
+    #[test]
+    fn an_action_waits_for_a_transaction_that_is_sent_after_it() {
+        let (mut log, mut actions) = (WriteLog::default(), Vec::new());
+        log.put(Key::Policy, &1);
+        log.next_transaction().unwrap();
+        log.once_confirmed(Action::Close(7));
+        assert!(log.next_transaction().is_none(), "one is in flight");
+        log.confirm(&mut actions);
+        assert!(actions.is_empty());
+
+        let (transactions, actions) = confirm_all(&mut log);
+        assert_eq!(transactions, [vec![]]);
+        assert!(matches!(actions[..], [Action::Close(7)]));
+    }
+
+    #[test]
+    fn writes_share_a_transaction_unless_they_repeat_a_key_or_would_overfill_it() {
+        let mut log = WriteLog::default();
+        [Key::Policy, Key::Cluster, Key::Policy].into_iter().for_each(|key| log.put(key, &1));
+        assert_eq!(sizes(&mut log), [2, 1]);
+
+        (1..MAX_WRITES as u64).for_each(|number| log.delete(Key::Event(number)));
+        log.put(Key::Policy, &1);
+        log.put_beside(&Key::Policy, put(Key::Cluster, &1));
+        assert_eq!(sizes(&mut log), [MAX_WRITES - 1, 2]);
+    }
+
+    #[test]
+    fn a_job_is_unrecorded_until_its_submission_is_confirmed() {
+        let mut log = WriteLog::default();
+        log.put(Key::Cluster, &1);
+        log.note_submitted(4);
+        log.next_transaction().unwrap();
+        assert!(log.unrecorded_jobs().contains(&4));
+        log.confirm(&mut Vec::new());
+        assert!(log.unrecorded_jobs().is_empty());
     }
 }

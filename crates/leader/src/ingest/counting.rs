@@ -19,8 +19,8 @@ use super::{
 };
 use crate::{
     cluster::Cluster,
-    fencing::TaskHandle,
     repair::{DesiredObjects, DesiredReplicas},
+    tasks::TaskHandle,
 };
 
 /// A shard is worth a task of its own if its sections of the term lists take this much.

@@ -12,7 +12,7 @@ use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 use rotamax_base::Digest;
 use rotamax_wire::{Command, Durability, Ingest, NodeName, Object, Peer, Sources, SourcesAt};
 
-use crate::{Action, cluster::Cluster, fencing::TaskHandle, membership::Member};
+use crate::{Action, cluster::Cluster, membership::Member, tasks::TaskHandle};
 
 /// A step that reads the term lists or the runs calls every node that parsed, so only this many
 /// nodes run such steps. That keeps the connections from growing with the square of the cluster.
@@ -109,7 +109,7 @@ impl Exchange {
             return;
         }
         for reader in readers {
-            if let Some(session) = cluster.tokens.running_in(reader) {
+            if let Some(session) = cluster.tasks.running_in(reader) {
                 let command = Command::SourcesMoved(reader.token, moved.clone());
                 cluster.actions.push(Action::Command(session, command));
             }

@@ -13,8 +13,8 @@ use rotamax_wire::{
 use super::{Context, shuffle::STATS_MEMORY_FACTOR, steps::Slot};
 use crate::{
     cluster::Cluster,
-    fencing::TaskHandle,
     repair::{DesiredObjects, DesiredReplicas},
+    tasks::TaskHandle,
 };
 
 /// Each of these tasks calls every node that has runs, so there are no more than this.

@@ -10,9 +10,9 @@ use rotamax_wire::{Destination, Ingest, IngestStep, NodeName, Object};
 use crate::{
     cluster::Cluster,
     destinations,
-    fencing::{Fault, TaskHandle},
     membership::Member,
     retries::RetryLimit,
+    tasks::{Fault, TaskHandle},
 };
 
 /// A job that is not yet admitted fails after this many failures in a row with no peer to blame.
@@ -216,7 +216,7 @@ impl StepScheduler {
         slot: &mut Slot<S>,
     ) -> Result<bool> {
         let Some(task) = &slot.task else { return Ok(false) };
-        let Some(result) = cluster.tokens.poll(task).transpose() else { return Ok(false) };
+        let Some(result) = cluster.tasks.poll(task).transpose() else { return Ok(false) };
         slot.task = None;
         cluster.release_retired();
         match result {
@@ -231,7 +231,7 @@ impl StepScheduler {
     fn record_fault(&mut self, cluster: &mut Cluster, fault: &Fault) -> Result<()> {
         let error = &fault.failure.error;
         tracing::warn!("an ingest step failed on {}: {error}", fault.node);
-        cluster.members.blame(fault);
+        cluster.members.blame(&fault.node, &fault.failure);
         if error.kind == ErrorKind::BadInput {
             return Err(error.clone());
         }

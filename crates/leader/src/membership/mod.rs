@@ -25,10 +25,10 @@ use std::{
 
 use rotamax_base::{Digest, Error, ErrorKind, Result};
 use rotamax_planner::task_budget_bytes;
-use rotamax_wire::{BlockRun, Command, NodeMetrics, NodeName, NodeSpec, Object, Timeouts};
+use rotamax_wire::{BlockRun, Command, Failure, NodeMetrics, NodeName, NodeSpec, Object, Timeouts};
 
 pub(crate) use self::member::Member;
-use crate::{Action, SessionId, fencing::Fault, throughput::slow_links};
+use crate::{Action, SessionId, throughput::slow_links};
 
 const SUSPECTED_AFTER_HEARTBEATS: u32 = 3;
 /// The length of a quarantine, in failure timeouts.
@@ -349,10 +349,9 @@ impl Membership {
         self.is_quarantined(member) && !member.link_failures.is_empty()
     }
 
-    /// Works out which node's disk or link made a task fail, and quarantines that node. Returns
-    /// it, or `None` if the failure does not point to any node that is up.
-    pub fn blame(&mut self, fault: &Fault) -> Option<NodeName> {
-        let Fault { node, failure } = fault;
+    /// Works out which node's disk or link made a task fail on `node`, and quarantines it.
+    /// Returns that node, or `None` if the failure does not point to any node that is up.
+    pub fn blame(&mut self, node: &NodeName, failure: &Failure) -> Option<NodeName> {
         if !self.is_up(node) {
             return None;
         }

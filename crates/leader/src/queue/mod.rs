@@ -420,7 +420,7 @@ impl JobQueue {
 
     /// Updates which jobs are shown as stalled.
     pub fn find_stalled(&mut self, cluster: &mut Cluster) {
-        let running = cluster.tokens.jobs_with_running_tasks();
+        let running = cluster.tasks.jobs_with_running_tasks();
         for (id, job) in &mut self.jobs {
             job.check_for_stall(cluster, running.contains(id), !running.is_empty());
         }
@@ -436,7 +436,7 @@ impl JobQueue {
         failure: &Failure,
     ) {
         if failure.error.kind == ErrorKind::Internal
-            && let Some(job) = cluster.tokens.job_of(token).and_then(|id| self.get_mut(id))
+            && let Some(job) = cluster.tasks.job_of(token).and_then(|id| self.get_mut(id))
         {
             job.fail(cluster, failure.error.clone().at(node));
         }

@@ -17,7 +17,7 @@ use rotamax_base::{Digest, Failpoint};
 use rotamax_wire::{Durability, MakeCopy, NodeName, Object, StoredCopy};
 
 use self::uploads::Uploads;
-use crate::fencing::TaskHandle;
+use crate::tasks::TaskHandle;
 
 /// One copy of an object, and the node that has it.
 pub(crate) struct Replica {

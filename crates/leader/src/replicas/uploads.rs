@@ -1,19 +1,22 @@
-//! Uploads that have not been submitted yet: whose they are, how large, and how long they are kept.
+//! The uploads that have not been submitted as a job yet.
+//!
+//! A client stores its files on the nodes before it submits its job. Until then no job wants those
+//! copies, so the upload pins them, and counts them towards its owner's quota.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use rotamax_base::{Error, Result};
 use rotamax_wire::{Pin, StoredCopy};
 
-/// An upload that has not been heard of for this long has been abandoned.
+/// An upload that is not renewed for this long is taken to be abandoned.
 const TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_UPLOADS_PER_USER: usize = 1000;
 
 struct Upload {
-    /// A new leader learns of an upload from its copies, and of its owner only when they next ask.
+    /// It is `None` if a new leader has seen the upload's copies, but no request from its owner yet.
     owner: Option<String>,
     pinned_until: Duration,
-    /// What nodes have been allowed to store for it, or what they do store if that is more.
+    /// The disk that nodes have been allowed to use for it, or that they do use if that is more.
     bytes: u64,
 }
 
@@ -22,13 +25,14 @@ struct Upload {
 pub(crate) struct Uploads(BTreeMap<u64, Upload>);
 
 impl Uploads {
-    /// Begins an upload or keeps it alive, and charges it `more_bytes`.
+    /// Begins an upload or extends its pin, and adds `more_bytes` to its size.
     pub fn renew(&mut self, key: u64, user: &str, more_bytes: u64, now: Duration) -> Result<()> {
         if !self.0.contains_key(&key) {
             let pinned = self.owned_by(user).filter(|upload| upload.pinned_until > now);
             if pinned.count() >= MAX_UPLOADS_PER_USER {
                 return Err(Error::no_capacity(format!(
-                    "{user} has {MAX_UPLOADS_PER_USER} unfinished uploads; wait a minute"
+                    "{user} has {MAX_UPLOADS_PER_USER} unfinished uploads, which is the limit. \
+                     Abandoned uploads are freed after a minute; try again then"
                 )));
             }
         }
@@ -43,14 +47,14 @@ impl Uploads {
         Ok(())
     }
 
-    /// Keeps the upload of a copy that a node has reported, if this leader had not heard of it.
-    pub fn note_copy(&mut self, copy: &StoredCopy, now: Duration) {
+    /// Pins the upload that a reported copy belongs to, if this leader had not heard of that upload.
+    pub(super) fn note_copy(&mut self, copy: &StoredCopy, now: Duration) {
         if let Pin::Upload(key) = copy.pin {
             self.entry(key, now);
         }
     }
 
-    /// Lets the copies of an upload go, unless it is another user's. Returns whether the next
+    /// Unpins an upload's copies, unless it is another user's. Returns whether the next
     /// [`review`](Self::review) will report it.
     pub fn abandon(&mut self, key: u64, user: &str, now: Duration) -> bool {
         let is_theirs = |upload: &&mut Upload| upload.owner.as_ref().is_none_or(|it| it == user);
@@ -75,13 +79,13 @@ impl Uploads {
     }
 
     /// Brings the sizes up to date with `copies`, and ends the uploads that are no longer pinned.
-    /// Returns the owner and size of each that has ended. Call it just before collecting garbage.
-    pub fn review<'a>(
+    /// Returns the owner and the size of each upload that has ended.
+    pub(super) fn review<'a>(
         &mut self,
         copies: impl Iterator<Item = &'a StoredCopy>,
         now: Duration,
     ) -> Vec<(String, u64)> {
-        // One that has ended is remembered for a while, or a late piece would begin it again.
+        // An ended upload is remembered for a while, so that a late copy does not pin it again.
         self.0.retain(|_, upload| now < upload.pinned_until + TIMEOUT);
         if self.0.is_empty() {
             return Vec::new();

@@ -31,8 +31,8 @@ use super::{
 use crate::{
     cluster::Cluster,
     committed_epochs::{Goal, Inputs},
-    fencing::{Fault, TaskHandle},
     repair::{DesiredObjects, DesiredReplicas},
+    tasks::{Fault, TaskHandle},
 };
 
 /// So many batches of the largest size fit in the smallest buffer, unless a single lap is larger.
@@ -297,7 +297,7 @@ impl EpochDriver {
             if accumulator.is_open {
                 return true;
             }
-            match cluster.tokens.poll(&accumulator.handle) {
+            match cluster.tasks.poll(&accumulator.handle) {
                 Ok(None) => {}
                 Ok(Some(())) => {
                     accumulator.is_open = true;
@@ -316,7 +316,7 @@ impl EpochDriver {
         let polls = self
             .stages
             .running()
-            .map(|(batch, replica, handle)| (batch, replica, cluster.tokens.poll(handle)));
+            .map(|(batch, replica, handle)| (batch, replica, cluster.tasks.poll(handle)));
         let ended = Vec::from_iter(
             polls.filter_map(|(batch, replica, poll)| Some((batch, replica, poll.transpose()?))),
         );
@@ -348,7 +348,7 @@ impl EpochDriver {
 
     fn poll_saves(&mut self, cluster: &Cluster, faults: &mut Vec<Fault>) {
         self.saves.retain(|&batch, (replica, handle)| {
-            match cluster.tokens.poll(handle) {
+            match cluster.tasks.poll(handle) {
                 Ok(Some(objects)) => {
                     let writer =
                         Writer { task: handle.token, hold: self.accumulators[replica].hold };
@@ -361,7 +361,7 @@ impl EpochDriver {
             false
         });
         self.combining.retain(|&class_block, Combining { handle, replica }| {
-            match cluster.tokens.poll(handle) {
+            match cluster.tasks.poll(handle) {
                 Ok(Some(object)) => {
                     let writer =
                         Writer { task: handle.token, hold: self.accumulators[replica].hold };

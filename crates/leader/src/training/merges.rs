@@ -11,7 +11,7 @@ use rotamax_wire::{Merge, MergeEnd, NormalizerShard, Object};
 
 use crate::{
     cluster::Cluster,
-    fencing::{Fault, TaskHandle},
+    tasks::{Fault, TaskHandle},
 };
 
 #[derive(Default)]
@@ -103,7 +103,7 @@ impl Merges {
     pub fn poll(&mut self, cluster: &Cluster, faults: &mut Vec<Fault>) -> Result<()> {
         for slice in &mut self.0 {
             for (blocks, handle) in std::mem::take(&mut slice.running) {
-                match cluster.tokens.poll(&handle) {
+                match cluster.tasks.poll(&handle) {
                     Ok(Some(MergeEnd::Merged { normalizers: object, loss })) => {
                         slice.merged.push((NormalizerShard { blocks, object }, loss));
                     }

@@ -36,9 +36,9 @@ use self::{
 use super::{
     cluster::Cluster,
     committed_epochs::{Committed, CommittedEpochs, Goal, Inputs},
-    fencing::Fault,
     repair::{DesiredObjects, DesiredReplicas},
     retries::RetryLimit,
+    tasks::Fault,
     write_log::put,
 };
 
@@ -277,7 +277,9 @@ impl Training {
         let Fault { node, failure } = fault;
         let why = format!("{node}: {}", failure.error);
         tracing::debug!("job {}: a task failed on {why}", self.job);
-        if let Some(suspect) = cluster.members.blame(fault).filter(|_| failure.peer.is_some()) {
+        if let Some(suspect) =
+            cluster.members.blame(&fault.node, &fault.failure).filter(|_| failure.peer.is_some())
+        {
             self.placement.remove(&suspect, &why);
         }
         if cluster.members.is_up(node) {

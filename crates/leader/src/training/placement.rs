@@ -14,8 +14,8 @@ use rotamax_wire::{
 use crate::{
     SessionId,
     cluster::Cluster,
-    fencing::{Fault, TaskHandle},
     membership::Member,
+    tasks::{Fault, TaskHandle},
     throughput::throughputs,
 };
 
@@ -383,7 +383,7 @@ impl SlicePlacement {
                 continue;
             }
             let Load::Loading(handle) = &replica.load else { continue };
-            match cluster.tokens.poll(handle) {
+            match cluster.tasks.poll(handle) {
                 Ok(None) => {}
                 Ok(Some(())) => {
                     let (job, blocks, token) = (self.job, replica.run, handle.token);

@@ -1,0 +1,340 @@
+//! The tasks that the nodes have been given, their fencing tokens, and the memory that they hold.
+//!
+//! # Fencing
+//!
+//! Each task gets a fencing token, which is the leader's term and a serial number, so no token is
+//! ever used twice. The code that starts a task gets a [`TaskHandle`], and can read the task's result
+//! only through that. Dropping the handle *retires* the token for good, and tells the node to stop.
+//! So a stage, a slice replica or a whole job is fenced off simply by being dropped.
+//!
+//! # How a paused worker's late write is rejected
+//!
+//! Suppose that node A is told to save a class block under token T, and then its process is paused.
+//!
+//! 1. The leader notices that A's heartbeats have stopped (`membership`). The job drops its handles
+//!    for A, either because A is suspected or because A's session has timed out and
+//!    [`Tasks::end_session`] has failed them. That retires T. Another node gets the work, under a
+//!    new token.
+//! 2. A wakes up, knows nothing of this, and writes its block to two disks. That overwrites nothing,
+//!    because an object is named by the hash of its bytes. The block would become part of the model
+//!    only if the leader accepted A's result, and then listed the block in a commit.
+//! 3. A reports its result. If its session is still open, [`Tasks::finish`] finds that T is not live,
+//!    and rejects the result. If its session has ended, the leader reads no more reports from it. A
+//!    then opens a new session and lists the tokens that it still held, and the leader rejects them all.
+//! 4. A's copies are pinned only by T. Since T is not live, `repair` removes them, unless a job wants
+//!    an object with the very same bytes.
+//!
+//! If a new leader was elected during the pause, it has never issued T, so the same steps apply. A
+//! storage node that follows the new leader also refuses the write in step 2, because T has an older
+//! term. If the paused node was itself the leader, `write_log` explains why it can do no harm.
+
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    marker::PhantomData,
+    sync::mpsc,
+};
+
+use rotamax_base::{Error, Failpoint, JobScope, Variant};
+use rotamax_planner::task_budget_bytes;
+use rotamax_wire::{
+    Command, Durability, Failure, FencingToken, JobId, Located, MakeCopy, NodeName, Object,
+    Outcome, Peer, StageEnd, Task, Term, limits::MAX_MESSAGE_BYTES,
+};
+
+use crate::{
+    Action, SessionId,
+    membership::{Member, Membership},
+};
+
+/// The leader's side of a task of the kind `T`. Pass it to [`Tasks::poll`] to get the task's reply.
+/// Drop it to retire the task's fencing token, and to free what the task holds on its node.
+pub(crate) struct TaskHandle<T> {
+    pub token: FencingToken,
+    dropped: mpsc::Sender<FencingToken>,
+    task: PhantomData<fn() -> T>,
+}
+
+impl<T> Drop for TaskHandle<T> {
+    fn drop(&mut self) {
+        // This fails only while the whole leader is being dropped.
+        let _ = self.dropped.send(self.token);
+    }
+}
+
+/// A task's failure, and the node that ran the task.
+#[derive(Clone, Debug)]
+pub(crate) struct Fault {
+    pub node: NodeName,
+    pub failure: Failure,
+}
+
+impl Fault {
+    /// The fault of a task whose node has gone down.
+    pub fn down(node: &NodeName) -> Self {
+        Self { node: node.clone(), failure: Error::unavailable("it is down").into() }
+    }
+}
+
+/// A task whose fencing token has not been retired. It may have ended.
+struct LiveTask {
+    job: Option<JobId>,
+    node: NodeName,
+    /// Only a report from this session can end the task.
+    session: SessionId,
+    memory_bytes: u64,
+    is_ingest: bool,
+    /// Whether the task keeps an accumulator, whose mass is thrown away when the token is retired.
+    is_accumulator: bool,
+    /// It is `None` while the task runs.
+    result: Option<Result<Outcome, Fault>>,
+}
+
+/// What the live tasks of one session hold on its node.
+#[derive(Default)]
+struct Load {
+    memory_bytes: u64,
+    /// How many of the tasks are steps of ingest.
+    ingest_steps: u32,
+    /// The part of `memory_bytes` that those steps hold.
+    ingest_bytes: u64,
+    /// Retired tokens that the node has not been told to release yet, each with whether its task is
+    /// an accumulator.
+    postponed: Vec<(FencingToken, bool)>,
+}
+
+/// Every task whose fencing token is live.
+///
+/// Jobs [`start`](Self::start) tasks and [`poll`](Self::poll) them. The leader passes the nodes'
+/// reports to [`finish`](Self::finish), and calls [`release_retired`](Self::release_retired) after
+/// each batch of events.
+pub(crate) struct Tasks {
+    last_token: FencingToken,
+    live: BTreeMap<FencingToken, LiveTask>,
+    /// An open session has an entry from its first task on.
+    loads: BTreeMap<SessionId, Load>,
+    /// A handle cannot borrow this type when it is dropped, so it sends its token through a channel.
+    dropped: (mpsc::Sender<FencingToken>, mpsc::Receiver<FencingToken>),
+    rejections: u64,
+}
+
+impl Tasks {
+    pub fn new(term: Term) -> Self {
+        Self {
+            last_token: FencingToken { term, serial: 0 },
+            live: BTreeMap::new(),
+            loads: BTreeMap::new(),
+            dropped: mpsc::channel(),
+            rejections: 0,
+        }
+    }
+
+    // Starting tasks and reading their results.
+
+    /// Gives a task to a node that is up, and reserves `memory_bytes` there until the handle is
+    /// dropped. The task belongs to the job of the current [`JobScope`].
+    pub fn start<T: Variant<Of = Task>>(
+        &mut self,
+        members: &Membership,
+        node: &NodeName,
+        task: T,
+        memory_bytes: u64,
+        actions: &mut Vec<Action>,
+    ) -> TaskHandle<T> {
+        let (task, job): (Task, _) = (task.into(), JobScope::current().job());
+        let session = members[node].session.expect("the node is up");
+        // The releases are sent first, so that the node has freed their memory when it gets this task.
+        self.release_retired(members, actions);
+        let is_ingest = matches!(task, Task::Ingest(_));
+        let load = self.loads.entry(session).or_default();
+        actions.extend(load.postponed.drain(..).map(|(token, _)| release(session, token)));
+        load.memory_bytes += memory_bytes;
+        load.ingest_steps += u32::from(is_ingest);
+        load.ingest_bytes += u64::from(is_ingest) * memory_bytes;
+
+        self.last_token.serial += 1;
+        let token = self.last_token;
+        let live = LiveTask {
+            job,
+            node: node.clone(),
+            session,
+            memory_bytes,
+            is_ingest,
+            is_accumulator: matches!(task, Task::Open(_)),
+            result: None,
+        };
+        self.live.insert(token, live);
+        let name = if let Task::Ingest(ingest) = &task { ingest.step.name() } else { T::NAME };
+        tracing::debug!(target: "tasks", "{token} starts on {node}: {name}");
+        let task = Box::new(oversized_task(job).unwrap_or(task));
+        actions.push(Action::Command(session, Command::Start(token, job, task)));
+        TaskHandle { token, dropped: self.dropped.0.clone(), task: PhantomData }
+    }
+
+    /// Returns the task's reply, or `None` while it runs. A reply of the wrong kind is a fault.
+    pub fn poll<T: Variant<Of = Task>>(
+        &self,
+        handle: &TaskHandle<T>,
+    ) -> Result<Option<T::Reply>, Fault> {
+        let LiveTask { node, result, .. } = &self.live[&handle.token];
+        let wrong_kind = |error: Error| Fault { node: node.clone(), failure: error.into() };
+        result.clone().map(|outcome| T::unwrap(outcome?).map_err(wrong_kind)).transpose()
+    }
+
+    /// The session in which a task is running, or `None` if the task has ended.
+    pub fn running_in<T>(&self, handle: &TaskHandle<T>) -> Option<SessionId> {
+        let task = &self.live[&handle.token];
+        task.result.is_none().then_some(task.session)
+    }
+
+    /// Whether this leader has issued the token, and has not retired it.
+    pub fn is_live(&self, token: FencingToken) -> bool {
+        self.live.contains_key(&token)
+    }
+
+    /// The job that a live token was issued for.
+    pub fn job_of(&self, token: FencingToken) -> Option<JobId> {
+        self.live.get(&token)?.job
+    }
+
+    /// The jobs that have a task running on some node.
+    pub fn jobs_with_running_tasks(&self) -> BTreeSet<JobId> {
+        self.live
+            .values()
+            .filter(|task| task.result.is_none())
+            .filter_map(|task| task.job)
+            .collect()
+    }
+
+    // What the nodes report.
+
+    /// Keeps the result that a node has reported, for [`poll`](Self::poll) to return.
+    ///
+    /// This is where promise 3 is enforced. The result is rejected unless its token is live and was
+    /// issued in the reporting session.
+    pub fn finish(
+        &mut self,
+        session: SessionId,
+        node: &NodeName,
+        token: FencingToken,
+        result: Result<Outcome, Failure>,
+    ) {
+        tracing::debug!(target: "tasks", "{token} has ended");
+        match self.live.get_mut(&token).filter(|task| task.session == session) {
+            Some(task) => {
+                let result = result.map_err(|failure| Fault { node: node.clone(), failure });
+                task.result.get_or_insert(result);
+            }
+            None if result.is_ok() => self.reject(node, token),
+            // A late failure has produced nothing, so there is nothing to reject.
+            None => {}
+        }
+    }
+
+    /// Counts and logs work that a node did under a token that is not live. The work is ignored
+    /// whether or not this is called.
+    pub fn reject(&mut self, node: &NodeName, token: FencingToken) {
+        self.rejections += 1;
+        tracing::warn!(
+            "rejected the work of {node} under token {token}, which has been fenced off"
+        );
+    }
+
+    /// How many times this leader has rejected work.
+    pub fn rejections(&self) -> u64 {
+        self.rejections
+    }
+
+    /// Fails every task of a session that has ended. That includes the tasks that had succeeded,
+    /// because what they held in the node's memory is now out of reach.
+    pub fn end_session(&mut self, session: SessionId) {
+        self.loads.remove(&session);
+        for task in self.live.values_mut().filter(|task| task.session == session) {
+            task.result = Some(Err(Fault::down(&task.node)));
+        }
+    }
+
+    // Retiring tokens.
+
+    /// Retires the tokens whose handles have been dropped, and tells their nodes to release them.
+    ///
+    /// Two kinds of release are postponed until the node's next task or heartbeat. One is that of a
+    /// stage that has run. It holds only part of the node's buffer, which nothing needs before the
+    /// next task, and sending the two together halves the leader's socket writes in an epoch. The
+    /// other is any release for a suspected node, which is probably not listening.
+    pub fn release_retired(&mut self, members: &Membership, actions: &mut Vec<Action>) {
+        for token in self.dropped.1.try_iter() {
+            let task =
+                self.live.remove(&token).expect("a token is live until its handle is dropped");
+            // If the session has ended, the node has released everything by itself.
+            let Some(load) = self.loads.get_mut(&task.session) else { continue };
+            load.memory_bytes -= task.memory_bytes;
+            load.ingest_steps -= u32::from(task.is_ingest);
+            load.ingest_bytes -= u64::from(task.is_ingest) * task.memory_bytes;
+            let has_run = matches!(&task.result, Some(Ok(Outcome::Stage(end))) if matches!(**end, StageEnd::Ran { .. }));
+            if has_run || members[&task.node].is_suspected() {
+                load.postponed.push((token, task.is_accumulator));
+            } else {
+                actions.push(release(task.session, token));
+            }
+        }
+    }
+
+    /// Sends a node its postponed releases. Call it at each of the node's heartbeats.
+    ///
+    /// An accumulator among them was retired while the node was suspected. Its mass will never be
+    /// merged, so it counts as rejected work.
+    pub fn release_postponed(
+        &mut self,
+        session: SessionId,
+        node: &NodeName,
+        actions: &mut Vec<Action>,
+    ) {
+        let Some(load) = self.loads.get_mut(&session) else { return };
+        for (token, is_accumulator) in std::mem::take(&mut load.postponed) {
+            actions.push(release(session, token));
+            if is_accumulator {
+                self.reject(node, token);
+            }
+        }
+    }
+
+    // What each node's tasks hold.
+
+    fn load(&self, member: &Member) -> Option<&Load> {
+        self.loads.get(&member.session?)
+    }
+
+    /// The memory that the member can give to new tasks.
+    pub fn free_memory_bytes(&self, member: &Member) -> u64 {
+        let held = self.load(member).map_or(0, |load| load.memory_bytes);
+        task_budget_bytes(member.spec.memory_bytes).saturating_sub(held)
+    }
+
+    /// The memory that the member could give to steps of ingest if none were running there.
+    pub fn ingest_memory_bytes(&self, member: &Member) -> u64 {
+        let held = self.load(member).map_or(0, |load| load.memory_bytes - load.ingest_bytes);
+        task_budget_bytes(member.spec.memory_bytes).saturating_sub(held)
+    }
+
+    /// The number of steps of ingest that the member has been given.
+    pub fn ingest_steps(&self, member: &Member) -> u32 {
+        self.load(member).map_or(0, |load| load.ingest_steps)
+    }
+}
+
+fn release(session: SessionId, token: FencingToken) -> Action {
+    Action::Command(session, Command::Release(token))
+}
+
+/// With [`Failpoint::OversizedMessages`] on, returns a task that is too long to send, to be sent in
+/// place of each task of job 1.
+fn oversized_task(job: Option<JobId>) -> Option<Task> {
+    (Failpoint::OversizedMessages.is_on() && job == Some(1)).then(|| {
+        let storage_node = Peer { name: "x".repeat(MAX_MESSAGE_BYTES).into(), address: "".into() };
+        let from = Located { object: Object::of(&[]), storage_nodes: vec![storage_node] };
+        MakeCopy { from, durability: Durability::Scratch }.into()
+    })
+}

@@ -1,0 +1,73 @@
+//! Small clusters and copies for the components' unit tests.
+
+use std::time::Duration;
+
+use rotamax_wire::{
+    Durability, MakeCopy, NodeName, NodeSpec, Object, Peer, Pin, StoredCopy, Timeouts,
+};
+
+use crate::{Action, SessionId, Write, cluster::Cluster, tasks::TaskHandle, write_log::WriteLog};
+
+/// The name of the node whose first session is `session`.
+pub fn node(session: SessionId) -> NodeName {
+    format!("node-{session}").as_str().into()
+}
+
+/// A node on a machine of its own, with 1 GiB of memory and 1 GiB of disk.
+pub fn spec(session: SessionId) -> NodeSpec {
+    let name = node(session);
+    NodeSpec {
+        host: name.to_string(),
+        peer: Peer { name, address: "nowhere.example:7470".into() },
+        zone: None,
+        version: rotamax_base::RELEASE.into(),
+        incarnation: 0,
+        pid: 0,
+        threads: 1,
+        memory_bytes: 1 << 30,
+        disk_bytes: 1 << 30,
+        only_admins_read_files: false,
+    }
+}
+
+/// A cluster of term 1 at time zero, in which these nodes are up, in sessions numbered from 0.
+pub fn cluster_of(specs: impl IntoIterator<Item = NodeSpec>) -> Cluster {
+    let mut cluster = Cluster::new(node(0), 1, Timeouts::default(), Duration::ZERO);
+    for (session, spec) in (0..).zip(specs) {
+        let name = spec.peer.name.clone();
+        cluster.replicas.mark_up(&name, &spec.host);
+        cluster.members.join(session, spec, None);
+        cluster.members.mark_up(&name, &mut cluster.actions);
+    }
+    cluster
+}
+
+/// The object that [`copy`] is a copy of.
+pub fn object() -> Object {
+    Object::of(b"block")
+}
+
+/// An fsynced copy that nothing pins.
+pub fn copy(number: u64) -> StoredCopy {
+    StoredCopy { number, object: object(), durability: Durability::Fsynced, pin: Pin::None }
+}
+
+/// Starts a task that holds `memory_bytes` on the node that [`node`] names after `session`.
+pub fn start_task(
+    cluster: &mut Cluster,
+    session: SessionId,
+    memory_bytes: u64,
+) -> TaskHandle<MakeCopy> {
+    let task = MakeCopy { from: cluster.locate(object()), durability: Durability::Scratch };
+    cluster.start(&node(session), task, memory_bytes)
+}
+
+/// Accepts every transaction of the log. Returns each one's writes, and the actions that had waited.
+pub fn confirm_all(log: &mut WriteLog) -> (Vec<Vec<Write>>, Vec<Action>) {
+    let (mut transactions, mut actions) = (Vec::new(), Vec::new());
+    while let Some(Action::Transact { writes, .. }) = log.next_transaction() {
+        transactions.push(writes);
+        log.confirm(&mut actions);
+    }
+    (transactions, actions)
+}
