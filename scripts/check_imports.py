@@ -14,7 +14,7 @@ from pathlib import Path
 CRATES = Path(__file__).resolve().parent.parent / "crates"
 
 # The crates that still have a circle. Remove a name as soon as its circle is gone.
-KNOWN_CIRCLES = {"kernel"}
+KNOWN_CIRCLES: set[str] = set()
 
 DEFINITION = re.compile(r"^pub(?:\(crate\))? (?:const |async )*[a-z]+ (\w+)", re.MULTILINE)
 

@@ -1,11 +1,10 @@
 //! Which classes share a class block. A warm start keeps its parent's blocks.
 
-use crate::ClassOrder;
-use rotamax_base::Error;
-use rotamax_base::Result;
+use rotamax_base::{Error, Result};
 use rotamax_kernel::Calibration;
-use serde::Deserialize;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
+
+use crate::ClassOrder;
 
 /// What a warm start needs to know of one class block of its parent model.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,7 +1,6 @@
 //! Accumulates the changes that the parts of a split lap made to one feature's weights.
 
-use rotamax_kernel::LANES;
-use rotamax_kernel::WeightRow;
+use rotamax_kernel::{LANES, WeightRow};
 
 /// The changes `Δ` that the parts so far made to one feature's weights, in multiples of the
 /// starting block's unit.

@@ -6,7 +6,7 @@
 //! ```
 //!
 //! A block that was closed with tiles left to run has a snapshot of its weights in place of the
-//! rows (see [`rotamax_kernel::Kernel::save`]). Only a [`crate::LapRunner`] can read that.
+//! rows (see [`rotamax_kernel::save_snapshot`]). Only a [`crate::LapRunner`] can read that.
 
 use bytemuck::{Pod, Zeroable, bytes_of, cast_slice};
 use rotamax_base::{Buffer, Digest, Error, FormatVersion, Hasher, Result};
@@ -158,11 +158,6 @@ impl ClassBlock {
     /// The block's number in its job.
     pub fn index(&self) -> u32 {
         self.header().index
-    }
-
-    /// The epoch that the block has finished, or is in the middle of.
-    pub fn epoch(&self) -> u32 {
-        self.header().epoch
     }
 
     /// Whether the block's lap is over, so that it can be part of a model.

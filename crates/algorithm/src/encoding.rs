@@ -63,10 +63,7 @@ impl<'a> RowWriter<'a> {
             set_bits(nonzero)
                 .for_each(|lane| out.push((row.0[lane] << 5 | lane as i16).to_le_bytes()));
         } else {
-            let mut differences = [0; LANES];
-            differences[1..].copy_from_slice(&row.0[..LANES - 1]);
-            differences.iter_mut().zip(&row.0).for_each(|(before, weight)| *before ^= weight);
-            let run_starts = nonzero_lanes(&differences);
+            let run_starts = row.run_starts();
             let use_runs = run_starts.count_ones() < nonzero.count_ones();
             let (kind, mask) = if use_runs { (RUNS, run_starts) } else { (MASKED, nonzero) };
             let is_wide = up.max(down) > i8::MAX.into();

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use rotamax_base::{Error, Result};
-use rotamax_kernel::{Scratch, Tile, WeightRow, WeightTable, exp, hash_words};
+use rotamax_kernel::{
+    Scratch, Tile, WeightRow, WeightTable, exp, hash_words, restore_snapshot, save_snapshot,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -36,11 +38,6 @@ impl MassList {
     pub fn clear(&mut self) {
         self.entries.clear();
         self.tiles.clear();
-    }
-
-    /// The memory that the list has allocated.
-    pub fn memory_bytes(&self) -> usize {
-        self.entries.capacity() * size_of::<Mass>() + self.tiles.capacity() * 16
     }
 
     /// Each tile's example block and entries, for [`crate::PartialSum::add_mass`].
@@ -112,9 +109,13 @@ impl LapRunner {
         self.weights.reset(header.unit, header.rows, layout.block(lap.class_block).max_features);
         let fits = match block.is_finished() {
             true => self.insert_stored_rows(block)?,
-            false => {
-                self.kernel.restore(block.body(), header.rows, header.features, &mut self.weights)
-            }
+            false => restore_snapshot(
+                self.kernel,
+                block.body(),
+                header.rows,
+                header.features,
+                &mut self.weights,
+            ),
         };
         if !fits {
             return Err(Error::damaged("a class block's weights do not fit its job"));
@@ -172,8 +173,8 @@ impl LapRunner {
         self.weights.unit *= exp(log_decay);
         let is_new = schedule.parent_block(header.index).is_none();
         let (step, rule, screen_rule) = schedule.recipe.tile_rules(step, is_new);
-        let work = self.kernel.run(Tile {
-            rows: examples.as_ref(),
+        let tile = Tile {
+            rows: examples,
             normalizers,
             classes: &schedule.block_classes(header.index),
             weights: &mut self.weights,
@@ -187,7 +188,8 @@ impl LapRunner {
             first_draw: first_draw(hash_words(&[schedule.seed, example_block]), epoch, class_block),
             scratch: &mut self.scratch,
             mass: &mut mass.entries,
-        });
+        };
+        let work = tile.run_on(self.kernel);
         mass.tiles.push((examples.index(), mass.entries.len()));
         header.held_out.add(normalizers.held_out());
         header.tiles_done += 1;
@@ -214,7 +216,7 @@ impl LapRunner {
         header.unit = self.weights.unit;
         if tiles_are_left {
             self.bytes.clear();
-            header.rows = self.kernel.save(&self.weights, &mut self.bytes);
+            header.rows = save_snapshot(self.kernel, &self.weights, &mut self.bytes);
             return ClassBlock::assemble(header, &[], &self.bytes);
         }
         if self.schedule.layout().block(header.index).parts == 1 {

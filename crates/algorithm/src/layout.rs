@@ -5,7 +5,7 @@
 //! block that would pass it.
 
 use rotamax_kernel::{
-    IndexedRows, LANES, NonzeroFormat, Scratch, WeightTable, max_snapshot_bytes, mix,
+    Examples, LANES, NonzeroFormat, Scratch, WeightTable, max_snapshot_bytes, mix,
 };
 use serde::{Deserialize, Serialize};
 
@@ -247,7 +247,7 @@ impl Layout {
     /// The most memory that the [`crate::Examples`] of one example block of this size take.
     pub fn examples_bytes(&self, rows: u64, nonzeros: u64) -> u64 {
         let counts = (self.most_hinted_features(), self.class_blocks());
-        IndexedRows::max_bytes(self.nonzero_format, counts, (rows, nonzeros))
+        Examples::max_bytes(self.nonzero_format, counts, (rows, nonzeros))
     }
 
     /// Hints use at most this many features, the commonest. So an example block's index has a size

@@ -54,14 +54,11 @@ pub use packing::{
 };
 pub use reference::{EpochEnd, reference};
 pub use rotamax_kernel::{
-    Calibration, Kernel, LANES, Mass, Normalizer, Normalizers, PartialSum, Work,
+    Calibration, Examples, Kernel, LANES, Mass, Normalizer, Normalizers, PartialSum, Work,
 };
 pub use row_coding::{RowCoding, RowKey};
-pub use schedule::{Examples, LossSum, Schedule};
-pub use shape::{
-    ClassStats, DataStats, MAX_EXAMPLE_BLOCKS, Shape, example_block_count, example_block_of,
-    shuffle_key,
-};
+pub use schedule::{LossSum, Schedule};
+pub use shape::{ClassStats, DataStats, MAX_EXAMPLE_BLOCKS, Shape, example_block_of, shuffle_key};
 
 #[cfg(target_endian = "big")]
 compile_error!("blocks are stored as they lie in memory, which must be little-endian");

@@ -8,11 +8,10 @@
 
 use std::ops::BitOr;
 
+use rotamax_kernel::ROUNDER;
+
 /// The powers of ten that decimal values may be multiplied by. Each is exact as an `f32`.
 const SCALES: [f32; 8] = [1.0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7];
-
-/// Adding this to a small number rounds it to an integer, which the sum has in its low bits.
-const ROUNDER: f32 = (3 << 22) as f32;
 
 /// Values that take a byte each are multiples of their row's unit, and the largest value is this
 /// many units.

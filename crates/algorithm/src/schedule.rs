@@ -1,10 +1,10 @@
 //! A job's schedule, which fixes everything about its training, and the pure functions that start
 //! and end its epochs and laps.
 
-use rotamax_base::{Buffer, Error, Result};
+use rotamax_base::{Error, Result};
 use rotamax_kernel::{
-    BlockClasses, Calibration, IndexedRows, IndexedRowsBuilder, LANES, MAX_ROWS, ScreenState,
-    Target, UNUSED_LANE, WeightRow, hash_words, ln, mix, nonzero_lanes,
+    BlockClasses, Calibration, Examples, ExamplesBuilder, LANES, MAX_ROWS, ScreenState, Target,
+    UNUSED_LANE, WeightRow, hash_words, ln, mix, nonzero_lanes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -50,46 +50,6 @@ impl LossSum {
     }
 }
 
-/// An example block in the form that one job's tiles read. [`Schedule::index`] makes it.
-#[derive(Clone, Debug)]
-pub struct Examples {
-    rows: IndexedRows,
-}
-
-impl Examples {
-    /// The number of the example block.
-    pub fn index(&self) -> u32 {
-        self.rows.number()
-    }
-
-    /// How many rows there are.
-    pub fn rows(&self) -> usize {
-        self.rows.rows()
-    }
-
-    /// The memory that it takes.
-    pub fn memory_bytes(&self) -> usize {
-        self.as_bytes().len()
-    }
-
-    /// Bytes for another node of the same build. They are not meant to be stored.
-    pub fn as_bytes(&self) -> &[u8] {
-        self.rows.as_bytes()
-    }
-
-    /// Takes back what [`Self::as_bytes`] gave, without a copy.
-    pub fn from_buffer(bytes: Buffer) -> Result<Self> {
-        let rows = IndexedRows::from_buffer(bytes);
-        rows.map(|rows| Self { rows }).ok_or_else(|| Error::damaged("an example block is damaged"))
-    }
-}
-
-impl AsRef<IndexedRows> for Examples {
-    fn as_ref(&self) -> &IndexedRows {
-        &self.rows
-    }
-}
-
 /// One job's class blocks and settings. Epochs count from 1, and epoch 0 is the initial state.
 ///
 /// Every default is settled here, so a stored schedule keeps its meaning if the defaults change.
@@ -105,7 +65,7 @@ pub struct Schedule {
     /// The `λ` of the objective, which is the mean loss plus `λ·‖W‖²/2`.
     penalty: f64,
     /// The classes of each class block.
-    pub(crate) groups: Vec<BlockMembers>,
+    pub(crate) block_members: Vec<BlockMembers>,
     /// For each class, its class block times [`LANES`], plus its lane.
     positions: Vec<u32>,
     /// For each class, the factor on its rows' own weights. The products average 1 over the data
@@ -129,17 +89,18 @@ impl Schedule {
     ) -> Result<Self> {
         Self::check(config, stats)?;
         let shape = stats.shape;
-        let groups = group_classes(order, parent, shape.classes, block_width(config, shape))?;
-        let contents = |group: &BlockMembers| BlockContents {
-            rows: group.classes.iter().map(|&class| stats.classes[class as usize].rows).sum(),
-            nonzeros: group.classes.iter().map(|&class| order.nonzeros_of(class)).sum(),
-            inherited_bytes: group.parent.map_or(0, |block| parent[block as usize].bytes),
+        let block_members =
+            group_classes(order, parent, shape.classes, block_width(config, shape))?;
+        let contents = |members: &BlockMembers| BlockContents {
+            rows: members.classes.iter().map(|&class| stats.classes[class as usize].rows).sum(),
+            nonzeros: members.classes.iter().map(|&class| order.nonzeros_of(class)).sum(),
+            inherited_bytes: members.parent.map_or(0, |block| parent[block as usize].bytes),
         };
-        let contents = Vec::from_iter(groups.iter().map(contents));
+        let contents = Vec::from_iter(block_members.iter().map(contents));
         let layout = Layout::new(config, shape, stats.columns.len(), &contents);
         let mut positions = vec![0; shape.classes as usize];
-        for (block, group) in groups.iter().enumerate() {
-            for (lane, &class) in group.classes.iter().enumerate() {
+        for (block, members) in block_members.iter().enumerate() {
+            for (lane, &class) in members.classes.iter().enumerate() {
                 positions[class as usize] = (block * LANES + lane) as u32;
             }
         }
@@ -155,7 +116,7 @@ impl Schedule {
             measuring_epochs: u32::from(config.parent.is_some()),
             penalty: 1.0 / (recipe.c * total),
             recipe,
-            groups,
+            block_members,
             positions,
             class_weights: factors
                 .iter()
@@ -201,7 +162,7 @@ impl Schedule {
 
     /// The approximate memory that the schedule takes.
     pub fn memory_bytes(&self) -> usize {
-        28 * self.positions.len() + 64 * self.groups.len() + size_of_val(&*self.columns)
+        28 * self.positions.len() + 64 * self.block_members.len() + size_of_val(&*self.columns)
     }
 
     /// How the job is cut into class blocks and laps.
@@ -226,7 +187,7 @@ impl Schedule {
 
     /// The numbers of a class block's classes, lane by lane.
     pub fn classes_of(&self, class_block: u32) -> &[u32] {
-        &self.groups[class_block as usize].classes
+        &self.block_members[class_block as usize].classes
     }
 
     /// Turns the example block with this number into the form that tiles read.
@@ -240,7 +201,7 @@ impl Schedule {
             return Err(Error::bad_input("an example block has too many rows or non-zeros"));
         }
         let format = self.layout.nonzero_format();
-        let mut builder = IndexedRowsBuilder::new(format, block.rows(), block.nonzeros() as usize);
+        let mut builder = ExamplesBuilder::new(format, block.rows(), block.nonzeros() as usize);
         let (mut features, mut values) = (Vec::new(), Vec::new());
         let key = hash_words(&[self.seed, index.into()]);
         for (number, row) in block.iter().enumerate() {
@@ -260,9 +221,7 @@ impl Schedule {
                 &values,
             );
         }
-        Ok(Examples {
-            rows: builder.finish(index, self.layout.class_blocks(), self.recipe.hinted_features),
-        })
+        Ok(builder.finish(index, self.layout.class_blocks(), self.recipe.hinted_features))
     }
 
     /// Makes a class block for epoch 0 of a cold start. It has no weights, and each intercept is
@@ -294,7 +253,7 @@ impl Schedule {
         let normalizer = |target: Target| {
             Normalizer::new(log_total, self.priors[self.class_of(target)].into(), target)
         };
-        examples.rows.targets().map(normalizer).collect()
+        examples.targets().map(normalizer).collect()
     }
 
     #[inline]
@@ -342,10 +301,10 @@ impl Schedule {
         // The normalizers that a job starts with are a guess, which is not worth keeping.
         let memory = if epoch == 1 { 0.0 } else { self.recipe.normalizer_memory };
         let margin = |target| self.class_rules[self.class_of(target)].margin;
-        let margins = Vec::from_iter(examples.rows.targets().map(margin));
+        let margins = Vec::from_iter(examples.targets().map(margin));
         let (mut next, mut losses) = Normalizer::next_all(old, total, &margins, memory);
         let mut sum = LossSum::default();
-        for (row, target) in examples.rows.targets().enumerate() {
+        for (row, target) in examples.targets().enumerate() {
             if target.is_held_out() {
                 (next[row], losses[row]) = old[row].next_held_out(total[row], margins[row]);
                 losses[row] /= self.recipe.hold_out.weight;

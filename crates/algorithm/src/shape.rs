@@ -1,7 +1,7 @@
 //! What the schedule knows about a data set, and how its rows are dealt into example blocks.
 
 use rotamax_base::Digest;
-use rotamax_kernel::mix;
+use rotamax_kernel::{mix, scale_hash};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -105,15 +105,8 @@ pub struct DataStats {
     pub frequency_steps: Vec<u32>,
 }
 
-impl DataStats {
-    /// [`Self::frequency_steps`] for features that are in so many rows each, commonest first.
-    pub fn frequency_steps_of(feature_rows: &[u32]) -> Vec<u32> {
-        (0..32).map(|k| feature_rows.partition_point(|&rows| rows >= 1 << k) as u32).collect()
-    }
-}
-
 /// How many example blocks new data of this size is dealt into. Stored data records its own number.
-pub fn example_block_count(rows: u64, nonzeros: u64) -> u32 {
+fn example_block_count(rows: u64, nonzeros: u64) -> u32 {
     let bytes = rows.saturating_mul(16).saturating_add(nonzeros.saturating_mul(8));
     let small = (rows / SMALL_BLOCK_ROWS).max(bytes / SMALL_BLOCK_BYTES);
     let at_least = small.clamp(FEWEST_BLOCKS, USUAL_BLOCKS).min(rows / MIN_BLOCK_ROWS).max(1);
@@ -130,5 +123,5 @@ pub fn shuffle_key(row_number: u64) -> u64 {
 /// The example block of the row with this [`shuffle_key`]. A higher key never has a lower block, so
 /// rows that are sorted by key are also grouped by example block.
 pub fn example_block_of(key: u64, example_blocks: u32) -> u32 {
-    ((u128::from(key) * u128::from(example_blocks)) >> 64) as u32
+    scale_hash(key, example_blocks.into()) as u32
 }

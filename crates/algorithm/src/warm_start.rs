@@ -11,7 +11,7 @@ impl Schedule {
     /// The parent's class block that had this block's classes. A block of new classes has none, and
     /// starts as [`Self::initial_block`].
     pub fn parent_block(&self, class_block: u32) -> Option<u32> {
-        self.groups[class_block as usize].parent
+        self.block_members[class_block as usize].parent
     }
 
     /// A class block at epoch 0 of a warm start.

@@ -52,15 +52,10 @@ impl Buffer {
         buffer
     }
 
-    /// The greatest length that [`Self::set_len`] accepts.
-    pub fn capacity(&self) -> usize {
-        self.capacity
-    }
-
-    /// Changes the length, which must not exceed the capacity. Bytes that become visible keep their
-    /// old values.
+    /// Changes the length, which must not exceed the length that was allocated. Bytes that become
+    /// visible keep their old values.
     pub fn set_len(&mut self, len: usize) {
-        assert!(len <= self.capacity(), "{len} bytes do not fit in {}", self.capacity());
+        assert!(len <= self.capacity, "{len} bytes do not fit in {}", self.capacity);
         self.len = len;
     }
 

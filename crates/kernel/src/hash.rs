@@ -15,6 +15,12 @@ pub fn hash_words(words: &[u64]) -> u64 {
     words.iter().fold(0, |state, &word| mix(state ^ word))
 }
 
+/// Scales a hash to a uniform number below `bound`. A higher hash never gives a lower number.
+#[inline(always)]
+pub fn scale_hash(hash: u64, bound: u64) -> u64 {
+    ((u128::from(hash) * u128::from(bound)) >> 64) as u64
+}
+
 /// Two independent numbers, uniform in (0, 1), that depend only on `position`.
 #[inline(always)]
 pub(crate) fn uniform_pair(position: u64) -> (f32, f32) {

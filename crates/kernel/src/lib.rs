@@ -8,14 +8,13 @@
 #![warn(missing_docs)]
 
 mod calibration;
-mod dispatch;
 mod elementary;
+mod examples;
 mod gradient;
 mod hash;
 mod index;
 mod mass;
 mod normalizers;
-mod rows;
 mod screen;
 mod simd;
 mod slots;
@@ -23,19 +22,18 @@ mod snapshot;
 mod terms;
 mod tile;
 mod weights;
-#[cfg(target_arch = "x86_64")]
-mod x86;
+mod work;
 
 pub use calibration::{Calibration, HeldOutSums, lowering_of_best_score};
-pub use dispatch::Kernel;
 pub use elementary::{exp, fast_exp, ln};
-pub use hash::{hash_words, mix};
+pub use examples::{Examples, ExamplesBuilder, NonzeroFormat, Target};
+pub use hash::{hash_words, mix, scale_hash};
 pub use index::MAX_ROWS;
 pub use mass::{Mass, Normalizer, PartialSum};
 pub use normalizers::Normalizers;
-pub use rows::{IndexedRows, IndexedRowsBuilder, NonzeroFormat, Target};
 pub use screen::{ScreenRule, ScreenState};
-pub use simd::{LANES, nonzero_lanes, prefetch, set_bits};
-pub use snapshot::max_snapshot_bytes;
-pub use tile::{BlockClasses, HeldOutRows, Scratch, Tile, UNUSED_LANE, UpdateRule, Work};
-pub use weights::{WeightRow, WeightTable};
+pub use simd::{Kernel, LANES, ROUNDER, WeightRow, nonzero_lanes, prefetch, set_bits};
+pub use snapshot::{max_snapshot_bytes, restore_snapshot, save_snapshot};
+pub use tile::{BlockClasses, HeldOutRows, Scratch, Tile, UNUSED_LANE, UpdateRule};
+pub use weights::WeightTable;
+pub use work::Work;

@@ -7,7 +7,12 @@
 
 use bytemuck::{Pod, Zeroable};
 
-use crate::{Target, elementary::fast_ln, fast_exp, ln, prefetch};
+use crate::{
+    Kernel, Target,
+    elementary::fast_ln,
+    fast_exp, ln, prefetch,
+    simd::{Routine, Simd},
+};
 
 /// The fixed-point representation of a mass of 1. It lets the next `R` range from 2^-17 to 2^15
 /// times this epoch's `Z`.
@@ -130,26 +135,13 @@ impl Normalizer {
     /// A row's margin is taken off the true class's score in the normalizer, but not in the loss.
     /// Screening makes the measured `R` noisy, so a share `memory` of the next `R` is the old one.
     /// The loss comes from the new measurement alone.
-    ///
-    /// The loop has no branch, so that it is compiled to the processor's vector instructions. Those
-    /// round as the scalar ones do, so they change no bit.
     pub fn next_all(
         old: &[Self],
         totals: &[PartialSum],
         margins: &[f32],
         memory: f32,
     ) -> (Vec<Self>, Vec<f32>) {
-        let (mut next, mut losses) = (vec![Self::zeroed(); old.len()], vec![0.0; old.len()]);
-        let rows = old.iter().zip(totals).zip(margins).zip(next.iter_mut().zip(&mut losses));
-        pulp::Arch::new().dispatch(
-            #[inline(always)]
-            move || {
-                for (((old, &total), &margin), (next, loss)) in rows {
-                    (*next, *loss) = old.next(total, margin, memory);
-                }
-            },
-        );
-        (next, losses)
+        Kernel::fastest().dispatch(NextNormalizers { old, totals, margins, memory })
     }
 
     #[inline(always)]
@@ -184,6 +176,30 @@ impl Normalizer {
             ),
             loss,
         )
+    }
+}
+
+/// The loop of [`Normalizer::next_all`]. It has no branch, so the compiler turns it into vector
+/// instructions. Those round as the scalar ones do, so they change no bit.
+struct NextNormalizers<'a> {
+    old: &'a [Normalizer],
+    totals: &'a [PartialSum],
+    margins: &'a [f32],
+    memory: f32,
+}
+
+impl Routine for NextNormalizers<'_> {
+    type Output = (Vec<Normalizer>, Vec<f32>);
+
+    #[inline(always)]
+    fn run<S: Simd>(self) -> Self::Output {
+        let Self { old, totals, margins, memory } = self;
+        let (mut next, mut losses) = (vec![Normalizer::zeroed(); old.len()], vec![0.0; old.len()]);
+        let rows = old.iter().zip(totals).zip(margins).zip(next.iter_mut().zip(&mut losses));
+        for (((old, &total), &margin), (next, loss)) in rows {
+            (*next, *loss) = old.next(total, margin, memory);
+        }
+        (next, losses)
     }
 }
 

@@ -1,24 +1,25 @@
 //! An example block's normalizers in the form that a tile reads.
 
-use bytemuck::cast_slice_mut;
+use bytemuck::{Pod, Zeroable, cast_slice_mut};
 use rotamax_base::{Arena, ArenaArray};
 
-use crate::{
-    HeldOutSums, IndexedRows, LANES, Normalizer, prefetch,
-    screen::{Keys, highest_key, screening_key},
-};
+use crate::{Examples, HeldOutSums, LANES, Normalizer, elementary::fast_ln, prefetch};
+
+/// A row's *level* is `hint − ln Z + LEVEL_ORIGIN` in fixed point, where this stands for 1.
+pub(crate) const LEVEL_STEPS: f32 = 4.0;
+pub(crate) const LEVEL_ORIGIN: f32 = 48.0;
 
 /// An example block's normalizers for one epoch, with the short form of them that screening reads.
 #[derive(Clone, Debug)]
 pub struct Normalizers {
-    values: ArenaArray<Normalizer>,
+    pub(crate) values: ArenaArray<Normalizer>,
     /// Each row's [`screening_key`], padded to whole vectors.
-    keys: ArenaArray<Keys>,
+    pub(crate) keys: ArenaArray<Keys>,
     /// For each of those vectors, the [`highest_key`], padded likewise.
-    highest_keys: ArenaArray<Keys>,
+    pub(crate) highest_keys: ArenaArray<Keys>,
     held_out: HeldOutSums,
     /// The number and the screening key of each held-out row.
-    held_out_rows: Vec<(u16, u16)>,
+    pub(crate) held_out_rows: Vec<(u16, u16)>,
 }
 
 impl Normalizers {
@@ -27,11 +28,9 @@ impl Normalizers {
 
     /// An arena with room for the normalizers of these example blocks. Tiles read normalizers at
     /// random, and run about a tenth faster if they are in huge pages.
-    pub fn arena_for<'a, R: AsRef<IndexedRows> + 'a>(
-        blocks: impl IntoIterator<Item = &'a R>,
-    ) -> Arena {
+    pub fn arena_for<'a>(blocks: impl IntoIterator<Item = &'a Examples>) -> Arena {
         let (mut bytes, mut arrays) = (0, 0);
-        for rows in blocks.into_iter().map(|block| block.as_ref().rows()) {
+        for rows in blocks.into_iter().map(Examples::rows) {
             let keys = rows.div_ceil(LANES) + rows.div_ceil(LANES * LANES);
             bytes += rows * size_of::<Normalizer>() + keys * size_of::<Keys>();
             arrays += 3;
@@ -41,14 +40,14 @@ impl Normalizers {
 
     /// Prepares an example block's normalizers for an epoch. `values` has one for each of the
     /// block's rows.
-    pub fn new(rows: &impl AsRef<IndexedRows>, values: &[Normalizer], arena: &Arena) -> Self {
-        let rows = rows.as_ref().view();
+    pub fn new(rows: &Examples, values: &[Normalizer], arena: &Arena) -> Self {
+        let rows = rows.view();
         assert_eq!(rows.len(), values.len(), "normalizers of another example block");
         let (mut held_out, mut held_out_rows) = (HeldOutSums::default(), Vec::new());
         let mut keys = arena.zeroed::<Keys>(values.len().div_ceil(LANES));
         for (row, key) in cast_slice_mut(&mut keys)[..values.len()].iter_mut().enumerate() {
             let target = rows.head(row).target;
-            *key = screening_key(rows.relative_sizes()[row], values[row], target.weight);
+            *key = screening_key(rows.relative_sizes[row], values[row], target.weight);
             if target.is_held_out() {
                 held_out_rows.push((row as u16, *key));
                 held_out.add_row(values[row], target.weight);
@@ -73,24 +72,30 @@ impl Normalizers {
         prefetch(self.highest_keys.as_ptr(), self.highest_keys.len());
     }
 
-    #[inline(always)]
-    pub(crate) fn held_out_rows(&self) -> &[(u16, u16)] {
-        &self.held_out_rows
-    }
-
     /// The normalizer of each row, in order.
     #[inline(always)]
     pub fn values(&self) -> &[Normalizer] {
         &self.values
     }
+}
 
-    #[inline(always)]
-    pub(crate) fn keys(&self) -> &[Keys] {
-        &self.keys
-    }
+/// Packs all that screening reads of a row into two bytes. The high byte is the row's relative
+/// size, and the low byte is its level if its hint is zero. A row with a large weight is treated as
+/// if its mass were that much larger.
+fn screening_key(relative_size: u8, normalizer: Normalizer, weight: f32) -> u16 {
+    let log_weight = if weight > 1.0 { fast_ln(weight) } else { 0.0 };
+    let level = (LEVEL_ORIGIN - normalizer.log_total() + log_weight) * LEVEL_STEPS;
+    u16::from_be_bytes([relative_size, level as u8])
+}
 
-    #[inline(always)]
-    pub(crate) fn highest_keys(&self) -> &[Keys] {
-        &self.highest_keys
-    }
+/// The [`screening_key`]s of 32 consecutive rows, or the [`highest_key`]s of 32 such groups, in one
+/// cache line.
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C, align(64))]
+pub(crate) struct Keys(pub [u16; LANES]);
+
+/// A key that gives at least as high a level as any of `keys`, whatever the hint.
+fn highest_key(Keys(keys): &Keys) -> u16 {
+    let highest = |bits: u16| keys.iter().fold(0, |highest, key| highest.max(key & bits));
+    highest(0xff00) | highest(0xff)
 }

@@ -21,11 +21,13 @@ use bytemuck::{Pod, Zeroable, must_cast_ref};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    LANES, MAX_ROWS, Normalizer, Normalizers, WeightTable, Work,
+    LANES, MAX_ROWS, Normalizers, WeightTable, Work,
     elementary::fast_ln,
+    examples::Rows,
     index::LIST_CHUNK,
-    nonzero_lanes, prefetch,
-    rows::Rows,
+    nonzero_lanes,
+    normalizers::{Keys, LEVEL_ORIGIN, LEVEL_STEPS},
+    prefetch,
     simd::{Simd, Vector, list_set_bits},
 };
 
@@ -33,10 +35,6 @@ const BUCKETS: usize = LANES;
 
 /// The bucket of a row whose estimated mass is 1. Each bucket is one unit of logarithm wide.
 const BUCKET_OF_FULL_MASS: f32 = 22.0;
-
-/// A row's *level* is `hint − ln Z + LEVEL_ORIGIN` in fixed point, where this stands for 1.
-const LEVEL_STEPS: f32 = 4.0;
-const LEVEL_ORIGIN: f32 = 48.0;
 
 /// Hints are summed in fixed point, where this stands for 1 in a row of typical size.
 const HINT_STEPS: f32 = 32.0;
@@ -182,27 +180,6 @@ impl ScreenState {
     }
 }
 
-/// Packs all that screening reads of a row into two bytes. The high byte is the row's relative
-/// size, and the low byte is its level if its hint is zero. A row with a large weight is treated as
-/// if its mass were that much larger.
-pub(crate) fn screening_key(relative_size: u8, normalizer: Normalizer, weight: f32) -> u16 {
-    let log_weight = if weight > 1.0 { fast_ln(weight) } else { 0.0 };
-    let level = (LEVEL_ORIGIN - normalizer.log_total() + log_weight) * LEVEL_STEPS;
-    u16::from_be_bytes([relative_size, level as u8])
-}
-
-/// The [`screening_key`]s of 32 consecutive rows, or the [`highest_key`]s of 32 such groups, in one
-/// cache line.
-#[derive(Clone, Copy, Debug, Pod, Zeroable)]
-#[repr(C, align(64))]
-pub(crate) struct Keys(pub [u16; LANES]);
-
-/// A key that gives at least as high a level as any of `keys`, whatever the hint.
-pub(crate) fn highest_key(Keys(keys): &Keys) -> u16 {
-    let highest = |bits: u16| keys.iter().fold(0, |highest, key| highest.max(key & bits));
-    highest(0xff00) | highest(0xff)
-}
-
 /// A row that is to be scored.
 #[derive(Clone, Copy)]
 pub(crate) struct Choice {
@@ -297,8 +274,8 @@ pub(crate) struct Screen {
     lists: Vec<List>,
 }
 
-impl Screen {
-    pub fn new() -> Self {
+impl Default for Screen {
+    fn default() -> Self {
         Self {
             hints: bytemuck::zeroed_box(),
             marks: Marks { rows_by_run: [0; RUNS], runs_by_section: [0; SECTIONS] },
@@ -308,7 +285,9 @@ impl Screen {
             lists: Vec::new(),
         }
     }
+}
 
+impl Screen {
     /// Step 1: works out every row's hint.
     ///
     /// Finding a list takes three dependent reads from main memory. So each pass over the lists
@@ -321,10 +300,10 @@ impl Screen {
         state: &ScreenState,
         work: &mut Work,
     ) {
-        let typical_term = weights.unit as f32 * rows.typical_value();
+        let typical_term = weights.unit as f32 * rows.typical_value;
         let least_peak = (state.threshold / (typical_term * LARGE_RELATIVE_VALUE)) as i16;
         for sign in 0..2 {
-            let index = rows.index(sign);
+            let index = rows.indexes[sign];
             if index.is_empty() {
                 continue;
             }
@@ -405,8 +384,8 @@ impl Screen {
 
         // The keys are in main memory. In most runs, not even a row with the highest hint and the
         // highest key would be chosen, so their keys need not be read.
-        let (keys, mut count) = (normalizers.keys(), 0);
-        let highest = highest_by_run.as_chunks().0.iter().zip(normalizers.highest_keys());
+        let (keys, mut count) = (&normalizers.keys[..], 0);
+        let highest = highest_by_run.as_chunks().0.iter().zip(&*normalizers.highest_keys);
         for (section, (hints, keys)) in highest.enumerate() {
             let limits = draw_limits(&mut draw, &probabilities, level_of_bucket_zero);
             let mut excess = levels(hints, keys);
@@ -494,7 +473,7 @@ pub(crate) fn held_out_boost(boost: f32) -> f32 {
     if boost <= LARGEST_CERTAIN_BOOST { 1.0 } else { boost }
 }
 
-/// A row's level, from its hint and its [`screening_key`].
+/// A row's level, from its hint and its key in [`Keys`].
 #[inline(always)]
 fn level(hint: u16, key: u16) -> i16 {
     let hint = (u32::from(hint) * u32::from(key & 0xff00)) >> 16;

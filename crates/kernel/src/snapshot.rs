@@ -15,12 +15,13 @@
 
 use bytemuck::{Pod, cast_slice_mut};
 
-use crate::{LANES, WeightRow, WeightTable, dispatch::Routine, simd::Simd};
+use crate::{
+    Kernel, LANES, WeightRow, WeightTable,
+    simd::{GROUP_BYTES, Routine, Simd},
+};
 
 const CHUNK_ROWS: usize = 128;
 
-/// This many bytes share one mask of those that are not zero.
-pub(crate) const GROUP_BYTES: usize = 64;
 const MASK_BYTES: usize = GROUP_BYTES / 8;
 
 /// An upper bound on the size of a snapshot of `rows` rows, of which only the first `classes` lanes
@@ -46,10 +47,15 @@ impl Chunk {
     };
 }
 
-/// Appends a table's snapshot to `out`, and returns how many rows it has.
-pub(crate) struct Save<'a> {
-    pub table: &'a WeightTable,
-    pub out: &'a mut Vec<u8>,
+/// Appends a snapshot of `table` to `out`, and returns the number of rows in it. Any kernel can
+/// restore the snapshot, and [`max_snapshot_bytes`] bounds its size.
+pub fn save_snapshot(kernel: Kernel, table: &WeightTable, out: &mut Vec<u8>) -> u32 {
+    kernel.dispatch(Save { table, out })
+}
+
+struct Save<'a> {
+    table: &'a WeightTable,
+    out: &'a mut Vec<u8>,
 }
 
 impl Routine for Save<'_> {
@@ -81,13 +87,24 @@ impl Routine for Save<'_> {
     }
 }
 
-/// Adds the `rows` rows of a snapshot to a table that is empty. It fails if the bytes are damaged
-/// or the table is too small. A feature's number must be under `features`.
-pub(crate) struct Restore<'a> {
-    pub table: &'a mut WeightTable,
-    pub bytes: &'a [u8],
-    pub rows: u32,
-    pub features: u32,
+/// Fills an empty table from a snapshot that has `rows` rows, and whose feature numbers are below
+/// `features`. Returns false if the bytes are not such a snapshot, or if the table has no room.
+#[must_use]
+pub fn restore_snapshot(
+    kernel: Kernel,
+    bytes: &[u8],
+    rows: u32,
+    features: u32,
+    table: &mut WeightTable,
+) -> bool {
+    kernel.dispatch(Restore { table, bytes, rows, features }).is_some()
+}
+
+struct Restore<'a> {
+    table: &'a mut WeightTable,
+    bytes: &'a [u8],
+    rows: u32,
+    features: u32,
 }
 
 impl Routine for Restore<'_> {
@@ -163,7 +180,7 @@ fn read_array<'a, S: Simd, T: Pod>(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Kernel, mix};
+    use crate::mix;
 
     const FEATURES: u32 = 1 << 16;
 
@@ -190,11 +207,11 @@ mod tests {
             let table = filled(empty(), rows);
             for saver in Kernel::available() {
                 let mut bytes = Vec::new();
-                assert_eq!(saver.save(&table, &mut bytes), rows);
+                assert_eq!(save_snapshot(saver, &table, &mut bytes), rows);
                 assert!(bytes.len() as u64 <= max_snapshot_bytes(rows.into(), LANES));
                 for restorer in Kernel::available() {
                     let mut copy = empty();
-                    assert!(restorer.restore(&bytes, rows, FEATURES, &mut copy));
+                    assert!(restore_snapshot(restorer, &bytes, rows, FEATURES, &mut copy));
                     assert!(copy.iter().eq(table.iter()));
                 }
             }
@@ -204,9 +221,9 @@ mod tests {
     #[test]
     fn a_snapshot_that_does_not_fit_its_description_is_refused() {
         let (kernel, mut bytes) = (Kernel::fastest(), Vec::new());
-        kernel.save(&filled(WeightTable::sparse(300, 0), 300), &mut bytes);
+        save_snapshot(kernel, &filled(WeightTable::sparse(300, 0), 300), &mut bytes);
         let restores = |bytes: &[u8], rows, features, capacity| {
-            kernel.restore(bytes, rows, features, &mut WeightTable::sparse(capacity, 0))
+            restore_snapshot(kernel, bytes, rows, features, &mut WeightTable::sparse(capacity, 0))
         };
         assert!(restores(&bytes, 300, FEATURES, 300));
         assert!(!restores(&bytes[..bytes.len() - 1], 300, FEATURES, 300));

@@ -4,16 +4,12 @@
 use std::ops::Range;
 
 use crate::{
-    WeightRow, WeightTable, prefetch,
-    rows::{Nonzeros, UNPACKED_AT_ONCE, VALUE_BITS},
+    WeightRow, WeightTable,
+    examples::{Nonzeros, UNPACKED_AT_ONCE, VALUE_BITS},
     set_bits,
-    simd::Simd,
+    simd::{GROUP, Groups, Simd, prefetch_rows},
     slots::Slots,
 };
-
-/// Each row's terms are padded with zeros to a multiple of this. Fewer different lengths mean fewer
-/// mispredicted branches.
-pub(crate) const GROUP: usize = 4;
 
 /// How many terms can be summed in an `i32` without overflow. A weight's magnitude is at most 2^15
 /// and a value's is under 2^11, so 32 products fit.
@@ -21,19 +17,6 @@ const TERMS_IN_A_SUM: usize = 1 << (17 - VALUE_BITS);
 
 /// Weights are prefetched this many terms before they are read.
 const WEIGHTS_AHEAD: usize = 96;
-
-/// The terms of one dot product, in groups of [`GROUP`].
-pub(crate) struct Groups<'a> {
-    pub slots: &'a [[u32; GROUP]],
-    pub values: &'a [[i16; GROUP]],
-    /// The slots of as many later terms, whose weights are prefetched meanwhile.
-    pub ahead: &'a [[u32; GROUP]],
-}
-
-#[inline(always)]
-pub(crate) fn prefetch_rows(rows: &[WeightRow], slots: &[u32]) {
-    slots.iter().for_each(|&slot| prefetch(rows.as_ptr().wrapping_add(slot as usize), 1));
-}
 
 /// The non-zeros of one or more rows, end to end: each one's feature, its slot in a weight table,
 /// and its value.

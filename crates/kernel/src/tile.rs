@@ -23,15 +23,14 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    IndexedRows, LANES, Mass, Normalizers, ScreenRule, ScreenState, WeightTable,
-    dispatch::Routine,
+    Examples, Kernel, LANES, Mass, Normalizers, ScreenRule, ScreenState, WeightTable, Work,
+    examples::Rows,
     gradient::{RowLoss, TrueClass},
     hash::uniform_pair,
     mix, prefetch,
-    rows::Rows,
     screen::{Choice, Screen, held_out_boost},
     set_bits,
-    simd::{Simd, Vector, one_at, ones_before},
+    simd::{Routine, Simd, Vector, one_at, ones_before},
     terms::Terms,
 };
 
@@ -76,32 +75,8 @@ pub struct UpdateRule {
     pub least_unit: f64,
 }
 
-/// Counts the work that a tile did. *Other* rows are those whose true class is in another block.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Work {
-    /// The number of lookups in the inverted index.
-    pub lists: u64,
-    /// The number of terms that were added to hints.
-    pub list_entries: u64,
-    /// The number of other rows that were scored.
-    pub other_rows: u64,
-    /// The number of non-zeros in those rows. It is counted only with screening.
-    pub other_nonzeros: u64,
-    /// The number of rows that changed the weights.
-    pub updates: u64,
-}
-
-impl std::ops::AddAssign for Work {
-    fn add_assign(&mut self, other: Self) {
-        self.lists += other.lists;
-        self.list_entries += other.list_entries;
-        self.other_rows += other.other_rows;
-        self.other_nonzeros += other.other_nonzeros;
-        self.updates += other.updates;
-    }
-}
-
 /// One thread's working memory for tiles. It carries nothing from one tile to the next.
+#[derive(Default)]
 pub struct Scratch {
     screen: Screen,
     chosen: Vec<Choice>,
@@ -114,17 +89,6 @@ pub struct Scratch {
 impl Scratch {
     /// The approximate memory that a `Scratch` takes, unless rows have many thousands of non-zeros.
     pub const MEMORY_BYTES: u64 = 1 << 20;
-}
-
-impl Default for Scratch {
-    fn default() -> Self {
-        Self {
-            screen: Screen::new(),
-            chosen: Vec::new(),
-            batch: Terms::default(),
-            present: Terms::default(),
-        }
-    }
 }
 
 /// What a tile needs to know of a class block's classes.
@@ -154,10 +118,10 @@ pub enum HeldOutRows {
     Trained,
 }
 
-/// Everything that one tile reads and writes. [`crate::Kernel::run`] runs it.
+/// Everything that one tile reads and writes. [`Tile::run_on`] runs it.
 pub struct Tile<'a> {
     /// The example block.
-    pub rows: &'a IndexedRows,
+    pub rows: &'a Examples,
     /// The example block's normalizers from the last epoch.
     pub normalizers: &'a Normalizers,
     /// The class block's classes.
@@ -239,6 +203,11 @@ impl Routine for Tile<'_> {
 }
 
 impl Tile<'_> {
+    /// Runs the tile with this kernel's instructions, and returns how much work that was.
+    pub fn run_on(self, kernel: Kernel) -> Work {
+        kernel.dispatch(self)
+    }
+
     /// Fills `chosen`, and returns `1/π` for each bucket.
     #[inline(always)]
     fn choose_rows<S: Simd>(
@@ -257,7 +226,7 @@ impl Tile<'_> {
         prefetch(own_rows.as_ptr(), 1);
         screen.add_hints::<S>(rows, self.weights, state, work);
         let is_measuring = self.held_out_rows == HeldOutRows::Measured;
-        let held_out = if is_measuring { self.normalizers.held_out_rows() } else { &[] };
+        let held_out = if is_measuring { &self.normalizers.held_out_rows[..] } else { &[] };
         let rows = (own_rows, held_out, self.normalizers);
         screen.choose::<S>(
             rows,
@@ -276,7 +245,7 @@ impl Tile<'_> {
     #[inline(always)]
     fn prefetch_rows(&self, rows: &Rows, chosen: &[Choice], first: usize) {
         let from = |first: usize| chosen.iter().skip(first).take(PREFETCHED_ROWS);
-        let normalizers = self.normalizers.values().as_ptr();
+        let normalizers = self.normalizers.values.as_ptr();
         for choice in from(first) {
             rows.prefetch_head(choice.row.into());
             prefetch(normalizers.wrapping_add(choice.row.into()), 1);
@@ -314,7 +283,7 @@ impl Tile<'_> {
             }
             let dot: S = self.scratch.batch.dot(weights, starts[place]..starts[place + 1]);
             let scores = dot.mul_add(S::splat(unit * rows.head(row).value_unit), intercepts);
-            let masses = scores.add(S::splat(-self.normalizers.values()[row].log_total())).exp();
+            let masses = scores.add(S::splat(-self.normalizers.values[row].log_total())).exp();
             scored[place] =
                 Scored { mass: masses.sum(), largest: masses.largest(), first_term: starts[place] };
         }
@@ -377,7 +346,7 @@ impl Tile<'_> {
         boost: f32,
         work: &mut Work,
     ) {
-        let (head, normalizer) = (*rows.head(row), self.normalizers.values()[row]);
+        let (head, normalizer) = (*rows.head(row), self.normalizers.values[row]);
         let (target, log_total) = (head.target, normalizer.log_total());
         let (draw, dither) = self.draws(row);
         let Scratch { batch, present, .. } = self.scratch;

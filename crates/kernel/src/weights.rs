@@ -1,10 +1,10 @@
 //! A class block's weights while a thread is training them.
 
-use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
+use bytemuck::{cast_slice, cast_slice_mut};
 use rotamax_base::Buffer;
 
 use crate::{
-    LANES, mix, nonzero_lanes,
+    LANES, WeightRow, mix, nonzero_lanes,
     simd::{Portable, Simd, list_set_bits},
     slots::{FullSlots, Slots, SparseSlots},
 };
@@ -15,30 +15,6 @@ const LARGEST_SAFE_WEIGHT: i16 = 1 << 14;
 
 /// The rows that have changed are listed for this many slots at a time.
 const SLOTS_AT_ONCE: usize = 2048;
-
-/// One feature's weight for each class of a block, as multiples of the block's unit. It is exactly
-/// one cache line.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
-#[repr(C, align(64))]
-pub struct WeightRow(pub [i16; LANES]);
-
-impl WeightRow {
-    /// The largest weight and the negated smallest, neither less than zero.
-    #[inline(always)]
-    pub fn peaks(&self) -> [i16; 2] {
-        crate::simd::peaks(&self.0)
-    }
-
-    /// The row with zeros in place of the weights whose magnitude is under `least`.
-    #[inline(always)]
-    #[must_use]
-    pub fn without_small(mut self, least: i16) -> Self {
-        for weight in &mut self.0 {
-            *weight = if *weight >= least || *weight <= -least { *weight } else { 0 };
-        }
-        self
-    }
-}
 
 /// The rows of weights of the features that one class block uses.
 ///

@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 
 use foldhash::HashMap;
 use rotamax_base::{Error, Result};
-use rotamax_kernel::mix;
+use rotamax_kernel::{mix, scale_hash};
 
 use crate::{DataStats, Shape};
 
@@ -182,8 +182,7 @@ impl Sampler {
     pub fn takes(&self, row_number: u64, class: u32) -> bool {
         // The shuffle has used the first hash of the number.
         let draw = mix(mix(row_number));
-        let rank = (u128::from(draw) * u128::from(self.class_rows[class as usize])) >> 64;
-        rank < self.rows_wanted.into()
+        scale_hash(draw, self.class_rows[class as usize]) < self.rows_wanted
     }
 
     /// Adds a row that is in the sample to `sections`, which has one *section* for each range.

@@ -7,28 +7,22 @@ use std::arch::x86_64::*;
 
 use bytemuck::{must_cast, must_cast_ref};
 
-use crate::{
-    LANES, WeightRow,
-    dispatch::Routine,
-    simd::{Simd, Vector},
-    snapshot::GROUP_BYTES,
-    terms::{Groups, prefetch_rows},
-};
+use super::{GROUP_BYTES, Groups, LANES, Routine, Simd, Vector, WeightRow, prefetch_rows};
 
 #[target_feature(enable = "avx2,fma,bmi1,bmi2,popcnt")]
-pub(crate) fn run_avx2<R: Routine>(routine: R) -> R::Output {
+pub(super) fn run_avx2<R: Routine>(routine: R) -> R::Output {
     routine.run::<[Avx2; 4]>()
 }
 
 #[target_feature(enable = "avx2,fma,bmi1,bmi2,popcnt")]
 #[target_feature(enable = "avx512f,avx512bw,avx512vl,avx512vbmi2,avx512bitalg")]
-pub(crate) fn run_avx512<R: Routine>(routine: R) -> R::Output {
+pub(super) fn run_avx512<R: Routine>(routine: R) -> R::Output {
     routine.run::<[Avx512; 2]>()
 }
 
 /// Implements [`super::nonzero_lanes`] with SSE2, which every x86-64 processor has.
 #[inline(always)]
-pub(crate) fn nonzero_lanes(values: &[i16; LANES]) -> u32 {
+pub(super) fn nonzero_lanes(values: &[i16; LANES]) -> u32 {
     let [a, b, c, d]: [__m128i; 4] = must_cast(*values);
     // SAFETY: SSE2 is part of x86-64. Packing saturates, so only a zero becomes a zero.
     unsafe {
@@ -38,9 +32,10 @@ pub(crate) fn nonzero_lanes(values: &[i16; LANES]) -> u32 {
     }
 }
 
-/// Implements [`super::peaks`] with SSE2. Compilers do not find these instructions by themselves.
+/// Implements [`WeightRow::peaks`] with SSE2. Compilers do not find these instructions by
+/// themselves.
 #[inline(always)]
-pub(crate) fn peaks(values: &[i16; LANES]) -> [i16; 2] {
+pub(super) fn peaks(values: &[i16; LANES]) -> [i16; 2] {
     let [a, b, c, d]: &[[i16; 8]; 4] = must_cast_ref(values);
     let [a, b, c, d]: [__m128i; 4] = [must_cast(*a), must_cast(*b), must_cast(*c), must_cast(*d)];
     // SAFETY: SSE2 is part of x86-64.

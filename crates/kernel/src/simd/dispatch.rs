@@ -1,10 +1,6 @@
 //! Chooses an instruction set at run time. The choice changes the speed, and never the results.
 
-use crate::{
-    Tile, WeightTable, Work,
-    simd::{Portable, Simd},
-    snapshot::{Restore, Save},
-};
+use super::{Portable, Simd};
 
 /// A computation that is compiled once for each instruction set, and is run by
 /// [`Kernel::dispatch`]. `run` must be `#[inline(always)]`, or it is compiled without those
@@ -66,35 +62,16 @@ impl Kernel {
         }
     }
 
-    /// Runs a tile, and returns how much work that was.
-    pub fn run(self, tile: Tile) -> Work {
-        self.dispatch(tile)
-    }
-
-    /// Appends a snapshot of `table` to `out`, and returns the number of rows in it. Any kernel can
-    /// restore the snapshot, and [`crate::max_snapshot_bytes`] bounds its size.
-    pub fn save(self, table: &WeightTable, out: &mut Vec<u8>) -> u32 {
-        self.dispatch(Save { table, out })
-    }
-
-    /// Fills an empty table from a snapshot that has `rows` rows, and whose feature numbers are
-    /// below `features`. Returns false if the bytes are not such a snapshot, or if the table has no
-    /// room for the rows.
-    #[must_use]
-    pub fn restore(self, bytes: &[u8], rows: u32, features: u32, table: &mut WeightTable) -> bool {
-        self.dispatch(Restore { table, bytes, rows, features }).is_some()
-    }
-
     /// Runs the version of `routine` that was compiled for this instruction set.
     pub(crate) fn dispatch<R: Routine>(self, routine: R) -> R::Output {
         match self.0 {
             Instructions::Portable => routine.run::<Portable>(),
             #[cfg(target_arch = "x86_64")]
             // SAFETY: only `available` makes kernels, and it found these instructions.
-            Instructions::Avx2 => unsafe { crate::x86::run_avx2(routine) },
+            Instructions::Avx2 => unsafe { super::x86::run_avx2(routine) },
             #[cfg(target_arch = "x86_64")]
             // SAFETY: as above.
-            Instructions::Avx512 => unsafe { crate::x86::run_avx512(routine) },
+            Instructions::Avx512 => unsafe { super::x86::run_avx512(routine) },
         }
     }
 }

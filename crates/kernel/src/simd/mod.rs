@@ -1,23 +1,91 @@
 //! The vector operations that a tile needs, and their portable definition.
 //!
 //! A vector has one lane for each class of a class block, whatever the width of the processor's
-//! registers. Every implementation must give the same bits as [`Portable`], NaNs apart.
+//! registers. Every implementation must give the same bits as [`Portable`], except for NaNs.
+//!
+//! Hot code is generic over [`Simd`], and is wrapped in a [`Routine`]. A [`Kernel`] runs the
+//! version of it that was compiled for the processor's instruction set.
+
+mod dispatch;
+#[cfg(target_arch = "x86_64")]
+mod x86;
 
 use std::array::from_fn;
 
-use crate::{WeightRow, snapshot::GROUP_BYTES, terms::Groups};
+use bytemuck::{Pod, Zeroable};
+
+pub use self::dispatch::Kernel;
+pub(crate) use self::dispatch::Routine;
 
 /// The most classes that a class block can hold.
 pub const LANES: usize = 32;
 
 /// Adding this to a small number rounds it to an integer, which lands in the low bits.
-pub(crate) const ROUNDER: f32 = (3 << 22) as f32;
+pub const ROUNDER: f32 = (3 << 22) as f32;
 
 /// `exp` is exactly zero from here down, which keeps slow subnormal numbers out of the kernel.
 const MIN_EXPONENT: f32 = -40.0;
 
 /// `exp` stops growing here, so that a sum over a class block is finite.
 const MAX_EXPONENT: f32 = 60.0;
+
+/// [`Simd::drop_zeros`] handles this many bytes at a time, which share one 64-bit mask.
+pub(crate) const GROUP_BYTES: usize = 64;
+
+/// One feature's weight for each class of a block, as multiples of the block's unit. It is exactly
+/// one cache line.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C, align(64))]
+pub struct WeightRow(pub [i16; LANES]);
+
+impl WeightRow {
+    /// The largest weight and the negated smallest, neither less than zero.
+    #[inline(always)]
+    pub fn peaks(&self) -> [i16; 2] {
+        #[cfg(target_arch = "x86_64")]
+        return x86::peaks(&self.0);
+        #[cfg(not(target_arch = "x86_64"))]
+        self.0.iter().fold([0, 0], |[up, down], &x| [x.max(up), x.saturating_neg().max(down)])
+    }
+
+    /// A mask of the lanes that differ from the lane before, or from zero for the first lane. Each
+    /// of them starts a *run* of equal weights.
+    #[inline(always)]
+    pub fn run_starts(&self) -> u32 {
+        let mut differences = [0; LANES];
+        differences[1..].copy_from_slice(&self.0[..LANES - 1]);
+        differences.iter_mut().zip(&self.0).for_each(|(before, weight)| *before ^= weight);
+        nonzero_lanes(&differences)
+    }
+
+    /// The row with zeros in place of the weights whose magnitude is under `least`.
+    #[inline(always)]
+    #[must_use]
+    pub fn without_small(mut self, least: i16) -> Self {
+        for weight in &mut self.0 {
+            *weight = if *weight >= least || *weight <= -least { *weight } else { 0 };
+        }
+        self
+    }
+}
+
+/// Each row's terms are padded with zeros to a multiple of this. Fewer different lengths mean fewer
+/// mispredicted branches.
+pub(crate) const GROUP: usize = 4;
+
+/// The terms of one dot product, in groups of [`GROUP`].
+pub(crate) struct Groups<'a> {
+    pub slots: &'a [[u32; GROUP]],
+    pub values: &'a [[i16; GROUP]],
+    /// The slots of as many later terms, whose weights are prefetched meanwhile.
+    pub ahead: &'a [[u32; GROUP]],
+}
+
+/// Prefetches the rows of weights in these slots.
+#[inline(always)]
+pub(crate) fn prefetch_rows(rows: &[WeightRow], slots: &[u32]) {
+    slots.iter().for_each(|&slot| prefetch(rows.as_ptr().wrapping_add(slot as usize), 1));
+}
 
 /// Operations that treat each lane separately. A single `f32` has them too.
 pub(crate) trait Vector: Copy {
@@ -89,15 +157,11 @@ pub(crate) trait Simd: Vector {
         }
     }
 
-    /// Returns a mask of the lanes that differ from the lane before, or from zero for the first
-    /// lane. Their weights are written to the start of `weights`, and the rest of it may be
-    /// overwritten.
+    /// Returns the [`WeightRow::run_starts`], and writes the weight of each run to the start of
+    /// `weights`. The rest of it may be overwritten.
     #[inline(always)]
     fn find_runs(row: &WeightRow, weights: &mut [i16; LANES]) -> u32 {
-        let mut differences = [0; LANES];
-        differences[1..].copy_from_slice(&row.0[..LANES - 1]);
-        differences.iter_mut().zip(&row.0).for_each(|(before, weight)| *before ^= weight);
-        let starts = nonzero_lanes(&differences);
+        let starts = row.run_starts();
         weights.iter_mut().zip(set_bits(starts)).for_each(|(weight, lane)| *weight = row.0[lane]);
         starts
     }
@@ -267,18 +331,9 @@ impl Simd for Portable {
 #[inline(always)]
 pub fn nonzero_lanes(values: &[i16; LANES]) -> u32 {
     #[cfg(target_arch = "x86_64")]
-    return crate::x86::nonzero_lanes(values);
+    return x86::nonzero_lanes(values);
     #[cfg(not(target_arch = "x86_64"))]
     (0..LANES).fold(0, |mask, lane| mask | u32::from(values[lane] != 0) << lane)
-}
-
-/// The largest of `values` and the negated smallest, neither less than zero.
-#[inline(always)]
-pub(crate) fn peaks(values: &[i16; LANES]) -> [i16; 2] {
-    #[cfg(target_arch = "x86_64")]
-    return crate::x86::peaks(values);
-    #[cfg(not(target_arch = "x86_64"))]
-    values.iter().fold([0, 0], |[up, down], &x| [x.max(up), x.saturating_neg().max(down)])
 }
 
 /// The positions of the bits that are set in `mask`, lowest first.

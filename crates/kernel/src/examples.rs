@@ -1,15 +1,14 @@
 //! An example block in the form that a tile reads.
 
 use bytemuck::{Pod, Zeroable, bytes_of, cast_slice, cast_slice_mut};
-use rotamax_base::Buffer;
+use rotamax_base::{Buffer, Error, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Kernel, LANES, MAX_ROWS,
-    dispatch::Routine,
     index::{BATCH_ENTRIES, Entries, Entry, IndexArrays, InvertedIndex},
     prefetch,
-    simd::{ROUNDER, Simd},
+    simd::{ROUNDER, Routine, Simd},
 };
 
 /// In training, a value is a signed integer of at most this many bits, times a unit that each row
@@ -191,11 +190,11 @@ pub(crate) struct RowHead {
     pub squared_norm: f32,
 }
 
-/// The number of arrays in an [`IndexedRows`]: the five of [`Rows`], and three for each inverted
+/// The number of arrays in an [`Examples`]: the five of [`Rows`], and three for each inverted
 /// index.
 const ARRAYS: usize = 11;
 
-/// The start of the buffer of an [`IndexedRows`].
+/// The start of the buffer of an [`Examples`].
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
 #[repr(C)]
 struct Header {
@@ -208,16 +207,17 @@ struct Header {
     arrays: [[u64; 2]; ARRAYS],
 }
 
-/// The rows of an example block, with the indexes that screening needs.
+/// An example block in the form that one job's tiles read: its rows, and the indexes that screening
+/// needs.
 ///
-/// They are all in one buffer, so that huge pages can back it. Tiles read it at random, and with
+/// Everything is in one buffer, so that huge pages can back it. Tiles read it at random, and with
 /// small pages they would spend much of their time on translating addresses.
 #[derive(Clone, Debug)]
-pub struct IndexedRows {
+pub struct Examples {
     buffer: Buffer,
 }
 
-impl IndexedRows {
+impl Examples {
     fn assemble(mut header: Header, arrays: [&[u8]; ARRAYS]) -> Self {
         let mut end = size_of::<Header>();
         for (range, array) in header.arrays.iter_mut().zip(arrays) {
@@ -236,12 +236,21 @@ impl IndexedRows {
     /// Takes back, without a copy, the bytes that [`Self::as_bytes`] gave in the same build. Only
     /// the header is checked. Damage within the arrays can give wrong numbers or a panic, but
     /// nothing unsafe.
-    pub fn from_buffer(buffer: Buffer) -> Option<Self> {
-        let header: &Header = bytemuck::from_bytes(buffer.get(..size_of::<Header>())?);
+    pub fn from_buffer(buffer: Buffer) -> Result<Self> {
         let is_inside = |&[start, end]: &[u64; 2]| {
             start % 64 == 0 && start <= end && end <= buffer.len() as u64
         };
-        (header.feature_bits < 31 && header.arrays.iter().all(is_inside)).then_some(Self { buffer })
+        let is_sound =
+            |header: &Header| header.feature_bits < 31 && header.arrays.iter().all(is_inside);
+        match buffer.get(..size_of::<Header>()).map(bytemuck::from_bytes).is_some_and(is_sound) {
+            true => Ok(Self { buffer }),
+            false => Err(Error::damaged("an example block is damaged")),
+        }
+    }
+
+    /// The memory that the example block takes.
+    pub fn memory_bytes(&self) -> usize {
+        self.buffer.len()
     }
 
     /// The whole buffer, to send to another node of the same build. It is not meant to be stored.
@@ -267,7 +276,7 @@ impl IndexedRows {
     }
 
     /// The number of the example block.
-    pub fn number(&self) -> u32 {
+    pub fn index(&self) -> u32 {
         self.header().number
     }
 
@@ -317,24 +326,24 @@ impl IndexedRows {
     }
 }
 
-/// A view of the arrays in an [`IndexedRows`].
+/// A view of the arrays in an [`Examples`].
 #[derive(Clone, Copy)]
 pub(crate) struct Rows<'a> {
     format: NonzeroFormat,
     /// The median, over the rows, of the root mean square of a row's values.
-    typical_value: f32,
+    pub typical_value: f32,
     /// There is a head for each row, and one more that marks the end of the last row.
     heads: &'a [RowHead],
     words: &'a [u32],
     /// The root mean square of each row's values, in 32nds of `typical_value`.
-    relative_sizes: &'a [u8],
+    pub relative_sizes: &'a [u8],
     /// All rows, grouped by the class block of their true class.
     rows_by_block: &'a [u16],
     /// Where each class block's rows start in `rows_by_block`, and where the last one's end.
     block_starts: &'a [u32],
     /// The indexes of the positive values and of the negative ones. Both are empty without
     /// screening.
-    indexes: [InvertedIndex<'a>; 2],
+    pub indexes: [InvertedIndex<'a>; 2],
 }
 
 impl<'a> Rows<'a> {
@@ -369,21 +378,6 @@ impl<'a> Rows<'a> {
         self.nonzeros(row).prefetch();
     }
 
-    #[inline(always)]
-    pub(crate) fn index(&self, sign: usize) -> InvertedIndex<'a> {
-        self.indexes[sign]
-    }
-
-    #[inline(always)]
-    pub(crate) fn relative_sizes(&self) -> &'a [u8] {
-        self.relative_sizes
-    }
-
-    #[inline(always)]
-    pub(crate) fn typical_value(&self) -> f32 {
-        self.typical_value
-    }
-
     /// Prefetches what [`Self::own_rows`] reads first.
     #[inline(always)]
     pub(crate) fn prefetch_own_rows(&self, class_block: u32) {
@@ -398,8 +392,8 @@ impl<'a> Rows<'a> {
     }
 }
 
-/// Makes an [`IndexedRows`], one row at a time.
-pub struct IndexedRowsBuilder {
+/// Makes an [`Examples`], one row at a time.
+pub struct ExamplesBuilder {
     format: NonzeroFormat,
     heads: Vec<RowHead>,
     words: Vec<u32>,
@@ -409,7 +403,7 @@ pub struct IndexedRowsBuilder {
     has_negative_values: bool,
 }
 
-impl IndexedRowsBuilder {
+impl ExamplesBuilder {
     /// Makes a builder with room for `rows` rows that have `nonzeros` non-zeros in total.
     pub fn new(format: NonzeroFormat, rows: usize, nonzeros: usize) -> Self {
         assert!(rows <= MAX_ROWS && nonzeros < 1 << 30);
@@ -456,7 +450,7 @@ impl IndexedRowsBuilder {
 
     /// Builds the indexes and returns the example block, whose number is `number`. The inverted
     /// indexes cover only the first `hinted_features` features.
-    pub fn finish(mut self, number: u32, class_blocks: u32, hinted_features: u32) -> IndexedRows {
+    pub fn finish(mut self, number: u32, class_blocks: u32, hinted_features: u32) -> Examples {
         let (rows_by_block, block_starts) = group_by_class_block(&self.heads, class_blocks);
         self.heads.push(RowHead { start: self.words.len() as u32, ..RowHead::default() });
         self.words.extend([0; PADDING_WORDS]);
@@ -479,7 +473,7 @@ impl IndexedRowsBuilder {
         };
         let rows = self.sizes.len() as u32;
         let header = Header { number, feature_bits, typical_value, rows, ..Header::zeroed() };
-        IndexedRows::assemble(
+        Examples::assemble(
             header,
             [
                 cast_slice(&self.heads),
@@ -523,7 +517,7 @@ fn group_by_class_block(heads: &[RowHead], class_blocks: u32) -> (Vec<u16>, Vec<
 
 /// The non-zeros of one sign, from which one inverted index is built.
 struct OfOneSign<'a> {
-    rows: &'a IndexedRowsBuilder,
+    rows: &'a ExamplesBuilder,
     sign: f32,
     /// Features with this number or a higher one are left out.
     features: u32,
@@ -546,7 +540,7 @@ impl Entries for OfOneSign<'_> {
     #[inline(always)]
     fn for_each_batch(&self, mut visit: impl FnMut(&[Entry])) {
         let (mut batch, mut count) = ([Entry::default(); 2 * BATCH_ENTRIES], 0);
-        let IndexedRowsBuilder { format, heads, words, sizes, .. } = self.rows;
+        let ExamplesBuilder { format, heads, words, sizes, .. } = self.rows;
         for (row, size) in sizes.iter().enumerate() {
             let factor = self.sign * heads[row].value_unit / size;
             let nonzeros = Nonzeros::of_row(*format, heads, words, row);
@@ -579,7 +573,7 @@ mod tests {
                 (0..length).map(|i| (length + 9001 * i, 2047 - 100 * i as i16)).unzip()
             };
             let lengths = Vec::from_iter((0..40).chain([1]));
-            let mut builder = IndexedRowsBuilder::new(format, lengths.len(), 0);
+            let mut builder = ExamplesBuilder::new(format, lengths.len(), 0);
             for (features, values) in lengths.iter().map(|&length| row(length)) {
                 let values = Vec::from_iter(values.into_iter().map(f32::from));
                 builder.push(Target::default(), 1.0, &features, &values);
