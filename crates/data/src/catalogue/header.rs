@@ -6,14 +6,14 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use foldhash::HashMap;
-use rotamax_algorithm::{DataStats, MAX_EXAMPLE_BLOCKS};
+use rotamax_algorithm::{DataStats, MAX_EXAMPLE_BLOCKS, varint};
 use rotamax_base::{Digest, Error, FormatVersion, Hasher, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     ReadOptions,
     features::{FeatureGroups, Featuriser},
-    row::{LabelKey, label_key},
+    row::{LabelHash, label_hash},
     support::names::Names,
 };
 
@@ -116,19 +116,19 @@ impl CatalogueHeader {
         let parent_classes = parent.class_by_label();
         let mut matches = vec![None; parent.contents.labels.len()];
         for (class, label) in (0..).zip(&self.contents.labels) {
-            if let Some(&parent_class) = parent_classes.get(&label_key(label.as_bytes())) {
+            if let Some(&parent_class) = parent_classes.get(&label_hash(label.as_bytes())) {
                 matches[parent_class as usize] = Some(class);
             }
         }
         matches
     }
 
-    pub(super) fn class_by_label(&self) -> HashMap<LabelKey, u32> {
+    pub(super) fn class_by_label(&self) -> HashMap<LabelHash, u32> {
         let labels = &self.contents.labels;
-        let label_keys = labels.iter().map(|label| label_key(label.as_bytes()));
+        let label_keys = labels.iter().map(|label| label_hash(label.as_bytes()));
         // An old model may have a class `101.0`, which is now read as `101`.
         let old_labels = labels.iter().filter(|_| self.options.untyped_cells);
-        let respelt = old_labels.map(|label| label_key(crate::standard_label(label).as_bytes()));
+        let respelt = old_labels.map(|label| label_hash(crate::standard_label(label).as_bytes()));
         respelt.zip(0..).chain(label_keys.zip(0..)).collect()
     }
 
@@ -246,7 +246,7 @@ impl Pages {
     }
 
     /// The features on one page.
-    pub fn features_on(self, page: u32) -> Range<u32> {
+    pub(crate) fn features_on(self, page: u32) -> Range<u32> {
         let start = page * self.page_features;
         start..start.saturating_add(self.page_features).min(self.features)
     }
@@ -287,12 +287,7 @@ impl PageReader {
 
 /// Appends a name to a page, preceded by its length.
 pub(crate) fn write_name(page: &mut Vec<u8>, name: &[u8]) {
-    let mut length = name.len();
-    while length >= 0x80 {
-        page.push(length as u8 | 0x80);
-        length >>= 7;
-    }
-    page.push(length as u8);
+    varint::write(page, name.len() as u64);
     page.extend_from_slice(name);
 }
 

@@ -33,7 +33,7 @@ const MOVED_SHARE: f64 = 1.0 / 3.0;
 
 /// Turns the indices of rows that were made for one model into those of another.
 #[derive(Clone, Debug)]
-pub struct Renumbering(HashMap<u64, u64>);
+pub(crate) struct Renumbering(HashMap<u64, u64>);
 
 impl Renumbering {
     /// Rewrites a row's indices. An index whose name the target model lacks becomes `u64::MAX`,
@@ -186,7 +186,7 @@ impl Catalogue {
     /// model can score them, or `None` if they can be scored as they are.
     ///
     /// It fails if the numbering evidently differs and there are no names to match features by.
-    pub fn renumbering_from(&self, other: &Self) -> Result<Option<Renumbering>> {
+    pub(crate) fn renumbering_from(&self, other: &Self) -> Result<Option<Renumbering>> {
         if self.is_text() || other.is_text() {
             return Ok(None);
         }

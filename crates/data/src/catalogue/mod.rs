@@ -21,14 +21,14 @@ pub(crate) use self::header::{
 use self::header::{MARK, VERSION, damaged};
 pub use self::{
     header::{CatalogueHeader, Pages, catalogue_digest},
-    matching::{FeatureMatcher, NO_MATCH, Renumbering},
+    matching::{FeatureMatcher, NO_MATCH},
     paged::PagedEncoder,
     unseen::UnseenValues,
 };
 use crate::{
     EncodedRow, RawRow, ReadOptions,
     features::{FeatureGroups, Featuriser, NumberedRow},
-    row::{LabelKey, label_key},
+    row::{LabelHash, label_hash},
     support::key_map::KeyMap,
 };
 
@@ -46,7 +46,7 @@ pub struct Catalogue {
     /// For each feature, the index of its [`FeatureRun`] in the header.
     run_of: Vec<u32>,
     featuriser: Featuriser,
-    class_by_label: HashMap<LabelKey, u32>,
+    class_by_label: HashMap<LabelHash, u32>,
     /// Finds a feature by its key. Training never needs this, so it is built on first use.
     feature_by_key: OnceLock<KeyMap>,
     /// Finds a matrix's column by its name. It is built on first use.
@@ -56,7 +56,7 @@ pub struct Catalogue {
 /// Finds a matrix's columns by their names.
 #[derive(Clone, Debug)]
 struct NameIndex {
-    by_hash: HashMap<LabelKey, u64>,
+    by_hash: HashMap<LabelHash, u64>,
     /// Whether some name could be mistaken for an index.
     has_numbers: bool,
 }
@@ -178,7 +178,7 @@ impl Catalogue {
 
     /// The class that has this label.
     pub fn class_of(&self, label: impl AsRef<[u8]>) -> Option<u32> {
-        self.class_by_label.get(&label_key(label.as_ref())).copied()
+        self.class_by_label.get(&label_hash(label.as_ref())).copied()
     }
 
     /// The key of each feature. Keys mean the same in every catalogue, so they can match two
@@ -215,30 +215,6 @@ impl Catalogue {
     /// which did not record it. For a bin of a number column it is an estimate.
     pub fn rows_with(&self, feature: u32) -> Option<u64> {
         Some(self.run(feature).rows).filter(|&rows| rows > 0)
-    }
-
-    /// The number of distinct terms in the training data, including those that were dropped. It is
-    /// `None` for catalogues before version 3.
-    pub fn distinct_terms(&self) -> Option<u64> {
-        Some(self.header.contents.term_counts.distinct).filter(|&terms| terms > 0)
-    }
-
-    /// The share of the terms in new rows that the model should not know, if those rows are like
-    /// the training rows. There is one share for each of the
-    /// [`input_columns`](Self::input_columns), or a single one for numbered features. It is a
-    /// leave-one-out estimate, and is `None` for catalogues before version 3.
-    pub fn expected_unseen_shares(&self) -> Option<Vec<f64>> {
-        self.distinct_terms()?;
-        let share = |groups: std::ops::Range<usize>| {
-            let counts = &self.header.contents.term_counts.occurrences;
-            let counts = counts.range(groups.start as u16..groups.end as u16).map(|(_, it)| it);
-            let (all, unseen) = counts.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
-            unseen as f64 / all.max(1) as f64
-        };
-        Some(match self.is_text() {
-            true => self.featuriser.inputs().iter().map(|it| share(it.groups.clone())).collect(),
-            false => vec![share(0..1)],
-        })
     }
 
     /// Whether the model reads text or tables, and not numbered features.
@@ -290,12 +266,12 @@ impl Catalogue {
     }
 
     fn index_named(&self, name: &str) -> Option<u64> {
-        self.name_index().by_hash.get(&label_key(name.as_bytes())).copied()
+        self.name_index().by_hash.get(&label_hash(name.as_bytes())).copied()
     }
 
     fn name_index(&self) -> &NameIndex {
         self.index_by_name.get_or_init(|| NameIndex {
-            by_hash: self.index_names().map(|name| label_key(name.as_bytes())).zip(0..).collect(),
+            by_hash: self.index_names().map(|name| label_hash(name.as_bytes())).zip(0..).collect(),
             has_numbers: self.index_names().any(|name| name.parse::<u64>().is_ok()),
         })
     }
@@ -338,7 +314,7 @@ impl Catalogue {
         let find = |key| self.feature_of(key).map(|feature| (feature, self.run(feature)));
         let NumberedRow { features, values, .. } = self.number(&row.keys, &row.values, find);
         let (class, counts) = (self.class_of(&row.label), self.count_values(row));
-        Ok(EncodedRow { class, weight: row.weight, features, values, counts })
+        Ok(EncodedRow { class, features, values, counts })
     }
 
     /// Turns a row's keys into features. `find` gives a key's feature and its run, if it has one.

@@ -7,7 +7,9 @@ use rotamax_base::Result;
 
 use super::{Catalogue, CatalogueHeader, header::PageReader};
 use crate::{
-    EncodedRow, Format, MemoryLimit, Piece, RawRow, RowReader, StoredBytes, features::NumberedRow,
+    EncodedRow, Format, MemoryLimit, Piece, RawRow, ReadOptions, RowReader, StoredBytes,
+    features::NumberedRow,
+    read::{Origin, PieceReader, Purpose},
 };
 
 /// The memory for each non-zero of a batch: its key and its value.
@@ -60,14 +62,17 @@ impl PagedEncoder {
         memory_limit: Arc<dyn MemoryLimit>,
         longest_line: usize,
     ) -> Result<RowReader<'static>> {
-        RowReader::of_upload(
+        let options = ReadOptions { format, ..self.catalogue.options().clone() };
+        let purpose = Purpose::Query { text: self.catalogue.is_text() };
+        let mut reader = PieceReader::open(
             piece,
-            upload,
-            format,
-            self.catalogue.clone(),
-            memory_limit,
-            longest_line,
-        )
+            Origin::Stored(upload),
+            &options,
+            purpose,
+            Some(memory_limit),
+        )?;
+        reader.set_longest_line(longest_line);
+        Ok(RowReader::of_piece(reader, options, self.catalogue.clone()))
     }
 
     /// Adds rows to the batch until it takes `bytes` of memory, counting `answer_bytes` more for
@@ -85,7 +90,7 @@ impl PagedEncoder {
             let row = EncodedRow {
                 class: row.class,
                 values: raw.values.clone(),
-                weight: row.weight,
+
                 ..EncodedRow::default()
             };
             ((raw.label.clone(), row, raw.keys.clone()), size(&raw.label, &raw.keys))

@@ -31,9 +31,11 @@ impl Catalogue {
     pub fn encode_line(&self, line: &str) -> Result<EncodedRow> {
         if self.is_text() {
             let (label, text) = line.split_once('\t').unwrap_or(("", line));
-            return self.encode(&self.text_row(label, text)?);
+            let mut row = RawRow { label: crate::standard_label(label), ..RawRow::default() };
+            self.featuriser.clone().fill_with_text(text.as_bytes(), &mut row)?;
+            return self.encode(&row);
         }
-        let mut row = RawRow { weight: 1.0, ..RawRow::default() };
+        let mut row = RawRow::default();
         read::libsvm::read_line(
             line.trim_ascii().as_bytes(),
             self.options().first_label,
@@ -42,16 +44,6 @@ impl Catalogue {
         row.tidy()?;
         self.check_query_label(&row)?;
         self.encode(&row)
-    }
-
-    /// Cuts a raw text into terms as the training rows were. `label` may be empty.
-    ///
-    /// It fails if the model reads any column besides one text.
-    pub fn text_row(&self, label: &str, text: &str) -> Result<RawRow> {
-        let mut row =
-            RawRow { label: crate::standard_label(label), weight: 1.0, ..RawRow::default() };
-        self.featuriser.clone().fill_with_text(text.as_bytes(), &mut row)?;
-        Ok(row)
     }
 
     /// Whether a line can stand for a row. It cannot if the model reads a table of several columns.
@@ -108,7 +100,7 @@ impl Catalogue {
         }
         self.check_spelling(cells)?;
         let mut featuriser = self.featuriser.clone();
-        let mut row = RawRow { weight: 1.0, ..RawRow::default() };
+        let mut row = RawRow::default();
         featuriser.begin(&mut row);
         for (index, input) in inputs.iter().enumerate() {
             let cell = cells.get(&input.name).map_or(Some(Cell::Missing), cell_of);

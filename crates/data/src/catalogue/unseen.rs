@@ -33,7 +33,8 @@ pub struct UnseenValues {
     pub unseen: u64,
     /// `unseen` as a share of `values`, or 0 if there are none.
     pub share: f64,
-    /// The share that rows like the training rows would give. Models from 0.2.0 do not know it.
+    /// The share that rows like the training rows would give, estimated by leaving out each
+    /// training row in turn. Models from 0.2.0 do not know it.
     pub expected: Option<f64>,
     /// Says what is wrong, if the column is not UTF-8, or is plainly unlike the one in the training
     /// data.
@@ -67,7 +68,7 @@ impl Catalogue {
     pub fn unseen_values(&self, counts: &ValueCounts) -> Vec<UnseenValues> {
         let inputs = self.featuriser.inputs().iter().map(|it| (&*it.name, it.groups.clone()));
         let columns = if self.is_text() { inputs.collect() } else { vec![("features", 0..1)] };
-        let expected_shares = self.expected_unseen_shares();
+        let term_counts = &self.header.contents.term_counts;
         let describe = |(place, (name, groups)): (usize, (&str, Range<usize>))| {
             let ColumnCounts { values, unseen, rows_not_utf8 } =
                 counts.by_column.get(place).copied().unwrap_or_default();
@@ -76,10 +77,12 @@ impl Catalogue {
             let outside_bins = self
                 .groups()
                 .map_or(0.0, |it| it.share_outside_bins(groups.start, self.shape().rows));
-            let expected = expected_shares.as_ref().map(|shares| shares[place] + outside_bins);
-            let in_training = self.header.contents.term_counts.occurrences.range(groups);
-            let per_row =
-                in_training.map(|(_, it)| it.0).sum::<u64>() as f64 / self.shape().rows as f64;
+            let in_training = term_counts.occurrences.range(groups).map(|(_, counts)| counts);
+            let (all, unknown) = in_training.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+            // Catalogues before version 3 have no counts.
+            let expected = (term_counts.distinct > 0)
+                .then(|| unknown as f64 / all.max(1) as f64 + outside_bins);
+            let per_row = all as f64 / self.shape().rows as f64;
             let mut found = UnseenValues {
                 column: name.into(),
                 values,

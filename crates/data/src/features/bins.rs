@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use rotamax_kernel::mix;
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::RawRow;
+use crate::row::Terms;
 
 /// The quantiles of each column are taken from this many values.
 pub(super) const SAMPLE_VALUES: usize = 1024;
@@ -146,8 +146,8 @@ pub(crate) struct NumberSamples {
 
 impl NumberSamples {
     /// Adds the numbers of one row.
-    pub fn offer(&mut self, row: &RawRow) {
-        for &(group, number) in row.text.iter().flat_map(|terms| &terms.numbers) {
+    pub fn offer(&mut self, terms: &Terms) {
+        for &(group, number) in &terms.numbers {
             let (samples, bits) = (self.by_group.entry(group).or_default(), number.to_bits());
             let value = ordered_bits(number);
             samples.of_rows.add(Bucket { lowest: value, highest: value, rows: 1 });

@@ -10,7 +10,10 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{Featuriser, Kind};
-use crate::{CharNgrams, RawRow, ReadOptions, TextFeatures, row::TextSize};
+use crate::{
+    CharNgrams, ReadOptions, TextFeatures,
+    row::{Terms, TextSize},
+};
 
 /// The choice that makes the most terms. Every other choice makes a subset of them.
 pub(super) const RICHEST: TextFeatures =
@@ -65,8 +68,8 @@ pub(crate) struct TextSizes(BTreeMap<u16, TextSize>);
 
 impl TextSizes {
     /// Counts the texts of one row.
-    pub fn add_row(&mut self, row: &RawRow) {
-        for &(group, size) in row.text.iter().flat_map(|terms| &terms.text_sizes) {
+    pub fn add_row(&mut self, terms: &Terms) {
+        for &(group, size) in &terms.text_sizes {
             self.0.entry(group).or_default().add(size);
         }
     }

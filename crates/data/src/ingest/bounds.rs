@@ -16,7 +16,7 @@ use crate::{
         chunk::{ListedTerm, NUMBERED},
         sections::section,
     },
-    row::{LabelKey, label_key},
+    row::{LabelHash, label_hash},
 };
 
 /// What `--rows`, `--features` and `--classes` declare. The default declares nothing.
@@ -78,7 +78,7 @@ pub struct ExcessSearch {
     bounds: Bounds,
     options: ReadOptions,
     rows: u64,
-    labels: BTreeSet<LabelKey>,
+    labels: BTreeSet<LabelHash>,
     /// The number of rows that have each term, by its key. It is empty unless the features have a
     /// bound.
     rows_by_term: BTreeMap<u64, u64>,
@@ -115,7 +115,7 @@ impl ExcessSearch {
                 }
             }
         }
-        let labels = summary.labels.keys().map(|label| label_key(label.as_bytes()));
+        let labels = summary.labels.keys().map(|label| label_hash(label.as_bytes()));
         let new_labels = Vec::from_iter(labels.filter(|label| !self.labels.contains(label)));
         let (rows, classes) = (self.rows + summary.rows(), self.labels.len() + new_labels.len());
         let kept = common_terms.min(self.options.most_terms(summary.text_rows > 0));
@@ -153,7 +153,7 @@ impl ExcessSearch {
         if let Some(bound) = self.bounds.rows.filter(|&bound| self.rows > bound) {
             return excess(format!("this is row {} of the data", self.rows), "rows", bound);
         }
-        self.labels.insert(label_key(row.label.as_bytes()));
+        self.labels.insert(label_hash(row.label.as_bytes()));
         let classes = self.labels.len();
         if let Some(bound) = self.bounds.classes.filter(|&bound| classes > bound as usize) {
             let what = format!("the label `{}` makes {classes} classes", row.label.escape_debug());

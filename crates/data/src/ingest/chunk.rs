@@ -12,7 +12,7 @@
 
 use bytemuck::{Pod, Zeroable, cast_slice};
 use rotamax_base::Result;
-use rotamax_kernel::mix;
+use rotamax_kernel::{mix, prefetch, scale_hash};
 
 use super::sections::SectionWriter;
 use crate::{RawRow, catalogue::index_name, row::record};
@@ -62,7 +62,7 @@ pub(crate) fn term_hash(key: u64) -> u64 {
 
 /// Divides the hashes into `ranges` equal ranges, and returns the one that the key's hash is in.
 fn range_of(key: u64, ranges: usize) -> usize {
-    ((u128::from(term_hash(key)) * ranges as u128) >> 64) as usize
+    scale_hash(term_hash(key), ranges as u64) as usize
 }
 
 /// One entry of a term list.
@@ -136,14 +136,6 @@ struct Dictionary {
 }
 
 impl Dictionary {
-    /// Prefetches the slots that the row's terms will probably need.
-    fn prefetch(&self, row: &RawRow) {
-        for &key in &row.keys {
-            let slot = self.slots.as_ptr().wrapping_add(range_of(key, self.slots.len()));
-            rotamax_kernel::prefetch(slot, 1);
-        }
-    }
-
     /// Counts the row's terms, and overwrites `local_numbers` with theirs.
     fn add(&mut self, row: &RawRow, local_numbers: &mut Vec<u32>) {
         while 8 * (self.name_ends.len() + row.keys.len()) >= 5 * self.slots.len() {
@@ -259,10 +251,13 @@ pub(crate) struct ChunkBuilder {
 }
 
 impl ChunkBuilder {
-    /// Starts to fetch the memory that adding the row needs, so that other work can go on
+    /// Prefetches the slots that adding the row will probably need, so that other work can go on
     /// meanwhile.
     pub fn prefetch(&self, row: &RawRow) {
-        self.dictionary.prefetch(row);
+        let slots = &self.dictionary.slots;
+        for &key in &row.keys {
+            prefetch(slots.as_ptr().wrapping_add(range_of(key, slots.len())), 1);
+        }
     }
 
     /// Adds a row. `label_key` is the hash of its label, as in [`rotamax_algorithm::ClassStats`].

@@ -330,12 +330,12 @@ impl Scale {
         let (large, rest): (Vec<_>, Vec<_>) = profiles.iter().partition(|p| p.exceeds(usual_size));
         let large_in_a_row: f64 = large.iter().map(|profile| profile.density).sum();
         let share = SHARE_OF_EACH.min(SHARE_OF_ALL / large_in_a_row);
-        let memory_limit = share * rest.iter().map(|profile| profile.energy()).sum::<f64>();
+        let share_of_the_rest = share * rest.iter().map(|profile| profile.energy()).sum::<f64>();
         // Where all columns are dense, the large ones need only be made like the small ones.
         let small = profiles.iter().filter(|profile| profile.spread <= usual_size);
         Some(Self {
             usual_size,
-            most_energy: small.map(Profile::energy).fold(memory_limit, f64::max),
+            most_energy: small.map(Profile::energy).fold(share_of_the_rest, f64::max),
         })
     }
 

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Bounds, Format, Parser, Piece, ReadOptions,
     read::{s3, sniff},
-    row::label_key,
+    row::label_hash,
 };
 
 /// How many windows there are, and how many of the densest count as empty. With these numbers
@@ -61,7 +61,7 @@ impl LeastSize {
             let read = |window: Piece| -> Result<()> {
                 let parser = Parser::open(&window, options)?;
                 parser.with_longest_line(most_bytes as usize / 4).check_rows(|row| {
-                    labels.insert(label_key(row.label.as_bytes()));
+                    labels.insert(label_hash(row.label.as_bytes()));
                     window_rows += 1;
                     // A non-zero counts only once its feature is known to be kept.
                     let min_count = options.least_rows(row.is_text());

@@ -24,7 +24,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc, Mutex,
-        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -37,7 +37,8 @@ use crate::{
     Bounds, Catalogue, CatalogueHeader, Counts, CsrRows, ExcessSearch, FeatureChoice, Format,
     Numbered, Numbering, Pages, Parser, Piece, ReadOptions, ReadReport, Run, Scatterer, Summary,
     assemble, assemble_page, bucket_count, count_terms, counting_memory_bytes, cut_pieces,
-    data_hash, list_parts, read::store,
+    data_hash, list_parts,
+    read::{PieceReader, store},
 };
 
 /// The most memory for one chunk. A larger chunk lists fewer terms for each row, but its dictionary
@@ -103,13 +104,13 @@ struct Block {
     nonzeros: u64,
     bytes: usize,
     digest: Digest,
-    place: Place,
+    location: Location,
 }
 
-enum Place {
+enum Location {
     Memory(Arc<ExampleBlock>),
     /// The block is in the scratch file, at this offset.
-    SpillStore(u64),
+    Disk(u64),
 }
 
 impl std::fmt::Debug for Dataset {
@@ -142,10 +143,10 @@ impl Dataset {
     /// Returns an example block. If the blocks are not kept in memory, each call reads it from
     /// disk.
     pub fn block(&self, example_block: u32) -> Result<Arc<ExampleBlock>> {
-        let Block { place, bytes, .. } = &self.blocks[example_block as usize];
-        match place {
-            Place::Memory(block) => Ok(block.clone()),
-            Place::SpillStore(offset) => {
+        let Block { location, bytes, .. } = &self.blocks[example_block as usize];
+        match location {
+            Location::Memory(block) => Ok(block.clone()),
+            Location::Disk(offset) => {
                 let mut buffer = Buffer::zeroed(*bytes);
                 self.spill_store.read_at(*offset, &mut buffer)?;
                 ExampleBlock::from_buffer(buffer).map(Arc::new)
@@ -170,7 +171,8 @@ impl Dataset {
 
     /// The bytes of example blocks that are kept in memory. Either all blocks are, or none.
     pub fn resident_bytes(&self) -> u64 {
-        let resident = self.blocks.iter().filter(|block| matches!(block.place, Place::Memory(_)));
+        let resident =
+            self.blocks.iter().filter(|block| matches!(block.location, Location::Memory(_)));
         resident.map(|block| block.bytes as u64).sum()
     }
 }
@@ -198,7 +200,7 @@ pub fn ingest(paths: &[impl AsRef<Path>], options: &IngestOptions) -> Result<Dat
     let names: Vec<_> = paths.iter().take(3).map(|p| p.as_ref().display().to_string()).collect();
     let name = names.join(", ") + if paths.len() > names.len() { ", ..." } else { "" };
     job.run(
-        &Input { name: Some(name), bytes: input_bytes, pieces: pieces.len(), open },
+        &Input { name: Some(name), bytes: input_bytes, pieces: pieces.len(), open: &open },
         &options.read,
     )
 }
@@ -213,21 +215,22 @@ pub fn ingest_rows(rows: CsrRows, options: &IngestOptions) -> Result<Dataset> {
     let job = Ingest::new(options);
     let share = rows.rows().div_ceil(job.threads).max(4096);
     let open = |piece: usize, read: &ReadOptions| {
-        Ok(Parser::new(rows.source(piece * share..rows.rows().min((piece + 1) * share)), read))
+        let range = piece * share..rows.rows().min((piece + 1) * share);
+        Ok(Parser::new(PieceReader::of_matrix(rows, range), read))
     };
     let (bytes, pieces) = (8 * rows.indices.len() as u64, rows.rows().div_ceil(share));
-    job.run(&Input { name: None, bytes, pieces, open }, &options.read)
+    job.run(&Input { name: None, bytes, pieces, open: &open }, &options.read)
 }
 
 /// Where the rows come from.
-struct Input<F> {
+struct Input<'a> {
     /// The name to put in errors that concern all the rows.
     name: Option<String>,
     /// The approximate size of the input.
     bytes: u64,
     pieces: usize,
     /// Opens the piece with this number.
-    open: F,
+    open: &'a (dyn Fn(usize, &ReadOptions) -> Result<Parser<'a>> + Sync),
 }
 
 /// One ingest, with its memory shared out.
@@ -318,10 +321,7 @@ impl<'a> Ingest<'a> {
         copy().map(Some).map_err(|error| error.at(&piece.name))
     }
 
-    fn run<'p, F>(&self, input: &Input<F>, read: &ReadOptions) -> Result<Dataset>
-    where
-        F: Fn(usize, &ReadOptions) -> Result<Parser<'p>> + Sync,
-    {
+    fn run(&self, input: &Input, read: &ReadOptions) -> Result<Dataset> {
         let (parsed, summary) = self.parse(input, read)?;
         summary.check_bad_rows(read)?;
         let read = &match summary.choose_features(read) {
@@ -358,13 +358,10 @@ impl<'a> Ingest<'a> {
             &format!("the {features} features"),
         )?;
         let runs = self.scatter(parsed, shards, numbering)?;
-        Ok(Dataset { report, ..self.assemble(runs, header)? })
+        self.assemble(runs, header, report)
     }
 
-    fn parse<'p, F>(&self, input: &Input<F>, read: &ReadOptions) -> Result<(Parsed, Summary)>
-    where
-        F: Fn(usize, &ReadOptions) -> Result<Parser<'p>> + Sync,
-    {
+    fn parse(&self, input: &Input, read: &ReadOptions) -> Result<(Parsed, Summary)> {
         let (store, buckets, merged) = (self.store(), bucket_count(input.bytes), Mutex::new(None));
         let pieces = self.each(Some(Step::Parse), THREAD_BYTES, 0..input.pieces, |piece| {
             let (mut parser, mut chunks) = ((input.open)(piece, read)?, Vec::new());
@@ -399,15 +396,7 @@ impl<'a> Ingest<'a> {
     }
 
     /// Returns the error that names the first row with which the data exceeds a declared bound.
-    fn find_excess<'p, F>(
-        &self,
-        input: &Input<F>,
-        parsed: &Parsed,
-        read: &ReadOptions,
-    ) -> Result<Error>
-    where
-        F: Fn(usize, &ReadOptions) -> Result<Parser<'p>>,
-    {
+    fn find_excess(&self, input: &Input, parsed: &Parsed, read: &ReadOptions) -> Result<Error> {
         let (store, mut search) = (&parsed.store, ExcessSearch::new(self.options.bounds, read));
         for (number, ParsedPiece { chunks, summary }) in parsed.pieces.iter().enumerate() {
             let summary = store.get_all(summary.as_ref().expect("there are bounds"))?;
@@ -440,7 +429,7 @@ impl<'a> Ingest<'a> {
     }
 
     /// Makes the example blocks, the catalogue and the order of the classes.
-    fn assemble(&self, runs: Runs, header: CatalogueHeader) -> Result<Dataset> {
+    fn assemble(&self, runs: Runs, header: CatalogueHeader, report: ReadReport) -> Result<Dataset> {
         let (stats, spill_store) = (header.stats().clone(), self.store());
         let (shape, sampler) = (stats.shape, Sampler::new(&stats));
         let profiles =
@@ -448,8 +437,8 @@ impl<'a> Ingest<'a> {
                 let section = Run::first_sample_section(shape) + range;
                 runs.join(section, |sections| sampler.profiles(range, sections))
             })?;
-        let is_roomy = self.has_room_to_order_in_parallel(&sampler, shape.classes)?;
-        let make_order = || ClassOrder::from_profiles(&stats, profiles, is_roomy);
+        let is_parallel = self.has_room_to_order_in_parallel(&sampler, shape.classes)?;
+        let make_order = || ClassOrder::from_profiles(&stats, profiles, is_parallel);
         let make_catalogue = || -> Result<_> {
             let pages =
                 self.each(None, THREAD_BYTES, 0..Pages::new(shape.features).count(), |page| {
@@ -463,7 +452,7 @@ impl<'a> Ingest<'a> {
         let make_blocks = || self.assemble_blocks(&runs, &stats, &spill_store);
         // The order and the catalogue can use few threads, so the other threads assemble blocks
         // meanwhile.
-        let (class_order, (catalogue, blocks)) = match is_roomy {
+        let (class_order, (catalogue, blocks)) = match is_parallel {
             true => rayon::join(make_order, || rayon::join(make_catalogue, make_blocks)),
             false => {
                 let (order, blocks) = (make_order(), make_blocks());
@@ -479,14 +468,7 @@ impl<'a> Ingest<'a> {
         runs.runs.into_par_iter().for_each(drop);
         let digests: Vec<_> = blocks.iter().map(|block| block.digest).collect();
         let hash = data_hash(catalogue_digest, &digests);
-        Ok(Dataset {
-            catalogue,
-            class_order,
-            hash,
-            blocks,
-            spill_store,
-            report: ReadReport::default(),
-        })
+        Ok(Dataset { catalogue, class_order, hash, blocks, spill_store, report })
     }
 
     fn assemble_blocks(
@@ -504,11 +486,11 @@ impl<'a> Ingest<'a> {
             let block = runs.join(index, |sections| assemble(stats, sections))?;
             let (rows, nonzeros, bytes) = (block.rows(), block.nonzeros(), block.as_bytes().len());
             let digest = Digest::of(block.as_bytes());
-            let place = match resident {
-                true => Place::Memory(Arc::new(block)),
-                false => Place::SpillStore(spill_store.put_on_disk(block.as_bytes())?),
+            let location = match resident {
+                true => Location::Memory(Arc::new(block)),
+                false => Location::Disk(spill_store.put_on_disk(block.as_bytes())?),
             };
-            Ok(Block { rows, nonzeros, bytes, digest, place })
+            Ok(Block { rows, nonzeros, bytes, digest, location })
         })
     }
 
@@ -543,17 +525,17 @@ impl<'a> Ingest<'a> {
             (self.working_bytes / task_bytes.max(1)).clamp(1, self.threads as u64) as usize;
         let queue = Mutex::new(tasks.enumerate());
         let next = || queue.lock().expect("no thread panicked").next();
-        let (done, failures) = (AtomicUsize::new(0), AtomicU64::new(0));
+        let (done, has_failed) = (AtomicUsize::new(0), AtomicBool::new(false));
         let run = |(index, task)| {
             let result = work(task).and_then(|result| {
                 let share = (done.fetch_add(1, Relaxed) + 1) as f64 / total as f64;
                 let report = self.options.progress.zip(step);
                 report.map_or(Ok(()), |(report, step)| report(step, share)).map(|()| result)
             });
-            failures.fetch_add(result.is_err().into(), Relaxed);
+            has_failed.fetch_or(result.is_err(), Relaxed);
             (index, result)
         };
-        let worker = |_| std::iter::from_fn(|| (failures.load(Relaxed) == 0).then(next)?).map(run);
+        let worker = |_| std::iter::from_fn(|| (!has_failed.load(Relaxed)).then(next)?).map(run);
         let mut results: Vec<_> =
             (0..threads.min(total)).into_par_iter().flat_map_iter(worker).collect();
         results.sort_unstable_by_key(|&(index, _)| index);

@@ -12,7 +12,7 @@ use crate::{
         summary_builder::SummaryBuilder,
     },
     read::{
-        PieceReader, Purpose, RowSource,
+        Origin, PieceReader, Purpose,
         bad_rows::{BadRowLog, ReadError},
     },
     row::term_memory::{DISTINCT_TERM_BYTES, FOUND_TERM_BYTES},
@@ -25,7 +25,7 @@ const MOST_TERMS_HELD_BACK: usize = 256;
 /// Reads one piece. Call [`next_chunk`](Self::next_chunk) until it has no more, and then
 /// [`finish`](Self::finish).
 pub struct Parser<'a> {
-    source: Box<dyn RowSource + 'a>,
+    reader: PieceReader<'a>,
     row: Box<RawRow>,
     previous_row: Box<RawRow>,
     /// A copy of [`ReadOptions::hold_out`].
@@ -39,7 +39,7 @@ pub struct Parser<'a> {
 impl<'a> Parser<'a> {
     /// Reads the piece from where it is stored.
     pub fn open(piece: &Piece, options: &ReadOptions) -> Result<Self> {
-        Ok(Self::new(PieceReader::open(piece, options, Purpose::Training, None)?, options))
+        Self::of_piece(piece, Origin::Path, options, None)
     }
 
     /// Reads what [`Piece::open`] gave on another machine, and never touches the piece's path.
@@ -49,10 +49,7 @@ impl<'a> Parser<'a> {
         bytes: impl Read + Send + 'a,
         options: &ReadOptions,
     ) -> Result<Self> {
-        Ok(Self::new(
-            PieceReader::from_stream(piece, Box::new(bytes), options, Purpose::Training, None)?,
-            options,
-        ))
+        Self::of_piece(piece, Origin::Stream(Box::new(bytes)), options, None)
     }
 
     /// Reads `upload`, or else the piece's path, within a memory limit. It makes no temporary file.
@@ -62,24 +59,27 @@ impl<'a> Parser<'a> {
         upload: Option<Arc<dyn StoredBytes>>,
         options: &ReadOptions,
     ) -> Result<Self> {
-        Ok(Self::new(
-            match upload {
-                Some(upload) => PieceReader::from_stored(
-                    piece,
-                    upload,
-                    options,
-                    Purpose::Training,
-                    memory_limit,
-                )?,
-                None => PieceReader::open(piece, options, Purpose::Training, Some(memory_limit))?,
-            },
+        Self::of_piece(
+            piece,
+            upload.map_or(Origin::Path, Origin::Stored),
             options,
-        ))
+            Some(memory_limit),
+        )
     }
 
-    pub(crate) fn new(source: impl RowSource + 'a, options: &ReadOptions) -> Self {
+    fn of_piece(
+        piece: &Piece,
+        origin: Origin<'a>,
+        options: &ReadOptions,
+        memory_limit: Option<Arc<dyn MemoryLimit>>,
+    ) -> Result<Self> {
+        let reader = PieceReader::open(piece, origin, options, Purpose::Training, memory_limit)?;
+        Ok(Self::new(reader, options))
+    }
+
+    pub(crate) fn new(reader: PieceReader<'a>, options: &ReadOptions) -> Self {
         Self {
-            source: Box::new(source),
+            reader,
             row: Box::default(),
             previous_row: Box::default(),
             hold_out: options.hold_out,
@@ -95,7 +95,7 @@ impl<'a> Parser<'a> {
     /// limit.
     #[must_use]
     pub fn with_longest_line(mut self, bytes: usize) -> Self {
-        self.source.set_longest_line(bytes);
+        self.reader.set_longest_line(bytes);
         self
     }
 
@@ -103,17 +103,13 @@ impl<'a> Parser<'a> {
     /// row, and ends at most one row after its rows and their terms take `max_bytes` of memory. For
     /// `buckets`, see [`crate::bucket_count`].
     pub fn next_chunk(&mut self, max_bytes: usize, buckets: u32) -> Result<Option<Chunk>> {
-        if let Some(names) = self.source.take_index_names() {
-            self.summary.name_indices(names);
-        }
-        if self.source.is_table() {
-            self.summary.note_table();
-        }
+        self.summary.begin_chunk(self.reader.take_index_names(), self.reader.is_table());
+
         // A row is added only once the next has been read, when its terms' slots are in the cache.
         let mut previous_label = None;
         while !self.chunk.is_full(max_bytes) && self.next_row()? {
             self.chunk.prefetch(&self.row);
-            let label_key = self.summary.add(&self.row, || self.source.place());
+            let label_key = self.summary.add(&self.row, || self.reader.place());
             previous_label.take().inspect(|&key| self.chunk.add(&self.previous_row, key));
             if self.row.keys.len() > MOST_TERMS_HELD_BACK {
                 self.chunk.add(&self.row, label_key);
@@ -133,7 +129,7 @@ impl<'a> Parser<'a> {
         mut check: impl FnMut(&RawRow) -> Result<()>,
     ) -> Result<()> {
         while self.next_row()? {
-            check(&self.row).map_err(|error| self.source.blame(error))?;
+            check(&self.row).map_err(|error| self.reader.locate_error(error))?;
         }
         Ok(())
     }
@@ -143,7 +139,7 @@ impl<'a> Parser<'a> {
     pub fn most_term_bytes(mut self, options: &ReadOptions) -> u64 {
         let mut longest = 0;
         self.row.deferred_texts = Some(Vec::new());
-        while let Ok(true) | Err(ReadError::BadRow(_)) = self.source.next_row(&mut self.row) {
+        while let Ok(true) | Err(ReadError::BadRow(_)) = self.reader.next_row(&mut self.row) {
             let texts = self.row.deferred_texts.iter().flatten();
             longest = longest.max(texts.map(|(_, text)| text.len() as u64).sum());
         }
@@ -153,7 +149,7 @@ impl<'a> Parser<'a> {
     /// Reads on to the next row that is to be trained on. Returns false at the end of the piece.
     fn next_row(&mut self) -> Result<bool> {
         loop {
-            let error = match self.source.next_row(&mut self.row) {
+            let error = match self.reader.next_row(&mut self.row) {
                 Ok(true) if self.row.label.is_empty() => {
                     ReadError::BadRow(Error::bad_input("the row has no label"))
                 }
@@ -162,9 +158,9 @@ impl<'a> Parser<'a> {
                 Ok(false) => break,
                 Err(error) => error,
             };
-            self.source.skip(error, &mut self.bad_rows, self.bad_row_limit)?;
+            self.reader.skip(error, &mut self.bad_rows, self.bad_row_limit)?;
         }
-        self.summary.end_piece(self.source.end_of_piece(), std::mem::take(&mut self.bad_rows));
+        self.summary.end_piece(self.reader.end_of_piece(), std::mem::take(&mut self.bad_rows));
         Ok(false)
     }
 

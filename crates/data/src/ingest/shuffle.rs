@@ -50,7 +50,7 @@ impl Run {
 }
 
 /// A row of a chunk, and where it goes.
-struct Place {
+struct Destination {
     example_block: u32,
     class: u32,
     number: u64,
@@ -105,8 +105,8 @@ impl Scatterer {
         let mut run = SectionWriter::new(sections, 2 * records.len());
 
         let (mut terms, mut counts, mut row) = (Vec::new(), Vec::new(), NumberedRow::default());
-        for (i, &Place { example_block, class, number, start }) in rows.iter().enumerate() {
-            record::prefetch(rows.get(i + AHEAD_ROWS).map_or(&[], |ahead| &records[ahead.start..]));
+        for (i, &Destination { example_block, class, number, start }) in rows.iter().enumerate() {
+            prefetch_row(rows.get(i + AHEAD_ROWS).map_or(&[], |ahead| &records[ahead.start..]));
             let record = Record::take(&mut &records[start..])?;
             record.unpack::<u32>(&mut terms, &mut counts);
             row.clear();
@@ -167,7 +167,7 @@ impl Scatterer {
     }
 
     /// The chunk's rows, in the order of their example blocks.
-    fn place_rows(&self, records: &[u8], first_row: u64) -> Result<Vec<Place>> {
+    fn place_rows(&self, records: &[u8], first_row: u64) -> Result<Vec<Destination>> {
         let shape = self.numbering.stats().shape;
         let (mut rows, mut labels, mut rest) = (Vec::new(), Vec::new(), records);
         while !rest.is_empty() {
@@ -176,8 +176,13 @@ impl Scatterer {
                 return Err(foreign_rows());
             }
             let example_block = example_block_of(shuffle_key(number), shape.example_blocks);
-            rows.push(Place { example_block, class: 0, number, start: records.len() - rest.len() });
-            record::prefetch(rest.get(AHEAD_BYTES..).unwrap_or_default());
+            rows.push(Destination {
+                example_block,
+                class: 0,
+                number,
+                start: records.len() - rest.len(),
+            });
+            prefetch_row(rest.get(AHEAD_BYTES..).unwrap_or_default());
             let tag = Record::take(&mut rest)?.tag.try_into().map_err(|_| record::damaged())?;
             labels.push(u64::from_le_bytes(tag));
         }
@@ -223,9 +228,9 @@ pub fn assemble<'a>(
     let (shape, rescaler) = (stats.shape, Rescaler::new(&stats.columns));
     let (mut rows, mut nonzeros, mut stored_bytes) = (Vec::new(), 0, 0);
     for mut section in sections {
-        section.chunks(256).take(AHEAD_BYTES / 256).for_each(record::prefetch);
+        section.chunks(256).take(AHEAD_BYTES / 256).for_each(prefetch_row);
         while !section.is_empty() {
-            record::prefetch(section.get(AHEAD_BYTES..).unwrap_or_default());
+            prefetch_row(section.get(AHEAD_BYTES..).unwrap_or_default());
             let number = varint::take(&mut section).ok_or_else(record::damaged)?;
             let start = section;
             nonzeros += Row::take(&mut section).ok_or_else(record::damaged)?.count();
@@ -249,7 +254,7 @@ pub fn assemble<'a>(
     block.reserve(if is_rescaled { rescaled_bytes } else { stored_bytes });
     let (mut features, mut values) = (Vec::new(), Vec::new());
     for (i, &(_, mut start)) in rows.iter().enumerate() {
-        record::prefetch(rows.get(i + AHEAD_ROWS).map_or(&[], |&(_, start)| start));
+        prefetch_row(rows.get(i + AHEAD_ROWS).map_or(&[], |&(_, start)| start));
         let row = Row::take(&mut start).expect("it was read before");
         row.copy_to(&mut features, &mut values);
         if row.class >= shape.classes
@@ -265,4 +270,11 @@ pub fn assemble<'a>(
 
 fn foreign_rows() -> Error {
     Error::damaged("the rows are not the ones that the catalogue was made from")
+}
+
+/// Prefetches the first six cache lines of `bytes`. Rows are found by following lengths or in
+/// shuffled order, so the processor cannot predict which comes next.
+#[inline]
+fn prefetch_row(bytes: &[u8]) {
+    rotamax_kernel::prefetch(bytes.as_ptr(), bytes.len().min(6 * 64));
 }

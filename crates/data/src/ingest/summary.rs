@@ -9,11 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     ReadOptions,
     features::{ClassSample, Featuriser, NumberSamples, TextSizes},
-    ingest::{
-        labels::Labels,
-        sample::Sample,
-        warnings::{Irregularities, Suspect},
-    },
+    ingest::{labels::Labels, sample::Sample, warnings::Suspect},
+    read::{bad_rows::BadRowLog, place::LineCounts},
     support::names::Names,
 };
 
@@ -76,12 +73,16 @@ pub struct Summary {
     pub(crate) index_names: Names,
     /// The rows that may be junk, by label. It has only labels that no other row has.
     pub(crate) suspects: BTreeMap<String, Suspect>,
-    pub(crate) irregular: Irregularities,
+    pub(crate) bad_rows: BadRowLog,
+    /// The number of lines in each piece, with which the bad rows and the suspect rows are located.
+    pub(crate) lines: LineCounts,
+    /// The number of rows with a text or a category that is not UTF-8. They are not bad rows.
+    pub(crate) rows_not_utf8: u64,
 }
 
 impl Summary {
     /// The number of rows that the summary covers.
-    pub fn rows(&self) -> u64 {
+    pub(crate) fn rows(&self) -> u64 {
         self.numeric_rows.saturating_add(self.text_rows)
     }
 
@@ -109,7 +110,9 @@ impl Summary {
         if other.index_names > self.index_names {
             self.index_names = other.index_names;
         }
-        self.irregular.merge(other.irregular);
+        self.bad_rows.merge(other.bad_rows);
+        self.lines.merge(other.lines);
+        self.rows_not_utf8 = self.rows_not_utf8.saturating_add(other.rows_not_utf8);
         self.suspects.extend(other.suspects);
         self.clear_suspects();
     }
@@ -147,14 +150,12 @@ impl Summary {
     /// The approximate memory that the summary takes. A merge briefly needs as much again as both
     /// sides.
     pub fn memory_bytes(&self) -> usize {
-        let labels = self.labels.memory_bytes();
-        let tables = labels + self.norms.len() * 24;
-        let names = self.index_names.memory_bytes();
-        let suspects: usize = self.suspects.values().map(Suspect::memory_bytes).sum();
-        tables
-            + names
-            + suspects
-            + self.irregular.memory_bytes()
+        self.labels.memory_bytes()
+            + self.norms.len() * 24
+            + self.index_names.memory_bytes()
+            + self.suspects.values().map(Suspect::memory_bytes).sum::<usize>()
+            + self.bad_rows.memory_bytes()
+            + self.lines.memory_bytes()
             + self.sample.memory_bytes()
             + self.numbers.memory_bytes()
             + self.by_class.memory_bytes()

@@ -11,7 +11,7 @@ use crate::{
         warnings::Suspect,
     },
     read::{bad_rows::BadRowLog, place::Place},
-    row::{LabelKey, label_key},
+    row::{LabelHash, label_hash},
     support::names::Names,
 };
 
@@ -21,7 +21,7 @@ pub(crate) struct SummaryBuilder {
     /// The summary so far, without the labels, the norms and the suspect rows.
     summary: Summary,
     /// For each label, its total and its [`ClassStats::label_key`].
-    labels: HashMap<LabelKey, (LabelTotal, u64)>,
+    labels: HashMap<LabelHash, (LabelTotal, u64)>,
     label_names: Names,
     norms: HashMap<u32, u64>,
     suspects: Vec<(String, Suspect)>,
@@ -32,7 +32,7 @@ impl SummaryBuilder {
     /// Counts a row, and returns its label's [`ClassStats::label_key`]. `place` gives the row's
     /// file and line, and is called only for a suspect row.
     pub fn add(&mut self, row: &RawRow, place: impl FnOnce() -> Place) -> u64 {
-        let (total, key) = self.labels.entry(label_key(row.label.as_bytes())).or_default();
+        let (total, key) = self.labels.entry(label_hash(row.label.as_bytes())).or_default();
         if total.rows == 0 {
             *key = ClassStats::new(&row.label, 0, 0.0).label_key;
             self.label_names.push(&row.label);
@@ -43,11 +43,11 @@ impl SummaryBuilder {
         }
         total.add(LabelTotal::of_row(row.weight));
         let key = *key;
-        if row.is_text() {
+        if let Some(terms) = &row.text {
             self.summary.text_rows += 1;
-            self.summary.irregular.add_row(row);
-            self.summary.numbers.offer(row);
-            self.summary.text_sizes.add_row(row);
+            self.summary.rows_not_utf8 += u64::from(!terms.inputs_not_utf8.is_empty());
+            self.summary.numbers.offer(terms);
+            self.summary.text_sizes.add_row(terms);
             self.summary.by_class.offer(row);
         } else {
             self.add_numbers(row);
@@ -57,17 +57,17 @@ impl SummaryBuilder {
 
     /// Records a piece that has been read to its end. `end` is the place after its last row.
     pub fn end_piece(&mut self, end: Option<Place>, bad_rows: BadRowLog) {
-        self.summary.irregular.add_piece(end, bad_rows);
+        end.into_iter().for_each(|end| self.summary.lines.add(end));
+        self.summary.bad_rows.merge(bad_rows);
     }
 
-    /// Records that the rows come from a file that names its columns.
-    pub fn note_table(&mut self) {
-        self.summary.has_tables = true;
-    }
-
-    /// Records the names of a matrix's columns.
-    pub fn name_indices(&mut self, names: Names) {
-        self.summary.index_names = names;
+    /// Records what the reader knows about its file: the names of a matrix's columns, and whether
+    /// it is a table.
+    pub fn begin_chunk(&mut self, index_names: Option<Names>, is_table: bool) {
+        if let Some(names) = index_names {
+            self.summary.index_names = names;
+        }
+        self.summary.has_tables |= is_table;
     }
 
     fn add_numbers(&mut self, row: &RawRow) {
@@ -89,7 +89,7 @@ impl SummaryBuilder {
 
     /// The summary of all the rows that were added.
     pub fn finish(self) -> Summary {
-        let total_of = |name| self.labels[&label_key(str::as_bytes(name))].0;
+        let total_of = |name| self.labels[&label_hash(str::as_bytes(name))].0;
         let mut summary = Summary {
             labels: self.label_names.iter().map(|name| (name, total_of(name))).collect(),
             norms: self.norms.into_iter().collect(),

@@ -5,10 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BadRows, RawRow, ReadOptions, Summary,
-    read::{
-        bad_rows::BadRowLog,
-        place::{LineCounts, Place},
-    },
+    read::place::Place,
     support::message::{NOT_UTF8, excerpt},
 };
 
@@ -36,41 +33,6 @@ impl ReadReport {
     }
 }
 
-/// What is wrong with the rows of some pieces, and the counts of lines that locate the bad rows and
-/// the suspect rows.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Irregularities {
-    bad_rows: BadRowLog,
-    lines: LineCounts,
-    /// How many rows have a text or a category that is not UTF-8. They are not bad rows.
-    rows_not_utf8: u64,
-}
-
-impl Irregularities {
-    /// Records a row that is used in training.
-    pub fn add_row(&mut self, row: &RawRow) {
-        let is_not_utf8 = row.text.as_ref().is_some_and(|it| !it.inputs_not_utf8.is_empty());
-        self.rows_not_utf8 += u64::from(is_not_utf8);
-    }
-
-    /// Records a piece that has been read to its end. `end` is the place after its last row.
-    pub fn add_piece(&mut self, end: Option<Place>, bad_rows: BadRowLog) {
-        end.into_iter().for_each(|end| self.lines.add(end));
-        self.bad_rows.merge(bad_rows);
-    }
-
-    /// Associative and commutative.
-    pub fn merge(&mut self, other: Self) {
-        self.lines.merge(other.lines);
-        self.bad_rows.merge(other.bad_rows);
-        self.rows_not_utf8 = self.rows_not_utf8.saturating_add(other.rows_not_utf8);
-    }
-
-    pub fn memory_bytes(&self) -> usize {
-        self.bad_rows.memory_bytes() + self.lines.memory_bytes()
-    }
-}
-
 /// A row that is probably junk if no other row has its label.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Suspect {
@@ -93,22 +55,21 @@ impl Suspect {
 impl Summary {
     /// Fails if there are more bad rows than the options allow.
     pub fn check_bad_rows(&self, options: &ReadOptions) -> Result<()> {
-        self.irregular.bad_rows.check(options.bad_row_limit(), &self.irregular.lines)
+        self.bad_rows.check(options.bad_row_limit(), &self.lines)
     }
 
     /// What the user should be told. The summary must cover the whole data set.
     pub fn report(&self) -> ReadReport {
-        let Irregularities { bad_rows, lines, .. } = &self.irregular;
         ReadReport {
             warnings: self.warnings(),
-            bad_rows: bad_rows.report(lines),
+            bad_rows: self.bad_rows.report(&self.lines),
             chosen_features: None,
         }
     }
 
     fn warnings(&self) -> Vec<String> {
         let describe = |(label, Suspect { place, may_be_header }): (&String, &Suspect)| {
-            let (label, place) = (excerpt(label.as_bytes()), self.irregular.lines.locate(place));
+            let (label, place) = (excerpt(label.as_bytes()), self.lines.locate(place));
             let advice = match may_be_header {
                 true => {
                     "if the line is a header, name its columns with --label-column and --text-column"
@@ -133,7 +94,7 @@ impl Summary {
                 excerpt(example.as_bytes())
             ));
         }
-        if let count @ 1.. = self.irregular.rows_not_utf8 {
+        if let count @ 1.. = self.rows_not_utf8 {
             warnings
                 .push(format!("in {count} of the {rows} rows, a text or a category {NOT_UTF8}"));
         }

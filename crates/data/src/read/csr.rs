@@ -7,14 +7,9 @@ use std::{
 
 use rotamax_base::{Error, Result};
 
+use super::{Decoder, Position, ReadError, rows_file::MAGIC};
 use crate::{
-    RawRow,
-    read::{
-        RowSource,
-        bad_rows::ReadError,
-        place::{Place, Position},
-        rows_file::MAGIC,
-    },
+    Piece, RawRow,
     row::{cell::Cell, record},
     support::names::Names,
 };
@@ -49,16 +44,21 @@ impl<'a> CsrRows<'a> {
 
     /// Overwrites `row` with the row at `index`.
     pub fn read_row(&self, index: usize, row: &mut RawRow) -> Result<()> {
-        self.decode(index, row).map_err(|error| error.at(format_args!("row {index}")))
+        row.clear();
+        self.decode(index, row)
+            .and_then(|()| row.tidy())
+            .map_err(|error| error.at(format_args!("row {index}")))
     }
 
+    /// Fills an empty row, without checking its numbers.
     fn decode(&self, index: usize, row: &mut RawRow) -> Result<()> {
-        row.clear();
         row.text = None;
-        let label = self.fill(index, row);
-        let label = label.ok_or_else(|| Error::bad_input("the arrays do not fit together"));
-        label?.write_label(&mut row.label)?;
-        row.tidy()
+        let label = self.fill(index, row).ok_or_else(|| {
+            Error::bad_input(
+                "the arrays do not fit together; one of them is too short for this row",
+            )
+        })?;
+        label.write_label(&mut row.label)
     }
 
     /// Fills in everything but the label, and returns the label's cell. Returns `None` if an array
@@ -110,27 +110,23 @@ impl<'a> CsrRows<'a> {
             ..*self
         }
     }
-
-    pub(crate) fn source(self, range: Range<usize>) -> impl RowSource + 'a {
-        CsrSource { rows: self, range }
-    }
 }
 
-struct CsrSource<'a> {
-    rows: CsrRows<'a>,
-    range: Range<usize>,
+/// Decodes the rows in `range` of a matrix.
+pub(super) struct Matrix<'a> {
+    pub rows: CsrRows<'a>,
+    pub range: Range<usize>,
 }
 
-impl RowSource for CsrSource<'_> {
-    fn next_row(&mut self, row: &mut RawRow) -> Result<bool, ReadError> {
+impl Decoder for Matrix<'_> {
+    fn next_row(&mut self, row: &mut RawRow, _: usize) -> Result<bool, ReadError> {
         let Some(index) = self.range.next() else { return Ok(false) };
         self.rows.decode(index, row)?;
         Ok(true)
     }
 
-    fn place(&self) -> Place {
-        let position = Position::Row(self.range.start as u64 - 1);
-        Place { file: String::new(), position }
+    fn position(&self, _: &Piece) -> Position {
+        Position::Row(self.range.start as u64 - 1)
     }
 
     fn take_index_names(&mut self) -> Option<Names> {

@@ -3,7 +3,7 @@
 use rotamax_base::{Error, Result};
 
 use super::{Decoder, Position, ReadError, lines::Lines, number};
-use crate::{RawRow, ReadOptions, row::cell::Cell, support::message::excerpt};
+use crate::{Piece, RawRow, ReadOptions, row::cell::Cell, support::message::excerpt};
 
 pub struct Libsvm<'a> {
     lines: Lines<'a>,
@@ -31,8 +31,8 @@ impl Decoder for Libsvm<'_> {
         }
     }
 
-    fn position(&self) -> Position {
-        Position::LineOfPiece(self.lines.number())
+    fn position(&self, piece: &Piece) -> Position {
+        piece.position_of(self.lines.number())
     }
 }
 

@@ -133,6 +133,14 @@ impl<'a> Lines<'a> {
         Ok(line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line))
     }
 
+    /// Whether the stream has no bytes at all. Call it before [`next`](Self::next).
+    pub fn is_empty(&mut self) -> Result<bool> {
+        self.peek_first()?;
+        Ok(self.end == 0)
+    }
+
+    /// Reads more of the stream. It first drops the bytes that are no longer needed, and grows the
+    /// buffer if that leaves no room.
     fn fill(&mut self) -> Result<()> {
         let was_full = self.end == self.buffer.len();
         let unwanted = self.mark.map_or(self.start, |(start, _)| start);

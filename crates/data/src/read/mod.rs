@@ -22,20 +22,20 @@ pub(crate) mod store;
 pub(crate) mod table;
 pub(crate) mod text;
 
-use std::{io, sync::Arc};
+use std::{io, ops::Range, sync::Arc};
 
 use rotamax_base::{Error, ErrorKind, Result};
 
 use self::{
     bad_rows::{BadRowLog, ReadError},
-    place::Place,
+    lines::Lines,
+    place::{Place, Position},
     store::Stream,
 };
 use crate::{
-    Format, MemoryLimit, Piece, RawRow, ReadOptions, StoredBytes,
-    features::Featuriser,
+    CsrRows, Format, MemoryLimit, Piece, RawRow, ReadOptions, StoredBytes,
     row::{cell::Cell, memory_limit::InOrder},
-    support::{file_name, message::name_list, names::Names},
+    support::{message::name_list, names::Names},
 };
 
 const LONGEST_LINE_BYTES: usize = 256 << 20;
@@ -49,67 +49,47 @@ pub(crate) enum Purpose {
     Query { text: bool },
 }
 
-/// Whatever a parser can take rows from.
-pub(crate) trait RowSource: Send {
-    /// Overwrites `row`, or returns false at the end.
-    fn next_row(&mut self, row: &mut RawRow) -> Result<bool, ReadError>;
-    /// Where the last row was.
-    fn place(&self) -> Place;
-    /// Once all rows are read: the line after the last, if other pieces need it to number theirs.
-    fn end_of_piece(&self) -> Option<Place> {
-        None
-    }
-    /// Attributes an error to the last row.
-    fn blame(&self, error: Error) -> Error {
-        error.at(self.place())
-    }
-    /// Logs the last row if it is a bad one within the limit. Otherwise it is blamed for the error.
-    fn skip(&self, error: ReadError, log: &mut BadRowLog, limit: u64) -> Result<()> {
-        match error {
-            ReadError::BadRow(error) => log.add(self.place(), error, limit),
-            ReadError::Fatal(error) => Err(error),
-        }
-        .map_err(|error| self.blame(error))
-    }
-    /// The names of a matrix's columns, if this source has them and no row has been read yet.
-    fn take_index_names(&mut self) -> Option<Names>;
-    /// Whether the rows come from a file that names its columns.
-    fn is_table(&self) -> bool {
-        false
-    }
-    fn set_longest_line(&mut self, _bytes: usize) {}
+/// Where a reader gets the bytes of its piece.
+pub(crate) enum Origin<'a> {
+    /// The reader opens the file that the piece names. With any other origin it never touches that
+    /// path.
+    Path,
+    /// The stream has what [`Piece::open`] gave, perhaps on another machine.
+    Stream(Stream<'a>),
+    /// Those bytes have been stored, so Parquet can be read from them without a copy.
+    Stored(Arc<dyn StoredBytes>),
 }
 
 /// The reader of one format. It leaves it to the [`PieceReader`] to check the rows, and to add
 /// their place to errors.
 trait Decoder: Send {
+    /// Fills `row`, which is empty, or returns false at the end of the piece.
     fn next_row(&mut self, row: &mut RawRow, longest_line: usize) -> Result<bool, ReadError>;
-    /// The position of the row that was read last.
-    fn position(&self) -> Position;
-    /// What a user should be told, once, if the last row was read by a doubtful guess at the
-    /// format.
+
+    /// The position in its file of the row that was read last from `piece`.
+    fn position(&self, piece: &Piece) -> Position;
+
+    /// Returns a warning, once, if the last row was read by a doubtful guess at the format.
     fn take_warning(&mut self) -> Option<String> {
         None
     }
+
+    /// Returns the names of a matrix's columns, if the piece has them and no row has been read yet.
     fn take_index_names(&mut self) -> Option<Names> {
         None
     }
-    /// See [`RowSource::is_table`].
+
+    /// Whether the rows come from a file that names its columns.
     fn is_table(&self) -> bool {
         false
     }
 }
 
-/// Both count from 1.
-enum Position {
-    LineOfPiece(u64),
-    RowOfPart(u64),
-}
-
+/// Reads and checks the rows of one piece, in any format.
 pub(crate) struct PieceReader<'a> {
     piece: Piece,
-    /// Whether the piece's name may be opened to count lines.
-    reachable: bool,
+    /// Whether the piece's file may be opened, to count the lines before an error.
+    may_open_file: bool,
     longest_line: usize,
     memory_limit: Option<Arc<dyn MemoryLimit>>,
     decoder: Box<dyn Decoder + 'a>,
@@ -118,57 +98,103 @@ pub(crate) struct PieceReader<'a> {
 impl<'a> PieceReader<'a> {
     pub fn open(
         piece: &Piece,
+        origin: Origin<'a>,
         options: &ReadOptions,
         purpose: Purpose,
         memory_limit: Option<Arc<dyn MemoryLimit>>,
     ) -> Result<Self> {
-        let decoder = if piece.format == Format::Parquet {
-            let source = parquet::Source::open(&piece.name)?.within(memory_limit.clone());
-            parquet::decoder(source, piece, options, purpose)
-        } else {
-            decoder(piece, piece.open()?, options, purpose, memory_limit.clone())
-        };
-        Ok(Self { reachable: true, ..Self::new(piece, options, decoder, memory_limit)? })
-    }
-
-    pub fn from_stream(
-        piece: &Piece,
-        stream: Stream<'a>,
-        options: &ReadOptions,
-        purpose: Purpose,
-        memory_limit: Option<Arc<dyn MemoryLimit>>,
-    ) -> Result<Self> {
-        let stream = match piece.range.is_some() && piece.format != Format::Parquet {
-            true => sniff::unwrap_lines(stream).map_err(|e| read_error(e).at(&piece.name))?,
-            false => stream,
-        };
-        let decoder = decoder(piece, stream, options, purpose, memory_limit.clone());
-        Self::new(piece, options, decoder, memory_limit)
-    }
-
-    /// Parquet is read where it lies, unless the whole file has been compressed.
-    pub fn from_stored(
-        piece: &Piece,
-        stored: Arc<dyn StoredBytes>,
-        options: &ReadOptions,
-        purpose: Purpose,
-        memory_limit: Arc<dyn MemoryLimit>,
-    ) -> Result<Self> {
-        let stream = || -> Stream { Box::new(InOrder { stored: stored.clone(), position: 0 }) };
-        let memory_limit = Some(memory_limit);
-        let seen = match piece.range {
-            Some(_) => Some(piece.format),
-            None => sniff::plain_format(&piece.name, stream())?,
-        };
-        if seen != Some(Format::Parquet)
-            || !matches!(options.format, Format::Auto | Format::Parquet)
+        options.validate()?;
+        let may_open_file = matches!(origin, Origin::Path);
+        let of_parquet = |source| parquet::decoder(source, piece, options, purpose);
+        let of_stream = |stream| decoder(piece, stream, options, purpose, memory_limit.clone());
+        let of_sent_stream = |stream| match piece.range.is_some() && piece.format != Format::Parquet
         {
-            return Self::from_stream(piece, stream(), options, purpose, memory_limit);
+            true => of_stream(sniff::unwrap_lines(stream).map_err(read_error)?),
+            false => of_stream(stream),
+        };
+        let decoder = match origin {
+            Origin::Path if piece.format == Format::Parquet => {
+                of_parquet(parquet::Source::open(&piece.name, memory_limit.clone())?)
+            }
+            Origin::Path => of_stream(piece.open()?),
+            Origin::Stream(stream) => of_sent_stream(stream),
+            Origin::Stored(stored) if is_plain_parquet(piece, &stored, options)? => {
+                parquet::Source::stored(stored, piece.range.is_some(), memory_limit.clone())
+                    .and_then(of_parquet)
+            }
+            Origin::Stored(stored) => of_sent_stream(Box::new(InOrder { stored, position: 0 })),
+        };
+        let decoder = decoder.map_err(|error| error.at(&piece.name))?;
+        Ok(Self { may_open_file, memory_limit, ..Self::new(piece.clone(), decoder) })
+    }
+
+    /// Reads a range of the rows of a matrix in memory.
+    pub fn of_matrix(rows: CsrRows<'a>, range: Range<usize>) -> Self {
+        let piece = Piece { format: Format::Rows, ..Piece::whole("", 0) };
+        Self::new(piece, Box::new(csr::Matrix { rows, range }))
+    }
+
+    fn new(piece: Piece, decoder: Box<dyn Decoder + 'a>) -> Self {
+        let longest_line = LONGEST_LINE_BYTES;
+        Self { piece, may_open_file: false, longest_line, memory_limit: None, decoder }
+    }
+
+    /// Makes the reader refuse a line of more than `bytes` bytes.
+    pub fn set_longest_line(&mut self, bytes: usize) {
+        self.longest_line = bytes;
+    }
+
+    /// Overwrites `row` with the next row, or returns false at the end of the piece.
+    pub fn next_row(&mut self, row: &mut RawRow) -> Result<bool, ReadError> {
+        row.clear();
+        row.term_memory.begin(self.memory_limit.as_ref());
+        let is_row = match self.decoder.next_row(row, self.longest_line) {
+            // A lack of memory is fatal, because which rows are skipped must not depend on a node's
+            // memory.
+            Err(ReadError::BadRow(error)) if error.kind == ErrorKind::NoCapacity => Err(error)?,
+            other => other?,
+        };
+        if is_row {
+            // `--max-bad-rows` does not apply to a matrix.
+            let is_matrix = self.piece.format == Format::Rows;
+            row.tidy().map_err(if is_matrix { ReadError::Fatal } else { ReadError::BadRow })?;
+            let terms = row.text.as_ref().map_or(0, |terms| terms.places.len());
+            row.term_memory.reserve_distinct(terms as u64)?;
         }
-        let decoder = parquet::Source::stored(stored, piece.range.is_some()).and_then(|source| {
-            parquet::decoder(source.within(memory_limit.clone()), piece, options, purpose)
-        });
-        Self::new(piece, options, decoder, memory_limit)
+        Ok(is_row)
+    }
+
+    /// The place of the row that was read last.
+    pub fn place(&self) -> Place {
+        Place { file: self.piece.name.clone(), position: self.decoder.position(&self.piece) }
+    }
+
+    /// The place after the last line, if later pieces need it to number their lines. Call it once
+    /// all rows have been read.
+    pub fn end_of_piece(&self) -> Option<Place> {
+        (self.piece.range.is_some() && self.piece.lines_before.is_none()).then(|| self.place())
+    }
+
+    /// Adds the file and the line of the last row to an error.
+    pub fn locate_error(&self, error: Error) -> Error {
+        let mut place = self.place();
+        if let Position::Line { from_byte: 1.., line } = place.position
+            && self.may_open_file
+            && let Some(before) = self.piece.count_lines_before()
+        {
+            place.position = Position::Line { from_byte: 0, line: before + line };
+        }
+        error.at(place)
+    }
+
+    /// Adds the last row to `log`, if `error` says that it is a bad row and `limit` allows one
+    /// more. Otherwise returns the error, with the row's file and line.
+    pub fn skip(&self, error: ReadError, log: &mut BadRowLog, limit: u64) -> Result<()> {
+        match error {
+            ReadError::BadRow(error) => log.add(self.place(), error, limit),
+            ReadError::Fatal(error) => Err(error),
+        }
+        .map_err(|error| self.locate_error(error))
     }
 
     /// See [`Decoder::take_warning`].
@@ -176,24 +202,36 @@ impl<'a> PieceReader<'a> {
         self.decoder.take_warning().map(|warning| format!("{}: {warning}", self.place()))
     }
 
-    fn new(
-        piece: &Piece,
-        options: &ReadOptions,
-        decoder: Result<Box<dyn Decoder + 'a>>,
-        memory_limit: Option<Arc<dyn MemoryLimit>>,
-    ) -> Result<Self> {
-        options.validate()?;
-        let decoder = decoder.map_err(|error| error.at(&piece.name))?;
-        Ok(Self {
-            piece: piece.clone(),
-            reachable: false,
-            longest_line: LONGEST_LINE_BYTES,
-            memory_limit,
-            decoder,
-        })
+    /// See [`Decoder::take_index_names`].
+    pub fn take_index_names(&mut self) -> Option<Names> {
+        self.decoder.take_index_names()
+    }
+
+    /// See [`Decoder::is_table`].
+    pub fn is_table(&self) -> bool {
+        self.decoder.is_table()
     }
 }
 
+/// Whether stored bytes are Parquet that has not been compressed as a whole file, and is to be read
+/// as such.
+fn is_plain_parquet(
+    piece: &Piece,
+    stored: &Arc<dyn StoredBytes>,
+    options: &ReadOptions,
+) -> Result<bool> {
+    let detected = match piece.range {
+        Some(_) => Some(piece.format),
+        None => sniff::plain_format(
+            &piece.name,
+            Box::new(InOrder { stored: stored.clone(), position: 0 }),
+        )?,
+    };
+    Ok(detected == Some(Format::Parquet)
+        && matches!(options.format, Format::Auto | Format::Parquet))
+}
+
+/// Detects the compression and the format of a stream, and returns the decoder for that format.
 fn decoder<'a>(
     piece: &Piece,
     stream: Stream<'a>,
@@ -201,19 +239,16 @@ fn decoder<'a>(
     purpose: Purpose,
     memory_limit: Option<Arc<dyn MemoryLimit>>,
 ) -> Result<Box<dyn Decoder + 'a>> {
-    let (stream, seen) = match piece.range {
+    // Only nodes have a memory limit, and a name that a client sent means nothing on their disks.
+    let is_local_query = purpose != Purpose::Training && memory_limit.is_none();
+    let (stream, detected) = match piece.range {
         Some(_) => (stream, piece.format),
-        // Only nodes have a memory limit, and a name that a client sent means nothing on their
-        // disks.
-        None if purpose != Purpose::Training
-            && memory_limit.is_none()
-            && store::is_pipe(&piece.name) =>
-        {
+        None if is_local_query && store::is_pipe(&piece.name) => {
             sniff::unwrap_pipe(&piece.name, stream).map_err(read_error)?
         }
         None => sniff::unwrap(&piece.name, stream).map_err(read_error)?,
     };
-    let format = match (options.format_of(&piece.name, seen), purpose) {
+    let format = match (options.format_of(&piece.name, detected), purpose) {
         // The first line will show whether it is a table or plain text.
         (Format::Auto, Purpose::Query { text: true }) if piece.range.is_none() => Format::Csv,
         (Format::Auto, Purpose::Query { text: true }) => Format::Tsv,
@@ -222,121 +257,29 @@ fn decoder<'a>(
     if purpose == Purpose::Training {
         options.check_applies_to(format)?;
     }
-    if piece.range.is_some() && (format == Format::Csv) != (seen == Format::Csv) {
-        return Err(Error::bad_input("the file is not in the format that the options ask for"));
+    if piece.range.is_some() && (format == Format::Csv) != (detected == Format::Csv) {
+        return Err(Error::bad_input(
+            "the file is not in the format that the options ask for; check --format",
+        ));
     }
     if options.id_column.is_some() && !matches!(format, Format::Csv | Format::Parquet) {
         return Err(Error::bad_input("--id-column needs a table with a header, or Parquet"));
     }
-    let lines = |stream| lines::Lines::new(stream, piece.start() == 0);
+
+    let lines = |stream| Lines::new(stream, piece.start() == 0);
     Ok(match format {
-        Format::Csv => {
-            let (end, stream) = table::take_end(stream, piece)?;
-            let mut lines = lines(stream);
-            let is_stated =
-                options.format == Format::Csv || file_name::extension(&piece.name) == "csv";
-            if purpose == (Purpose::Query { text: false }) {
-                return Err(Error::bad_input(
-                    "the model was trained on numbered features, so it cannot read a table",
-                ));
-            }
-            if purpose == Purpose::Training
-                || is_stated
-                || table::has_header(&piece.name, lines.peek_first()?, options)
-            {
-                let advise = |error: Error| match purpose != Purpose::Training && !is_stated {
-                    true if Featuriser::new(options).reads_one_text() => Error {
-                        message: error.message + "; if these are plain lines, use --format tsv",
-                        ..error
-                    },
-                    _ => error,
-                };
-                return Ok(
-                    match table::Table::open(lines, end, piece, options, purpose).map_err(advise)? {
-                        Some(table) => Box::new(table),
-                        None => Box::new(NoRows),
-                    },
-                );
-            }
-            Box::new(text::Text::new(lines, Format::Tsv, options, purpose))
-        }
+        Format::Csv => table::decoder(piece, stream, options, purpose)?,
         Format::Auto | Format::Libsvm => Box::new(libsvm::Libsvm::new(lines(stream), options)),
         Format::Tsv | Format::Fasttext => {
             Box::new(text::Text::new(lines(stream), format, options, purpose))
         }
         Format::Rows => Box::new(rows_file::RowsFile::new(stream)?),
         Format::Parquet => {
-            let excerpts = piece.range.is_some() && seen == format;
+            let excerpts = piece.range.is_some() && detected == format;
             let source = parquet::Source::spool(stream, excerpts, memory_limit)?;
             parquet::decoder(source, piece, options, purpose)?
         }
     })
-}
-
-/// An empty file, which has not even a header.
-struct NoRows;
-
-impl Decoder for NoRows {
-    fn next_row(&mut self, _: &mut RawRow, _: usize) -> Result<bool, ReadError> {
-        Ok(false)
-    }
-
-    fn position(&self) -> Position {
-        Position::LineOfPiece(1)
-    }
-}
-
-impl RowSource for PieceReader<'_> {
-    fn next_row(&mut self, row: &mut RawRow) -> Result<bool, ReadError> {
-        row.clear();
-        row.term_memory.begin(self.memory_limit.as_ref());
-        let is_row = match self.decoder.next_row(row, self.longest_line) {
-            // Which rows are skipped must not depend on a node's memory.
-            Err(ReadError::BadRow(error)) if error.kind == ErrorKind::NoCapacity => Err(error)?,
-            other => other?,
-        };
-        if is_row {
-            row.tidy().map_err(ReadError::BadRow)?;
-            let terms = row.text.as_ref().map_or(0, |terms| terms.places.len());
-            row.term_memory.reserve_distinct(terms as u64)?;
-        }
-        Ok(is_row)
-    }
-
-    fn place(&self) -> Place {
-        let position = match self.decoder.position() {
-            Position::LineOfPiece(line) => self.piece.position_of(line),
-            Position::RowOfPart(row) => place::Position::Row(row),
-        };
-        Place { file: self.piece.name.clone(), position }
-    }
-
-    fn end_of_piece(&self) -> Option<Place> {
-        (self.piece.range.is_some() && self.piece.lines_before.is_none()).then(|| self.place())
-    }
-
-    fn take_index_names(&mut self) -> Option<Names> {
-        self.decoder.take_index_names()
-    }
-
-    fn is_table(&self) -> bool {
-        self.decoder.is_table()
-    }
-
-    fn blame(&self, error: Error) -> Error {
-        let mut place = self.place();
-        if let place::Position::Line { from_byte: 1.., line } = place.position
-            && self.reachable
-            && let Some(before) = self.piece.count_lines_before()
-        {
-            place.position = place::Position::Line { from_byte: 0, line: before + line };
-        }
-        error.at(place)
-    }
-
-    fn set_longest_line(&mut self, bytes: usize) {
-        self.longest_line = bytes;
-    }
 }
 
 /// Converts an error from a stream. Decompressors report what they cannot decode as invalid data,

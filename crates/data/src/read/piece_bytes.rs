@@ -75,7 +75,7 @@ impl Read for WholeLines {
         };
         let count = (&mut self.stream).take(wanted).read(out)?;
         if count == 0 && self.left > 0 {
-            return Err(io::Error::other("the file has become shorter since it was listed"));
+            return Err(store::shortened());
         }
         self.left = self.left.saturating_sub(count as u64);
         self.mid_line = out[..count].last().is_some_and(|&byte| byte != b'\n');

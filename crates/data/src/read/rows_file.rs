@@ -8,7 +8,7 @@ use rotamax_base::{Error, FormatVersion, Result};
 
 use super::{Decoder, Position, ReadError, read_error};
 use crate::{
-    RawRow,
+    Piece, RawRow,
     read::store::Stream,
     row::{
         cell::Cell,
@@ -41,7 +41,9 @@ impl<'a> RowsFile<'a> {
             .map_err(cut_short)?;
         VERSION.check_magic(MAGIC_PREFIX, &magic)?;
         if &magic != MAGIC {
-            return Err(Error::bad_input("this is not a file of rows"));
+            return Err(Error::bad_input(
+                "this is not a file of rows that rotamax wrote; check --format",
+            ));
         }
         let (mut length, mut names) = ([0; 8], Vec::new());
         stream.read_exact(&mut length).map_err(cut_short)?;
@@ -68,9 +70,12 @@ impl Decoder for RowsFile<'_> {
         self.position += 1;
         let mut header = [0; record::HEADER_BYTES];
         self.stream.read_exact(&mut header).map_err(cut_short)?;
-        let length: usize = record::lengths(&header).map_err(Error::bad_input)?.iter().sum();
+        let length = record::body_bytes(&header).map_err(Error::bad_input)?;
         if length > longest_line {
-            return Err(Error::bad_input("the row is too long").into());
+            return Err(Error::bad_input(format!(
+                "the row is too long: it has {length} bytes, and the limit is {longest_line}"
+            ))
+            .into());
         }
         self.record.clear();
         self.record.extend(header);
@@ -87,8 +92,8 @@ impl Decoder for RowsFile<'_> {
         self.index_names.take()
     }
 
-    fn position(&self) -> Position {
-        Position::RowOfPart(self.position)
+    fn position(&self, _: &Piece) -> Position {
+        Position::Row(self.position)
     }
 }
 

@@ -94,3 +94,8 @@ fn unreadable(name: impl std::fmt::Display, error: io::Error) -> Error {
     }
     .at(name)
 }
+
+/// The error for a file that ends before a piece of it does.
+pub fn shortened() -> io::Error {
+    io::Error::other("the file has become shorter since it was listed")
+}

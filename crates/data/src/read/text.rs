@@ -4,7 +4,8 @@ use rotamax_base::{Error, Result};
 
 use super::{Decoder, Position, Purpose, ReadError, lines::Lines, number::any_value};
 use crate::{
-    Format, RawRow, ReadOptions, features::Featuriser, row::cell::Cell, support::message::excerpt,
+    Format, Piece, RawRow, ReadOptions, features::Featuriser, row::cell::Cell,
+    support::message::excerpt,
 };
 
 pub const LABEL_PREFIX: &[u8] = b"__label__";
@@ -114,8 +115,8 @@ impl Decoder for Text<'_> {
         }
     }
 
-    fn position(&self) -> Position {
-        Position::LineOfPiece(self.lines.number())
+    fn position(&self, piece: &Piece) -> Position {
+        piece.position_of(self.lines.number())
     }
 
     fn take_warning(&mut self) -> Option<String> {

@@ -23,7 +23,7 @@ const LONGEST_LABEL_BYTES: usize = 4096;
 
 /// A row as it was read from a file, before a catalogue has given numbers to its label and its
 /// features.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Default)]
 pub struct RawRow {
     /// The row's label, which is empty if it has none.
     pub label: String,
@@ -52,7 +52,7 @@ pub struct RawRow {
 }
 
 /// What a row of text or of a table has in addition to its keys and values.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Default)]
 pub(crate) struct Terms {
     /// A hash of the row's cells, which does not depend on how they are cut into terms.
     pub cells_hash: u64,
@@ -144,8 +144,6 @@ impl RowId {
 pub struct EncodedRow {
     /// The row's class, or `None` if it has no label or one that the catalogue does not know.
     pub class: Option<u32>,
-    /// The row's sample weight.
-    pub weight: f32,
     /// The numbers of the row's features.
     pub features: Vec<u32>,
     /// The value of each of those features.
@@ -259,9 +257,9 @@ impl RawRow {
 
 /// A 128-bit hash of a label. Hash tables use it in place of the label, which saves following a
 /// pointer for every row.
-pub(crate) type LabelKey = [u64; 2];
+pub(crate) type LabelHash = [u64; 2];
 
-pub(crate) fn label_key(label: &[u8]) -> LabelKey {
+pub(crate) fn label_hash(label: &[u8]) -> LabelHash {
     let hash = xxhash_rust::xxh3::xxh3_128(label);
     [hash as u64, (hash >> 64) as u64]
 }

@@ -12,7 +12,6 @@ use rotamax_algorithm::{RowCoding, RowKey};
 use rotamax_base::{Error, Result};
 
 pub const HEADER_BYTES: usize = 12;
-const PREFETCHED_LINES: usize = 6;
 
 /// One record, whose keys and values have not been unpacked yet.
 #[derive(Clone, Copy)]
@@ -38,9 +37,9 @@ pub fn write<K: RowKey>(out: &mut Vec<u8>, tag: &[u8], weight: f32, keys: &[K], 
 
 /// Returns the length of the rest of the record that has this header.
 #[inline]
-pub fn lengths(header: &[u8; HEADER_BYTES]) -> Result<[usize; 2]> {
+pub fn body_bytes(header: &[u8; HEADER_BYTES]) -> Result<usize> {
     let (count, tag_bytes, coding) = read_header(header)?;
-    Ok([tag_bytes, coding.stored_bytes(count)])
+    Ok(tag_bytes + coding.stored_bytes(count))
 }
 
 #[inline]
@@ -73,11 +72,4 @@ impl<'a> Record<'a> {
     pub fn unpack<K: RowKey>(&self, keys: &mut Vec<K>, values: &mut Vec<f32>) {
         self.coding.read(self.count, self.nonzeros, keys, values);
     }
-}
-
-/// Prefetches the start of `bytes`. Records are found by following lengths or in shuffled order, so
-/// the processor cannot predict which comes next.
-#[inline]
-pub fn prefetch(bytes: &[u8]) {
-    rotamax_kernel::prefetch(bytes.as_ptr(), bytes.len().min(64 * PREFETCHED_LINES));
 }

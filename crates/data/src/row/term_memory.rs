@@ -1,7 +1,7 @@
 //! Reserves memory before a long text is cut into terms, which can take hundreds of times its
 //! length.
 
-use std::{fmt, sync::Arc};
+use std::sync::Arc;
 
 use rotamax_base::Result;
 
@@ -16,8 +16,7 @@ pub(crate) const DISTINCT_TERM_BYTES: u64 = 160;
 /// fixed share of memory covers it.
 const SPARE_BYTES: u64 = 1 << 20;
 
-/// Counts the memory that the terms of one row take, and reserves it from the memory limit. It is
-/// ignored when two rows are compared.
+/// Counts the memory that the terms of one row take, and reserves it from the memory limit.
 #[derive(Clone, Default)]
 pub(crate) struct TermMemory {
     memory_limit: Option<Arc<dyn MemoryLimit>>,
@@ -53,17 +52,5 @@ impl TermMemory {
             }
             _ => Ok(()),
         }
-    }
-}
-
-impl PartialEq for TermMemory {
-    fn eq(&self, _: &Self) -> bool {
-        true
-    }
-}
-
-impl fmt::Debug for TermMemory {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} bytes", self.bytes)
     }
 }

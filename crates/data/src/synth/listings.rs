@@ -17,11 +17,11 @@
 
 use std::ops::Range;
 
-use rotamax_kernel::mix;
+use rotamax_kernel::{mix, scale_hash};
 
 use super::{
     push_number,
-    random::{Random, scale, zipf},
+    random::{Random, zipf},
     spelling,
 };
 
@@ -93,7 +93,7 @@ impl Listings {
         let mut start = 0u64;
         for (index, (path, rank)) in paths.into_iter().enumerate() {
             let end = start.saturating_add((shares[rank as usize] * u64::MAX as f64) as u64);
-            let end_row = each * (index as u64 + 1) + scale(end, shared_rows);
+            let end_row = each * (index as u64 + 1) + scale_hash(end, shared_rows);
             categories.push(Category { rank, path, positions: start..end, end_row });
             index_by_rank[rank as usize] = index;
             start = end;
@@ -208,7 +208,8 @@ fn push_typed(text: &mut Vec<u8>, typist: &mut Random, spell: impl FnOnce(&mut V
 fn near(rank: u64, position: u64, choices: u64, random: &mut Random) -> (u64, u64) {
     let bits = (rank + 1).ilog2();
     let count = 1 << bits;
-    let nearby = (scale(position, count) + random.below(choices)).wrapping_sub(choices / 2) % count;
+    let nearby =
+        (scale_hash(position, count) + random.below(choices)).wrapping_sub(choices / 2) % count;
     (count - 1 + nearby, nearby.unbounded_shl(64 - bits))
 }
 
@@ -233,7 +234,7 @@ fn qualifier(rank: u64) -> u64 {
     let family = rank / SIBLINGS;
     // The largest families choose among the first few, which are English.
     let choices = (4 + family / 32).min(QUALIFIERS / SIBLINGS);
-    scale(mix(rank), choices) * SIBLINGS + (rank + family) % SIBLINGS
+    scale_hash(mix(rank), choices) * SIBLINGS + (rank + family) % SIBLINGS
 }
 
 /// The path of the class with this rank, such as `Kitchen > Mugs > Enamel Mugs`.

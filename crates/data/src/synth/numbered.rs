@@ -6,11 +6,11 @@
 
 use std::ops::Range;
 
-use rotamax_kernel::mix;
+use rotamax_kernel::{mix, scale_hash};
 
 use super::{
     Spec, push_number,
-    random::{Random, scale, zipf},
+    random::{Random, zipf},
 };
 
 const SIBLINGS: u64 = 8;
@@ -82,7 +82,7 @@ impl Numbered {
                 let bits = random.next();
                 let rank = match first_round {
                     true => self.draw_rank(class, bits),
-                    false => scale(bits, features),
+                    false => scale_hash(bits, features),
                 };
                 let idf = self.idf_by_rank[(rank as usize).min(self.idf_by_rank.len() - 1)];
                 let tf = 1.0 + (bits >> 8 & 0xff) as f32 / 512.0;
@@ -98,7 +98,7 @@ impl Numbered {
     fn draw_rank(&self, class: u64, bits: u64) -> u64 {
         let features = u64::from(self.spec.features);
         let topic_word = |topic: u64, count| {
-            scale(mix(mix(self.spec.seed) ^ (topic << 8 | scale(bits, count))), features)
+            scale_hash(mix(mix(self.spec.seed) ^ (topic << 8 | scale_hash(bits, count))), features)
         };
         // All three are computed, since a branch on a random draw costs more.
         let ranks = [

@@ -1,6 +1,6 @@
 //! Random draws that give the same result on every machine.
 
-use rotamax_kernel::mix;
+use rotamax_kernel::{mix, scale_hash};
 
 /// Draws a rank below `count`, with a probability about in proportion to 1 / (rank + 2^flat_bits).
 ///
@@ -8,12 +8,7 @@ use rotamax_kernel::mix;
 pub fn zipf(bits: u64, count: u64, flat_bits: u32) -> u64 {
     let offset = 1 << flat_bits;
     let (low, high) = ((offset as f64).to_bits(), ((count + offset) as f64).to_bits());
-    f64::from_bits(low + scale(bits, high - low)) as u64 - offset
-}
-
-/// Scales 64 random bits to a uniform number below `bound`.
-pub fn scale(bits: u64, bound: u64) -> u64 {
-    ((u128::from(bits) * u128::from(bound)) >> 64) as u64
+    f64::from_bits(low + scale_hash(bits, high - low)) as u64 - offset
 }
 
 /// The SplitMix64 generator of random numbers.
@@ -33,7 +28,7 @@ impl Random {
 
     /// A uniform number below `bound`.
     pub fn below(&mut self, bound: u64) -> u64 {
-        scale(self.next(), bound)
+        scale_hash(self.next(), bound)
     }
 
     /// Returns true with a probability of `percent` in 100.

@@ -166,11 +166,7 @@ fn pages_are_asked_for_before_they_are_unpacked() {
         let (piece, options) = (Piece::whole("a.parquet", 0), ReadOptions::default());
         let parser =
             Parser::within(Arc::new(AtMost(bytes)), &piece, Some(stored.clone()), &options);
-        // Without a memory limit, this would refuse the pages.
-        parser?
-            .with_longest_line(1 << 16)
-            .next_chunk(usize::MAX, 8)
-            .map(|chunk| chunk.unwrap().rows)
+        parser?.next_chunk(usize::MAX, 8).map(|chunk| chunk.unwrap().rows)
     };
     assert_eq!(rows_within(15_000_000).unwrap_err().kind, rotamax_base::ErrorKind::NoCapacity);
     assert_eq!(rows_within(17_000_000), Ok(1000));

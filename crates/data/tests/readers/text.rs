@@ -32,7 +32,7 @@ fn values_are_tf_idf_at_unit_length_without_the_rarest_words() {
     assert_eq!([0, 1].map(|f| catalogue.feature_name(f)), ["red", "cup"]);
     assert_eq!((catalogue.shape().features, catalogue.shape().nonzeros), (2, 5));
 
-    let row = catalogue.encode(&catalogue.text_row("", "cup of RED red").unwrap()).unwrap();
+    let row = catalogue.encode_line("cup of RED red").unwrap();
     let expected = [2.0 * (1.0 + (6.0_f32 / 4.0).ln()), 1.0 + (6.0_f32 / 3.0).ln()];
     assert_eq!(row.features.len(), 2);
     for (feature, value) in row.features.iter().zip(row.values) {

@@ -40,7 +40,7 @@ fn the_commonest_terms_are_kept_however_the_rows_and_the_terms_are_shared_out() 
     let all = load_with(&path, &options(json!({"ngrams": 1}))).unwrap();
     let kept = rows_by_name(all.catalogue());
     assert!(kept.is_sorted_by(|a, b| a.1 >= b.1) && all.report().warnings.is_empty());
-    assert_eq!(all.catalogue().distinct_terms(), Some(counts.len() as u64));
+    let distinct = counts.len();
     counts.retain(|_, rows| *rows >= 2);
     assert_eq!(BTreeMap::from_iter(kept.iter().cloned()), counts);
 
@@ -52,7 +52,8 @@ fn the_commonest_terms_are_kept_however_the_rows_and_the_terms_are_shared_out() 
     assert_eq!(rows_by_name(data.catalogue()), kept[..limit]);
     let nonzeros: u64 = rows_of(&data).iter().map(|row| row.matches(':').count() as u64).sum();
     assert_eq!(data.catalogue().shape().nonzeros, nonzeros);
-    assert!(data.report().warnings[0].contains("It dropped 100 that"), "{:?}", data.report());
+    let dropped = format!("{distinct} distinct terms. It dropped 100 that");
+    assert!(data.report().warnings[0].contains(&dropped), "{:?}", data.report());
     for (piece_bytes, chunk_bytes) in [(1 << 20, 1 << 20), (9000, 2000)] {
         assert_eq!(upload(&path, piece_bytes, chunk_bytes, &limited).unwrap(), data.hash());
     }
@@ -70,7 +71,7 @@ fn the_share_of_unknown_terms_in_new_rows_is_foreseen() {
         while let Some(row) = reader.next_row().unwrap() {
             (known, all) = (known + row.features.len(), all + reader.raw_row().keys.len());
         }
-        let expected = data.catalogue().expected_unseen_shares().unwrap()[0];
+        let expected = data.catalogue().unseen_values(&Default::default())[0].expected.unwrap();
         let unknown = 1.0 - known as f64 / all as f64;
         assert!((unknown - expected).abs() < 0.02, "{unknown} against {expected}");
     }

@@ -6,11 +6,11 @@ use std::{ops::Deref, path::Path, sync::Arc};
 
 use rotamax_base::{Error, Result};
 
+use super::matching::Renumbering;
 use crate::{
-    Catalogue, EncodedRow, Format, MemoryLimit, Piece, RawRow, ReadOptions, Renumbering,
-    StoredBytes, cut_pieces, list_parts,
+    Catalogue, EncodedRow, Format, Piece, RawRow, ReadOptions, cut_pieces, list_parts,
     read::{
-        PieceReader, Purpose, RowSource,
+        Origin, PieceReader, Purpose,
         bad_rows::{BadRowLog, MOST_LISTED, ReadError},
     },
 };
@@ -76,21 +76,13 @@ impl<'a> RowReader<'a> {
         }
     }
 
-    /// Reads a piece that a client has uploaded, and never touches the piece's path. It refuses a
-    /// line of more than `longest_line` bytes.
-    pub(crate) fn of_upload(
-        piece: &Piece,
-        upload: Arc<dyn StoredBytes>,
-        format: Format,
+    /// Reads the one piece that `reader` has open, with `options`.
+    pub(super) fn of_piece(
+        reader: PieceReader<'static>,
+        options: ReadOptions,
         catalogue: Arc<Catalogue>,
-        memory_limit: Arc<dyn MemoryLimit>,
-        longest_line: usize,
-    ) -> Result<Self> {
-        let options = ReadOptions { format, ..catalogue.options().clone() };
-        let purpose = Purpose::Query { text: catalogue.is_text() };
-        let mut reader = PieceReader::from_stored(piece, upload, &options, purpose, memory_limit)?;
-        reader.set_longest_line(longest_line);
-        Ok(Self { options, current: Some(reader), ..Self::without_rows(Arc::new(catalogue)) })
+    ) -> Self {
+        Self { options, current: Some(reader), ..Self::without_rows(Arc::new(catalogue)) }
     }
 
     /// Sets the files' format, and the limit on bad rows.
@@ -133,7 +125,8 @@ impl<'a> RowReader<'a> {
         Self { only_held_out: true, ..self.labelled().without_warnings() }
     }
 
-    /// Reads rows whose indices are those of another model. See [`Catalogue::renumbering_from`].
+    /// Reads rows whose indices are those of another model. It fails if the two models evidently
+    /// number their features differently, and there are no names to match them by.
     pub fn numbered_for(mut self, other: &Catalogue) -> Result<Self> {
         self.renumbering = self.catalogue.renumbering_from(other)?;
         Ok(self)
@@ -153,7 +146,13 @@ impl<'a> RowReader<'a> {
                 Ok(false) => {
                     let Some(piece) = self.waiting.next() else { return Ok(false) };
                     let purpose = Purpose::Query { text: self.catalogue.is_text() };
-                    self.current = Some(PieceReader::open(&piece, &self.options, purpose, None)?);
+                    self.current = Some(PieceReader::open(
+                        &piece,
+                        Origin::Path,
+                        &self.options,
+                        purpose,
+                        None,
+                    )?);
                 }
                 Err(error) => {
                     self.tolerate(error)?;

@@ -62,6 +62,14 @@ impl Kind {
     }
 }
 
+/// What is needed, in addition to the schema, to interpret the values of a file's columns.
+pub struct Meanings {
+    /// For each column of durations, by name, the nanoseconds in its unit.
+    pub duration_units: BTreeMap<String, i64>,
+    /// A copy of [`crate::ReadOptions::untyped_cells`].
+    pub untyped_cells: bool,
+}
+
 /// What the integers of a column stand for.
 #[derive(Clone, Copy)]
 enum Meaning {
@@ -78,7 +86,8 @@ enum Meaning {
 }
 
 impl Meaning {
-    fn of(column: &ColumnDescriptor, duration_unit: Option<i64>, untyped_cells: bool) -> Self {
+    fn of(column: &ColumnDescriptor, meanings: &Meanings) -> Self {
+        let duration_unit = meanings.duration_units.get(&column.path().string()).copied();
         let nanoseconds = |unit| match unit {
             TimeUnit::MILLIS => 1_000_000,
             TimeUnit::MICROS => 1000,
@@ -89,7 +98,7 @@ impl Meaning {
             (ConvertedType::DECIMAL, _) => {
                 Self::Decimal { places: column.type_scale().clamp(0, 40) as u8 }
             }
-            _ if untyped_cells => Self::Signed,
+            _ if meanings.untyped_cells => Self::Signed,
             (_, Some(LogicalType::Timestamp(about))) => Self::Timestamp(nanoseconds(about.unit)),
             (_, Some(LogicalType::Time(about))) => Self::Duration(nanoseconds(about.unit)),
             (ConvertedType::DATE, _) => Self::Date,
@@ -174,14 +183,12 @@ pub struct Column {
 }
 
 impl Column {
-    /// Opens the column with this index. See [`crate::ReadOptions::untyped_cells`] for the last
-    /// argument.
+    /// Opens the column with this index.
     pub fn open(
         group: &dyn RowGroupReader,
         index: usize,
-        tracker: Arc<MemoryTracker>,
-        duration_units: &BTreeMap<String, i64>,
-        untyped_cells: bool,
+        tracker: &Arc<MemoryTracker>,
+        meanings: &Meanings,
     ) -> Result<Self> {
         let (rows, chunk) = (group.metadata().num_rows(), group.metadata().column(index));
         let about = chunk.column_descr_ptr();
@@ -190,7 +197,7 @@ impl Column {
             .min(rows_in(BATCH_STORED_BYTES, chunk.uncompressed_size()))
             .clamp(1, BATCH_ROWS) as usize;
         let pages = group.get_column_page_reader(index).map_err(failure)?;
-        let pages = CheckedPages::new(pages, tracker, Kind::of(&about) == Some(Kind::Text));
+        let pages = CheckedPages::new(pages, tracker.clone(), Kind::of(&about) == Some(Kind::Text));
         let batch = match get_column_reader(about.clone(), Box::new(pages)) {
             ColumnReader::BoolColumnReader(reader) => AnyBatch::Boolean(Batch::new(reader)),
             ColumnReader::Int32ColumnReader(reader) => AnyBatch::Int32(Batch::new(reader)),
@@ -203,10 +210,10 @@ impl Column {
             }
             ColumnReader::Int96ColumnReader(reader) => AnyBatch::Int96(Batch::new(reader)),
         };
-        let duration_unit = duration_units.get(&about.path().string()).copied();
+
         Ok(Self {
-            meaning: Meaning::of(&about, duration_unit, untyped_cells),
-            untyped_cells,
+            meaning: Meaning::of(&about, meanings),
+            untyped_cells: meanings.untyped_cells,
             about,
             batch,
             batch_rows,

@@ -7,7 +7,12 @@ mod durations;
 mod pages;
 mod source;
 
-use std::{cell, collections::BTreeMap, io, ops::Range, panic, sync::Once};
+use std::{
+    cell, io,
+    ops::Range,
+    panic,
+    sync::{Arc, Once},
+};
 
 use parquet::{
     errors::ParquetError,
@@ -18,7 +23,11 @@ use parquet::{
 };
 use rotamax_base::{Error, Result};
 
-use self::{choice::Columns, column::Column};
+use self::{
+    choice::Columns,
+    column::{Column, Meanings},
+    pages::MemoryTracker,
+};
 use super::{Decoder, Position, Purpose, ReadError, read_error, weight_of};
 use crate::{
     Format, Piece, RawRow, ReadOptions, RowId, features::Featuriser, read::store::Stream,
@@ -31,15 +40,13 @@ const TAIL_BYTES: u64 = 8;
 /// A parsed footer takes up to about this many times its stored size.
 const FOOTER_GROWTH: u64 = 8;
 
+/// The decoder of one piece of a Parquet file.
 struct Parquet {
-    source: Source,
+    tracker: Arc<MemoryTracker>,
     file: SerializedFileReader<Source>,
     chosen: Columns<usize>,
     featuriser: Featuriser,
-    /// A copy of [`ReadOptions::untyped_cells`].
-    untyped_cells: bool,
-    /// The result of [`durations::duration_units`].
-    duration_units: BTreeMap<String, i64>,
+    meanings: Meanings,
     /// The row groups of the piece that have not been opened yet.
     groups: Range<usize>,
     columns: Option<Columns<Column>>,
@@ -74,12 +81,14 @@ pub(super) fn decoder(
         let groups = groups_in(metadata.row_groups(), start..end);
         let row = metadata.row_groups()[..groups.start].iter().map(rows).sum();
         Ok(Box::new(Parquet {
-            duration_units: durations::duration_units(metadata.file_metadata()),
-            source,
+            meanings: Meanings {
+                duration_units: durations::duration_units(metadata.file_metadata()),
+                untyped_cells: options.untyped_cells,
+            },
+            tracker: source.tracker.clone(),
             file,
             chosen,
             featuriser,
-            untyped_cells: options.untyped_cells,
             groups,
             columns: None,
             row,
@@ -91,7 +100,7 @@ pub(super) fn decoder(
 
 /// Extracts the row groups that start in `range`, and the footer, for a parser on another machine.
 pub fn extract(name: &str, range: Range<u64>) -> Result<Stream<'static>> {
-    let source = Source::open(name)?;
+    let source = Source::open(name, None)?;
     let excerpts = guarded(|| {
         let file = SerializedFileReader::new(source.clone()).map_err(failure)?;
         let groups = file.metadata().row_groups();
@@ -133,24 +142,15 @@ fn rows(group: &RowGroupMetaData) -> u64 {
 }
 
 impl Decoder for Parquet {
-    fn next_row(&mut self, row: &mut RawRow, longest_line: usize) -> Result<bool, ReadError> {
+    fn next_row(&mut self, row: &mut RawRow, _: usize) -> Result<bool, ReadError> {
         guarded(|| {
             while self.row == self.group_end {
                 let Some(index) = self.groups.next() else { return Ok(false) };
-                let tracker = &self.source.tracker;
-                tracker.set_longest_line(longest_line);
+
                 let group = self.file.get_row_group(index).map_err(failure)?;
                 self.group_start = self.row;
                 self.group_end += rows(group.metadata());
-                let open = |index| {
-                    Column::open(
-                        &*group,
-                        index,
-                        tracker.clone(),
-                        &self.duration_units,
-                        self.untyped_cells,
-                    )
-                };
+                let open = |index| Column::open(&*group, index, &self.tracker, &self.meanings);
                 self.columns = Some(self.chosen.open(open)?);
             }
             self.row += 1;
@@ -172,8 +172,8 @@ impl Decoder for Parquet {
         true
     }
 
-    fn position(&self) -> Position {
-        Position::RowOfPart(self.row)
+    fn position(&self, _: &Piece) -> Position {
+        Position::Row(self.row)
     }
 }
 

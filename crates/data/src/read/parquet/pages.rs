@@ -35,17 +35,11 @@ struct Counts {
     held_bytes: u64,
     /// The unpacked size of the page that is about to be read.
     coming_bytes: u64,
-    /// Without a memory limit, a page may take as much memory as parsing a line of this length
-    /// would.
-    longest_line: u64,
 }
 
 impl MemoryTracker {
     pub fn new(memory_limit: Option<Arc<dyn MemoryLimit>>) -> Self {
-        Self {
-            memory_limit,
-            counts: Mutex::new(Counts { longest_line: u64::MAX, ..Counts::default() }),
-        }
+        Self { memory_limit, counts: Mutex::default() }
     }
 
     fn counts(&self) -> std::sync::MutexGuard<'_, Counts> {
@@ -54,12 +48,6 @@ impl MemoryTracker {
 
     fn ask(&self, bytes: u64) -> Result<(), Error> {
         self.memory_limit.as_ref().map_or(Ok(()), |memory_limit| memory_limit.grow_to(bytes))
-    }
-
-    pub fn set_longest_line(&self, bytes: usize) {
-        if self.memory_limit.is_none() {
-            self.counts().longest_line = bytes as u64;
-        }
     }
 
     /// Records that something which held `before` bytes now holds `after`. It can fail only if that
@@ -73,13 +61,11 @@ impl MemoryTracker {
     /// Records the unpacked size of the page that is about to be read, and refuses one that is too
     /// large.
     pub fn expect_page(&self, bytes: u64) -> Result<()> {
-        let mut counts = self.counts();
-        let largest = LARGEST_PAGE_BYTES.min(counts.longest_line.saturating_mul(8));
-        if bytes > largest {
-            let problem = format!("a page is damaged, or over {}", ByteSize(largest));
+        if bytes > LARGEST_PAGE_BYTES {
+            let problem = format!("a page is damaged, or over {}", ByteSize(LARGEST_PAGE_BYTES));
             return Err(ParquetError::General(problem));
         }
-        counts.coming_bytes = bytes;
+        self.counts().coming_bytes = bytes;
         Ok(())
     }
 

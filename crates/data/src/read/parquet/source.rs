@@ -37,14 +37,14 @@ const AHEAD_BYTES: u64 = 256 << 10;
 #[derive(Clone)]
 pub struct Source {
     len: u64,
-    place: Arc<Place>,
+    storage: Arc<Storage>,
     pub(super) tracker: Arc<MemoryTracker>,
 }
 
 /// A range of the Parquet file, and the offset at which it starts among the stored bytes.
 type Excerpt = (Range<u64>, u64);
 
-enum Place {
+enum Storage {
     Stored(Arc<dyn StoredBytes>, Vec<Excerpt>),
     /// An S3 object, and the ranges that were fetched last. A request for each page would spend all
     /// its time waiting.
@@ -52,21 +52,29 @@ enum Place {
 }
 
 impl Source {
-    pub fn open(name: &str) -> Result<Self> {
+    pub fn open(name: &str, memory_limit: Option<Arc<dyn MemoryLimit>>) -> Result<Self> {
         if !s3::is_address(name) {
-            return Self::stored(Arc::new(Opened::new(store::open_file(name)?)?), false);
+            return Self::stored(
+                Arc::new(LocalFile::new(store::open_file(name)?)?),
+                false,
+                memory_limit,
+            );
         }
         let object = s3::Object::open(name)?;
-        Ok(Self::new(object.len(), Place::Object(object, Mutex::default())))
+        Ok(Self::new(object.len(), Storage::Object(object, Mutex::default()), memory_limit))
     }
 
     /// Reads stored bytes. They are a whole file or, if `excerpts` is set, what [`Self::excerpts`]
     /// gave.
-    pub fn stored(stored: Arc<dyn StoredBytes>, excerpts: bool) -> Result<Self> {
+    pub fn stored(
+        stored: Arc<dyn StoredBytes>,
+        excerpts: bool,
+        memory_limit: Option<Arc<dyn MemoryLimit>>,
+    ) -> Result<Self> {
         let excerpts =
             if excerpts { find_excerpts(&*stored)? } else { vec![(0..stored.bytes(), 0)] };
         let len = excerpts.last().map_or(0, |(range, _)| range.end);
-        Ok(Self::new(len, Place::Stored(stored, excerpts)))
+        Ok(Self::new(len, Storage::Stored(stored, excerpts), memory_limit))
     }
 
     /// Copies a stream so that it can be read in any order. The copy is in memory if there is a
@@ -79,7 +87,7 @@ impl Source {
         let Some(memory_limit) = memory_limit else {
             let mut file = tempfile::tempfile()?;
             io::copy(&mut stream, &mut file).map_err(read_error)?;
-            return Self::stored(Arc::new(Opened::new(file)?), excerpts);
+            return Self::stored(Arc::new(LocalFile::new(file)?), excerpts, None);
         };
         let mut bytes = Vec::new();
         while bytes.len() == bytes.capacity() {
@@ -89,17 +97,17 @@ impl Source {
             (&mut stream).take(more).read_to_end(&mut bytes).map_err(read_error)?;
         }
         let held_bytes = bytes.capacity() as u64;
-        let source = Self::stored(Arc::new(bytes), excerpts)?.within(Some(memory_limit));
+        let source = Self::stored(Arc::new(bytes), excerpts, Some(memory_limit))?;
         source.tracker.hold(0, held_bytes)?;
         Ok(source)
     }
 
-    fn new(len: u64, place: Place) -> Self {
-        Self { len, place: Arc::new(place), tracker: Arc::new(MemoryTracker::new(None)) }
-    }
-
-    pub fn within(self, memory_limit: Option<Arc<dyn MemoryLimit>>) -> Self {
-        Self { tracker: Arc::new(MemoryTracker::new(memory_limit)), ..self }
+    fn new(len: u64, storage: Storage, memory_limit: Option<Arc<dyn MemoryLimit>>) -> Self {
+        Self {
+            len,
+            storage: Arc::new(storage),
+            tracker: Arc::new(MemoryTracker::new(memory_limit)),
+        }
     }
 
     /// Returns a stream of two ranges of the file, each as its start, its length and its bytes.
@@ -115,8 +123,8 @@ impl Source {
         if range.end > self.len || range.start > range.end {
             return Err(cut_short());
         }
-        match &*self.place {
-            Place::Stored(stored, excerpts) => {
+        match &*self.storage {
+            Storage::Stored(stored, excerpts) => {
                 // Reading ahead may run out of an excerpt, and then finds zeros.
                 let mut bytes = vec![0; (range.end - range.start) as usize];
                 for (excerpt, offset) in excerpts {
@@ -128,8 +136,8 @@ impl Source {
                 }
                 Ok(bytes.into())
             }
-            Place::Object(..) if range.is_empty() => Ok(Bytes::new()),
-            Place::Object(object, windows) => {
+            Storage::Object(..) if range.is_empty() => Ok(Bytes::new()),
+            Storage::Object(object, windows) => {
                 let mut windows = windows.lock().expect("no thread panicked");
                 let covers = |(start, bytes): &(u64, Bytes)| {
                     *start <= range.start && range.end <= start + bytes.len() as u64
@@ -174,18 +182,18 @@ fn find_excerpts(stored: &dyn StoredBytes) -> Result<Vec<Excerpt>> {
     Ok(excerpts)
 }
 
-struct Opened {
+struct LocalFile {
     file: File,
     bytes: u64,
 }
 
-impl Opened {
+impl LocalFile {
     fn new(file: File) -> Result<Self> {
         Ok(Self { bytes: file.metadata()?.len(), file })
     }
 }
 
-impl StoredBytes for Opened {
+impl StoredBytes for LocalFile {
     fn bytes(&self) -> u64 {
         self.bytes
     }

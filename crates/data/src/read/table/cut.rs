@@ -29,7 +29,7 @@ use crate::{
     Piece,
     read::{
         read_error,
-        store::{self, Stream},
+        store::{self, Stream, shortened},
     },
 };
 
@@ -39,7 +39,7 @@ pub(super) const WINDOW_BYTES: u64 = 256 << 10;
 
 /// What follows the last line of a piece.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum End {
+pub(super) enum End {
     /// Nothing follows, because the piece is a whole file.
     OfFile,
     /// The bytes that follow could not close a quote which is open at the cut.
@@ -49,7 +49,7 @@ pub(crate) enum End {
 }
 
 /// Reads the first byte of what [`open_range`] gave, if the piece is not a whole file.
-pub(crate) fn take_end<'a>(mut stream: Stream<'a>, piece: &Piece) -> Result<(End, Stream<'a>)> {
+pub(super) fn take_end<'a>(mut stream: Stream<'a>, piece: &Piece) -> Result<(End, Stream<'a>)> {
     let mut end = [End::OfFile as u8];
     if piece.range.is_some() {
         stream.read_exact(&mut end).map_err(read_error)?;
@@ -157,8 +157,4 @@ impl Read for Exactly {
             count => Ok(count),
         }
     }
-}
-
-fn shortened() -> io::Error {
-    io::Error::other("the file has become shorter since it was listed")
 }

@@ -6,15 +6,52 @@ mod record;
 
 use rotamax_base::{Error, Result};
 
-pub(crate) use self::cut::{open_range, record_start, take_end};
+pub(crate) use self::cut::{open_range, record_start};
 use self::{
     cut::End,
     record::{Record, separator_of},
 };
-use super::{Decoder, Position, Purpose, ReadError, lines::Lines, no_such_column, text};
-use crate::{Format, Piece, RawRow, ReadOptions, RowId, features::Featuriser, row::cell::Cell};
+use super::{
+    Decoder, Position, Purpose, ReadError, lines::Lines, no_such_column, store::Stream, text,
+};
+use crate::{
+    Format, Piece, RawRow, ReadOptions, RowId, features::Featuriser, row::cell::Cell,
+    support::file_name::extension,
+};
 
-pub(super) struct Table<'a> {
+/// Returns the decoder of a table. A file that a model is to score may instead turn out to be plain
+/// lines of text.
+pub(super) fn decoder<'a>(
+    piece: &Piece,
+    stream: Stream<'a>,
+    options: &ReadOptions,
+    purpose: Purpose,
+) -> Result<Box<dyn Decoder + 'a>> {
+    let (end, stream) = cut::take_end(stream, piece)?;
+    if purpose == (Purpose::Query { text: false }) {
+        return Err(Error::bad_input(
+            "the model was trained on numbered features, so it cannot read a table",
+        ));
+    }
+    let mut lines = Lines::new(stream, piece.start() == 0);
+    let is_guessed = purpose != Purpose::Training
+        && options.format != Format::Csv
+        && extension(&piece.name) != "csv";
+    if lines.is_empty()? || (is_guessed && !has_header(&piece.name, lines.peek_first()?, options)) {
+        return Ok(Box::new(text::Text::new(lines, Format::Tsv, options, purpose)));
+    }
+    let table = Table::open(lines, end, piece, options, purpose).map_err(|mut error| {
+        if is_guessed && Featuriser::new(options).reads_one_text() {
+            error.message += "; if these are plain lines, use --format tsv";
+        }
+        error
+    })?;
+    Ok(Box::new(table))
+}
+
+/// The decoder of a table. `label`, `weight` and `id` are the numbers of the fields that hold
+/// those.
+struct Table<'a> {
     lines: Lines<'a>,
     record: Record,
     header: Vec<Vec<u8>>,
@@ -36,17 +73,16 @@ pub(super) struct Table<'a> {
 }
 
 impl<'a> Table<'a> {
-    /// Reads the header and finds the columns in it. Returns `None` for an empty file.
-    pub fn open(
+    /// Reads the header and finds the columns in it.
+    fn open(
         mut lines: Lines<'a>,
         end: End,
         piece: &Piece,
         options: &ReadOptions,
         purpose: Purpose,
-    ) -> Result<Option<Self>> {
+    ) -> Result<Self> {
         let line = lines.next(cut::LONGEST_HEADER_BYTES).map_err(ReadError::into_error)?;
-        let Some(line) = line else { return Ok(None) };
-        let (record, header) = read_header(&piece.name, line)?;
+        let (record, header) = read_header(&piece.name, line.unwrap_or_default())?;
         let find = |name: &str, flag: &str, required: bool| {
             let mut places = (0..header.len()).filter(|&field| header[field] == name.as_bytes());
             match (places.next(), places.next()) {
@@ -68,7 +104,7 @@ impl<'a> Table<'a> {
         let id = id.map_or(Ok(None), |name| find(name, "--id-column", true))?;
         let inputs = featuriser.inputs().iter().map(|it| find(&it.name, it.kind.flag(), true));
         let inputs = inputs.filter_map(Result::transpose).collect::<Result<_>>()?;
-        Ok(Some(Self {
+        Ok(Self {
             keeps_blank_lines: !training && header.len() == 1,
             end,
             skips_bad_rows: options.bad_row_limit() > 0,
@@ -82,7 +118,7 @@ impl<'a> Table<'a> {
             id,
             inputs,
             featuriser,
-        }))
+        })
     }
 
     /// Reads lines until they make a whole record. Returns false at the end of the data.
@@ -182,8 +218,8 @@ impl Decoder for Table<'_> {
         true
     }
 
-    fn position(&self) -> Position {
-        Position::LineOfPiece(self.record_line - self.added_lines)
+    fn position(&self, piece: &Piece) -> Position {
+        piece.position_of(self.record_line - self.added_lines)
     }
 }
 
@@ -204,7 +240,7 @@ fn read_header(file_name: &str, line: &[u8]) -> Result<(Record, Vec<Vec<u8>>)> {
 ///
 /// A header with the wrong names must be refused, or it would be answered as a row. So a line that
 /// is plainly a list of names counts as a header too, unless the user has given a format.
-pub(super) fn has_header(file_name: &str, first_line: &[u8], options: &ReadOptions) -> bool {
+fn has_header(file_name: &str, first_line: &[u8], options: &ReadOptions) -> bool {
     let featuriser = Featuriser::new(options);
     let is_table_model = options.expects_header();
     let tabs = memchr::memchr_iter(b'\t', first_line).count();
