@@ -247,7 +247,9 @@ impl RowVisitor<'_> {
     ) -> Result<()> {
         let Some(feature) = reader.next(&mut self.row)? else { return Ok(()) };
         if nonzero_lanes(&self.row.0) & !self.used_lanes != 0 {
-            return Err(Error::damaged("a class block has a weight for a class that it lacks"));
+            return Err(Error::damaged(
+                "a class block is damaged: it has a weight in a lane that has no class",
+            ));
         }
         let mut unit = self.unit;
         while let Some(column) = self.columns.first().filter(|column| column.feature <= feature) {

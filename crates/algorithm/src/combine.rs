@@ -38,7 +38,9 @@ impl<S: Borrow<Schedule>> Combiner<S> {
             && header.index < layout.class_blocks()
             && header.rows <= layout.block(header.index).max_features;
         if !belongs {
-            return Err(Error::damaged("a split lap was given a wrong class block to start from"));
+            return Err(Error::damaged(
+                "the class block that a split lap started from belongs to another job or epoch",
+            ));
         }
         let mut changes = Vec::with_capacity(layout.block(header.index).max_features as usize);
         let (mut reader, mut before, mut places) =
@@ -125,7 +127,8 @@ impl<S: Borrow<Schedule>> Combiner<S> {
 
 fn wrong_parts(class_block: u32) -> Error {
     Error::damaged(format!(
-        "class block {class_block} was not given each part of its lap exactly once"
+        "the parts of the lap of class block {class_block} are missing, repeated or out \
+             of order"
     ))
 }
 

@@ -104,7 +104,10 @@ impl LapRunner {
             && block.features() == layout.shape.features
             && block.classes() == self.schedule.classes_of(lap.class_block);
         if !belongs {
-            return Err(Error::damaged(format!("{lap:?} was given a class block for {found:?}")));
+            return Err(Error::damaged(format!(
+                "cannot run {lap:?}, because the class block that was given is for {found:?} \
+                 or for another job"
+            )));
         }
         self.weights.reset(header.unit, header.rows, layout.block(lap.class_block).max_features);
         let fits = match block.is_finished() {
@@ -118,7 +121,9 @@ impl LapRunner {
             ),
         };
         if !fits {
-            return Err(Error::damaged("a class block's weights do not fit its job"));
+            return Err(Error::damaged(
+                "a class block's weights are damaged, or are more than its job's layout allows",
+            ));
         }
         self.header = Some(header);
         Ok(())

@@ -36,7 +36,11 @@ pub fn unpack_normalizers(bytes: &[u8], rows: usize) -> Result<Vec<Normalizer>> 
     if bytes.len() == rows * FULL_BYTES {
         return Ok(bytes.chunks_exact(FULL_BYTES).map(pod_read_unaligned).collect());
     }
-    let damaged = || Error::damaged(format!("the normalizers are not those of {rows} rows"));
+    let damaged = || {
+        Error::damaged(format!(
+            "the stored normalizers have the wrong length for a block of {rows} rows"
+        ))
+    };
     let (codes, escaped) = bytes.split_at_checked(rows * CODE_BYTES).ok_or_else(damaged)?;
     let codes = codes.as_chunks().0.iter().map(|&code| u16::from_le_bytes(code));
     if codes.clone().filter(|&code| code == ESCAPE).count() * FULL_BYTES != escaped.len() {
@@ -72,7 +76,11 @@ pub fn pack_partial_sums(partial_sums: &[PartialSum], out: &mut Vec<u8>) {
 /// Adds the partial sums that [`pack_partial_sums`] wrote to `total`, which must have the same
 /// number of rows.
 pub fn add_packed_partial_sums(total: &mut [PartialSum], mut bytes: &[u8]) -> Result<()> {
-    let damaged = || Error::damaged("a replica's mass is for other rows than the slice has");
+    let damaged = || {
+        Error::damaged(
+            "the partial sums that a slice replica sent have the wrong length for the slice",
+        )
+    };
     for group in total.chunks_mut(SUMS_IN_A_GROUP) {
         let (mask, rest) = bytes.split_first_chunk().ok_or_else(damaged)?;
         let (mut mask, kept) = (u64::from_le_bytes(*mask), rest);

@@ -198,7 +198,12 @@ impl Schedule {
             return Err(foreign());
         }
         if block.rows() > MAX_ROWS || block.nonzeros() >= 1 << 30 {
-            return Err(Error::bad_input("an example block has too many rows or non-zeros"));
+            return Err(Error::bad_input(format!(
+                "example block {index} has {} rows and {} non-zeros, but the limits are {MAX_ROWS} \
+                 rows and 2^30 non-zeros",
+                block.rows(),
+                block.nonzeros()
+            )));
         }
         let format = self.layout.nonzero_format();
         let mut builder = ExamplesBuilder::new(format, block.rows(), block.nonzeros() as usize);
@@ -472,7 +477,9 @@ fn class_weights(config: &Config, stats: &DataStats) -> Result<(Vec<f64>, Vec<f6
     for (label, weight) in &config.label_weights {
         let key = label_key(label);
         let class = classes.iter().position(|class| class.label_key == key).ok_or_else(|| {
-            Error::bad_input(format!("`{label}` has a weight, but no row has that label"))
+            Error::bad_input(format!(
+                "`{label}` has a weight, but no row has that label; check its spelling"
+            ))
         })?;
         factors[class] *= weight;
     }

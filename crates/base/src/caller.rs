@@ -61,7 +61,7 @@ impl UserCertificate {
             )));
         }
         if name == Caller::OPERATOR {
-            return Err(Error::bad_input(format!("the name `{name}` is reserved")));
+            return Err(Error::bad_input(format!("the name `{name}` is reserved; choose another")));
         }
         Ok(())
     }

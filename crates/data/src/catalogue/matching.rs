@@ -166,7 +166,10 @@ impl<H: Borrow<CatalogueHeader>> FeatureMatcher<H> {
             })?;
         }
         if matches.iter().all(|&feature| feature == NO_MATCH) {
-            return Err(Error::bad_input("the parent model has none of the data's features"));
+            return Err(Error::bad_input(
+                "the parent model has none of the data's features; check that both read the \
+                 same columns, or train without --warm-start",
+            ));
         }
         Ok(matches)
     }

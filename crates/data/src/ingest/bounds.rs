@@ -134,7 +134,11 @@ impl ExcessSearch {
     /// Reads on until a row exceeds a bound, and returns an error that names its file and line.
     pub fn find_row(mut self, parser: &mut Parser) -> Error {
         let searched = parser.check_rows(|row| self.add_row(row));
-        searched.err().unwrap_or_else(|| Error::bad_input("a file changed while it was being read"))
+        searched.err().unwrap_or_else(|| {
+            Error::bad_input(
+                "a file changed while it was being read; try again once it is complete",
+            )
+        })
     }
 
     /// The approximate memory that the search takes.

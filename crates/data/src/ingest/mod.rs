@@ -407,7 +407,7 @@ impl<'a> Ingest<'a> {
                 return Ok(search.find_row(&mut (input.open)(number, read)?));
             }
         }
-        Err(Error::damaged("rows went missing from the scratch files"))
+        Err(Error::damaged("the scratch files have fewer rows than were parsed; check their disk"))
     }
 
     fn scatter(&self, parsed: Parsed, shards: Vec<Item>, numbering: Numbering) -> Result<Runs> {
@@ -462,7 +462,9 @@ impl<'a> Ingest<'a> {
         let (class_order, (catalogue_digest, catalogue), blocks) =
             (class_order?, catalogue?, blocks?);
         if blocks.iter().map(|block| block.rows as u64).sum::<u64>() != shape.rows {
-            return Err(Error::damaged("rows went missing from the scratch files"));
+            return Err(Error::damaged(
+                "the scratch files have fewer rows than were parsed; check their disk",
+            ));
         }
         // Giving gigabytes back to the system is slow enough to share among the threads.
         runs.runs.into_par_iter().for_each(drop);

@@ -232,7 +232,11 @@ impl Counts {
                         groups.bins(terms.group)
                     }
                     None if terms.group == NUMBERED => 0,
-                    _ => return Err(Error::damaged("the rows were read with other options")),
+                    _ => {
+                        return Err(Error::damaged(
+                            "the terms were counted with other reading options than this job has",
+                        ));
+                    }
                 };
                 candidates.push(Candidate { shard, first_rank, terms, bins });
                 first_rank = first_rank.saturating_add(terms.terms);
@@ -263,9 +267,12 @@ impl Counts {
             let first = Feature { number: chosen.features, group, factor };
             chosen.shards[shard].push(KeptRanks { first_rank, count, first });
             let features = count.max(bins);
-            chosen.features =
-                (chosen.features.checked_add(features).filter(|&it| it < u32::MAX))
-                    .ok_or_else(|| Error::bad_input("the data has over 4 billion features"))?;
+            chosen.features = (chosen.features.checked_add(features).filter(|&it| it < u32::MAX))
+                .ok_or_else(|| {
+                Error::bad_input(
+                    "the data has over 4 billion features; keep fewer with --min-count",
+                )
+            })?;
             push_run(&mut chosen.runs, FeatureRun { features, group, rows, factor });
             let nonzeros = candidate.nonzeros().saturating_mul(count.into());
             chosen.nonzeros = chosen.nonzeros.saturating_add(nonzeros);
@@ -365,9 +372,9 @@ impl Counts {
                 "no feature is in {least_rows} rows or more, so none is left; lower --min-count"
             )
         } else if (1..=highest_index).contains(&(names.len() as u64)) {
-            format!("feature {highest_index} has no name, but others do")
+            format!("feature {highest_index} has no name, but others do; name every column")
         } else if let Some(pair) = repeated {
-            format!("two features are called `{}`", pair[0])
+            format!("two features are called `{}`; rename one of them", pair[0])
         } else {
             return Ok(());
         };

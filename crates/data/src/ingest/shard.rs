@@ -139,7 +139,10 @@ pub fn count_terms(term_lists: &[Vec<&[u8]>], options: &ReadOptions) -> Result<V
         }
         summary.distinct_terms += totals.len() as u64;
         if summary.distinct_terms >= Rank::DROPPED.into() {
-            return Err(Error::bad_input("the data has too many distinct terms to count"));
+            return Err(Error::bad_input(
+                "one shard of the vocabulary has over 2 billion distinct terms, which are \
+                 too many to count; use shorter n-grams",
+            ));
         }
         for total in totals.drain(..) {
             *summary.occurrences.entry(total.term.group()).or_default() += total.rows;

@@ -244,7 +244,7 @@ pub fn assemble<'a>(
         return Err(Error::damaged("the sections belong to different example blocks"));
     }
     if rows.windows(2).any(|pair| pair[0].0 == pair[1].0) {
-        return Err(Error::damaged("a row came twice to its example block"));
+        return Err(Error::damaged("the same row was sent to its example block twice"));
     }
 
     let mut block = ExampleBlockBuilder::new(shape.features);

@@ -81,7 +81,7 @@ impl Summary {
         let mut warnings = Vec::from_iter(self.suspects.iter().take(MOST_ROWS_NAMED).map(describe));
         if self.suspects.len() > MOST_ROWS_NAMED {
             warnings.push(format!(
-                "{} more rows are like those",
+                "{} more rows also have a label that occurs nowhere else",
                 self.suspects.len() - MOST_ROWS_NAMED
             ));
         }

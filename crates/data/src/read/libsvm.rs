@@ -108,7 +108,9 @@ fn read_label(mut word: &[u8], first_label: bool, label: &mut String) -> Result<
     }
     Cell::Text(word).write_label(label)?;
     if ["nan", "-nan", "inf", "-inf"].iter().any(|bad| label.eq_ignore_ascii_case(bad)) {
-        return Err(Error::bad_input(format!("the label is {label}")));
+        return Err(Error::bad_input(format!(
+            "the label is {label}, which is not a finite number"
+        )));
     }
     Ok(())
 }

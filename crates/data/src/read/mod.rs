@@ -295,7 +295,7 @@ pub(crate) fn read_error(error: io::Error) -> Error {
 /// A row's sample weight, from the cell that holds it.
 fn weight_of(cell: Cell) -> Result<f32> {
     let weight = cell.number().map_err(|error| error.at("the weight"))?;
-    weight.ok_or_else(|| Error::bad_input("the weight is missing"))
+    weight.ok_or_else(|| Error::bad_input("the row's sample weight is missing"))
 }
 
 /// The error for a table that lacks the column `name`, which `flag` chooses.

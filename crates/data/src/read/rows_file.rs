@@ -49,7 +49,9 @@ impl<'a> RowsFile<'a> {
         stream.read_exact(&mut length).map_err(cut_short)?;
         let length = u64::from_le_bytes(length);
         if length > LONGEST_NAMES_BYTES {
-            return Err(Error::bad_input("the names of the features take over 256 MiB"));
+            return Err(Error::bad_input(format!(
+                "the names of the features take {length} bytes, but the limit is 256 MiB"
+            )));
         }
         (&mut stream).take(length).read_to_end(&mut names).map_err(read_error)?;
         let names: Names = postcard::from_bytes(&names)
@@ -64,7 +66,10 @@ impl Decoder for RowsFile<'_> {
         if self.position == self.rows {
             return match self.stream.read(&mut [0]).map_err(read_error)? {
                 0 => Ok(false),
-                _ => Err(Error::bad_input("the file goes on after its last row").into()),
+                _ => {
+                    Err(Error::bad_input("the file is damaged: it goes on after its last row")
+                        .into())
+                }
             };
         }
         self.position += 1;

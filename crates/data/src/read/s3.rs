@@ -100,7 +100,9 @@ fn wait_for<T: Send + 'static>(
         .as_ref()
         .map_err(Error::unavailable)?
         .spawn(async move { sender.send(work.await).is_ok() });
-    let answer = receiver.recv().map_err(|_| Error::unavailable("the S3 client failed"))?;
+    let answer = receiver
+        .recv()
+        .map_err(|_| Error::unavailable("the S3 client stopped before it answered a request"))?;
     answer.map_err(|error| match error {
         _ if error.to_string().contains("NoSuchBucket") => Error::bad_input("no such bucket"),
         NotFound { .. } => Error::bad_input("no such object"),

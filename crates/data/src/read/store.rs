@@ -40,7 +40,10 @@ fn walk(path: &Path, depth: usize, entries: &mut Vec<Entry>) -> Result<()> {
         return Ok(());
     }
     if depth == DEEPEST {
-        return Err(Error::bad_input("the folders form a loop").at(path.display()));
+        return Err(Error::bad_input(format!(
+            "the folders are nested {DEEPEST} deep, so symbolic links probably form a loop"
+        ))
+        .at(path.display()));
     }
     for child in fs::read_dir(path).map_err(unreadable)? {
         let child = child.map_err(unreadable)?;
@@ -59,7 +62,9 @@ pub fn is_bookkeeping(file_name: &str) -> bool {
 
 pub fn name_of(path: &Path) -> Result<String> {
     let name = path.to_str().map(str::to_owned);
-    name.ok_or_else(|| Error::bad_input("the name is not UTF-8").at(path.display()))
+    name.ok_or_else(|| {
+        Error::bad_input("the name is not UTF-8; rename the file").at(path.display())
+    })
 }
 
 /// Whether the file is a pipe or the standard input, which can be read only once.

@@ -219,7 +219,9 @@ impl RawRow {
         }
         self.weight = self.weight.abs();
         if self.label.len() > LONGEST_LABEL_BYTES {
-            return Err(Error::bad_input(format!("the label is over {LONGEST_LABEL_BYTES} bytes")));
+            return Err(Error::bad_input(format!(
+                "the label is over {LONGEST_LABEL_BYTES} bytes; check that the right column holds it"
+            )));
         }
         if self.is_text() {
             return Ok(());

@@ -22,7 +22,7 @@ impl TryFrom<Unchecked> for Names {
 
     fn try_from(Unchecked { joined, ends }: Unchecked) -> Result<Self, Self::Error> {
         let sound = ends.is_sorted() && ends.iter().all(|&end| joined.is_char_boundary(end));
-        sound.then_some(Self { joined, ends }).ok_or("names overlap")
+        sound.then_some(Self { joined, ends }).ok_or("the offsets of the names are not valid")
     }
 }
 

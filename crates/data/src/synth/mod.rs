@@ -59,7 +59,10 @@ impl Synth {
     /// A data set of numbered features, in LIBSVM format.
     pub fn new(spec: Spec) -> Result<Self> {
         if spec.rows == 0 || spec.features == 0 || spec.nonzeros == 0 || spec.classes < 2 {
-            return Err(Error::bad_input("it takes at least a row, a feature and two classes"));
+            return Err(Error::bad_input(
+                "a synthetic data set needs at least one row, one feature, one non-zero in \
+                 each row, and two classes",
+            ));
         }
         Ok(Self { rows: spec.rows, kind: Kind::Numbered(Numbered::new(spec)) })
     }

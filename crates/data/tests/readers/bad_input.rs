@@ -32,7 +32,7 @@ fn a_bad_line_is_named_with_its_fix() {
         (b"b 4:1 2:1 4:0", "index 4 occurs twice; add the two values, or drop one"),
         (b"b cost:-1 1:1", "the weight -1 is not between 0 and 1e12"),
         (b"1:1 2:1", "the row has no label"),
-        (b"nan 1:1", "the label is nan"),
+        (b"nan 1:1", "the label is nan, which is not a finite number"),
         (b"1,2 1:1", "the row has several labels; keep one, or use --first-label"),
         (b"\xff 1:1", "the label `\u{fffd}` is not UTF-8 text; save the file as UTF-8"),
         (

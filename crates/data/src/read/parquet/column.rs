@@ -289,7 +289,10 @@ impl Column {
         };
         (self.levels, self.next_value) = (0..levels.map_err(failure)?, 0);
         if self.levels.is_empty() {
-            return Err(Error::bad_input("the column ends too soon").at(self.about.path()));
+            return Err(Error::bad_input(
+                "the Parquet data is damaged: this column has fewer rows than its row group",
+            )
+            .at(self.about.path()));
         }
         Ok(())
     }

@@ -65,7 +65,9 @@ pub(super) fn decoder(
     purpose: Purpose,
 ) -> Result<Box<dyn Decoder>> {
     if !matches!(options.format, Format::Auto | Format::Parquet) {
-        return Err(Error::bad_input("the file is Parquet, but --format names another format"));
+        return Err(Error::bad_input(
+            "the file is Parquet, but --format names another format; leave --format out",
+        ));
     }
     if purpose == Purpose::Training {
         options.check_applies_to(Format::Parquet)?;

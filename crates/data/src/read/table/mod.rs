@@ -86,9 +86,9 @@ impl<'a> Table<'a> {
         let find = |name: &str, flag: &str, required: bool| {
             let mut places = (0..header.len()).filter(|&field| header[field] == name.as_bytes());
             match (places.next(), places.next()) {
-                (Some(_), Some(_)) => {
-                    Err(Error::bad_input(format!("the header has two columns called `{name}`")))
-                }
+                (Some(_), Some(_)) => Err(Error::bad_input(format!(
+                    "the header has two columns called `{name}`; rename one of them"
+                ))),
                 (None, _) if required => {
                     let present = header.iter().map(|name| String::from_utf8_lossy(name));
                     Err(no_such_column(name, flag, present, purpose))
