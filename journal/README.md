@@ -40,6 +40,7 @@ Some entries name `benches/retrain`, whose scenarios are now run by [benches/clu
 | [admission.md](admission.md) | An admitted job must run: what admission counts, what bounds it uses, and what `plan` can know |
 | [faulty-jobs.md](faulty-jobs.md) | A job that panics or crashes nodes fails alone |
 | [transport.md](transport.md), [ray.md](ray.md), [process.md](process.md) | Nodes use their own TLS streams, and what a node's process costs |
+| [typed-replies.md](typed-replies.md) | Each request names its reply type, and clients learn the nodes' timeouts |
 | [retrain.md](retrain.md), [uneven-machines.md](uneven-machines.md), [scale.md](scale.md) | Earlier: rings and braids, slow machines, and runs on up to 200 machines |
 
 | Models and users | Decision |

@@ -70,5 +70,6 @@ ended on 732 slices and five epochs took 134 s. The new one ended on 367 slices 
 - A slice's memory is reserved by a bound, and a full node used under two thirds of its limit. A tighter bound would mean fewer slices, and an epoch
   takes time in proportion to them.
 - A query goes to every node that has a class block. On the 1,000 processes `evaluate` failed, because some did not answer within the client's 2 s. `export` worked.
+  Clients now learn the nodes' timeouts ([typed-replies.md](typed-replies.md)). The run on 1,000 processes has not been repeated since.
 - A new leader starts ingest again, so the rehearsals did not kill the leader.
 - Training needs a second holder for each slice, or every pause stops the whole ring. For this job that takes nodes of at least 384 MiB.

@@ -1,4 +1,7 @@
-//! Finding a node that answers.
+//! The handle on a cluster, and how it gets a request to the leader through any node that is up.
+//!
+//! Every limit after which a client gives up is written for a cluster with the default timeouts,
+//! and goes through [`Client::stretch`]. The client learns the real timeouts from every reply.
 
 use std::{
     collections::BTreeMap,
@@ -12,14 +15,14 @@ use std::{
 use rotamax_base::{Error, ErrorKind, Result, Variant};
 use rotamax_runtime::{Dialer, Network, Runtime};
 use rotamax_wire::{
-    Ask, ClientRequest, ClientResponse, ListJobs, Recover, RecoverOptions, Recovery,
-    versions::PROTOCOL,
+    Ask, AskReply, ClientRequest, ClientResponse, ListJobs, Recover, RecoverOptions, Recovery,
+    Timeouts, versions::PROTOCOL,
 };
 
 use crate::hedge::{Backoff, first_response, is_passing};
 
-/// A busy node says "wait" twice a second, so one that is silent for this long is down.
-const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A call fails if its node is silent for this long. A node that is working says so twice a second.
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// A request is tried for this long: enough for several elections.
 pub(crate) const ASK_LIMIT: Duration = Duration::from_secs(20);
 const ASK_HEDGE: Duration = Duration::from_millis(400);
@@ -35,6 +38,8 @@ pub struct Client {
     pub(crate) runtime: Arc<dyn Runtime>,
     pub(crate) dialer: Arc<Dialer>,
     nodes: Arc<[String]>,
+    /// The timeouts of the node that replied last, or the defaults until one has.
+    timeouts: Arc<Mutex<Timeouts>>,
     /// The node that answered last.
     favourite: Arc<AtomicUsize>,
     /// When each address last failed.
@@ -47,12 +52,13 @@ impl Client {
         assert!(!nodes.is_empty(), "a client needs a node to ask");
         Self {
             dialer: Arc::new(
-                Dialer::new(network, runtime.clone(), PROTOCOL, FAILURE_TIMEOUT)
+                Dialer::new(network, runtime.clone(), PROTOCOL, CALL_TIMEOUT)
                     .keeping_idle(IDLE_CONNECTIONS),
             ),
             nodes: nodes.into(),
             favourite: Arc::new((runtime.random() as usize % nodes.len()).into()),
             suspects: Arc::default(),
+            timeouts: Arc::default(),
             runtime,
         }
     }
@@ -62,7 +68,8 @@ impl Client {
         self.ask_within(ASK_LIMIT, request).await
     }
 
-    pub(crate) async fn ask_within<R: Variant<Of = ClientRequest>>(
+    /// Like [`Self::ask`], but gives up after `limit`, or later if the nodes have long timeouts.
+    pub async fn ask_within<R: Variant<Of = ClientRequest>>(
         &self,
         limit: Duration,
         request: R,
@@ -88,22 +95,46 @@ impl Client {
             loop {
                 match self.ask_some_nodes(first, &request, hedge).await {
                     Err(error) if is_passing(&error) => last_failure = Some(error),
-                    response => return Ok(response),
+                    response => return response,
                 }
                 first += NODES_PER_ROUND;
                 backoff.pause(&*self.runtime).await;
             }
         };
         let began = self.runtime.now();
-        let response = self.runtime.within(limit, rounds).await;
+        let response = tokio::select! {
+            biased;
+            response = rounds => Some(response),
+            () = self.sleep_until_past(began, limit) => None,
+        };
         if self.runtime.now() >= began + hedge {
             // There may have been an outage, and a query has no time to wait on dead connections.
             self.dialer.close_idle();
         }
-        response.unwrap_or_else(|failure_timeout| {
-            let why = last_failure.unwrap_or(failure_timeout);
+        response.unwrap_or_else(|| {
+            let silence =
+                || Error::unavailable(format!("no answer within {:.1?}", self.stretch(limit)));
+            let why = last_failure.unwrap_or_else(silence);
             Err(Error::unavailable(format!("the cluster does not answer: {why}")))
         })
+    }
+
+    /// Sleeps until `limit` has passed since `began`. A reply may stretch the limit meanwhile.
+    async fn sleep_until_past(&self, began: Duration, limit: Duration) {
+        let left = || (began + self.stretch(limit)).saturating_sub(self.runtime.now());
+        while !left().is_zero() {
+            self.runtime.sleep(left()).await;
+        }
+    }
+
+    /// Whether more than `limit`, stretched, has passed since `began`.
+    pub(crate) fn has_passed(&self, began: Duration, limit: Duration) -> bool {
+        self.runtime.now() > began + self.stretch(limit)
+    }
+
+    /// Adapts a time limit to the timeouts that the cluster's nodes were started with.
+    fn stretch(&self, limit: Duration) -> Duration {
+        self.timeouts.lock().unwrap().stretch(limit)
     }
 
     async fn ask_some_nodes(
@@ -114,7 +145,11 @@ impl Client {
     ) -> Result<ClientResponse> {
         let count = self.nodes.len();
         let attempts = (first..first + count.min(NODES_PER_ROUND)).map(|turn| async move {
-            let response = self.dialer.call(&self.nodes[turn % count], request.clone()).await?;
+            let AskReply { response, timeouts } =
+                self.dialer.call(&self.nodes[turn % count], request.clone()).await?;
+            *self.timeouts.lock().unwrap() = timeouts;
+            self.dialer.set_timeout(timeouts.stretch(CALL_TIMEOUT));
+            let response = response?;
             self.favourite.store(turn % count, Ordering::Relaxed);
             Ok(response)
         });
@@ -125,7 +160,7 @@ impl Client {
     /// and then waits for a leader. It needs a node's credentials. It is tried for a while, because
     /// nodes may still be starting.
     pub async fn recover(&self, options: RecoverOptions) -> Result<Recovery> {
-        let (request, deadline) = (Recover { options }, self.runtime.now() + ASK_LIMIT);
+        let (request, began) = (Recover { options }, self.runtime.now());
         let mut refusal = None;
         for address in self.nodes.iter().cycle() {
             let error = match self.ask_to_recover(address, request.clone()).await {
@@ -133,7 +168,7 @@ impl Client {
                 Ok(Err(error)) => refusal.insert(error).clone(),
                 Err(error) => refusal.clone().unwrap_or(error.at(address)),
             };
-            if !is_passing(&error) || self.runtime.now() > deadline {
+            if !is_passing(&error) || self.has_passed(began, ASK_LIMIT) {
                 return Err(error);
             }
             self.runtime.sleep(ASK_HEDGE).await;
@@ -148,11 +183,12 @@ impl Client {
 
     /// Nodes take a moment to see that a recovery has ended.
     async fn await_leader(&self) -> Result<()> {
-        let deadline = self.runtime.now() + ASK_LIMIT;
+        let began = self.runtime.now();
         loop {
             match self.ask(ListJobs).await {
                 Err(error)
-                    if error.kind == ErrorKind::NeedsRecovery && self.runtime.now() < deadline => {}
+                    if error.kind == ErrorKind::NeedsRecovery
+                        && !self.has_passed(began, ASK_LIMIT) => {}
                 response => return response.map(drop),
             }
             self.runtime.sleep(ASK_HEDGE).await;

@@ -100,10 +100,10 @@ impl ReadPin {
             // A pause of this process times every storage node out at once, and so do idle
             // connections to machines that have restarted. So the first slow try is followed by one
             // on new connections.
-            if !has_stalled && runtime.now() > began + limit {
+            if !has_stalled && self.client().has_passed(began, limit) {
                 has_stalled = true;
                 self.client().dialer.close_idle();
-            } else if runtime.now() > started + limit {
+            } else if self.client().has_passed(started, limit) {
                 let view = self.view();
                 return Err(error.at(ModelName { job: view.job, epoch: Some(view.epoch) }));
             }

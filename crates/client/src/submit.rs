@@ -374,7 +374,7 @@ impl Upload<'_> {
                 ErrorKind::NoCapacity | ErrorKind::OverQuota => NO_CAPACITY_LIMIT,
                 _ => PIECE_LIMIT,
             };
-            if runtime.now() > failing_since + limit {
+            if self.client.has_passed(failing_since, limit) {
                 return Err(error.at(format!("sending {}", input.piece.name)));
             }
             backoff.pause(runtime).await;

@@ -243,7 +243,7 @@ impl Leader {
             ..Progress::default()
         };
         let records = JobRecords { data, parent, ..JobRecords::new(submission, progress) };
-        let job = Job::submitted(self.record.next_job, records, self.cluster.now);
+        let job = Job::submitted(self.record.next_job, records, &self.cluster);
         self.record.next_job += 1;
         let mut writes = vec![put(Key::Cluster, &self.record)];
         writes.extend(job.first_writes());

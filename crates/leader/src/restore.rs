@@ -77,7 +77,7 @@ impl Leader {
                 Key::Policy => self.policy = records.take(key)?.expect("it was listed"),
                 Key::Event(_) => self.audit.restore(records.take(key)?.expect("it was listed")),
                 &Key::Job(id, JobKey::Submission) => {
-                    self.jobs.insert(Job::restored(id, records.take_job(id)?, self.cluster.now));
+                    self.jobs.insert(Job::restored(id, records.take_job(id)?, &self.cluster));
                 }
                 _ => {}
             }

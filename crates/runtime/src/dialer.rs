@@ -47,7 +47,7 @@ pub struct Dialer {
     network: Arc<dyn Network>,
     runtime: Arc<dyn Runtime>,
     protocol: FormatVersion,
-    timeout: Duration,
+    timeout: Mutex<Duration>,
     idle: Mutex<VecDeque<Idle>>,
     most_idle: usize,
 }
@@ -65,7 +65,7 @@ impl Dialer {
             network,
             runtime,
             protocol,
-            timeout,
+            timeout: Mutex::new(timeout),
             idle: Mutex::default(),
             most_idle: MAX_IDLE_CONNECTIONS,
         }
@@ -78,10 +78,19 @@ impl Dialer {
         Self { most_idle, ..self }
     }
 
+    /// Changes the timeout for the calls that begin from now on.
+    pub fn set_timeout(&self, timeout: Duration) {
+        *self.timeout.lock().unwrap() = timeout;
+    }
+
+    fn timeout(&self) -> Duration {
+        *self.timeout.lock().unwrap()
+    }
+
     /// Opens a new connection, which is never shared with other calls.
     pub async fn connect(&self, address: &str) -> Result<Connection> {
-        let stream = self.runtime.within(self.timeout, self.network.connect(address)).await?;
-        let mut connection = Connection::new(stream, self.runtime.clone(), self.timeout);
+        let stream = self.runtime.within(self.timeout(), self.network.connect(address)).await?;
+        let mut connection = Connection::new(stream, self.runtime.clone(), self.timeout());
         connection.offer_version(self.protocol);
         Ok(connection)
     }
@@ -89,7 +98,7 @@ impl Dialer {
     /// Like [`Network::is_refused`], but returns false if no answer comes quickly.
     pub async fn is_refused(&self, address: &str) -> bool {
         let probe = async { Ok(self.network.is_refused(address).await) };
-        self.runtime.within(self.timeout / 8, probe).await == Ok(true)
+        self.runtime.within(self.timeout() / 8, probe).await == Ok(true)
     }
 
     /// Makes a call that consists of one request and one reply. Here and below, if an idle connection
@@ -129,6 +138,7 @@ impl Dialer {
                 Some(connection) => connection,
                 None => self.connect(address).await.map_err(|error| error.at(address))?,
             };
+            connection.set_timeout(self.timeout());
             let started = self.runtime.now();
             let exchange = async {
                 connection.sender.send(&request).await?;
@@ -144,7 +154,7 @@ impl Dialer {
                 }
                 // The peer closed the idle connection, so try a new one. A peer that timed out is
                 // not tried again, because that would double the wait.
-                Err(_) if was_idle && self.runtime.now() - started < self.timeout => {}
+                Err(_) if was_idle && self.runtime.now() - started < self.timeout() => {}
                 Err(error) => {
                     // If the peer's machine lost power, its other idle connections are silent too,
                     // and each would cost a later request the same wait.

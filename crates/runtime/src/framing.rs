@@ -242,6 +242,11 @@ impl Connection {
         }
     }
 
+    /// Changes the timeout that [`Self::new`] was given.
+    pub(crate) fn set_timeout(&mut self, timeout: Duration) {
+        (self.sender.timeout.limit, self.receiver.timeout.limit) = (timeout, timeout);
+    }
+
     /// Does the caller's side of the handshake. Call it before sending anything.
     pub fn offer_version(&mut self, protocol: FormatVersion) {
         let frame = append_frame(Vec::new(), &(HANDSHAKE_MAGIC, protocol.number()));

@@ -110,13 +110,17 @@ pub struct Cluster {
 impl Cluster {
     /// Starts a node for each plan, and returns once all of them have joined.
     pub async fn start(plans: Vec<NodePlan>) -> Self {
+        Self::start_with(plans, Timeouts::default()).await
+    }
+
+    /// Like [`Self::start`], for nodes that are given other timeouts than the defaults.
+    pub async fn start_with(plans: Vec<NodePlan>, timeouts: Timeouts) -> Self {
         let addresses: Vec<String> = (0..plans.len()).map(network::address).collect();
         let client =
             Client::new(&addresses, Arc::new(Interface(CLIENTS)), Arc::new(Process::WORLD));
         plans.iter().for_each(|plan| disk::install(plan.host));
         executor::set_tick(Duration::from_micros(25) * plans.len() as u32);
         let processes = Rc::new(RefCell::new(vec![None; plans.len()]));
-        let timeouts = Timeouts::default();
         let cluster = Self { plans: plans.into(), timeouts, processes, client };
         cluster.nodes().into_iter().for_each(|node| cluster.boot(node));
         let all_up = async || {

@@ -5,19 +5,19 @@
 
 use std::{ops::Range, sync::Arc};
 
-use rotamax_base::{Caller, Digest, request_enum};
+use rotamax_base::{Caller, Digest, Result, request_enum};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     ClientRequest, ClientResponse, DiskPositions, Durability, FencingToken, Hello, LogPosition,
-    NodeName, Object, Peer, Pin, RecoverOptions, Recovery, Score, Scores, Welcome,
+    NodeName, Object, Peer, Pin, RecoverOptions, Recovery, Score, Scores, Timeouts, Welcome,
 };
 
 request_enum! {
     /// Anything that a node or a client can ask of a node.
     Request -> Response {
         Join -> Welcome,
-        Ask -> ClientResponse,
+        Ask -> AskReply,
         ReadRanges -> (),
         WriteObject -> (),
         WriteBatch -> (),
@@ -44,6 +44,16 @@ pub struct Ask {
     pub client_request: ClientRequest,
     /// Who sent the request, if a node is passing it on. Only a node may set this.
     pub passed_on_for: Option<Caller>,
+}
+
+/// The reply to [`Ask`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AskReply {
+    /// The leader's response, or the reason why there is none.
+    pub response: Result<ClientResponse>,
+    /// The replying node's timeouts, from which a client learns how long to wait for nodes. They
+    /// come with an error too, since they matter most while there is no leader.
+    pub timeouts: Timeouts,
 }
 
 /// Reads from the copies on a node's disk. The node replies once when it is ready. It then sends

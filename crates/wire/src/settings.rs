@@ -1,28 +1,44 @@
-//! The cluster's time-outs. They change how soon a failure is noticed, never a result.
+//! The cluster's timeouts. They change how soon a failure is noticed, and never change a result.
 
 use std::time::Duration;
 
-/// How long a model's weights are kept after a client last asked for them.
+use serde::{Deserialize, Serialize};
+
+/// How long a model's weights are kept after a client last asked for them, before it is
+/// [stretched](Timeouts::stretch).
 pub const READ_PIN_TIME: Duration = Duration::from_secs(10);
 
-#[derive(Clone, Copy, Debug)]
+/// The timeouts that the operator gives to every node. Clients learn them from the nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Timeouts {
     /// A leader that has not reached etcd for this long is replaced.
     pub etcd_lease: Duration,
-    /// A peer that says nothing for this long is taken to be down.
+    /// A peer that sends nothing for this long is taken to be down.
     pub failure_timeout: Duration,
     /// A node that has been down for this long is taken to be gone for good.
     pub forget: Duration,
 }
 
 impl Timeouts {
+    /// The time between two heartbeats in a session.
     pub fn heartbeat(&self) -> Duration {
         self.failure_timeout / 8
     }
 
-    /// How long a node that restarts is given before its copies are made again.
+    /// How long a node may be down before its copies are made again elsewhere.
     pub fn repair_delay(&self) -> Duration {
         self.failure_timeout
+    }
+
+    /// Adapts a time limit that suits the default timeouts to these ones.
+    ///
+    /// An operator who raises the timeouts expects healthy nodes to be silent for longer, and
+    /// elections take longer too. So the limit grows in proportion. It never shrinks.
+    pub fn stretch(&self, limit: Duration) -> Duration {
+        let default = Self::default();
+        let silence = self.failure_timeout.div_duration_f64(default.failure_timeout);
+        let election = self.etcd_lease.div_duration_f64(default.etcd_lease);
+        limit.mul_f64(silence.max(election).max(1.0))
     }
 }
 

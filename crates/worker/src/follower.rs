@@ -128,7 +128,7 @@ impl Follower {
         match leader.filter(|_| !self.driver.is_leading()) {
             Some(leader) => {
                 let request = Ask { client_request: request, passed_on_for: Some(caller) };
-                self.peers.dialer().call(&leader, request).await
+                self.peers.dialer().call(&leader, request).await?.response
             }
             None => self.ask_own_leader(caller, request).await,
         }

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use rotamax_base::{Caller, Error, Result, Variant};
 use rotamax_runtime::{Connection, Responder, Runtime, Stream};
 use rotamax_wire::{
-    Ask, ClientRequest, ListJobs, NodeName, NodeSpec, Pin, Request, Timeouts, WriteBatch,
+    Ask, AskReply, ClientRequest, ListJobs, NodeName, NodeSpec, Pin, Request, Timeouts, WriteBatch,
     WriteObject, versions::PROTOCOL,
 };
 
@@ -152,13 +152,14 @@ impl Node {
             }
             Request::Ask(it) => {
                 let mut connection = Responder::new(connection, &it);
-                let response = async {
-                    match it.passed_on_for {
+                let reply = async {
+                    let response = match it.passed_on_for {
                         Some(caller) => follower.ask_own_leader(caller, it.client_request).await,
                         None => follower.ask_leader(caller, it.client_request).await,
-                    }
+                    };
+                    Ok(AskReply { response, timeouts: self.timeouts })
                 };
-                Box::pin(reply_with(&mut connection, response)).await
+                Box::pin(reply_with(&mut connection, reply)).await
             }
             Request::ReadRanges(it) => {
                 let traffic =

@@ -102,7 +102,7 @@ fn a_worker_refuses_a_revoked_user_even_on_an_open_connection() {
         let error = threads.run(dialer.call(node, forged)).unwrap_err();
         assert!(error.message.contains("only a node"), "{error}");
         let direct = Ask { client_request: DeleteJob { job }.into(), passed_on_for: None };
-        let error = threads.run(dialer.call(node, direct)).unwrap_err();
+        let error = threads.run(dialer.call(node, direct)).unwrap().response.unwrap_err();
         assert_eq!(error.kind, ErrorKind::Denied);
         read(node).unwrap();
     }
@@ -207,7 +207,7 @@ fn unfinished_uploads_count_against_the_quota_and_are_recorded() {
     assert!(cluster.json("user quota mallory 1MiB")["used_bytes"].as_u64().unwrap() >= 800 << 10);
 
     let abandon = Ask { client_request: AbandonUpload { upload: 1 }.into(), passed_on_for: None };
-    client.run(dialer.call(&file.nodes[0], abandon)).unwrap();
+    client.run(dialer.call(&file.nodes[0], abandon)).unwrap().response.unwrap();
     eventually(|| upload(3).map_err(|error| error.message));
     assert!(events(&cluster).contains(&json!(["mallory", "abandon_upload", null])));
 }

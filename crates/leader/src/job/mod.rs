@@ -88,12 +88,13 @@ pub(crate) struct Job {
 
 impl Job {
     /// A job that this leader has read back from etcd.
-    pub fn restored(id: JobId, records: JobRecords, now: Duration) -> Self {
+    pub fn restored(id: JobId, records: JobRecords, cluster: &Cluster) -> Self {
+        let pinned_until = cluster.now + cluster.timeouts.stretch(READ_PIN_TIME);
         let JobRecords { submission, progress, data, parent, schedule, epochs } = records;
         let committed_epochs = CommittedEpochs {
             inherited: Vec::new(),
             // Read pins are not recorded, so a client might be reading any epoch.
-            read_pins: epochs.iter().map(|it| (it.view.epoch, now + READ_PIN_TIME)).collect(),
+            read_pins: epochs.iter().map(|it| (it.view.epoch, pinned_until)).collect(),
             epochs,
             disk_replicas: submission.replicas,
             keep_epochs: submission.keep_epochs,
@@ -118,8 +119,8 @@ impl Job {
     }
 
     /// A job that a client is submitting now. The caller writes its [`first_writes`](Self::first_writes).
-    pub fn submitted(id: JobId, records: JobRecords, now: Duration) -> Self {
-        Self { submitted_at: Some(now), ..Self::restored(id, records, now) }
+    pub fn submitted(id: JobId, records: JobRecords, cluster: &Cluster) -> Self {
+        Self { submitted_at: Some(cluster.now), ..Self::restored(id, records, cluster) }
     }
 
     /// The records of a new job. They must be written in one transaction.

@@ -169,7 +169,9 @@ impl Job {
             blocks: committed.blocks.iter().map(|block| cluster.locate(block.object)).collect(),
             epochs: past.iter().map(|past| past.view.clone()).collect(),
         };
-        committed_epochs.read_pins.insert(epoch, cluster.now + READ_PIN_TIME);
+        committed_epochs
+            .read_pins
+            .insert(epoch, cluster.now + cluster.timeouts.stretch(READ_PIN_TIME));
         Ok(view)
     }
 

@@ -162,7 +162,7 @@ impl JobQueue {
         };
         // Real jobs are numbered from 1.
         let records = JobRecords::new(submission.clone(), Progress::default());
-        let job = Job::submitted(0, records, cluster.now);
+        let job = Job::submitted(0, records, cluster);
         // The numbers are the client's, and there is no job yet to charge a crash to. Nothing is
         // changed here, so it is safe to carry on after a panic.
         let refusal = JobScope::catch(None, || {

@@ -5,7 +5,7 @@ use rotamax_base::FormatVersion;
 use rotamax_runtime::{LONGEST_WAIT, PIECE_BYTES};
 use rotamax_sim::{now, sleep};
 use rotamax_wire::{
-    Ask, Durability, ListJobs, Object, Pin, Request, WriteObject, versions::PROTOCOL,
+    Ask, Durability, ListJobs, Object, Pin, Request, Timeouts, WriteObject, versions::PROTOCOL,
 };
 
 use crate::*;
@@ -73,4 +73,39 @@ fn a_peer_that_only_says_wait_is_given_up_on() {
         assert!(now() - began > LONGEST_WAIT);
     };
     simulate(0, regression_test).assert_clean();
+}
+
+/// Has every node fall silent for `silence`, between the opening of a model and a query to it.
+async fn query_through_a_silence(timeouts: Timeouts, silence: Duration) -> (bool, Duration) {
+    let cluster = Cluster::start_with(NodePlan::large(2), timeouts).await;
+    let job = cluster.submit(&JobPlan::default().prepare()).await.unwrap();
+    assert_finishes(&cluster, job).await;
+    let query = async {
+        let began = now() + seconds(2);
+        let answer = cluster.query(ModelName { job, epoch: None }, seconds(2)).await;
+        (answer.is_ok(), now() - began)
+    };
+    let pause = async {
+        sleep(Duration::from_millis(1900)).await;
+        cluster.pause(0, cluster.pause(1, sleep(silence))).await
+    };
+    futures::join!(query, pause).0
+}
+
+#[test]
+fn a_query_waits_for_nodes_that_are_silent_for_less_than_their_failure_timeout() {
+    on_many_seeds(|| async {
+        let (failure_timeout, etcd_lease) = (seconds(10), seconds(10));
+        let timeouts = Timeouts { failure_timeout, etcd_lease, ..Timeouts::default() };
+        let (is_answered, took) = query_through_a_silence(timeouts, seconds(9)).await;
+        assert!(is_answered && took > seconds(8), "it ended after {took:?}");
+    });
+}
+
+#[test]
+fn with_the_default_timeouts_a_query_to_silent_nodes_fails_within_five_seconds() {
+    on_many_seeds(|| async {
+        let (is_answered, took) = query_through_a_silence(Timeouts::default(), seconds(9)).await;
+        assert!(!is_answered && took < seconds(5), "it ended after {took:?}");
+    });
 }

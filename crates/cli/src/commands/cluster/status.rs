@@ -8,9 +8,8 @@ use rotamax_client::Client;
 use rotamax_data::compare_names;
 use rotamax_server::{Address, EtcdTls, local_cluster::LocalCluster, process};
 use rotamax_transport::{ConnectionFile, Role, TokioRuntime};
-use rotamax_wire::{ClusterView, JobId, NodeView};
+use rotamax_wire::{ClusterView, GetCluster, JobId, NodeView};
 use serde::Serialize;
-use tokio::time::timeout;
 
 use super::block_on;
 use crate::Global;
@@ -85,8 +84,7 @@ pub fn run(path: &Path, global: &Global) -> Result<()> {
 
 async fn ask(file: &ConnectionFile) -> Result<ClusterView> {
     let client = Client::new(&file.nodes, file.network()?, TokioRuntime::current());
-    let timed_out = |_| Error::unavailable(format!("no leader answered within {ASK_TIME:?}"));
-    timeout(ASK_TIME, client.cluster()).await.map_err(timed_out)?
+    client.ask_within(ASK_TIME, GetCluster).await
 }
 
 async fn of_local(cluster: &LocalCluster, file: &ConnectionFile) -> Result<Status> {
