@@ -12,7 +12,7 @@ use crate::{Client, Model, ModelName};
 
 const INTERRUPT_CHECK: Duration = Duration::from_millis(100);
 
-/// A [`Client`] and the threads that it runs on: `cluster.run(cluster.jobs())`.
+/// A [`Client`] and the threads that it runs on. Call it as in `cluster.run(cluster.jobs())`.
 #[derive(Clone)]
 pub struct Blocking {
     client: Client,
@@ -22,7 +22,7 @@ pub struct Blocking {
 }
 
 impl Blocking {
-    /// `path` is the folder of `cluster up`, or a connection file.
+    /// Prepares to use a cluster. `path` is the folder of `cluster up`, or a connection file.
     pub fn connect(path: &Path) -> Result<Self> {
         Self::connect_with(&ConnectionFile::load(path)?)
     }
@@ -43,18 +43,20 @@ impl Blocking {
         })
     }
 
-    /// The name in the connection's certificate, which will own the jobs that it submits.
+    /// The name in the connection's certificate. That user owns the jobs that are submitted with
+    /// it.
     pub fn user(&self) -> &str {
         &self.user
     }
 
-    /// `check` is called on the waiting thread ten times a second, and its error ends the wait.
-    /// It is how Ctrl-C reaches a call from Python.
+    /// Has [`Self::run`] call `check` on the waiting thread ten times a second, and stop with its
+    /// error. This is how Ctrl-C reaches a call from Python.
     #[must_use]
     pub fn interrupted_by(self, check: impl Fn() -> Result<()> + Send + Sync + 'static) -> Self {
         Self { interrupt: Arc::new(check), ..self }
     }
 
+    /// Runs one of the client's asynchronous methods, and blocks until it has ended.
     pub fn run<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let tokio = self.threads.0.as_ref().expect("it is taken only when dropped");
         tokio.block_on(async {
@@ -66,6 +68,7 @@ impl Blocking {
         })
     }
 
+    /// Opens a committed model, as [`Client::model`] does, for use without `async`.
     pub fn open_model(&self, name: ModelName) -> Result<ClusterModel> {
         Ok(ClusterModel { model: self.run(self.model(name))?, cluster: self.clone() })
     }

@@ -1,7 +1,7 @@
 //! The handle on a cluster, and how it gets a request to the leader through any node that is up.
 //!
 //! Every limit after which a client gives up is written for a cluster with the default timeouts,
-//! and goes through [`Client::stretch`]. The client learns the real timeouts from every reply.
+//! and goes through [`Timeouts::stretch`]. The client learns the real timeouts from every reply.
 
 use std::{
     collections::BTreeMap,
@@ -19,35 +19,39 @@ use rotamax_wire::{
     Timeouts, versions::PROTOCOL,
 };
 
-use crate::hedge::{Backoff, first_response, is_passing};
+use crate::hedge::{Backoff, first_response, is_transient};
 
 /// A call fails if its node is silent for this long. A node that is working says so twice a second.
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
-/// A request is tried for this long: enough for several elections.
+/// A request is retried for this long, which is enough for several elections.
 pub(crate) const ASK_LIMIT: Duration = Duration::from_secs(20);
+/// If a node has not replied after this long, the next node is asked as well.
 const ASK_HEDGE: Duration = Duration::from_millis(400);
-/// A query goes to every node that holds a class block, and should not greet each afresh.
+/// A query goes to every node that holds a class block, so enough connections are kept open to
+/// avoid a handshake with each.
 const IDLE_CONNECTIONS: usize = 2048;
+/// One round of retries asks at most this many nodes.
 const NODES_PER_ROUND: usize = 4;
-/// How long a node that let us down is tried last.
-const SUSPICION: Duration = Duration::from_secs(10);
+/// After a node has failed or been slow, it is tried last for this long.
+const SUSPECT_TIME: Duration = Duration::from_secs(10);
 
 /// A handle on a cluster. Clones share their connections.
 #[derive(Clone)]
 pub struct Client {
     pub(crate) runtime: Arc<dyn Runtime>,
     pub(crate) dialer: Arc<Dialer>,
+    /// The addresses to which requests for the leader can be sent.
     nodes: Arc<[String]>,
     /// The timeouts of the node that replied last, or the defaults until one has.
     timeouts: Arc<Mutex<Timeouts>>,
-    /// The node that answered last.
-    favourite: Arc<AtomicUsize>,
-    /// When each address last failed.
+    /// The position in `nodes` of the node that answered last, which is asked first next time.
+    preferred: Arc<AtomicUsize>,
+    /// When each storage node's address last failed or was slow.
     suspects: Arc<Mutex<BTreeMap<Arc<str>, Duration>>>,
 }
 
 impl Client {
-    /// `nodes` has the `host:port` of at least one node. Nothing is sent yet.
+    /// Makes a client from the `host:port` of at least one node. Nothing is sent yet.
     pub fn new(nodes: &[String], network: Arc<dyn Network>, runtime: Arc<dyn Runtime>) -> Self {
         assert!(!nodes.is_empty(), "a client needs a node to ask");
         Self {
@@ -56,14 +60,15 @@ impl Client {
                     .keeping_idle(IDLE_CONNECTIONS),
             ),
             nodes: nodes.into(),
-            favourite: Arc::new((runtime.random() as usize % nodes.len()).into()),
+            preferred: Arc::new((runtime.random() as usize % nodes.len()).into()),
             suspects: Arc::default(),
             timeouts: Arc::default(),
             runtime,
         }
     }
 
-    /// Sends a request to the leader, through whichever node answers. It may arrive several times.
+    /// Sends a request to the leader, through whichever node answers. It retries while the cluster
+    /// is unavailable, so the request may arrive several times.
     pub async fn ask<R: Variant<Of = ClientRequest>>(&self, request: R) -> Result<R::Reply> {
         self.ask_within(ASK_LIMIT, request).await
     }
@@ -82,7 +87,7 @@ impl Client {
         limit: Duration,
         client_request: ClientRequest,
     ) -> Result<ClientResponse> {
-        // An answer that takes longer than this is a sign of trouble.
+        // A second node is asked only once the reply is later than it should be.
         let hedge = match &client_request {
             ClientRequest::WaitForJob(wait) => ASK_HEDGE + wait.within,
             _ => ASK_HEDGE,
@@ -91,10 +96,10 @@ impl Client {
         let mut last_failure = None;
         let rounds = async {
             let mut backoff = Backoff::new();
-            let mut first = self.favourite.load(Ordering::Relaxed);
+            let mut first = self.preferred.load(Ordering::Relaxed);
             loop {
                 match self.ask_some_nodes(first, &request, hedge).await {
-                    Err(error) if is_passing(&error) => last_failure = Some(error),
+                    Err(error) if is_transient(&error) => last_failure = Some(error),
                     response => return response,
                 }
                 first += NODES_PER_ROUND;
@@ -108,7 +113,8 @@ impl Client {
             () = self.sleep_until_past(began, limit) => None,
         };
         if self.runtime.now() >= began + hedge {
-            // There may have been an outage, and a query has no time to wait on dead connections.
+            // The delay may have been an outage, after which idle connections can be dead. They are
+            // closed now, so that a query does not have to wait for them to time out.
             self.dialer.close_idle();
         }
         response.unwrap_or_else(|| {
@@ -137,6 +143,7 @@ impl Client {
         self.timeouts.lock().unwrap().stretch(limit)
     }
 
+    /// Makes one round of tries, beginning with the node at position `first`.
     async fn ask_some_nodes(
         &self,
         first: usize,
@@ -150,14 +157,14 @@ impl Client {
             *self.timeouts.lock().unwrap() = timeouts;
             self.dialer.set_timeout(timeouts.stretch(CALL_TIMEOUT));
             let response = response?;
-            self.favourite.store(turn % count, Ordering::Relaxed);
+            self.preferred.store(turn % count, Ordering::Relaxed);
             Ok(response)
         });
         first_response(&*self.runtime, hedge, attempts.collect()).await
     }
 
     /// Has a node write the latest replica of the records back to etcd, if etcd has lost changes,
-    /// and then waits for a leader. It needs a node's credentials. It is tried for a while, because
+    /// and then waits for a leader. It needs a node's credentials. It retries for a while, because
     /// nodes may still be starting.
     pub async fn recover(&self, options: RecoverOptions) -> Result<Recovery> {
         let (request, began) = (Recover { options }, self.runtime.now());
@@ -168,7 +175,7 @@ impl Client {
                 Ok(Err(error)) => refusal.insert(error).clone(),
                 Err(error) => refusal.clone().unwrap_or(error.at(address)),
             };
-            if !is_passing(&error) || self.has_passed(began, ASK_LIMIT) {
+            if !is_transient(&error) || self.has_passed(began, ASK_LIMIT) {
                 return Err(error);
             }
             self.runtime.sleep(ASK_HEDGE).await;
@@ -181,7 +188,7 @@ impl Client {
         self.dialer.connect(address).await?.ask(request).await
     }
 
-    /// Nodes take a moment to see that a recovery has ended.
+    /// Waits until a leader answers. Nodes take a moment to see that a recovery has ended.
     async fn await_leader(&self) -> Result<()> {
         let began = self.runtime.now();
         loop {
@@ -195,15 +202,16 @@ impl Client {
         }
     }
 
+    /// Notes that a storage node has failed or been slow, so that others are tried first.
     pub(crate) fn suspect(&self, address: &Arc<str>) {
         let now = self.runtime.now();
         let mut suspects = self.suspects.lock().unwrap();
-        suspects.retain(|_, since| now.saturating_sub(*since) < SUSPICION);
+        suspects.retain(|_, since| now.saturating_sub(*since) < SUSPECT_TIME);
         suspects.insert(address.clone(), now);
     }
 
     pub(crate) fn is_suspect(&self, address: &str) -> bool {
         let since = self.suspects.lock().unwrap().get(address).copied();
-        since.is_some_and(|since| self.runtime.now() < since + SUSPICION)
+        since.is_some_and(|since| self.runtime.now() < since + SUSPECT_TIME)
     }
 }

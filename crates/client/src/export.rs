@@ -1,4 +1,4 @@
-//! Bringing a model home, as the very files that `train` would have written.
+//! Downloads a model, as exactly the files that `rotamax train` would have written.
 
 use std::{path::Path, sync::Arc, time::Duration};
 
@@ -28,7 +28,7 @@ impl Model {
         let digests: Vec<_> = view.blocks.iter().map(|block| block.object.digest).collect();
         if fingerprint(Some(self.catalogue.prediction_digest()), &digests) != view.fingerprint {
             return Err(Error::damaged(
-                "the catalogue and the class blocks do not give the fingerprint",
+                "the model's catalogue and class blocks do not match its recorded fingerprint",
             ));
         }
         let (config, schedule) = (&view.config, &self.schedule);
@@ -40,8 +40,9 @@ impl Model {
         let epochs = epochs.map(|epoch| self.export_normalizers(&writer, epoch));
         let epochs = stream::iter(Vec::from_iter(epochs)).buffer_unordered(EPOCHS_IN_FLIGHT);
         let copied = stream::select(blocks, epochs).map_ok(|()| written()).try_collect().await;
-        // After an error, other threads may still be writing blocks. The unfinished folder is removed
-        // when the writer is dropped, and that must happen before the caller ends the process.
+        // After an error, other threads may still be writing blocks. The unfinished folder is
+        // removed when the writer is dropped, and that must happen before the caller ends the
+        // process.
         while Arc::strong_count(&writer) > 1 {
             self.read_pin.client().runtime.sleep(Duration::from_millis(1)).await;
         }
@@ -52,7 +53,8 @@ impl Model {
         self.read_pin.client().runtime.blocking(move || writer.commit(&losses)).await
     }
 
-    /// Shows `visit` the weights of each class block in turn, and fetches the next few meanwhile.
+    /// Calls `visit` with the weights of each class block in turn, and fetches the next few
+    /// meanwhile.
     pub async fn each_block(
         &self,
         visit: &mut dyn FnMut(&BlockWeights) -> Result<()>,
@@ -76,7 +78,10 @@ impl Model {
         let block =
             ClassBlock::from_buffer(self.read_pin.fetch(&what, |view| &view.blocks[index]).await?)?;
         if block.index() as usize != index {
-            return Err(Error::damaged(format!("{what} is out of place")));
+            return Err(Error::damaged(format!(
+                "{what} says that it is class block {}",
+                block.index()
+            )));
         }
         Ok(block)
     }

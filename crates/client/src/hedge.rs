@@ -1,5 +1,8 @@
-//! Asking a second node when the first is slow. From outside, a paused node looks just like a busy
-//! one until a time-out, and that is too long to wait when another could answer.
+//! Retries and hedged requests.
+//!
+//! To *hedge* is to ask a second node while the first has not yet answered. Until a call times out,
+//! a paused node looks just like a busy one, and that is too long to wait when another could
+//! answer.
 
 use std::time::Duration;
 
@@ -7,13 +10,13 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_runtime::Runtime;
 
-/// Whether another node, or the same one later, might do better.
-pub fn is_passing(error: &Error) -> bool {
+/// Whether another node, or the same node later, might succeed where this error came.
+pub fn is_transient(error: &Error) -> bool {
     matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Fenced | ErrorKind::Damaged)
 }
 
-/// The first response from any of the attempts. Each is started when the one before it has met a
-/// passing failure, or has been silent for `delay`.
+/// Returns the first result of any attempt that is not a transient error. Each attempt is started
+/// when the one before it has failed, or has been silent for `delay`.
 pub async fn first_response<T, F: Future<Output = Result<T>>>(
     runtime: &dyn Runtime,
     delay: Duration,
@@ -27,7 +30,7 @@ pub async fn first_response<T, F: Future<Output = Result<T>>>(
         tokio::select! {
             biased;
             finished = running.next() => match finished {
-                Some(Err(error)) if is_passing(&error) => failure = error,
+                Some(Err(error)) if is_transient(&error) => failure = error,
                 Some(answer) => return answer,
                 None => return Err(failure),
             },
@@ -36,7 +39,7 @@ pub async fn first_response<T, F: Future<Output = Result<T>>>(
     }
 }
 
-/// Pauses between tries: short at first, because most outages are.
+/// The pauses between retries. They are short at first, because most outages are short.
 pub struct Backoff(Duration);
 
 impl Backoff {

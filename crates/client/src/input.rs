@@ -1,4 +1,5 @@
-//! The pieces that a client streams in, and how to read each as often as it takes.
+//! The pieces of data that a client uploads. A piece may have to be sent several times, so each can
+//! be read again from its start.
 
 use std::{
     fs::File,
@@ -14,33 +15,38 @@ use rotamax_runtime::PIECE_BYTES;
 use rotamax_wire::Object;
 use tempfile::NamedTempFile;
 
-/// A submission lists its pieces, and may take at most 1 MiB.
+/// The most bytes for the list of pieces, which must fit in a submission of at most 1 MiB.
 const LIST_BYTES: usize = 900_000;
 const LIST_BYTES_PER_PIECE: usize = 230;
 
-/// Pieces are small enough to spread over the nodes, and large enough to be worth a task.
+/// The data is cut into about this many pieces, so that they spread over the nodes.
 const FEWEST_PIECES: u64 = 96;
+/// The smallest piece that is worth a task of its own, and the usual limit on a piece's size.
 const PIECE_BYTES_RANGE: (u64, u64) = (1 << 20, 12 << 20);
 
-/// A piece up to this size is read once and held while it is sent.
+/// A piece up to this size is read once, and kept in memory while it is sent.
 const HELD_BYTES: u64 = 16 << 20;
 /// Higher levels are slower, and make rows of numbers no smaller.
 const ZSTD_LEVEL: i32 = 1;
 
+/// Where a piece's bytes are read from.
 #[derive(Clone)]
 enum Content {
+    /// A file that is sent as it is.
     Stored,
-    /// Stored as plain text, which is worth compressing.
+    /// A file of plain text, which is worth compressing.
     Text,
     Memory(Arc<Vec<u8>>),
-    /// What came from a pipe, which cannot be read twice.
+    /// A temporary file with what came from a pipe, since a pipe cannot be read twice.
     Spooled(Arc<NamedTempFile>),
     /// One class block of a model.
     ClassBlock(Arc<Folder>, u32),
 }
 
+/// One piece that the client uploads, with the means to read it.
 #[derive(Clone)]
 pub struct Input {
+    /// Which file the piece is from, and which of its bytes it covers.
     pub piece: Piece,
     content: Content,
 }
@@ -52,6 +58,8 @@ impl std::fmt::Debug for Input {
 }
 
 impl Input {
+    /// A piece that is in memory. `name` stands for its file's name, in errors and to tell its
+    /// format.
     pub fn from_bytes(name: &str, bytes: Vec<u8>) -> Self {
         let piece = Piece::whole(name, bytes.len() as u64);
         Self { piece, content: Content::Memory(Arc::new(bytes)) }
@@ -83,7 +91,8 @@ impl Input {
         Ok(inputs)
     }
 
-    /// The parts of a model's catalogue, its schedule and then each of its class blocks, as a cluster stores them.
+    /// The pieces of a model, as a cluster stores it: the parts of its catalogue, its schedule, and
+    /// then each of its class blocks.
     pub(crate) fn of_model(folder: &Arc<Folder>) -> Result<Vec<Self>> {
         let (name, blocks) = (folder.path().display().to_string(), &folder.manifest().class_blocks);
         if folder.manifest().provenance.config.recipe != rotamax_algorithm::RECIPE {
@@ -120,7 +129,8 @@ impl Input {
         matches!(self.content, Content::Text)
     }
 
-    /// Reads it through to name it by its hash, and to count its line feeds. It blocks.
+    /// Reads the whole piece to hash it and to count its line feeds, which number the lines of
+    /// later pieces. It blocks.
     pub(crate) fn measure(mut self) -> Result<(Self, Object, u64)> {
         let mut reader = CountsLineFeeds { reader: self.open()?, line_feeds: 0 };
         if self.piece.bytes <= HELD_BYTES {
@@ -179,7 +189,8 @@ impl AsRef<[u8]> for Shared {
     }
 }
 
-/// A whole number of the wire's pieces, except at the end.
+/// Reads the next bytes to send. Unless they are the last, their length is a multiple of
+/// [`PIECE_BYTES`], because the receiver expects a checksum at each such multiple.
 pub(crate) fn next_chunk(reader: &mut impl Read) -> io::Result<Vec<u8>> {
     const CHUNK_BYTES: usize = 8 * PIECE_BYTES;
     let mut chunk = Vec::new();

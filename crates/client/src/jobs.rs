@@ -1,4 +1,4 @@
-//! Looking at jobs, waiting for them and ending them.
+//! Looks at jobs, waits for them and ends them, and manages the cluster's users.
 
 use std::time::Duration;
 
@@ -9,16 +9,18 @@ use rotamax_wire::{
     UserView, Validation, WaitForJob,
 };
 
-use crate::{Client, hedge::is_passing};
+use crate::{Client, hedge::is_transient};
 
-/// A wait outlasts a restart of the whole cluster, but not its end.
+/// A wait gives up after this long without a response. That is enough for the whole cluster to
+/// restart.
 const LONGEST_OUTAGE: Duration = Duration::from_secs(15 * 60);
-/// After this long without a response, the watcher is told so.
+/// After this long without a response, the caller of a wait is told that there is none.
 const OUTAGE_NOTICE: Duration = Duration::from_secs(5);
-/// A watcher is shown a new view of a job that is still running at most this often.
+/// While a job runs, the caller of a wait gets a new view of it at most this often.
 const SHORTEST_WAIT: Duration = Duration::from_millis(100);
 
-/// An error if the job has failed or was cancelled, or its held-out rows could not be scored.
+/// Returns an error if the job has failed or was cancelled, or if its held-out rows could not be
+/// scored.
 pub fn outcome(job: &JobView) -> Result<()> {
     let name = format!("job {}", job.job);
     match (&job.error, job.state) {
@@ -34,34 +36,37 @@ pub fn outcome(job: &JobView) -> Result<()> {
 }
 
 impl Client {
+    /// Returns a job's present status.
     pub async fn job(&self, job: JobId) -> Result<JobView> {
         self.ask(GetJob { job }).await
     }
 
+    /// Returns a short status of every job.
     pub async fn jobs(&self) -> Result<Vec<JobView>> {
         self.ask(ListJobs).await
     }
 
+    /// Returns the state of the leader and of every node.
     pub async fn cluster(&self) -> Result<ClusterView> {
         self.ask(GetCluster).await
     }
 
-    /// Stops a job. What it has committed stays.
+    /// Stops a job. The epochs that it has committed are kept.
     pub async fn cancel(&self, job: JobId) -> Result<JobView> {
         self.ask(CancelJob { job }).await
     }
 
-    /// Forgets a job, and frees whatever no other job uses. Doing it twice is no error.
+    /// Forgets a job, and frees the disk that no other job uses. Deleting it twice is not an error.
     pub async fn delete(&self, job: JobId) -> Result<()> {
         self.ask(DeleteJob { job }).await
     }
 
-    /// Marks a job to be kept for good, so that it never expires, or takes that mark off.
+    /// Exempts a job from expiry, or lets it expire again.
     pub async fn keep(&self, job: JobId, kept: bool) -> Result<JobView> {
         self.ask(KeepJob { job, kept }).await
     }
 
-    /// Every user, and the rules that apply to them all.
+    /// Returns every user, and the rules that apply to them all.
     pub async fn users(&self) -> Result<(Vec<UserView>, Policy)> {
         self.ask(ListUsers).await
     }
@@ -71,13 +76,14 @@ impl Client {
         self.ask(change).await
     }
 
-    /// The record of who did what, oldest first.
+    /// Returns the record of who did what, oldest first.
     pub async fn events(&self) -> Result<Vec<AuditEvent>> {
         self.ask(ListEvents).await
     }
 
-    /// Follows a job through changes of leader and restarts, showing `watch` each view of it, or
-    /// why there is none. A job that failed is returned like any other: see [`outcome`].
+    /// Follows a job through changes of leader and restarts, until it has got as far as `until`. It
+    /// calls `watch` with each new view of the job, or with the reason why there is none. A job
+    /// that has failed is returned like any other, so pass the result to [`outcome`].
     pub async fn wait(
         &self,
         job: JobId,
@@ -97,7 +103,7 @@ impl Client {
                     }
                     answered = self.runtime.now();
                 }
-                Err(error) if is_passing(&error) => {
+                Err(error) if is_transient(&error) => {
                     if self.runtime.now() > answered + LONGEST_OUTAGE {
                         return Err(error);
                     }

@@ -1,7 +1,10 @@
-//! A user's side of a cluster: submit, watch, query and export.
+//! The client library, with which users submit jobs to a cluster, follow them, and query and export
+//! their models.
 //!
 //! [`Client`] reaches the world only through the traits of `rotamax-runtime`, so the simulator runs
 //! it too. [`Blocking`] puts it on real sockets for the command line and Python.
+
+#![warn(missing_docs)]
 
 mod blocking;
 mod client;

@@ -1,4 +1,4 @@
-//! One committed epoch of one job.
+//! Opens one committed epoch of a job, so that it can be queried or exported.
 
 use std::sync::Arc;
 
@@ -13,7 +13,8 @@ use crate::{Client, ModelName, read_pin::ReadPin};
 /// How many parts of a catalogue are fetched at once.
 const PARALLEL_PAGES: usize = 8;
 
-/// It answers from the same epoch however far its job moves on. Open it again for a newer one.
+/// A model that is stored on a cluster. It answers from the same epoch however far its job moves
+/// on. Open it again to get a newer epoch.
 pub struct Model {
     pub(crate) read_pin: ReadPin,
     pub(crate) catalogue: Arc<Catalogue>,
@@ -22,6 +23,7 @@ pub struct Model {
 }
 
 impl Client {
+    /// Opens a committed model. This downloads its catalogue and its schedule, but no weights.
     pub async fn model(&self, name: ModelName) -> Result<Model> {
         let read_pin = ReadPin::take(self, name).await?;
         let fetch = |part| read_pin.fetch("the catalogue", move |view| &view.catalogue[part]);
@@ -47,7 +49,7 @@ impl Client {
 }
 
 impl Model {
-    /// It says which epoch this is.
+    /// Which epoch this is, and what it was trained on and with.
     pub fn provenance(&self) -> &Provenance {
         &self.provenance
     }
@@ -57,21 +59,8 @@ impl Model {
         self.schedule.layout()
     }
 
+    /// The model's labels and features, which turn raw rows into queries.
     pub fn catalogue(&self) -> &Catalogue {
         &self.catalogue
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_name_is_a_job_and_perhaps_an_epoch() {
-        assert_eq!("7".parse(), Ok(ModelName { job: 7, epoch: None }));
-        assert_eq!("7@2".parse(), Ok(ModelName { job: 7, epoch: Some(2) }));
-        for bad in ["", "@2", "7@", "7@2@3", "last-week"] {
-            assert!(bad.parse::<ModelName>().is_err(), "{bad}");
-        }
     }
 }

@@ -1,15 +1,16 @@
 //! Names one committed model of one job.
 
-use rotamax_base::Error;
-use rotamax_base::Result;
-use rotamax_wire::JobId;
-use std::fmt;
-use std::str::FromStr;
+use std::{fmt, str::FromStr};
 
-/// `JOB` for the latest committed epoch, or `JOB@EPOCH`.
+use rotamax_base::{Error, Result};
+use rotamax_wire::JobId;
+
+/// Names a committed model. Users write it as `JOB` or as `JOB@EPOCH`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ModelName {
+    /// The job that trained it.
     pub job: JobId,
+    /// The epoch, or `None` for the latest that is committed.
     pub epoch: Option<u32>,
 }
 
@@ -28,5 +29,19 @@ impl FromStr for ModelName {
         let (job, epoch) = text.split_once('@').map_or((text, None), |(a, b)| (a, Some(b)));
         let epoch = epoch.map(str::parse).transpose().map_err(bad)?;
         Ok(Self { job: job.parse().map_err(bad)?, epoch })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_is_a_job_and_perhaps_an_epoch() {
+        assert_eq!("7".parse(), Ok(ModelName { job: 7, epoch: None }));
+        assert_eq!("7@2".parse(), Ok(ModelName { job: 7, epoch: Some(2) }));
+        for bad in ["", "@2", "7@", "7@2@3", "last-week"] {
+            assert!(bad.parse::<ModelName>().is_err(), "{bad}");
+        }
     }
 }

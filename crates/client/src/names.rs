@@ -5,16 +5,17 @@ use rotamax_wire::{JobId, JobState, JobView};
 
 use crate::{Blocking, ModelName};
 
-/// Which job a name stands for when several have it, as a weekly job's runs do.
+/// Which job a name stands for when several have it, as the runs of a weekly job do.
 ///
-/// In every case the caller's own jobs hide those of other users.
+/// If the caller has any job of that name, the jobs of other users are not considered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SharedName {
     /// The newest that is done or, if none is, the newest. This suits a model or a data set.
     NewestDone,
     /// The newest. This suits following or stopping a job.
     Newest,
-    /// None, because it is an error. This suits an action that cannot be undone.
+    /// None of them: a name that several jobs have is an error. This suits an action that cannot be
+    /// undone.
     Refuse,
 }
 

@@ -1,4 +1,4 @@
-//! Reading one committed epoch's normalizers, several shards at a time.
+//! Downloads one committed epoch's normalizers, several shards at a time.
 
 use std::{ops::Range, sync::Mutex, time::Duration};
 
@@ -13,8 +13,8 @@ use crate::{
 
 const MOST_SHARDS_IN_FLIGHT: u64 = 8;
 
-/// Shows `take` the packed normalizers of each example block in turn. It fetches ahead as many shards
-/// as fit in `memory_bytes`.
+/// Calls `take` with the packed normalizers of each example block in turn. It fetches ahead as many
+/// shards as fit in `memory_bytes`.
 pub async fn read_normalizers(
     read_pin: &ReadPin,
     epoch: u32,
@@ -32,7 +32,11 @@ pub async fn read_normalizers(
     while let Some(fetched) = fetches.try_next().await? {
         for (shard, sections) in fetched {
             for section in sections {
-                let garbled = || Error::damaged(format!("epoch {epoch}'s normalizers are garbled"));
+                let garbled = || {
+                    Error::damaged(format!(
+                        "a shard of epoch {epoch}'s normalizers lacks a section"
+                    ))
+                };
                 take(section_of(&shard, section).ok_or_else(garbled)?)?;
             }
         }
@@ -60,7 +64,7 @@ async fn fetch_run(
             }
             Ok((read?, sections))
         };
-        let (bytes, sections) = read_pin.persist(FETCH_LIMIT, attempt).await?;
+        let (bytes, sections) = read_pin.retry(FETCH_LIMIT, attempt).await?;
         run.start += sections.len() as u32;
         fetched.push((bytes, sections));
     }
@@ -86,7 +90,8 @@ fn sections_from<T: Clone>(shards: &[NormalizerShard<T>], run: Range<u32>) -> (T
     (object.clone(), place(run.start)..place(run.end.min(blocks.end)))
 }
 
-/// A shard starts with the offset of each of its sections, and of its end.
+/// Returns one section of a shard. A shard starts with the offset of each section and of its own
+/// end.
 fn section_of(shard: &[u8], section: usize) -> Option<&[u8]> {
     let offset = |index: usize| {
         Some(u64::from_le_bytes(*shard.get(index * size_of::<u64>()..)?.first_chunk()?) as usize)

@@ -1,8 +1,8 @@
-//! Scoring rows where the class blocks are.
+//! Scores rows on the nodes that store the class blocks, so that no weights are downloaded.
 //!
-//! The blocks are dealt among their storage nodes. A storage node that fails or is slow has its
-//! whole share dealt again among the others, and whichever finishes that share first is the one
-//! that counts. So however many nodes are asked, each block is merged exactly once.
+//! The blocks are divided among their storage nodes. If a node fails or is slow, its whole share is
+//! divided again among the others, and only the first complete answer for that share is used. So
+//! however many nodes are asked, each block is merged exactly once.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -17,25 +17,29 @@ use rotamax_wire::{BATCH_BYTES, ModelView, NodeName, Peer, Score, ScoreWork, Sco
 
 use crate::{Client, Model, read_pin::blame};
 
-/// With the time-outs of a last try, a query that cannot be answered says so within 5 s.
+/// A query is retried for this long. Together with the timeouts of its last try, a query that
+/// cannot be answered fails within 5 s on a cluster with the default timeouts.
 const QUERY_LIMIT: Duration = Duration::from_millis(1500);
+/// Other nodes are asked for a share after this long, plus the next two allowances for its size.
 const HEDGE_AFTER: Duration = Duration::from_millis(200);
-/// Far slower than any healthy node, so that large batches are seldom scored twice.
+/// This is far slower than any healthy node, so that large batches are seldom scored twice.
 const HEDGE_AFTER_PER_ROW_AND_BLOCK: Duration = Duration::from_micros(100);
-/// A node reads every byte of its blocks for each batch. This too is far slower than a healthy one.
+/// A node reads every byte of its blocks for each batch. This too is far slower than a healthy
+/// node.
 const HEDGE_AFTER_NANOS_PER_BYTE: u64 = 50;
 /// The nodes can score one batch while they receive the next.
 const PARALLEL_BATCHES: usize = 2;
 
 impl Model {
-    /// A whole answer to each query, with its `top` best classes: the same bits as on one machine.
+    /// Returns each query's `top` best classes and its normalizer. The bits are the same as those
+    /// of scoring the model on one machine.
     pub async fn score(&self, queries: &[Query], top: u32) -> Result<Vec<Partial>> {
         let top = top.min(self.catalogue.shape().classes);
         let scoring: Vec<_> = batches(queries, top).map(|it| self.score_batch(it, top)).collect();
         stream::iter(scoring).buffered(PARALLEL_BATCHES).try_concat().await
     }
 
-    /// `‖W‖²`, which the nodes read every weight to find.
+    /// Returns `‖W‖²`. The nodes have to read every weight for it.
     pub async fn squared_norm(&self) -> Result<f64> {
         let mut norms = self.gather(ScoreWork::SquaredNorms, &[]).await?.squared_norms;
         norms.sort_by_key(|&(block, _)| block);
@@ -61,17 +65,19 @@ impl Model {
         let client = self.read_pin.client();
         let attempt = |view: Arc<ModelView>| async move {
             let everything = (0..view.blocks.len()).collect();
-            Round { client, view: &view, work, body }.deal(everything, Vec::new()).await
+            Round { client, view: &view, work, body }.score_blocks(everything, Vec::new()).await
         };
-        self.read_pin.persist(QUERY_LIMIT, attempt).await
+        self.read_pin.retry(QUERY_LIMIT, attempt).await
     }
 }
 
 fn not_exactly_once() -> Error {
-    Error::damaged("the nodes' answers do not cover each class exactly once")
+    Error::damaged(
+        "the nodes' answers do not cover each class exactly once, which is a bug in rotamax",
+    )
 }
 
-/// Runs of queries that fit in the memory which any node keeps free for them.
+/// Cuts the queries into batches that fit in the memory which every node keeps free for queries.
 fn batches(mut queries: &[Query], top: u32) -> impl Iterator<Item = &[Query]> {
     std::iter::from_fn(move || {
         let mut bytes = 0;
@@ -83,22 +89,29 @@ fn batches(mut queries: &[Query], top: u32) -> impl Iterator<Item = &[Query]> {
     })
 }
 
+/// One try at getting an answer from every class block.
 struct Round<'a> {
     client: &'a Client,
     view: &'a ModelView,
     work: ScoreWork,
+    /// The encoded queries, which are sent to each node.
     body: &'a [u8],
 }
 
 impl Round<'_> {
-    /// Deals `blocks` among those of their storage nodes that have not been `tried`.
-    fn deal(&self, blocks: Vec<usize>, tried: Vec<NodeName>) -> BoxFuture<'_, Result<Scores>> {
+    /// Divides `blocks` among those of their storage nodes that have not been `tried`, and merges
+    /// the answers.
+    fn score_blocks(
+        &self,
+        blocks: Vec<usize>,
+        tried: Vec<NodeName>,
+    ) -> BoxFuture<'_, Result<Scores>> {
         async move {
             let mut shares: BTreeMap<&NodeName, (&Peer, Vec<usize>)> = BTreeMap::new();
             for block in blocks {
                 let load = |peer: &&Peer| {
-                    let dealt = shares.get(&peer.name).map_or(0, |(_, share)| share.len());
-                    (self.client.is_suspect(&peer.address), dealt)
+                    let assigned = shares.get(&peer.name).map_or(0, |(_, share)| share.len());
+                    (self.client.is_suspect(&peer.address), assigned)
                 };
                 let storage_nodes = self.view.blocks[block].storage_nodes.iter();
                 let peer =
@@ -121,10 +134,11 @@ impl Round<'_> {
         .boxed()
     }
 
+    /// Asks `peer` for its share. If it fails or is slow, the other storage nodes are asked too.
     async fn hedged(&self, peer: &Peer, share: Vec<usize>, tried: &[NodeName]) -> Result<Scores> {
         let others = || {
             self.client.suspect(&peer.address);
-            self.deal(share.clone(), [tried, std::slice::from_ref(&peer.name)].concat())
+            self.score_blocks(share.clone(), [tried, std::slice::from_ref(&peer.name)].concat())
         };
         let asked = self.ask(peer, &share).map_err(|error| blame(peer, &error)).boxed();
         let alarm = self.client.runtime.sleep(self.hedge_delay(&share));

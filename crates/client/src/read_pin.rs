@@ -1,4 +1,5 @@
-//! Holding on to one committed epoch, and reading its objects from whichever nodes have them now.
+//! Keeps one committed epoch from being deleted, and reads its objects from whichever nodes have
+//! them now.
 
 use std::{
     sync::{Arc, Mutex},
@@ -11,17 +12,19 @@ use rotamax_wire::{GetModel, Located, ModelView, Object, Peer, READ_PIN_TIME, Re
 
 use crate::{
     Client, ModelName,
-    hedge::{Backoff, first_response, is_passing},
+    hedge::{Backoff, first_response, is_transient},
 };
 
-/// An object with no reachable copy is waited for this long: a node may be restarting.
+/// An object with no reachable copy is waited for this long, because a node may be restarting.
 pub const FETCH_LIMIT: Duration = Duration::from_secs(3);
+/// Between two tries, the leader gets this long to say where the copies are now.
 pub const REFRESH_LIMIT: Duration = Duration::from_millis(500);
-/// A second storage node is asked after this long, and the time that a slow link would need.
+/// A second storage node is asked after this long, plus the time that a slow link would need.
 const FETCH_HEDGE: Duration = Duration::from_millis(300);
 const SLOW_BYTES_PER_MS: u64 = 2_000;
 
-/// The leader keeps the epoch's weights for as long as this lives.
+/// A read pin on one committed epoch. It is renewed in the background, so the leader keeps the
+/// epoch's weights until this is dropped.
 pub struct ReadPin {
     held: Arc<Held>,
     _renewal: Spawned,
@@ -82,8 +85,9 @@ impl ReadPin {
         self.held.view.lock().unwrap().clone()
     }
 
-    /// Tries `attempt` on fresh views until it succeeds, or has been failing for `limit`.
-    pub async fn persist<T, F: Future<Output = Result<T>>>(
+    /// Runs `attempt` until it succeeds or has been failing for `limit`. Between tries it asks the
+    /// leader where the copies are now.
+    pub async fn retry<T, F: Future<Output = Result<T>>>(
         &self,
         limit: Duration,
         attempt: impl Fn(Arc<ModelView>) -> F,
@@ -93,13 +97,13 @@ impl ReadPin {
         loop {
             let began = runtime.now();
             let error = match attempt(self.view()).await {
-                Err(error) if is_passing(&error) => error,
+                Err(error) if is_transient(&error) => error,
                 result => return result,
             };
-            tracing::debug!("a read failed: {error}");
-            // A pause of this process times every storage node out at once, and so do idle
-            // connections to machines that have restarted. So the first slow try is followed by one
-            // on new connections.
+            tracing::debug!("a read of the model has failed, and may be tried again: {error}");
+            // If this process is paused, every call times out at once. The same happens on idle
+            // connections to machines that have restarted. Neither means that the nodes are down,
+            // so the first slow try is always followed by one on new connections.
             if !has_stalled && self.client().has_passed(began, limit) {
                 has_stalled = true;
                 self.client().dialer.close_idle();
@@ -109,30 +113,32 @@ impl ReadPin {
             }
             backoff.pause(runtime).await;
             match self.held.refresh(REFRESH_LIMIT).await {
-                // The job was deleted, or the epoch collected: that is the better explanation.
-                Err(gone) if !is_passing(&gone) => return Err(gone),
+                // The job was deleted or the epoch's weights were, which explains the failure.
+                Err(gone) if !is_transient(&gone) => return Err(gone),
                 _ => {}
             }
         }
     }
 
-    /// The verified bytes of the object that `find` picks.
+    /// Downloads the object that `find` picks from the view, and checks its hash. `what` names it
+    /// in errors.
     pub async fn fetch(&self, what: &str, find: impl Fn(&ModelView) -> &Located) -> Result<Buffer> {
         let attempt = |view: Arc<ModelView>| {
             let located = find(&view).clone();
             async move { self.client().fetch(what, &located).await }
         };
-        self.persist(FETCH_LIMIT, attempt).await
+        self.retry(FETCH_LIMIT, attempt).await
     }
 }
 
-/// Whatever went wrong on one storage node, another may do better.
+/// Turns any error of one storage node into a transient one, because another node may succeed.
 pub fn blame(peer: &Peer, error: &Error) -> Error {
     Error::unavailable(error).at(&peer.name)
 }
 
 impl Client {
-    /// One try of each storage node: in the leader's order, but those that have just failed last.
+    /// Tries each storage node once. They are tried in the leader's order, except that those which
+    /// have just failed come last.
     pub(crate) async fn fetch(&self, what: &str, from: &Located) -> Result<Buffer> {
         let mut storage_nodes: Vec<&Peer> = from.storage_nodes.iter().collect();
         storage_nodes.sort_by_cached_key(|peer| self.is_suspect(&peer.address));

@@ -1,4 +1,4 @@
-//! Submitting a job, with its data if the nodes cannot read that themselves.
+//! Submits a job, and uploads its data if the nodes cannot read that themselves.
 
 use std::{
     sync::{Arc, Mutex},
@@ -25,25 +25,29 @@ use crate::{
 const PARALLEL_PIECES: usize = 24;
 /// A piece is offered to fresh candidates for this long after its first failure.
 const PIECE_LIMIT: Duration = Duration::from_secs(20);
-/// Disk that a deleted job has freed takes a moment to be collected.
+/// A piece for which there is no disk is retried for this long, because the disk of a job that was
+/// just deleted takes a moment to be freed.
 const NO_CAPACITY_LIMIT: Duration = Duration::from_secs(2);
 const ABANDON_LIMIT: Duration = Duration::from_secs(2);
-/// Uploads that go missing are sent again, but not for ever.
+/// If uploads lose their copies before the job is recorded, the submission is tried this many
+/// times.
 const MOST_ROUNDS: u32 = 10;
 const PIN_RENEWAL: Duration = Duration::from_secs(2);
-/// Smaller files are sent and parsed so soon that they are judged by their exact size.
+/// Data of at least this size is sampled first, to see whether the job is certain to be refused.
+/// Smaller data is uploaded so quickly that it is simply judged by its exact size.
 const SAMPLED_FROM_BYTES: u64 = 64 << 20;
 const SAMPLE_BYTES: u64 = 16 << 20;
 
+/// A job's training data, and how it gets to the nodes.
 pub enum Data {
-    /// The client sends these.
+    /// The client uploads these pieces.
     Streamed(Vec<Input>),
-    /// The nodes have it already, or can read it.
+    /// The nodes have the data already, or can read it themselves.
     InPlace(Source),
 }
 
 impl Data {
-    /// What the client sends of it.
+    /// The pieces that the client has to upload.
     pub fn inputs(&self) -> &[Input] {
         match self {
             Self::Streamed(inputs) => inputs,
@@ -52,32 +56,42 @@ impl Data {
     }
 }
 
-/// A [`Submission`] but for its data.
+/// A job to submit, without its data. The client turns it into a [`Submission`].
 #[derive(Clone, Debug)]
 pub struct NewJob {
-    /// Submitting with the same key again gives the same job. By default it is random.
+    /// Submitting with the same key again gives the same job. If it is `None`, a random key is
+    /// used.
     pub key: Option<u64>,
+    /// The job's owner. Only an admin may name someone else.
     pub user: String,
+    /// A name by which users can refer to the job.
     pub name: Option<String>,
+    /// The job's priority in the queue.
     pub priority: Priority,
+    /// The training options.
     pub config: Config,
+    /// How to read the data.
     pub options: ReadOptions,
-    /// The job is refused if these would not fit, and fails if its data passes them.
+    /// The declared limits on the data's size. See [`Submission::bounds`].
     pub bounds: Bounds,
+    /// How many nodes hold each slice in memory. If it is `None`, the planner chooses.
     pub replicas_per_slice: Option<u32>,
+    /// How many copies of each object are saved on disk.
     pub replicas: u8,
+    /// Whether to keep every epoch's weights, and not only the latest.
     pub keep_epochs: bool,
-    /// See [`Submission::max_model_bytes`].
+    /// A limit on the model's size. See [`Submission::max_model_bytes`].
     pub max_model_bytes: Option<u64>,
     /// The model to start from. `config.parent`, if it is set, must be its fingerprint.
     pub parent: Option<ModelName>,
     /// In place of `parent`, a model on this machine to start from. It is uploaded with the job.
     pub parent_folder: Option<Arc<Folder>>,
-    /// Held-out rows, which the cluster scores the finished model on. They are always streamed in.
+    /// Held-out rows, on which the cluster scores the finished model. They are always uploaded.
     pub validation: Vec<Input>,
 }
 
 impl NewJob {
+    /// A job of this user's, with defaults for everything except the training options.
     pub fn new(user: &str, config: Config) -> Self {
         Self {
             key: None,
@@ -97,7 +111,8 @@ impl NewJob {
         }
     }
 
-    /// The key that a user's own words stand for. Another user's same words give another key.
+    /// Turns a text that a user has chosen into a [`key`](Self::key). The same text gives another
+    /// key for another user.
     pub fn key_of(user: &str, words: &str) -> u64 {
         bytemuck::pod_read_unaligned(&Digest::of(format!("{user}\0{words}").as_bytes()).0[..8])
     }
@@ -192,8 +207,9 @@ impl Client {
         self.check_size(job, sampled, whole.map(|input| input.piece.bytes).sum()).await
     }
 
-    /// Returns once the cluster has recorded the job, which is before it knows that the job fits.
-    /// `sent` is told each piece's size as it is stored.
+    /// Uploads whatever is needed and submits the job. It returns once the cluster has recorded the
+    /// job, which is before the cluster knows that the job fits. `sent` is called with each piece's
+    /// size once the piece is stored.
     pub async fn submit(
         &self,
         job: &NewJob,
@@ -202,7 +218,7 @@ impl Client {
     ) -> Result<JobView> {
         // The nodes check it too, but only after the data has been sent.
         job.submission(0, 0, Source::Uploaded(Vec::new())).check()?;
-        // The read pin keeps the parent's weights until the submission does.
+        // The read pin keeps the parent's weights until the job's own record keeps them.
         let (mut job, mut _read_pin, mut parent_inputs) = (job.clone(), None, Vec::new());
         if let Some(parent) = job.parent {
             job.start_from(
@@ -235,13 +251,14 @@ impl Client {
             never = upload.keep_pinned() => match never {},
         };
         if submitted.is_err() {
-            // If this is not heard, the pin soon lapses by itself.
+            // If this request is lost, the upload's pin soon lapses by itself.
             let _ = self.ask_within(ABANDON_LIMIT, AbandonUpload { upload: key }).await;
         }
         submitted
     }
 }
 
+/// The uploading of one submission's pieces, which are pinned under its key.
 struct Upload<'a> {
     client: &'a Client,
     job: &'a NewJob,
@@ -249,7 +266,8 @@ struct Upload<'a> {
 }
 
 impl Upload<'_> {
-    /// `parent` is empty, or comes from [`Input::of_model`].
+    /// Stores every piece and then submits the job. `parent` is empty, or comes from
+    /// [`Input::of_model`].
     async fn submit(
         &self,
         data: &Data,
@@ -304,10 +322,13 @@ impl Upload<'_> {
             let again = again.map(|(input, _)| input.clone()).collect();
             self.store_all(again, &|_| {}).await?;
         }
-        Err(Error::unavailable("the cluster keeps losing the uploaded data; is a disk failing?"))
+        Err(Error::unavailable(format!(
+            "some uploaded files still lack copies after {MOST_ROUNDS} tries to submit the job; \
+             look for a failing disk in `rotamax cluster status` and in the nodes' logs"
+        )))
     }
 
-    /// One full disk says little to a user. The refusal should speak of the whole job.
+    /// Rewrites the error of one full disk so that it tells the user what the whole job needs.
     fn explain(&self, error: Error, inputs: &[Input]) -> Error {
         if error.kind != ErrorKind::NoCapacity {
             return error;
@@ -381,7 +402,8 @@ impl Upload<'_> {
             let again = async {
                 let asked_at = runtime.now();
                 let place = self.places(1, object.bytes).await?.swap_remove(0);
-                // The answer is held back while the disks are full only for the moment.
+                // The leader holds its reply back while it expects disk to be freed. That wait does
+                // not count against the limit.
                 failing_since += runtime.now() - asked_at;
                 self.store_at(input, object, &place).await
             };
@@ -390,14 +412,18 @@ impl Upload<'_> {
         }
     }
 
-    /// Makes the copies side by side. Each takes the next candidate until one accepts it.
+    /// Makes a piece's copies side by side. Each copy tries the next candidate until one accepts
+    /// it.
     async fn store_at(&self, input: &Input, object: Object, place: &Destination) -> Result<()> {
         let mut candidates = place.candidates.clone();
         candidates.sort_by_key(|peer| self.client.is_suspect(&peer.address));
         let candidates = Mutex::new(candidates.into_iter());
         let next_candidate = || candidates.lock().unwrap().next();
         let one_copy = || async {
-            let mut failure = Error::unavailable("too few nodes are up");
+            let mut failure = Error::unavailable(format!(
+                "too few nodes are up to store {} copies",
+                place.copies
+            ));
             while let Some(peer) = next_candidate() {
                 match self.write(&peer, input, object, place).await {
                     // Every node would give the same answer.
@@ -435,9 +461,10 @@ impl Upload<'_> {
             (chunk, reader) = runtime.blocking(move || (next_chunk(&mut reader), reader)).await;
             let chunk = chunk.map_err(|error| piece_error(&input.piece, error))?;
             if chunk.is_empty() || chunk.len() as u64 > left_bytes {
-                return Err(
-                    Error::bad_input("it changed while it was being sent").at(&input.piece.name)
-                );
+                return Err(Error::bad_input(
+                    "the file changed while it was being sent; submit it again",
+                )
+                .at(&input.piece.name));
             }
             left_bytes -= chunk.len() as u64;
             call.sender.send_bytes(&chunk).await?;

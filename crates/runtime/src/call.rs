@@ -1,8 +1,8 @@
 //! The two ends of one call, each typed by the request, so that they agree on the reply.
 //!
 //! The caller sends a request, and the peer sends back the reply that the request names. If the
-//! caller has bulk bytes to send, it first waits for a *go-ahead*, which says that the peer has room
-//! for them. On the wire a reply is `Some(reply)` and a go-ahead is `None`.
+//! caller has bulk bytes to send, it first waits for a *go-ahead*, which says that the peer has
+//! room for them. On the wire a reply is `Some(reply)` and a go-ahead is `None`.
 
 use std::{
     marker::PhantomData,

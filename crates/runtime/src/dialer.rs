@@ -101,8 +101,9 @@ impl Dialer {
         self.runtime.within(self.timeout() / 8, probe).await == Ok(true)
     }
 
-    /// Makes a call that consists of one request and one reply. Here and below, if an idle connection
-    /// turns out to be closed, the request is sent again on a new one, so it may arrive twice.
+    /// Makes a call that consists of one request and one reply. Here and below, if an idle
+    /// connection turns out to be closed, the request is sent again on a new one, so it may arrive
+    /// twice.
     pub async fn call<R: Variant>(&self, address: &str, request: R) -> Result<R::Reply> {
         let (call, reply) = self.open(address, request).await?;
         call.end();

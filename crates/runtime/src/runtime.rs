@@ -56,7 +56,7 @@ impl Drop for Spawned {
 
 impl dyn Runtime {
     /// Starts a task that works for the same job as the caller. A panic in it ends the process,
-    /// unless the task uses [`isolate`](Self::isolate).
+    /// unless the task uses `isolate`.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> Spawned {
         let (job, mut task) = (JobScope::current().job(), Box::pin(task));
         let task = poll_fn(move |context| JobScope::enter(job, || task.as_mut().poll(context)));
@@ -66,7 +66,7 @@ impl dyn Runtime {
     }
 
     /// Runs `work` for `job`, and turns a panic in it into an error of the kind `Internal`. That
-    /// includes panics in the work that it passes to other threads with [`blocking`](Self::blocking).
+    /// includes panics in the work that it passes to other threads with `blocking`.
     pub async fn isolate<T>(&self, job: Option<u64>, work: impl Future<Output = T>) -> Result<T> {
         let mut work = pin!(work);
         poll_fn(|context| match JobScope::catch(job, || work.as_mut().poll(context)) {

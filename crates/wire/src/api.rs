@@ -1,7 +1,7 @@
-//! What a client asks the leader, and what it is told. Any node passes a request on.
+//! What a client asks the leader, and what it is told. Any node passes a request on to the leader.
 //!
-//! Every response is held back until a transaction has confirmed that its leader still led after the
-//! response was made, so no client ever sees a counter go back.
+//! The leader holds back every response until a transaction has confirmed that it still led after
+//! the response was made. So no client ever sees a job's committed epoch go back.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -24,14 +24,14 @@ pub const LONGEST_WAIT: Duration = Duration::from_secs(1);
 pub enum Until {
     /// The job is known to fit, or has ended.
     Admitted,
-    /// It has committed an epoch, or has ended.
+    /// The job has committed an epoch, or has ended.
     Committed,
-    /// It is done and validated, has failed or was cancelled.
+    /// The job has failed, was cancelled, or is done and has had its held-out rows scored.
     Ended,
 }
 
 impl Until {
-    /// Whether a job of which these are true has got so far.
+    /// Whether a job has got this far. `epochs` is how many it has committed.
     pub fn holds(
         self,
         state: JobState,
@@ -101,7 +101,8 @@ pub struct AbandonUpload {
     pub upload: u64,
 }
 
-/// Fails if a submission is certain to be refused, so that its data need not be sent. No job is made.
+/// Fails if a submission is certain to be refused, so that its data need not be sent. No job is
+/// made.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckSize {
     /// The job that would be submitted. Its source is ignored.
@@ -142,7 +143,8 @@ pub struct WaitForJob {
     pub job: JobId,
     /// How far the job should get.
     pub until: Until,
-    /// The leader replies after this long in any case, or after [`LONGEST_WAIT`] if that is shorter.
+    /// The leader replies after this long in any case, or after [`LONGEST_WAIT`] if that is
+    /// shorter.
     pub within: Duration,
 }
 
@@ -212,136 +214,189 @@ pub struct ListUsers;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListEvents;
 
+/// Where a job is in its life, as users see it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum JobState {
+    /// It waits for its turn, or for memory or disk.
     Queued,
+    /// Its data is being ingested, or loaded into the nodes' memory.
     Loading,
+    /// Its laps are being run.
     Training,
-    /// It cannot go on until something changes, such as a node coming back. `waiting_for` says what.
+    /// It cannot go on until something changes, such as a node coming back.
+    /// [`JobView::waiting_for`] says what.
     Stalled,
+    /// It has committed its last epoch.
     Done,
+    /// It was refused, or has met an error that no retry can get past. [`JobView::error`] says
+    /// which.
     Failed,
+    /// A user has stopped it.
     Cancelled,
 }
 
+/// A job's status, as `rotamax status` and `rotamax jobs` show it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct JobView {
+    /// The job's number.
     pub job: JobId,
+    /// The name that it was submitted with, if any. Several jobs may have the same name.
     pub name: Option<String>,
+    /// Its owner.
     pub user: String,
+    /// Where it is in its life.
     pub state: JobState,
+    /// Its priority in the queue.
     pub priority: Priority,
-    /// It never expires.
+    /// Whether it is exempt from expiry.
     pub kept: bool,
-    /// The data has been sized, and the job fits.
+    /// Whether its data has been sized and the job is known to fit.
     pub admitted: bool,
+    /// What holds it up, if anything does, in words that follow "waiting for".
     pub waiting_for: Option<String>,
-    /// Seconds since 1970, by the leader's clock.
+    /// When it was submitted, in seconds since 1970 by the leader's clock.
     pub submitted_at: Option<u64>,
-    /// When it was done, failed or was cancelled.
+    /// When it was done, failed or was cancelled, on the same clock.
     pub ended_at: Option<u64>,
-    /// See [`Submission::chosen_options`].
+    /// The options that differ from their defaults. See [`Submission::chosen_options`].
     pub options: BTreeMap<String, OptionValue>,
-    /// See [`Submission::source_names`].
+    /// Where its data came from. See [`Submission::source_names`].
     pub sources: Vec<String>,
-    /// Present if it was submitted with held-out rows, unless it failed or was cancelled.
+    /// How it does on its held-out rows. It is `None` if it has none, has failed or was cancelled.
     pub validation: Option<Validation>,
-    /// Why it failed. A refusal has the kind `NoCapacity` or `OverQuota`.
+    /// Why it has failed. If it was refused, the kind is `NoCapacity` or `OverQuota`.
     pub error: Option<Error>,
-    /// What looks like a mistake in its data.
+    /// Things in its data that look like mistakes.
     pub warnings: Vec<String>,
     /// If features of text were chosen from its data, the flags that would give the same ones.
     pub chosen_features: Option<String>,
     /// How many rows of its data could not be read, and were skipped.
     pub bad_rows: u64,
-    /// The first hundred of those. A list of jobs leaves them out.
+    /// The first hundred of the skipped rows. A list of jobs leaves them out.
     pub first_bad_rows: Vec<rotamax_data::BadRow>,
+    /// The size of its data, once that is known.
     pub shape: Option<Shape>,
+    /// How many epochs it is to run.
     pub planned_epochs: u32,
+    /// How many epochs it has committed. This never goes back.
     pub committed_epoch: u32,
+    /// The fingerprint of the model of its last committed epoch.
     pub fingerprint: Option<Digest>,
+    /// Its committed epochs, oldest first.
     pub epochs: Vec<EpochView>,
-    /// Of the epoch in progress.
+    /// How many class blocks the epoch in progress has saved.
     pub laps_done: u32,
+    /// How many laps of that epoch have begun and are not yet saved.
     pub laps_in_flight: u32,
+    /// How many class blocks the model has, which is the number of laps in an epoch.
     pub class_blocks: u32,
-    /// From submission to the first tile, if one leader saw both.
+    /// The time from submission to the first tile, if one leader saw both.
     pub loading_seconds: Option<f64>,
     /// When each step of ingest ended, in seconds from submission, if one leader saw them all.
     pub ingest_steps: Vec<(IngestPhase, f64)>,
-    /// In the order in which a class block visits them. Empty while the job has no nodes.
+    /// Its slices and their replicas, in the order in which a lap visits them. It is empty while
+    /// the job has no nodes.
     pub slices: Vec<SliceView>,
 }
 
+/// What is recorded about one committed epoch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EpochView {
+    /// Its number, counted from 1.
     pub epoch: u32,
+    /// How long it took, up to its commit.
     pub seconds: f64,
-    /// The running loss: each training row is scored just before it is learnt from.
+    /// The running loss, for which each training row is scored just before it is learnt from.
     pub loss: f64,
+    /// The fingerprint of the model at its end.
     pub fingerprint: Digest,
+    /// Where its time went.
     pub time: EpochTime,
     /// What the epoch had to do, from which its time on other nodes can be predicted.
     pub work: Workload,
 }
 
 /// Where an epoch's time went, for the average thread of its slice replicas. The four times add up
-/// to it.
+/// to the epoch's duration.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct EpochTime {
+    /// The time spent running tiles.
     pub arithmetic_seconds: f64,
-    /// Idle while laps were still queued: waiting for blocks, slices or normalizers.
+    /// The time spent idle while some laps were still to begin, waiting for class blocks, slices or
+    /// normalizers.
     pub waiting_seconds: f64,
-    /// Idle after the queue had emptied.
+    /// The time spent idle after every lap had begun.
     pub tail_seconds: f64,
-    /// From the last lap to the commit.
+    /// The time from the end of the last lap to the commit.
     pub commit_seconds: f64,
-    /// Class blocks sent over the busiest link.
+    /// The bytes of class blocks that went over the busiest node's link.
     pub bytes_per_link: u64,
 }
 
-/// One committed epoch of one job.
+/// One committed epoch of one job, with all that a client needs to query or download it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ModelView {
+    /// The job that trained it.
     pub job: JobId,
+    /// The epoch at whose end the model was saved.
     pub epoch: u32,
+    /// The hash that identifies the model.
     pub fingerprint: Digest,
+    /// The options that it was trained with.
     pub config: Config,
+    /// The size of the data that it was trained on.
     pub shape: Shape,
+    /// The hash that identifies that data.
     pub data_hash: Digest,
     /// The parts of the catalogue, which are read end to end.
     pub catalogue: Vec<Located>,
+    /// The job's schedule, which says which classes each class block has.
     pub schedule: Located,
-    /// The class blocks. One whose every copy is down or lost has no storage nodes.
+    /// The class blocks, in order. A block whose every copy is down or lost has no storage nodes.
     pub blocks: Vec<Located>,
-    /// From 1 to `epoch`.
+    /// The job's epochs from the first up to this one.
     pub epochs: Vec<EpochView>,
 }
 
+/// The state of the cluster, as `rotamax cluster status` shows it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterView {
+    /// The node that leads.
     pub leader: NodeName,
+    /// That leader's term.
     pub term: Term,
+    /// Every node that the cluster knows, whether it is up or down.
     pub nodes: Vec<NodeView>,
-    /// Objects that have fewer copies than they should, and those of them that have none.
+    /// How many objects have fewer copies than they should.
     pub copies_to_repair: u64,
+    /// How many of those have no copy on any node that is up.
     pub objects_unavailable: u64,
-    /// The machines that are up and hold a replica of the records. The node that leads fills it in.
+    /// How many machines are up and hold a replica of the records. The leader's state machine does
+    /// not know this, so the node that runs it fills it in.
     pub record_replicas: u64,
-    /// What this leader has refused from fenced-off senders. Each node's metrics count its own.
+    /// How often this leader has refused work that was fenced off. Each node counts its own
+    /// refusals in its metrics.
     pub rejections: u64,
-    /// This leader's load.
+    /// How many transactions this leader has sent to etcd.
     pub transactions: u64,
+    /// How many reports it has received from nodes.
     pub reports: u64,
 }
 
+/// One node, as the leader sees it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeView {
+    /// What the node said about itself when it last joined.
     pub spec: NodeSpec,
+    /// Whether it has a session and has reported all its copies.
     pub up: bool,
+    /// The job whose slices it holds, if any.
     pub job: Option<JobId>,
+    /// Whether that job has found it to be much slower than its other nodes.
     pub straggler: bool,
+    /// The disk that its copies take.
     pub stored_bytes: u64,
+    /// The metrics of its latest heartbeat.
     pub metrics: NodeMetrics,
 }

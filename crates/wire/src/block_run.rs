@@ -4,8 +4,8 @@ use std::{fmt, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-/// The consecutive example blocks that one node holds in memory. Laps treat the data as a ring, so
-/// the last example block is followed by the first.
+/// The consecutive example blocks that one node holds in memory. A lap goes round the data, so the
+/// last example block is followed by the first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct BlockRun {
     first: u32,
@@ -15,7 +15,8 @@ pub struct BlockRun {
 }
 
 impl BlockRun {
-    /// These of `all` example blocks. Numbers from `all` on stand for those from 0 on.
+    /// The run of these blocks, in data that has `all` example blocks. The range may go past `all`,
+    /// and then wraps round to block 0.
     pub fn new(blocks: Range<u32>, all: u32) -> Self {
         let count = (blocks.end - blocks.start).min(all);
         Self { first: if count == all { 0 } else { blocks.start % all }, count, all }
@@ -36,19 +37,19 @@ impl BlockRun {
         self.count
     }
 
-    /// Its example blocks' numbers, in order.
+    /// The numbers of its example blocks, in order.
     pub fn blocks(self) -> impl Iterator<Item = u32> + Clone {
         self.ranges().flatten()
     }
 
-    /// The same as one range of numbers, or as two if it wraps round.
+    /// Its example blocks as one range of numbers, or as two if it wraps round.
     pub fn ranges(self) -> impl Iterator<Item = Range<u32>> + Clone {
         let end = self.first + self.count;
         let ranges = [self.first..end.min(self.all), 0..end.saturating_sub(self.all)];
         ranges.into_iter().filter(|range| !range.is_empty())
     }
 
-    /// Where an example block is among its own, if it is.
+    /// The position of an example block within the run, or `None` if the run lacks it.
     pub fn place_of(self, block: u32) -> Option<u32> {
         Some((block + self.all - self.first) % self.all).filter(|&place| place < self.count)
     }
@@ -58,7 +59,7 @@ impl BlockRun {
         self.place_of(block).is_some()
     }
 
-    /// The parts of `blocks` that it has.
+    /// The parts of `blocks` that lie in the run.
     pub fn intersect(self, blocks: Range<u32>) -> impl Iterator<Item = Range<u32>> {
         let within = move |own: Range<u32>| own.start.max(blocks.start)..own.end.min(blocks.end);
         self.ranges().map(within).filter(|range| !range.is_empty())
@@ -69,7 +70,7 @@ impl BlockRun {
         other.ranges().flat_map(|range| self.intersect(range)).map(|it| it.end - it.start).sum()
     }
 
-    /// Its first consecutive example blocks that `other` has too, if there are any.
+    /// The first stretch of its example blocks that `other` has too, if they have any in common.
     pub fn shared_with(self, other: Self) -> Option<Self> {
         let mut shared = self.blocks().skip_while(|&block| !other.contains(block));
         let first = shared.next()?;
@@ -83,8 +84,8 @@ impl BlockRun {
         Self::new(self.first + blocks..self.first + blocks + self.count, self.all)
     }
 
-    /// The places in `cut` of the slices that it is made of, in order. `None` if it begins or ends
-    /// inside a slice.
+    /// The positions in `cut` of the slices that the run is made of, in order. It is `None` if the
+    /// run begins or ends inside a slice.
     pub fn slices(
         self,
         cut: &[Range<u32>],
@@ -94,7 +95,8 @@ impl BlockRun {
         Some((first..if end > first { end } else { end + all }).map(move |slice| slice % all))
     }
 
-    /// Cuts `all` example blocks into the fewest slices of which each of `runs` is made.
+    /// Cuts `all` example blocks into the fewest slices such that each of `runs` is made of whole
+    /// slices.
     pub fn cut(runs: impl IntoIterator<Item = Self>, all: u32) -> Vec<Range<u32>> {
         let ends = runs.into_iter().flat_map(|run| [run.first, run.end()]);
         let mut ends = Vec::from_iter(ends.chain([0, all]));

@@ -1,5 +1,18 @@
 //! The messages that nodes and clients send, and the records that the leader keeps in etcd, with
 //! their versions and size limits. This crate makes no decisions and does no I/O.
+//!
+//! | To see | Start at |
+//! |---|---|
+//! | What can be asked of any node | [`Request`] |
+//! | What a client can ask of the leader | [`ClientRequest`] |
+//! | What the leader and a node tell each other in a session | [`Command`] and [`Report`] |
+//! | The work that the leader gives out | [`Task`] and [`IngestStep`] |
+//! | What etcd holds | [`record`] |
+//!
+//! Each request, task and step is a type that names the type of its reply. See
+//! [`rotamax_base::Variant`].
+
+#![warn(missing_docs)]
 
 mod api;
 mod block_run;

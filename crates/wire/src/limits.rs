@@ -16,7 +16,7 @@ use crate::{
 pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
 /// The most objects in a [`WriteBatch`].
 pub const MAX_BATCH_OBJECTS: usize = 64;
-/// The most bytes in one. Its receiver holds them all in memory.
+/// The most bytes in a [`WriteBatch`]. Its receiver holds them all in memory.
 pub const MAX_BATCH_BYTES: u64 = 2 << 20;
 /// The most characters in the name of a job.
 pub const MAX_JOB_NAME_CHARS: usize = 100;
@@ -27,9 +27,9 @@ const MAX_TEXT_CHARS: usize = 4096;
 /// The most bytes of an error message that are kept with a job.
 const MAX_ERROR_BYTES: usize = 1000;
 const MAX_BAD_ROW_FIELD_BYTES: usize = 300;
-/// Every leader keeps every job's submission in memory.
+/// The most bytes in a submission's record. The leader keeps every job's submission in memory.
 const MAX_SUBMISSION_BYTES: usize = 1 << 20;
-/// Far above the size of any real file, and low enough that sums of sizes cannot overflow.
+/// This is far above the size of any real file, and low enough that sums of sizes cannot overflow.
 const MAX_FILE_BYTES: u64 = 1 << 46;
 const MAX_NONZEROS: u64 = 1 << 50;
 const REPLICAS: RangeInclusive<u8> = 2..=5;
@@ -56,7 +56,8 @@ impl Request {
             Self::Score(request) => {
                 within("the number of blocks", request.blocks.len(), 0..=MAX_OBJECTS_PER_REQUEST)?;
                 match request.work {
-                    // The node reserves memory for the rows and answers, and refuses if it has too little.
+                    // The node reserves memory for the rows and answers, and refuses if it has too
+                    // little.
                     ScoreWork::Queries { bytes, .. } => check_size(bytes),
                     ScoreWork::SquaredNorms => Ok(()),
                 }
@@ -138,9 +139,9 @@ impl Submission {
 impl Source {
     fn check(&self) -> Result<()> {
         match self {
-            Self::Shared(paths) | Self::Local { paths, .. } if paths.is_empty() => {
-                Err(Error::bad_input("the submission names no data"))
-            }
+            Self::Shared(paths) | Self::Local { paths, .. } if paths.is_empty() => Err(
+                Error::bad_input("the submission names no data; give at least one file or folder"),
+            ),
             Self::Local { parts, .. } => within("--local-parts", *parts, 1..=MAX_LOCAL_PARTS),
             Self::Uploaded(_) | Self::Shared(_) | Self::SameAs(_) => Ok(()),
         }
@@ -153,8 +154,8 @@ pub fn printable(message: &str) -> String {
     printable_within(message, MAX_ERROR_BYTES)
 }
 
-/// Does the same for the files and reasons of bad rows. A job's record holds up to a hundred, so
-/// each is cut shorter.
+/// Makes the files and reasons of bad rows [`printable`]. A job's record holds up to a hundred
+/// rows, so each is cut shorter than an error is.
 pub fn printable_rows(rows: &BadRows) -> BadRows {
     let shorten = |row: &BadRow| BadRow {
         file: printable_within(&row.file, MAX_BAD_ROW_FIELD_BYTES),

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{NodeName, Term, versions::RECORDS};
 
-/// A position from before this many leaders is taken to be in the lineage without being checked.
+/// A lineage lists this many leaders. An older position is assumed to be in it.
 const WRITERS_REMEMBERED: usize = 64;
 /// etcd's revisions stay below two to this power.
 const REVISION_BITS: u32 = 40;
@@ -75,7 +75,7 @@ impl FromStr for LogPosition {
                 writer: u64::from_str_radix(writer, 16).ok()?,
             })
         };
-        parse().ok_or_else(|| Error::damaged(format!("`{text}` is not a position")))
+        parse().ok_or_else(|| Error::damaged(format!("`{text}` is not a log position")))
     }
 }
 
@@ -89,8 +89,8 @@ pub struct RecordLineage {
     earlier_writers: VecDeque<(u64, u64)>,
     /// The writers of the changes up to this one are no longer listed.
     unlisted_changes: u64,
-    /// A cluster without jobs that a node with an empty disk founded in the emptied etcd, and that
-    /// the last recovery overwrote. Its nodes may join this cluster.
+    /// After etcd is emptied, a node with an empty disk may found a new cluster in it. If the last
+    /// recovery overwrote such a cluster, this is its identity, and its nodes may join this one.
     replaced_cluster: Option<u64>,
 }
 
@@ -106,7 +106,7 @@ impl RecordLineage {
         }
     }
 
-    /// Refuses records of another version.
+    /// Reads the form that is stored in etcd, and refuses records of another version.
     pub fn from_json(json: &[u8]) -> Result<Self> {
         let json: serde_json::Value = serde_json::from_slice(json).map_err(Error::damaged)?;
         RECORDS.check(u32::deserialize(&json["version"]).map_err(Error::damaged)?)?;
@@ -143,7 +143,8 @@ impl RecordLineage {
             }
     }
 
-    /// Counts one more change.
+    /// Moves to the next position. `writer` is the random number of the leader that makes the
+    /// change.
     pub fn advance(&mut self, writer: u64) {
         if writer != self.position.writer {
             self.earlier_writers.push_back((self.position.writer, self.position.changes));
@@ -155,7 +156,7 @@ impl RecordLineage {
         self.position.changes += 1;
     }
 
-    /// The lineage to store with recovered records. It supersedes all of `known`.
+    /// The lineage to store with recovered records. It comes after every position in `known`.
     pub fn recovered(
         &self,
         known: impl Iterator<Item = LogPosition>,
@@ -171,10 +172,10 @@ impl RecordLineage {
     }
 }
 
-/// What a node's disk holds about the records.
+/// How far the records had got, according to one node's disk.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct DiskPositions {
-    /// The latest position that it knows of. `None` on an empty disk.
+    /// The latest position that the node has been told of. It is `None` on an empty disk.
     pub latest: Option<LogPosition>,
     /// The position of its replica of the records, if it has one.
     pub replica: Option<LogPosition>,
@@ -198,7 +199,7 @@ pub struct Recovery {
     pub source: Option<NodeName>,
     /// How many records etcd now holds.
     pub records: u64,
-    /// What `force` overrode.
+    /// The problems that would have stopped the recovery if it had not been forced.
     pub warnings: Vec<String>,
 }
 

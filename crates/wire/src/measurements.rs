@@ -5,34 +5,39 @@ use serde::{Deserialize, Serialize};
 /// What one epoch of a job has to do, wherever it runs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Workload {
-    /// The time in tiles, on usual threads.
+    /// The total time of its tiles, on threads of the cluster's usual speed.
     pub core_seconds: f64,
-    /// All the class blocks together, as they are between two stages.
+    /// The total size of its class blocks, in the form in which they travel between stages.
     pub model_bytes: f64,
 }
 
 /// Ingest combines this many summaries at a time.
 pub const SUMMARY_FAN_IN: usize = 6;
 
-/// Sizes that no shape gives, and that are known once the files have been parsed. A job's disk is
-/// reserved by its shape unless these show that it needs more.
+/// Sizes that do not follow from a data set's shape, and are known once its files have been parsed.
+/// A job's disk is reserved by its shape, unless these show that it needs more.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Measured {
-    /// With the stats.
+    /// The size of the catalogue and the data set's statistics together.
     pub catalogue_bytes: u64,
-    /// Every chunk, and every summary in the tree.
+    /// The size of every chunk and every summary, including the summaries that merge others.
     pub parsed_bytes: u64,
+    /// How many chunks there are.
     pub chunks: u64,
-    /// The results of the shards that count the terms. They are kept until ingest ends.
+    /// The size of the term shards' counts and ranks. They are kept until ingest ends.
     pub rank_bytes: u64,
-    /// The catalogue's header and the stats. Every node has about as much during ingest.
+    /// The size of the catalogue's header and the statistics. Every node stores about this much
+    /// during ingest.
     pub header_bytes: u64,
+    /// The size of the largest chunk.
     pub largest_chunk_bytes: u64,
     /// How many columns are rescaled.
     pub scaled_columns: u32,
 }
 
 impl Measured {
+    /// Works out what follows from the sizes of the parsed chunks and of the pieces' summaries. The
+    /// other fields are left at 0.
     pub fn new(catalogue_bytes: u64, chunk_bytes: &[u64], summary_bytes: &[u64]) -> Self {
         let above = |&width: &usize| (width > 1).then(|| width.div_ceil(SUMMARY_FAN_IN));
         let levels = std::iter::successors(Some(summary_bytes.len()), above).count() as u64;

@@ -5,20 +5,23 @@ use std::{fmt, sync::Arc};
 use rotamax_base::Digest;
 use serde::{Deserialize, Serialize};
 
+/// A node's name, which is unique in its cluster and stays the same when the node restarts.
 pub type NodeName = Arc<str>;
 
 /// Jobs are numbered from 1, and a number is never used again.
 pub type JobId = u64;
 
-/// The etcd revision at which a leader was elected, raised after each recovery of the records
-/// ([`LogPosition::term_at`](crate::LogPosition::term_at)). A later leader has a higher one.
+/// Identifies one leader's time in charge. A later leader has a greater term. It is made from the
+/// etcd revision of the election: see [`LogPosition::term_at`](crate::LogPosition::term_at).
 pub type Term = u64;
 
-/// Names a task. No leader ever repeats one, so it is also the
-/// fencing token: once it is retired, nothing that carries it is accepted again.
+/// Names one task. No leader ever repeats a token, and once one is retired, nothing that carries it
+/// is accepted again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FencingToken {
+    /// The term of the leader that started the task.
     pub term: Term,
+    /// The task's number within that term.
     pub serial: u64,
 }
 
@@ -28,41 +31,51 @@ impl fmt::Display for FencingToken {
     }
 }
 
+/// A node, and how to reach it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Peer {
+    /// The node's name.
     pub name: NodeName,
+    /// The `host:port` on which it listens.
     pub address: Arc<str>,
 }
 
 /// What a node tells the cluster about itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeSpec {
+    /// Its name and address.
     pub peer: Peer,
-    /// The machine. Two copies of an object never share one.
+    /// The machine that it runs on. Two copies of an object are never put on one machine.
     pub host: String,
-    /// Copies are spread over zones where there are several.
+    /// Its zone, if it was given one. Copies are spread over the zones if there are several.
     pub zone: Option<String>,
     /// The release of the program that it runs.
     pub version: String,
-    /// Changes at every start of the process.
+    /// A random number that changes each time the node's process starts.
     pub incarnation: u64,
+    /// The id of that process on its machine.
     pub pid: u32,
+    /// How many threads it uses for training.
     pub threads: u32,
+    /// The memory that it may use.
     pub memory_bytes: u64,
+    /// The disk that its copies may take.
     pub disk_bytes: u64,
-    /// Only an admin may submit a job whose files this node reads for itself.
+    /// Whether only an admin may submit a job whose files this node reads for itself.
     pub only_admins_read_files: bool,
 }
 
 /// Immutable bytes, named by their hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Object {
+    /// The hash of the bytes.
     pub digest: Digest,
+    /// How many bytes there are.
     pub bytes: u64,
 }
 
 impl Object {
-    /// What a copy takes of a disk, with a checksum of 4 bytes for every 4,096.
+    /// The disk that one copy takes, which includes a checksum of 4 bytes for every 4,096.
     pub fn file_bytes(&self) -> u64 {
         self.bytes.saturating_add(self.bytes.div_ceil(4096) * 4)
     }
@@ -72,49 +85,65 @@ impl Object {
         objects.iter().map(|object| object.bytes).sum()
     }
 
+    /// Hashes and measures these bytes.
     pub fn of(bytes: &[u8]) -> Self {
         Self { digest: Digest::of(bytes), bytes: bytes.len() as u64 }
     }
 }
 
-/// An object and where to find it, best storage node first.
+/// An object, and where it can be read.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Located {
+    /// The object's hash and size.
     pub object: Object,
+    /// Some nodes that have a copy, in the order in which to try them.
     pub storage_nodes: Vec<Peer>,
 }
 
-/// Where to save: on the first `copies` candidates that take it. They are on different hosts.
+/// Where to save an object. The writer tries the candidates in order, until `copies` of them have
+/// it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Destination {
+    /// The nodes to try. They are all on different machines.
     pub candidates: Vec<Peer>,
+    /// How many copies to make.
     pub copies: u8,
+    /// Whether the copies must survive a loss of power.
     pub durability: Durability,
 }
 
+/// Whether a copy has to outlast its node's process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Durability {
-    /// Can be made again: not fsynced, and thrown away when the node restarts.
+    /// The object can be made again. The copy is not fsynced, and is deleted when the node
+    /// restarts.
     Scratch,
+    /// The copy is fsynced before it is reported, so it survives a loss of power.
     Fsynced,
 }
 
 /// Why a copy that no record mentions yet must be kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Pin {
+    /// There is no such reason. The copy is kept only while a job needs its object.
     None,
-    /// Until this fencing token is retired.
+    /// A task has made it. It is kept until that task's fencing token is retired.
     FencingToken(FencingToken),
-    /// Until the submission with this key is made or abandoned.
+    /// A client has uploaded it. It is kept until the submission with this key is made or
+    /// abandoned.
     Upload(u64),
 }
 
-/// One file on one node. Writing the same object twice makes two copies with different numbers,
-/// and a removal names the number, so a late clean-up cannot hit a newer copy.
+/// One copy of an object, on one node's disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredCopy {
+    /// Identifies the copy on its node. Writing an object twice makes two copies with different
+    /// numbers. A removal names the number, so one that arrives late cannot delete a newer copy.
     pub number: u64,
+    /// The object that it is a copy of.
     pub object: Object,
+    /// Whether it was fsynced.
     pub durability: Durability,
+    /// Why it must be kept before any record mentions it.
     pub pin: Pin,
 }

@@ -1,7 +1,7 @@
 //! Records that are too long for one etcd value.
 //!
-//! etcd refuses a request of over 1.5 MiB, and some records grow with a job's data. So a long record
-//! is cut into *pages*, each under a key of its own, and the record's own key holds a short
+//! etcd refuses a request of over 1.5 MiB, and some records grow with a job's data. So a long
+//! record is cut into *pages*, each under a key of its own, and the record's own key holds a short
 //! reference to them. The pages are written first, and mean nothing until the reference is. So a
 //! long record still changes in one transaction.
 
@@ -16,7 +16,8 @@ pub const MAX_VALUE_BYTES: usize = 256 << 10;
 /// The reference to one long record's pages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pages {
-    /// A hash of the record's key and value, so that a new value never overwrites an old one's pages.
+    /// A hash of the record's key and value, so that a new value never overwrites an old one's
+    /// pages.
     pages_of: u64,
     count: u32,
 }
@@ -46,7 +47,9 @@ impl Pages {
     pub fn join(self, mut read: impl FnMut(&Key) -> Option<Vec<u8>>) -> Result<Vec<u8>> {
         let mut value = Vec::new();
         for key in self.keys() {
-            value.extend(read(&key).ok_or_else(|| Error::damaged("the page is missing").at(key))?);
+            value.extend(read(&key).ok_or_else(|| {
+                Error::damaged("this page of a long record is missing from etcd").at(key)
+            })?);
         }
         Ok(value)
     }

@@ -1,4 +1,4 @@
-//! The parts of a job's status that its records hold too.
+//! The parts of a job's status that are also stored in its records.
 
 use std::ops::Range;
 
@@ -31,7 +31,9 @@ pub enum IngestPhase {
 /// One slice of a job's data, and the nodes that hold it in memory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SliceView {
+    /// The example blocks that make up the slice.
     pub example_blocks: Range<u32>,
+    /// The slice replicas.
     pub replicas: Vec<NodeName>,
 }
 
@@ -39,9 +41,9 @@ pub struct SliceView {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Validation {
-    /// The rows are scored once the job is done.
+    /// The rows have not been scored yet. That happens once the job is done.
     Pending,
-    /// What `evaluate` would say.
+    /// The rows have been scored, with the same result as `rotamax evaluate` would give.
     Done(Metrics),
     /// The rows could not be scored. The model is not affected.
     Failed(Error),

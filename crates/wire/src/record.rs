@@ -1,6 +1,6 @@
-//! What the leader keeps in etcd, as JSON: all that its successor needs.
+//! The records that the leader keeps in etcd, as JSON. They are all that the next leader needs.
 //!
-//! Where copies are is not recorded. A new leader learns that from the nodes themselves.
+//! No record says where copies are. A new leader learns that from the nodes themselves.
 
 use std::{collections::VecDeque, fmt, str::FromStr};
 
@@ -13,13 +13,14 @@ use crate::{JobId, NodeName, Object, SliceView};
 /// A model's class blocks are listed in records of this many, each of which is one etcd value.
 pub const BLOCKS_PER_PAGE: usize = 1024;
 
-/// A record's key, below the prefix of the cluster's state.
+/// A record's key, below the prefix of the cluster's state. Each variant says what the value is.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Key {
     /// A [`ClusterRecord`].
     Cluster,
     /// A [`NodeSpec`](crate::NodeSpec).
     Node(NodeName),
+    /// One of a job's records.
     Job(JobId, JobKey),
     /// A [`UserRecord`](crate::UserRecord).
     User(String),
@@ -27,23 +28,28 @@ pub enum Key {
     Policy,
     /// An [`AuditEvent`](crate::AuditEvent), by its number.
     Event(u64),
-    /// Part of a long record: the name and the number that its [`Pages`](crate::pages::Pages) give.
+    /// One page of a long record, by the hash and the page number that its
+    /// [`Pages`](crate::pages::Pages) give.
     Page(u64, u32),
 }
 
+/// Which of a job's records a key names. Each variant says what the value is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum JobKey {
     /// A [`Submission`](crate::Submission). The job exists for as long as this does.
     Submission,
+    /// The job's [`Progress`].
     Progress,
+    /// A [`DataRecord`], once the job's data is stored.
     Data,
     /// The [`Object`] that holds the job's schedule: all that decides its bits, besides the data.
     Schedule,
     /// A [`ParentRecord`], for a warm start.
     Parent,
-    /// An [`EpochView`](crate::EpochView), written by the commit.
+    /// The [`EpochView`](crate::EpochView) of this epoch, which its commit writes.
     Epoch(u32),
-    /// An epoch and a page: a list of [`SavedBlock`](crate::SavedBlock).
+    /// For an epoch and a page number, a list of up to [`BLOCKS_PER_PAGE`]
+    /// [`SavedBlock`](crate::SavedBlock)s.
     Blocks(u32, u32),
     /// An epoch's normalizers: a list of [`NormalizerShard`](crate::NormalizerShard).
     Normalizers(u32),
@@ -51,40 +57,49 @@ pub enum JobKey {
     Placement,
 }
 
+/// What belongs to the cluster as a whole.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterRecord {
-    /// A node refuses any other cluster's leader, which would collect all its copies as garbage.
+    /// A random number that identifies the cluster. A node refuses the leader of any other cluster,
+    /// which would delete all its copies as garbage.
     pub id: u64,
+    /// The number that the next job will get.
     pub next_job: JobId,
-    /// The nonces of the jobs deleted most recently, oldest first.
+    /// The [nonces](crate::Submission::nonce) of the jobs that were deleted most recently, oldest
+    /// first.
     pub deleted: VecDeque<u64>,
 }
 
+/// How far a job has got. It is the part of a job's records that changes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Progress {
-    /// The counter of promise 1.
+    /// How many epochs are saved. It is raised only when every object of an epoch is fsynced on two
+    /// machines, and it never goes back.
     pub committed_epoch: u32,
-    /// Its place in the fair queue.
+    /// The job's place in the queue, in which users take turns.
     pub turn: u64,
-    /// Set when the job is admitted.
+    /// The size of the job's data. It is set when the job is admitted.
     pub shape: Option<Shape>,
-    /// Set with it.
+    /// The sizes that ingest has measured. They are set together with `shape`.
     #[serde(default)]
     pub measured: crate::Measured,
-    /// Its disk is reserved.
+    /// Whether the job has left the queue, and so has its disk reserved.
     pub started: bool,
+    /// Whether a user has stopped the job.
     pub cancelled: bool,
+    /// Why the job has failed, if it has.
     pub failure: Option<Error>,
-    /// From submission to the first tile, if one leader saw both.
+    /// The time from submission to the first tile, if one leader saw both.
     #[serde(default)]
     pub loading_seconds: Option<f64>,
-    /// It is to be kept for good, and never expires.
+    /// Whether the job is exempt from expiry.
     #[serde(default)]
     pub kept: bool,
-    /// The crashes that its work has caused: each node, and the incarnation that reported the crash.
+    /// The crashes that the job's work has caused. Each has a node, and the incarnation of that
+    /// node that reported the crash.
     #[serde(default)]
     pub crashes: Vec<(NodeName, u64)>,
-    /// What looks like a mistake in the data. It is saved when the job is admitted.
+    /// Things in the data that look like mistakes. They are saved when the job is admitted.
     #[serde(default)]
     pub warnings: Vec<String>,
     /// The rows of the data that were skipped. They are saved with the warnings.
@@ -93,13 +108,13 @@ pub struct Progress {
     /// See [`rotamax_data::ReadReport::chosen_features`].
     #[serde(default)]
     pub chosen_features: Option<String>,
-    /// Seconds since 1970, by the leader's clock.
+    /// When the job was submitted, in seconds since 1970 by the leader's clock.
     #[serde(default)]
     pub submitted_at: Option<u64>,
-    /// When it was done, failed or was cancelled.
+    /// When it was done, failed or was cancelled, on the same clock.
     #[serde(default)]
     pub ended_at: Option<u64>,
-    /// Set once the submission's held-out rows have been scored, or cannot be.
+    /// The result of scoring the submission's held-out rows, once there is one.
     #[serde(default)]
     pub validation: Option<crate::Validation>,
     /// When each step of ingest ended, in seconds from submission.
@@ -107,9 +122,12 @@ pub struct Progress {
     pub ingest_steps: Vec<(crate::IngestPhase, f64)>,
 }
 
+/// A data set that ingest has stored. Several jobs may share its objects.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DataRecord {
+    /// The hash that identifies the data, however its files were cut.
     pub hash: Digest,
+    /// The numbers of its rows, features and classes.
     pub shape: Shape,
     /// How many columns are rescaled.
     pub scaled_columns: u32,
@@ -117,26 +135,31 @@ pub struct DataRecord {
     pub catalogue: Vec<Object>,
     /// The catalogue's part of the fingerprint of every model that is trained on this data.
     pub catalogue_digest: Digest,
+    /// The statistics of the data that training needs.
     pub stats: Object,
     /// The classes, with similar ones next to each other: a [`rotamax_algorithm::ClassOrder`].
     pub order: Object,
+    /// The example blocks, in order.
     pub example_blocks: Vec<Object>,
 }
 
 impl DataRecord {
+    /// Every object that the data set consists of.
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
         self.catalogue.iter().chain([&self.stats, &self.order]).chain(&self.example_blocks)
     }
 }
 
-/// The model that a warm start begins from. It stays even if its own job is deleted.
+/// The model that a warm start begins from. Its objects are kept even if its own job is deleted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ParentRecord {
     /// The parts of the catalogue, which are read end to end.
     pub catalogue: Vec<Object>,
     /// The catalogue's part of the parent's fingerprint. A model of format 2 has none.
     pub catalogue_digest: Option<Digest>,
+    /// The parent's schedule, which says which classes each of its blocks has.
     pub schedule: Object,
+    /// The parent's class blocks, in order.
     pub blocks: Vec<Object>,
     /// The size of the data that it was trained on.
     pub shape: Shape,
@@ -145,14 +168,16 @@ pub struct ParentRecord {
 }
 
 impl ParentRecord {
+    /// Every object that the model consists of.
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
         self.catalogue.iter().chain([&self.schedule]).chain(&self.blocks)
     }
 }
 
-/// Who holds a job's slices. It is written for tools, and no leader reads it back.
+/// Which nodes hold a job's slices. It is written for tools, and no leader reads it back.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PlacementRecord {
+    /// The slices, in the order in which a lap visits them.
     pub slices: Vec<SliceView>,
 }
 

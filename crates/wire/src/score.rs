@@ -1,43 +1,51 @@
-//! A query's share for one node, and that node's answer.
+//! One node's share of a query, and that node's answer.
 
 use rotamax_model::Partial;
 use serde::{Deserialize, Serialize};
 
 use crate::Object;
 
-/// The most that one request's rows and answers may take, as `rotamax_model::row_bytes` counts
-/// them, unless there is only one row. Every node can spare this beside its slice.
+/// The most memory that one request's rows and answers may take, as [`rotamax_model::row_bytes`]
+/// counts them, unless there is only one row. Every node keeps this much free beside its slices.
 pub const BATCH_BYTES: usize = 2 << 20;
 
+/// Asks a node to read some class blocks on its disk, and to score queries against them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Score {
-    /// Class blocks that the node holds. Their hashes fix the job and the epoch.
+    /// The class blocks. Their hashes determine the job and the epoch, so the request names
+    /// neither.
     pub blocks: Vec<Object>,
+    /// What to compute from them.
     pub work: ScoreWork,
 }
 
+/// What a [`Score`] request computes.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum ScoreWork {
-    /// `bytes` bytes follow: a list of `rows` queries.
+    /// Score some queries, which the caller sends after the go-ahead.
     Queries {
+        /// How many queries there are.
         rows: u32,
+        /// How many of the best classes to return for each.
         top: u32,
+        /// The length of the list of queries, as it is sent.
         bytes: u64,
     },
+    /// Add up the squares of each block's weights, for the penalty in the objective.
     SquaredNorms,
 }
 
-/// What some of a model's class blocks say.
+/// The part of an answer that comes from some of a model's class blocks.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Scores {
-    /// One for each query.
+    /// For each query, its best classes among these blocks and their share of its normalizer.
     pub partials: Vec<Partial>,
     /// Each class block's index, and its share of `‖W‖²`.
     pub squared_norms: Vec<(u32, f64)>,
 }
 
 impl Scores {
-    /// Takes in what other class blocks say.
+    /// Adds the part of the answer that comes from other class blocks.
     pub fn merge(&mut self, other: Self) {
         if self.partials.is_empty() {
             self.partials = other.partials;

@@ -1,9 +1,9 @@
-//! The one connection between a worker and its leader.
+//! The session, which is the one connection between a node and its leader.
 //!
-//! It is ordered and reliable while it lasts. When it ends, the leader retires every fencing token
-//! that it gave on it and forgets the node's copies; the next session starts from a fresh
-//! inventory. So a node that comes back with an empty disk, or an old one, is simply believed about
-//! what it has now.
+//! A session is ordered and reliable while it lasts. When it ends, the leader retires every fencing
+//! token that it gave out on it, and forgets the node's copies. The next session starts with a
+//! fresh list of the copies on the node's disk. So the leader needs no special case for a node that
+//! comes back with an empty disk or an old one.
 
 use std::{sync::Arc, time::Duration};
 
@@ -15,84 +15,106 @@ use crate::{
     Outcome, SourcesAt, StoredCopy, Task, Term, Users,
 };
 
+/// What a node tells the leader when it asks for a session.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hello {
+    /// The node's name, address and size.
     pub spec: NodeSpec,
     /// The cluster that this node's disk belongs to, once it has joined one.
     pub cluster: Option<u64>,
-    /// What its disk holds about the records.
+    /// How far the records had got, according to the node's disk.
     pub records: DiskPositions,
-    /// The newest term that this node has served.
+    /// The newest term that this node has served. A leader of an older term refuses the node.
     pub term: Term,
-    /// Fencing tokens from an earlier session that it was still working on. They are all rejected.
+    /// The accumulators that the node still had when its last session ended. The leader counts
+    /// their work as rejected.
     pub held: Vec<FencingToken>,
-    /// The example blocks still in its memory, and the digest of its job's schedule.
+    /// The digest of a job's schedule, and the example blocks that the node still has in memory for
+    /// it. The leader prefers to give it those again.
     pub slice: Option<(Digest, BlockRun)>,
-    /// The epoch that it last worked on, and how long ago it began to.
+    /// The job and the epoch that the node last worked on, and how long ago it began to. A new
+    /// leader uses it to report the epoch's true duration.
     pub epoch: Option<(JobId, u32, Duration)>,
     /// The job whose work crashed the node's previous process, if one did.
     pub crashed_by: Option<JobId>,
 }
 
+/// The leader's reply to a node that it has given a session.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Welcome {
+    /// The cluster's identity. The node saves it, and from then on refuses any other cluster.
     pub cluster: u64,
+    /// The leader's term.
     pub term: Term,
 }
 
-/// Leader to worker.
+/// What the leader sends to a node in a session.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
+    /// Shows that the leader is alive.
     Heartbeat,
-    /// Run a task. A panic or a crash in it is charged to the job, if there is one.
+    /// Run a task under this fencing token. If the task panics or crashes the node, that is counted
+    /// against the job, if one is named.
     Start(FencingToken, Option<JobId>, Box<Task>),
     /// Stop the task if it is running, and free what it holds.
     Release(FencingToken),
-    /// This peer's heartbeats have stopped. Give up every transfer with it, until it is back.
+    /// This peer's heartbeats have stopped. Give up every transfer with it until it is back.
     PeerIsSuspected(NodeName),
     /// A peer that was suspected has been heard from again.
     PeerIsBack(NodeName),
-    /// These objects, which the task reads, are no longer where it was told.
+    /// Some objects that this task reads have moved, and are now on these nodes.
     SourcesMoved(FencingToken, Arc<[SourcesAt]>),
-    /// Delete the copies with these numbers.
+    /// Delete the copies that have these [numbers](StoredCopy::number).
     Remove(Vec<u64>),
-    /// The records have reached this position. The node saves it, to notice if etcd goes back.
+    /// The records have reached this position. The node saves it, so that it can notice if etcd
+    /// later loses changes.
     LogPosition(LogPosition),
     /// The users to serve from now on. It is sent when a session begins, and at every change.
     Users(Arc<Users>),
 }
 
-/// Worker to leader.
+/// What a node sends to the leader in a session.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Report {
+    /// Shows that the node is alive, and gives its latest metrics.
     Heartbeat(NodeMetrics),
+    /// These copies are on the node's disk.
     Stored(Vec<StoredCopy>),
     /// Every copy that was on the disk when the session began has now been reported.
     InventoryDone,
-    /// The copy was found damaged, and is gone.
+    /// This copy was found to be damaged, and has been deleted.
     Lost(StoredCopy),
+    /// The task with this fencing token has succeeded or failed. Whatever it keeps in memory stays
+    /// there until it is released.
     Finished(FencingToken, Result<Outcome, Failure>),
 }
 
-/// Running totals since the process started.
+/// A node's running totals since its process started, and its present use of memory.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct NodeMetrics {
-    /// The work done by tiles, in rows scored, and the thread-seconds that took.
+    /// The rows that its tiles have scored, and the thread-seconds that this took.
     pub arithmetic: Rate,
-    /// Bytes of class blocks, and the seconds during which any were moving.
+    /// The bytes of class blocks that it has sent, and the seconds during which it was sending any.
     pub sending: Rate,
+    /// The same as `sending`, for what it has received.
     pub receiving: Rate,
-    /// All that went to sockets.
+    /// All the bytes that it has written to sockets.
     pub sent_bytes: u64,
+    /// The memory that the process uses now.
     pub memory_bytes: u64,
+    /// The most memory that the process has ever used.
     pub peak_memory_bytes: u64,
-    /// Transfers and writes refused because their sender had been fenced off.
+    /// How many transfers and writes it has refused because their sender had been fenced off.
     pub rejections: u64,
+    /// How many copies on its disk it has found to be damaged.
     pub damaged_copies: u64,
 }
 
+/// An amount of work and the time that it took. Two readings give the speed between them.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Rate {
+    /// The work, in a unit that depends on the metric.
     pub amount: f64,
+    /// The time spent on that work.
     pub seconds: f64,
 }

@@ -33,7 +33,7 @@ request_enum! {
     }
 }
 
-/// Objects that have sections, for a step that reads some sections of each.
+/// Stored objects that are cut into sections, for a step that reads a few sections of each.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sources {
     /// Where each object was last known to be.
@@ -44,7 +44,7 @@ pub struct Sources {
 }
 
 impl Sources {
-    /// Those that are at these positions.
+    /// The sources that are at these positions in the list.
     #[must_use]
     pub fn only(&self, positions: Range<usize>) -> Self {
         let within = |at: &SourcesAt| {
@@ -56,12 +56,12 @@ impl Sources {
     }
 }
 
-/// Those of a step's [`Sources`] that one node has.
+/// The objects among a step's [`Sources`] that one node has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SourcesAt {
-    /// The node.
+    /// The node that has them.
     pub peer: Peer,
-    /// Each object's position among all the sources, and its name.
+    /// Each object's position in the list of all the sources, and its hash.
     pub objects: Vec<(u32, Digest)>,
 }
 
@@ -72,34 +72,35 @@ pub struct ListParts {
     pub paths: Vec<String>,
 }
 
-/// Turn a piece into chunks and a summary.
+/// Read one piece of the input, and save its rows as chunks, with a summary of them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Parse {
-    /// The piece.
+    /// Which file the piece is from, and which of its bytes it covers.
     pub piece: Piece,
     /// The piece's bytes, on this node, if a client sent them. Otherwise the piece names a path.
     pub upload: Option<Object>,
-    /// How to read it.
+    /// How to read its rows.
     pub options: ReadOptions,
-    /// The memory at which a chunk is ended.
+    /// A chunk is ended when it takes this much memory.
     pub chunk_bytes: u64,
-    /// A longer line is an error.
+    /// The length of the longest line that is allowed. A longer one is an error.
     pub longest_line_bytes: u64,
-    /// See [`rotamax_data::bucket_count`].
+    /// How many buckets the terms are hashed into. See [`rotamax_data::bucket_count`].
     pub buckets: u32,
-    /// If this is false, the chunks' rows are only named and measured. Their term lists are saved.
+    /// Whether to save the chunks' rows. If not, they are only hashed and measured, and just their
+    /// term lists are saved.
     pub keep_rows: bool,
     /// If the piece is known to pass a declared bound, the search that [`FindExcess`] has saved.
     /// The step then fails, with the line that passes the bound.
     pub excess: Option<Located>,
-    /// Where to save its objects.
+    /// Where to save the chunks and the summary.
     pub to: Destination,
 }
 
-/// The output of [`Parse`].
+/// The reply to [`Parse`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Parsed {
-    /// In row order.
+    /// The piece's chunks, in the order of their rows.
     pub chunks: Vec<StoredChunk>,
     /// How many rows they have in all.
     pub rows: u64,
@@ -110,38 +111,39 @@ pub struct Parsed {
 /// The two objects of a [`rotamax_data::Chunk`].
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StoredChunk {
-    /// For [`Scatter`].
+    /// The chunk's rows, which [`Scatter`] reads.
     pub rows: Object,
-    /// For [`CountTerms`].
+    /// The terms that occur in those rows, which [`CountTerms`] reads.
     pub term_list: Object,
 }
 
-/// A [`rotamax_data::Summary`], which takes more memory than its bytes do.
+/// A stored [`rotamax_data::Summary`].
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StoredSummary {
-    /// Its bytes.
+    /// The stored object.
     pub object: Object,
-    /// What it takes once it has been read.
+    /// The memory that the summary takes once it has been read, which is more than its stored size.
     pub memory_bytes: u64,
 }
 
 /// Merge some summaries into one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MergeSummaries {
-    /// In any order.
+    /// The summaries, in any order.
     pub summaries: Vec<Located>,
     /// Where to save the result.
     pub to: Destination,
 }
 
-/// Count and rank one shard's terms. The output has a section of ranks for each chunk.
+/// Count and rank the terms of one term shard. The object that it saves has a section of ranks for
+/// each chunk.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CountTerms {
-    /// The shard.
+    /// The buckets of terms that make up the shard.
     pub buckets: Range<u32>,
-    /// Those of all chunks, in row order.
+    /// The term lists of all the chunks, in the order of their rows.
     pub term_lists: Sources,
-    /// What the rows were read with.
+    /// The options that the rows were read with.
     pub options: ReadOptions,
     /// Where to save the result.
     pub to: Destination,
@@ -150,26 +152,28 @@ pub struct CountTerms {
 /// Number the features, and make the catalogue's header.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NumberFeatures {
-    /// Of all the rows.
+    /// The summary of all the rows.
     pub summary: Located,
-    /// The outputs of [`CountTerms`], in order.
+    /// The objects that [`CountTerms`] has saved, in order.
     pub shards: Sources,
-    /// How many chunks there are, which is the number of the section with a shard's histogram.
+    /// How many chunks there are. A shard's histogram is in the section after theirs, so it has
+    /// this number.
     pub chunks: u32,
-    /// What the rows were read with.
+    /// The options that the rows were read with.
     pub options: ReadOptions,
-    /// What the user has declared.
+    /// The limits on the data's size that the user has declared.
     pub bounds: Bounds,
-    /// Where to save its objects.
+    /// Where to save the header, the statistics and the numbering.
     pub to: Destination,
 }
 
-/// The output of [`NumberFeatures`].
+/// The reply to [`NumberFeatures`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum NumberingResult {
-    /// The features have their numbers. It comes with what the user should be told about the data.
+    /// The features are numbered. The report has what the user should be told about the data.
     Done(Box<NumberedData>, ReadReport),
-    /// Nothing was made, because the text calls for other features. These options give them.
+    /// Nothing was made, because the text calls for other features. The data must be read again
+    /// with these options.
     ReadAgain(Box<ReadOptions>),
     /// Nothing was made, because the data passes a declared bound.
     PassedBounds,
@@ -180,21 +184,21 @@ pub enum NumberingResult {
 pub struct NumberedData {
     /// The first part of the catalogue: a [`rotamax_data::CatalogueHeader`].
     pub header: Object,
-    /// The most that the catalogue's other parts will take.
+    /// The most bytes that the catalogue's pages will take together.
     pub page_bytes: u64,
     /// The header's part of the data hash.
     pub digest: Digest,
     /// The header's part of a model's fingerprint.
     pub prediction_digest: Digest,
-    /// The small part of the header that training needs.
+    /// The data set's statistics, which are the small part of the header that training needs.
     pub stats: Object,
-    /// A [`rotamax_data::Numbering`].
+    /// The stored [`rotamax_data::Numbering`], which turns a term's rank into its feature.
     pub numbering: Object,
     /// The size of the data.
     pub shape: Shape,
     /// How many columns are rescaled. Each adds a few bytes to every class block.
     pub scaled_columns: u32,
-    /// What making the order of the classes will take.
+    /// The memory that ordering the classes will take.
     pub order: OrderNeeds,
 }
 
@@ -218,64 +222,65 @@ pub struct OrderNeeds {
     pub order_memory_bytes: u64,
 }
 
-/// Find the first piece with which the data passes a declared bound.
+/// Find the first piece with which the data exceeds a declared bound.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindExcess {
     /// For each piece in order, its summary and the term lists of its chunks.
     pub pieces: Vec<(Located, Vec<Located>)>,
     /// How many sections a term list has.
     pub buckets: u32,
-    /// What the user has declared.
+    /// The limits on the data's size that the user has declared.
     pub bounds: Bounds,
-    /// What the rows were read with.
+    /// The options that the rows were read with.
     pub options: ReadOptions,
     /// Where to save the search.
     pub to: Destination,
 }
 
-/// The output of [`FindExcess`].
+/// The reply to [`FindExcess`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Excess {
-    /// The piece's number.
+    /// The position of that piece in the input.
     pub piece: u32,
     /// A [`rotamax_data::ExcessSearch`] that has counted the pieces before it.
     pub search: Object,
 }
 
-/// Turn some consecutive chunks into runs. The output has a run for each chunk.
+/// Sort the rows of some consecutive chunks by the example block that they go to. The reply has one
+/// object, called a run, for each chunk.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Scatter {
     /// The chunks' rows.
     pub chunks: Vec<Located>,
     /// How many chunks of the data set come before these.
     pub first_chunk: u32,
-    /// How many rows do.
+    /// How many rows of the data set come before these.
     pub first_row: u64,
-    /// The outputs of [`CountTerms`], in order.
+    /// The objects that [`CountTerms`] has saved, in order.
     pub shards: Sources,
-    /// See [`NumberedData::numbering`].
+    /// The numbering of the features. See [`NumberedData::numbering`].
     pub numbering: Located,
     /// Where to save the runs.
     pub to: Destination,
 }
 
-/// Make an object from each of some sections of the runs: an example block, or a catalogue's page.
+/// Make some example blocks, or pages of the catalogue, each from one section of every run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Assemble {
-    /// See [`rotamax_data::Run`].
+    /// The sections to read. [`rotamax_data::Run`] says what each one holds.
     pub sections: Range<u32>,
     /// All the data set's runs.
     pub runs: Sources,
-    /// See [`NumberedData::stats`].
+    /// The data set's statistics. See [`NumberedData::stats`].
     pub stats: Located,
-    /// One for each section.
+    /// Where to save the object that is made from each section.
     pub to: Vec<Destination>,
 }
 
-/// An example block, or a page of the catalogue.
+/// An example block, or a page of the catalogue, that [`Assemble`] has saved.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Assembled {
-    /// Its bytes.
+    /// The stored object.
     pub object: Object,
     /// How many rows it has. A page has none.
     pub rows: u64,
@@ -284,11 +289,12 @@ pub struct Assembled {
 /// Make the profiles of some ranges of classes, from the samples in the runs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ProfileClasses {
-    /// See [`rotamax_algorithm::Sampler`].
+    /// Which ranges of classes. [`rotamax_algorithm::Sampler`] says how the classes are cut into
+    /// them.
     pub ranges: Range<u32>,
     /// All the data set's runs.
     pub runs: Sources,
-    /// See [`NumberedData::stats`].
+    /// The data set's statistics. See [`NumberedData::stats`].
     pub stats: Located,
     /// Where to save the profiles.
     pub to: Destination,
@@ -297,9 +303,9 @@ pub struct ProfileClasses {
 /// Make the class order from all the profiles.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OrderClasses {
-    /// See [`NumberedData::stats`].
+    /// The data set's statistics. See [`NumberedData::stats`].
     pub stats: Located,
-    /// In order.
+    /// The objects that [`ProfileClasses`] has saved, in the order of their ranges.
     pub profiles: Vec<Located>,
     /// How many threads it may use. Each takes [`OrderNeeds::order_memory_bytes`] at most.
     pub threads: u32,
@@ -310,15 +316,16 @@ pub struct OrderClasses {
 /// Tell the leader the layout of a schedule that is saved already.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadSchedule {
-    /// The schedule.
+    /// The stored schedule.
     pub schedule: Located,
 }
 
-/// The output of [`MakeSchedule`] and [`ReadSchedule`].
+/// The reply to [`MakeSchedule`] and to [`ReadSchedule`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Scheduled {
-    /// The schedule's bytes.
+    /// The stored schedule.
     pub schedule: Object,
-    /// The part of it that the leader needs.
+    /// How the model is cut into class blocks, which is the part of the schedule that the leader
+    /// needs.
     pub layout: Arc<Layout>,
 }

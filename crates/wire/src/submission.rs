@@ -9,12 +9,14 @@ use serde_json::Value;
 
 use crate::{JobId, Object, Priority};
 
-/// These keep a description under 1 KB, so that the list of all jobs fits in one message.
+/// This limit and the next two keep a job's description under 1 KB, so that the list of all jobs
+/// fits in one message.
 const LONGEST_TEXT_BYTES: usize = 100;
 const OPTION_VALUES_BYTES: usize = 300;
 const MOST_SOURCES: usize = 2;
 
-/// An option's value. It is any JSON value in JSON, and the text of that in a message between nodes.
+/// An option's value, which can be any JSON value. In a binary message it is sent as JSON text,
+/// because postcard cannot decode a value whose type it is not told.
 #[derive(Clone, Debug, PartialEq)]
 pub struct OptionValue(pub Value);
 
@@ -93,7 +95,7 @@ fn differences<T: Serialize>(
     chosen.into_iter().filter(move |(key, value)| defaults[key] != *value)
 }
 
-/// The end of a long path says more than its start.
+/// Shortens a long path to its end, which says more than its start.
 fn shortened(path: &str) -> String {
     match path.ceil_char_boundary(path.len().saturating_sub(LONGEST_TEXT_BYTES)) {
         0 => path.to_owned(),
@@ -101,30 +103,39 @@ fn shortened(path: &str) -> String {
     }
 }
 
+/// Everything that a user has asked for in one job.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submission {
-    /// Chosen by the client. Submitting the same key again gives the same job.
+    /// A number that the client chooses. Submitting the same key again gives the same job.
     pub key: u64,
-    /// Random, and the same in every copy of one request. A copy that comes after its job has been
-    /// deleted is known by it from a new submission under the same key.
+    /// A random number that is the same in every retry of one request. If a retry arrives after its
+    /// job has been deleted, this tells it apart from a new submission with the same key.
     pub nonce: u64,
     /// The job's owner. Only an admin may name someone other than themselves.
     pub user: String,
+    /// A name by which users can refer to the job. It need not be unique.
     pub name: Option<String>,
+    /// The job's priority in the queue.
     #[serde(default)]
     pub priority: Priority,
+    /// The training options. Together with the data, they decide the model's bits.
     pub config: Config,
+    /// Where the data is.
     pub source: Source,
+    /// How to read the data.
     pub options: ReadOptions,
-    /// The job is refused if these would not fit, and fails if its data passes them.
+    /// The limits on the data's size that the user has declared. The job is refused if data of that
+    /// size would not fit, and fails if its data exceeds them.
     #[serde(default)]
     pub bounds: Bounds,
-    /// Fixes how many nodes hold each slice, which the planner otherwise chooses.
+    /// How many nodes hold each slice in memory. If it is `None`, the planner chooses.
     pub replicas_per_slice: Option<u32>,
+    /// How many copies of each object are saved on disk.
     pub replicas: u8,
-    /// Keep every epoch's weights, not only the latest.
+    /// Whether to keep every epoch's weights, and not only the latest.
     pub keep_epochs: bool,
-    /// Disk is reserved for a model of at most this size, and the job fails if its model is larger.
+    /// If it is set, disk is reserved for a model of this size, and the job fails if its model is
+    /// larger.
     #[serde(default)]
     pub max_model_bytes: Option<u64>,
     /// For a warm start, the job that has the model whose fingerprint is `config.parent`.
@@ -136,19 +147,25 @@ pub struct Submission {
     /// Held-out rows to score the finished model on, uploaded as those of [`Source::Uploaded`] are.
     #[serde(default)]
     pub validation: Vec<(Piece, Object)>,
-    /// What reading those rows takes, as the client has measured it.
+    /// The memory that reading those rows takes, as the client has measured it.
     #[serde(default)]
     pub validation_needs: ReadingNeeds,
 }
 
+/// Where a job's data comes from.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Source {
     /// Pieces that the client has uploaded under `Pin::Upload(key)`, in order.
     Uploaded(Vec<(Piece, Object)>),
     /// Paths that every node can read.
     Shared(Vec<String>),
-    /// Each node has some of the `parts` parts under these paths on its own disk.
-    Local { paths: Vec<String>, parts: u32 },
+    /// Files that are spread over the nodes' own disks, so that each node can read only some.
+    Local {
+        /// The paths under which each node looks.
+        paths: Vec<String>,
+        /// How many files there are in all. The job fails if the nodes have more or fewer.
+        parts: u32,
+    },
     /// The data set that another job has stored.
     SameAs(JobId),
 }

@@ -1,7 +1,8 @@
-//! The work that a leader gives to a worker, and what comes of it.
+//! The work that the leader gives to a node, and the reply to each kind of task.
 //!
 //! Every task is a deterministic function of stored objects, so running one twice is harmless. A
-//! task's outputs stay pinned, and its memory held, until the leader releases its fencing token.
+//! task's outputs stay pinned, and its memory stays taken, until the leader releases its fencing
+//! token.
 
 use std::ops::Range;
 
@@ -42,17 +43,18 @@ pub struct Ingest {
 /// Score a model on held-out rows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Validate {
-    /// The job's, for the model's penalty.
+    /// The job's schedule, which gives the model's penalty.
     pub schedule: Located,
     /// How the pieces are to be read.
     pub format: rotamax_data::Format,
     /// The model's catalogue: its header, and then its pages.
     pub catalogue: Vec<Located>,
-    /// The memory for all but the rows, the piece that they are read from and the weights.
+    /// The memory for everything except the rows, the piece that they are read from, and the
+    /// weights.
     pub fixed_bytes: u64,
     /// The memory for the rows that are scored together.
     pub batch_bytes: u64,
-    /// What reading the pieces takes.
+    /// The memory that reading the pieces takes.
     pub reading: rotamax_data::ReadingNeeds,
     /// The model's class blocks, in order.
     pub blocks: Vec<Located>,
@@ -63,47 +65,62 @@ pub struct Validate {
 /// Work out a job's schedule, save it, and tell the leader its layout.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MakeSchedule {
+    /// The job's training options.
     pub config: Config,
+    /// The data set's statistics. See [`NumberedData::stats`](crate::NumberedData::stats).
     pub stats: Located,
     /// The order of the data set's classes.
     pub order: Located,
-    /// For a warm start.
+    /// The model to start from, if the job is a warm start.
     pub parent: Option<ParentModel>,
+    /// Where to save the schedule.
     pub to: Destination,
 }
 
 /// The model that a warm start begins from.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ParentModel {
-    /// The catalogue of the job that is starting, against which the parent's is matched.
+    /// The catalogue of the job that is starting. The parent's labels and features are matched
+    /// against it.
     pub child_catalogue: Vec<Located>,
+    /// The parent's catalogue: its header, and then its pages.
     pub catalogue: Vec<Located>,
+    /// The parent's schedule, which says which classes each of its blocks has.
     pub schedule: Located,
+    /// The parent's class blocks, in order.
     pub blocks: Vec<Located>,
     /// The most memory that reading the headers of the two catalogues takes.
     pub headers_bytes: u64,
 }
 
-/// Make and save some class blocks of a warm start's epoch 0.
+/// Make and save some of the class blocks from which a warm start's first epoch begins.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Inherit {
+    /// The schedule of the job that is starting.
     pub schedule: Located,
+    /// The class blocks to make. The reply has an object for each.
     pub class_blocks: Range<u32>,
+    /// The model whose weights are copied.
     pub parent: ParentModel,
+    /// Where to save the class blocks.
     pub to: Destination,
 }
 
-/// Load some slices, and keep them in memory until this task is released.
+/// Load some consecutive slices, and keep them in memory until this task is released.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hold {
+    /// The job that will train on them.
     pub job: JobId,
+    /// The job's schedule, for which the example blocks are indexed.
     pub schedule: Located,
+    /// The example blocks of those slices.
     pub slice: BlockRun,
-    /// One for each example block of the slice.
+    /// The stored object of each of those example blocks, in the same order.
     pub example_blocks: Vec<Located>,
-    /// Other nodes that have example blocks in memory, for use if no stored copy can be read.
+    /// Other nodes, and the example blocks that each has in memory. They are asked if no stored
+    /// copy can be read.
     pub in_memory_of: Vec<(Peer, BlockRun)>,
-    /// The memory to set aside besides the example blocks.
+    /// The memory to set aside for stages and class blocks, besides that of the example blocks.
     pub working_bytes: u64,
 }
 
@@ -111,25 +128,30 @@ pub struct Hold {
 /// is released. The task's fencing token names the accumulator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Open {
-    /// The task that holds the slice.
+    /// The [`Hold`] task that keeps the slices on this node.
     pub hold: FencingToken,
+    /// The epoch that is about to be run, counted from 1.
     pub epoch: u32,
-    /// Last epoch's, covering the slice. Empty in the first epoch.
+    /// The shards of the last epoch's normalizers that cover the slices. It is empty in the first
+    /// epoch.
     pub normalizers: Vec<NormalizerShard<Located>>,
 }
 
-/// A cyclic run of the tiles of one lap, or of one part of a split lap.
+/// Some consecutive tiles of one lap, or of one part of a split lap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LapTiles {
+    /// The class block whose lap it is.
     pub class_block: u32,
+    /// Which part of a split lap it is. It is 0 if the lap is not split.
     pub part: u32,
-    /// The first example block, and how many there are.
+    /// The example block of the first tile.
     pub first: u32,
+    /// How many tiles there are. After the last example block they go on with block 0.
     pub count: u32,
 }
 
 impl LapTiles {
-    /// In order, for data that has `all` example blocks.
+    /// The tiles' example blocks in order, for data that has `all` example blocks.
     pub fn example_blocks(self, all: u32) -> impl Iterator<Item = u32> {
         (self.first..self.first + self.count).map(move |block| block % all)
     }
@@ -138,27 +160,38 @@ impl LapTiles {
 /// Run some laps' tiles, and keep their class blocks in memory until this task is released.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stage {
+    /// The [`Open`] task on this node, which has the example blocks and their normalizers.
     pub accumulator: FencingToken,
+    /// The tiles to run, with one entry for each class block.
     pub laps: Vec<LapTiles>,
-    /// Whether to add the tiles' mass to the accumulator. If not, another has it already.
+    /// Whether to add the tiles' mass to the accumulator. It is false if an accumulator has that
+    /// mass already, and the stage is run again only for its class blocks.
     pub counts: bool,
-    /// The memory for its class blocks. If they come out larger, they are dropped.
+    /// The memory for the class blocks that the stage makes. If they come out larger, the node
+    /// drops them and reports their size.
     pub capacity_bytes: u64,
+    /// Where the class blocks come from.
     pub input: StageInput,
-    /// Of the stages that wait for a thread, the one with the highest goes first. It is 0 unless the
-    /// epoch is likely to wait for this lap.
+    /// Of the stages that wait for a thread, the one with the highest priority goes first. It is 0
+    /// unless the epoch is likely to have to wait for this lap.
     pub priority: u64,
 }
 
-/// Where a stage gets its class blocks, one for each lap.
+/// Where a stage gets its class blocks, of which there is one for each lap.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StageInput {
-    /// From the schedule, at the start of a cold job's first epoch.
+    /// The node makes them from the schedule. This begins the first epoch of a job that has no
+    /// parent.
     Initial,
-    /// From the disks, at the start of any other epoch.
+    /// The node reads them from disks. This begins a lap in any other epoch.
     Stored(Vec<Located>),
-    /// From the memory of the node that ran the stage before.
-    Output { from: Peer, stage: FencingToken },
+    /// The node pulls them from the memory of the node that ran the stage before.
+    Output {
+        /// The node that ran the stage before.
+        from: Peer,
+        /// That stage's task.
+        stage: FencingToken,
+    },
 }
 
 /// How a [`Stage`] has ended. If the task fails instead, its accumulator may have some of its mass.
@@ -187,24 +220,29 @@ pub struct Save {
 /// Combine the parts of a split lap, and save the class block.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Combine {
-    /// The task that holds a slice on this node, and with it the schedule.
+    /// A [`Hold`] task on this node, which has the job's schedule.
     pub hold: FencingToken,
+    /// The class block whose lap was split.
     pub class_block: u32,
-    /// The block from which the parts started. Absent in the first epoch of a cold start.
+    /// The class block from which the parts started. It is `None` in the first epoch of a job that
+    /// has no parent.
     pub start: Option<Located>,
-    /// In order.
+    /// The class block as each part has left it, in the order of the parts.
     pub parts: Vec<Located>,
+    /// Where to save the combined class block.
     pub to: Destination,
 }
 
 /// Add up the slice replicas' mass for some example blocks, and save their next normalizers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Merge {
-    /// This node's own, which has the old normalizers.
+    /// This node's own accumulator, which also has the old normalizers.
     pub accumulator: FencingToken,
+    /// The example blocks, which all lie in one slice.
     pub blocks: Range<u32>,
-    /// All the slice's accumulators, this node's among them.
+    /// Every accumulator that covers the slice, with its node. This node's own is among them.
     pub sources: Vec<(Peer, FencingToken)>,
+    /// Where to save the shard of normalizers.
     pub to: Destination,
 }
 
@@ -232,30 +270,35 @@ pub struct MakeCopy {
     pub durability: Durability,
 }
 
-/// An object with one section for each of a run of example blocks: their normalizers.
+/// The normalizers of some consecutive example blocks, stored as one object.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NormalizerShard<T = Object> {
+    /// The example blocks. The object has one section for each.
     pub blocks: Range<u32>,
+    /// The stored object. In a message it is a [`Located`], which also says where it is.
     pub object: T,
 }
 
-/// A class block at the end of a lap.
+/// A class block as it was saved at the end of its lap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SavedBlock {
-    /// Its bytes, whose hash goes into the fingerprint.
+    /// The stored object, whose hash goes into the model's fingerprint.
     pub object: Object,
-    /// Promise 3: the fencing token of the one task whose result was accepted.
+    /// The one task whose result was accepted. It is recorded so that tests can check that a class
+    /// block never has two writers.
     pub writer: FencingToken,
 }
 
+/// Why a task has failed, with the details that help the leader to decide what to do next.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Failure {
+    /// What went wrong.
     pub error: Error,
-    /// The peer that did not answer, if that was the trouble.
+    /// The peer that did not answer, if that was the cause.
     pub peer: Option<NodeName>,
-    /// The input that could not be read, if that was the trouble.
+    /// The object that could not be read, if that was the cause.
     pub input: Option<Digest>,
-    /// The memory that the task needed and could not get, if that was the trouble.
+    /// The memory that the task needed and could not get, if that was the cause.
     pub memory_bytes: Option<u64>,
 }
 

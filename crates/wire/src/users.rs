@@ -10,23 +10,24 @@ use crate::JobId;
 /// What the cluster knows of one user. A record is never deleted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UserRecord {
-    /// The only certificate that is accepted under its name.
+    /// The only certificate that is accepted under this user's name.
     pub certificate: UserCertificate,
-    /// An admin may manage users and every job.
+    /// Whether the user is an admin, who may manage users and every job.
     pub admin: bool,
-    /// The certificate is no longer accepted.
+    /// Whether the certificate has been revoked, so that it is no longer accepted.
     pub revoked: bool,
     /// The disk that the user's jobs may keep, in place of the default of the [`Policy`].
     pub quota_bytes: Option<u64>,
 }
 
-/// Every user, by name. The leader keeps it in etcd, and gives each node a copy.
+/// Every user, by name. The leader keeps the users in etcd, and gives each node a copy.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Users(BTreeMap<String, UserRecord>);
 
 impl Users {
     /// Accepts a certificate only if it is the one on record, so that losing the records cannot
-    /// bring a revoked user back. The first admin's needs no record, since nobody could have made one.
+    /// bring a revoked user back. The first admin's certificate needs no record, since nobody could
+    /// have made one.
     pub fn admit(&self, certificate: &UserCertificate, unix_seconds: u64) -> Result<()> {
         let problem = match self.0.get(&certificate.name) {
             _ if unix_seconds > certificate.expires_at => return Err(certificate.expired()),
@@ -44,7 +45,7 @@ impl Users {
         self.0.get(name)
     }
 
-    /// In the order of their names.
+    /// The users, in the order of their names.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &UserRecord> {
         self.0.values()
     }
@@ -82,11 +83,17 @@ pub struct Policy {
     pub expire_after_seconds: Option<u64>,
 }
 
-/// A change that only an admin may make.
+/// A change that only an admin may make. The reply is the same as that to
+/// [`ListUsers`](crate::ListUsers), once the change is made.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdminChange {
     /// Registers a certificate, in place of any earlier one with its name.
-    AddUser { certificate: UserCertificate, admin: bool },
+    AddUser {
+        /// The user's name, and the serial number and expiry of their certificate.
+        certificate: UserCertificate,
+        /// Whether the user is to be an admin.
+        admin: bool,
+    },
     /// Stops accepting this user's certificate. Their jobs stay.
     RevokeUser(String),
     /// Sets a user's own quota, or with `None` goes back to the default.
@@ -115,11 +122,12 @@ impl fmt::Display for AdminChange {
     }
 }
 
-/// Which jobs go first. Within one priority, users take turns.
+/// Which jobs go first. The variants are in the order in which jobs are served. Within one
+/// priority, users take turns.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Priority {
-    /// Only an admin may ask for it. The variants are in the order in which jobs are served.
+    /// Before every other job. Only an admin may ask for it.
     High,
     /// The default.
     #[default]
@@ -146,7 +154,7 @@ impl FromStr for Priority {
 pub struct AuditEvent {
     /// Events are numbered from 1. A gap means that the log was full and dropped some.
     pub number: u64,
-    /// By the leader's clock, in seconds since 1970.
+    /// When it happened, in seconds since 1970 by the leader's clock.
     pub time: u64,
     /// Who did it. It is absent if the cluster acted by itself.
     pub user: Option<String>,
@@ -158,7 +166,7 @@ pub struct AuditEvent {
     pub detail: String,
 }
 
-/// The kinds of thing that are recorded.
+/// The kinds of action that are recorded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AuditAction {
@@ -172,7 +180,7 @@ pub enum AuditAction {
     Expire,
     /// A job was marked never to expire.
     Keep,
-    /// That mark was taken off.
+    /// A job that was marked never to expire was allowed to expire again.
     Release,
     /// A user was added, or given a new certificate.
     AddUser,
@@ -189,7 +197,7 @@ pub enum AuditAction {
 }
 
 impl fmt::Display for AuditAction {
-    /// The same word as in JSON.
+    /// Writes the same word as the JSON form has.
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let name = serde_json::to_value(self).map_err(|_| fmt::Error)?;
         f.pad(name.as_str().unwrap_or_default())
