@@ -57,6 +57,7 @@ test-faults: build .venv/ready
 
 soak: build .venv/ready
 	cd tests && ../.venv/bin/python -m faults soak --faults 200
+	cd tests && ../.venv/bin/python -m faults soak --faults 60 --recipe exact
 	cd tests && ../.venv/bin/python -m faults soak --faults 60 --replicated
 	cd tests && ../.venv/bin/python -m faults soak --faults 120 --text
 	cd tests && ../.venv/bin/python -m faults aimed faults_before_the_first_lap faults_on_tight_disks

@@ -75,3 +75,36 @@ Only about a fifth of the faults met their moment. The others were not aimed, or
 - etcd is one correct store behind a faulty network. Its members' own disks are tested on real processes.
 - `--local-parts` and `export` need real folders for each node, and are not run.
 - Tiny jobs book much more disk than they use, so few seeds fill their disks. [Stories](room.md#the-evidence) aim at that.
+
+## Telling a slow job from a hang
+
+**The problem.** Seed 902756 with `--tight-disks` was reported as a hang at a2085fb, although it committed an epoch every 25 to 45 s. Jobs get 300 s,
+and then more while they commit every minute, up to an estimate of the slowest node's work.
+
+**The system was not needlessly slow.** Three jobs took turns on two nodes that had the least memory that admits them. The slow node had three threads, but the
+memory for only one stage at a time. It was running a stage for 256 of the 328 s of training, and some task for 291. The estimate was wrong in two ways. It divided the
+work by all three threads. And it allowed two pieces of work for each lap, though on two nodes the reading of the class block, the return to the first slice and the two copies make three.
+
+| Option | Result |
+|---|---|
+| Raise the 300 s or the factor of two | It excuses every slow seed, whatever the cause. Not tried |
+| Count only the threads that the memory allows | It allows 270 s here, which is still too little |
+| That, and each node's share of the work that a lap does once | It allows 405 s. The second change matters only on clusters of up to four nodes |
+
+**The choice** is the last. Because that allows more time in some seeds, the extra time now has a further condition, which is measured and not estimated:
+some node must have had arithmetic or disk work for at least half of the wait. The old check excused any job that kept committing on a cluster with a slow node, even an idle one.
+`a_job_that_is_slow_while_every_node_is_idle_is_taken_for_a_hang` shows that the new one does not.
+
+## Regression tests that depended on a seed
+
+Any change to the leader or the worker changes the order of events in every seed. So the regression tests were run on eight other sets of seeds,
+where none that existed before failed. Those that did not assert that they reach their situation were then run with their fixes taken out.
+
+| Test | What it depended on | Now |
+|---|---|---|
+| `a_suspect_whose_merge_fails_loses_its_slice` | Both replicas being recorded, in order, before the first lap ended | It cuts the link as a merge asks for the other replica's sums, and demands the fence before that epoch commits |
+| `a_result_whose_only_copy_is_gone_before_it_is_reported_is_made_again` | It skipped its fault if the copy was on the leader | The leader has no disk, and the test demands that a part was dropped |
+| `a_replica_gets_a_new_budget_when_the_footprint_changes` | Seed 1008135 | It builds that cluster for 40 data sets, and demands that some change their footprint. Without the fix, five to seven of them hang, on each of seven sets of seeds |
+| `a_step_that_is_no_longer_needed_frees_its_thread` | About one seed in twelve | **It passed without its fix,** on 60 seeds. The leader now forgets a summary when its node goes, so a returning node no longer makes a step needless. It is kept as `ingest_ends_though_the_only_other_node_is_cut_off_again_and_again`, and no test holds that fix |
+
+The first three fail with their fixes taken out.

@@ -55,7 +55,7 @@ impl Values {
     /// Returns the name under which a run counts jobs with such rows.
     pub(crate) fn name(self) -> &'static str {
         match self {
-            Self::Counts | Self::Constant => "counts",
+            Self::Counts | Self::Constant => "sparse",
             Self::Signed => "signed",
             Self::Dense => "dense",
             Self::OutOfScale => "out-of-scale",

@@ -20,7 +20,7 @@ pub fn draw_jobs(
 ) -> Vec<Rc<TinyJob>> {
     // All the jobs read text in the same way, so that one can be another's parent.
     let values = scenario.data.map(|data| match data {
-        Data::Counts => Values::Counts,
+        Data::Sparse => Values::Counts,
         Data::Signed => Values::Signed,
         Data::Dense => Values::Dense,
         Data::OutOfScale => Values::OutOfScale,

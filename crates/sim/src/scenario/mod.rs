@@ -28,7 +28,7 @@ pub struct Scenario {
     /// Give every cluster the least disk that admission accepts, and jobs that fill it
     #[arg(long)]
     pub tight_disks: bool,
-    /// The rows of every job. By default they are counts, signed, dense or out of scale
+    /// The rows of every job. By default they are sparse, signed, dense or out of scale
     #[arg(long)]
     pub data: Option<Data>,
     /// The recipe of every job. By default one job in five has --exact
@@ -42,8 +42,8 @@ pub struct Scenario {
 /// The kind of rows that a scenario's jobs have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Data {
-    /// Sparse rows of small positive numbers
-    Counts,
+    /// Sparse rows of small positive counts
+    Sparse,
     /// Sparse rows in which half of the numbers are negative
     Signed,
     /// Rows that have a number in every column
