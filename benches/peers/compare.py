@@ -27,13 +27,13 @@ class Trial(NamedTuple):
     repeat: int
 
 
-def read_grid(path: Path, series: str) -> list[Trial]:
+def read_grid(path: Path, series: str, repeats: int) -> list[Trial]:
     """Options that are listed twice are run twice. Every first run comes before any second one."""
     trials = [
-        Trial(series, dataset, learner, options, listed[:at].count(options))
+        Trial(series, dataset, learner, options, (listed * repeats)[:at].count(options))
         for dataset, learners in tomllib.loads(path.read_text()).items()
         for learner, listed in learners.items()
-        for at, options in enumerate(listed)
+        for at, options in enumerate(listed * repeats)
     ]
     return sorted(trials, key=lambda trial: trial.repeat)
 
@@ -78,6 +78,7 @@ def arguments() -> argparse.Namespace:
     add("--dataset", action="append", help="only this one; may be repeated")
     add("--learner", action="append", choices=LEARNERS, help="only this one; may be repeated")
     add("--grid", type=Path, default=HERE / "grid.toml")
+    add("--repeats", type=int, default=1, help="how many times to run the whole grid")
     add("--series", default="This machine", help="a heading that says where these runs were made")
     add("--seconds", type=float, default=300, help="the cap on one training")
     add("--memory-gib", type=int, default=24, help="the cap on one run")
@@ -93,7 +94,7 @@ def main() -> None:
     done = {Trial(*map(run.get, Trial._fields)) for run in report.read_results(args.out)}
     trials = [
         trial
-        for trial in read_grid(args.grid, args.series)
+        for trial in read_grid(args.grid, args.series, args.repeats)
         if trial not in done
         and (not args.dataset or trial.dataset in args.dataset)
         and (not args.learner or trial.learner in args.learner)
