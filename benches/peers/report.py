@@ -1,7 +1,6 @@
 """Turns results.jsonl into results.md and time-to-accuracy.svg: report.py FOLDER"""
 
 import json
-import re
 import sys
 from collections import defaultdict
 from dataclasses import dataclass
@@ -24,16 +23,18 @@ TITLES = {
     "places": "Places: 170,000 rows, 15,800 classes",
     "catalogue": "Catalogue: 1,000,000 rows, 4,000 classes",
 }
-PREFACE = """Written by `benches/peers/report.py` from `results.jsonl`.
-[The rules](../../benches/peers/README.md) say what is timed, and
-[the journal](../../journal/peers.md)
-what the figures mean. Each part below is one series of runs. Compare times only within a series.
-Figures are medians. The last column is the time of the quickest rotamax setting in the same series
-whose top-1 is at least as good."""
+PREFACE = """This page lists every run of the comparison with other learners.
+`benches/peers/report.py` writes it from `results.jsonl`.
+[The rules](../../benches/peers/README.md) define the columns, and
+[Benchmarks](../benchmarks.md#against-other-learners) discusses the results.
+
+Each section is one series of runs, made on one machine. Compare times only within a series.
+A figure is the median of the runs that finished. A table's last column gives the time of the
+quickest rotamax setting in the same series whose top-1 accuracy is at least as good."""
 COLOURS = "#d62728 #0072b2 #009e73 #e69f00 #cc79a7 #56b4e9 #555555 #8c564b #999933".split()
 STYLES = dict(zip(LEARNERS, zip(COLOURS, "os^DvPX<>", strict=True), strict=True))
-# The chart shows the settings whose top-1 is at most this far below the best.
-CHART_RANGE = 0.06
+# The chart leaves out the settings whose top-1 is more than this far below rotamax's best.
+CHART_RANGE = 0.16
 
 
 @dataclass
@@ -139,52 +140,43 @@ def full_table(settings: list[Setting]) -> str:
         options = f"`{s.options or '(defaults)'}`"
         rows.append([s.learner, options, *figures, spread, repeatable([s]), last])
     header = "Learner, Options, Top-1, Log-loss, Seconds, CPU seconds, Model MiB, Peak MiB, "
-    return table(header + "Predict s, Range (runs), Repeatable, rotamax gets there in", rows)
+    return table(header + "Predict s, Range (runs), Repeatable, rotamax matches it in", rows)
 
 
-def caption(setting: Setting) -> str:
-    """A few words to put beside a setting's mark in the chart, if it needs any."""
-    if setting.learner == OURS:
-        epochs = re.fullmatch(r"--epochs (\d+)", setting.options)
-        if epochs:
-            return "1 epoch" if epochs[1] == "1" else f"{epochs[1]} epochs"
-        return setting.options or "no options"
-    return {
-        "PLT()": "defaults",
-        "PLT(loss='l2', liblinear_c=1)": "1 tree",
-        "PLT(loss='l2', liblinear_c=2)": "C=2",
-        "PLT(loss='l2', liblinear_c=1, ensemble=3)": "3 trees",
-        "HyperParam()": "3 trees",
-        "HyperParam(n_trees=1)": "1 tree",
-    }.get(setting.options, "")
+def frontier(settings: list[Setting]) -> list[Setting]:
+    """The settings that no quicker setting matches in top-1, from the quickest to the slowest."""
+    best = []
+    for s in sorted(settings, key=lambda s: s["seconds"]):
+        if not best or s["top1"] > best[-1]["top1"]:
+            best.append(s)
+    return best
 
 
 def draw(axes, settings: list[Setting]) -> None:
-    """A mark at each setting's median, with a bar over its runs. A line joins rotamax's epochs."""
-    top = max(s["top1"] for s in settings if s.ended)
-    shown = [s for s in settings if s.ended and s["top1"] >= top - CHART_RANGE]
-    for s in shown:
-        colour, marker = STYLES[s.learner]
-        times, point = [run["seconds"] for run in s.ended], (s["seconds"], s["top1"])
-        axes.hlines(s["top1"], min(times), max(times), color=colour, linewidth=1, alpha=0.6)
-        axes.scatter(*point, s=34, c=colour, marker=marker, label=s.learner, lw=0, zorder=3)
-        below = s.options.startswith("--epochs") or s.options == "PLT()"
-        offset = {"xytext": (5, -10) if below else (4, 3), "textcoords": "offset points"}
-        axes.annotate(caption(s), point, color=colour, fontsize=8, **offset)
-    ours = [s for s in shown if s.learner == OURS and "--exact" not in s.options]
-    axes.plot([s["seconds"] for s in ours], [s["top1"] for s in ours], color=COLOURS[0], lw=1)
+    """Draws a line through each learner's best settings, with a mark at each one's median."""
+    ended = [s for s in settings if s.ended]
+    lowest = max((s["top1"] for s in ended if s.learner == OURS), default=0) - CHART_RANGE
+    for learner, (colour, marker) in STYLES.items():
+        shown = frontier([s for s in ended if s.learner == learner and s["top1"] >= lowest])
+        if shown:
+            times, top1s = [s["seconds"] for s in shown], [s["top1"] for s in shown]
+            axes.plot(times, top1s, color=colour, marker=marker, ms=5, lw=1.2, label=learner)
+    for s in ended:
+        if s.learner == OURS and not s.options:
+            offset = {"xytext": (0, 7), "textcoords": "offset points", "ha": "center"}
+            axes.annotate("no options", (s["seconds"], s["top1"]), color=COLOURS[0], **offset)
     axes.set_xscale("log")
-    axes.margins(x=0.19, y=0.1)
+    axes.margins(x=0.06, y=0.1)
     axes.xaxis.set_major_locator(LogLocator(subs=(1, 3)))
     axes.xaxis.set(major_formatter=StrMethodFormatter("{x:g}"), minor_formatter=NullFormatter())
-    axes.yaxis.set(major_locator=MultipleLocator(0.01), major_formatter=PercentFormatter(1, 0))
+    axes.yaxis.set(major_locator=MultipleLocator(0.05), major_formatter=PercentFormatter(1, 0))
     axes.grid(alpha=0.25)
     axes.spines[["top", "right"]].set_visible(False)
 
 
-def plot(series: str, by_dataset: dict[str, list[Setting]], path: Path) -> None:
-    plt.rcParams.update({"font.size": 9, "svg.hashsalt": OURS})
-    size = (3.8 * len(by_dataset), 4)
+def plot(by_dataset: dict[str, list[Setting]], path: Path) -> None:
+    plt.rcParams.update({"font.size": 9, "svg.hashsalt": OURS, "svg.fonttype": "none"})
+    size = (4.8 * len(by_dataset), 4)
     figure, grid = plt.subplots(
         1, len(by_dataset), figsize=size, squeeze=False, layout="constrained"
     )
@@ -195,7 +187,7 @@ def plot(series: str, by_dataset: dict[str, list[Setting]], path: Path) -> None:
         axes.set(title=TITLES[name], xlabel="seconds to train (logarithmic)")
         legend |= dict(zip(*reversed(axes.get_legend_handles_labels()), strict=True))
     grid[0, 0].set_ylabel("top-1 accuracy")
-    figure.suptitle(f"Higher and further left is better. {series}")
+    figure.suptitle("Each mark is one setting, on 8 cores. Higher and further left is better.")
     figure.legend(legend.values(), legend, loc="outside lower center", ncols=len(LEARNERS))
     figure.savefig(path, metadata={"Date": None})
 
@@ -203,7 +195,7 @@ def plot(series: str, by_dataset: dict[str, list[Setting]], path: Path) -> None:
 def write(folder: Path) -> None:
     """The chart is of the first series in the results."""
     results = read_results(folder)
-    parts = ["# Against the peers", PREFACE, "![Time to accuracy](time-to-accuracy.svg)"]
+    parts = ["# Every run against other learners", PREFACE, "![Time to accuracy](time-to-accuracy.svg)"]
     for at, series in enumerate(dict.fromkeys(run["series"] for run in results)):
         runs = [run for run in results if run["series"] == series]
         by_dataset = {name: settings for name in TITLES if (settings := settings_of(runs, name))}
@@ -215,7 +207,7 @@ def write(folder: Path) -> None:
         for name, settings in by_dataset.items():
             parts += [f"### {TITLES[name]}", full_table(settings)]
         if at == 0:
-            plot(series, by_dataset, folder / "time-to-accuracy.svg")
+            plot(by_dataset, folder / "time-to-accuracy.svg")
     (folder / "results.md").write_text("\n\n".join(parts) + "\n")
 
 
