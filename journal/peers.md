@@ -56,3 +56,9 @@ A first search on WordNet, on a busy machine, judged by top-1 alone. napkinXC: a
 default update (22.7%; 31.7% subsampled), rate 16 (44.1%), a tree by plain SGD (35.8%). The slower peers had fewer
 tries, and a longer limit might raise their best. Spark is made for clusters, and these runs show only that it does not suit one machine.
 The causes of the crashes were not looked into.
+
+## Measured again at a2085fb
+
+The README's table had mixed three machines and two earlier recipes, so we ran each learner's best settings again on one idle machine, on the two real data sets
+(`benches/peers/chart.toml`). [Benchmarks](../docs/benchmarks.md#against-other-learners) has the table. Two guesses above are now settled. Three napkinXC trees with C = 2 do beat us on
+places, with 47.0% against 46.5%. And fastText keeps gaining there: 100 epochs give 64.1%. The made-up catalogue was left out, because the chart should show real data.

@@ -1,6 +1,6 @@
 //! The examples in the README, `docs/cluster.md` and `docs/recovery.md` work as they are written.
 
-use std::{env, iter, path::Path, process::Command};
+use std::{env, iter, os::unix::fs::symlink, path::Path, process::Command};
 
 use crate::harness::Scratch;
 
@@ -33,6 +33,11 @@ fn run_examples(guide: &str) {
     let others = env::var_os("PATH").unwrap();
     let path = env::join_paths(iter::once(binaries).chain(env::split_paths(&others))).unwrap();
     let scratch = Scratch::new();
+    // The README's commands are run in a clone, and use its examples.
+    let examples = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples");
+    symlink(examples, scratch.path("examples")).unwrap();
+    // A server that a failed script left running would keep the output open for ever.
+    let script = format!("trap 'kill $! 2>/dev/null || true' EXIT\n{script}");
     let mut shell = Command::new("sh");
     let output = shell.args(["-exc", &script]).env("PATH", path).current_dir(scratch.path(""));
     let output = output.output().unwrap();
