@@ -32,6 +32,7 @@ pub(crate) struct Cluster {
     pub log: WriteLog,
     /// The actions that need not wait for etcd. Those that must wait go to `log` instead.
     pub actions: Vec<Action>,
+    pub term: Term,
     pub timeouts: Timeouts,
     /// The time of the event that is being handled. Change it only with [`Self::set_time`].
     pub now: Duration,
@@ -49,6 +50,7 @@ impl Cluster {
             tasks: Tasks::new(term),
             log: WriteLog::default(),
             actions: Vec::new(),
+            term,
             timeouts,
             now,
             unix_time_at_zero: Duration::ZERO,

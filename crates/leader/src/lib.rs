@@ -1,12 +1,33 @@
-//! The leader, as a state machine: give it [`Event`]s, then call [`Leader::advance`] and carry out
-//! the [`Action`]s. It is on no block's path, and holds nothing that a successor cannot read back
+//! The cluster's leader, as a state machine that does no I/O and reads no clock.
+//!
+//! Give a [`Leader`] its [`Event`]s, then call [`Leader::advance`], and carry out the [`Action`]s that
+//! it returns. No data or weights pass through it. Whatever it knows, its successor can read back
 //! from etcd, learn from the nodes, or have computed again.
+//!
+//! `Leader` only routes events to these components, each of which keeps its state private:
+//!
+//! | Module | Component | What it owns |
+//! |---|---|---|
+//! | `membership` | `Membership` | The nodes, their sessions and their health |
+//! | `replicas` | `Replicas` | Where each copy is, the copies being made, and the uploads' pins |
+//! | `tasks` | `Tasks` | The fencing tokens, and the memory that each node's tasks hold |
+//! | `write_log` | `WriteLog` | The writes that etcd has not confirmed, and the actions that wait for them |
+//! | `accounts` | `Accounts` | The users, the policy and the audit events |
+//! | `queue` | `JobQueue` | The jobs, each of which drives its own `ingest` and `training` |
+//!
+//! The first four are bundled as a `Cluster`, which is what a job runs on. `requests` answers the
+//! clients, `repair` makes and removes copies, and `restore` reads an earlier leader's records.
+//!
+//! To see how a paused node is kept from doing harm, read `tasks` for a worker and `write_log` for
+//! a leader.
 
-mod access;
-mod audit;
+#![warn(missing_docs)]
+
+mod accounts;
 mod cluster;
 mod committed_epochs;
 mod destinations;
+mod events;
 mod ingest;
 mod job;
 mod membership;
@@ -21,80 +42,65 @@ mod tasks;
 mod testing;
 mod throughput;
 mod training;
-mod views;
 mod write_log;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use rotamax_base::{Caller, Error, Result};
-
-pub use self::write_log::Write;
 use rotamax_wire::{
-    ClientRequest, ClientResponse, Command, Hello, NodeName, Policy, Report, Term, Timeouts, Users,
-    Welcome,
+    ClientRequest, Hello, NodeName, Report, Term, Timeouts, Welcome,
     record::{ClusterRecord, Key},
 };
 
-use self::{audit::AuditLog, cluster::Cluster, queue::JobQueue, requests::Waiter};
+pub use self::events::{Action, Event, RequestId, SessionId, Write};
+use self::{
+    accounts::Accounts,
+    cluster::Cluster,
+    job::Job,
+    queue::JobQueue,
+    requests::{RequestHandler, Waiters},
+    restore::{Restored, restore},
+};
 
-/// Chosen by the caller, and never repeated.
-pub type SessionId = u64;
-pub type RequestId = u64;
+/// Reviews are spaced at least this far apart for each desired object, which bounds their share of
+/// the leader's time.
+const REVIEW_INTERVAL_PER_OBJECT: Duration = Duration::from_micros(20);
 
-#[derive(Debug)]
-pub enum Event {
-    Joined(SessionId, Box<Hello>),
-    Reported(SessionId, Report),
-    /// The connection broke or fell silent.
-    Left(SessionId),
-    Asked(RequestId, Caller, ClientRequest),
-    /// The last `Transact` was accepted.
-    Confirmed,
-}
-
-#[derive(Debug)]
-pub enum Action {
-    Welcome(SessionId, Result<Welcome>),
-    Command(SessionId, Command),
-    Close(SessionId),
-    ClientResponse(RequestId, Result<ClientResponse>),
-    /// Apply these together, on condition that this term still leads and that no later transaction
-    /// has been applied. Try until etcd says yes or no. After a no, drop the leader.
-    Transact {
-        sequence: u64,
-        writes: Vec<Write>,
-    },
-}
-
-/// How many nodes are up, and how many the cluster knows.
+/// What the caller needs in order to decide whether a leader that has lost touch with some of the
+/// nodes should resign.
 #[derive(Clone, Copy)]
 pub struct MembershipSummary {
+    /// The number of nodes that are up.
     pub up: usize,
+    /// The number of members, up or down.
     pub known: usize,
-    /// Half of them or more are away, and something that a job wants is on none of the others.
+    /// Whether at least half of the members are down, and a job wants an object that none of the
+    /// others has.
     pub needs_the_rest: bool,
-    /// No job can run, and one could with data that only the absent nodes have.
+    /// Whether no job is training, and one could if it had data that no node which is up has.
     pub is_stalled: bool,
 }
 
+/// The state of one leader for one term. Drop it when the term ends.
 pub struct Leader {
-    term: Term,
-    record: ClusterRecord,
     cluster: Cluster,
     jobs: JobQueue,
-    users: Arc<Users>,
-    policy: Policy,
-    audit: AuditLog,
-    waiters: Vec<Waiter>,
-    /// Something has happened since jobs were last advanced.
+    accounts: Accounts,
+    /// The cluster's identity and the next job's number, as they are stored in etcd.
+    record: ClusterRecord,
+    waiters: Waiters,
+    /// Whether something that concerns the jobs has happened since they were last advanced.
     dirty: bool,
     next_review: Duration,
+    /// How many reports the nodes have sent to this leader.
     reports: u64,
 }
 
 impl Leader {
-    /// `records` is the state that the election's own transaction read. `random` names the cluster
-    /// if it is new.
+    /// Creates the leader that the node `name` has become for `term`.
+    ///
+    /// `records` must have been read by the transaction that won the election. If they are empty,
+    /// the cluster is new, and `random` becomes its identity.
     pub fn new(
         name: NodeName,
         term: Term,
@@ -103,60 +109,55 @@ impl Leader {
         now: Duration,
         random: u64,
     ) -> Result<Self> {
-        let mut leader = Self {
-            term,
-            record: ClusterRecord { id: random, next_job: 1, deleted: Default::default() },
-            cluster: Cluster::new(name, term, timeouts, now),
-            jobs: JobQueue::default(),
-            users: Arc::default(),
-            policy: Policy::default(),
-            audit: AuditLog::default(),
-            waiters: Vec::new(),
+        let mut cluster = Cluster::new(name, term, timeouts, now);
+        let Restored { record, jobs, accounts } = restore(&mut cluster, records, random)?;
+        let waiters = Waiters::default();
+        Ok(Self {
+            cluster,
+            jobs,
+            accounts,
+            record,
+            waiters,
             dirty: true,
             next_review: now,
             reports: 0,
-        };
-        leader.restore(records)?;
-        Ok(leader)
+        })
     }
 
-    /// False just after an election, while nodes that are up may not have been heard from yet.
-    pub fn is_settled(&self) -> bool {
-        self.cluster.members.is_settled()
-    }
-
-    /// Tells a new leader the time since 1970, so that it can record when jobs start and end.
+    /// Tells a new leader the time since 1970, so that it can date its records.
     pub fn set_unix_time(&mut self, unix_time: Duration) {
         self.cluster.set_unix_time(unix_time);
     }
 
+    /// Whether the nodes have had time to find this leader since its election. Until then, a node
+    /// that seems to be down may be up.
+    pub fn is_settled(&self) -> bool {
+        self.cluster.members.is_settled()
+    }
+
+    /// Says how many nodes this leader can reach, and whether the jobs can do without the others.
     pub fn membership_summary(&self) -> MembershipSummary {
         let Cluster { members, replicas, .. } = &self.cluster;
         let (up, known) = (members.up_count(), members.len());
         let needs_the_rest = 2 * up <= known && replicas.unavailable().next().is_some();
+        let has_lost_data = |job: &Job| {
+            job.data().is_some_and(|data| data.objects().any(|it| replicas.is_lost(it)))
+        };
         let is_stalled = up < known
             && self.jobs.trainings().all(|training| !training.is_placed())
-            && self.jobs.iter().filter(|job| job.has_laps_to_run()).any(|job| {
-                job.data()
-                    .iter()
-                    .flat_map(|data| data.objects())
-                    .any(|it| self.cluster.replicas.is_lost(it))
-            });
+            && self.jobs.iter().any(|job| job.has_laps_to_run() && has_lost_data(job));
         MembershipSummary { up, known, needs_the_rest, is_stalled }
     }
 
+    /// Takes in one event. The actions that it causes are returned by [`advance`](Self::advance).
     pub fn handle(&mut self, now: Duration, event: Event) {
+        use ClientRequest::{CancelJob, DeleteJob, SubmitJob};
         self.cluster.set_time(now);
         self.dirty |= match &event {
             Event::Reported(_, Report::Heartbeat(_)) => false,
             Event::Confirmed => !self.cluster.log.unrecorded_jobs().is_empty(),
-            Event::Asked(_, _, request) => {
-                matches!(
-                    request,
-                    ClientRequest::SubmitJob(_)
-                        | ClientRequest::CancelJob(_)
-                        | ClientRequest::DeleteJob(_)
-                )
+            Event::Requested(.., request) => {
+                matches!(request, SubmitJob(_) | CancelJob(_) | DeleteJob(_))
             }
             _ => true,
         };
@@ -167,29 +168,33 @@ impl Leader {
             }
             Event::Reported(session, report) => self.take_report(session, report),
             Event::Left(session) => self.leave(session),
-            Event::Asked(id, caller, request) => self.take_request(id, &caller, request),
+            Event::Requested(id, caller, request) => self.take_request(id, &caller, request),
             Event::Confirmed => self.cluster.log.confirm(&mut self.cluster.actions),
         }
     }
 
-    /// Call it after each batch of events, and at least every half a heartbeat interval.
+    /// Does the work that the events and the passing of time call for, and returns what the caller
+    /// must do. Call it after each batch of events, and at least twice in each heartbeat interval.
     pub fn advance(&mut self, now: Duration) -> Vec<Action> {
-        self.cluster.set_time(now);
-        self.cluster.members.settle_if_due();
-        self.dirty |= self.cluster.members.find_suspected_nodes(&mut self.cluster.actions);
-        let review_is_due = now >= self.next_review;
-        let backoff_ended = self
-            .jobs
-            .trainings()
-            .any(|training| training.backoff_until() + self.cluster.timeouts.heartbeat() > now);
-        if self.cluster.members.is_settled()
-            && (std::mem::take(&mut self.dirty) || review_is_due || backoff_ended)
-        {
-            self.advance_jobs(review_is_due);
-        } else if !self.is_settled() && self.cluster.members.have_most_joined() {
-            self.jobs.resume_training(&mut self.cluster);
+        let cluster = &mut self.cluster;
+        cluster.set_time(now);
+        cluster.members.settle_if_due();
+        self.dirty |= cluster.members.find_suspected_nodes(&mut cluster.actions);
+        if cluster.members.is_settled() {
+            // No event marks the end of a job's backoff, so the jobs are advanced until it is past.
+            let heartbeat = cluster.timeouts.heartbeat();
+            let is_backing_off =
+                self.jobs.trainings().any(|it| it.backoff_until() + heartbeat > now);
+            let review_is_due = now >= self.next_review;
+            if std::mem::take(&mut self.dirty) || review_is_due || is_backing_off {
+                self.advance_jobs(review_is_due);
+            }
+        } else if cluster.members.have_most_joined() {
+            self.jobs.resume_training(cluster);
         }
-        self.answer_waiters();
+        for (id, wait) in self.waiters.take_due(&self.jobs, now) {
+            self.request_handler().respond(id, &Caller::Node, wait.into());
+        }
         let cluster = &mut self.cluster;
         cluster.release_retired();
         cluster.actions.extend(cluster.log.next_transaction());
@@ -199,8 +204,7 @@ impl Leader {
     fn advance_jobs(&mut self, review_is_due: bool) {
         repair::collect_finished_transfers(&mut self.cluster);
         self.jobs.collect(&mut self.cluster);
-        let (users, policy) = (&self.users, self.policy);
-        self.jobs.admit(&mut self.cluster, |user| access::quota_bytes(users, policy, user));
+        self.jobs.admit(&mut self.cluster, |user| self.accounts.quota_bytes(user));
         if review_is_due {
             self.review();
         }
@@ -210,59 +214,84 @@ impl Leader {
         }
     }
 
-    /// Looks at every object, so it is done a few times a second, and less often if they are many.
+    /// Does the periodic work that looks at every node, job or object. It runs twice in each
+    /// heartbeat interval, and less often if there are many objects.
     fn review(&mut self) {
         self.cluster.members.find_slow_links();
-        self.expire_jobs();
+        self.request_handler().expire_jobs();
         let desired = self.jobs.review(&mut self.cluster);
-        self.end_unfinished_uploads();
+        self.request_handler().end_unfinished_uploads();
         let objects = repair::reconcile(&mut self.cluster, desired);
-        let (now, timeouts) = (self.cluster.now, self.cluster.timeouts);
+        let least_interval = self.cluster.timeouts.heartbeat() / 2;
         self.next_review =
-            now + (timeouts.heartbeat() / 2).max(Duration::from_micros(20 * objects as u64));
-        for node in self.cluster.members.long_gone() {
-            self.forget(&node).expect("it is down");
+            self.cluster.now + least_interval.max(REVIEW_INTERVAL_PER_OBJECT * objects as u32);
+        self.request_handler().forget_long_gone_nodes();
+    }
+
+    fn request_handler(&mut self) -> RequestHandler<'_> {
+        let Self { cluster, jobs, accounts, record, reports, .. } = self;
+        RequestHandler { cluster, jobs, accounts, record, reports: *reports }
+    }
+
+    fn take_request(&mut self, id: RequestId, caller: &Caller, request: ClientRequest) {
+        match (self.request_handler().authorize(caller, &request), request) {
+            (Err(error), _) => {
+                self.cluster.log.once_confirmed(Action::ClientResponse(id, Err(error)))
+            }
+            (Ok(()), ClientRequest::WaitForJob(wait)) => {
+                self.waiters.add(id, wait, self.cluster.now)
+            }
+            (Ok(()), request) => self.request_handler().respond(id, caller, request),
         }
     }
 
-    fn join(&mut self, session: SessionId, hello: Hello) -> Result<Welcome> {
-        let Hello { spec, cluster, term, held, slice, epoch, crashed_by, .. } = hello;
-        let name = spec.peer.name.clone();
-        if cluster.is_some_and(|cluster| cluster != self.record.id) {
+    /// Refuses a node that this leader must not or cannot use.
+    fn check_hello(&self, hello: &Hello) -> Result<()> {
+        let (name, term) = (&hello.spec.peer.name, self.cluster.term);
+        if hello.cluster.is_some_and(|cluster| cluster != self.record.id) {
             return Err(Error::bad_input(format!(
-                "the disk of {name} belongs to another cluster; point it at that cluster's etcd, \
-                 or empty it"
+                "the disk of {name} belongs to another cluster; point the node at that cluster's \
+                 etcd, or empty its disk"
             )));
         }
-        if term > self.term {
+        if hello.term > term {
             return Err(Error::fenced(format!(
-                "term {} has been followed by term {term}",
-                self.term
+                "the leader of term {term} has been replaced: {name} has already followed the \
+                 leader of term {}",
+                hello.term
             )));
         }
-        if spec.threads == 0 {
-            return Err(Error::bad_input("a node needs a thread"));
+        if hello.spec.threads == 0 {
+            return Err(Error::bad_input(format!("{name} has no threads; give it at least one")));
         }
+        Ok(())
+    }
+
+    fn join(&mut self, session: SessionId, hello: Hello) -> Result<Welcome> {
+        self.check_hello(&hello)?;
+        let Hello { spec, held, slice, epoch, crashed_by, .. } = hello;
+        let name = spec.peer.name.clone();
         if let Some(old) = self.cluster.members.get(&name).and_then(|member| member.session) {
             self.leave(old);
             self.cluster.actions.push(Action::Close(old));
         }
+        let cluster = &mut self.cluster;
         if let Some(job) = crashed_by.and_then(|id| self.jobs.get_mut(id)) {
-            job.count_crash(&mut self.cluster, &spec);
+            job.count_crash(cluster, &spec);
         }
-        held.into_iter().for_each(|token| self.cluster.tasks.reject(&name, token));
+        // No task outlives its session, so whatever the node was still working on is fenced off.
+        held.into_iter().for_each(|token| cluster.tasks.reject(&name, token));
         if let Some((job, epoch, age)) = epoch
             && let Some(job) = self.jobs.get_mut(job)
         {
-            job.backdate(self.cluster.now, epoch, age);
+            job.backdate(cluster.now, epoch, age);
         }
-        let cluster = &mut self.cluster;
         if cluster.members.get(&name).is_none_or(|known| known.spec != spec) {
-            cluster.log.put(Key::Node(name.clone()), &spec);
+            cluster.log.put(Key::Node(name), &spec);
         }
         cluster.members.join(session, spec, slice);
-        cluster.log.once_confirmed(Action::Command(session, Command::Users(self.users.clone())));
-        Ok(Welcome { cluster: self.record.id, term: self.term })
+        self.accounts.send_users(&mut cluster.log, session);
+        Ok(Welcome { cluster: self.record.id, term: cluster.term })
     }
 
     fn leave(&mut self, session: SessionId) {
@@ -276,6 +305,7 @@ impl Leader {
 
     fn take_report(&mut self, session: SessionId, report: Report) {
         let cluster = &mut self.cluster;
+        // A report from a session that has ended is ignored, whatever it says.
         let Some(node) = cluster.members.node_of(session).cloned() else { return };
         self.reports += 1;
         match report {

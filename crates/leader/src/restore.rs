@@ -1,22 +1,24 @@
-//! A new leader's first step: reading back what its predecessors wrote.
+//! Rebuilds a new leader's state from the records that earlier leaders wrote to etcd.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use rotamax_base::{Error, Result};
 use rotamax_wire::{
-    JobId, SavedBlock,
+    JobId, Policy, SavedBlock, Users,
     pages::Pages,
-    record::{JobKey, Key},
+    record::{ClusterRecord, JobKey, Key},
 };
 use serde::de::DeserializeOwned;
 
 use crate::{
-    Leader,
+    accounts::Accounts,
+    cluster::Cluster,
     committed_epochs::Committed,
     job::{Job, JobRecords},
+    queue::JobQueue,
 };
 
-/// Records are taken out as they are used. What is left over is stale, and is deleted.
+/// The records that have not been read yet. Any that remain at the end are stale, and are deleted.
 struct Records(BTreeMap<Key, Vec<u8>>);
 
 impl Records {
@@ -25,14 +27,13 @@ impl Records {
         self.0.remove(&key).map(parse).transpose().map_err(|error| Error::damaged(error).at(&key))
     }
 
-    fn require<T: DeserializeOwned>(&mut self, job: JobId, key: JobKey) -> Result<T> {
-        let key = Key::Job(job, key);
+    fn require<T: DeserializeOwned>(&mut self, key: Key) -> Result<T> {
         self.take(key.clone())?.ok_or_else(|| Error::damaged("the record is missing").at(key))
     }
 
     fn take_job(&mut self, id: JobId) -> Result<JobRecords> {
-        let submission = self.require(id, JobKey::Submission)?;
-        let mut job = JobRecords::new(submission, self.require(id, JobKey::Progress)?);
+        let submission = self.require(Key::Job(id, JobKey::Submission))?;
+        let mut job = JobRecords::new(submission, self.require(Key::Job(id, JobKey::Progress))?);
         job.data = self.take(Key::Job(id, JobKey::Data))?;
         job.schedule = self.take(Key::Job(id, JobKey::Schedule))?;
         job.parent = self.take(Key::Job(id, JobKey::Parent))?;
@@ -43,47 +44,56 @@ impl Records {
                 let Some(page) = self.take::<Vec<SavedBlock>>(key)? else { break };
                 blocks.extend(page);
             }
-            let view = self.require(id, JobKey::Epoch(epoch))?;
-            let normalizers = self.require(id, JobKey::Normalizers(epoch))?;
+            let view = self.require(Key::Job(id, JobKey::Epoch(epoch)))?;
+            let normalizers = self.require(Key::Job(id, JobKey::Normalizers(epoch)))?;
             job.epochs.push(Committed { view, blocks, normalizers });
         }
         Ok(job)
     }
 }
 
-impl Leader {
-    pub(crate) fn restore(&mut self, mut records: BTreeMap<Key, Vec<u8>>) -> Result<()> {
-        let keys: Vec<Key> = records.keys().cloned().collect();
-        for key in keys.iter().filter(|key| !matches!(key, Key::Page(..))) {
-            let Some(pages) = Pages::referred_to_by(&records[key]) else { continue };
-            let value = pages.join(|page| records.remove(page)).map_err(|error| error.at(key))?;
-            records.insert(key.clone(), value);
-            self.cluster.log.adopt_pages(key.clone(), pages);
-        }
-        let mut records = Records(records);
-        match records.take(Key::Cluster)? {
-            Some(record) => self.record = record,
-            None => self.cluster.log.put(Key::Cluster, &self.record),
-        }
-        for key in keys {
-            match &key {
-                Key::Node(_) => {
-                    self.cluster.members.restore(records.take(key)?.expect("it was listed"));
-                }
-                Key::User(_) => {
-                    Arc::make_mut(&mut self.users)
-                        .insert(records.take(key)?.expect("it was listed"));
-                }
-                Key::Policy => self.policy = records.take(key)?.expect("it was listed"),
-                Key::Event(_) => self.audit.restore(records.take(key)?.expect("it was listed")),
-                &Key::Job(id, JobKey::Submission) => {
-                    self.jobs.insert(Job::restored(id, records.take_job(id)?, &self.cluster));
-                }
-                _ => {}
-            }
-        }
-        // Among them are the placements of the last term, which the election has already fenced off.
-        records.0.into_keys().for_each(|key| self.cluster.log.delete(key));
-        Ok(())
+/// The parts of the leader's state that are restored outside its [`Cluster`].
+pub(crate) struct Restored {
+    pub record: ClusterRecord,
+    pub jobs: JobQueue,
+    pub accounts: Accounts,
+}
+
+/// Reads the records, and adds the members that they list to `cluster`. If there is no record of the
+/// cluster itself, then the cluster is new, and gets the identity `new_id`.
+pub(crate) fn restore(
+    cluster: &mut Cluster,
+    mut records: BTreeMap<Key, Vec<u8>>,
+    new_id: u64,
+) -> Result<Restored> {
+    let keys: Vec<Key> = records.keys().cloned().collect();
+    // A long record holds only a reference to its pages, which are joined here.
+    for key in keys.iter().filter(|key| !matches!(key, Key::Page(..))) {
+        let Some(pages) = Pages::referred_to_by(&records[key]) else { continue };
+        let value = pages.join(|page| records.remove(page)).map_err(|error| error.at(key))?;
+        records.insert(key.clone(), value);
+        cluster.log.adopt_pages(key.clone(), pages);
     }
+    let mut records = Records(records);
+    let record = records.take(Key::Cluster)?.unwrap_or_else(|| {
+        let record = ClusterRecord { id: new_id, next_job: 1, deleted: Default::default() };
+        cluster.log.put(Key::Cluster, &record);
+        record
+    });
+    let policy: Policy = records.take(Key::Policy)?.unwrap_or_default();
+    let (mut jobs, mut users, mut events) = (JobQueue::default(), Users::default(), Vec::new());
+    for key in keys {
+        match key {
+            Key::Node(_) => cluster.members.restore(records.require(key)?),
+            Key::User(_) => users.insert(records.require(key)?),
+            Key::Event(_) => events.push(records.require(key)?),
+            Key::Job(id, JobKey::Submission) => {
+                jobs.insert(Job::restored(id, records.take_job(id)?, cluster));
+            }
+            _ => {}
+        }
+    }
+    // The stale records include the last term's placements, which the election has fenced off.
+    records.0.into_keys().for_each(|key| cluster.log.delete(key));
+    Ok(Restored { record, jobs, accounts: Accounts::restored(users, policy, events) })
 }

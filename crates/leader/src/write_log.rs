@@ -17,14 +17,11 @@ use rotamax_wire::{
 };
 use serde::Serialize;
 
-use crate::Action;
+use crate::{Action, Write};
 
 /// One transaction stays below etcd's default limits, which are 128 operations and 1.5 MiB.
 const MAX_WRITES: usize = 100;
 const MAX_BYTES: usize = 1 << 20;
-
-/// A change to one record in etcd: its key, and its new value or `None` to delete it.
-pub type Write = (Key, Option<Vec<u8>>);
 
 /// Returns the write that stores `value` as JSON under `key`.
 pub(crate) fn put(key: Key, value: &impl Serialize) -> Write {

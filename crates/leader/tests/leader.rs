@@ -195,7 +195,7 @@ fn tell_and_record(
 }
 
 fn asked(request: impl Into<ClientRequest>) -> Event {
-    Event::Asked(0, Caller::Node, request.into())
+    Event::Requested(0, Caller::Node, request.into())
 }
 
 fn ask<R: Variant<Of = ClientRequest>>(leader: &mut Leader, request: R) -> Result<R::Reply> {
@@ -336,7 +336,7 @@ fn no_task_is_started_for_a_job_that_is_not_yet_in_etcd() {
         let actions = leader.advance(Duration::ZERO);
         actions.iter().any(|action| matches!(action, Action::Command(_, Command::Start(..))))
     };
-    assert!(!starts_a_task(Event::Asked(
+    assert!(!starts_a_task(Event::Requested(
         0,
         Caller::Node,
         ClientRequest::from(SubmitJob { submission: submission(1).into() })

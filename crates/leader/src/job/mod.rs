@@ -26,11 +26,12 @@ use self::{
     view::StallState,
 };
 use crate::{
+    Write,
     cluster::Cluster,
     committed_epochs::{Committed, CommittedEpochs},
     ingest::Ingest,
     training::Training,
-    write_log::{Write, put},
+    write_log::put,
 };
 
 /// A job is stopped when its work has crashed nodes this many times. One crash could be the fault

@@ -89,7 +89,7 @@ impl Dispatcher {
             }
             Message::Ask(id, caller, request, reply) => {
                 self.waiting_clients.insert(id, reply);
-                Event::Asked(id, caller, request)
+                Event::Requested(id, caller, request)
             }
         })
     }

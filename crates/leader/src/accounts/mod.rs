@@ -1,0 +1,202 @@
+//! The cluster's users, the policy that applies to all of them, and the record of who did what.
+
+mod audit;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use rotamax_base::{Caller, Error, Result, UserCertificate};
+use rotamax_wire::{
+    AdminChange, AuditAction, AuditEvent, Command, Policy, UserRecord, UserView, Users, record::Key,
+};
+
+use self::audit::AuditLog;
+use crate::{
+    Action, SessionId,
+    cluster::Cluster,
+    write_log::{WriteLog, put},
+};
+
+/// The number of users is limited because every node is sent the whole list at each change.
+const MAX_USERS: usize = 4000;
+
+/// The users, the policy and the audit events. Every change to them is also written to etcd.
+///
+/// It knows nothing of jobs. `requests` decides what a user who is not an admin may do.
+#[derive(Default)]
+pub(crate) struct Accounts {
+    /// The commands that carry the list to the nodes share it.
+    users: Arc<Users>,
+    policy: Policy,
+    audit: AuditLog,
+}
+
+impl Accounts {
+    /// Returns the accounts that an earlier leader left in etcd. The events must be oldest first.
+    pub fn restored(users: Users, policy: Policy, events: Vec<AuditEvent>) -> Self {
+        let mut audit = AuditLog::default();
+        events.into_iter().for_each(|event| audit.add(event));
+        Self { users: Arc::new(users), policy, audit }
+    }
+
+    /// Fails unless the certificate is a user's present one. Returns whether that user is an admin.
+    pub fn authenticate(
+        &mut self,
+        cluster: &mut Cluster,
+        certificate: &UserCertificate,
+    ) -> Result<bool> {
+        self.users.admit(certificate, cluster.unix_seconds())?;
+        if self.users.get(&certificate.name).is_none() {
+            // Only the first admin is admitted without a record. From now on they have one too.
+            let certificate = certificate.clone();
+            self.change(cluster, &Caller::Node, AdminChange::AddUser { certificate, admin: true })?;
+        }
+        Ok(self.users.get(&certificate.name).is_some_and(|user| user.admin))
+    }
+
+    pub fn policy(&self) -> Policy {
+        self.policy
+    }
+
+    /// The disk that a user may keep: their own quota, or else the policy's default. `None` means
+    /// that there is no limit.
+    pub fn quota_bytes(&self, name: &str) -> Option<u64> {
+        self.users.get(name).and_then(|user| user.quota_bytes).or(self.policy.default_quota_bytes)
+    }
+
+    /// Describes every user. `used_bytes` gives the disk that the user with a given name takes.
+    pub fn list_users(&self, used_bytes: impl Fn(&str) -> u64) -> Vec<UserView> {
+        let view = |user: &UserRecord| UserView {
+            name: user.certificate.name.clone(),
+            admin: user.admin,
+            revoked: user.revoked,
+            expires_at: user.certificate.expires_at,
+            quota_bytes: self.quota_bytes(&user.certificate.name),
+            used_bytes: used_bytes(&user.certificate.name),
+        };
+        self.users.iter().map(view).collect()
+    }
+
+    /// Sends the list of users to a node, once etcd has it. Nodes check certificates by themselves.
+    pub fn send_users(&self, log: &mut WriteLog, session: SessionId) {
+        log.once_confirmed(Action::Command(session, Command::Users(self.users.clone())));
+    }
+
+    /// Makes a change for a caller who is known to be an admin. A request may arrive twice, so a
+    /// change that changes nothing succeeds, and is not recorded.
+    pub fn change(
+        &mut self,
+        cluster: &mut Cluster,
+        caller: &Caller,
+        change: AdminChange,
+    ) -> Result<()> {
+        let detail = change.to_string();
+        let (action, changed) = match change {
+            AdminChange::AddUser { certificate, admin } => {
+                (AuditAction::AddUser, self.add_user(cluster, certificate, admin)?)
+            }
+            AdminChange::RevokeUser(name) if name == caller.name() => {
+                return Err(Error::bad_input("you cannot revoke yourself; ask another admin"));
+            }
+            AdminChange::RevokeUser(name) => {
+                let user = UserRecord { revoked: true, ..self.user(&name)? };
+                (AuditAction::RevokeUser, self.save_user(cluster, user))
+            }
+            AdminChange::SetQuota(name, quota_bytes) => {
+                let user = UserRecord { quota_bytes, ..self.user(&name)? };
+                (AuditAction::SetQuota, self.save_user(cluster, user))
+            }
+            AdminChange::SetDefaultQuota(default_quota_bytes) => {
+                let policy = Policy { default_quota_bytes, ..self.policy };
+                (AuditAction::SetPolicy, self.save_policy(cluster, policy))
+            }
+            AdminChange::SetExpiry(expire_after_seconds) => {
+                let policy = Policy { expire_after_seconds, ..self.policy };
+                (AuditAction::SetPolicy, self.save_policy(cluster, policy))
+            }
+        };
+        if let Some(key) = changed {
+            self.record(cluster, key, Some(caller.name()), action, detail);
+        }
+        Ok(())
+    }
+
+    fn user(&self, name: &str) -> Result<UserRecord> {
+        self.users.get(name).cloned().ok_or_else(|| {
+            Error::not_found(format!("there is no user {name}; `rotamax user list` lists them"))
+        })
+    }
+
+    /// Adds a user, or gives one a new certificate. Returns the record's key if it has changed.
+    fn add_user(
+        &mut self,
+        cluster: &mut Cluster,
+        certificate: UserCertificate,
+        admin: bool,
+    ) -> Result<Option<Key>> {
+        let earlier = self.users.get(&certificate.name);
+        // A delayed repeat of this request must not undo a revocation.
+        if earlier.is_some_and(|user| user.certificate == certificate) {
+            return Ok(None);
+        }
+        if earlier.is_none() && self.users.iter().len() >= MAX_USERS {
+            return Err(Error::no_capacity(format!(
+                "no user can be added, because the cluster has reached its limit of {MAX_USERS}"
+            )));
+        }
+        let quota_bytes = earlier.and_then(|user| user.quota_bytes);
+        Ok(self.save_user(cluster, UserRecord { certificate, admin, revoked: false, quota_bytes }))
+    }
+
+    /// Stores a user's record and tells every node. Returns the record's key if it has changed.
+    fn save_user(&mut self, cluster: &mut Cluster, user: UserRecord) -> Option<Key> {
+        if self.users.get(&user.certificate.name) == Some(&user) {
+            return None;
+        }
+        let key = Key::User(user.certificate.name.clone());
+        cluster.log.put(key.clone(), &user);
+        Arc::make_mut(&mut self.users).insert(user);
+        cluster.members.sessions().for_each(|session| self.send_users(&mut cluster.log, session));
+        Some(key)
+    }
+
+    /// Stores the policy. Returns the record's key if it has changed.
+    fn save_policy(&mut self, cluster: &mut Cluster, policy: Policy) -> Option<Key> {
+        (std::mem::replace(&mut self.policy, policy) != policy).then(|| {
+            cluster.log.put(Key::Policy, &policy);
+            Key::Policy
+        })
+    }
+
+    /// Adds an audit event for an action that has just written or deleted the record `changed`.
+    /// `user` is `None` if the cluster acted by itself.
+    ///
+    /// The event goes in the same transaction as the change, so etcd has either both or neither.
+    pub fn record(
+        &mut self,
+        cluster: &mut Cluster,
+        changed: Key,
+        user: Option<&str>,
+        action: AuditAction,
+        detail: String,
+    ) {
+        let job = if let Key::Job(job, _) = changed { Some(job) } else { None };
+        let number = self.audit.next_number();
+        let subject = job.map(|job| format!(" job {job}")).unwrap_or_default();
+        let by = user.unwrap_or("the cluster");
+        cluster.log.announce(format!("event {number}: {action}{subject} by {by}: {detail}"));
+        let (time, user) = (cluster.unix_seconds(), user.map(str::to_owned));
+        let event = AuditEvent { number, time, user, action, job, detail };
+        cluster.log.put_beside(&changed, put(Key::Event(number), &event));
+        self.audit.add(event);
+        while let Some(dropped) = self.audit.drop_one_if_over_limit() {
+            cluster.log.delete(Key::Event(dropped.number));
+        }
+    }
+
+    /// Every audit event that is kept, oldest first.
+    pub fn events(&self) -> Vec<AuditEvent> {
+        self.audit.events()
+    }
+}

@@ -1,0 +1,62 @@
+use super::*;
+use crate::testing::{cluster_of, confirm_all, spec};
+
+fn certificate(name: &str, serial: u64) -> UserCertificate {
+    UserCertificate { name: name.into(), serial, expires_at: u64::MAX }
+}
+
+fn add_ann(serial: u64) -> AdminChange {
+    AdminChange::AddUser { certificate: certificate("ann", serial), admin: false }
+}
+
+/// Makes the changes in order, as the operator.
+fn after(changes: impl IntoIterator<Item = AdminChange>) -> (Accounts, Cluster) {
+    let (mut accounts, mut cluster) = (Accounts::default(), cluster_of([0, 1].map(spec)));
+    for change in changes {
+        accounts.change(&mut cluster, &Caller::Node, change).unwrap();
+    }
+    (accounts, cluster)
+}
+
+#[test]
+fn a_change_and_its_event_share_a_transaction_and_then_every_node_is_told() {
+    let (_, mut cluster) = after([add_ann(77)]);
+    let (transactions, actions) = confirm_all(&mut cluster.log);
+    let keys = Vec::from_iter(transactions[0].iter().map(|(key, _)| key.clone()));
+    assert!(keys.contains(&Key::User("ann".into())) && keys.contains(&Key::Event(1)), "{keys:?}");
+    assert!(cluster.actions.is_empty());
+    assert!(matches!(
+        &actions[..],
+        [Action::Command(0, Command::Users(users)), Action::Command(1, _)] if users.get("ann").is_some()
+    ));
+}
+
+#[test]
+fn a_repeated_request_is_not_recorded_and_does_not_undo_a_revocation() {
+    let (revoke, expiry) = (AdminChange::RevokeUser("ann".into()), AdminChange::SetExpiry(Some(9)));
+    let (mut accounts, mut cluster) =
+        after([add_ann(77), revoke.clone(), revoke, add_ann(77), expiry.clone(), expiry]);
+    accounts.authenticate(&mut cluster, &certificate("ann", 77)).unwrap_err();
+    let actions = Vec::from_iter(accounts.events().iter().map(|event| event.action));
+    assert_eq!(actions, [AuditAction::AddUser, AuditAction::RevokeUser, AuditAction::SetPolicy]);
+}
+
+#[test]
+fn a_user_s_own_quota_overrides_the_default_and_outlasts_their_certificate() {
+    let (own, default) =
+        (AdminChange::SetQuota("ann".into(), Some(5)), AdminChange::SetDefaultQuota(Some(9)));
+    let (mut accounts, mut cluster) = after([add_ann(77), own, default, add_ann(78)]);
+    assert_eq!([accounts.quota_bytes("ann"), accounts.quota_bytes("bob")], [Some(5), Some(9)]);
+    assert_eq!(accounts.authenticate(&mut cluster, &certificate("ann", 78)), Ok(false));
+}
+
+#[test]
+fn the_first_admin_gets_a_record_on_first_use_and_only_someone_else_can_revoke_them() {
+    let (mut accounts, mut cluster) = after([]);
+    let admin = certificate("root", UserCertificate::FIRST_ADMIN_SERIAL);
+    assert_eq!(accounts.authenticate(&mut cluster, &admin), Ok(true));
+    let revoke = AdminChange::RevokeUser("root".into());
+    accounts.change(&mut cluster, &Caller::User(admin.clone()), revoke.clone()).unwrap_err();
+    accounts.change(&mut cluster, &Caller::Node, revoke).unwrap();
+    accounts.authenticate(&mut cluster, &admin).unwrap_err();
+}

@@ -1,0 +1,249 @@
+//! Answers the clients' requests.
+//!
+//! Every response goes through the write log. So a client is told of a change only once etcd has it,
+//! and a leader that has been replaced tells clients nothing.
+
+mod permissions;
+mod submission;
+mod uploads;
+mod view;
+mod waiters;
+
+use rotamax_base::{ByteSize, Caller, Error, Result, Variant};
+use rotamax_wire::{
+    AbandonUpload, AuditAction, CancelJob, CheckSize, ClientRequest, ClientResponse, DeleteJob,
+    ForgetNode, GetModel, GetNormalizers, JobId, JobView, KeepJob, NodeName, Policy, Submission,
+    Submitted, UserView,
+    record::{ClusterRecord, JobKey, Key},
+};
+
+use self::submission::Checked;
+pub(crate) use self::waiters::Waiters;
+use crate::{
+    Action, RequestId, accounts::Accounts, cluster::Cluster, job::Job, queue::JobQueue,
+    write_log::put,
+};
+
+/// The leader remembers the submissions of this many deleted jobs. A paused node may deliver a
+/// repeat of a submission much later, and that must not bring a deleted job back.
+const DELETIONS_REMEMBERED: usize = 256;
+/// This limit keeps a new policy from flooding etcd with deletions.
+const MAX_EXPIRIES_PER_REVIEW: usize = 4;
+
+fn no_such_job(id: JobId) -> Error {
+    Error::not_found(format!("there is no job {id}; `rotamax jobs` lists them"))
+}
+
+/// Carries out requests, and records who made them. It has no state of its own, and borrows the
+/// leader's components for one call.
+///
+/// It also carries out the three requests that the cluster makes by itself when time has passed:
+/// deleting old jobs, ending unfinished uploads, and forgetting nodes.
+pub(crate) struct RequestHandler<'a> {
+    pub cluster: &'a mut Cluster,
+    pub jobs: &'a mut JobQueue,
+    pub accounts: &'a mut Accounts,
+    pub record: &'a mut ClusterRecord,
+    /// How many reports the leader has received, which the cluster's status shows.
+    pub reports: u64,
+}
+
+impl RequestHandler<'_> {
+    /// Fails if the caller may not make this request. Nodes and admins may make any request.
+    pub fn authorize(&mut self, caller: &Caller, request: &ClientRequest) -> Result<()> {
+        let Caller::User(certificate) = caller else { return Ok(()) };
+        let is_admin = self.accounts.authenticate(self.cluster, certificate)?;
+        if is_admin {
+            return Ok(());
+        }
+        permissions::check(&certificate.name, request, self.jobs, &self.cluster.members)
+    }
+
+    /// Carries out a request that has been authorized, and queues its response.
+    pub fn respond(&mut self, id: RequestId, caller: &Caller, request: ClientRequest) {
+        let response = self.response(caller, request);
+        self.cluster.log.once_confirmed(Action::ClientResponse(id, response));
+    }
+
+    fn response(&mut self, caller: &Caller, request: ClientRequest) -> Result<ClientResponse> {
+        use ClientRequest as R;
+        let depends_on_copies = matches!(
+            request,
+            R::PlaceUpload(_)
+                | R::CheckSize(_)
+                | R::SubmitJob(_)
+                | R::GetModel(_)
+                | R::GetNormalizers(_)
+        );
+        if depends_on_copies && !self.cluster.members.is_settled() {
+            return Err(Error::unavailable("a new leader is still hearing from the nodes"));
+        }
+        let user = caller.name();
+        match request {
+            R::PlaceUpload(it) => it.answer(|it| uploads::place(self.cluster, self.jobs, user, it)),
+            R::ChargeUpload(it) => it.answer(|it| {
+                uploads::charge(self.cluster, self.jobs, user, self.accounts.quota_bytes(user), it)
+            }),
+            R::AbandonUpload(it) => it.answer(|AbandonUpload { upload }| {
+                // The event is recorded before the response, so that it survives a change of leader.
+                if self.cluster.replicas.uploads_mut().abandon(upload, user, self.cluster.now) {
+                    self.end_unfinished_uploads();
+                }
+                Ok(())
+            }),
+            R::CheckSize(it) => it.answer(|CheckSize { submission, sampled, upload_bytes }| {
+                self.jobs.check_size(self.cluster, &submission, sampled, upload_bytes)
+            }),
+            R::SubmitJob(it) => it.answer(|it| self.submit(user, *it.submission)),
+            R::GetJob(it) => it.answer(|it| self.job_view(it.job)),
+            R::WaitForJob(it) => it.answer(|it| self.job_view(it.job)),
+            R::ListJobs(it) => it.answer(|_| Ok(self.jobs.list())),
+            R::CancelJob(it) => it.answer(|it| self.cancel(user, it)),
+            R::KeepJob(it) => it.answer(|it| self.keep(user, it)),
+            R::DeleteJob(it) => it.answer(|DeleteJob { job: id }| {
+                // Deleting a job twice is no error, because the first response may have been lost.
+                if !(1..self.record.next_job).contains(&id) && self.jobs.get(id).is_none() {
+                    return Err(no_such_job(id));
+                }
+                self.delete(id, Some(user), AuditAction::Delete);
+                Ok(())
+            }),
+            R::GetModel(it) => it.answer(|GetModel { job: id, epoch }| {
+                let job = self.jobs.get_mut(id).ok_or_else(|| no_such_job(id))?;
+                job.read_model(self.cluster, epoch)
+            }),
+            R::GetNormalizers(it) => it.answer(|GetNormalizers { job: id, epoch }| {
+                let job = self.jobs.get(id).ok_or_else(|| no_such_job(id))?;
+                job.locate_normalizers(self.cluster, epoch)
+            }),
+            R::GetCluster(it) => {
+                it.answer(|_| Ok(view::of_cluster(self.cluster, self.jobs, self.reports)))
+            }
+            R::ForgetNode(it) => it.answer(|ForgetNode { node }| {
+                if self.forget(&node)? {
+                    let (key, action) = (Key::Node(node.clone()), AuditAction::ForgetNode);
+                    self.accounts.record(self.cluster, key, Some(user), action, node.to_string());
+                }
+                Ok(())
+            }),
+            R::AdminChange(it) => it.answer(|change| {
+                self.accounts.change(self.cluster, caller, change).map(|()| self.list_users())
+            }),
+            R::ListUsers(it) => it.answer(|_| Ok(self.list_users())),
+            R::ListEvents(it) => it.answer(|_| Ok(self.accounts.events())),
+        }
+    }
+
+    fn job_view(&self, id: JobId) -> Result<JobView> {
+        self.jobs.get(id).map(Job::view).ok_or_else(|| no_such_job(id))
+    }
+
+    fn list_users(&self) -> (Vec<UserView>, Policy) {
+        let used_bytes = |user: &str| {
+            let upload_bytes = self.cluster.replicas.uploads().bytes_of(user);
+            self.jobs.bytes_of(self.cluster, user).saturating_add(upload_bytes)
+        };
+        (self.accounts.list_users(used_bytes), self.accounts.policy())
+    }
+
+    /// Creates a job. If the submission is a repeat, returns the job that it created before.
+    fn submit(&mut self, user: &str, submission: Submission) -> Result<Submitted> {
+        let is_same = |it: &Submission| it.key == submission.key && it.user == submission.user;
+        if let Some(job) = self.jobs.iter().find(|job| is_same(job.submission())) {
+            return Ok(Submitted::Job(Box::new(job.view())));
+        }
+        if self.record.deleted.contains(&submission.nonce) {
+            return Err(Error::not_found("the job was submitted, and has been deleted since"));
+        }
+        let records = match submission::check(self.cluster, self.jobs, submission)? {
+            Checked::Ready(records) => *records,
+            Checked::UploadsMissing(digests) => return Ok(Submitted::UploadsMissing(digests)),
+        };
+        let job = Job::submitted(self.record.next_job, records, self.cluster);
+        self.record.next_job += 1;
+        let mut writes = vec![put(Key::Cluster, self.record)];
+        writes.extend(job.first_writes());
+        self.cluster.log.atomically(writes);
+        self.cluster.log.note_submitted(job.id());
+        self.cluster.replicas.uploads_mut().hand_over(job.submission().key);
+        let (key, detail) = (job.key(JobKey::Submission), job.description());
+        self.accounts.record(self.cluster, key, Some(user), AuditAction::Submit, detail);
+        let view = job.view();
+        self.jobs.insert(job);
+        Ok(Submitted::Job(Box::new(view)))
+    }
+
+    fn cancel(&mut self, user: &str, CancelJob { job: id }: CancelJob) -> Result<JobView> {
+        let job = self.jobs.get_mut(id).ok_or_else(|| no_such_job(id))?;
+        if job.cancel(self.cluster) {
+            let (key, detail) = (job.key(JobKey::Progress), job.description());
+            self.accounts.record(self.cluster, key, Some(user), AuditAction::Cancel, detail);
+        }
+        Ok(job.view())
+    }
+
+    fn keep(&mut self, user: &str, KeepJob { job: id, kept }: KeepJob) -> Result<JobView> {
+        let job = self.jobs.get_mut(id).ok_or_else(|| no_such_job(id))?;
+        if job.set_kept(self.cluster, kept) {
+            let (key, detail) = (job.key(JobKey::Progress), job.description());
+            let action = if kept { AuditAction::Keep } else { AuditAction::Release };
+            self.accounts.record(self.cluster, key, Some(user), action, detail);
+        }
+        Ok(job.view())
+    }
+
+    /// Deletes a job if it exists, and records who did that and why.
+    fn delete(&mut self, id: JobId, user: Option<&str>, action: AuditAction) {
+        let Some(job) = self.jobs.remove(id) else { return };
+        let (key, detail) = (job.key(JobKey::Submission), job.description());
+        if self.record.deleted.len() == DELETIONS_REMEMBERED {
+            self.record.deleted.pop_front();
+        }
+        self.record.deleted.push_back(job.submission().nonce);
+        self.cluster.log.put(Key::Cluster, self.record);
+        job.delete(self.cluster);
+        self.accounts.record(self.cluster, key, user, action, detail);
+    }
+
+    /// Removes a node that is down from the cluster. Returns whether it was a member.
+    fn forget(&mut self, node: &NodeName) -> Result<bool> {
+        let was_member = self.cluster.members.forget(node)?;
+        if was_member {
+            self.cluster.log.delete(Key::Node(node.clone()));
+            self.cluster.log.announce(format!("{node} is taken to be gone for good"));
+        }
+        Ok(was_member)
+    }
+
+    /// Forgets the nodes that have been down for longer than the cluster waits for a node.
+    pub fn forget_long_gone_nodes(&mut self) {
+        for node in self.cluster.members.long_gone() {
+            self.forget(&node).expect("the node is down");
+        }
+    }
+
+    /// Deletes the jobs that ended longer ago than the policy allows, unless they are kept.
+    pub fn expire_jobs(&mut self) {
+        let Some(age) = self.accounts.policy().expire_after_seconds else { return };
+        let now = self.cluster.unix_seconds();
+        let is_old =
+            |job: &Job| job.progress().ended_at.is_some_and(|at| now > at.saturating_add(age));
+        let expired = self.jobs.iter().filter(|job| is_old(job) && !job.progress().kept);
+        for id in Vec::from_iter(expired.map(Job::id).take(MAX_EXPIRIES_PER_REVIEW)) {
+            self.delete(id, None, AuditAction::Expire);
+        }
+    }
+
+    /// Ends the uploads that were abandoned or have timed out, and records an event for each. The
+    /// next garbage collection removes their copies.
+    pub fn end_unfinished_uploads(&mut self) {
+        for (owner, bytes) in self.cluster.replicas.end_unfinished_uploads() {
+            let detail = format!("{} of files were never submitted", ByteSize(bytes));
+            // An event is always written beside a changed record. An upload has no record, so the
+            // cluster's record is written again instead.
+            self.cluster.log.put(Key::Cluster, self.record);
+            let action = AuditAction::AbandonUpload;
+            self.accounts.record(self.cluster, Key::Cluster, Some(&owner), action, detail);
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Checks a submission, and turns it into the records of a new job. Nothing here changes any state.
+
+use rotamax_base::{Digest, Error, Result};
+use rotamax_wire::{
+    JobId, Object, Source, Submission,
+    record::{ParentRecord, Progress},
+};
+
+use super::no_such_job;
+use crate::{
+    cluster::Cluster,
+    job::{Job, JobRecords},
+    queue::JobQueue,
+};
+
+/// What has become of a submission that was not refused.
+pub(super) enum Checked {
+    /// The job can be created from these records.
+    Ready(Box<JobRecords>),
+    /// The client must upload these objects again, because they do not have enough copies.
+    UploadsMissing(Vec<Digest>),
+}
+
+/// Checks all that can be known before the job's data is read. Admission comes later.
+pub(super) fn check(
+    cluster: &Cluster,
+    jobs: &JobQueue,
+    mut submission: Submission,
+) -> Result<Checked> {
+    let has_parent = submission.parent.is_some() || submission.uploaded_parent.is_some();
+    submission.options.check_warm_start(has_parent)?;
+    if has_parent != submission.config.parent.is_some() {
+        return Err(Error::bad_input(
+            "a warm start needs the parent model; give --warm-start with its job or folder",
+        ));
+    }
+    let (mut data, mut progress) = (None, Progress::default());
+    if let Source::SameAs(id) = submission.source {
+        let earlier = job_with_data(jobs, id, &submission)?;
+        data = earlier.data().cloned();
+        // The new job says how its data was read and what was found, even after the other is deleted.
+        submission.options = earlier.submission().options.clone();
+        let Progress { bad_rows, warnings, chosen_features, .. } = earlier.progress().clone();
+        progress = Progress { bad_rows, warnings, chosen_features, ..progress };
+    }
+    if !submission.bounds.is_empty() {
+        jobs.check_size(cluster, &submission, Default::default(), 0)?;
+    }
+    jobs.check_number_of_jobs(&submission)?;
+    let unsaved =
+        submission.uploads().filter(|it| !cluster.replicas.is_saved(it, submission.replicas));
+    let missing = Vec::from_iter(unsaved.map(|object| object.digest));
+    if !missing.is_empty() {
+        return Ok(Checked::UploadsMissing(missing));
+    }
+    check_upload_sizes(cluster, &submission)?;
+    let parent = take_parent(cluster, jobs, &mut submission)?;
+    progress.turn = jobs.next_turn(&submission.user);
+    progress.submitted_at = Some(cluster.unix_seconds());
+    Ok(Checked::Ready(Box::new(JobRecords {
+        data,
+        parent,
+        ..JobRecords::new(submission, progress)
+    })))
+}
+
+/// Returns the job that `--data-of` names, if the submission can use that job's stored data.
+fn job_with_data<'a>(jobs: &'a JobQueue, id: JobId, submission: &Submission) -> Result<&'a Job> {
+    if !submission.bounds.is_empty() {
+        return Err(Error::bad_input(
+            "--rows, --features and --classes cannot apply to data that is stored already",
+        ));
+    }
+    let job = jobs.get(id).ok_or_else(|| no_such_job(id))?;
+    if let Some(key) = submission.options.contradiction_of(&job.submission().options) {
+        return Err(Error::bad_input(format!(
+            "--{} cannot apply with --data-of: job {id} has read its data already, with other \
+             options. Submit the files again",
+            key.replace('_', "-")
+        )));
+    }
+    if job.data().is_none() {
+        return Err(Error::bad_input(format!(
+            "job {id} has not stored its data; wait until it has, or submit the files again"
+        )));
+    }
+    Ok(job)
+}
+
+/// Admission and quotas rely on the sizes in a submission, so they must be those that the nodes report.
+fn check_upload_sizes(cluster: &Cluster, submission: &Submission) -> Result<()> {
+    let is_misstated = |object: &Object| {
+        cluster.replicas.of(&object.digest).iter().any(|it| it.copy.object != *object)
+    };
+    let error =
+        Error::bad_input("the size in the submission differs from the size that was uploaded");
+    if let Some((piece, _)) = submission.pieces().find(|(_, object)| is_misstated(object)) {
+        return Err(error.at(&piece.name));
+    }
+    if submission.uploads().any(is_misstated) {
+        return Err(error.at("the parent model"));
+    }
+    Ok(())
+}
+
+/// Returns the model that a warm start begins from. It is another job's, or one that the client has
+/// uploaded. An uploaded one is moved out of the submission, because it gets a record of its own.
+fn take_parent(
+    cluster: &Cluster,
+    jobs: &JobQueue,
+    submission: &mut Submission,
+) -> Result<Option<ParentRecord>> {
+    let Some(fingerprint) = submission.config.parent else { return Ok(None) };
+    let parent = match (submission.parent, submission.uploaded_parent.take()) {
+        (Some(id), None) => {
+            jobs.get(id).ok_or_else(|| no_such_job(id))?.model_as_parent(cluster, fingerprint)?
+        }
+        (None, Some(uploaded)) => uploaded,
+        _ => return Err(Error::bad_input("a warm start needs exactly one parent model")),
+    };
+    let digests = Vec::from_iter(parent.blocks.iter().map(|block| block.digest));
+    if rotamax_algorithm::fingerprint(parent.catalogue_digest, &digests) != fingerprint {
+        return Err(Error::bad_input(
+            "the parent model's class blocks do not match its fingerprint",
+        ));
+    }
+    Ok(Some(parent))
+}

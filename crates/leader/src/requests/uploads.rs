@@ -1,0 +1,59 @@
+//! The requests that a client makes while it uploads files, before it submits their job.
+
+use rotamax_base::{ByteSize, Error, Result};
+use rotamax_wire::{ChargeUpload, Destination, Durability, PlaceUpload};
+
+use crate::{cluster::Cluster, queue::JobQueue};
+
+/// One response has places for at most this many pieces.
+const MAX_PLACES: u32 = 4096;
+
+/// Chooses the nodes for the next pieces of an upload. The pieces go round the hash ring.
+pub(super) fn place(
+    cluster: &mut Cluster,
+    jobs: &JobQueue,
+    user: &str,
+    request: PlaceUpload,
+) -> Result<Vec<Destination>> {
+    let PlaceUpload { upload, count, bytes, replicas } = request;
+    cluster.replicas.uploads_mut().renew(upload, user, 0, cluster.now)?;
+    let first = cluster.next_hashed_turn() as u32 as usize;
+    let place = |piece: usize| {
+        let ring = cluster.members.hash_ring();
+        let near = ring.get((first + piece) % ring.len().max(1)).cloned();
+        let to = near.map(|near| cluster.destination(&near, bytes, replicas, Durability::Fsynced));
+        match to.filter(|to| to.candidates.len() >= usize::from(replicas)) {
+            Some(to) => Ok(to),
+            None if !cluster.members.are_all_up() => {
+                Err(Error::unavailable("too few nodes are up to store the data"))
+            }
+            None => Err(jobs.lack_of_capacity_for_upload(cluster, bytes, replicas)),
+        }
+    };
+    (0..count.min(MAX_PLACES) as usize).map(place).collect()
+}
+
+/// Allows a node to store more of an upload, unless that would take its owner over their quota.
+pub(super) fn charge(
+    cluster: &mut Cluster,
+    jobs: &JobQueue,
+    owner: &str,
+    quota_bytes: Option<u64>,
+    ChargeUpload { upload, bytes }: ChargeUpload,
+) -> Result<()> {
+    // The upload is renewed first. That checks its owner, and keeps it alive even if this piece is refused.
+    cluster.replicas.uploads_mut().renew(upload, owner, 0, cluster.now)?;
+    if let Some(quota) = quota_bytes {
+        let (jobs, unfinished) =
+            (jobs.bytes_of(cluster, owner), cluster.replicas.uploads().bytes_of(owner));
+        if jobs.saturating_add(unfinished).saturating_add(bytes) > quota {
+            let [bytes, jobs, unfinished, quota] = [bytes, jobs, unfinished, quota].map(ByteSize);
+            return Err(Error::over_quota(format!(
+                "a further {bytes} is over the quota of {owner}: their jobs take {jobs}, their \
+                 unfinished uploads take {unfinished}, and the quota is {quota}. An upload whose \
+                 client has gone is freed after a minute, and an admin can raise the quota"
+            )));
+        }
+    }
+    cluster.replicas.uploads_mut().renew(upload, owner, bytes, cluster.now)
+}

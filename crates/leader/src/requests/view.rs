@@ -1,0 +1,36 @@
+//! The state of the cluster, as clients are shown it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rotamax_wire::{ClusterView, NodeView};
+
+use crate::{cluster::Cluster, queue::JobQueue};
+
+/// Describes the nodes and the copies. `reports` is the number of reports that the leader has received.
+pub(super) fn of_cluster(cluster: &Cluster, jobs: &JobQueue, reports: u64) -> ClusterView {
+    let (mut job_of_node, mut stragglers) = (BTreeMap::new(), BTreeSet::new());
+    for training in jobs.trainings() {
+        job_of_node.extend(training.nodes().map(|node| (node, training.job())));
+        stragglers.extend(training.stragglers(cluster));
+    }
+    let nodes = cluster.members.iter().map(|member| NodeView {
+        spec: member.spec.clone(),
+        up: member.up,
+        job: job_of_node.get(member.name()).copied().filter(|_| member.up),
+        straggler: stragglers.contains(member.name()),
+        stored_bytes: member.stored_bytes,
+        metrics: member.metrics.map(|(metrics, _)| metrics).unwrap_or_default(),
+    });
+    ClusterView {
+        leader: cluster.members.leader().clone(),
+        term: cluster.term,
+        nodes: nodes.collect(),
+        copies_to_repair: cluster.replicas.shortages().len() as u64,
+        objects_unavailable: cluster.replicas.unavailable().count() as u64,
+        // The caller fills this in, because it is the one that replicates the records.
+        record_replicas: 0,
+        rejections: cluster.tasks.rejections(),
+        transactions: cluster.log.transactions(),
+        reports,
+    }
+}
