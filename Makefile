@@ -34,6 +34,7 @@ lint: tools .venv/ready
 	ruff check python scripts tests/faults
 	mypy
 	python scripts/check_imports.py
+	python scripts/check_docs.py
 
 build-tests: tools
 	cargo test --workspace $(FEATURES) --no-run
