@@ -1,72 +1,88 @@
 # The journal
 
-Each entry records one design decision: the problem, the options that were tried with their numbers, and why one was chosen.
-Entries marked "earlier" describe the program as it was at 655cc66 or before, and use its vocabulary.
-Many terms and crates have since been renamed. [vocabulary-and-layout.md](vocabulary-and-layout.md) translates the former names.
-Some entries name `benches/retrain`, whose scenarios are now run by [benches/cluster](../benches/cluster/README.md).
+Each entry records one design decision: the problem, the options that were tried with their measurements, and why one was chosen. An entry describes the program as it was when the entry was written.
+For the present program, read [the documents](../docs/README.md).
 
-| The learner | Decision |
-|---|---|
-| [screening.md](screening.md) | A tile scores only the rows that it draws, and a class block is sparse |
-| [recipe.md](recipe.md) | The default margin, step and penalties, long rows, and what each rule is worth |
-| [calibration.md](calibration.md) | Why a temperature is not enough, and how sure answers get the right probability |
-| [columns.md](columns.md) | Columns that are out of scale are rescaled while they are learnt from |
-| [tile-speed.md](tile-speed.md) | Rows are scored in batches, and a job scores fewer of them early |
-| [row-weights.md](row-weights.md) | Heavy rows are learnt as copies, uneven class weights get a smaller step, and the default `C` ignores the weights' units |
-| [update-rule.md](update-rule.md) | The update that both recipes use, and the step of a warm start's new classes |
-| [kernel.md](kernel.md), [grid.md](grid.md), [mass.md](mass.md) | Earlier: the dense kernel, weights as multiples of a unit, and mass in fixed point |
-| [normalizers.md](normalizers.md) | A normalizer takes two bytes, and how normalizers are merged, written and fetched |
-| [peers.md](peers.md) | How other learners were measured |
+Many terms and crates have since been renamed. [vocabulary-and-layout.md](vocabulary-and-layout.md) translates the former names, and the [glossary](../docs/glossary.md) defines the present ones.
+Words such as `small`, `many`, `full` and `kernel` name the benchmarks' workloads, which [benches/cluster](../benches/cluster/README.md) lists. That folder has replaced `benches/retrain`, `benches/fleet` and
+`benches/machines`. Entries marked "Earlier" describe a design that has been replaced, as it was at commit 655cc66 or before.
 
-| The cluster | Decision |
+| The learner | What it decides or measures |
 |---|---|
-| [stage-cost.md](stage-cost.md) | A class block travels between stages as a snapshot, and tiles read less memory |
-| [stages.md](stages.md) | The leader gives out one stage of a lap at a time, and a slice has several holders |
-| [overlapping-slices.md](overlapping-slices.md) | Why nodes' slices overlap, and how laps are routed round slow and lost nodes |
-| [fault-costs.md](fault-costs.md) | What slow, paused and lost nodes cost, and how stages and slices are chosen to keep that small |
-| [full.md](full.md) | The full-size job, 1,008 processes, and a bad day on separate machines |
-| [thousand-nodes.md](thousand-nodes.md) | What held back 1,000 small nodes: the leader's stages, TLS handshakes and broken links |
-| [ingest-at-scale.md](ingest-at-scale.md) | What happens between submission and the first tile |
-| [text-on-clusters.md](text-on-clusters.md) | How much faster a cluster is than one machine from raw text, and where the rest of the time goes |
-| [vocabulary.md](vocabulary.md) | Terms are counted in shards, so that no step holds the whole vocabulary |
-| [before-the-shuffle.md](before-the-shuffle.md) | Chunks grow to the free memory, no node holds every index, and what six jobs at once cost |
-| [small-objects.md](small-objects.md) | Thousands of small class blocks are read and saved in batches, and share pack files through hard links |
-| [first-tile.md](first-tile.md) | Rows take fewer bytes, example blocks are stored where they will be used, and the classes are ordered sooner |
-| [memory-reuse.md](memory-reuse.md) | A node keeps a bounded amount of freed memory for reuse |
-| [ingest.md](ingest.md), [uploads.md](uploads.md) | Ingest is a few pure steps, and data can be streamed in |
-| [protocol.md](protocol.md), [records.md](records.md) | What is recorded in etcd, and how much of it |
-| [etcd-members.md](etcd-members.md), [recovery.md](recovery.md) | Replacing an etcd member, and making etcd's records again from the nodes |
-| [room.md](room.md) | How disk space is reserved |
-| [admission.md](admission.md) | An admitted job must run: what admission counts, what bounds it uses, and what `plan` can know |
-| [faulty-jobs.md](faulty-jobs.md) | A job that panics or crashes nodes fails alone |
-| [transport.md](transport.md), [ray.md](ray.md), [process.md](process.md) | Nodes use their own TLS streams, and what a node's process costs |
-| [typed-replies.md](typed-replies.md) | Each request names its reply type, and clients learn the nodes' timeouts |
-| [retrain.md](retrain.md), [uneven-machines.md](uneven-machines.md), [scale.md](scale.md) | Earlier: rings and braids, slow machines, and runs on up to 200 machines |
+| [screening.md](screening.md) | A class block scores only a sample of the rows, and keeps weights for only some features, so that time grows slowly with the number of classes. |
+| [recipe.md](recipe.md) | How the default margin, step size and penalties were chosen, and how much accuracy each of them gains. |
+| [calibration.md](calibration.md) | Dividing the scores by a temperature leaves sure answers too sure, so the best class's odds are compressed too. |
+| [columns.md](columns.md) | A column that is much larger than the others is rescaled during training, and the model is converted back. |
+| [tile-speed.md](tile-speed.md) | To make training faster with many classes, rows are scored in batches, and early epochs score fewer of them. |
+| [row-weights.md](row-weights.md) | A heavy row is learnt as its copies would be, uneven class weights get a smaller step, and the default `C` does not depend on the weights' unit. |
+| [update-rule.md](update-rule.md) | Which gradient update loses least when the normalizers are an epoch old, and the step size of a warm start's new classes. |
+| [kernel.md](kernel.md) | Earlier: the first inner loop, for dense weights, was limited by memory and not by arithmetic. |
+| [grid.md](grid.md) | Earlier: weights are rounded to multiples of a unit at each update, so that they can be sent in fewer bytes. |
+| [mass.md](mass.md) | Earlier: mass is added up as 32-bit fixed-point numbers, so that the order of the additions does not matter. |
+| [normalizers.md](normalizers.md) | A normalizer is stored in two bytes, which makes merging, saving and exporting them cheaper. |
+| [peers.md](peers.md) | How rotamax was compared with other learners, and where they are better. |
 
-| Models and users | Decision |
+| The cluster | What it decides or measures |
 |---|---|
-| [model-folder.md](model-folder.md) | A model is a few files that hold the blocks' own bytes |
-| [scoring.md](scoring.md), [queries.md](queries.md) | Scores have the same bits however the classes are split, also on a cluster |
-| [validation.md](validation.md) | Held-out rows are scored with one page of the catalogue in memory at a time |
-| [predict.md](predict.md) | Threads take turns at one reader, and cut texts into terms side by side |
-| [thresholds.md](thresholds.md), [taxonomies.md](taxonomies.md) | How the threshold for a precision is chosen, and how an unsure row's ancestor is found |
-| [changed-data.md](changed-data.md) | A warning compares the unseen share with a leave-one-out estimate |
-| [serving.md](serving.md) | The compact file is stored by feature |
-| [compact-size.md](compact-size.md) | What halved the compact file, and what did not |
-| [tables.md](tables.md), [tune.md](tune.md) | How tables become features, and how settings are tried |
-| [table-scaling.md](table-scaling.md) | How long each column is in a row, why useless columns cost nothing, and how many bins a number gets |
-| [text-features.md](text-features.md) | Which features a text gets by default, and why terms are counted rather than hashed |
-| [explanations.md](explanations.md) | What `--explain` measures a feature against |
-| [fingerprint.md](fingerprint.md) | What the fingerprint covers, and what it leaves out |
-| [cells.md](cells.md) | A value has one standard spelling, whatever format it comes in |
-| [bad-rows.md](bad-rows.md) | Every cluster skips the same bad rows, and names their true lines |
-| [reading.md](reading.md) | How fast text and decimals are read, and how little of ingest that is |
-| [python.md](python.md), [users.md](users.md) | The Python package ships the program, and each user has a certificate |
+| [stage-cost.md](stage-cost.md) | A class block travels between nodes in a form that is quick to open, and tiles read less memory. |
+| [stages.md](stages.md) | The leader gives out one stage of a lap at a time, and each slice has several replicas, so that a fault costs only the failed node's work. |
+| [overlapping-slices.md](overlapping-slices.md) | Neighbouring nodes keep some of the same slices, so that laps can avoid a slow or lost node without any data being moved. |
+| [fault-costs.md](fault-costs.md) | What slow, paused and lost nodes cost, and how the leader chooses stages and slices to keep that small. |
+| [full.md](full.md) | Measurements of the full-size job, of 1,008 processes, and of a run with many faults on separate machines. |
+| [thousand-nodes.md](thousand-nodes.md) | Three things held back 1,000 small nodes: too many stages for the leader, slow TLS handshakes, and broken links. |
+| [ingest-at-scale.md](ingest-at-scale.md) | Where the time goes between a large job's submission and the start of its training. |
+| [text-on-clusters.md](text-on-clusters.md) | How much faster a cluster is than one machine on raw text, and why it is not faster still. |
+| [vocabulary.md](vocabulary.md) | Terms are counted in shards, so that no node has to hold the whole vocabulary. |
+| [before-the-shuffle.md](before-the-shuffle.md) | Parsing uses chunks as large as the free memory allows, and no node holds every feature's index. It also measures six jobs at once. |
+| [small-objects.md](small-objects.md) | Thousands of small class blocks are read and saved in batches, and share files through hard links. |
+| [first-tile.md](first-tile.md) | Training starts sooner because rows take fewer bytes, example blocks are stored where they will be used, and the classes are ordered earlier. |
+| [memory-reuse.md](memory-reuse.md) | A node keeps a bounded amount of freed memory for reuse, so that it pays for fewer page faults. |
+| [ingest.md](ingest.md) | Files become example blocks in a few pure steps, whose result does not depend on files, threads or memory. |
+| [uploads.md](uploads.md) | An upload is compressed and saved on two machines, and admission counts the disk that it takes. |
+| [protocol.md](protocol.md) | What the leader records in etcd, whose reports it believes, and what a failure costs. |
+| [records.md](records.md) | The jobs' records in etcd are bounded, because every new leader must read all of them. |
+| [etcd-members.md](etcd-members.md) | An etcd member with an old or empty disk rejoins as a new member, because its vote could otherwise lose writes. |
+| [recovery.md](recovery.md) | The nodes keep replicas of etcd's records, so that etcd can be recovered from them. |
+| [room.md](room.md) | How disk space is reserved, so that a job which has been admitted can finish. |
+| [admission.md](admission.md) | What admission must count so that an admitted job can always run, and how much of that `plan` can know in advance. |
+| [faulty-jobs.md](faulty-jobs.md) | A job that panics or crashes nodes fails by itself, and the other jobs carry on. |
+| [transport.md](transport.md) | Nodes send plain frames over TLS streams, and do not use gRPC. |
+| [ray.md](ray.md) | On Ray, class blocks still travel over rotamax's own connections, and not through Ray's object store. |
+| [process.md](process.md) | How much memory a node's process takes before it does any work. |
+| [typed-replies.md](typed-replies.md) | Each request names its reply type, and clients learn the nodes' timeouts. |
+| [retrain.md](retrain.md) | Earlier: measurements of a local cluster in which class blocks moved around fixed rings of nodes. |
+| [uneven-machines.md](uneven-machines.md) | Earlier: machines of the same model differ in speed, and the rings had to allow for that. |
+| [scale.md](scale.md) | Earlier: runs on 1,000 processes and on up to 200 machines. |
 
-| Testing | Decision |
+| Models and users | What it decides or measures |
 |---|---|
-| [listings.md](listings.md) | Made-up listings whose vocabulary grows as that of real titles does |
-| [simulator.md](simulator.md), [bugs.md](bugs.md) | The deterministic simulator, and the bugs that it found |
-| [fault-checks.md](fault-checks.md) | Checking the promises on real processes, and every change to those checks |
-| [test-time.md](test-time.md) | How long `make test` takes |
-| [vocabulary-and-layout.md](vocabulary-and-layout.md) | Standard terms replace the invented ones, and each crate has one job |
+| [model-folder.md](model-folder.md) | A model is a few large files, which hold the class blocks in the same bytes that training stores. |
+| [scoring.md](scoring.md) | Probabilities have the same bits however the classes are divided among threads or nodes. |
+| [queries.md](queries.md) | A client sends its rows to the nodes that store the weights, and asks a second node if one is slow. |
+| [validation.md](validation.md) | A node scores held-out rows with only one page of the vocabulary in memory at a time. |
+| [predict.md](predict.md) | In `predict`, threads take turns at reading the input, and cut the texts into terms in parallel. |
+| [thresholds.md](thresholds.md) | How `evaluate` chooses the threshold for a precision, so that it also holds on new rows. |
+| [taxonomies.md](taxonomies.md) | How a broader category is found for a row that the model is unsure of. |
+| [changed-data.md](changed-data.md) | The warning about changed data compares the share of unseen values with the share that the training rows predict. |
+| [serving.md](serving.md) | The compact file stores the weights by feature, so that scoring a row reads only its own features' weights. |
+| [compact-size.md](compact-size.md) | Which changes halved the size of the compact file, and which did not help. |
+| [tables.md](tables.md) | How a table's columns become features, and three kinds of input that used to give a wrong model without any error. |
+| [tune.md](tune.md) | The trials of `tune` are ordinary jobs that share one reading of the data. |
+| [table-scaling.md](table-scaling.md) | Each column is weighted by what it says about the label, so that useless columns do no harm. It also explains how many bins a number gets. |
+| [text-features.md](text-features.md) | Which features a text gets by default, and why terms are counted and not hashed. |
+| [explanations.md](explanations.md) | `--explain` measures a feature against the average class, and a table's column against its average value. |
+| [fingerprint.md](fingerprint.md) | The fingerprint covers the labels and the vocabulary as well as the weights. |
+| [cells.md](cells.md) | A value has one standard spelling, whatever format it comes in. |
+| [bad-rows.md](bad-rows.md) | Every cluster skips the same unreadable rows, and reports their true lines. |
+| [reading.md](reading.md) | How fast text and decimal numbers are read, and how small a part of ingest that is. |
+| [python.md](python.md) | The Python package ships the real program, because nodes that ran inside Python took more memory. |
+| [users.md](users.md) | Each user has a certificate that can be revoked, and rotamax can be installed without a compiler. |
+
+| Testing | What it decides or measures |
+|---|---|
+| [listings.md](listings.md) | The made-up listings have a vocabulary that grows as that of real product titles does. |
+| [simulator.md](simulator.md) | How the deterministic simulator works, and what it checks. |
+| [bugs.md](bugs.md) | The bugs that the simulator found, and the test that keeps each from coming back. |
+| [fault-checks.md](fault-checks.md) | How the promises are checked on real processes, with every change that was made to those checks. |
+| [test-time.md](test-time.md) | Where the time of `make test` goes. |
+| [vocabulary-and-layout.md](vocabulary-and-layout.md) | Standard terms replaced the invented ones, and each crate was given one job. |

@@ -22,7 +22,7 @@ REPOSITORY_PATH = re.compile(
     r"|[\w./-]+\.(rs|py|js|sh|yml)"
 )
 # `Type`, `Type::method`, or a `name_with_underscores`.
-NAME_IN_CODE = re.compile(r"[A-Z]\w+(::\w+)*|[a-z]\w*_\w+")
+NAME_IN_CODE = re.compile(r"[A-Z][A-Za-z]\w*(::\w+)*|[a-z]\w+_\w+")
 
 
 def repository_files() -> Iterator[str]:
