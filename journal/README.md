@@ -1,11 +1,14 @@
 # The journal
 
-Each entry records one design decision: the problem, the options that were tried with their measurements, and why one was chosen. An entry describes the program as it was when the entry was written.
-For the present program, read [the documents](../docs/README.md).
+Each entry records one design decision: the problem, the options that were tried with their measurements, and why one
+was chosen. An entry describes the program as it was when the entry was written. For the present program, read
+[the documents](../docs/README.md).
 
-Many terms and crates have since been renamed. [vocabulary-and-layout.md](vocabulary-and-layout.md) translates the former names, and the [glossary](../docs/glossary.md) defines the present ones.
-Words such as `small`, `many`, `full` and `kernel` name the benchmarks' workloads, which [benches/cluster](../benches/cluster/README.md) lists. That folder has replaced `benches/retrain`, `benches/fleet` and
-`benches/machines`. Entries marked "Earlier" describe a design that has been replaced, as it was at commit 655cc66 or before.
+Many terms and crates have since been renamed. [vocabulary-and-layout.md](vocabulary-and-layout.md) translates the
+former names, and the [glossary](../docs/glossary.md) defines the present ones. Words such as `small`, `many`, `full`
+and `kernel` name the benchmarks' workloads, which [benches/cluster](../benches/cluster/README.md) lists. That folder
+has replaced `benches/retrain`, `benches/fleet` and `benches/machines`. Entries marked "Earlier" describe a design that
+has been replaced, as it was at commit 655cc66 or before.
 
 | The learner | What it decides or measures |
 |---|---|
