@@ -14,6 +14,7 @@ mod job_scope;
 mod mapping;
 mod request;
 mod size;
+mod table;
 mod version;
 
 pub use allocator::{MappingAllocator, limit_allocator_slack};
@@ -27,4 +28,5 @@ pub use job_scope::{JobScope, Panic};
 pub use mapping::keep_freed_mappings;
 pub use request::{Replies, RequestEnum, Variant};
 pub use size::ByteSize;
+pub use table::text_table;
 pub use version::{FormatVersion, RELEASE};

@@ -37,18 +37,6 @@ impl Global {
     }
 }
 
-pub fn state_name(state: JobState) -> &'static str {
-    match state {
-        JobState::Queued => "queued",
-        JobState::Loading => "loading",
-        JobState::Training => "training",
-        JobState::Stalled => "stalled",
-        JobState::Done => "done",
-        JobState::Failed => "failed",
-        JobState::Cancelled => "cancelled",
-    }
-}
-
 /// Returns a progress bar, which is drawn only on a terminal and is cleared when it is dropped.
 pub fn progress_bar(length: u64, template: &str) -> ProgressBar {
     let style = ProgressStyle::with_template(template).expect("it is valid").progress_chars("=> ");
@@ -78,7 +66,7 @@ pub fn follow(cluster: &Blocking, job: JobId, until: Until) -> Result<JobView> {
 }
 
 fn headline(job: &JobView) -> String {
-    let mut text = state_name(job.state).to_owned();
+    let mut text = job.state.name();
     if let Some(last) = job.epochs.last() {
         text += &format!(
             ", epoch {} of {}, running loss {:.4}",
@@ -115,7 +103,7 @@ impl fmt::Display for Status<'_> {
         let job = self.0;
         let name = job.name.as_ref().map_or(String::new(), |name| format!(" ({name})"));
         writeln!(f, "job          {}{name}, submitted by {}", job.job, job.user)?;
-        writeln!(f, "state        {}", state_name(job.state))?;
+        writeln!(f, "state        {}", job.state.name())?;
         if job.priority != Priority::Normal {
             writeln!(f, "priority     {}", format!("{:?}", job.priority).to_lowercase())?;
         }

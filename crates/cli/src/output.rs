@@ -12,7 +12,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, Result, text_table};
 use rotamax_data::UnseenValues;
 use serde::Serialize;
 
@@ -57,19 +57,7 @@ pub fn warn(warnings: impl Iterator<Item = impl Display>) {
 /// Returns a table of the share of each column's values that a model has never seen.
 pub fn unseen_table(columns: &[UnseenValues]) -> String {
     let rows = columns.iter().map(|it| [it.column.clone(), it.to_string()]);
-    table(["column", "values never seen"], rows)
-}
-
-/// Lines up the columns of some rows under a header.
-pub fn table<const N: usize>(header: [&str; N], rows: impl Iterator<Item = [String; N]>) -> String {
-    let rows: Vec<_> = [header.map(str::to_owned)].into_iter().chain(rows).collect();
-    let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max();
-    let widths: Vec<usize> = (0..N).filter_map(width).collect();
-    let line = |row: &[String; N]| {
-        let padded = row.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$}"));
-        padded.collect::<Vec<_>>().join("  ").trim_end().to_owned() + "\n"
-    };
-    rows.iter().map(line).collect()
+    text_table(["column", "values never seen"], &[], rows)
 }
 
 /// Writes a time in seconds since 1970 like `2027-01-04T18:30:00Z`.

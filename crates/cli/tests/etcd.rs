@@ -89,7 +89,7 @@ impl Members {
         fs::rename(copy, self.data(member)).unwrap();
     }
 
-    /// Kills it, and starts it again with nothing.
+    /// Kills a member, and starts it again with an empty disk.
     fn lose_disk(&mut self, member: usize) {
         self.kill(member);
         fs::remove_dir_all(self.data(member)).unwrap();
@@ -125,7 +125,7 @@ impl Members {
         EtcdCluster::new(self.cluster.etcd_addresses(), Some(self.tls.clone()), first as u64)
     }
 
-    /// The member's id, and whether it is etcd's leader.
+    /// Returns the member's id, and whether it is etcd's leader.
     async fn identify(&self, member: usize) -> (u64, bool) {
         let address = &self.cluster.etcd_addresses()[member];
         let mut client = connect_to_member(address, Some(&self.tls)).await.unwrap();
@@ -262,12 +262,12 @@ async fn an_empty_or_old_disk_comes_back_as_a_new_member() {
         assert!(members.has_logged(member, "rejoining as a learner"));
         assert_ne!(members.identify(member).await.0, former_id);
     }
-    // The two that came back now carry the cluster alone.
+    // The two members that came back must now be a quorum by themselves.
     members.kill(2);
     assert_eq!(write(&etcd, put("/later", None)).await, ["/kept", "/later"]);
 }
 
-/// As a learner, it would leave the third member alone and without a quorum for good.
+/// If it rejoined as a learner, the third member would be left without a quorum for good.
 #[tokio::test]
 async fn a_restarted_member_keeps_its_vote_so_another_can_lose_its_disk() {
     let mut members = Members::found().await;
@@ -308,7 +308,7 @@ async fn a_write_survives_an_old_disk_beside_a_lagging_member() {
     assert_eq!(write(&etcd, put("/later", None)).await, ["/kept", "/later"]);
 }
 
-/// A roll-back under the file system leaves the seal whole, so only the logs can tell.
+/// A roll-back below the file system leaves the seal intact, so only the logs can reveal it.
 #[tokio::test]
 async fn after_a_blackout_the_shortest_log_does_not_vote() {
     let mut members = Members::found().await;
@@ -352,7 +352,7 @@ async fn a_member_that_cannot_run_keeps_its_vote() {
     assert_eq!(write(&etcd, put("/later", None)).await, ["/kept", "/later"]);
 }
 
-/// etcd can also end for want of memory, threads or a certificate. None of those is the disk's fault.
+/// etcd can also end for lack of memory, threads or a certificate. None of those is the disk's fault.
 #[tokio::test]
 async fn an_unexplained_exit_of_etcd_costs_a_member_neither_its_vote_nor_its_disk() {
     let mut members = Members::found().await;

@@ -254,7 +254,7 @@ fn stage(view: &JobView) -> String {
                 last.epoch, view.planned_epochs, last.loss
             )
         }
-        (None, state, _) => format!("{state:?}").to_lowercase(),
+        (None, state, _) => state.name(),
     }
 }
 

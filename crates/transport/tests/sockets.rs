@@ -1,4 +1,4 @@
-//! Real sockets on loopback: who gets in, what strangers can do, and whether a capped link is honest.
+//! Real sockets on loopback: who gets in, what strangers can do, and whether a rate limit holds.
 
 use std::{sync::Arc, time::Duration};
 
@@ -134,7 +134,7 @@ async fn a_big_request_may_follow_the_handshake_at_once() {
     assert_eq!(stream.read_u8().await.unwrap(), 1);
 }
 
-/// What a new leader sees. Ending the oldest handshakes by age alone once let almost nobody in.
+/// A new leader sees this. Ending the oldest handshakes by age alone once let almost nobody in.
 #[tokio::test]
 async fn a_crowd_of_honest_callers_all_get_in_to_a_busy_node() {
     let (_folder, ours) = credentials();

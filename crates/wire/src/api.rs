@@ -236,6 +236,24 @@ pub enum JobState {
     Cancelled,
 }
 
+impl JobState {
+    /// Every state, in the order of a job's life.
+    pub const ALL: [Self; 7] = [
+        Self::Queued,
+        Self::Loading,
+        Self::Training,
+        Self::Stalled,
+        Self::Done,
+        Self::Failed,
+        Self::Cancelled,
+    ];
+
+    /// Returns the word that users see for the state, which is also its name in JSON.
+    pub fn name(self) -> String {
+        format!("{self:?}").to_lowercase()
+    }
+}
+
 /// A job's status, as `rotamax status` and `rotamax jobs` show it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct JobView {

@@ -1,14 +1,11 @@
 //! `rotamax events`.
 
-use rotamax_base::Result;
+use rotamax_base::{Result, text_table};
 use rotamax_client::SharedName;
 use rotamax_wire::AuditEvent;
 use serde_json::json;
 
-use crate::{
-    Global,
-    output::{table, utc_time},
-};
+use crate::{Global, output::utc_time};
 
 /// List who submitted, cancelled and deleted jobs, and who changed users, oldest first
 #[derive(clap::Args)]
@@ -27,7 +24,8 @@ pub fn run(Args { job, user }: Args, global: &Global) -> Result<()> {
     let mut events = cluster.run(cluster.events())?;
     events.retain(|it| (job.is_none() || it.job == job) && (user.is_none() || it.user == user));
     let header = ["event", "time", "user", "action", "job", "detail"];
-    global.report(&json!({ "events": events }), |_| table(header, events.iter().map(cells)))
+    global
+        .report(&json!({ "events": events }), |_| text_table(header, &[], events.iter().map(cells)))
 }
 
 fn cells(event: &AuditEvent) -> [String; 6] {

@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use crate::{
     Global,
-    job_view::{options_text, state_name, time_taken},
+    job_view::{options_text, time_taken},
     output::utc_time,
 };
 
@@ -104,7 +104,7 @@ fn cells(job: &JobView) -> [String; COLUMNS.len()] {
         job.job.to_string(),
         or_dash(job.name.clone()),
         job.user.clone(),
-        state_name(job.state).to_owned(),
+        job.state.name(),
         or_dash(job.submitted_at.map(utc_time)),
         or_dash(time_taken(job)),
         format!("{}/{}", job.committed_epoch, job.planned_epochs),

@@ -6,16 +6,13 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use rotamax_base::{ByteSize, Error, Result};
+use rotamax_base::{ByteSize, Error, Result, text_table};
 use rotamax_client::Blocking;
 use rotamax_transport::{ConnectionFile, Credentials, Role};
 use rotamax_wire::{AdminChange, UserView};
 use serde_json::json;
 
-use crate::{
-    Global,
-    output::{table, utc_time},
-};
+use crate::{Global, output::utc_time};
 
 const LONGEST_VALIDITY: Duration = Duration::from_secs(100 * 366 * 24 * 3600);
 
@@ -150,5 +147,5 @@ fn user_table(users: &[UserView]) -> String {
             user.quota_bytes.map_or_else(|| "none".to_owned(), |bytes| ByteSize(bytes).to_string()),
         ]
     };
-    table(["name", "role", "certificate", "disk", "quota"], users.iter().map(cells))
+    text_table(["name", "role", "certificate", "disk", "quota"], &[], users.iter().map(cells))
 }

@@ -19,9 +19,9 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 /// More clusters than this at once would starve a small machine's heartbeats.
 const CLUSTERS_AT_ONCE: usize = 4;
 
-/// Trains in a blink.
+/// A data set that trains almost at once.
 pub const TINY: &str = "--rows 3000 --features 500 --classes 100 --nnz 10 --parts 5";
-/// An epoch is long enough to do something in the middle of.
+/// A data set whose epochs are long enough for a test to act during one.
 pub const MEDIUM: &str = "--rows 60000 --features 4000 --classes 600 --nnz 20 --parts 4";
 
 pub struct Scratch(TempDir);
@@ -61,7 +61,7 @@ impl Scratch {
         serde_json::from_str(&self.text(&format!("{line} --json"))).unwrap()
     }
 
-    /// The error of a command that must fail with this status.
+    /// Runs a command that must fail with this status, and returns its error.
     #[track_caller]
     pub fn error(&self, status: i32, line: &str) -> String {
         let said = String::from_utf8(self.exits(status, line).stderr).unwrap();
@@ -135,7 +135,7 @@ impl Cluster {
         self.json(&format!("submit {job}"))["job"].as_u64().unwrap()
     }
 
-    /// The first status of which `holds` is true.
+    /// Polls a job's status, and returns the first of which `holds` is true.
     #[track_caller]
     pub fn status_when(&self, job: u64, holds: impl Fn(&Value) -> bool) -> Value {
         eventually(|| {
@@ -157,7 +157,7 @@ impl Cluster {
     /// left out, because `--disk` does not cover that.
     pub fn disk_bytes(&self) -> Vec<u64> {
         let folders = fs::read_dir(self.path("cluster/nodes")).unwrap();
-        // A file may be collected between the listing and the look at it.
+        // A file may be collected between being listed and being examined.
         // A pack has several names, and may have holes.
         let size = |file: PathBuf| {
             file.metadata().map(|it| (it.ino(), it.len().min(it.blocks() * 512))).ok()
@@ -204,7 +204,7 @@ pub fn eventually<T>(mut look: impl FnMut() -> Result<T, String>) -> T {
     }
 }
 
-/// The size that follows the last of these words in a message.
+/// Returns the size that follows the last of these words in a message.
 pub fn size_after(message: &str, words: &str) -> Option<u64> {
     let after: Vec<&str> = message.rsplit_once(words)?.1.split(' ').take(2).collect();
     Some(after.join(" ").parse::<rotamax_base::ByteSize>().ok()?.0)

@@ -14,7 +14,7 @@ use serde_json::Value;
 
 use crate::harness::{Cluster, TINY, size_after};
 
-/// No node starts with less.
+/// The least memory with which a node starts.
 const LEAST_MEMORY_BYTES: u64 = 32 << 20;
 const AMPLE_DISK_BYTES: u64 = 8 << 30;
 const TIME_LIMIT: Duration = Duration::from_secs(120);

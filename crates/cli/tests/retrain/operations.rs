@@ -102,7 +102,7 @@ fn unsafe_or_senseless_options_are_refused() {
         let refusal = cluster.error(2, line);
         assert!(refusal.contains(words), "{line}: {refusal}");
     }
-    // None of that was remembered.
+    // None of those refused options was saved.
     cluster.json("cluster up");
 }
 

@@ -53,7 +53,7 @@ fn an_export_that_fails_half_way_leaves_nothing() {
 #[test]
 fn answers_during_training_come_from_the_epoch_that_they_name() {
     let cluster = Cluster::start(MEDIUM, 3, "--memory 96MiB --link-rate 50Mbit");
-    // The second job keeps every epoch, to check against. The first collects them under the reader.
+    // The second job keeps every epoch, to check against. The first deletes them during queries.
     let job = cluster.submit("data/train --epochs 12");
     cluster.committed(job, 1);
     let mut answers = vec![cluster.json(&format!("predict {job} data/test.svm"))];
@@ -100,7 +100,7 @@ fn a_query_outlasts_a_stall_of_every_storage_node_at_once() {
 
     (0..2).for_each(|node| cluster.signal("STOP", node));
     predict.stdin.take().unwrap().write_all(&fs::read(cluster.path("row.svm")).unwrap()).unwrap();
-    // Longer than the client's timeout for one node.
+    // This is longer than the client's timeout for one node.
     thread::sleep(Duration::from_millis(2600));
     (0..2).for_each(|node| cluster.signal("CONT", node));
     let answer = String::from_utf8(predict.wait_with_output().unwrap().stdout).unwrap();

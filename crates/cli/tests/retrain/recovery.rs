@@ -20,7 +20,7 @@ fn etcdctl(cluster: &Cluster, line: &str) {
     );
 }
 
-/// etcd's own procedure. `ports` has each member's port for clients, and its peers use the next.
+/// Follows etcd's own procedure. `ports` has each member's client port, and peers use the next.
 fn restore_every_member(cluster: &Cluster, ports: &[u16]) {
     let name = |port: &u16| format!("127.0.0.1-{}", port + 1);
     let url = |port: &u16| format!("https://127.0.0.1:{}", port + 1);
@@ -76,7 +76,7 @@ fn a_restored_snapshot_deletes_nothing_and_recovery_brings_back_what_followed_it
         let metrics = http(address, "GET /metrics", address);
         if metrics.contains("rotamax_needs_recovery 1") { Ok(()) } else { Err(metrics) }
     });
-    // Longer than a new leader waits before it collects garbage.
+    // This is longer than a new leader waits before it collects garbage.
     thread::sleep(Duration::from_secs(5));
     assert!(cluster.error(1, "submit data/train").contains("rotamax cluster recover"));
     assert!(cluster.text("cluster status").contains("rotamax cluster recover"));

@@ -1,4 +1,4 @@
-//! Promise 2: the reference's bits, whatever the cluster.
+//! Promise 2: any cluster gives exactly the reference's model.
 
 use std::{collections::BTreeSet, fs, path::PathBuf, thread, time::Duration};
 
@@ -120,7 +120,7 @@ fn a_job_waits_for_a_second_machine_and_says_so() {
     let names_the_lack = |why: &str| why.contains("machine") || why.contains("node");
     let waiting = cluster
         .status_when(number, |status| status["waiting_for"].as_str().is_some_and(names_the_lack));
-    // Several epochs' time, in which one machine must commit nothing.
+    // Wait for the time of several epochs, in which one machine alone must commit nothing.
     thread::sleep(Duration::from_secs(3));
     let later = cluster.json(&format!("status {number}"));
     assert_eq!(later["committed_epoch"], waiting["committed_epoch"]);

@@ -96,7 +96,7 @@ fn features_are_tried_on_the_same_held_out_rows() {
     let job = "shop/train --label-column category --text-column title --number-column price";
     let sweep = format!("tune {job} --try epochs=1,2 --try ngrams=0,2 --try char-ngrams=none,3");
     let here = cluster.json(&format!("{sweep} --local --out here"));
-    // Neither words nor characters is no trial.
+    // The combination with neither words nor characters is not tried.
     assert_eq!(here["trials"].as_array().unwrap().len(), 6);
     let best = &here["trials"][here["best"].as_u64().unwrap() as usize]["settings"];
     let mut options = format!("--epochs {} --ngrams {}", best["epochs"], best["ngrams"]);

@@ -188,7 +188,7 @@ fn unfinished_uploads_count_against_the_quota_and_are_recorded() {
         Ok(Dialer::new(file.network()?, TokioRuntime::current(), PROTOCOL, Duration::from_secs(5)))
     };
     let dialer = client.run(dial).unwrap();
-    // Straight to a node, under a new key each time, and without asking the leader for a place.
+    // Upload straight to a node, under a new key each time, without asking the leader where to.
     let piece = vec![7; 400 << 10];
     let upload = |key: u64| {
         let (object, pin) = (Object::of(&piece), Pin::Upload(key));

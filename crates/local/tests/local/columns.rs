@@ -25,7 +25,7 @@ const HEAVY_TAIL: Extra = |_, draw| vec![(1001, 10.0 / (1.0 - draw))];
 const YEAR: Extra = |class, draw| vec![(1001, 2000.0 + class % 5.0 + 3.0 * draw)];
 const SPARSE: Extra = |_, draw| Vec::from_iter((draw < 0.1).then_some((1001, 1e5 * (0.1 + draw))));
 const MANY: Extra = |_, draw| vec![(1001 + (draw * 100.0) as u32, 500.0)];
-/// So many, and so rare, that the summary's sample misses some.
+/// Columns that are so many, and so rare, that the summary's sample misses some.
 const RARE: Extra = |_, draw| vec![(1001 + (draw * 1e4) as u32, 500.0)];
 /// A column that a few rows lack, and a sparse one.
 const MIXED: Extra = |class, draw| {
@@ -51,14 +51,14 @@ fn widened(words: &str, extra: Extra) -> String {
     text
 }
 
-/// Of the saved model, on the rows as they are in the file.
+/// Measures the saved model on the rows as they are in the file.
 fn objective(fixture: &Fixture, config: &Config, options: &Options) -> f64 {
     fixture.train(config, options).unwrap();
     let model = LocalModel::open(options.out.as_ref().unwrap(), None).unwrap();
     evaluate(&model, &fixture.data, Default::default()).unwrap().objective
 }
 
-/// Its weights could all be zero, so a further column can only lower the optimum.
+/// A further column can only lower the optimum, because its weights could all be zero.
 #[test]
 fn a_large_column_does_no_harm() {
     for c in [None, Some(1.0)] {

@@ -1,4 +1,4 @@
-//! The one-machine trainer, held to the reference.
+//! Checks the one-machine trainer against the reference.
 
 mod audit;
 mod columns;

@@ -1,4 +1,4 @@
-//! Threads, kernels and memory change nothing.
+//! The threads, the kernel and the memory budget never change the model.
 
 use std::{collections::BTreeMap, fmt::Write, num::NonZero};
 
@@ -125,7 +125,7 @@ proptest! {
     }
 }
 
-/// If these change, so must `RECIPE`.
+/// If these fingerprints change, `RECIPE` must be raised.
 #[test]
 fn fingerprints_are_pinned() {
     // Enough rows for some to be held out.

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use rotamax_base::text_table;
 use rotamax_data::UnseenValues;
 use serde_json::Value;
 
@@ -198,7 +199,7 @@ impl fmt::Display for Comparison {
             ["fingerprint".to_owned(), old, new],
         ];
         let rows = head.into_iter().chain(identity.differences.iter().map(Difference::cells));
-        table(f, ["", "old", "new"], "<<<", rows)?;
+        f.write_str(&text_table(["", "old", "new"], &[], rows))?;
         for (what, labels) in [("added", &identity.classes_added), ("gone", &identity.classes_gone)]
         {
             if !labels.is_empty() {
@@ -218,11 +219,19 @@ impl fmt::Display for TestSet {
                 metric.cells().map(|(value, range)| format!("{value} {range}"));
             [metric.name.to_owned(), old, new, change, metric.verdict().to_owned()]
         });
-        table(f, [&format!("{} rows", self.rows), "old", "new", "change", ""], "<<<<<", rows)?;
+        f.write_str(&text_table(
+            [&format!("{} rows", self.rows), "old", "new", "change", ""],
+            &[],
+            rows,
+        ))?;
         writeln!(f)?;
-        table(f, ["rows answered (threshold)", "old", "new"], "<<<", self.coverage_cells())?;
+        f.write_str(&text_table(
+            ["rows answered (threshold)", "old", "new"],
+            &[],
+            self.coverage_cells(),
+        ))?;
         writeln!(f)?;
-        table(f, ["values never seen", "old", "new"], "<<<", self.unseen_cells())?;
+        f.write_str(&text_table(["values never seen", "old", "new"], &[], self.unseen_cells()))?;
         writeln!(f, "\n{}", self.churn())?;
         for (title, classes, mistake) in self.movers().into_iter().filter(|m| !m.1.is_empty()) {
             let rows = classes.iter().take(CLASSES_SHOWN).map(|class| {
@@ -235,26 +244,12 @@ impl fmt::Display for TestSet {
                 ]
             });
             writeln!(f)?;
-            table(f, [title, "rows", "right", "change", mistake], "<>>><", rows)?;
+            f.write_str(&text_table(
+                [title, "rows", "right", "change", mistake],
+                &[1, 2, 3],
+                rows,
+            ))?;
         }
         writeln!(f, "\n{INTERVALS}")
     }
-}
-
-/// Writes a table. `alignment` has a `<` or a `>` for each column.
-fn table<const N: usize>(
-    f: &mut fmt::Formatter<'_>,
-    head: [&str; N],
-    alignment: &str,
-    rows: impl Iterator<Item = [String; N]>,
-) -> fmt::Result {
-    let rows: Vec<_> = std::iter::once(head.map(str::to_owned)).chain(rows).collect();
-    let widths: [usize; N] =
-        std::array::from_fn(|i| rows.iter().map(|row| row[i].chars().count()).max().unwrap_or(0));
-    rows.iter().try_for_each(|row| {
-        let cells = row.iter().zip(widths).zip(alignment.chars()).map(|((cell, width), side)| {
-            if side == '<' { format!("{cell:<width$}") } else { format!("{cell:>width$}") }
-        });
-        writeln!(f, "{}", cells.collect::<Vec<_>>().join("  ").trim_end())
-    })
 }

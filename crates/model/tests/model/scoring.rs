@@ -17,7 +17,7 @@ fn queries(value: impl Strategy<Value = f32>) -> impl Strategy<Value = Vec<Query
     prop::collection::vec(query.prop_map(|(class, nonzeros)| Query { class, nonzeros }), 1..6)
 }
 
-/// Every class's score, the plain way and in double precision.
+/// Computes every class's score directly, in double precision.
 fn plain_scores(fixture: &Fixture, query: &Query) -> Vec<f64> {
     let mut scores = vec![0.0; fixture.data.catalogue().labels().len()];
     for block in &fixture.blocks {
@@ -54,7 +54,7 @@ fn node_answer(blocks: &[ClassBlock], queries: &[Query], top: u32, memory: usize
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
 
-    /// What a cluster does: streamed blocks in any grouping, and partials sent back in any order.
+    /// Like a cluster, this streams blocks in any grouping, and merges partials in any order.
     #[test]
     fn every_way_of_scoring_gives_the_same_bits(
         (classes, features, width, group) in (2..140_u64, 1..70_u64, 0..6_u32, 1..9_usize),

@@ -53,16 +53,6 @@ const JOB: [Metric<JobView>; 12] = [
     ("job_epoch_commit_seconds", "The part of the last epoch that was spent committing it.", |j| Some(time(j)?.commit_seconds)),
 ];
 
-const STATES: [(JobState, &str); 7] = [
-    (JobState::Queued, "queued"),
-    (JobState::Loading, "loading"),
-    (JobState::Training, "training"),
-    (JobState::Stalled, "stalled"),
-    (JobState::Done, "done"),
-    (JobState::Failed, "failed"),
-    (JobState::Cancelled, "cancelled"),
-];
-
 fn time(job: &JobView) -> Option<EpochTime> {
     Some(job.epochs.last()?.time)
 }
@@ -80,7 +70,7 @@ pub fn render(overview: Result<&Overview, &Error>) -> String {
     let Some(Overview { cluster, jobs }) = overview else { return text };
 
     let count = |state| jobs.iter().filter(|job| job.state == state).count() as f64;
-    let counts = STATES.map(|(state, name)| (label("state", name), count(state)));
+    let counts = JobState::ALL.map(|state| (label("state", &state.name()), count(state)));
     family(&mut text, "jobs", "Jobs in each state.", counts);
     families(&mut text, &CLUSTER, std::slice::from_ref(cluster), |_| String::new());
     families(&mut text, &NODE, &cluster.nodes, |node| label("node", &node.spec.peer.name));
