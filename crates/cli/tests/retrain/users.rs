@@ -230,7 +230,9 @@ fn other_users_read_only_under_a_data_root_that_was_given() {
 
 #[test]
 fn a_job_of_higher_priority_goes_ahead_of_earlier_jobs() {
-    let cluster = Cluster::start(MEDIUM, 2, "--memory 96MiB");
+    // The long jobs reserve gigabytes that they never get to use, and a priority takes only nodes
+    // from them. With the default budget, the last job would wait for disk on a nearly full machine.
+    let cluster = Cluster::start(MEDIUM, 2, "--memory 96MiB --disk 100GiB");
     // Two nodes can run two jobs at most, so without priorities the last would wait for these.
     let earlier = ["ann", "bob", "cyd"].map(|user| {
         cluster.submit(&format!("data/train --epochs 2000 --priority low --user {user}"))
