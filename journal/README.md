@@ -51,7 +51,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [faulty-jobs.md](faulty-jobs.md) | A job that panics or crashes nodes fails by itself, and the other jobs carry on. |
 | [transport.md](transport.md) | Nodes send plain frames over TLS streams, and do not use gRPC. |
 | [ray.md](ray.md) | On Ray, class blocks still travel over rotamax's own connections, and not through Ray's object store. |
-| [process.md](process.md) | How much memory a node's process takes before it does any work. |
+| [process.md](process.md) | How much memory a node's process takes before it does any work. It also says how `cluster up` reserves ports |
 | [typed-replies.md](typed-replies.md) | Each request names its reply type, and clients learn the nodes' timeouts. |
 | [retrain.md](retrain.md) | Earlier: measurements of a local cluster in which class blocks moved around fixed rings of nodes. |
 | [uneven-machines.md](uneven-machines.md) | Earlier: machines of the same model differ in speed, and the rings had to allow for that. |

@@ -47,3 +47,16 @@ over their budget, the leader by 3.2 MiB. Example blocks that were kept for reus
 last byte, so a node was always as full as it could be, and the mapped program left 9 MiB for all the rest.
 Now unused blocks never take the reserve for queries, the heap is trimmed twice a second, and a node of
 86 MiB or more keeps 32 MiB for the process.
+
+## Ports for `cluster up`
+
+`cluster up` chooses ports some time before its processes listen on them. A ledger of links in `$TMPDIR` keeps one user's clusters apart,
+but two clusters with different users or different `TMPDIR`s have different ledgers, and both could find the same port free.
+
+- One ledger at a fixed path would still not cover two users, unless every user could write to it.
+- Passing listening sockets to the children does not work for etcd, which opens its own.
+- **Chosen:** `cluster up` keeps each new port bound, without listening, until it returns. It binds without `SO_REUSEADDR`, so a second
+  reservation fails, and sets the option afterwards, so that the node or etcd can still listen there.
+
+The ledger stays, because it also protects the port of a node that is down. `rotamax.ray` still only probes, at random among 4,000 places,
+because its ports are chosen by one Ray task and used by another process.
