@@ -25,6 +25,7 @@ pub(crate) const HEADER_BYTES: usize = size_of::<Header>();
 /// The value of [`Header::part`] in a block whose lap is over.
 pub(crate) const FINISHED: u32 = u32::MAX;
 
+/// The start of a stored class block, which has everything but its weights.
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct Header {
@@ -239,6 +240,7 @@ pub(crate) struct RowVisitor<'a> {
 }
 
 impl RowVisitor<'_> {
+    /// Reads the next row from `reader`, checks it, and passes it to `visit`.
     #[inline(always)]
     pub fn visit_next(
         &mut self,

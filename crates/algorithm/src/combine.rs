@@ -144,12 +144,3 @@ fn refund(schedule: &Schedule, feature: u32, log_decay: f64) -> f64 {
     let column = schedule.columns.binary_search_by_key(&feature, |column| column.feature);
     column.map_or(1.0, |place| schedule.columns[place].refund(log_decay))
 }
-
-impl Schedule {
-    /// Runs a [`Combiner`] on parts that are all in memory, in the order of their numbers.
-    pub fn combine(&self, start: &ClassBlock, parts: &[ClassBlock]) -> Result<ClassBlock> {
-        let mut combiner = Combiner::new(self, start)?;
-        parts.iter().try_for_each(|part| combiner.add(part))?;
-        combiner.finish()
-    }
-}

@@ -19,7 +19,9 @@ use rotamax_kernel::{LANES, WeightRow, nonzero_lanes, set_bits};
 
 /// A row is stored as a list (kinds 0 to 3) if it has at most this many weights that are not zero.
 const MOST_LISTED: u32 = 3;
+/// The largest magnitude that fits in the 11 bits of a listed weight.
 const LARGEST_LISTED_WEIGHT: i16 = 1023;
+/// The kinds 4 and 6 of the table above. Adding `TWO_BYTE_WEIGHTS` to them gives 5 and 7.
 const MASKED: u64 = 4;
 const RUNS: u64 = 6;
 const TWO_BYTE_WEIGHTS: u64 = 1;

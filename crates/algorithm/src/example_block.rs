@@ -108,9 +108,9 @@ impl ExampleBlock {
 /// One example.
 #[derive(Clone, Copy, Debug)]
 pub struct Row<'a> {
-    /// The number of its true class.
+    /// The number of the row's true class.
     pub class: u32,
-    /// Its sample weight.
+    /// The row's sample weight.
     pub weight: f32,
     count: usize,
     coding: RowCoding,

@@ -17,6 +17,7 @@ use crate::{Config, DataStats, Layout, ParentBlock, Shape, layout::is_dense};
 const EXACT_C: f64 = 30.0;
 const EXACT_STEP: f64 = 4.0;
 
+/// The default `C` of the default recipe.
 const DEFAULT_C: f64 = 60.0;
 
 /// The number of epochs that the default recipe was tuned for.
@@ -236,9 +237,9 @@ impl Recipe {
         // more of each update between neighbours.
         let many_blocks = (ln(f64::from(layout.class_blocks()) / 128.0) / ln(4.0)).clamp(0.0, 1.0);
         let large_classes = (ln(rows_per_class(layout.shape) / 32.0) / ln(8.0)).clamp(0.0, 1.0);
-        let thrift = (many_blocks * large_classes) as f32;
-        let certain_mass = 0.1 * (1.0 + thrift);
-        self.update.neighbour_share *= 1.0 + 0.5 * thrift;
+        let extra_screening = (many_blocks * large_classes) as f32;
+        let certain_mass = 0.1 * (1.0 + extra_screening);
+        self.update.neighbour_share *= 1.0 + 0.5 * extra_screening;
         self.screen = Some(ScreenRule {
             certain_mass,
             certain_mass_per_step: 4.0 * certain_mass / self.first_step.max(1e-30) as f32,
@@ -360,7 +361,8 @@ impl ClassRule {
             return Self { margin: 0.0, admission: 1.0, may_hold_out: false };
         }
         let worth = rows as f64 * worth_of_a_row(stats);
-        // About 10 for a class worth 3 rows, 7 for 32 rows, 3 for 1,000 rows and 1 for 100,000.
+        // This is about 10 for a class worth 3 rows, 7 for 32 rows, 3 for 1,000 rows and 1 for
+        // 100,000.
         let by_size = (7.0 + abundance(stats)) * exp(-0.25 * ln((worth + 8.0) / 40.0));
         // A margin keeps a model learning once it has memorised its rows. With few classes to beat,
         // or too few features to memorise with, a large margin only makes it overconfident.
@@ -402,17 +404,17 @@ fn abundance(stats: &DataStats) -> f64 {
 /// does a short job, unless it has a parent to start from.
 fn default_step(config: &Config, stats: &DataStats, layout: &Layout, has_parent: bool) -> f64 {
     let (rows_per_class, epochs) = (rows_per_class(layout.shape), f64::from(config.epochs));
-    let most_hurry = if has_parent { 1.0 } else { 4.0 };
+    let most_speedup = if has_parent { 1.0 } else { 4.0 };
     if config.exact {
         return EXACT_STEP
-            * (5.0 / epochs).min((500.0 / rows_per_class).sqrt()).clamp(1.0, most_hurry);
+            * (5.0 / epochs).min((500.0 / rows_per_class).sqrt()).clamp(1.0, most_speedup);
     }
     let least = if layout.screened { 2.0 } else { 3.0 };
     let usual = (2.7 * (32.0 / (rows_per_class * worth_of_a_row(stats))).sqrt()).clamp(least, 8.0);
     // Large classes have had enough updates after a few epochs, so a short job raises their step
     // less.
-    let most_hurry = (2000.0 / rows_per_class).sqrt().clamp(1.0, most_hurry);
-    (usual * (USUAL_EPOCHS / epochs).min(most_hurry)).min(16.0)
+    let most_speedup = (2000.0 / rows_per_class).sqrt().clamp(1.0, most_speedup);
+    (usual * (USUAL_EPOCHS / epochs).min(most_speedup)).min(16.0)
 }
 
 #[cfg(test)]

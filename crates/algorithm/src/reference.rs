@@ -7,8 +7,8 @@ use std::sync::Arc;
 use rotamax_base::{Arena, Digest, Result};
 
 use crate::{
-    ClassBlock, Examples, Kernel, LapPart, LapRunner, LossSum, MassList, Normalizer, Normalizers,
-    PartialSum, Schedule, fingerprint,
+    ClassBlock, Combiner, Examples, Kernel, LapPart, LapRunner, LossSum, MassList, Normalizer,
+    Normalizers, PartialSum, Schedule, fingerprint,
 };
 
 /// A job at the end of an epoch.
@@ -68,7 +68,7 @@ pub fn reference(
                 parts.push(runner.close());
             }
             *block =
-                if parts.len() == 1 { parts.remove(0) } else { schedule.combine(block, &parts)? };
+                if parts.len() == 1 { parts.remove(0) } else { combine(schedule, block, &parts)? };
         }
 
         let mut loss = LossSum::default();
@@ -81,4 +81,11 @@ pub fn reference(
         after_epoch(&state)?;
     }
     Ok(state)
+}
+
+/// Joins the `parts` of a split lap that began from the block `start`.
+fn combine(schedule: &Schedule, start: &ClassBlock, parts: &[ClassBlock]) -> Result<ClassBlock> {
+    let mut combiner = Combiner::new(schedule, start)?;
+    parts.iter().try_for_each(|part| combiner.add(part))?;
+    combiner.finish()
 }

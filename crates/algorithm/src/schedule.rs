@@ -236,6 +236,7 @@ impl Schedule {
             .expect("writing no rows cannot fail")
     }
 
+    /// The header of a class block at epoch 0, with the logarithms of the priors as its intercepts.
     pub(crate) fn initial_header(&self, class_block: u32) -> Header {
         let classes = self.classes_of(class_block);
         let mut header = Header::blank();
@@ -434,6 +435,7 @@ pub(crate) struct FinalRows<'a> {
 }
 
 impl FinalRows<'_> {
+    /// Shrinks a feature's row, drops its small weights, and writes it unless nothing is left.
     #[inline]
     pub fn push(&mut self, feature: u32, row: &WeightRow) {
         let row = self.shrinkage.as_mut().map_or(*row, |shrinkage| shrinkage.apply(feature, row));

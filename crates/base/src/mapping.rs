@@ -69,7 +69,7 @@ pub fn keep_freed_mappings(limit_bytes: u64) {
     make_room(0);
 }
 
-/// Unmaps the freed mappings if keeping `length` more bytes would pass the limit.
+/// Unmaps the freed mappings if keeping `length` more bytes would exceed the limit.
 fn make_room(length: usize) {
     let unwanted = FreedMappings::try_lock().map(|mut freed| freed.make_room(length));
     unwanted.into_iter().flatten().for_each(unmap);
@@ -90,7 +90,7 @@ pub(crate) fn with_retry(ask: impl Fn() -> Option<NonNull<u8>>) -> Option<NonNul
 pub(crate) fn allocate(bytes: usize, zeroed: bool) -> Option<NonNull<u8>> {
     let Some(start) = reuse(bytes) else { return with_retry(|| map(whole_pages(bytes))) };
     if zeroed {
-        // SAFETY: the mapping has at least so many writable bytes, and nothing else refers to it.
+        // SAFETY: the mapping has at least `bytes` writable bytes, and nothing else refers to it.
         unsafe { start.write_bytes(0, bytes) };
     }
     Some(start)

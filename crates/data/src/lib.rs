@@ -57,9 +57,10 @@ pub use catalogue::{
     row_reader::{QueryOptions, RowReader},
 };
 pub use ingest::{
-    Dataset, IngestOptions, Spill, Step,
+    IngestOptions, Spill, Step,
     bounds::{Bounds, ExcessSearch},
     chunk::{Chunk, bucket_count},
+    dataset::Dataset,
     estimate::LeastSize,
     ingest, ingest_rows,
     numbering::{Counts, Numbered, NumberedFeatures, Numbering},

@@ -95,6 +95,7 @@ pub struct HeldOutSums {
 }
 
 impl HeldOutSums {
+    /// Adds one held-out row, whose log-odds and entropy are in its normalizer.
     pub(crate) fn add_row(&mut self, normalizer: Normalizer, weight: f32) {
         let [log_odds, entropy] = normalizer.log_odds_and_entropy();
         let (mut row, count) = (Self::default(), u16::from(weight > 0.0));

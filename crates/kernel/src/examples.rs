@@ -218,6 +218,7 @@ pub struct Examples {
 }
 
 impl Examples {
+    /// Copies the header and the arrays into one buffer, each array starting on a cache line.
     fn assemble(mut header: Header, arrays: [&[u8]; ARRAYS]) -> Self {
         let mut end = size_of::<Header>();
         for (range, array) in header.arrays.iter_mut().zip(arrays) {
@@ -290,6 +291,7 @@ impl Examples {
         self.view().heads[..self.rows()].iter().map(|head| head.target)
     }
 
+    /// Finds the arrays in the buffer. A tile does this once.
     #[inline(always)]
     pub(crate) fn view(&self) -> Rows<'_> {
         let Header { feature_bits, typical_value, .. } = *self.header();

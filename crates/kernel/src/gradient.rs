@@ -37,7 +37,8 @@ pub(crate) struct TrueClass {
 }
 
 impl TrueClass {
-    /// `log_mass` is `s − ln Z`, and `log_rest` is `ln R − ln Z`.
+    /// Describes the true class in `lane`. `log_mass` is `s − ln Z`, and `log_rest` is
+    /// `ln R − ln Z`.
     #[inline(always)]
     pub fn new(lane: usize, log_mass: f32, log_rest: f32) -> Self {
         let mass = Vector::exp(log_mass.max(LEAST_LOG_SHARE));
@@ -53,7 +54,8 @@ pub(crate) struct RowLoss<S> {
 }
 
 impl<S: Simd> RowLoss<S> {
-    /// `wrong_masses` has each wrong class's `m`, and zero in the other lanes.
+    /// Describes a row's loss. `wrong_masses` has each wrong class's `m`, and zero in the other
+    /// lanes.
     #[inline(always)]
     pub fn new(wrong_masses: S, true_class: Option<TrueClass>) -> Self {
         Self { wrong_masses, true_class }

@@ -62,6 +62,7 @@ pub(crate) trait Entries {
 }
 
 impl IndexArrays {
+    /// Builds the index of `entries`, whose feature numbers are below `features`.
     #[inline(always)]
     pub fn new(features: u32, entries: &impl Entries) -> Self {
         let mut directory = vec![DirectoryEntry::default(); features.div_ceil(32) as usize];

@@ -144,6 +144,7 @@ impl Normalizer {
         Kernel::fastest().dispatch(NextNormalizers { old, totals, margins, memory })
     }
 
+    /// Returns the next normalizer and the log-loss of one row. See [`Self::next_all`].
     #[inline(always)]
     fn next(self, total: PartialSum, margin: f32, memory: f32) -> (Self, f32) {
         let (old_log_total, mass) = (self.log_total(), total.mass());

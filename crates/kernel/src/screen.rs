@@ -31,6 +31,7 @@ use crate::{
     simd::{Simd, Vector, list_set_bits},
 };
 
+/// The number of buckets, which lets one vector hold a number for each.
 const BUCKETS: usize = LANES;
 
 /// The bucket of a row whose estimated mass is 1. Each bucket is one unit of logarithm wide.

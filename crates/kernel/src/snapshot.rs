@@ -20,6 +20,7 @@ use crate::{
     simd::{GROUP_BYTES, Routine, Simd},
 };
 
+/// The number of rows in a chunk.
 const CHUNK_ROWS: usize = 128;
 
 const MASK_BYTES: usize = GROUP_BYTES / 8;

@@ -8,6 +8,7 @@ use rotamax_kernel::{LANES, mix};
 
 use super::sample::{Entry, unpack};
 
+/// One split reassigns its classes at most this many times.
 const MAX_ITERATIONS: usize = 8;
 
 /// A split stops early once no more than one class in this many changes sides.

@@ -123,6 +123,7 @@ impl CatalogueHeader {
         matches
     }
 
+    /// Builds the table that finds a class by the hash of its label.
     pub(super) fn class_by_label(&self) -> HashMap<LabelHash, u32> {
         let labels = &self.contents.labels;
         let label_keys = labels.iter().map(|label| label_hash(label.as_bytes()));
@@ -235,7 +236,7 @@ pub struct Pages {
 }
 
 impl Pages {
-    /// The pages of a catalogue with so many features.
+    /// The pages of a catalogue that has `features` features.
     pub fn new(features: u32) -> Self {
         Self { features, page_features: features.div_ceil(MOST_PAGES).max(PAGE_FEATURES) }
     }

@@ -146,6 +146,7 @@ impl Catalogue {
         catalogue_digest(self.header.prediction_digest(), self.each_page().map(Digest::of))
     }
 
+    /// The stored bytes of each page, in order.
     fn each_page(&self) -> impl Iterator<Item = &[u8]> {
         let pages = Pages::new(self.shape().features);
         (0..pages.count()).map(move |page| pages.features_on(page)).map(|features| {

@@ -15,6 +15,7 @@ use crate::{
     support::names::Names,
 };
 
+/// The part that versions 1 and 2 share. `V` is the version's vocabulary.
 #[derive(Deserialize)]
 struct OldContents<V> {
     shape: Shape,

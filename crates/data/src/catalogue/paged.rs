@@ -35,6 +35,7 @@ pub struct PagedEncoder {
     batch: Batch,
 }
 
+/// The rows that are waiting for their features, and how far the pages have been searched for them.
 #[derive(Default)]
 struct Batch {
     /// For each row, its label, its class and raw values, and its keys.

@@ -90,6 +90,7 @@ impl Catalogue {
         Ok(())
     }
 
+    /// Makes a row from a JSON object that maps the names of columns to their values.
     fn table_row(&self, cells: &Map<String, Value>) -> Result<RawRow> {
         let inputs = self.featuriser.inputs();
         if !inputs.iter().any(|input| cells.contains_key(&input.name)) {
@@ -139,6 +140,7 @@ impl Catalogue {
         self.index_named(key).or_else(as_index)
     }
 
+    /// Makes a row from a JSON object that maps indices or feature names to numbers.
     fn numbered_row(&self, pairs: &Map<String, Value>) -> Result<RawRow> {
         let pair = |(name, value): (&String, &Value)| {
             let shown = || excerpt(name.as_bytes());

@@ -39,6 +39,7 @@ struct Histogram {
     buckets: HashMap<u32, Bucket>,
 }
 
+/// The rows whose values agree in all the bits that a [`Histogram`] keeps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Bucket {
     /// The [`ordered_bits`] of the bucket's lowest value and of its highest.

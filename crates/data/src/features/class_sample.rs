@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::RawRow;
 
+/// At most this many classes are sampled.
 const MOST_CLASSES: usize = 512;
 /// The sampled classes share this many distinct rows equally.
 const MOST_ROWS: usize = 4096;

@@ -9,7 +9,7 @@ mod bins;
 mod choice;
 mod class_sample;
 mod groups;
-mod order;
+mod key_sorter;
 mod scaling;
 mod tokens;
 
@@ -25,7 +25,7 @@ pub(crate) use self::{
     class_sample::ClassSample,
     groups::{FeatureGroups, NumberedRow},
 };
-use self::{order::KeySorter, tokens::Tokeniser};
+use self::{key_sorter::KeySorter, tokens::Tokeniser};
 use crate::{
     CharNgrams, RawRow, ReadOptions, TextFeatures,
     row::{Terms, TextSize, cell::Cell},
@@ -273,6 +273,7 @@ impl Featuriser {
         Ok(())
     }
 
+    /// Cuts a cell into the terms of one group, and adds them to those that have been found.
     fn add_to_group(
         &mut self,
         input: usize,

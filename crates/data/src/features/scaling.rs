@@ -107,6 +107,7 @@ pub(super) fn explained_share(sample: &ClassSample, group: usize, centres: &[f32
     GroupRows::new(sample, group, centres).evidence().explained_share
 }
 
+/// The factors on the features of one group.
 struct GroupScaling {
     scale: f64,
     /// The factor on each category or bin that the sample has.

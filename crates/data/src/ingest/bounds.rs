@@ -59,7 +59,7 @@ impl Bounds {
 
     /// Whether the rows that `summary` covers exceed any of the bounds, if they keep
     /// `kept_features` features.
-    pub(crate) fn are_passed_by(&self, summary: &Summary, kept_features: u64) -> bool {
+    pub(crate) fn are_exceeded_by(&self, summary: &Summary, kept_features: u64) -> bool {
         let features = kept_features.max(summary.highest_index);
         self.rows.is_some_and(|bound| summary.rows() > bound)
             || self.classes.is_some_and(|bound| summary.labels.len() > bound as usize)
@@ -121,7 +121,7 @@ impl ExcessSearch {
         let kept = common_terms.min(self.options.most_terms(summary.text_rows > 0));
         if self.bounds.rows.is_some_and(|bound| rows > bound)
             || self.bounds.classes.is_some_and(|bound| classes > bound as usize)
-            || self.bounds.are_passed_by(summary, kept)
+            || self.bounds.are_exceeded_by(summary, kept)
         {
             return Ok(false);
         }

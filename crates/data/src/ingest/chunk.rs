@@ -162,6 +162,8 @@ impl Dictionary {
         place
     }
 
+    /// Stores the name of the row's term at `position`, and returns a slot with its new local
+    /// number.
     fn new_term(&mut self, row: &RawRow, position: usize) -> Slot {
         let key = row.keys[position];
         let group = match &row.text {

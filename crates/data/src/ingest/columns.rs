@@ -339,6 +339,7 @@ impl Scale {
         })
     }
 
+    /// Chooses the centre and the factor of one column.
     fn column(&self, profile: &Profile) -> Column {
         let wanted = match profile.exceeds(self.usual_size) {
             true => {

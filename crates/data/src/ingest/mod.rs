@@ -4,6 +4,7 @@
 pub(crate) mod bounds;
 pub(crate) mod chunk;
 mod columns;
+pub(crate) mod dataset;
 pub(crate) mod estimate;
 mod labels;
 pub(crate) mod numbering;
@@ -29,10 +30,13 @@ use std::{
 };
 
 use rayon::prelude::*;
-use rotamax_algorithm::{ClassOrder, DataStats, ExampleBlock, Sampler};
-use rotamax_base::{Buffer, ByteSize, Digest, Error, Result};
+use rotamax_algorithm::{ClassOrder, DataStats, Sampler};
+use rotamax_base::{ByteSize, Digest, Error, Result};
 
-use self::spill_store::{Item, SpillStore};
+use self::{
+    dataset::{Block, Dataset, Location},
+    spill_store::{Item, SpillStore},
+};
 use crate::{
     Bounds, Catalogue, CatalogueHeader, Counts, CsrRows, ExcessSearch, FeatureChoice, Format,
     Numbered, Numbering, Pages, Parser, Piece, ReadOptions, ReadReport, Run, Scatterer, Summary,
@@ -87,94 +91,6 @@ pub struct Spill {
     pub memory_bytes: u64,
     /// The example blocks stay in memory afterwards only if they take no more than this.
     pub resident_bytes: u64,
-}
-
-/// A data set that has been ingested on one machine, and is ready for training.
-pub struct Dataset {
-    catalogue: Catalogue,
-    class_order: ClassOrder,
-    hash: Digest,
-    blocks: Vec<Block>,
-    spill_store: SpillStore,
-    report: ReadReport,
-}
-
-struct Block {
-    rows: usize,
-    nonzeros: u64,
-    bytes: usize,
-    digest: Digest,
-    location: Location,
-}
-
-enum Location {
-    Memory(Arc<ExampleBlock>),
-    /// The block is in the scratch file, at this offset.
-    Disk(u64),
-}
-
-impl std::fmt::Debug for Dataset {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "Dataset({})", self.hash.short())
-    }
-}
-
-impl Dataset {
-    /// The numbering of the labels and the features.
-    pub fn catalogue(&self) -> &Catalogue {
-        &self.catalogue
-    }
-
-    /// The classes, with similar ones next to each other.
-    pub fn class_order(&self) -> &ClassOrder {
-        &self.class_order
-    }
-
-    /// The [`data_hash`], which identifies the data set.
-    pub fn hash(&self) -> Digest {
-        self.hash
-    }
-
-    /// What looks like a mistake in the rows, and which were skipped. Show it to the user.
-    pub fn report(&self) -> &ReadReport {
-        &self.report
-    }
-
-    /// Returns an example block. If the blocks are not kept in memory, each call reads it from
-    /// disk.
-    pub fn block(&self, example_block: u32) -> Result<Arc<ExampleBlock>> {
-        let Block { location, bytes, .. } = &self.blocks[example_block as usize];
-        match location {
-            Location::Memory(block) => Ok(block.clone()),
-            Location::Disk(offset) => {
-                let mut buffer = Buffer::zeroed(*bytes);
-                self.spill_store.read_at(*offset, &mut buffer)?;
-                ExampleBlock::from_buffer(buffer).map(Arc::new)
-            }
-        }
-    }
-
-    /// The number of rows in an example block.
-    pub fn block_rows(&self, example_block: u32) -> usize {
-        self.blocks[example_block as usize].rows
-    }
-
-    /// The most non-zeros that one example block has.
-    pub fn most_block_nonzeros(&self) -> u64 {
-        self.blocks.iter().map(|block| block.nonzeros).max().unwrap_or(0)
-    }
-
-    /// The stored size of the largest example block.
-    pub fn largest_block_bytes(&self) -> usize {
-        self.blocks.iter().map(|block| block.bytes).max().unwrap_or(0)
-    }
-
-    /// The bytes of example blocks that are kept in memory. Either all blocks are, or none.
-    pub fn resident_bytes(&self) -> u64 {
-        let resident =
-            self.blocks.iter().filter(|block| matches!(block.location, Location::Memory(_)));
-        resident.map(|block| block.bytes as u64).sum()
-    }
 }
 
 /// Ingests the files at or under `paths`.
@@ -257,6 +173,7 @@ struct ParsedPiece {
     summary: Option<Item>,
 }
 
+/// A [`crate::Chunk`] that is in the spill store.
 struct StoredChunk {
     rows: u64,
     bytes: Item,
@@ -321,6 +238,8 @@ impl<'a> Ingest<'a> {
         copy().map(Some).map_err(|error| error.at(&piece.name))
     }
 
+    /// Runs all the steps. It starts again if the first step chooses other text features than it
+    /// read with.
     fn run(&self, input: &Input, read: &ReadOptions) -> Result<Dataset> {
         let (parsed, summary) = self.parse(input, read)?;
         summary.check_bad_rows(read)?;
@@ -337,7 +256,7 @@ impl<'a> Ingest<'a> {
         let summaries: Vec<_> = shards.iter().map(read_summary).collect::<Result<_>>()?;
         let counts = Counts::new(summary, summaries.iter().map(|it| it.get(0)), read)?;
         drop(summaries);
-        if counts.pass(&self.options.bounds) {
+        if counts.exceed(&self.options.bounds) {
             return Err(self.find_excess(input, &parsed, read).unwrap_or_else(|error| error));
         }
         self.check_room(counts.memory_bytes(), "numbering the features")?;
@@ -361,6 +280,7 @@ impl<'a> Ingest<'a> {
         self.assemble(runs, header, report)
     }
 
+    /// Parses every piece into chunks, and merges the pieces' summaries.
     fn parse(&self, input: &Input, read: &ReadOptions) -> Result<(Parsed, Summary)> {
         let (store, buckets, merged) = (self.store(), bucket_count(input.bytes), Mutex::new(None));
         let pieces = self.each(Some(Step::Parse), THREAD_BYTES, 0..input.pieces, |piece| {
@@ -410,6 +330,7 @@ impl<'a> Ingest<'a> {
         Err(Error::damaged("the scratch files have fewer rows than were parsed; check their disk"))
     }
 
+    /// Turns every chunk into a run.
     fn scatter(&self, parsed: Parsed, shards: Vec<Item>, numbering: Numbering) -> Result<Runs> {
         let mut rows_before = 0;
         let chunks = parsed.pieces.into_iter().flat_map(|piece| piece.chunks);

@@ -192,13 +192,13 @@ impl Counts {
     }
 
     /// Whether the data exceeds any of the bounds that the user has declared.
-    pub fn pass(&self, bounds: &Bounds) -> bool {
+    pub fn exceed(&self, bounds: &Bounds) -> bool {
         let least_rows = self.options.least_rows(self.is_text());
         let histograms = self.shards.iter().flat_map(|shard| &shard.histogram);
         let common = histograms.filter(|terms| terms.rows >= least_rows);
         let common_terms: u64 = common.map(|terms| u64::from(terms.terms)).sum();
         let kept = common_terms.min(self.options.most_terms(self.is_text()));
-        bounds.are_passed_by(&self.summary, kept)
+        bounds.are_exceeded_by(&self.summary, kept)
     }
 
     fn is_text(&self) -> bool {
@@ -309,6 +309,7 @@ impl Counts {
         counts
     }
 
+    /// Tells the user how many terms `--max-features` has dropped, if it has dropped any.
     fn limit_warning(&self, chosen: &Chosen) -> Option<String> {
         let (dropped, rows) = chosen.over_the_limit?;
         let (limit, distinct) = (self.options.most_terms(true), self.distinct_terms());
@@ -318,6 +319,8 @@ impl Counts {
         ))
     }
 
+    /// Refuses data from which no model could be trained, and options that do not apply to its
+    /// kind.
     fn check_trainable(&self) -> Result<()> {
         let Self { summary, options, .. } = self;
         // A line of CSV has no spaces, so it reads as one label, or as a list of them.
@@ -360,6 +363,8 @@ impl Counts {
         }
     }
 
+    /// Refuses data that has no feature left, or a matrix whose columns' names are missing or
+    /// repeated.
     fn check_chosen(&self, chosen: &Chosen) -> Result<()> {
         let names = &self.summary.index_names;
         let mut sorted_names = Vec::from_iter(names.iter());

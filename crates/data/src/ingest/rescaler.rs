@@ -4,6 +4,7 @@ use rotamax_algorithm::Column;
 
 use crate::support::key_map::KeyMap;
 
+/// Applies a data set's [`Column`]s to its rows.
 #[derive(Clone, Debug)]
 pub(crate) struct Rescaler {
     columns: Vec<Column>,
@@ -26,6 +27,7 @@ impl Rescaler {
         &self.columns[..self.filled]
     }
 
+    /// Rescales one row in place. The columns that every row is given end up last.
     pub fn apply(&self, features: &mut Vec<u32>, values: &mut Vec<f32>) {
         let columns = &self.columns;
         if columns.is_empty() {

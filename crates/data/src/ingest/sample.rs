@@ -28,6 +28,7 @@ impl SampledRow {
     }
 }
 
+/// The distinct rows with the smallest hashes, up to about [`SAMPLE_BYTES`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "Stored", try_from = "Stored")]
 pub(crate) struct Sample {
@@ -38,6 +39,7 @@ pub(crate) struct Sample {
 }
 
 impl Sample {
+    /// Counts a row, and keeps it if its hash is among the smallest.
     pub fn offer(&mut self, keys: &[u64], values: &[f32]) {
         self.offered += 1;
         let hash = xxh3_64_with_seed(cast_slice(values), xxh3_64(cast_slice(keys)));

@@ -31,6 +31,7 @@ pub(crate) struct Rank(u32);
 impl Rank {
     /// This bit is set in the reply to the first chunk that has the term.
     const IS_FIRST: u32 = 1 << 31;
+    /// Stands in place of the rank of a term that is too rare to keep.
     const DROPPED: u32 = Self::IS_FIRST - 1;
 
     /// The replies in one section of a shard's result.

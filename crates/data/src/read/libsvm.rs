@@ -5,6 +5,7 @@ use rotamax_base::{Error, Result};
 use super::{Decoder, Position, ReadError, lines::Lines, number};
 use crate::{Piece, RawRow, ReadOptions, row::cell::Cell, support::message::excerpt};
 
+/// The decoder of LIBSVM files.
 pub struct Libsvm<'a> {
     lines: Lines<'a>,
     first_label: bool,
@@ -97,6 +98,7 @@ fn is_list_of_numbers(text: &[u8]) -> bool {
     text.split(|&byte| byte == b',').map(<[u8]>::trim_ascii).all(is_digits)
 }
 
+/// Appends the label in `word` to `label`. A list of labels is refused unless `first_label` is set.
 fn read_label(mut word: &[u8], first_label: bool, label: &mut String) -> Result<()> {
     if let Some(comma) = word.iter().position(|&byte| byte == b',')
         && is_list_of_numbers(word)
@@ -115,6 +117,7 @@ fn read_label(mut word: &[u8], first_label: bool, label: &mut String) -> Result<
     Ok(())
 }
 
+/// Adds the pairs from offset `at` to the end of the line, or to its comment, to the row.
 fn read_pairs(line: &[u8], mut at: usize, row: &mut RawRow) -> Result<()> {
     while at < line.len() {
         if let Some((index, value, next)) = number::plain_pair(line, at) {

@@ -13,6 +13,7 @@ pub const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 const FIRST_BUFFER_BYTES: usize = 2 << 10;
 const FULL_BUFFER_BYTES: usize = 128 << 10;
 
+/// Gives out the lines of a stream one at a time, as slices of its buffer.
 pub struct Lines<'a> {
     stream: Stream<'a>,
     buffer: Vec<u8>,

@@ -38,6 +38,7 @@ use crate::{
     support::{message::name_list, names::Names},
 };
 
+/// No reader accepts a longer line. A node sets a lower limit, which its memory can hold.
 const LONGEST_LINE_BYTES: usize = 256 << 20;
 
 /// What the rows are read for.
@@ -109,7 +110,7 @@ impl<'a> PieceReader<'a> {
         let of_stream = |stream| decoder(piece, stream, options, purpose, memory_limit.clone());
         let of_sent_stream = |stream| match piece.range.is_some() && piece.format != Format::Parquet
         {
-            true => of_stream(sniff::unwrap_lines(stream).map_err(read_error)?),
+            true => of_stream(sniff::decompress_lines(stream).map_err(read_error)?),
             false => of_stream(stream),
         };
         let decoder = match origin {
@@ -244,9 +245,9 @@ fn decoder<'a>(
     let (stream, detected) = match piece.range {
         Some(_) => (stream, piece.format),
         None if is_local_query && store::is_pipe(&piece.name) => {
-            sniff::unwrap_pipe(&piece.name, stream).map_err(read_error)?
+            sniff::detect_in_pipe(&piece.name, stream).map_err(read_error)?
         }
-        None => sniff::unwrap(&piece.name, stream).map_err(read_error)?,
+        None => sniff::detect(&piece.name, stream).map_err(read_error)?,
     };
     let format = match (options.format_of(&piece.name, detected), purpose) {
         // The first line will show whether it is a table or plain text.

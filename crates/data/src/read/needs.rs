@@ -35,7 +35,7 @@ impl ReadingNeeds {
         let unreadable = |error| read_error(error).at(&piece.name);
         let (stream, format) = match piece.range {
             Some(_) => (open()?, piece.format),
-            None => sniff::unwrap(&piece.name, open()?).map_err(unreadable)?,
+            None => sniff::detect(&piece.name, open()?).map_err(unreadable)?,
         };
         let longest_line_bytes = match format {
             Format::Parquet => 0,

@@ -23,6 +23,7 @@ pub const MAGIC_PREFIX: &[u8] = b"\0rotamax rows ";
 const VERSION: FormatVersion = FormatVersion::new("the rows file format", 3);
 const LONGEST_NAMES_BYTES: u64 = 256 << 20;
 
+/// The decoder of a file of rows.
 pub(super) struct RowsFile<'a> {
     stream: BufReader<Stream<'a>>,
     rows: u64,

@@ -39,6 +39,7 @@ static RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
     builder.worker_threads(THREADS).max_blocking_threads(THREADS).thread_stack_size(STACK_BYTES);
     builder.thread_name("s3").enable_all().build()
 });
+/// A client for each bucket that has been used, so that its connections are reused.
 static BUCKETS: Mutex<BTreeMap<String, Arc<AmazonS3>>> = Mutex::new(BTreeMap::new());
 
 pub fn is_address(name: &str) -> bool {
@@ -68,6 +69,7 @@ pub fn list(address: &str) -> Result<Vec<Entry>> {
     Ok(objects.iter().map(|object| (name(object), Some(object.size))).collect())
 }
 
+/// Splits an address into its bucket's name, that bucket's client, and the object's key.
 fn resolve(address: &str) -> Result<(&str, Arc<AmazonS3>, Path)> {
     let bad = |error: &dyn std::fmt::Display| Error::bad_input(error).at(address);
     let rest = &address[SCHEME.len()..];

@@ -17,6 +17,7 @@ use crate::{
     support::file_name::extension,
 };
 
+/// The format is detected from this many bytes at the start of a file.
 const HEAD_BYTES: u64 = 16 << 10;
 const COMPRESSED_BUFFER_BYTES: usize = 64 << 10;
 
@@ -47,7 +48,7 @@ pub fn plain_format(name: &str, mut stream: Stream) -> Result<Option<Format>> {
 }
 
 /// Returns a stream of the file's bytes, decompressed, and their format.
-pub fn unwrap<'a>(name: &str, mut stream: Stream<'a>) -> io::Result<(Stream<'a>, Format)> {
+pub fn detect<'a>(name: &str, mut stream: Stream<'a>) -> io::Result<(Stream<'a>, Format)> {
     let mut head = read_head(&mut stream)?;
     if let Some(compression) = compression(name, &head) {
         stream = decompress(compression, Box::new(Cursor::new(head).chain(stream)))?;
@@ -57,9 +58,9 @@ pub fn unwrap<'a>(name: &str, mut stream: Stream<'a>) -> io::Result<(Stream<'a>,
     Ok((Box::new(Cursor::new(head).chain(stream)), format))
 }
 
-/// Like [`unwrap`], but reads no more than the first line of plain text. The writer of a pipe may
+/// Like [`detect`], but reads no more than the first line of plain text. The writer of a pipe may
 /// wait for an answer before it sends a second line.
-pub fn unwrap_pipe<'a>(name: &str, mut stream: Stream<'a>) -> io::Result<(Stream<'a>, Format)> {
+pub fn detect_in_pipe<'a>(name: &str, mut stream: Stream<'a>) -> io::Result<(Stream<'a>, Format)> {
     let (mut head, mut filled) = (vec![0; HEAD_BYTES as usize], 0);
     while filled < head.len() && !head[..filled].contains(&b'\n') {
         match stream.read(&mut head[filled..]) {
@@ -74,7 +75,7 @@ pub fn unwrap_pipe<'a>(name: &str, mut stream: Stream<'a>) -> io::Result<(Stream
     let stream = Box::new(Cursor::new(head).chain(stream));
     match plain {
         Some(format) => Ok((stream, format)),
-        None => unwrap(name, stream),
+        None => detect(name, stream),
     }
 }
 
@@ -97,7 +98,7 @@ pub fn decompressor_bytes(stored: impl Read) -> u64 {
 }
 
 /// Decompresses lines from the middle of a file, if their sender has compressed them.
-pub fn unwrap_lines(mut stream: Stream) -> io::Result<Stream> {
+pub fn decompress_lines(mut stream: Stream) -> io::Result<Stream> {
     let head = read_head(&mut stream)?;
     let is_compressed = matches!(compression("", &head), Some(Compression::Zstd));
     let stream = Box::new(Cursor::new(head).chain(stream));
@@ -110,6 +111,7 @@ fn read_head(stream: &mut Stream) -> io::Result<Vec<u8>> {
     Ok(head)
 }
 
+/// Detects the compression of a file that starts with `head`, by its magic number.
 fn compression(name: &str, head: &[u8]) -> Option<Compression> {
     match head {
         [0x1f, 0x8b, ..] => Some(Compression::Gzip),
@@ -132,6 +134,8 @@ fn compression(name: &str, head: &[u8]) -> Option<Compression> {
     }
 }
 
+/// Detects the format of an uncompressed file: by its magic number, its extension or its lines, in
+/// that order.
 fn format(name: &str, head: &[u8]) -> Format {
     // A label may start with `PAR1` too, but would not go on with the header of a Thrift field.
     if head.strip_prefix(b"PAR1").and_then(|rest| rest.first()).is_some_and(|&byte| byte == 0x15) {

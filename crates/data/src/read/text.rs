@@ -29,6 +29,7 @@ const USUAL_COLUMN_NAMES: [&str; 14] = [
     "title",
 ];
 
+/// The decoder of raw text, in either of its formats.
 pub(super) struct Text<'a> {
     lines: Lines<'a>,
     format: Format,

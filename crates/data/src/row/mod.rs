@@ -191,6 +191,7 @@ impl RawRow {
         one_in.is_some_and(is_chosen) && !self.label.is_empty()
     }
 
+    /// Empties the row for the next one, and keeps its memory.
     pub(crate) fn clear(&mut self) {
         self.label.clear();
         self.weight = 1.0;

@@ -28,6 +28,7 @@ use super::{
 /// The first line of every file.
 pub const HEADER: &str = "sku,title,brand,price,category\n";
 
+/// The number of classes in a family.
 const SIBLINGS: u64 = 8;
 /// The least share of the rows that the largest class has.
 const LARGEST_SHARE: f64 = 0.07;
@@ -74,7 +75,7 @@ struct Category {
 pub struct Listings {
     seed: u64,
     rows: u64,
-    /// In the order of their paths.
+    /// The categories, in the order of their paths.
     categories: Vec<Category>,
     index_by_rank: Vec<usize>,
 }

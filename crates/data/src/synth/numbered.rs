@@ -13,6 +13,7 @@ use super::{
     random::{Random, zipf},
 };
 
+/// The number of classes in a family.
 const SIBLINGS: u64 = 8;
 const OWN_WORDS: u64 = 24;
 const FAMILY_WORDS: u64 = 64;

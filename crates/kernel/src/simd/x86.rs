@@ -64,6 +64,7 @@ macro_rules! intrinsics {
     )*};
 }
 
+/// Eight lanes in one AVX2 register.
 #[derive(Clone, Copy)]
 #[repr(transparent)]
 struct Avx2(__m256);
@@ -200,6 +201,7 @@ const UP_TO_LANE: [[u16; LANES]; 2] = {
     halves
 };
 
+/// Sixteen lanes in one AVX-512 register.
 #[derive(Clone, Copy)]
 #[repr(transparent)]
 struct Avx512(__m512);

@@ -65,7 +65,7 @@ pub(super) async fn number(
         }
     };
     let counts = cx.compute(move || Counts::new(summary, shards.sections(0), &options)).await?;
-    if counts.pass(&step.bounds) {
+    if counts.exceed(&step.bounds) {
         return Ok(NumberingResult::PassedBounds);
     }
     cx.reserve(counts.memory_bytes())?;

@@ -50,6 +50,7 @@ const WEIGHT: Role = Role {
 };
 
 impl Columns<usize> {
+    /// Finds the columns that the options ask for, and checks their types.
     pub fn choose(
         schema: &SchemaDescriptor,
         options: &ReadOptions,
@@ -130,6 +131,8 @@ impl Role {
         self.find(schema, name)?.ok_or_else(|| no_such_column(name, self.flag, present, purpose))
     }
 
+    /// Returns the index of the column called `name`, if there is one. It fails if the column's
+    /// type does not suit this role.
     fn find(&self, schema: &SchemaDescriptor, name: &str) -> Result<Option<usize>> {
         let position =
             |name: &str| schema.columns().iter().position(|column| is_named(column, name));

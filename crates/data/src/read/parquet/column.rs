@@ -297,6 +297,7 @@ impl Column {
         Ok(())
     }
 
+    /// The value at this index in the current batch.
     #[inline]
     fn value(&self, at: usize) -> Cell<'_> {
         match &self.batch {

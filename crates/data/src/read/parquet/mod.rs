@@ -58,6 +58,7 @@ struct Parquet {
     group_end: u64,
 }
 
+/// Reads the footer, and returns the decoder of the piece's row groups.
 pub(super) fn decoder(
     source: Source,
     piece: &Piece,
@@ -255,6 +256,7 @@ fn guarded<T, E: From<Error>>(read: impl FnOnce() -> Result<T, E>) -> Result<T, 
     result.unwrap_or_else(|_| Err(Error::bad_input("the Parquet data is damaged").into()))
 }
 
+/// Converts an error of the `parquet` crate. One of our own that it has wrapped keeps its kind.
 fn failure(error: ParquetError) -> Error {
     let unreadable = |why: &dyn std::fmt::Display| {
         Error::bad_input(format!("the Parquet data cannot be read ({why})"))

@@ -168,6 +168,7 @@ pub fn cut_short() -> Error {
     Error::bad_input("the Parquet data is cut short or damaged")
 }
 
+/// Reads the headers that [`Source::excerpts`] wrote.
 fn find_excerpts(stored: &dyn StoredBytes) -> Result<Vec<Excerpt>> {
     let (mut excerpts, mut offset) = (Vec::new(), 0);
     let within = |end: Option<u64>| end.filter(|&end| end <= stored.bytes()).ok_or_else(cut_short);
@@ -203,6 +204,7 @@ impl StoredBytes for LocalFile {
     }
 }
 
+/// Reads a range of a [`Source`] as a stream.
 pub struct Reader {
     source: Source,
     range: Range<u64>,

@@ -143,6 +143,8 @@ impl Record {
         Ok(())
     }
 
+    /// Splits a line at every separator, without regard to quotes. That is faster than the CSV
+    /// parser.
     fn split_plainly(&mut self, line: &[u8]) {
         let mut start = 0;
         for end in memchr::memchr_iter(self.separator, line).chain([line.len()]) {
