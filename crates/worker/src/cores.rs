@@ -85,3 +85,30 @@ impl Cores {
         }));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+    use crate::testing::FakeRuntime;
+
+    #[test]
+    fn waiting_work_runs_by_priority_and_then_in_order_unless_it_is_dropped() {
+        let (runtime, order) =
+            (Arc::new(FakeRuntime::default()), Arc::new(Mutex::new(String::new())));
+        let cores = Cores::new(runtime.clone(), 1);
+        let submit = |(name, priority)| {
+            let order = order.clone();
+            let mut work = Box::pin(
+                cores.run_with_priority(priority, move || order.lock().unwrap().push(name)),
+            );
+            assert!((&mut work).now_or_never().is_none());
+            work
+        };
+        let mut waiting = Vec::from([('a', 0), ('b', 0), ('c', 1), ('d', 0), ('e', 2)].map(submit));
+        waiting.pop();
+        runtime.run_threads();
+        assert_eq!(*order.lock().unwrap(), "acbd");
+    }
+}

@@ -103,7 +103,7 @@ impl Follower {
             Some(Err(denied)) if state.leader_address.is_some() => Err(denied),
             // Without a leader the list may lack a new user, so the client should try another node.
             _ => Err(Error::unavailable(format!(
-                "{} has no leader to check the certificate with",
+                "{} cannot check the certificate, because it has no leader at the moment",
                 self.spec.peer.name
             ))),
         }
@@ -147,7 +147,7 @@ impl Follower {
         }
     }
 
-    /// Fails if the leader says that `bytes` more would pass the caller's quota. If no leader
+    /// Fails if the leader says that `bytes` more would exceed the caller's quota. If no leader
     /// answers, the upload goes on: the next leader counts the copies that it finds, and refuses the
     /// pieces after them.
     pub async fn charge_upload(&self, caller: Caller, upload: u64, bytes: u64) -> Result<()> {
@@ -360,4 +360,117 @@ async fn send_reports(
         reports.clear();
     }
     Err(Error::cancelled("the node is stopping"))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use rotamax_base::{UserCertificate, Variant};
+    use rotamax_runtime::{Responder, Transaction};
+    use rotamax_wire::{AskReply, ListJobs, Request, UserRecord, Welcome};
+
+    use super::*;
+    use crate::{
+        etcd::{LEADER_KEY, put},
+        ingester::Ingester,
+        testing::{TIMEOUT, TestNode, World, peer},
+    };
+
+    const TERM: Term = 5;
+
+    fn certificate(name: &str) -> UserCertificate {
+        UserCertificate { name: name.to_owned(), serial: 9, expires_at: u64::MAX }
+    }
+
+    /// Starts a follower, after writing to etcd that the node of this name leads.
+    async fn follow(world: &Arc<World>, leader: &str) -> Arc<Follower> {
+        let then = vec![put(LEADER_KEY, serde_json::to_vec(&peer(leader)).unwrap())];
+        world.etcd.transact(Transaction { when: Vec::new(), then }).await.unwrap();
+        let node = world.node("a");
+        world.silence("a");
+        let (TestNode { shared, store, peers }, records) = (&node, world.records(&node));
+        let slices = SliceExecutor::new(shared, store, peers);
+        let tasks = TaskRunner::new(shared, peers, &slices, Ingester::new(shared, store, peers));
+        let driver = LeaderDriver::new(shared, &world.etcd, &records);
+        let follower = Follower::new(shared, store, peers, &slices, tasks, &records, &driver);
+        world.runtime.spawn_boxed(follower.clone().run().boxed());
+        world.runtime.sleep(TIMEOUT / 2).await;
+        follower
+    }
+
+    /// A leader that welcomes a node, tells it of the user `ada`, and then sends nothing more.
+    fn start_leader(world: &World) {
+        world.listen("leader", |connection, request| {
+            let serve = async move {
+                match request {
+                    Request::Join(it) => {
+                        let welcome = Welcome { cluster: 7, term: TERM };
+                        Responder::new(connection, &it).reply(Ok(welcome)).await?;
+                        let (mut users, certificate) = (Users::default(), certificate("ada"));
+                        users.insert(UserRecord {
+                            certificate,
+                            admin: false,
+                            revoked: false,
+                            quota_bytes: None,
+                        });
+                        connection.sender.send(&Command::Users(Arc::new(users))).await?;
+                        std::future::pending().await
+                    }
+                    Request::Ask(it) => {
+                        assert_eq!(it.passed_on_for, Some(Caller::User(certificate("ada"))));
+                        let response = Ok(ListJobs::wrap(Vec::new()));
+                        let reply = AskReply { response, timeouts: Timeouts::default() };
+                        Ok(Responder::new(connection, &it).reply(Ok(reply)).await?)
+                    }
+                    other => panic!("the leader did not expect {other:?}"),
+                }
+            };
+            serve.boxed()
+        });
+    }
+
+    #[test]
+    fn a_node_that_has_joined_a_leader_rejects_the_writes_of_earlier_terms() {
+        World::run(async |world| {
+            start_leader(world);
+            let follower = follow(world, "leader").await;
+            let may_write = |term| follower.check_writer(FencingToken { term, serial: 1 }).is_ok();
+            assert_eq!([TERM - 1, TERM, TERM + 1].map(may_write), [false, true, true]);
+            assert_eq!(follower.store.cluster(), Some(7));
+        });
+    }
+
+    #[test]
+    fn a_request_is_passed_on_to_the_leader_only_once() {
+        World::run(async |world| {
+            start_leader(world);
+            let (follower, ada) = (follow(world, "leader").await, Caller::User(certificate("ada")));
+            follower.ask_leader(ada.clone(), ListJobs.into()).await.unwrap();
+            let passed_on = follower.ask_own_leader(ada, ListJobs.into()).await;
+            assert_eq!(passed_on.unwrap_err().kind, ErrorKind::Unavailable);
+        });
+    }
+
+    #[test]
+    fn an_unknown_user_is_denied_only_while_there_is_a_leader() {
+        World::run(async |world| {
+            start_leader(world);
+            let follower = follow(world, "leader").await;
+            let admit =
+                |name| follower.admit(&Caller::User(certificate(name))).map_err(|it| it.kind);
+            assert_eq!(["ada", "bo"].map(admit), [Ok(()), Err(ErrorKind::Denied)]);
+            world.silence("leader");
+            world.runtime.sleep(TIMEOUT).await;
+            assert_eq!(["ada", "bo"].map(admit), [Ok(()), Err(ErrorKind::Unavailable)]);
+        });
+    }
+
+    #[test]
+    fn a_restarted_leader_ends_its_own_former_term_but_not_that_of_another_node() {
+        for (named, should_lead) in [("a", true), ("other", false)] {
+            World::run(async |world| {
+                assert_eq!(follow(world, named).await.driver.is_leading(), should_lead);
+            });
+        }
+    }
 }

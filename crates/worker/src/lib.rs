@@ -36,6 +36,8 @@ mod reports;
 mod slice_executor;
 mod store;
 mod task_runner;
+#[cfg(test)]
+mod testing;
 
 pub use etcd::{ALARM_KEY, LEADER_KEY, LINEAGE_KEY, STATE_PREFIX};
 pub use host::{Host, Machine};

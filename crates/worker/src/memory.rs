@@ -211,3 +211,32 @@ impl MemoryLimit for GrowingPermit {
         self.set(Need::Terms, bytes.max(self.get(Need::Terms)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+    use crate::testing::tiny_job;
+
+    #[test]
+    fn a_permit_evicts_only_the_cached_blocks_that_no_slice_is_using() {
+        let (memory, (schedule, block)) = (Arc::new(Memory::new(256 << 20)), tiny_job());
+        let third = memory.budget_bytes / 3;
+        let permit = |bytes| memory.permit(bytes).now_or_never().map(Result::unwrap);
+        let key = |number| CachedBlockKey {
+            schedule: Digest::of(&[]),
+            number,
+            example_block: Digest::of(&[]),
+        };
+        let keep = |number| {
+            memory.keep(key(number), schedule.index(0, &block).unwrap(), permit(third).unwrap())
+        };
+        let (_used, _) = (keep(0), keep(1));
+        let taken = permit(2 * third).unwrap();
+        assert_eq!([0, 1].map(|it| memory.cached_block(key(it)).is_some()), [true, false]);
+        assert!(permit(third).is_none());
+        drop(taken);
+        assert!(permit(third).is_some());
+    }
+}

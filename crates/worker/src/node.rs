@@ -131,7 +131,10 @@ impl Node {
     /// called for every request, so that a revocation also reaches connections that are open.
     fn authorize(&self, request: &Request, caller: &Caller) -> Result<()> {
         if is_for_nodes_only(request) && *caller != Caller::Node {
-            return Err(Error::bad_input("only a node may ask that"));
+            return Err(Error::bad_input(format!(
+                "only a node may make the request {}",
+                request.name()
+            )));
         }
         // The leader checks the requests that reach it, because it has the latest list of users.
         if !matches!(request, Request::Ask(_)) {

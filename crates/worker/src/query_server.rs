@@ -128,7 +128,12 @@ fn open_block(
     let reader = store.reader(block.digest)?;
     // The length comes from the client, and one that is too short would silently leave out weights.
     if reader.object() != *block {
-        return Err(Error::bad_input("a class block does not have the length that was given"));
+        return Err(Error::bad_input(format!(
+            "the request says that class block {:?} has {} bytes, but it has {}",
+            block.digest,
+            block.bytes,
+            reader.object().bytes
+        )));
     }
     BlockStream::open(block.bytes, move |offset, into: &mut [u8]| reader.read_at(offset, into))
 }
@@ -157,7 +162,8 @@ impl Scoring {
         // One row is never cut, so a very long one needs a larger table than was set aside.
         let longest = queries.iter().map(|query| query.nonzeros.len()).max().unwrap_or(0);
         let least_bytes = self.rows_bytes + Selection::memory_bytes(longest) as u64;
-        self.permit.grow_to(least_bytes).map_err(|failure| failure.error.at("a very long row"))?;
+        let grown = self.permit.grow_to(least_bytes);
+        grown.map_err(|failure| failure.error.at(format!("a row has {longest} non-zeros")))?;
         self.selections = Selection::cut(queries, self.table_bytes as usize);
         Ok(())
     }
@@ -167,7 +173,79 @@ impl Scoring {
 /// many.
 fn decode(sent: Buffer, rows: u32) -> Result<Vec<Query>> {
     if postcard::from_bytes::<u32>(&sent) != Ok(rows) {
-        return Err(Error::bad_input("the request does not hold as many rows as it says"));
+        return Err(Error::bad_input(format!(
+            "the request does not hold the {rows} rows that it announced"
+        )));
     }
     postcard::from_bytes(&sent).map_err(Error::bad_input)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use rotamax_base::ErrorKind;
+    use rotamax_wire::Request;
+
+    use super::*;
+    use crate::testing::{TestNode, World, tiny_job};
+
+    /// Starts a node that answers queries, and returns it with the class blocks that it has.
+    async fn start(world: &Arc<World>) -> (TestNode, Vec<Object>) {
+        let (node, (schedule, _), mut blocks) = (world.node("a"), tiny_job(), Vec::new());
+        for index in 0..2 {
+            blocks.push(node.put(schedule.initial_block(index).as_bytes()).await.object);
+        }
+        let server = Arc::new(QueryServer::new(&node.shared, &node.store));
+        world.listen("a", move |connection, request| {
+            let (Request::Score(it), server) = (request, server.clone()) else { unreachable!() };
+            async move { server.serve(Responder::new(connection, &it), it).await }.boxed()
+        });
+        (node, blocks)
+    }
+
+    /// Sends two queries in a request that says that it has `rows` of them.
+    async fn ask(node: &TestNode, blocks: &[Object], rows: u32) -> Result<Scores> {
+        let queries = vec![Query { class: Some(0), nonzeros: vec![(0, 1.0)] }; 2];
+        let sent = postcard::to_stdvec(&queries).unwrap();
+        let work = ScoreWork::Queries { rows, top: 4, bytes: sent.len() as u64 };
+        let mut call =
+            node.peers.dialer().open_to_send("a", Score { blocks: blocks.to_vec(), work }).await?;
+        call.sender.send_bytes(&sent).await?;
+        call.next_reply().await
+    }
+
+    #[test]
+    fn the_answers_for_parts_of_a_model_add_up_to_the_answer_for_all_of_it() {
+        World::run(async |world| {
+            let (node, blocks) = start(world).await;
+            let bytes = |scores: &Scores| postcard::to_stdvec(scores).unwrap();
+            let whole = bytes(&ask(&node, &blocks, 2).await.unwrap());
+            let mut parts = ask(&node, &blocks[..1], 2).await.unwrap();
+            assert_ne!(bytes(&parts), whole);
+            parts.merge(ask(&node, &blocks[1..], 2).await.unwrap());
+            assert_eq!((bytes(&parts), parts.partials.len()), (whole, 2));
+        });
+    }
+
+    #[test]
+    fn a_request_that_misstates_its_sizes_or_cannot_fit_is_refused() {
+        World::run(async |world| {
+            let (node, blocks) = start(world).await;
+            let refusal =
+                async |blocks: &[Object], rows| ask(&node, blocks, rows).await.unwrap_err().kind;
+            let short = Object { bytes: blocks[0].bytes - 1, ..blocks[0] };
+            assert_eq!(refusal(&[short], 2).await, ErrorKind::BadInput);
+            assert_eq!(refusal(&blocks, 1).await, ErrorKind::BadInput);
+            assert_eq!(refusal(&blocks, u32::MAX).await, ErrorKind::NoCapacity);
+        });
+    }
+
+    #[test]
+    fn a_turn_ends_after_enough_bytes_or_blocks() {
+        let block = |bytes| Object { bytes, ..Object::of(&[]) };
+        let all = [vec![block(BYTES_PER_TURN - 1), block(1)], vec![block(1); BLOCKS_PER_TURN + 1]]
+            .concat();
+        let mut rest = &all[..];
+        assert_eq!([(); 3].map(|()| next_turn(&mut rest).len()), [2, BLOCKS_PER_TURN, 1]);
+    }
 }

@@ -150,3 +150,82 @@ fn success_report(token: FencingToken, mut outcome: Outcome) -> Report {
     };
     check_message_size(&report).map_or_else(fail, |()| report)
 }
+
+#[cfg(test)]
+mod tests {
+    use rotamax_base::ErrorKind;
+    use rotamax_wire::{BlockRun, Durability, Hold, MakeCopy, Open};
+
+    use super::*;
+    use crate::testing::{TIMEOUT, TestNode, World, tiny_job, token};
+
+    fn runner(TestNode { shared, store, peers }: &TestNode) -> Arc<TaskRunner> {
+        let slices = SliceExecutor::new(shared, store, peers);
+        TaskRunner::new(shared, peers, &slices, Ingester::new(shared, store, peers))
+    }
+
+    /// Starts a task, and returns the kind of its error, or `None` if it succeeds.
+    async fn run(
+        runner: &Arc<TaskRunner>,
+        serial: u64,
+        task: impl Into<Task>,
+    ) -> Option<ErrorKind> {
+        let (reports, mut sent) = Reports::channel();
+        runner.start(token(serial), Some(1), Box::new(task.into()), reports);
+        let Some(Report::Finished(finished, result)) = sent.recv().await else { unreachable!() };
+        assert_eq!(finished, token(serial));
+        result.err().map(|failure| failure.error.kind)
+    }
+
+    #[test]
+    fn a_task_keeps_what_it_has_made_until_it_is_released_and_a_panic_fails_only_its_task() {
+        World::run(async |world| {
+            let (node, (schedule, block)) = (world.node("a"), tiny_job());
+            let hold = Hold {
+                job: 1,
+                schedule: node.put(&schedule.to_bytes()).await,
+                slice: BlockRun::new(0..1, 1),
+                example_blocks: vec![node.put(block.as_bytes()).await],
+                in_memory_of: Vec::new(),
+                working_bytes: 0,
+            };
+            let (runner, open) =
+                (runner(&node), Open { hold: token(1), epoch: 1, normalizers: Vec::new() });
+            assert_eq!(run(&runner, 1, hold.clone()).await, None);
+            assert_eq!(run(&runner, 2, open.clone()).await, None);
+
+            // This slice lacks its example block, which is a bug that opening it trips over.
+            assert_eq!(run(&runner, 3, Hold { example_blocks: Vec::new(), ..hold }).await, None);
+            let faulty = Open { hold: token(3), ..open.clone() };
+            assert_eq!(run(&runner, 4, faulty).await, Some(ErrorKind::Internal));
+
+            runner.release(token(1));
+            world.runtime.sleep(TIMEOUT).await;
+            assert_eq!(run(&runner, 5, open).await, Some(ErrorKind::Fenced));
+            assert_eq!(runner.slices.open_accumulators(), [token(2)]);
+            runner.release_all();
+            world.runtime.sleep(TIMEOUT).await;
+            assert_eq!(runner.slices.open_accumulators(), []);
+        });
+    }
+
+    #[test]
+    fn a_task_that_is_released_while_it_works_reports_nothing() {
+        World::run(async |world| {
+            let (runner, from) = (runner(&world.node("a")), world.node("b").put(b"bytes").await);
+            world.silence("b");
+            let (reports, mut sent) = Reports::channel();
+            let task = MakeCopy { from, durability: Durability::Fsynced };
+            runner.start(token(1), None, Box::new(task.into()), reports);
+            world.runtime.sleep(TIMEOUT / 2).await;
+            runner.release(token(1));
+            assert!(sent.recv().await.is_none());
+        });
+    }
+
+    #[test]
+    fn a_result_that_is_too_long_for_one_message_becomes_a_failure() {
+        let outcome = Save::wrap(vec![Object::of(&[]); MAX_FRAME_BYTES / 32]);
+        assert!(matches!(success_report(token(1), outcome), Report::Finished(_, Err(_))));
+    }
+}

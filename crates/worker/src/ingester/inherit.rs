@@ -24,7 +24,8 @@ pub(super) async fn parent_blocks(
     let held_bytes = inheritance.memory_bytes() as u64 + 4 * parent.schedule.object.bytes;
     // All blocks have the same calibration, so the smallest one is read to find it.
     let smallest = parent.blocks.iter().min_by_key(|block| block.object.bytes);
-    let smallest = smallest.ok_or_else(|| Error::damaged("the parent has no class blocks"))?;
+    let smallest =
+        smallest.ok_or_else(|| Error::damaged("the parent model has no class blocks"))?;
     cx.reserve(held_bytes + smallest.object.bytes)?;
     let calibration = ClassBlock::from_buffer(cx.fetch(smallest).await?)?.calibration();
     let schedule = cx.fetch(&parent.schedule).await?;

@@ -10,6 +10,8 @@ mod parse;
 mod schedule;
 mod shuffle;
 mod sources;
+#[cfg(test)]
+mod tests;
 mod validate;
 
 use std::{

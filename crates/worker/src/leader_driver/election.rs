@@ -105,13 +105,13 @@ impl LeaderDriver {
                 Err(error) if self.runtime.now() > renewed_at + 2 * self.timeouts.etcd_lease => {
                     return Err(error);
                 }
-                Err(error) => tracing::warn!("cannot renew the leader's lease: {error}"),
+                Err(error) => tracing::warn!("cannot renew the leader's etcd lease: {error}"),
             }
             self.runtime.sleep(self.timeouts.etcd_lease / 8).await;
         }
         // This pause lets a transaction in flight get its response, so that its rejection is logged.
         self.runtime.sleep(self.timeouts.heartbeat()).await;
-        Err(Error::fenced("its lease has expired"))
+        Err(Error::fenced("the leader's etcd lease has expired"))
     }
 
     /// Fails when this leader should resign because other nodes report that they cannot reach it.
@@ -135,10 +135,14 @@ impl LeaderDriver {
             let has_stalled = stalls >= FAILURE_TIMEOUTS_STALLED;
             let tolerated = if has_stalled { 0 } else { up.saturating_sub(needs_the_rest.into()) };
             if (has_stalled || 2 * up <= known)
-                && self.unreachable_reports(term).await.is_ok_and(|reports| reports > tolerated)
+                && let Ok(reports) = self.unreachable_reports(term).await
+                && reports > tolerated
             {
                 self.abstain();
-                return Err(Error::unavailable("nodes that it needs cannot reach it"));
+                return Err(Error::unavailable(format!(
+                    "the leader resigns, because {reports} nodes cannot reach it and only {up} of \
+                     {known} are in session"
+                )));
             }
         }
     }

@@ -9,6 +9,8 @@ mod dispatcher;
 mod election;
 mod session;
 mod term;
+#[cfg(test)]
+mod tests;
 
 use std::{
     sync::{Arc, Mutex},

@@ -7,7 +7,7 @@ use std::{
 };
 
 use futures::{FutureExt, StreamExt, future::Fuse, stream::FuturesUnordered};
-use rotamax_base::{Error, Failpoint, Result};
+use rotamax_base::{ByteSize, Error, Failpoint, Result};
 use rotamax_leader::{Action, Event, Leader, MembershipSummary};
 use rotamax_runtime::MAX_FRAME_BYTES;
 use rotamax_wire::{RecordChange, RecordLineage, limits::MAX_MESSAGE_BYTES};
@@ -27,7 +27,10 @@ use crate::{
 /// When this many events are waiting, their senders wait too.
 const MAX_EVENTS: usize = 4096;
 
-const _: () = assert!(MAX_MESSAGE_BYTES <= MAX_FRAME_BYTES, "admission counts on this");
+const _: () = assert!(
+    MAX_MESSAGE_BYTES <= MAX_FRAME_BYTES,
+    "admission assumes that every message fits in a frame"
+);
 
 impl LeaderDriver {
     /// Checks the records against what this node's disk knows, builds the state machine from them,
@@ -46,7 +49,8 @@ impl LeaderDriver {
         if own.is_some_and(|own| own.cluster() != cluster && !lineage.has_replaced(own.cluster())) {
             self.abstain();
             return Err(Error::bad_input(
-                "its disk belongs to another cluster than etcd's records",
+                "this node's disk belongs to another cluster than etcd's records do; point the node \
+                 at that cluster's etcd, or give it an empty --dir",
             ));
         }
         let mut leader = records
@@ -70,7 +74,7 @@ impl LeaderDriver {
                 ended = this.stay_reachable(fence.revision(), &membership_summary) => ended,
                 ended = this.lead(fence, leader, dispatcher, inbox, &membership_summary) => ended,
             };
-            tracing::warn!("no longer leading term {term}: {why}");
+            tracing::warn!("this node no longer leads term {term}: {why}");
             *this.handle.lock().unwrap() = None;
             let _ = this.etcd.revoke(lease).await;
         }));
@@ -140,6 +144,7 @@ impl LeaderDriver {
         sequence: u64,
         changes: Vec<RecordChange>,
     ) -> Result<()> {
+        let bytes = changes.iter().flat_map(|(_, value)| value).map(|it| it.len() as u64).sum();
         let mut transaction = fence.transaction(sequence, changes);
         if Failpoint::FencingOff.is_on() {
             transaction.when.clear();
@@ -153,7 +158,10 @@ impl LeaderDriver {
             // This node may still be able to renew its etcd lease, but another should try to lead.
             Err(error) => {
                 self.abstain();
-                Err(error.at("etcd takes none of its transactions"))
+                Err(error.at(format!(
+                    "the leader resigns, because etcd keeps failing a write of {}",
+                    ByteSize(bytes)
+                )))
             }
         }
     }

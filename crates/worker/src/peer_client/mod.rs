@@ -10,6 +10,8 @@
 mod read;
 mod save;
 mod suspected;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 

@@ -49,14 +49,14 @@ impl PeerClient {
         let digest = from.object.digest;
         let here = self.store.find(digest).map(|_| &self.spec.peer);
         let others = from.storage_nodes.iter().filter(|node| !self.is_this_node(node));
-        let mut failure = Failure::from(Error::unavailable("no node that is up has it"));
+        let mut failure = Failure::from(Error::unavailable("no node that is up has a copy"));
         for storage_node in here.into_iter().chain(others) {
             match self.read_ranges(storage_node, vec![(digest, range.clone())]).await {
                 Ok(bytes) => return Ok(bytes),
                 Err(latest) => failure = latest,
             }
         }
-        let error = failure.error.at(format!("reading {digest:?}"));
+        let error = failure.error.at(format!("cannot read object {digest:?}"));
         Err(Failure { input: Some(digest), error, ..failure })
     }
 
@@ -67,7 +67,10 @@ impl PeerClient {
         let check = move || (Digest::of(&bytes) == digest).then_some(bytes);
         self.runtime.blocking(check).await.ok_or_else(|| Failure {
             input: Some(digest),
-            ..Error::damaged(format!("{digest:?} does not match its hash")).into()
+            ..Error::damaged(format!(
+                "the bytes that were read for object {digest:?} do not match its hash"
+            ))
+            .into()
         })
     }
 
@@ -139,8 +142,9 @@ impl PeerClient {
     ) -> Result<(), Failure> {
         let (store, Object { digest, bytes }) = (&self.store, from.object);
         let _permit = store.permit(Traffic::PeerWrite).await;
-        let mut failure =
-            Failure::from(Error::unavailable(format!("no node that is up has {digest:?}")));
+        let mut failure = Failure::from(Error::unavailable(format!(
+            "no node that is up has a copy of {digest:?}"
+        )));
         for storage_node in &from.storage_nodes {
             let mut writer =
                 store.begin_write(from.object, durability, Pin::FencingToken(token)).await?;
@@ -176,7 +180,9 @@ impl PeerClient {
             let began = self.runtime.now();
             for &length in &lengths {
                 if length > self.spec.memory_bytes {
-                    return Err(Error::damaged(format!("it offers {length} bytes")));
+                    return Err(Error::damaged(format!(
+                        "the peer offers {length} bytes, which is more than this node's memory"
+                    )));
                 }
                 let mut bytes = Buffer::zeroed(length as usize);
                 call.receiver.receive_bytes(&mut bytes).await?;

@@ -87,7 +87,10 @@ impl SuspectedPeers {
         loop {
             let inserted = self.inserted.notified();
             if self.contains(peer) {
-                return Err(Error::unavailable("its heartbeats have stopped").into());
+                return Err(Error::unavailable(
+                    "the leader has stopped hearing this peer's heartbeats",
+                )
+                .into());
             }
             tokio::select! {
                 biased;

@@ -98,7 +98,14 @@ impl RecordFiles {
         let is_sound = |file: &&RecordFile| {
             let verdict =
                 self.read(file).and_then(|mut pages| pages.try_for_each(|it| it.map(drop)));
-            verdict.inspect_err(|error| tracing::warn!("ignoring {}: {error}", file.name())).is_ok()
+            verdict
+                .inspect_err(|error| {
+                    tracing::warn!(
+                        "ignoring the file of records {}, which cannot be read: {error}",
+                        file.name()
+                    )
+                })
+                .is_ok()
         };
         let mut chain = Vec::from_iter(found.iter().rfind(|it| it.after.is_none() && is_sound(it)));
         for file in &found {
@@ -198,7 +205,9 @@ impl RecordFiles {
         let mut files = self.files.lock().unwrap();
         let present = files.chain.last().map(|file| file.position);
         if later(present, position) != position || after.is_some_and(|_| after != present) {
-            return Err(Error::fenced("the update does not follow from this replica"));
+            return Err(Error::fenced(format!(
+                "the update to position {position} does not start from where this node's replica is"
+            )));
         }
         writer.file.finish(&file.name(), true)?;
         let mut superseded = Vec::new();

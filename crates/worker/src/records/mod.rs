@@ -11,6 +11,8 @@ mod contents;
 mod files;
 mod recover;
 mod replicator;
+#[cfg(test)]
+mod tests;
 mod transfer;
 
 use std::sync::Arc;

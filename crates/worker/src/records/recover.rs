@@ -86,7 +86,7 @@ fn objections(source: &Source, scan: &ReplicaScan, alarm: &Alarm) -> Result<Vec<
     let silent = list(names.filter(|name| !scan.answers.contains_key(*name)));
     if !silent.is_empty() {
         objections.push(Error::unavailable(format!(
-            "no answer from {silent}, which may have later records"
+            "there was no answer from {silent}, which may have later records"
         )));
     }
     let ahead = scan.known(alarm).filter(|&(_, position)| !source.lineage.contains(position));
@@ -185,7 +185,11 @@ impl RecordReplica {
         for (sequence, page) in (1..).zip(pages) {
             self.write_page(fence, sequence, page).await?;
         }
-        tracing::warn!("the records have been recovered: {recovery:?}");
+        let source = recovery.source.as_deref().unwrap_or("etcd");
+        tracing::warn!("recovered {} records from {source}", recovery.records);
+        for warning in &recovery.warnings {
+            tracing::warn!("the recovery was forced, although {warning}");
+        }
         Ok(recovery)
     }
 
@@ -227,15 +231,19 @@ impl RecordReplica {
             let best = scan.best(cluster, from.as_ref());
             let Some((position, node, address)) = best.filter(|best| is_better(best.0)) else {
                 return match from.filter(|_| best.is_none()) {
-                    Some(from) => Err(Error::unavailable(format!("{from} offers no replica"))),
+                    Some(from) => Err(Error::unavailable(format!(
+                        "{from} did not answer, or has no replica of the records"
+                    ))),
                     None => Ok((source, scan)),
                 };
             };
             drop(source);
             let records = self.read_replica(address).await.map_err(|error| error.at(node))?;
             let lineage = records.lineage()?.filter(|lineage| lineage.position() == position);
-            let lineage =
-                lineage.ok_or_else(|| Error::unavailable("its replica has changed").at(node))?;
+            let lineage = lineage.ok_or_else(|| {
+                Error::unavailable("the replica changed while it was being read; try again")
+                    .at(node)
+            })?;
             source = Some(Source { node: Some(node.clone()), records, lineage });
         }
     }
@@ -244,7 +252,9 @@ impl RecordReplica {
         let transaction = fence.transaction(sequence, page);
         match transact_in_sequence(&*self.etcd, &*self.runtime, self.timeouts, transaction).await? {
             true => Ok(()),
-            false => Err(Error::unavailable("another recovery has taken over")),
+            false => {
+                Err(Error::unavailable("another recovery has started, so this one has stopped"))
+            }
         }
     }
 }

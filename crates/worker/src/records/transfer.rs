@@ -28,9 +28,11 @@ impl RecordReplica {
         mut connection: Responder<'_, SaveRecords>,
         SaveRecords { incarnation, after, position }: SaveRecords,
     ) -> Served {
-        // After a restart the disk may be another one, which the leader has not checked.
+        // After a restart the node may have another disk, which the leader has not checked.
         if incarnation != self.spec.incarnation {
-            return Err(CallError::Refused(Error::fenced("the node has restarted")));
+            return Err(CallError::Refused(Error::fenced(
+                "the node has restarted since the leader checked its disk",
+            )));
         }
         connection.go_ahead().await?;
         let files = self.files.clone();

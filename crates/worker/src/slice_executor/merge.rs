@@ -69,7 +69,9 @@ impl SliceExecutor {
     ) -> Result<(), Failure> {
         let mut places = 0..blocks.len();
         let take = |packed: Buffer| {
-            let place = places.next().ok_or_else(|| Error::damaged("it sent too much mass"))?;
+            let place = places.next().ok_or_else(|| {
+                Error::damaged("the replica sent mass for more example blocks than were asked for")
+            })?;
             totals.lock().unwrap()[place].add_packed(&packed)
         };
         self.peers.pull(peer, Pull::Mass { accumulator, blocks }, take).await

@@ -11,6 +11,8 @@ mod pull;
 mod sections;
 mod slice;
 mod stage;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::BTreeMap,
@@ -111,7 +113,7 @@ impl<T> Register<T> {
 
     fn get(&self, token: FencingToken) -> Result<Arc<T>> {
         let value = self.values.lock().unwrap().get(&token).cloned();
-        value.ok_or_else(|| Error::fenced(format!("{token} has been retired")))
+        value.ok_or_else(|| Error::fenced(format!("the fencing token {token} has been retired")))
     }
 }
 

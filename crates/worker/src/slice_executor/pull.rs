@@ -34,7 +34,8 @@ impl SliceExecutor {
             }
             Pull::Examples { schedule, number, example_block } => {
                 let key = CachedBlockKey { schedule, number, example_block };
-                let gone = || Error::not_found(format!("{example_block:?} is no longer in memory"));
+                let gone =
+                    || Error::not_found(format!("example block {number} is no longer in memory"));
                 let cached = self.memory.cached_block(key).ok_or_else(gone);
                 let cached = cached.map_err(CallError::Refused)?;
                 let _permit = connection.keep_waiting(self.store.permit(Traffic::PeerRead)).await?;

@@ -129,12 +129,14 @@ fn run_laps(
         drop(block);
         if runner.next_example_block() != Some(first) {
             return Err(Error::damaged(format!(
-                "class block {class_block} came from another stage"
+                "class block {class_block} is not at example block {first}, where the stage starts"
             )));
         }
         for example_block in tiles.example_blocks(all) {
             if accumulator.is_released() {
-                return Err(Error::fenced("the epoch is over on this node"));
+                return Err(Error::fenced(
+                    "the stage has stopped, because its accumulator was released",
+                ));
             }
             let examples = slice.examples(example_block);
             mass.clear();

@@ -38,7 +38,9 @@ impl Reader {
     pub fn read_at(&self, offset: u64, into: &mut [u8]) -> Result<()> {
         let Object { digest, bytes } = self.object();
         if offset.saturating_add(into.len() as u64) > bytes {
-            return Err(Error::damaged(format!("{digest:?} has only {bytes} bytes")));
+            return Err(Error::damaged(format!(
+                "a read goes past the end of {digest:?}, which has {bytes} bytes"
+            )));
         }
         self.read_pages(offset, into).map_err(|error| self.store.discard(self.file, error))
     }
@@ -59,7 +61,7 @@ impl Reader {
         }
         match hasher.finish() == digest {
             true => Ok(()),
-            false => Err(Error::damaged("it does not match its hash")),
+            false => Err(Error::damaged("the copy does not match its hash")),
         }
     }
 
@@ -186,5 +188,5 @@ impl Writer {
 
 /// Returns the error for bytes that do not have the hash of the object that they were sent as.
 pub(super) fn not_received(object: &Object) -> Error {
-    Error::damaged(format!("the bytes received are not {:?}", object.digest))
+    Error::damaged(format!("the bytes that were received do not have the hash {:?}", object.digest))
 }

@@ -106,7 +106,7 @@ impl Inventory {
         if self.used_bytes.saturating_add(bytes) > self.capacity_bytes {
             let (bytes, capacity) = (ByteSize(bytes), ByteSize(self.capacity_bytes));
             return Err(Error::no_capacity(format!(
-                "{bytes} more would pass the node's --disk of {capacity}"
+                "storing {bytes} more would exceed the node's --disk of {capacity}"
             )));
         }
         self.used_bytes += bytes;

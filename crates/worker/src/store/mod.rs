@@ -83,7 +83,7 @@ impl ObjectStore {
         let watchdog = Watchdog::new(runtime.clone(), timeouts);
         let disk = watchdog.watch(disk);
         let names = disk.list()?;
-        check_format(&names).map_err(|error| error.at("the node's --dir"))?;
+        check_format(&names).map_err(|error| error.at("cannot use the node's --dir"))?;
         let (mut cluster, mut found) = (None, Vec::new());
         for (name, bytes) in names {
             if let Some(number) = name.strip_prefix(CLUSTER_FILE_PREFIX) {
@@ -244,7 +244,7 @@ impl ObjectStore {
             }
         }
         self.trim_packs();
-        why.at(format!("the copy of {digest:?}"))
+        why.at(format!("cannot read the copy of {digest:?}"))
     }
 
     /// Withdraws and removes one damaged copy. Returns false if it had been withdrawn already.

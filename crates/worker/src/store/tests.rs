@@ -1,130 +1,12 @@
-//! The store alone, on a disk in memory whose power can be cut.
+//! Tests the store alone, on a disk in memory whose power can be cut.
 
-use std::{collections::BTreeMap, ops::Range, pin::pin};
+use std::pin::pin;
 
-use futures::{
-    FutureExt,
-    future::{BoxFuture, join_all},
-};
-use rotamax_runtime::{NewFile, OpenFile};
+use futures::{FutureExt, future::join_all};
 use rotamax_wire::{Object, Pin, Report};
 
 use super::*;
-
-type Bytes = Arc<Mutex<Vec<u8>>>;
-
-#[derive(Default)]
-struct Names {
-    present: BTreeMap<String, Bytes>,
-    /// The removals that a power loss would undo.
-    removed: BTreeMap<String, Bytes>,
-    sync_fails: bool,
-    lacks_packs: bool,
-}
-
-#[derive(Clone, Default)]
-struct MemoryDisk(Arc<Mutex<Names>>);
-
-impl MemoryDisk {
-    fn names(&self) -> MutexGuard<'_, Names> {
-        self.0.lock().unwrap()
-    }
-
-    fn file(&self, name: &str) -> Result<Bytes> {
-        self.names().present.get(name).cloned().ok_or_else(|| Error::not_found(name))
-    }
-}
-
-impl Disk for MemoryDisk {
-    fn list(&self) -> Result<Vec<(String, u64)>> {
-        let size = |bytes: &Bytes| bytes.lock().unwrap().len() as u64;
-        Ok(self.names().present.iter().map(|(name, bytes)| (name.clone(), size(bytes))).collect())
-    }
-
-    fn create(&self) -> Result<Box<dyn NewFile>> {
-        Ok(Box::new(MemoryFile(self.clone(), Bytes::default())))
-    }
-
-    fn open(&self, name: &str) -> Result<Arc<dyn OpenFile>> {
-        Ok(Arc::new(MemoryFile(self.clone(), self.file(name)?)))
-    }
-
-    fn remove(&self, name: &str) -> Result<()> {
-        let (bytes, mut names) = (self.file(name)?, self.names());
-        names.present.remove(name);
-        names.removed.insert(name.to_owned(), bytes);
-        Ok(())
-    }
-
-    fn supports_packs(&self) -> bool {
-        !self.names().lacks_packs
-    }
-
-    fn sync_removals(&self) -> Result<()> {
-        let mut names = self.names();
-        if names.sync_fails {
-            return Err(Error::new(ErrorKind::Io, "fsync failed"));
-        }
-        names.removed.clear();
-        Ok(())
-    }
-
-    fn punch_holes(&self, name: &str, ranges: &[Range<u64>]) -> Result<()> {
-        let file = self.file(name)?;
-        for range in ranges {
-            file.lock().unwrap()[range.start as usize..range.end as usize].fill(0);
-        }
-        Ok(())
-    }
-}
-
-struct MemoryFile(MemoryDisk, Bytes);
-
-impl NewFile for MemoryFile {
-    fn append(&mut self, bytes: &[u8]) -> Result<()> {
-        self.1.lock().unwrap().extend(bytes);
-        Ok(())
-    }
-
-    fn finish_linked(self: Box<Self>, names: &[String], _durable: bool) -> Result<()> {
-        self.0.sync_removals()?;
-        self.0.names().present.extend(names.iter().map(|name| (name.clone(), self.1.clone())));
-        Ok(())
-    }
-}
-
-impl OpenFile for MemoryFile {
-    fn read_exact_at(&self, offset: u64, into: &mut [u8]) -> Result<()> {
-        into.copy_from_slice(&self.1.lock().unwrap()[offset as usize..][..into.len()]);
-        Ok(())
-    }
-}
-
-/// Blocking work waits until the test runs it.
-#[derive(Default)]
-struct ManualRuntime(Mutex<Vec<Box<dyn FnOnce() + Send>>>, AtomicU64);
-
-impl Runtime for ManualRuntime {
-    fn now(&self) -> Duration {
-        Duration::ZERO
-    }
-
-    fn sleep(&self, _: Duration) -> BoxFuture<'static, ()> {
-        std::future::pending().boxed()
-    }
-
-    fn spawn_boxed(&self, _: BoxFuture<'static, ()>) {
-        unreachable!("the store starts no task");
-    }
-
-    fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
-        self.0.lock().unwrap().push(work);
-    }
-
-    fn random(&self) -> u64 {
-        self.1.fetch_add(1000, Ordering::Relaxed)
-    }
-}
+use crate::testing::{FakeRuntime, MemoryDisk};
 
 /// Each test object is this long, and takes `COPY_BYTES` with its checksums.
 const OBJECT_BYTES: usize = 5000;
@@ -150,7 +32,7 @@ fn batch(ids: &[u8]) -> Batch {
 
 /// A store with room for four copies.
 struct Bench {
-    runtime: Arc<ManualRuntime>,
+    runtime: Arc<FakeRuntime>,
     disk: MemoryDisk,
     store: Arc<ObjectStore>,
 }
@@ -160,7 +42,7 @@ impl Bench {
         Self::open(Arc::default(), MemoryDisk::default())
     }
 
-    fn open(runtime: Arc<ManualRuntime>, disk: MemoryDisk) -> Self {
+    fn open(runtime: Arc<FakeRuntime>, disk: MemoryDisk) -> Self {
         let timeouts = Timeouts::default();
         let store =
             ObjectStore::open(runtime.clone(), timeouts, Arc::new(disk.clone()), 4 * COPY_BYTES);
@@ -177,16 +59,11 @@ impl Bench {
         self.restart()
     }
 
-    fn run_threads(&self) {
-        let work = std::mem::take(&mut *self.runtime.0.lock().unwrap());
-        work.into_iter().for_each(|work| work());
-    }
-
     /// Writes batches that all arrive before any thread starts.
     fn write_together(&self, batches: Vec<Batch>) -> Vec<Result<()>> {
         let mut writes = pin!(join_all(batches.into_iter().map(|it| self.store.write_batch(it))));
         assert!(writes.as_mut().now_or_never().is_none());
-        self.run_threads();
+        self.runtime.run_threads();
         writes.now_or_never().expect("every batch has been answered")
     }
 
@@ -200,7 +77,7 @@ impl Bench {
 
     fn remove(&self, ids: &[u8]) {
         self.store.remove(&Vec::from_iter(ids.iter().map(|&id| self.file(id).copy.number)));
-        self.run_threads();
+        self.runtime.run_threads();
     }
 
     /// The objects that the store has. Each must be sound.

@@ -42,7 +42,7 @@ impl Watchdog {
     pub fn check(&self) -> Result<()> {
         match self.deadlines.lock().unwrap().0.first() {
             Some(&(deadline, _)) if deadline < self.runtime.now() => {
-                Err(Error::unavailable("its disk does not answer"))
+                Err(Error::unavailable("the node's disk has stopped answering"))
             }
             _ => Ok(()),
         }
@@ -139,5 +139,23 @@ impl NewFile for Watched<Box<dyn NewFile>> {
 impl OpenFile for Watched<Arc<dyn OpenFile>> {
     fn read_exact_at(&self, offset: u64, into: &mut [u8]) -> Result<()> {
         self.watchdog.time(into.len(), || self.inner.read_exact_at(offset, into))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::FakeRuntime;
+
+    #[test]
+    fn the_disk_counts_as_hung_only_while_an_operation_is_overdue_for_its_size() {
+        let (runtime, timeouts) = (Arc::new(FakeRuntime::default()), Timeouts::default());
+        let watchdog = Watchdog::new(runtime.clone(), timeouts);
+        let slow_operation = || {
+            runtime.advance(timeouts.failure_timeout * (LIMIT_IN_FAILURE_TIMEOUTS + 1));
+            watchdog.check().is_err()
+        };
+        assert_eq!([0, 1 << 30].map(|bytes| watchdog.time(bytes, slow_operation)), [true, false]);
+        assert_eq!(watchdog.check(), Ok(()));
     }
 }

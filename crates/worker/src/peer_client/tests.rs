@@ -1,0 +1,105 @@
+use std::time::Duration;
+
+use rotamax_base::Buffer;
+use rotamax_wire::{Durability, Located};
+
+use super::*;
+use crate::testing::{TIMEOUT, World, destination, peer, token};
+
+fn located_at(names: &[&str], object: &Located) -> Located {
+    Located { storage_nodes: names.iter().map(|name| peer(name)).collect(), ..*object }
+}
+
+#[test]
+fn a_batch_is_within_its_limits_or_has_one_item() {
+    let cut = batches(&[4, 5, 2, 30, 1, 9], 10, |&bytes| bytes);
+    assert_eq!(cut, [&[4, 5][..], &[2], &[30], &[1, 9]]);
+    let cut = batches(&[0; MAX_BATCH_OBJECTS + 1], 10, |&bytes| bytes);
+    assert_eq!(Vec::from_iter(cut.into_iter().map(<[u64]>::len)), [MAX_BATCH_OBJECTS, 1]);
+}
+
+#[test]
+fn a_save_replaces_a_failed_candidate_with_the_next_one_only() {
+    World::run(async |world| {
+        let nodes = ["a", "b", "c"].map(|name| world.node(name));
+        let to = destination(&["a", "down", "b", "c"], 2);
+        // The small object is sent in a batch, and the large one in pieces.
+        for length in [10, 2 * PIECE_BYTES + 1] {
+            let object =
+                nodes[0].peers.save(Arc::new(vec![7; length]), &to, token(1)).await.unwrap();
+            let has_copy = nodes.each_ref().map(|node| node.store.find(object.digest).is_some());
+            assert_eq!(has_copy, [true, true, false]);
+        }
+        let nowhere = destination(&["down"], 2);
+        let failure = nodes[0].peers.save(Arc::new(vec![7]), &nowhere, token(1)).await.unwrap_err();
+        assert_eq!(failure.peer.as_deref(), Some("down"));
+    });
+}
+
+#[test]
+fn a_peer_to_which_a_write_timed_out_is_asked_last_until_it_is_back() {
+    World::run(async |world| {
+        let (node, to) = (world.node("a"), destination(&["silent", "a"], 1));
+        world.silence("silent");
+        let time_to_save = async || {
+            let began = world.runtime.now();
+            node.peers.save(Arc::new(vec![1]), &to, token(1)).await.unwrap();
+            world.runtime.now() - began
+        };
+        assert_eq!([time_to_save().await, time_to_save().await], [TIMEOUT, Duration::ZERO]);
+        node.peers.note_back(&"silent".into());
+        assert_eq!(time_to_save().await, TIMEOUT);
+    });
+}
+
+#[test]
+fn a_read_moves_to_the_next_copy_as_soon_as_the_leader_suspects_a_peer() {
+    World::run(async |world| {
+        let (reader, object) = (world.node("a"), world.node("b").put(b"weights").await);
+        world.silence("silent");
+        let from = located_at(&["silent", "b"], &object);
+        let warn = async {
+            world.runtime.sleep(TIMEOUT / 3).await;
+            reader.peers.note_suspected("silent".into());
+        };
+        let (bytes, ()) = futures::join!(reader.peers.fetch(&from), warn);
+        assert_eq!((&bytes.unwrap()[..], world.runtime.now()), (&b"weights"[..], TIMEOUT / 3));
+        reader.peers.begin_session();
+        assert!(!reader.peers.is_suspected(&peer("silent")));
+    });
+}
+
+#[test]
+fn a_failed_batch_is_read_object_by_object_and_names_the_one_at_fault() {
+    World::run(async |world| {
+        let [reader, first, second] = ["a", "b", "c"].map(|name| world.node(name));
+        let objects = [first.put(b"one").await, second.put(b"two").await, first.put(b"3").await];
+        let read = reader
+            .peers
+            .fetch_many(&objects.each_ref().map(|it| located_at(&["b", "c"], it)))
+            .await;
+        assert_eq!(
+            Vec::from_iter(read.unwrap().iter().map(|it| &it[..])),
+            [&b"one"[..], b"two", b"3"]
+        );
+
+        let read =
+            reader.peers.fetch_many(&objects.each_ref().map(|it| located_at(&["b"], it))).await;
+        let failure = read.err().unwrap();
+        assert_eq!((failure.input, failure.peer), (Some(objects[1].object.digest), None));
+    });
+}
+
+#[test]
+fn objects_of_any_size_can_be_saved_together_and_copied_to_another_node() {
+    World::run(async |world| {
+        let [writer, _, copier] = ["a", "b", "c"].map(|name| world.node(name));
+        let contents = [5, 3 * PIECE_BYTES, 6, 7].map(|it| Arc::new(Buffer::copy_of(&vec![1; it])));
+        let objects = writer.peers.save_many(&contents, &destination(&["b"], 1), token(1)).await;
+        for (object, content) in objects.unwrap().into_iter().zip(contents) {
+            let from = Located { object, storage_nodes: vec![peer("a"), peer("b")] };
+            copier.peers.copy_here(&from, Durability::Fsynced, token(2)).await.unwrap();
+            assert_eq!(copier.peers.fetch(&located_at(&[], &from)).await.unwrap()[..], content[..]);
+        }
+    });
+}

@@ -1,0 +1,147 @@
+use futures::FutureExt;
+use rotamax_base::ErrorKind;
+use rotamax_runtime::{Responder, Transaction};
+use rotamax_wire::{RecordLineage, RecoverOptions, Recovery, Request, record::Key};
+
+use super::*;
+use crate::{
+    etcd::{Fence, LEADER_KEY, put},
+    testing::{MemoryDisk, TIMEOUT, World, hello},
+};
+
+const CLUSTER: u64 = 7;
+
+/// Adds a node that serves its replica of the records.
+fn replica(world: &Arc<World>, name: &str) -> Arc<RecordReplica> {
+    let replica = world.records(&world.node(name));
+    let served = replica.clone();
+    world.listen(name, move |connection, request| {
+        let replica = served.clone();
+        let serve = async move {
+            match request {
+                Request::SaveRecords(it) => {
+                    replica.serve_update(Responder::new(connection, &it), it).await
+                }
+                Request::ScanRecords(it) => {
+                    replica.serve_scan(Responder::new(connection, &it)).await
+                }
+                Request::ReadRecords(it) => {
+                    replica.serve_read(Responder::new(connection, &it)).await
+                }
+                other => panic!("a replica cannot serve {other:?}"),
+            }
+        };
+        serve.boxed()
+    });
+    replica
+}
+
+/// Returns the replicator of a new cluster that these nodes have joined.
+fn replicator(names: &[&str]) -> Replicator {
+    let lineage = RecordLineage::new(CLUSTER);
+    let mut replicator = Replicator::new(Records::default(), lineage, 1, 1, Timeouts::default());
+    (0..)
+        .zip(names)
+        .for_each(|(session, name)| replicator.admit(session, &mut hello(name)).unwrap());
+    replicator
+}
+
+/// Changes one record, and sends the change to the replicas.
+async fn write(replicator: &mut Replicator, sender: &RecordReplica, value: &str) {
+    replicator.begin(vec![(Key::Policy, Some(value.into()))]);
+    replicator.confirm();
+    for update in replicator.next_updates(sender.runtime.now()) {
+        let result = sender.send_update(&update).await;
+        replicator.finish(sender.runtime.now(), &update, result);
+    }
+}
+
+/// Raises the alarm in an empty etcd, as a leader does that meets a node which knows `position`.
+async fn raise_alarm(world: &World, replica: &RecordReplica, position: LogPosition) {
+    let then = vec![put(LEADER_KEY, Vec::new()), Fence::first_sequence(1)];
+    let won = world.etcd.transact(Transaction { when: Vec::new(), then }).await.unwrap();
+    let alarm =
+        Alarm::check(&"a".into(), Some(position), &Records::default(), &RecordLineage::new(9));
+    let (former, present) =
+        (Fence::new(LEADER_KEY, won.revision, 2), Fence::new(LEADER_KEY, won.revision, 1));
+    assert_eq!(
+        replica.raise_alarm(former, alarm.clone().unwrap_err()).await.kind,
+        ErrorKind::Fenced
+    );
+    assert_eq!(replica.check_alarm().await, Ok(()));
+    replica.raise_alarm(present, alarm.unwrap_err()).await;
+    assert_eq!(replica.check_alarm().await.unwrap_err().kind, ErrorKind::NeedsRecovery);
+}
+
+async fn recover(replica: &RecordReplica, force: bool) -> Result<Recovery> {
+    replica
+        .recover(RecoverOptions { force, from: None }, std::future::pending::<Result<()>>())
+        .await
+}
+
+async fn policy_in_etcd(world: &World) -> Vec<u8> {
+    Records::from_etcd(world.etcd.peek("").await.unwrap()).state().unwrap()[&Key::Policy].clone()
+}
+
+#[test]
+fn a_recovery_writes_the_latest_replica_of_any_node_back_to_etcd() {
+    World::run(async |world| {
+        let [behind, ahead] = ["a", "b"].map(|name| replica(world, name));
+        let mut replicator = replicator(&["a", "b"]);
+        write(&mut replicator, &behind, "old").await;
+        replicator.remove(0);
+        write(&mut replicator, &behind, "new").await;
+        raise_alarm(world, &ahead, replicator.position()).await;
+
+        assert_eq!(recover(&behind, false).await.unwrap().source.as_deref(), Some("b"));
+        assert_eq!(policy_in_etcd(world).await, b"new");
+        assert_eq!(behind.check_alarm().await, Ok(()));
+    });
+}
+
+#[test]
+fn a_recovery_that_would_lose_a_change_needs_force() {
+    World::run(async |world| {
+        let (replica, mut replicator) = (replica(world, "a"), replicator(&["a"]));
+        write(&mut replicator, &replica, "saved").await;
+        replicator.remove(0);
+        write(&mut replicator, &replica, "lost").await;
+        raise_alarm(world, &replica, replicator.position()).await;
+
+        assert!(recover(&replica, false).await.unwrap_err().message.contains("--force"));
+        assert_eq!(recover(&replica, true).await.unwrap().warnings.len(), 1);
+        assert_eq!(policy_in_etcd(world).await, b"saved");
+    });
+}
+
+#[test]
+fn a_position_is_safe_once_two_machines_have_it_or_the_second_is_overdue() {
+    World::run(async |world| {
+        let (sender, _other) = (replica(world, "a"), replica(world, "b"));
+        for (names, is_safe_at_once) in [(["a", "down"], false), (["a", "b"], true)] {
+            let mut replicator = replicator(&names);
+            write(&mut replicator, &sender, "value").await;
+            let is_safe = |time| replicator.safe_position(time) == Some(replicator.position());
+            assert_eq!([is_safe(TIMEOUT / 2), is_safe(2 * TIMEOUT)], [is_safe_at_once, true]);
+        }
+    });
+}
+
+#[test]
+fn a_replica_ends_before_a_damaged_file_but_remembers_its_position() {
+    let (disk, mut lineage) = (MemoryDisk::default(), RecordLineage::new(CLUSTER));
+    let files = RecordFiles::open(Arc::new(disk.clone())).unwrap();
+    let [first, second, third] = [(); 3].map(|()| {
+        lineage.advance(1);
+        lineage.position()
+    });
+    let add = |after, position| files.add(files.writer()?, after, position);
+    add(None, first).unwrap();
+    assert_eq!(add(Some(second), third).unwrap_err().kind, ErrorKind::Fenced);
+    add(Some(first), second).unwrap();
+    add(Some(second), third).unwrap();
+
+    disk.file(&format!("records.{second}.{first}")).unwrap().lock().unwrap()[4] ^= 1;
+    let found = RecordFiles::open(Arc::new(disk)).unwrap().positions();
+    assert_eq!((found.replica, found.latest), (Some(first), Some(third)));
+}

@@ -1,0 +1,99 @@
+//! A disk in memory, whose files a test can inspect and damage.
+
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    sync::{Arc, Mutex, MutexGuard},
+};
+
+use rotamax_base::{Error, ErrorKind, Result};
+use rotamax_runtime::{Disk, NewFile, OpenFile};
+
+type Bytes = Arc<Mutex<Vec<u8>>>;
+
+#[derive(Default)]
+pub struct Names {
+    pub present: BTreeMap<String, Bytes>,
+    /// The removals that a power loss would undo.
+    pub removed: BTreeMap<String, Bytes>,
+    pub sync_fails: bool,
+    pub lacks_packs: bool,
+}
+
+#[derive(Clone, Default)]
+pub struct MemoryDisk(Arc<Mutex<Names>>);
+
+impl MemoryDisk {
+    pub fn names(&self) -> MutexGuard<'_, Names> {
+        self.0.lock().unwrap()
+    }
+
+    pub fn file(&self, name: &str) -> Result<Bytes> {
+        self.names().present.get(name).cloned().ok_or_else(|| Error::not_found(name))
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn list(&self) -> Result<Vec<(String, u64)>> {
+        let size = |bytes: &Bytes| bytes.lock().unwrap().len() as u64;
+        Ok(self.names().present.iter().map(|(name, bytes)| (name.clone(), size(bytes))).collect())
+    }
+
+    fn create(&self) -> Result<Box<dyn NewFile>> {
+        Ok(Box::new(MemoryFile(self.clone(), Bytes::default())))
+    }
+
+    fn open(&self, name: &str) -> Result<Arc<dyn OpenFile>> {
+        Ok(Arc::new(MemoryFile(self.clone(), self.file(name)?)))
+    }
+
+    fn remove(&self, name: &str) -> Result<()> {
+        let (bytes, mut names) = (self.file(name)?, self.names());
+        names.present.remove(name);
+        names.removed.insert(name.to_owned(), bytes);
+        Ok(())
+    }
+
+    fn supports_packs(&self) -> bool {
+        !self.names().lacks_packs
+    }
+
+    fn sync_removals(&self) -> Result<()> {
+        let mut names = self.names();
+        if names.sync_fails {
+            return Err(Error::new(ErrorKind::Io, "fsync failed"));
+        }
+        names.removed.clear();
+        Ok(())
+    }
+
+    fn punch_holes(&self, name: &str, ranges: &[Range<u64>]) -> Result<()> {
+        let file = self.file(name)?;
+        for range in ranges {
+            file.lock().unwrap()[range.start as usize..range.end as usize].fill(0);
+        }
+        Ok(())
+    }
+}
+
+struct MemoryFile(MemoryDisk, Bytes);
+
+impl NewFile for MemoryFile {
+    fn append(&mut self, bytes: &[u8]) -> Result<()> {
+        self.1.lock().unwrap().extend(bytes);
+        Ok(())
+    }
+
+    fn finish_linked(self: Box<Self>, names: &[String], _durable: bool) -> Result<()> {
+        self.0.sync_removals()?;
+        self.0.names().present.extend(names.iter().map(|name| (name.clone(), self.1.clone())));
+        Ok(())
+    }
+}
+
+impl OpenFile for MemoryFile {
+    fn read_exact_at(&self, offset: u64, into: &mut [u8]) -> Result<()> {
+        into.copy_from_slice(&self.1.lock().unwrap()[offset as usize..][..into.len()]);
+        Ok(())
+    }
+}
