@@ -53,7 +53,7 @@ impl Job {
         let (data, schedule) = (self.data.clone()?, self.schedule?);
         let footprint = self.needs(data.shape).footprint;
         let mut training = Training::new(self.id, &self.submission, data, schedule, footprint);
-        training.aim_at(self.next_epoch());
+        training.set_next_epoch(self.next_epoch());
         Some(Box::new(Laps { training, inheriting: None }))
     }
 
@@ -187,7 +187,7 @@ impl Job {
             cluster.log.put(Key::Job(self.id, JobKey::Progress), &self.progress);
         }
         if training.commit(cluster, &mut self.committed_epochs, &mut self.progress) {
-            training.aim_at((epoch < planned_epochs).then_some(epoch + 1));
+            training.set_next_epoch((epoch < planned_epochs).then_some(epoch + 1));
             if epoch == planned_epochs {
                 self.end_training(cluster);
             }

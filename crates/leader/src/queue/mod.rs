@@ -383,7 +383,7 @@ impl JobQueue {
             let job = self.job_mut(id);
             let missing_input = job.missing_input(cluster);
             let (training, epochs) = job.training_mut().expect("it was filtered for");
-            training.squeeze_into(&memories);
+            training.fit_into(&memories);
             let useful = if is_alone { left } else { training.useful_nodes(cluster, epochs) };
             let footprint = training.footprint();
             let (least, waiting_for) = match footprint.length_from_any_of(&memories) {

@@ -1,10 +1,9 @@
-//! Which laps travel together, and which slices they visit.
+//! Decides which laps travel together, and works out which slices they visit.
 //!
-//! A lap, or one part of a split lap, meets a cyclic run of example blocks. The slices cut that run
-//! into **stages**. A light lap's stage takes less time than the messages that start it, so light
-//! laps that visit the same slices in the same order form a **lap batch**, which is run as one task
-//! and transferred as one message. Grouping changes no result, because laps do not affect each
-//! other.
+//! A lap, or one part of a split lap, meets consecutive example blocks, and so visits consecutive
+//! slices. A cheap lap's stage takes less time than the messages that start it. So cheap laps that
+//! visit the same slices in the same order form a **lap batch**, whose stages are each run as one
+//! task and sent as one transfer. That changes no result, because laps do not affect each other.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -18,22 +17,24 @@ use super::costs::LapCosts;
 
 /// More laps than this in a batch save nothing that can be measured.
 const MAX_BATCH_LAPS: usize = 64;
+
 /// A whole lap, or one part of a split lap.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Lap {
-    /// All of its tiles.
+    /// All the tiles that it runs.
     pub tiles: LapTiles,
-    /// True if it is one of several parts, whose results must be combined.
+    /// Whether it is one of several parts, whose results must be combined.
     pub is_part: bool,
-    /// Its expected nanoseconds on a usual thread.
+    /// The nanoseconds that it is expected to take on a usual thread.
     pub cost: u64,
-    /// The bytes that its class block is expected to stay under between two stages.
+    /// The size that its class block is expected to stay under between two stages.
     pub usual_bytes: u64,
-    /// The most that it can take.
+    /// The size that its class block is certain to stay under between two stages.
     pub bound_bytes: u64,
 }
 
-/// When a batch is large enough. A single lap may pass either limit.
+/// The most that the laps of one batch may add up to. A lap that exceeds a limit has a batch to
+/// itself.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct LapBatchLimits {
     pub cost: u64,
@@ -44,22 +45,23 @@ pub(super) struct LapBatchLimits {
 #[derive(Clone, Debug)]
 pub(super) struct LapBatch {
     laps: Vec<Lap>,
+    /// The sum of its laps' costs.
     cost: u64,
     /// The slice of each step. A lap that starts inside a slice comes back to it at the end.
-    route: Vec<usize>,
-    /// The share of its first lap's tiles that comes before each step, and then 1.
+    slices: Vec<usize>,
+    /// For each step, the share of the first lap's tiles that comes before it. A final 1 follows.
     shares_before: Vec<f64>,
 }
 
 impl LapBatch {
-    /// Puts each lap in one batch. `slices` cover the example blocks in order.
-    pub fn form(laps: Vec<Lap>, slices: &[Range<u32>], limits: LapBatchLimits) -> Vec<Self> {
+    /// Puts each lap into one batch. `cut` has the example blocks of each slice.
+    pub fn form(laps: Vec<Lap>, cut: &[Range<u32>], limits: LapBatchLimits) -> Vec<Self> {
         let mut batches: Vec<Self> = Vec::new();
-        // The batch that is being filled for each route, by its first slice and its length.
+        // For each first slice and number of steps, the batch that is being filled.
         let mut open: BTreeMap<(usize, usize), usize> = BTreeMap::new();
         for lap in laps {
-            let (route, shares_before) = route_of(lap.tiles, slices);
-            let key = (route[0], route.len());
+            let (slices, shares_before) = steps_of(lap.tiles, cut);
+            let key = (slices[0], slices.len());
             let has_capacity =
                 |&index: &usize| !lap.is_part && batches[index].can_take(&lap, limits);
             match open.get(&key).copied().filter(has_capacity) {
@@ -71,7 +73,7 @@ impl LapBatch {
                     if !lap.is_part && lap.cost < limits.cost {
                         open.insert(key, batches.len());
                     }
-                    batches.push(Self { laps: vec![lap], cost: lap.cost, route, shares_before });
+                    batches.push(Self { laps: vec![lap], cost: lap.cost, slices, shares_before });
                 }
             }
         }
@@ -88,32 +90,34 @@ impl LapBatch {
         &self.laps
     }
 
-    /// True if it is one part of a split lap. Such a batch has nothing else in it.
+    /// Whether it is one part of a split lap. Such a batch has no other lap.
     pub fn is_part(&self) -> bool {
         self.laps[0].is_part
     }
 
-    pub fn route(&self) -> &[usize] {
-        &self.route
+    /// The slice of each step. A lap that starts inside a slice comes back to that slice at its
+    /// end.
+    pub fn slices(&self) -> &[usize] {
+        &self.slices
     }
 
     pub fn cost(&self) -> u64 {
         self.cost
     }
 
-    /// A cost in seconds.
+    /// Converts a cost to seconds on a usual thread.
     pub fn seconds_of(cost: u64) -> f64 {
         cost as f64 * 1e-9
     }
 
-    /// The cost of this stage and those after it.
-    pub fn cost_from(&self, stage: usize) -> u64 {
-        (self.cost as f64 * (1.0 - self.shares_before[stage])) as u64
+    /// The cost of this step and all those after it.
+    pub fn cost_from(&self, step: usize) -> u64 {
+        (self.cost as f64 * (1.0 - self.shares_before[step])) as u64
     }
 
-    /// The seconds of these stages on a usual thread.
-    pub fn seconds(&self, stages: Range<usize>) -> f64 {
-        Self::seconds_of(self.cost_from(stages.start) - self.cost_from(stages.end))
+    /// The seconds that these steps take on a usual thread.
+    pub fn seconds(&self, steps: Range<usize>) -> f64 {
+        Self::seconds_of(self.cost_from(steps.start) - self.cost_from(steps.end))
     }
 
     pub fn usual_bytes(&self) -> u64 {
@@ -125,20 +129,21 @@ impl LapBatch {
     }
 
     /// The tiles that each lap runs in a stage of these steps.
-    pub fn tiles_of(&self, steps: Range<usize>, slices: &[Range<u32>]) -> Vec<LapTiles> {
-        let (start, all) = (slices[self.route[steps.start]].start, slices[slices.len() - 1].end);
-        let blocks: u32 = self.route[steps.clone()].iter().map(|&it| slices[it].len() as u32).sum();
-        let cut = |&Lap { tiles, .. }: &Lap| {
+    pub fn tiles_of(&self, steps: Range<usize>, cut: &[Range<u32>]) -> Vec<LapTiles> {
+        let (start, all) = (cut[self.slices[steps.start]].start, cut[cut.len() - 1].end);
+        let blocks: u32 = self.slices[steps.clone()].iter().map(|&it| cut[it].len() as u32).sum();
+        let tiles_in_stage = |&Lap { tiles, .. }: &Lap| {
             let first = if steps.start == 0 { tiles.first } else { start };
             let done = (first + all - tiles.first) % all;
-            let capacity = if slices.len() == 1 { all } else { start + blocks - first };
+            let capacity = if cut.len() == 1 { all } else { start + blocks - first };
             LapTiles { first, count: (tiles.count - done).min(capacity), ..tiles }
         };
-        self.laps.iter().map(cut).collect()
+        self.laps.iter().map(tiles_in_stage).collect()
     }
 }
 
-/// The laps and parts of these class blocks.
+/// The laps of these class blocks, with each part of a split lap as a lap of its own. If
+/// `by_bounds` is true, every class block is expected to be as large as it can be.
 pub(super) fn laps_of(
     class_blocks: &BTreeSet<u32>,
     layout: &Layout,
@@ -163,20 +168,20 @@ pub(super) fn laps_of(
     laps
 }
 
-/// The slice of each stage, and the share of the tiles before each. With one slice, a lap is one
-/// stage even if it wraps round from the last example block.
-fn route_of(tiles: LapTiles, slices: &[Range<u32>]) -> (Vec<usize>, Vec<f64>) {
-    let mut slice = slices.partition_point(|slice| slice.end <= tiles.first);
-    let (mut route, mut covered) = (vec![slice], slices[slice].end - tiles.first);
+/// The values of [`LapBatch::slices`] and `shares_before` for these tiles. If there is only one
+/// slice, a lap is one step even if it wraps round from the last example block.
+fn steps_of(tiles: LapTiles, cut: &[Range<u32>]) -> (Vec<usize>, Vec<f64>) {
+    let mut slice = cut.partition_point(|slice| slice.end <= tiles.first);
+    let (mut slices, mut covered) = (vec![slice], cut[slice].end - tiles.first);
     let mut shares_before = vec![0.0];
-    while covered < tiles.count && slices.len() > 1 {
+    while covered < tiles.count && cut.len() > 1 {
         shares_before.push(f64::from(covered) / f64::from(tiles.count));
-        slice = (slice + 1) % slices.len();
-        covered += slices[slice].len() as u32;
-        route.push(slice);
+        slice = (slice + 1) % cut.len();
+        covered += cut[slice].len() as u32;
+        slices.push(slice);
     }
     shares_before.push(1.0);
-    (route, shares_before)
+    (slices, shares_before)
 }
 
 #[cfg(test)]
@@ -190,6 +195,11 @@ pub(super) mod tests {
         Lap { tiles, is_part: false, cost: 1, usual_bytes: bound_bytes.div_ceil(4), bound_bytes }
     }
 
+    /// A batch that has only this lap.
+    pub fn batch_of(lap: Lap, cut: &[Range<u32>]) -> LapBatch {
+        LapBatch::form(vec![lap], cut, LapBatchLimits { cost: 0, usual_bytes: 0 }).remove(0)
+    }
+
     proptest! {
         #[test]
         fn the_stages_of_a_lap_are_its_tiles_in_order(
@@ -197,16 +207,16 @@ pub(super) mod tests {
             runs in prop::collection::vec((0..100_u32, 0..100_u32), 1..30),
         ) {
             let mut all = 0;
-            let slices = Vec::from_iter(lengths.iter().map(|it| { all += it; all - it..all }));
+            let cut = Vec::from_iter(lengths.iter().map(|it| { all += it; all - it..all }));
             let laps = (0..).zip(&runs).map(|(at, run)| lap(at, run.0 % all, 1 + run.1 % all, 1));
             let laps = Vec::from_iter(laps);
             let limits = LapBatchLimits { cost: 5, usual_bytes: 3 };
             let mut met = vec![Vec::new(); laps.len()];
-            for batch in LapBatch::form(laps.clone(), &slices, limits) {
+            for batch in LapBatch::form(laps.clone(), &cut, limits) {
                 prop_assert!(batch.usual_bytes() <= 3);
-                for (stage, &slice) in batch.route().iter().enumerate() {
-                    for tiles in batch.tiles_of(stage..stage + 1, &slices) {
-                        prop_assert!(tiles.example_blocks(all).all(|it| slices[slice].contains(&it)));
+                for (stage, &slice) in batch.slices().iter().enumerate() {
+                    for tiles in batch.tiles_of(stage..stage + 1, &cut) {
+                        prop_assert!(tiles.example_blocks(all).all(|it| cut[slice].contains(&it)));
                         met[tiles.class_block as usize].extend(tiles.example_blocks(all));
                     }
                 }

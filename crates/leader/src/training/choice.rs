@@ -1,4 +1,5 @@
-//! Which nodes a job uses: the leader's side of the planner.
+//! Chooses which nodes a job uses. It describes the nodes to the planner, and applies the planner's
+//! answer to the job's placement.
 
 use std::collections::BTreeSet;
 
@@ -6,28 +7,30 @@ use rotamax_base::Digest;
 use rotamax_planner::{Candidate, Footprint, Problem, Throughput, slice_budget_bytes};
 use rotamax_wire::{NodeName, Object};
 
-use super::{Contents, Training};
+use super::{SliceData, Training};
 use crate::{
     cluster::Cluster, committed_epochs::CommittedEpochs, membership::Member,
     throughput::throughputs,
 };
 
-/// The nodes that a job may have, besides those that it holds.
+/// The nodes that the queue lets a job have, besides those that it holds.
 pub(crate) struct Offer {
-    /// Nodes that hold no job's slice.
+    /// Nodes that hold no job's slices.
     pub free: Vec<NodeName>,
-    /// More of them, to be used only if the job cannot run otherwise.
+    /// Other free nodes, which are to be used only if the job cannot run without them.
     pub last_resort: Vec<NodeName>,
     /// The most nodes that the job should have in all.
     pub share: usize,
-    /// Another job has less than its share, so this one must not keep more than its own.
+    /// Whether another job has fewer nodes than its share. If so, this one must not keep more than
+    /// its own share.
     pub others_are_short: bool,
 }
 
 impl Training {
-    /// A job that was only just admitted may not fit once its example blocks' sizes are known.
-    /// `memories` are those of all the nodes, smallest first.
-    pub fn squeeze_into(&mut self, memories: &[u64]) {
+    /// Keeps admission's promise that the job fits. Admission had to assume that the example blocks
+    /// are all of one size. If their real sizes do not quite fit, this goes back to that
+    /// assumption. `memories` has every node's memory, smallest first.
+    pub fn fit_into(&mut self, memories: &[u64]) {
         let fits = |it: &Footprint| it.slice_count(memories.iter().rev().copied()).is_some();
         if !self.is_placed()
             && !fits(&self.footprint)
@@ -37,12 +40,12 @@ impl Training {
         }
     }
 
-    /// True if it is placed already, or could be.
+    /// Whether the job is placed already, or has the data in reach to be placed.
     pub fn can_reach_data(&self, cluster: &Cluster) -> bool {
         self.is_placed() || self.has_data_in_reach(cluster)
     }
 
-    /// True if each example block is on some node's disk or in its memory.
+    /// Whether the schedule and every example block can be read from some node's disk or memory.
     pub fn has_data_in_reach(&self, cluster: &Cluster) -> bool {
         let in_memory = |block: u32| {
             cluster
@@ -66,10 +69,11 @@ impl Training {
         self.useful_nodes.map_or(0, |(useful, _)| useful)
     }
 
-    /// The nodes that have held its slices and are much slower than the rest.
+    /// The nodes that have worked for this job and are much slower than the others that have.
     pub fn stragglers(&self, cluster: &Cluster) -> Vec<NodeName> {
         let replicas = BTreeSet::from_iter(self.nodes());
-        // A node that was left out while it was loading a new slice has none.
+        // A node that was removed while it was loading a new run has no slice at all, so any node
+        // without one counts if it has ever trained.
         let has_worked = |it: &&Member| {
             replicas.contains(it.name())
                 || it.slice_of(self.schedule).is_some()
@@ -91,8 +95,9 @@ impl Training {
             || (others_are_short && held > share)
     }
 
-    /// Within an epoch this only replaces lost slice replicas, and cuts the data again as a last
-    /// resort. Between epochs it takes whatever placement is clearly better.
+    /// Takes nodes from the offer, or gives some up. Within an epoch this only replaces lost slice
+    /// replicas, and cuts the data again as a last resort. Between epochs it takes any placement
+    /// that is clearly better.
     pub fn use_nodes(
         &mut self,
         cluster: &mut Cluster,
@@ -118,13 +123,13 @@ impl Training {
                 return;
             }
         }
-        let contents = Contents {
+        let slice_data = SliceData {
             footprint: &self.footprint,
             schedule: self.schedule,
             example_blocks: &self.data.example_blocks,
         };
         let capacity = offer.share.saturating_sub(self.placement.nodes().len());
-        self.placement.fill_vacancies(cluster, contents, &offer.free, capacity);
+        self.placement.fill_vacancies(cluster, slice_data, &offer.free, capacity);
         if self.is_placed() {
             return;
         }
@@ -139,7 +144,8 @@ impl Training {
         }
     }
 
-    /// Nodes that are large enough come first, and among them those that have some of the data.
+    /// Puts first the nodes that are large enough, then those that have some of the job's data in
+    /// memory, and then the largest.
     fn sort_best_first(&self, cluster: &Cluster, nodes: &mut [NodeName]) {
         let least_bytes = self.footprint.least_slice_budget_bytes();
         nodes.sort_by_cached_key(|node| {
@@ -154,7 +160,8 @@ impl Training {
         });
     }
 
-    /// Changes to the best placement on at most `most` of its own nodes and `free`, if there is one.
+    /// Asks the planner for the best placement on at most `most` nodes, out of the job's own and
+    /// `free`, and applies it. Returns false if the job does not fit on them.
     fn plan(
         &mut self,
         cluster: &mut Cluster,
@@ -163,10 +170,12 @@ impl Training {
         most: usize,
     ) -> bool {
         let mut nodes = Vec::from_iter(self.nodes().chain(free).take(most).cloned());
-        // Neighbours share slices, so their order should have nothing to do with their names.
+        // Neighbours in this list share slices. The hash ring's order is unrelated to the nodes'
+        // names, which often follow their machines.
         nodes.sort_by_cached_key(|node| cluster.members.place_in_hash_ring(node));
-        // A job that needs a suspect tries a new order each time, in the hope of avoiding the bad
-        // link. If the others kept their slices, the ends of that link might always be neighbours.
+        // If the job cannot do without a node that has a bad link, it tries a new order each time
+        // in the hope of avoiding that link. No node keeps its run, or the two ends of the link
+        // might always stay neighbours.
         let must_shuffle = !self.is_placed()
             && nodes.iter().any(|node| cluster.members.has_suspect_link(&cluster.members[node]));
         if must_shuffle {
@@ -178,9 +187,11 @@ impl Training {
             let throughput = Throughput::assumed(candidate.threads);
             *candidate = Candidate { throughput, straggler: false, held: None, ..*candidate };
         }
-        // A new cut could push out of memory the only copy of an example block that is in reach.
+        // If an example block is only in memory, a new cut could lose it. The nodes then keep the
+        // runs that they hold, if those make a placement.
         let is_stored = self.data.example_blocks.iter().all(|block| cluster.replicas.has(block));
-        // A fault is expected to last as long again as it has lasted already.
+        // Nodes that are away are expected to stay away for as long again as the latest has been. A
+        // new cut has to pay for itself within that time.
         let absent = cluster.members.iter().filter(|member| !member.up || member.is_suspected());
         let latest = absent.map(|member| member.suspected_since.unwrap_or(member.down_since)).max();
         let steady_seconds = latest.map_or(f64::INFINITY, |it| (cluster.now - it).as_secs_f64());
@@ -192,6 +203,7 @@ impl Training {
         true
     }
 
+    /// Describes the job to the planner.
     fn problem(&self, committed_epochs: &CommittedEpochs) -> Problem<'_> {
         let epochs_left =
             self.config.last_epoch().saturating_sub(committed_epochs.last_epoch()).max(1);
@@ -208,6 +220,7 @@ impl Training {
         }
     }
 
+    /// Describes these nodes to the planner, in the same order.
     fn candidates(&self, cluster: &Cluster, nodes: &[NodeName]) -> Vec<Candidate> {
         let members = Vec::from_iter(nodes.iter().map(|node| &cluster.members[node]));
         let moving_averages =

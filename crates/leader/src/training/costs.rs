@@ -1,15 +1,16 @@
-//! How long each class block's lap takes: a guess at first, and then what the last epoch measured.
+//! How long each class block's lap takes. It is estimated for the first epoch, and measured after
+//! that.
 
 use rotamax_algorithm::Layout;
 use rotamax_planner::{estimated_workload, lap_cost};
 use rotamax_wire::LapTiles;
 
-/// For each class block, the seconds of its whole lap on a usual thread.
+/// For each class block, the seconds that its whole lap takes on a usual thread.
 #[derive(Clone)]
 pub(super) struct LapCosts(Vec<f64>);
 
 impl LapCosts {
-    /// From the number of rows in each class block.
+    /// Estimates the costs from how many training rows have their label in each class block.
     pub fn estimated(layout: &Layout) -> Self {
         let shares = (0..layout.class_blocks()).map(|block| lap_cost(layout, block));
         let all = shares.clone().sum::<u64>().max(1) as f64;
@@ -27,14 +28,15 @@ impl LapCosts {
         self.0.iter().sum()
     }
 
-    /// The share of an epoch's work that the longest lap or part has.
+    /// The share of an epoch's work that is in its longest lap, or its longest part of a split lap.
     pub fn longest_share(&self, layout: &Layout) -> f64 {
         let parts = (0..layout.class_blocks()).map(|block| self.part_seconds(layout, block));
         parts.fold(0.0, f64::max) / self.epoch_seconds()
     }
 }
 
-/// Measures laps as their stages end. A stage that is run twice changes no lap's cost.
+/// Measures the laps of one epoch as their stages end. It keeps the time per tile, so a stage that
+/// is run twice does not make its lap look more expensive.
 pub(super) struct LapTimer {
     expected: LapCosts,
     /// For each class block, the seconds and the tiles of its stages.
@@ -59,8 +61,9 @@ impl LapTimer {
         }
     }
 
-    /// Their total is what was measured. Each lap's share of it is halfway between the measured one
-    /// and the expected one, because a single measurement is noisy.
+    /// The costs to expect in the next epoch. Their total is the measured one. Each lap's share of
+    /// it is halfway between the measured share and the expected one, because one measurement is
+    /// noisy.
     pub fn costs(&self, example_blocks: u32) -> LapCosts {
         let cost = |(&(seconds, tiles), &expected): (&(f64, u32), &f64)| match seconds > 0.0 {
             true => seconds / f64::from(tiles) * f64::from(example_blocks),

@@ -1,20 +1,21 @@
 //! Logs what the leader decides within an epoch, since none of that is written to etcd.
 //!
-//! `ROTAMAX_LOG=info,decisions=debug` shows these lines. `docs/records.md` describes them, and the
-//! fault tests check promise 3 against them.
+//! `ROTAMAX_LOG=info,decisions=debug` shows these lines, and `docs/records.md` describes them. The
+//! fault tests read them to check that each class block has only one accepted writer, so their
+//! wording must not change without those tests.
 
 use std::fmt;
 
 use rotamax_wire::{FencingToken, JobId, Object};
 
-/// What a result is of: a whole class block, or one part of a split lap.
+/// What a saved object is the result of: a whole lap, or one part of a split lap.
 #[derive(Clone, Copy)]
-pub(super) enum Piece {
+pub(super) enum ResultOf {
     Block(u32),
     Part { class_block: u32, part: u32 },
 }
 
-impl fmt::Display for Piece {
+impl fmt::Display for ResultOf {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Block(class_block) => write!(f, "class block {class_block}"),
@@ -23,44 +24,48 @@ impl fmt::Display for Piece {
     }
 }
 
-/// The task that saved a result.
+/// The task that has saved a result.
 #[derive(Clone, Copy)]
 pub(super) struct Writer {
     pub task: FencingToken,
-    /// The fencing token under which its node holds a slice.
+    /// The fencing token under which the task's node holds its slices.
     pub hold: FencingToken,
 }
 
-/// The log of one run of one epoch.
+/// Writes the lines about one run of one epoch.
 #[derive(Clone, Copy)]
-pub(super) struct Decisions {
+pub(super) struct DecisionLog {
     job: JobId,
     epoch: u32,
 }
 
-impl Decisions {
+impl DecisionLog {
     /// Logs that the epoch starts, which discards the results of any earlier run of it.
     pub fn start(job: JobId, epoch: u32, class_blocks: usize, slices: usize) -> Self {
         let log = Self { job, epoch };
-        log.say(format_args!("starting {class_blocks} class blocks on {slices} slices"));
+        log.write(format_args!("starting {class_blocks} class blocks on {slices} slices"));
         log
     }
 
-    pub fn accepted(self, piece: Piece, object: &Object, Writer { task, hold }: Writer) {
+    /// Logs that this object is the accepted result of a lap or a part.
+    pub fn accepted(self, result: ResultOf, object: &Object, Writer { task, hold }: Writer) {
         let digest = object.digest;
-        self.say(format_args!("accepted {piece} as {digest} from writer {task} of replica {hold}"));
+        self.write(format_args!(
+            "accepted {result} as {digest} from writer {task} of replica {hold}"
+        ));
     }
 
-    /// An accepted result has lost every copy, so it will be made again.
-    pub fn dropped(self, piece: Piece) {
-        self.say(format_args!("dropped {piece}"));
+    /// Logs that an accepted result has lost every copy, so that it will be made again.
+    pub fn dropped(self, result: ResultOf) {
+        self.write(format_args!("dropped {result}"));
     }
 
+    /// Logs that a slice's accumulators are about to be merged.
     pub fn merging(self, slice: usize) {
-        self.say(format_args!("merging slice {slice}"));
+        self.write(format_args!("merging slice {slice}"));
     }
 
-    fn say(self, what: fmt::Arguments) {
+    fn write(self, what: fmt::Arguments) {
         tracing::debug!(target: "decisions", "job {}: epoch {}: {what}", self.job, self.epoch);
     }
 }

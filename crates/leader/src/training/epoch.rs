@@ -1,5 +1,10 @@
-//! Runs one epoch on a placement: opens it on each slice replica, starts stages, has their results
-//! saved, and has the mass merged.
+//! Runs one epoch on a job's slice replicas, by starting tasks on them and collecting their
+//! replies.
+//!
+//! Each replica first opens an accumulator ([`Open`]). It then runs the stages that the
+//! [`StageQueue`] gives it ([`Stage`]). The node that runs a lap's last stage saves the class block
+//! ([`Save`]), and the saved parts of a split lap are combined ([`Combine`]). Once every step on a
+//! slice is counted, its accumulators are merged into the next normalizers ([`Merge`]).
 //!
 //! Nothing here is written to etcd. If the leader changes, the epoch starts again.
 
@@ -21,12 +26,12 @@ use rotamax_wire::{
 use super::{
     batches::{Lap, LapBatch, LapBatchLimits, laps_of},
     costs::{LapCosts, LapTimer},
-    decisions::{Decisions, Writer},
+    decisions::{DecisionLog, Writer},
     merges::Merges,
     placement::SlicePlacement,
     results::Results,
     stages::{Assignment, Capacity, Health, HopCost, ReplicaId, SliceRun, StageQueue},
-    stopwatch::Spent,
+    stopwatch::StageTotals,
 };
 use crate::{
     cluster::Cluster,
@@ -35,24 +40,27 @@ use crate::{
     tasks::{Fault, TaskHandle},
 };
 
-/// So many batches of the largest size fit in the smallest buffer, unless a single lap is larger.
+/// Batches are kept so small that this many fit in the smallest buffer, unless one lap alone is
+/// larger.
 const BATCHES_PER_BUFFER: u64 = 4;
 
-/// A replica with many rows merges them in several tasks, so that its threads, its link and its disk
-/// all work at once. Each task makes a shard of at least this size.
+/// A replica with many rows merges them in several tasks, so that its threads, its link and its
+/// disk all work at once. Each task makes a shard of at least this size.
 const LEAST_MERGED_BYTES: u64 = 4 << 20;
+/// The most tasks among which one replica divides its share of merging a slice.
 pub(crate) const MAX_MERGES_PER_REPLICA: u64 = 8;
 
 /// One replica's normalizers and mass for this epoch. Dropping `handle` frees them.
 struct Accumulator {
     peer: Peer,
-    /// The fencing token under which the node holds its slice.
+    /// The fencing token under which the node holds its slices.
     hold: FencingToken,
     run: BlockRun,
     capacity: Capacity,
     handle: TaskHandle<Open>,
+    /// Whether the node has loaded the normalizers. Only then is it added to the [`StageQueue`].
     is_open: bool,
-    /// Of its threads, where a usual one has 1.
+    /// The speed of one of the node's threads, where a usual thread has a speed of 1.
     speed: f64,
 }
 
@@ -62,39 +70,43 @@ struct Combining {
     replica: ReplicaId,
 }
 
-/// All that an epoch has made.
+/// All that an epoch has made, which is what its commit records.
 pub(super) struct EpochResult {
     pub blocks: Vec<SavedBlock>,
     pub normalizers: Vec<NormalizerShard>,
     pub loss: LossSum,
 }
 
-/// One epoch, or some laps of one. Call [`Self::collect`] and then [`Self::dispatch`] until
-/// [`Self::result`] gives something. Dropping it stops all its tasks.
+/// Runs one epoch, or some laps of one. Call [`Self::collect`] and then [`Self::dispatch`] until
+/// [`Self::result`] gives something. Dropping the driver stops all its tasks.
 pub(super) struct EpochDriver {
     job: JobId,
     goal: Goal,
     layout: Arc<Layout>,
+    /// The example blocks of each slice, as they were when the epoch began.
     cut: Vec<Range<u32>>,
     accumulators: BTreeMap<ReplicaId, Accumulator>,
     stages: StageQueue<TaskHandle<Stage>>,
-    /// By batch, with the replica that is doing the saving.
+    /// The saves under way, by batch, each with the replica that is running it.
     saves: BTreeMap<usize, (ReplicaId, TaskHandle<Save>)>,
-    /// By class block.
+    /// The combinations under way, by class block.
     combining: BTreeMap<u32, Combining>,
     results: Results,
     merges: Merges,
-    spent: Spent,
+    totals: StageTotals,
     timer: LapTimer,
-    log: Decisions,
-    /// The cluster's count of lost copies when the results were last checked.
+    log: DecisionLog,
+    /// The cluster's count of lost copies when the results were last checked for having a copy.
+    /// They are checked again when that count changes.
     copies_lost: u64,
-    /// They are also checked at this time, since one may be reported after its last copy was lost.
+    /// They are also checked at this time, because a result may be reported after its last copy was
+    /// lost.
     next_check: Duration,
 }
 
 impl EpochDriver {
-    /// With `by_bounds`, laps are grouped as if every class block were as large as it can be.
+    /// Puts the goal's laps into batches. `work` is what the last epoch took, or an estimate. If
+    /// `by_bounds` is true, every class block is expected to be as large as it can be.
     pub fn new(
         job: JobId,
         goal: Goal,
@@ -116,7 +128,7 @@ impl EpochDriver {
             usual_bytes: placement.least_buffer_bytes() / BATCHES_PER_BUFFER,
         };
         let batches = LapBatch::form(laps, &cut, limits);
-        let log = Decisions::start(job, goal.epoch, goal.class_blocks.len(), cut.len());
+        let log = DecisionLog::start(job, goal.epoch, goal.class_blocks.len(), cut.len());
         let blocks = f64::from(layout.class_blocks());
         let hop_cost = HopCost {
             seconds: hop_seconds_workload(work, &layout) / blocks,
@@ -138,7 +150,7 @@ impl EpochDriver {
             combining: BTreeMap::new(),
             results: Results::new(log),
             merges: Merges::new(&cut),
-            spent: Spent::default(),
+            totals: StageTotals::default(),
             timer: LapTimer::new(costs.clone()),
             copies_lost: 0,
             next_check: Duration::ZERO,
@@ -147,22 +159,25 @@ impl EpochDriver {
         }
     }
 
-    /// False if the placement has changed so much that the epoch must start again.
+    /// Whether the epoch can go on with this placement. It can if enough of the replicas hold whole
+    /// slices of the epoch's own cut, and have buffers that its batches fit in.
     pub fn suits(&self, placement: &SlicePlacement) -> bool {
-        self.cut == placement.cut()
-            && self.stages.least_buffer_bytes() <= placement.least_buffer_bytes()
+        let is_unchanged = self.cut == placement.cut()
+            && self.stages.least_buffer_bytes() <= placement.least_buffer_bytes();
+        is_unchanged
             || placement
-                .is_whole_with(|run, slice_budget| self.slices_of(run, slice_budget).is_some())
+                .is_complete_with(|run, slice_budget| self.slices_of(run, slice_budget).is_some())
     }
 
-    /// Which of this epoch's slices a replica has. If `None`, it must wait for the next epoch.
+    /// Which of this epoch's slices a replica has. It is `None` if the replica's run or its buffer
+    /// does not suit this epoch, and the replica then waits for the next.
     fn slices_of(&self, run: BlockRun, slice_budget: SliceBudget) -> Option<SliceRun> {
         let mut slices = run.slices(&self.cut)?;
         let run = SliceRun { count: slices.len(), first: slices.next()? };
         (slice_budget.buffer_bytes >= self.stages.least_buffer_bytes()).then_some(run)
     }
 
-    /// True if the epoch must start again, with its laps grouped by their bounds.
+    /// Whether the epoch must start again, with its laps put into batches by their upper bounds.
     pub fn has_oversized_batch(&self) -> bool {
         self.stages.has_oversized_batch()
     }
@@ -177,8 +192,8 @@ impl EpochDriver {
         self.goal.epoch
     }
 
-    pub fn spent(&self) -> &Spent {
-        &self.spent
+    pub fn totals(&self) -> &StageTotals {
+        &self.totals
     }
 
     /// What the laps have been found to cost.
@@ -205,12 +220,12 @@ impl EpochDriver {
         self.stages.laps_in_flight()
     }
 
-    /// True if no stage, save or merge is under way.
+    /// Whether no stage, save, combination or merge is under way.
     pub fn is_idle(&self) -> bool {
         self.stages.is_idle() && self.merges.is_idle()
     }
 
-    /// True if it can do no more until some of last epoch's objects are back.
+    /// Whether it can do no more until some of last epoch's objects can be reached again.
     pub fn is_blocked(&self, cluster: &Cluster, inputs: Inputs) -> bool {
         let lacks = |object: &Object| !cluster.replicas.has(object);
         let objects = inputs.blocks.iter().map(|block| &block.object);
@@ -220,12 +235,14 @@ impl EpochDriver {
         self.is_idle() && !is_done && objects.any(lacks)
     }
 
-    /// Frees the buffers of an idle epoch for another's use. Its mass and its results are kept.
+    /// Frees the buffers of an idle epoch, so that another epoch can use them. Its mass and its
+    /// results are kept.
     pub fn free_buffers(&mut self) {
         self.stages.drop_waiting();
     }
 
-    /// Present once every class block and every shard of normalizers has at least one copy.
+    /// The epoch's result, once every class block and every shard of normalizers has at least one
+    /// copy.
     pub fn result(&self) -> Option<EpochResult> {
         if self.blocks().len() < self.layout.class_blocks() as usize {
             return None;
@@ -234,6 +251,7 @@ impl EpochDriver {
         Some(EpochResult { blocks: self.blocks().map(|(_, it)| *it).collect(), normalizers, loss })
     }
 
+    /// Says how many copies its results should have, so that they are repaired and not deleted.
     pub fn add_desired(&self, desired: &mut DesiredObjects, block_copies: u8, disk_replicas: u8) {
         desired.add(
             self.blocks().map(|(_, block)| &block.object),
@@ -243,7 +261,7 @@ impl EpochDriver {
         desired.add(self.results.part_objects(), DesiredReplicas::KEPT);
     }
 
-    /// Takes in what the replicas have finished. Failures that a retry may get past are added to
+    /// Collects the tasks that have ended. Failures that a retry may get past are added to
     /// `faults`. An error means that the job must fail.
     pub fn collect(
         &mut self,
@@ -252,7 +270,7 @@ impl EpochDriver {
         faults: &mut Vec<Fault>,
     ) -> Result<()> {
         self.stages.set_time(cluster.now);
-        self.follow(placement);
+        self.drop_removed_replicas(placement);
         self.poll_opens(cluster, faults);
         self.poll_stages(cluster, faults);
         self.poll_saves(cluster, faults);
@@ -268,9 +286,10 @@ impl EpochDriver {
         Ok(())
     }
 
-    /// Drops the accumulators of nodes that are replicas no longer.
-    fn follow(&mut self, placement: &SlicePlacement) {
+    /// Drops the accumulators of the nodes that are no longer replicas.
+    fn drop_removed_replicas(&mut self, placement: &SlicePlacement) {
         let gone = self.accumulators.iter().filter(|(_, it)| {
+            // The failpoint goes on accepting the saves of a replica that has been fenced off.
             let is_kept = Failpoint::FencedReplicaKept.is_on()
                 && self.saves.values().any(|save| save.0 == it.handle.token);
             !placement.holds(&it.peer.name, it.hold) && !is_kept
@@ -280,6 +299,8 @@ impl EpochDriver {
         }
     }
 
+    /// Fences off an accumulator, and everything that relies on it. Its stages will be counted
+    /// again.
     fn drop_accumulator(&mut self, id: ReplicaId) {
         let Some(accumulator) = self.accumulators.remove(&id) else { return };
         self.saves.retain(|_, (replica, _)| *replica != id);
@@ -320,7 +341,7 @@ impl EpochDriver {
         let ended = Vec::from_iter(
             polls.filter_map(|(batch, replica, poll)| Some((batch, replica, poll.transpose()?))),
         );
-        let mut spoilt = BTreeSet::new();
+        let mut unusable = BTreeSet::new();
         for (batch, replica, outcome) in ended {
             let Accumulator { peer: Peer { name: node, .. }, speed, .. } =
                 &self.accumulators[&replica];
@@ -328,7 +349,7 @@ impl EpochDriver {
                 Ok(StageEnd::Ran { bytes, seconds }) => {
                     let steps = self.stages.steps_of(batch);
                     let laps = self.stages.batches()[batch].tiles_of(steps, &self.cut);
-                    self.spent.add_stage(node, &laps, bytes, seconds);
+                    self.totals.add_stage(node, &laps, bytes, seconds);
                     self.timer.add_stage(&laps, f64::from(seconds) * speed);
                     self.stages.finished(batch, bytes);
                 }
@@ -336,14 +357,14 @@ impl EpochDriver {
                     faults.push(Fault { node: node.clone(), failure });
                     self.stages.not_started(batch);
                 }
-                // Some of the stage's mass may be in the accumulator, so all of it must go.
+                // The accumulator may have some of the stage's mass, so none of it can be used.
                 Err(fault) => {
                     faults.push(fault);
-                    spoilt.insert(replica);
+                    unusable.insert(replica);
                 }
             }
         }
-        spoilt.into_iter().for_each(|replica| self.drop_accumulator(replica));
+        unusable.into_iter().for_each(|replica| self.drop_accumulator(replica));
     }
 
     fn poll_saves(&mut self, cluster: &Cluster, faults: &mut Vec<Fault>) {
@@ -375,7 +396,8 @@ impl EpochDriver {
         });
     }
 
-    /// Running laps again is quicker than waiting for a node that may not return.
+    /// Forgets the results that have no copy on any node that is up. Running their laps again is
+    /// quicker than waiting for a node that may not return.
     fn forget_lost_results(&mut self, cluster: &Cluster) {
         self.results.retain(|object| cluster.replicas.has(object));
         self.merges.forget_lost(cluster);
@@ -387,9 +409,9 @@ impl EpochDriver {
 
     /// Gives the replicas all the work that they should have now.
     pub fn dispatch(&mut self, cluster: &mut Cluster, placement: &SlicePlacement, inputs: Inputs) {
-        self.follow(placement);
+        self.drop_removed_replicas(placement);
         self.open_accumulators(cluster, placement, inputs);
-        self.follow_health(cluster, placement);
+        self.update_health(cluster, placement);
         self.start_saves(cluster, inputs);
         self.start_combining(cluster, inputs);
         self.start_stages(cluster, inputs);
@@ -398,8 +420,8 @@ impl EpochDriver {
         }
     }
 
-    /// Tells the queue how fast each replica is now, and which are still to come.
-    fn follow_health(&mut self, cluster: &Cluster, placement: &SlicePlacement) {
+    /// Tells the queue how fast each replica is now, and which replicas are still to be added.
+    fn update_health(&mut self, cluster: &Cluster, placement: &SlicePlacement) {
         self.stages.set_time(cluster.now);
         let opening = self.accumulators.values().filter(|it| !it.is_open);
         let opening = opening.map(|it| (it.capacity.run, it.capacity.threads));
@@ -414,12 +436,14 @@ impl EpochDriver {
         }
     }
 
-    /// Like [`Self::dispatch`], but only finishes what is under way, so that it becomes idle.
+    /// Like [`Self::dispatch`], but starts only saves, so that the epoch becomes idle.
     pub fn wind_down(&mut self, cluster: &mut Cluster, placement: &SlicePlacement, inputs: Inputs) {
-        self.follow(placement);
+        self.drop_removed_replicas(placement);
         self.start_saves(cluster, inputs);
     }
 
+    /// Has each replica that has loaded its slices open this epoch, once its normalizers can be
+    /// read.
     fn open_accumulators(
         &mut self,
         cluster: &mut Cluster,
@@ -483,6 +507,8 @@ impl EpochDriver {
         self.stages.dispatch(cluster, can_begin, start);
     }
 
+    /// Has each batch that has run its last stage saved. A part of a split lap gets one scratch
+    /// copy, because it is needed only until it is combined.
     fn start_saves(&mut self, cluster: &mut Cluster, inputs: Inputs) {
         for (index, output) in self.stages.saving() {
             if self.saves.contains_key(&index) {
@@ -499,6 +525,7 @@ impl EpochDriver {
         }
     }
 
+    /// Has each split lap combined once all its parts are saved, and some replica has room for it.
     fn start_combining(&mut self, cluster: &mut Cluster, inputs: Inputs) {
         for (class_block, parts) in self.results.parts() {
             let layout = self.layout.block(class_block);
@@ -527,6 +554,7 @@ impl EpochDriver {
         }
     }
 
+    /// Has each slice merged once all its steps are counted, and none of its replicas is suspected.
     fn start_merges(&mut self, cluster: &mut Cluster, placement: &SlicePlacement, inputs: Inputs) {
         let shape = self.layout.shape;
         let block_bytes =
@@ -544,8 +572,9 @@ impl EpochDriver {
             }
             let source = |it: &Accumulator| (it.peer.clone(), it.handle.token);
             let sources = Vec::from_iter(replicas.clone().map(source));
-            // The commit waits for the slowest merge, so stragglers do none if others can. Each of
-            // the others merges the first slice of its run.
+            // The commit waits for the slowest merge, so a straggler merges only if no other
+            // replica can. To spread the work, a slice is merged by the replicas whose runs begin
+            // with it, if there are any.
             let rank = |it: &Accumulator| {
                 (placement.is_straggler(&it.peer.name), it.capacity.run.first != slice)
             };
@@ -560,8 +589,9 @@ impl EpochDriver {
                 turn += 1;
                 let (peer, accumulator) = &mergers[turn % mergers.len()];
                 let bytes = block_bytes * blocks.len() as u64;
-                // The node before it on the hash ring usually holds the slice too. If it has the
-                // second copy, it need not fetch the normalizers when the next epoch opens.
+                // The node before this one on the hash ring usually holds the slice too. If it
+                // stores the second copy, it need not fetch the normalizers when the next epoch
+                // opens.
                 let before = cluster.members.predecessor(&peer.name);
                 let near =
                     sources.iter().map(|(peer, _)| &peer.name).find(|&it| Some(it) == before);

@@ -1,7 +1,20 @@
-//! A job's training on the cluster: its placement, the epoch that is being run, and the commit.
+//! Trains one job on the cluster: keeps its slices on nodes, runs its epochs and commits them.
 //!
-//! `placement` says who holds each slice, `epoch` drives one epoch on them, and `stages` decides who
-//! runs what. `choice` asks the planner which nodes to use.
+//! | Module | What it does |
+//! |---|---|
+//! | [`choice`] | Asks the planner which nodes the job should use |
+//! | [`placement`] | Knows which nodes hold each slice, and has them load it |
+//! | [`epoch`] | Runs one epoch on those nodes, with the next four modules |
+//! | [`batches`] | Puts cheap laps together, and works out the slices that they visit |
+//! | [`stages`] | Decides which node runs which stage. It shows why that counts all mass once and cannot deadlock |
+//! | [`results`] | Accepts one saved result for each lap |
+//! | [`merges`] | Tracks the making of the next normalizers |
+//! | [`costs`], [`stopwatch`] | Measure the laps and the epoch, for the planner and the job's status |
+//! | [`decisions`] | Logs what the fault tests need to see |
+//!
+//! Two terms are used throughout. The **cut** is the list of the slices, each as a range of example
+//! blocks. A **usual thread** is one of the median speed among the job's nodes. Work is measured
+//! in the time that it takes on such a thread, so that it does not depend on where it was run.
 
 mod batches;
 mod choice;
@@ -18,19 +31,17 @@ use std::{collections::BTreeSet, time::Duration};
 
 use rotamax_algorithm::{Config, fingerprint};
 use rotamax_base::{Error, Result};
-use rotamax_planner::estimated_workload;
-
-pub(super) use self::{choice::Offer, epoch::MAX_MERGES_PER_REPLICA};
-use rotamax_planner::Footprint;
+use rotamax_planner::{Footprint, estimated_workload};
 use rotamax_wire::{
     EpochView, JobId, NodeName, Object, SavedBlock, SliceView, Submission,
     record::{BLOCKS_PER_PAGE, DataRecord, JobKey, Key, Progress},
 };
 
+pub(super) use self::{choice::Offer, epoch::MAX_MERGES_PER_REPLICA};
 use self::{
     costs::LapCosts,
     epoch::{EpochDriver, EpochResult},
-    placement::{Contents, SlicePlacement},
+    placement::{SliceData, SlicePlacement},
     stopwatch::Stopwatch,
 };
 use super::{
@@ -42,39 +53,48 @@ use super::{
     write_log::put,
 };
 
-/// Laps that are to be run, and their driver once there are nodes to run them on.
+/// Some laps of one epoch that are to be run. It has a driver once there are nodes to run them on.
 struct Pass {
     goal: Goal,
     driver: Option<EpochDriver>,
 }
 
-/// A job that has laps to run: the next epoch's, or those that rebuild something lost.
+/// A job that has laps to run: those of its next epoch, or those that rebuild something lost.
+///
+/// Whenever something has happened, the leader calls [`Self::collect`], [`Self::commit`],
+/// [`Self::use_nodes`] and [`Self::dispatch`], in that order. It calls [`Self::review`] a few times
+/// a second.
 pub(super) struct Training {
     job: JobId,
     config: Config,
     data: DataRecord,
     schedule: Object,
     footprint: Footprint,
-    /// From `--replicas-per-slice`.
+    /// The value of `--replicas-per-slice`, if it was given.
     replicas_per_slice: Option<u32>,
     placement: SlicePlacement,
-    /// The next epoch.
+    /// The job's next epoch, unless it has run them all.
     forward: Option<Pass>,
-    /// A committed epoch, to rebuild what is lost of it. It goes first.
+    /// Laps of a committed epoch, which are run again to rebuild what is lost of it. They go before
+    /// the next epoch.
     replay: Option<Pass>,
     stopwatch: Stopwatch,
     costs: LapCosts,
     /// How many nodes are worth having, and how many were up when that was worked out.
     useful_nodes: Option<(usize, usize)>,
-    /// An epoch has just been committed, so the placement can be changed without losing work.
+    /// Whether an epoch has just been committed, so that the placement can be changed without
+    /// losing work.
     is_between_epochs: bool,
-    /// Class blocks are saved on one more machine than a commit needs. An epoch stops if every copy
-    /// of one is cut off, and with two copies that is likely whenever a few nodes fail together.
+    /// Whether class blocks are saved on one more machine than a commit needs. An epoch stops if
+    /// every copy of a block is cut off, and with two copies that is likely whenever a few nodes
+    /// fail together.
     has_spare_copies: bool,
-    /// A batch of laps has outgrown its buffer, so no more is assumed than the layout's bounds.
+    /// Whether a batch has ever outgrown its room. From then on, every class block is expected to
+    /// be as large as it can be.
     batches_by_bounds: bool,
-    /// After a fault that a retry may meet again, nothing new starts until then.
+    /// No task is started before this time, after a fault that an immediate retry would meet again.
     backoff_until: Duration,
+    /// The latest fault since a lap was last saved, for the job's status.
     last_fault: Option<String>,
     retries: RetryLimit,
 }
@@ -125,12 +145,14 @@ impl Training {
         self.backoff_until
     }
 
-    /// When this leader saw its first lap start, or the present epoch.
+    /// When the present epoch began. For this leader's first epoch, that is when its first lap
+    /// started.
     pub fn began(&self) -> Option<Duration> {
-        self.stopwatch.began
+        self.stopwatch.began()
     }
 
-    /// A node has been working on the next epoch for `age`, perhaps under an earlier leader.
+    /// Notes that a node has been working on the next epoch for `age`, perhaps under an earlier
+    /// leader.
     pub fn backdate(&mut self, now: Duration, age: Duration) {
         self.stopwatch.backdate(now, age);
     }
@@ -144,11 +166,12 @@ impl Training {
         self.placement.view()
     }
 
-    /// True if every slice has a replica.
+    /// Whether every slice has a replica, so that an epoch can be run.
     pub fn is_placed(&self) -> bool {
-        self.placement.is_whole()
+        self.placement.is_complete()
     }
 
+    /// The laps that are to be run first.
     fn pass(&self) -> Option<&Pass> {
         self.replay.as_ref().or(self.forward.as_ref())
     }
@@ -169,12 +192,13 @@ impl Training {
         self.drivers().map(EpochDriver::laps_in_flight).sum()
     }
 
-    /// Of the epoch that is being run.
+    /// How many class blocks the epoch that is being run has saved.
     pub fn laps_done(&self) -> usize {
         self.pass().and_then(|pass| pass.driver.as_ref()).map_or(0, |driver| driver.blocks().len())
     }
 
-    /// The laps to run are a warm start's first, which must not begin from blank weights.
+    /// Whether the laps to run are those of a warm start's first epoch. They must wait for the
+    /// class blocks that are made from the parent's weights.
     pub fn inherits(&self) -> bool {
         self.config.parent.is_some() && self.pass().is_some_and(|pass| pass.goal.epoch == 1)
     }
@@ -184,14 +208,15 @@ impl Training {
         self.forward_driver().into_iter().flat_map(EpochDriver::blocks).map(|(_, block)| block)
     }
 
-    /// True if the next epoch can go no further without objects of the last that are out of reach.
+    /// Whether the next epoch can go no further, because objects of the last epoch are out of
+    /// reach.
     pub fn is_blocked(&self, cluster: &Cluster, committed_epochs: &CommittedEpochs) -> bool {
         self.forward_driver()
             .is_some_and(|it| it.is_blocked(cluster, committed_epochs.inputs_of(it.epoch())))
     }
 
-    /// Sets the next epoch to run, if there is one.
-    pub fn aim_at(&mut self, epoch: Option<u32>) {
+    /// Sets the next epoch to run, or `None` if the job has run them all.
+    pub fn set_next_epoch(&mut self, epoch: Option<u32>) {
         let all = 0..self.footprint.layout().class_blocks();
         let goal = |epoch| Goal { epoch, class_blocks: all.collect(), merge: true };
         self.forward = epoch.map(|epoch| Pass { goal: goal(epoch), driver: None });
@@ -210,7 +235,8 @@ impl Training {
         self.replay = Some(Pass { goal, driver });
     }
 
-    /// Says which objects it wants, and has its replicas sent the schedule.
+    /// Does the periodic work: measures the replicas' speeds, has them sent the schedule, and adds
+    /// the objects that the job needs to `desired`.
     pub fn review(
         &mut self,
         cluster: &mut Cluster,
@@ -245,7 +271,8 @@ impl Training {
         self.placement.record(cluster);
     }
 
-    /// Takes in what the replicas have finished. An error means that the job must fail.
+    /// Collects the tasks that have ended, and removes the replicas that are lost. An error means
+    /// that the job must fail.
     pub fn collect(
         &mut self,
         cluster: &mut Cluster,
@@ -272,7 +299,8 @@ impl Training {
         self.check_replay(cluster, committed_epochs)
     }
 
-    /// A node that is suspected of a bad link loses its slice, or the same transfer would fail again.
+    /// Backs off after a fault. A node that seems to have a bad link also loses its slices, or the
+    /// same transfer would fail again.
     fn note_fault(&mut self, cluster: &mut Cluster, fault: &Fault) {
         let Fault { node, failure } = fault;
         let why = format!("{node}: {}", failure.error);
@@ -288,8 +316,8 @@ impl Training {
         self.last_fault = Some(why);
     }
 
-    /// Rebuilt blocks must be the ones that were committed. Rebuilt normalizers are the same
-    /// numbers, but may be cut into other objects, so their record is replaced.
+    /// Checks that rebuilt class blocks are the ones that were committed. Rebuilt normalizers are
+    /// the same numbers too, but they may be cut into other shards, so their record is replaced.
     fn check_replay(
         &self,
         cluster: &mut Cluster,
@@ -320,8 +348,11 @@ impl Training {
         Ok(())
     }
 
-    /// Promise 1: the counter moves, in one transaction with the epoch's record, only when nodes on
-    /// enough machines have each said, in their present sessions, that they have every object fsynced.
+    /// Commits the next epoch if it is ready, and returns whether it was.
+    ///
+    /// This keeps the promise that a committed epoch is saved. Every object of the epoch must be
+    /// fsynced on enough machines, as their nodes have reported in their present sessions. Only
+    /// then is the job's committed epoch raised, in one transaction with the epoch's record.
     pub fn commit(
         &mut self,
         cluster: &mut Cluster,
@@ -341,11 +372,11 @@ impl Training {
             return false;
         }
         let epoch = driver.epoch();
-        assert_eq!(epoch, progress.committed_epoch + 1, "the counter moves by one");
+        assert_eq!(epoch, progress.committed_epoch + 1, "epochs are committed in order");
         let threads = self.placement.threads();
-        let (seconds, time) = self.stopwatch.lap(cluster.now, driver.spent(), threads);
+        let (seconds, time) = self.stopwatch.finish_epoch(cluster.now, driver.totals(), threads);
         self.costs = driver.costs();
-        let work = driver.spent().workload(self.footprint.layout(), &self.costs);
+        let work = driver.totals().workload(self.footprint.layout(), &self.costs);
         let digests = Vec::from_iter(blocks.iter().map(|it| it.object.digest));
         let fingerprint = fingerprint(Some(self.data.catalogue_digest), &digests);
         let view = EpochView {
@@ -366,7 +397,8 @@ impl Training {
         true
     }
 
-    /// The pages may not fit in one transaction, so they go first. They mean nothing without it.
+    /// Writes an epoch's records. The lists of class blocks may not fit in one transaction, so they
+    /// go first. A leader ignores them unless the transaction that commits the epoch has followed.
     fn record(&self, cluster: &mut Cluster, committed: &Committed, progress: &Progress) {
         let Committed { view, blocks, normalizers } = committed;
         let (job, epoch) = (self.job, view.epoch);
@@ -395,13 +427,14 @@ impl Training {
         {
             return;
         }
-        let contents = Contents {
+        let slice_data = SliceData {
             footprint: &self.footprint,
             schedule: self.schedule,
             example_blocks: &self.data.example_blocks,
         };
-        self.placement.start_loads(cluster, contents);
-        // The two passes share the replicas' buffers, so the next epoch first comes to a stop.
+        self.placement.start_loads(cluster, slice_data);
+        // A replay shares the replicas' buffers with the next epoch, so that epoch first comes to a
+        // stop.
         if self.replay.is_some()
             && let Some(forward) = self.forward.as_mut().and_then(|pass| pass.driver.as_mut())
         {
@@ -415,7 +448,7 @@ impl Training {
             forward.free_buffers();
         }
         let Some(pass) = self.replay.as_mut().or(self.forward.as_mut()) else { return };
-        if pass.driver.is_none() && self.placement.is_whole() {
+        if pass.driver.is_none() && self.placement.is_complete() {
             let (goal, layout) = (pass.goal.clone(), self.footprint.layout().clone());
             let work = committed_epochs
                 .epochs
@@ -444,7 +477,7 @@ impl Training {
         }
     }
 
-    /// Why a job that has nodes is not getting on, if it is not.
+    /// What holds up a job that has nodes, if anything does, in words that follow "waiting for".
     pub fn waiting_for(
         &self,
         cluster: &Cluster,
@@ -475,7 +508,8 @@ impl Training {
         let retry =
             self.last_fault.as_ref().map(|fault| format!("another try, after a fault on {fault}"));
         retry.or_else(|| {
-            // Copies are short for a while after any node's death, and that is no lack of capacity.
+            // Objects have too few copies for a while after any node dies. Only a shortage that
+            // outlasts the repairs shows a lack of capacity.
             let is_overdue = |short_for| short_for > 3 * cluster.timeouts.repair_delay();
             let uncommitted = self.laps_done() == self.footprint.layout().class_blocks() as usize
                 && cluster.replicas.shortages().any(is_overdue);

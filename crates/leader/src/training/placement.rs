@@ -1,7 +1,8 @@
-//! Which nodes hold each of a job's slices now.
+//! Keeps track of which nodes hold each of a job's slices, and has them load those slices.
 //!
-//! Each replica has a run of slices. When one is lost the others carry on, and its run is given to a
-//! free node or, if some slice has no other replica, to a replica that can be spared.
+//! Each replica holds a run of consecutive slices. When a replica is lost, the others carry on and
+//! its run becomes **vacant**. A vacant run is given to a free node. If there is none and some
+//! slice has no replica left, the run is given to a replica whose own slices have others.
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
@@ -19,38 +20,43 @@ use crate::{
     throughput::throughputs,
 };
 
-/// How many nodes a new replica is told of, from whose memory it may copy example blocks.
+/// A new replica is told of at most this many nodes from whose memory it can copy example blocks.
 const MAX_MEMORY_SOURCES: usize = 8;
 
-/// More replicas than this do not all read the schedule from its two copies, but wait for their own.
+/// If a job has more replicas than this, each waits for its own copy of the schedule before it
+/// loads. Otherwise they would all read it from the same two nodes.
 const MAX_READERS_OF_THE_SCHEDULE: usize = 64;
 
-/// A link is measured while it is shared, so that figure is used only for a straggler.
+/// What is assumed of a replica that has not been measured. A link's speed is measured while
+/// transfers share it, which understates it. So only a straggler's link is taken to be a limit.
 const USUAL_THROUGHPUT: Throughput =
     Throughput { speed: 1.0, link_bytes_per_second: f64::INFINITY };
 
-/// While only some nodes have moved to a new cut, the data has the slices of both cuts. With more
-/// slices than this the leader would need much longer for such an epoch.
+/// While only some nodes have moved to a new cut, the data has the slices of both cuts. If it has
+/// more slices than this already, such an epoch would take too long, so all the nodes move at once.
 const MAX_SLICES_MOVED_IN_TURNS: usize = 128;
 
-/// What a replica loads.
+/// The data from which replicas load their slices, and the memory that it takes.
 #[derive(Clone, Copy)]
-pub(super) struct Contents<'a> {
+pub(super) struct SliceData<'a> {
     pub footprint: &'a Footprint,
     pub schedule: Object,
     pub example_blocks: &'a [Object],
 }
 
+/// How far a replica has got with loading its slices.
 enum Load {
-    /// The node is being sent the schedule.
+    /// The node has not been told to load them yet. It may be waiting for the schedule.
     NotBegun,
     Loading(TaskHandle<Hold>),
-    /// Dropping the task handle frees the slice.
+    /// The node has them in memory. Dropping the task handle frees them.
     Loaded(TaskHandle<Hold>),
 }
 
+/// A node that has been given a run of slices.
 struct SliceReplica {
     peer: Peer,
+    /// The node's session when it was given the run. It stops being a replica if that session ends.
     session: SessionId,
     run: BlockRun,
     slice_budget: SliceBudget,
@@ -69,17 +75,20 @@ impl SliceReplica {
 #[derive(Clone, Copy)]
 pub(super) struct LoadedReplica<'a> {
     pub peer: &'a Peer,
-    /// Of the task that holds the slice. A node that is fenced off and comes back has a new one.
+    /// The token of the task that holds the slices. A node that is fenced off and comes back gets a
+    /// new one.
     pub token: FencingToken,
     pub run: BlockRun,
     pub slice_budget: SliceBudget,
 }
 
-/// A job's slices and their replicas.
+/// A job's slices and their replicas. [`Self::apply`] and [`Self::fill_vacancies`] give runs to
+/// nodes, [`Self::start_loads`] tells those nodes, and [`Self::poll`] notes when they have loaded.
 pub(super) struct SlicePlacement {
     job: JobId,
     example_blocks: u32,
-    /// Every replica's run, and every vacant one, is made of these slices.
+    /// The example blocks of each slice. Every replica's run, and every vacant run, is made of
+    /// whole slices.
     cut: Vec<Range<u32>>,
     /// The runs of the replicas that have been lost.
     vacancies: Vec<BlockRun>,
@@ -135,7 +144,7 @@ impl SlicePlacement {
         self.replicas.values().map(|replica| replica.slice_budget.threads).sum()
     }
 
-    /// How many replicas of the mean size it takes to hold the data once.
+    /// How many stages a lap usually has, which is how many runs of the mean length cover the data.
     pub fn stages_in_a_lap(&self) -> usize {
         let held: usize = self.replicas.values().map(|it| it.run.count() as usize).sum();
         (self.example_blocks as usize * self.replicas.len()).div_ceil(held.max(1))
@@ -172,20 +181,21 @@ impl SlicePlacement {
         }
     }
 
-    /// True if every slice has a replica, though perhaps one that is still loading, and some replica
-    /// can combine split laps.
-    pub fn is_whole(&self) -> bool {
-        self.is_whole_with(|_, _| true)
+    /// Whether an epoch can be run: every slice has a replica, though perhaps one that is still
+    /// loading, and some replica has room to combine split laps.
+    pub fn is_complete(&self) -> bool {
+        self.is_complete_with(|_, _| true)
     }
 
-    /// The same, counting only the replicas whose runs and slice budgets are `usable`.
-    pub fn is_whole_with(&self, usable: impl Fn(BlockRun, SliceBudget) -> bool) -> bool {
+    /// Like [`Self::is_complete`], counting only the replicas whose runs and slice budgets are
+    /// `usable`.
+    pub fn is_complete_with(&self, usable: impl Fn(BlockRun, SliceBudget) -> bool) -> bool {
         let replicas = || self.replicas.values().filter(|it| usable(it.run, it.slice_budget));
         replicas().any(|replica| replica.slice_budget.can_combine)
-            && !self.counts(replicas()).contains(&0)
+            && !self.replica_counts(replicas()).contains(&0)
     }
 
-    /// True if some replica has not finished loading.
+    /// Whether some replica has not finished loading.
     pub fn is_loading(&self) -> bool {
         !self.replicas.values().all(SliceReplica::is_loaded)
     }
@@ -195,13 +205,13 @@ impl SlicePlacement {
         self.replicas.get(node).map(|replica| replica.run)
     }
 
-    /// True if a replica has been lost and not replaced.
+    /// Whether a replica has been lost and not replaced.
     pub fn has_vacancy(&self) -> bool {
         !self.vacancies.is_empty()
     }
 
     /// For each slice, how many of `replicas` have it.
-    fn counts<'a>(&self, replicas: impl Iterator<Item = &'a SliceReplica>) -> Vec<usize> {
+    fn replica_counts<'a>(&self, replicas: impl Iterator<Item = &'a SliceReplica>) -> Vec<usize> {
         let mut counts = vec![0; self.cut.len()];
         replicas.flat_map(|it| self.slices_of(it.run)).for_each(|slice| counts[slice] += 1);
         counts
@@ -223,11 +233,13 @@ impl SlicePlacement {
         slices
     }
 
-    /// Moves towards `plan`, which gives each node its run. A node that keeps its run is not disturbed.
+    /// Moves towards `plan`, which gives each node its run. A node that keeps its run is not
+    /// disturbed.
     ///
-    /// A node lets go of an example block only if another has it loaded and keeps it, so that it can
-    /// still be copied if its disks are cut off meanwhile. Other nodes move when the plan is next
-    /// applied. All move at once only if no node can move in that way, or if the slices are very many.
+    /// A node gives up an example block only if another node has it loaded and keeps it. The block
+    /// can then still be copied, even if its storage nodes are cut off meanwhile. The other nodes
+    /// move when a plan is next applied. All of them move at once if none can move safely, if some
+    /// example block is in nobody's memory anyway, or if the slices are very many.
     pub fn apply(
         &mut self,
         cluster: &Cluster,
@@ -236,6 +248,7 @@ impl SlicePlacement {
     ) {
         for node in Vec::from_iter(self.nodes().filter(|it| !plan.contains_key(*it)).cloned()) {
             self.remove(&node, "the job is as fast without it");
+            // Its run is not to be filled again.
             self.vacancies.pop();
         }
         // A replica's budget is out of date if the footprint has changed since it was placed.
@@ -248,6 +261,7 @@ impl SlicePlacement {
         };
         let changes = Vec::from_iter(plan.iter().filter(|&(node, &run)| !is_as_planned(node, run)));
         let loaded = |node| self.replicas.get(node).filter(|it| it.is_loaded()).map(|it| it.run);
+        // For each example block, how many replicas will still have it in memory.
         let mut copies = vec![0; self.example_blocks as usize];
         self.nodes()
             .filter_map(loaded)
@@ -279,56 +293,53 @@ impl SlicePlacement {
         }
     }
 
-    /// Gives up to `most` of the `free` nodes a vacant run: one that has a slice with no replica, or
-    /// else the one that the node has in memory, or has most of on its disk. A slice that still has
-    /// no replica then takes one that can be spared.
+    /// Gives vacant runs to up to `most` of the `free` nodes. Each node takes a run that has a
+    /// slice with no replica if there is one, and otherwise the run that it can load soonest. If a
+    /// slice still has no replica after that, it takes one from slices that have several.
     pub fn fill_vacancies(
         &mut self,
         cluster: &Cluster,
-        contents: Contents,
+        slice_data: SliceData,
         free: &[NodeName],
         most: usize,
     ) {
-        let footprint = contents.footprint;
+        let footprint = slice_data.footprint;
         let fits = |member: &Member, run| {
             footprint.slice_budget(run, member.spec.memory_bytes, member.spec.threads).is_some()
         };
         for member in free.iter().take(most).map(|node| &cluster.members[node]) {
-            let counts = self.counts(self.replicas.values());
+            let counts = self.replica_counts(self.replicas.values());
+            // The least of these tuples is the best run for this node.
             let rank = |&run: &BlockRun| {
-                let blocks = run.blocks().map(|block| &contents.example_blocks[block as usize]);
+                let blocks = run.blocks().map(|block| &slice_data.example_blocks[block as usize]);
                 let to_fetch = blocks
                     .filter(|it| !cluster.replicas.storage_nodes(it).any(|it| it == member.name()));
-                let must_load = member.slice_of(contents.schedule) != Some(run);
-                (
-                    self.fewest(&counts, run) > 0,
-                    must_load,
-                    to_fetch.count(),
-                    self.fewest(&counts, run),
-                )
+                let must_load = member.slice_of(slice_data.schedule) != Some(run);
+                let fewest = self.fewest_replicas(&counts, run);
+                (fewest > 0, must_load, to_fetch.count(), fewest)
             };
             let best =
                 self.vacancies.iter().copied().filter(|&run| fits(member, run)).min_by_key(rank);
             best.into_iter().for_each(|run| self.add(member, footprint, run));
         }
         for run in self.vacancies.clone() {
-            let counts = self.counts(self.replicas.values());
+            let counts = self.replica_counts(self.replicas.values());
             let donors = self
                 .replicas
                 .iter()
-                .map(|(node, it)| (&cluster.members[node], self.fewest(&counts, it.run)));
+                .map(|(node, it)| (&cluster.members[node], self.fewest_replicas(&counts, it.run)));
             let donor = donors
                 .filter(|&(member, fewest)| fewest > 1 && fits(member, run))
                 .max_by_key(|&(_, fewest)| fewest);
-            if let Some((member, _)) = donor.filter(|_| self.fewest(&counts, run) == 0) {
+            if let Some((member, _)) = donor.filter(|_| self.fewest_replicas(&counts, run) == 0) {
                 self.remove(member.name(), "another slice has no replica");
                 self.add(member, footprint, run);
             }
         }
     }
 
-    /// The least of `counts` among the slices of `run`.
-    fn fewest(&self, counts: &[usize], run: BlockRun) -> usize {
+    /// The number of replicas of the slice in `run` that has the fewest, according to `counts`.
+    fn fewest_replicas(&self, counts: &[usize], run: BlockRun) -> usize {
         self.slices_of(run).map(|slice| counts[slice]).min().expect("a run has a slice")
     }
 
@@ -349,7 +360,8 @@ impl SlicePlacement {
         self.is_recorded = false;
     }
 
-    /// Fences a replica off, and leaves its run vacant. It does nothing if the node is not one.
+    /// Fences a replica off, and leaves its run vacant. It does nothing if the node is not a
+    /// replica.
     pub fn remove(&mut self, node: &NodeName, why: &str) {
         let Some(SliceReplica { run, load, .. }) = self.replicas.remove(node) else { return };
         if let Load::Loading(handle) | Load::Loaded(handle) = load {
@@ -374,7 +386,8 @@ impl SlicePlacement {
         self.vacancies.clear();
     }
 
-    /// Notes which replicas have finished loading, and removes those that have failed.
+    /// Notes which replicas have finished loading. It removes those that have failed or are down,
+    /// and returns their faults.
     pub fn poll(&mut self, cluster: &mut Cluster, schedule: Object) -> Vec<Fault> {
         let mut faults = Vec::new();
         for (node, replica) in &mut self.replicas {
@@ -405,24 +418,24 @@ impl SlicePlacement {
         faults
     }
 
-    /// Removes the replicas that have missed their heartbeats, but for those that are worth waiting
-    /// for after so long. A slice's last replica is always waited for, until it is down.
+    /// Removes the replicas that have missed their heartbeats, except those that are still worth
+    /// waiting for after so long. A slice's last working replica is always kept, until it is down.
     pub fn remove_suspected_replicas(
         &mut self,
         cluster: &Cluster,
         is_worth_waiting_for: impl Fn(&NodeName, Duration) -> bool,
     ) {
         let suspected_since = |node: &NodeName| cluster.members[node].suspected_since;
-        let has_stand_in = |run| {
+        let is_replaceable = |run| {
             let working = self
                 .replicas
                 .values()
                 .filter(|it| it.is_loaded() && suspected_since(&it.peer.name).is_none());
-            self.fewest(&self.counts(working), run) > 0
+            self.fewest_replicas(&self.replica_counts(working), run) > 0
         };
         let suspected = self.replicas.iter().filter(|(node, it)| {
             suspected_since(node).is_some_and(|since| {
-                has_stand_in(it.run) && !is_worth_waiting_for(node, cluster.now - since)
+                is_replaceable(it.run) && !is_worth_waiting_for(node, cluster.now - since)
             })
         });
         for node in Vec::from_iter(suspected.map(|(node, _)| node.clone())) {
@@ -430,36 +443,36 @@ impl SlicePlacement {
         }
     }
 
-    /// Tells each new replica to load its slice.
-    pub fn start_loads(&mut self, cluster: &mut Cluster, contents: Contents) {
+    /// Tells each new replica to load its slices.
+    pub fn start_loads(&mut self, cluster: &mut Cluster, slice_data: SliceData) {
         let are_many = self.replicas.len() > MAX_READERS_OF_THE_SCHEDULE;
         let mut changing = Vec::new();
         for (node, replica) in &mut self.replicas {
             if !matches!(replica.load, Load::NotBegun)
-                || (are_many && !cluster.spread(contents.schedule, node))
+                || (are_many && !cluster.spread(slice_data.schedule, node))
             {
                 continue;
             }
             let slice = replica.run;
-            let blocks = slice.blocks().map(|block| contents.example_blocks[block as usize]);
+            let blocks = slice.blocks().map(|block| slice_data.example_blocks[block as usize]);
             let hold = Hold {
                 job: self.job,
-                schedule: cluster.locate(contents.schedule),
+                schedule: cluster.locate(slice_data.schedule),
                 example_blocks: blocks.map(|block| cluster.locate(block)).collect(),
-                in_memory_of: memory_sources(cluster, contents.schedule, slice, node),
+                in_memory_of: memory_sources(cluster, slice_data.schedule, slice, node),
                 working_bytes: replica.slice_budget.working_bytes,
                 slice,
             };
             changing.push((node, slice));
-
             replica.load =
                 Load::Loading(cluster.start(node, hold, replica.slice_budget.memory_bytes));
         }
-        // This comes last, because the nodes may copy their new slices from each other's old ones.
+        // The nodes' old slices are forgotten only now, so that each was offered to the others
+        // above as a source.
         for (node, next) in changing {
-            let held = cluster.members[node].slice_of(contents.schedule);
+            let held = cluster.members[node].slice_of(slice_data.schedule);
             let kept = held.and_then(|held| next.shared_with(held));
-            cluster.members.set_slice(node, contents.schedule, kept);
+            cluster.members.set_slice(node, slice_data.schedule, kept);
         }
     }
 
@@ -471,7 +484,8 @@ impl SlicePlacement {
         }
     }
 
-    /// Writes the placement to etcd if it has changed. No leader reads it back: it is for tools.
+    /// Writes the placement to etcd if it has changed. The record is for tools, and no leader reads
+    /// it back.
     pub fn record(&mut self, cluster: &mut Cluster) {
         if std::mem::replace(&mut self.is_recorded, true) {
             return;
@@ -484,7 +498,7 @@ impl SlicePlacement {
     }
 }
 
-/// Other nodes that have part of `slice` in memory: at most two for each range that is held.
+/// Other nodes that have part of `slice` in memory. At most two of them hold the same run.
 fn memory_sources(
     cluster: &Cluster,
     schedule: Object,
@@ -502,4 +516,107 @@ fn memory_sources(
         }
     }
     sources
+}
+
+#[cfg(test)]
+mod tests {
+    use rotamax_algorithm::{Config, Layout, Shape};
+    use rotamax_base::Variant;
+
+    use super::*;
+    use crate::testing::{cluster_of, node, object, spec};
+
+    /// A job with four example blocks, on a cluster of four nodes.
+    struct Fixture {
+        cluster: Cluster,
+        footprint: Footprint,
+        placement: SlicePlacement,
+    }
+
+    impl Fixture {
+        /// Places the job so that node `n` has loaded `runs[n]`.
+        fn new(runs: &[Range<u32>]) -> Self {
+            let shape = Shape { example_blocks: 4, ..Shape::new(1000, 1000, 10, 2) };
+            let footprint =
+                Footprint::estimated(Layout::estimate(&Config::default(), shape).into());
+            let (cluster, placement) = (cluster_of((0..4).map(spec)), SlicePlacement::new(1, 4));
+            let mut fixture = Self { cluster, footprint, placement };
+            fixture.apply(runs);
+            fixture.load();
+            fixture
+        }
+
+        fn apply(&mut self, runs: &[Range<u32>]) {
+            let plan = (0..).zip(runs).map(|(n, run)| (node(n), BlockRun::new(run.clone(), 4)));
+            self.placement.apply(&self.cluster, &self.footprint, &plan.collect());
+        }
+
+        fn load(&mut self) {
+            self.placement
+                .start_loads(&mut self.cluster, slice_data(&self.footprint, &[object(); 4]));
+            for (name, replica) in &self.placement.replicas {
+                if let Load::Loading(handle) = &replica.load {
+                    self.cluster.tasks.finish(
+                        replica.session,
+                        name,
+                        handle.token,
+                        Ok(Hold::wrap(())),
+                    );
+                }
+            }
+            assert!(self.placement.poll(&mut self.cluster, object()).is_empty());
+        }
+
+        fn fill_vacancies(&mut self, free: &[NodeName]) {
+            let blocks = [object(); 4];
+            self.placement.fill_vacancies(
+                &self.cluster,
+                slice_data(&self.footprint, &blocks),
+                free,
+                4,
+            );
+        }
+
+        /// The first example block of each node's run.
+        fn firsts(&self) -> [Option<u32>; 4] {
+            [0, 1, 2, 3].map(|n| self.placement.run_of(&node(n)).map(BlockRun::first))
+        }
+    }
+
+    fn slice_data<'a>(footprint: &'a Footprint, example_blocks: &'a [Object]) -> SliceData<'a> {
+        SliceData { footprint, schedule: object(), example_blocks }
+    }
+
+    #[test]
+    fn a_free_node_takes_the_run_that_has_no_replica_left() {
+        let mut job = Fixture::new(&[0..2, 0..2, 2..4]);
+        [1, 2].into_iter().for_each(|n| job.placement.remove(&node(n), "it is lost"));
+        assert!(!job.placement.is_complete());
+        job.fill_vacancies(&[node(3)]);
+        assert_eq!(job.firsts(), [Some(0), None, None, Some(2)]);
+        assert!(job.placement.is_complete() && job.placement.has_vacancy());
+    }
+
+    #[test]
+    fn with_no_free_node_a_replica_that_can_be_spared_moves_and_is_fenced_off() {
+        let mut job = Fixture::new(&[0..2, 0..2, 2..4]);
+        let tokens = Vec::from_iter(job.placement.loaded().map(|replica| replica.token));
+        job.placement.remove(&node(2), "it is lost");
+        job.fill_vacancies(&[]);
+        job.load();
+        assert_eq!(job.firsts(), [Some(0), Some(2), None, None]);
+        assert!(job.placement.holds(&node(0), tokens[0]));
+        assert!(!job.placement.holds(&node(1), tokens[1]));
+    }
+
+    #[test]
+    fn nodes_move_in_turns_so_that_every_example_block_stays_in_memory() {
+        let mut job = Fixture::new(&[0..2, 0..2, 2..4, 2..4]);
+        let swapped = [2..4, 2..4, 0..2, 0..2];
+        job.apply(&swapped);
+        assert_eq!(job.firsts(), [2, 0, 0, 2].map(Some));
+        job.load();
+        job.apply(&swapped);
+        assert_eq!(job.firsts(), [2, 2, 0, 0].map(Some));
+    }
 }

@@ -6,19 +6,21 @@ use rotamax_wire::{LapTiles, Object, SavedBlock};
 
 use super::{
     batches::LapBatch,
-    decisions::{Decisions, Piece, Writer},
+    decisions::{DecisionLog, ResultOf, Writer},
 };
 
-/// Promise 3: a class block has one entry here, from the one task whose result was accepted.
+/// The results of one epoch's laps. A class block has at most one entry, from the one task whose
+/// result was accepted. That is how it never has two writers.
 pub(super) struct Results {
     blocks: BTreeMap<u32, SavedBlock>,
-    /// By class block, and then by part. They have one copy, which is not fsynced.
+    /// The saved parts of split laps, by class block and then by part. Each has only one copy,
+    /// which is not fsynced.
     parts: BTreeMap<u32, BTreeMap<u32, Object>>,
-    log: Decisions,
+    log: DecisionLog,
 }
 
 impl Results {
-    pub fn new(log: Decisions) -> Self {
+    pub fn new(log: DecisionLog) -> Self {
         Self { blocks: BTreeMap::new(), parts: BTreeMap::new(), log }
     }
 
@@ -35,7 +37,7 @@ impl Results {
         self.parts.iter().map(|(&class_block, parts)| (class_block, parts))
     }
 
-    /// Takes in a batch's objects, one for each of its laps, which the task `writer` has saved.
+    /// Accepts the objects that `writer` has saved for a batch, one for each of its laps.
     pub fn add_batch(&mut self, batch: &LapBatch, objects: &[Object], writer: Writer) {
         assert_eq!(objects.len(), batch.laps().len(), "each lap has one result");
         for (lap, &object) in batch.laps().iter().zip(objects) {
@@ -46,16 +48,17 @@ impl Results {
                 && let Entry::Vacant(place) = self.parts.entry(class_block).or_default().entry(part)
             {
                 place.insert(object);
-                self.log.accepted(Piece::Part { class_block, part }, &object, writer);
+                self.log.accepted(ResultOf::Part { class_block, part }, &object, writer);
             }
         }
     }
 
-    /// A block that has a result already keeps it. Its batch was run again for another's sake.
+    /// Accepts a class block, unless it has a result already. That happens when its batch was run
+    /// again because another lap in it had lost its result.
     pub fn add_block(&mut self, class_block: u32, object: Object, writer: Writer) {
         if let Entry::Vacant(place) = self.blocks.entry(class_block) {
             place.insert(SavedBlock { object, writer: writer.task });
-            self.log.accepted(Piece::Block(class_block), &object, writer);
+            self.log.accepted(ResultOf::Block(class_block), &object, writer);
         }
         self.parts.remove(&class_block);
     }
@@ -69,18 +72,69 @@ impl Results {
         })
     }
 
-    /// Forgets every object for which `is_there` is false.
+    /// Forgets every object for which `is_there` is false, so that its lap is run again.
     pub fn retain(&mut self, is_there: impl Fn(&Object) -> bool) {
-        let keeps = |piece: Piece, object: &Object| {
+        let keeps = |result: ResultOf, object: &Object| {
             let is_kept = is_there(object);
             if !is_kept {
-                self.log.dropped(piece);
+                self.log.dropped(result);
             }
             is_kept
         };
-        self.blocks.retain(|&class_block, saved| keeps(Piece::Block(class_block), &saved.object));
+        self.blocks
+            .retain(|&class_block, saved| keeps(ResultOf::Block(class_block), &saved.object));
         for (&class_block, parts) in &mut self.parts {
-            parts.retain(|&part, object| keeps(Piece::Part { class_block, part }, object));
+            parts.retain(|&part, object| keeps(ResultOf::Part { class_block, part }, object));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rotamax_wire::FencingToken;
+
+    use super::*;
+    use crate::training::batches::{
+        Lap,
+        tests::{batch_of, lap},
+    };
+
+    const CUT: &[std::ops::Range<u32>] = &[0..1, 1..2];
+
+    fn writer(serial: u64) -> Writer {
+        let task = FencingToken { term: 1, serial };
+        Writer { task, hold: task }
+    }
+
+    #[test]
+    fn a_class_block_keeps_its_first_writer_until_that_result_is_lost() {
+        let mut results = Results::new(DecisionLog::start(1, 1, 1, 2));
+        let (batch, object) = (batch_of(lap(0, 0, 2, 1), CUT), Object::of(b"block"));
+        let writers = |it: &Results| Vec::from_iter(it.blocks().map(|it| it.1.writer.serial));
+        results.add_batch(&batch, &[object], writer(1));
+        results.add_batch(&batch, &[object], writer(2));
+        assert_eq!((writers(&results), results.lacks(&batch)), (vec![1], false));
+
+        results.retain(|_| false);
+        assert!(results.lacks(&batch));
+        results.add_batch(&batch, &[object], writer(3));
+        assert_eq!(writers(&results), [3]);
+    }
+
+    #[test]
+    fn the_parts_of_a_split_lap_are_kept_only_until_they_are_combined() {
+        let mut results = Results::new(DecisionLog::start(1, 1, 1, 2));
+        let [first, second] = [0, 1].map(|part| {
+            let lap = lap(0, part, 1, 1);
+            batch_of(Lap { is_part: true, tiles: LapTiles { part, ..lap.tiles }, ..lap }, CUT)
+        });
+        results.add_batch(&first, &[Object::of(b"part")], writer(1));
+        assert!(!results.lacks(&first) && results.lacks(&second));
+        assert_eq!((results.part_objects().count(), results.blocks().len()), (1, 0));
+
+        results.add_block(0, Object::of(b"block"), writer(2));
+        results.add_batch(&second, &[Object::of(b"late part")], writer(3));
+        assert!(!results.lacks(&first) && !results.lacks(&second));
+        assert_eq!((results.part_objects().count(), results.blocks().len()), (0, 1));
     }
 }

@@ -1,32 +1,60 @@
-//! Decides which slice replica runs which stage, and remembers whose accumulator has each stage's
-//! mass.
+//! Decides which slice replica runs which stage of an epoch. It does no I/O and knows no messages.
 //!
-//! A lap batch's **steps** are the slices that it visits, in order. A stage runs one step, or several
-//! consecutive ones whose slices its replica has. [`router`] chooses where each stage ends.
+//! A lap batch's **steps** are its visits to slices, in order. A stage runs one step, or several
+//! consecutive ones if its replica has all their slices. Each batch is in one [`State`]:
 //!
-//! # Every stage is counted once
+//! ```text
+//! Queued ──> Waiting ──> Running ──> Saving ──> Done
+//!               ^           │
+//!               └───────────┘ until its last stage has run
+//! ```
 //!
-//! A replica adds the mass of a stage to its accumulator only if the command says so, and only one
-//! command says so for each step. A second one is given only after the first replica has reported
-//! that it never began, or after that replica has been removed, and its accumulator with it. A
-//! stage may be run any number of times without being counted, which is how a class block that was
-//! lost between two stages is made again.
+//! If a batch's class blocks are lost on the way, it goes back to `Queued` and starts again from
+//! its first step. Steps whose mass is in an accumulator already are then run without being
+//! counted.
+//!
+//! | Module | What it decides |
+//! |---|---|
+//! | [`counting`] | Whether a stage is counted. It has the argument that each step is counted once |
+//! | [`router`] | Which pool of replicas runs a stage, and so where the stage ends |
+//! | [`dispatch`] | Which waiting batch goes next in a pool, and on which of its replicas |
+//! | [`replica`] | Whether one replica has room for a stage, and when it would finish it |
 //!
 //! # Memory
 //!
-//! A class block is usually a tenth of its bound, so a stage is given buffer space by what its
-//! batch is expected to take. If its output is larger the replica drops it, and the stage is run
-//! again, with more room and without being counted. No batch is given over half of any buffer.
+//! Each replica has a **buffer** for class blocks. A stage's output takes room there from the start
+//! of that stage until the *next* stage has ended, or until the output is saved.
 //!
-//! # There is no deadlock
+//! A class block usually takes a tenth of its upper bound, so a stage gets only the room that its
+//! batch is expected to need. If the output is larger, the replica drops it and the stage is run
+//! again with more room. No stage ever gets more than half of the smallest buffer. If that is too
+//! little, the epoch starts again with batches that fit even at their upper bounds.
 //!
-//! The output of a stage stays in its replica's buffer until the next stage has ended, so the
-//! buffers of all the slices could fill with batches that wait for each other. That is rare,
-//! because a batch starts only where it leaves half of the buffer free. If it does happen, younger
-//! batches are dropped and started again until the oldest one has room. It then has, because every
-//! buffer can hold two of the largest batch. The oldest batch is never dropped, so it finishes, and
-//! so in turn does each other.
+//! # Why there is no deadlock
+//!
+//! A batch that waits for room holds room for its input, so the buffers could fill with batches
+//! that all wait for each other. That is rare, because a batch begins only on a replica whose
+//! buffer then stays half free. When it does happen, this breaks the cycle:
+//!
+//! 1. A stage is started only when its input exists and its room is set aside. So a task that is
+//!    running never waits for room: it ends or fails, and `dispatch` is called again. A deadlock
+//!    could therefore only be a state in which no task is running.
+//! 2. In that state, all the room in use is held by the inputs of waiting batches. If no batch has
+//!    an input, every buffer is empty and any batch can begin.
+//! 3. Otherwise `make_room_for_oldest` takes the batch with an input that began first. It restarts
+//!    younger batches whose inputs are in the pool that this one needs, until this one has room.
+//! 4. That always succeeds. At worst the pool's buffers are left with only the oldest batch's own
+//!    input. Its input and its output each take at most half of a buffer, so both fit.
+//! 5. So the oldest batch is never restarted for lack of room, and gets a stage further whenever
+//!    everything else has stopped. It finishes, another becomes the oldest, and so all of them do.
+//!
+//! This assumes that every slice has a replica that is neither suspected nor still opening the
+//! epoch, and that last epoch's class blocks can be read. The queue waits while that is not so, and
+//! the rest of the leader replaces the replica or rebuilds the blocks. A property test in
+//! `tests.rs` checks both arguments with the smallest buffers allowed, random failures and lost
+//! replicas.
 
+mod counting;
 mod dispatch;
 mod replica;
 mod router;
@@ -41,20 +69,20 @@ use std::{
 };
 
 use rotamax_base::Failpoint;
+use rotamax_wire::FencingToken;
 
-use self::{replica::SliceReplica, router::Router};
+use self::{counting::MassTracker, replica::SliceReplica, router::Router};
 pub(super) use self::{
     replica::{Capacity, Health},
     router::{HopCost, SliceRun},
 };
-use rotamax_wire::FencingToken;
-
 use super::batches::LapBatch;
 
-/// Names a replica's accumulator for one epoch. It is the fencing token of the task that opened it.
+/// Names a slice replica for one epoch. It is the fencing token of the task that opened its
+/// accumulator.
 pub(super) type ReplicaId = FencingToken;
 
-/// After this many failures to read an input from memory, the batch starts again without it.
+/// If a stage has failed this many times in a row to get its input, its batch starts again.
 const MAX_INPUT_FAILURES: u32 = 2;
 
 /// The class blocks that a stage has left in its replica's memory. Dropping `task` frees them.
@@ -64,26 +92,30 @@ pub(super) struct Output<T> {
     pub bytes: u64,
 }
 
-/// A stage that should be started.
+/// A stage that the queue has decided to start.
 pub(super) struct Assignment<'a, T> {
     pub batch: &'a LapBatch,
-    /// See [`LapBatch::route`].
+    /// The steps to run, as positions in [`LapBatch::slices`].
     pub steps: Range<usize>,
     pub replica: ReplicaId,
     /// Whether the replica is to add the stage's mass to its accumulator.
     pub counts: bool,
+    /// The room that is set aside for the stage's output.
     pub capacity_bytes: u64,
     /// See [`rotamax_wire::Stage::priority`].
     pub priority: u64,
-    /// Absent in the first stage, which starts from last epoch's class blocks.
+    /// The output of the stage before. The first stage has none, and starts from last epoch's class
+    /// blocks.
     pub input: Option<&'a Output<T>>,
 }
 
+/// Where one batch is. A batch that is waiting, running or saving is *in flight*.
 enum State<T> {
-    /// Nothing is needed from it.
+    /// Neither its class blocks nor any of its mass is missing.
     Done,
-    /// It is to be run, once fewer batches are in flight.
+    /// It is to be run from its first step, once fewer batches are in flight.
     Queued,
+    /// One of its stages is running. The input is kept, in case the stage has to be run again.
     Running {
         steps: Range<usize>,
         replica: ReplicaId,
@@ -91,7 +123,7 @@ enum State<T> {
         counts: bool,
         input: Option<Output<T>>,
     },
-    /// Its next stage begins at `step`. Only the first has no input.
+    /// Its next stage, which begins at `step`, waits for a replica. Only the first has no input.
     Waiting { step: usize, input: Option<Output<T>> },
     /// Its last stage has been run, and the result is being saved.
     Saving(Output<T>),
@@ -108,82 +140,73 @@ impl<T> State<T> {
     }
 }
 
-struct Progress<T> {
+/// What the queue knows about one batch.
+struct BatchProgress<T> {
     state: State<T>,
-    /// For each step, the replica that has counted it or is about to.
-    counted_by: Vec<Option<ReplicaId>>,
+    /// Whether its class blocks have yet to be saved.
     needs_result: bool,
-    /// What is set aside for each of its stages. It changes only between them.
+    /// The room that each of its stages gets. It can grow between two stages.
     capacity_bytes: u64,
-    /// Batches that started earlier have lower numbers.
+    /// Orders the batches by when their first stages began, lowest first.
     started: u64,
+    /// How many times in a row its next stage has failed to get its input.
     input_failures: u32,
-    /// The replica that last failed to read its input.
+    /// The replica that last failed to get that input. Another is preferred for the next try.
     avoid: Option<ReplicaId>,
 }
 
-/// The work that would have to be done again if a replica were lost.
-#[derive(Default)]
-struct BatchesOnReplica {
-    /// Of the stages that it has counted.
-    stage_seconds: f64,
-    /// To run one of their laps again, as far as that stage.
-    longest_lap_seconds: f64,
-}
+/// The positions of some batches, ordered so that the one with the most work left is first.
+type ByWorkLeft = BTreeSet<(Reverse<u64>, usize)>;
 
-/// Batch numbers, with the most work left first.
-type Ready = BTreeSet<(Reverse<u64>, usize)>;
-
-/// The replicas that have one run of slices. See [`Router`].
+/// The replicas that have the same run of slices. A pool has the same number here as in the
+/// [`Router`].
 #[derive(Default)]
 struct Pool {
     replicas: Vec<ReplicaId>,
-    /// Of the nodes that are opening the epoch, and will soon be added.
+    /// The threads of the nodes that are opening the epoch, and will soon join this pool.
     expected_threads: u32,
-    waiting: Ready,
+    /// The waiting batches whose next stage is routed to this pool.
+    waiting: ByWorkLeft,
 }
 
-#[derive(Clone)]
-struct Slice {
-    needs_mass: bool,
-    /// The steps on it that no replica has finished counting.
-    uncounted: usize,
-}
-
-/// The stages of one epoch. `T` is a handle on a task: dropping it tells the replica to stop.
+/// The stages of one epoch. A batch is named by its position in [`Self::batches`]. `T` is a handle
+/// on a stage's task, and dropping it has the replica stop the stage and free its output.
 ///
-/// Add replicas, call [`Self::dispatch`] to start stages, and report how each one ends. A batch whose
-/// last stage has ended is listed by [`Self::saving`] until [`Self::saved`] is called.
+/// Add replicas, call [`Self::dispatch`] to start stages, and report how each one ends with
+/// [`Self::finished`], [`Self::not_started`] or [`Self::remove_replica`]. A batch whose last stage
+/// has ended is listed by [`Self::saving`] until [`Self::saved`] is called.
 pub(super) struct StageQueue<T> {
     batches: Vec<LapBatch>,
-    progress: Vec<Progress<T>>,
-    slices: Vec<Slice>,
+    progress: Vec<BatchProgress<T>>,
+    mass: MassTracker,
     pools: Vec<Pool>,
     router: Router,
-    queued: Ready,
-    /// Of all the nodes that hold slices or are loading them.
+    queued: ByWorkLeft,
+    /// The threads of all the nodes that hold slices or are loading them.
     planned_threads: u32,
-    /// Of the same threads, where a usual one has 1.
+    /// The speed of those threads together, where a usual thread has a speed of 1.
     throughput: f64,
     replicas: BTreeMap<ReplicaId, SliceReplica>,
-    stakes: BTreeMap<ReplicaId, BatchesOnReplica>,
-    /// Of the stages that have not ended.
+    /// The cost of all the stages that have not ended.
     cost_left: u64,
-    /// The most that a batch of several laps costs.
+    /// The highest cost of any batch that has several laps.
     light_batch_cost: u64,
-    /// In seconds.
+    /// The present time, in seconds.
     now: f64,
     /// The batches that are running, waiting or being saved.
     in_flight: BTreeSet<usize>,
+    /// How many stages have been started.
     stages_given: u64,
-    /// The most that any stage is given.
+    /// The most room that any stage gets. It is at most half of any replica's buffer.
     most_capacity_bytes: u64,
     has_oversized_batch: bool,
 }
 
 impl<T> StageQueue<T> {
-    /// Every batch is queued. With `needs_mass`, every stage is also to be counted.
-    /// `buffer_bytes` is the smallest replica's. Half of it must be room for any batch's usual size.
+    /// Queues every batch. If `needs_mass` is true, every step is also to be counted.
+    ///
+    /// `buffer_bytes` is the smallest replica's buffer. Every batch's usual size must fit in half
+    /// of it.
     pub fn new(
         batches: Vec<LapBatch>,
         slice_count: usize,
@@ -192,9 +215,8 @@ impl<T> StageQueue<T> {
         hop_cost: HopCost,
     ) -> Self {
         let largest = batches.iter().map(LapBatch::bound_bytes).max().unwrap_or(0);
-        let progress = |batch: &LapBatch| Progress {
+        let progress = |batch: &LapBatch| BatchProgress {
             state: State::Done,
-            counted_by: vec![None; batch.route().len()],
             needs_result: true,
             capacity_bytes: batch.usual_bytes(),
             started: 0,
@@ -206,14 +228,14 @@ impl<T> StageQueue<T> {
             light_batch_cost: light_batches.map(LapBatch::cost).max().unwrap_or(0),
             progress: batches.iter().map(progress).collect(),
             router: Router::new(slice_count, batches.len(), hop_cost),
+            mass: MassTracker::new(&batches, slice_count, needs_mass),
             batches,
-            slices: vec![Slice { needs_mass, uncounted: 0 }; slice_count],
             pools: Vec::new(),
-            queued: Ready::new(),
+            queued: ByWorkLeft::new(),
             planned_threads: 0,
             throughput: 0.0,
             replicas: BTreeMap::new(),
-            stakes: BTreeMap::new(),
+
             cost_left: 0,
             now: 0.0,
             in_flight: BTreeSet::new(),
@@ -221,10 +243,7 @@ impl<T> StageQueue<T> {
             has_oversized_batch: false,
             most_capacity_bytes: largest.min(buffer_bytes / 2),
         };
-        for batch in 0..queue.batches.len() {
-            queue.batches[batch].route().iter().for_each(|&it| queue.slices[it].uncounted += 1);
-            queue.restart(batch);
-        }
+        (0..queue.batches.len()).for_each(|batch| queue.restart(batch));
         queue
     }
 
@@ -232,13 +251,13 @@ impl<T> StageQueue<T> {
         &self.batches
     }
 
-    /// A replica with a smaller buffer must not be added.
+    /// The smallest buffer that a replica may have if it is to be added.
     pub fn least_buffer_bytes(&self) -> u64 {
         2 * self.most_capacity_bytes
     }
 
-    /// True if a batch has turned out too large for any stage's room. It will never finish, so the
-    /// laps must be grouped again by their bounds.
+    /// Whether a batch has turned out larger than the most room that a stage can get. It will never
+    /// finish, so the laps must be put into new batches by their upper bounds.
     pub fn has_oversized_batch(&self) -> bool {
         self.has_oversized_batch
     }
@@ -251,14 +270,15 @@ impl<T> StageQueue<T> {
         self.in_flight.iter().map(|&batch| self.batches[batch].laps().len()).sum()
     }
 
-    /// True if no replica has a task and nothing is being saved.
+    /// Whether no replica has a task, and no output is waiting to be saved.
     pub fn is_idle(&self) -> bool {
         self.replicas.values().all(|replica| replica.tasks() == 0) && self.saving().next().is_none()
     }
 
-    /// True once the slice's present replicas have counted each of its stages between them.
+    /// Whether the slice's replicas have counted every step on it between them, so that it can be
+    /// merged.
     pub fn is_counted(&self, slice: usize) -> bool {
-        self.slices[slice].uncounted == 0
+        self.mass.is_counted(slice)
     }
 
     /// Each batch that is running a stage, with its replica and its task.
@@ -285,6 +305,7 @@ impl<T> StageQueue<T> {
         })
     }
 
+    /// Adds a replica whose accumulator is open.
     pub fn add_replica(&mut self, id: ReplicaId, capacity: Capacity) {
         self.pool_mut(capacity.run).replicas.push(id);
         self.replicas.insert(id, SliceReplica::new(capacity));
@@ -295,13 +316,13 @@ impl<T> StageQueue<T> {
         self.now = now.as_secs_f64();
     }
 
-    /// It does nothing if the replica has not been added.
+    /// Sets how fast a replica is working. It does nothing if the replica has not been added.
     pub fn set_health(&mut self, id: ReplicaId, health: Health) {
         self.replicas.get_mut(&id).into_iter().for_each(|replica| replica.set_health(health));
     }
 
-    /// Says which nodes are opening the epoch, by their runs and threads, and how many threads
-    /// there will be once every node has loaded its slices and been added.
+    /// Gives the run and the threads of each node that is opening the epoch. `threads` is how many
+    /// there will be in all, once every node has loaded its slices and been added.
     pub fn set_expected(&mut self, opening: impl Iterator<Item = (SliceRun, u32)>, threads: u32) {
         self.pools.iter_mut().for_each(|pool| pool.expected_threads = 0);
         opening.for_each(|(run, threads)| self.pool_mut(run).expected_threads += threads);
@@ -314,16 +335,15 @@ impl<T> StageQueue<T> {
         &mut self.pools[pool]
     }
 
-    /// Forgets a replica, its accumulator and its outputs. Returns how many batches have mass that it
-    /// had counted, and that must now be counted again.
+    /// Forgets a replica, with its accumulator and its outputs. Returns how many batches have mass
+    /// that it had counted, and that must now be counted again.
     pub fn remove_replica(&mut self, id: ReplicaId) -> usize {
         let Some(replica) = self.replicas.remove(&id) else { return 0 };
-        self.stakes.remove(&id);
         self.pool_mut(replica.capacity().run).replicas.retain(|&other| other != id);
         let mut batches_lost = 0;
         for batch in 0..self.batches.len() {
             match &self.progress[batch].state {
-                State::Running { replica, .. } if *replica == id => self.take_back(batch),
+                State::Running { replica, .. } if *replica == id => self.undo_start(batch),
                 State::Waiting { input: Some(input), .. } | State::Saving(input)
                     if input.replica == id =>
                 {
@@ -331,15 +351,7 @@ impl<T> StageQueue<T> {
                 }
                 _ => {}
             }
-            let mut is_lost = false;
-            let counters = self.progress[batch].counted_by.iter_mut();
-            for (counter, &slice) in counters.zip(self.batches[batch].route()) {
-                if counter.take_if(|it| *it == id).is_some() {
-                    self.slices[slice].uncounted += 1;
-                    is_lost |= self.slices[slice].needs_mass;
-                }
-            }
-            batches_lost += usize::from(is_lost);
+            batches_lost += usize::from(self.mass.forget(batch, id));
             self.reconsider(batch);
         }
         batches_lost
@@ -347,37 +359,42 @@ impl<T> StageQueue<T> {
 
     /// Says whether a slice's mass is still wanted. It is not once it has been merged.
     pub fn set_needs_mass(&mut self, slice: usize, needs_mass: bool) {
-        let was = std::mem::replace(&mut self.slices[slice].needs_mass, needs_mass);
+        let was = self.mass.needs_mass(slice);
+        self.mass.set_needs_mass(slice, needs_mass);
         if was != needs_mass && !self.is_counted(slice) {
             (0..self.batches.len()).for_each(|batch| self.reconsider(batch));
         }
     }
 
-    /// Says whether a batch's class blocks are wanted. They are again if the saved ones are lost.
+    /// Says whether a batch's class blocks are wanted. They are wanted again if the saved ones are
+    /// lost.
     pub fn set_needs_result(&mut self, batch: usize, needs_result: bool) {
         self.progress[batch].needs_result = needs_result;
         self.reconsider(batch);
     }
 
-    /// A stage has ended, and has made an output of `bytes`, which it has kept if it had room.
+    /// Reports that a batch's stage has run, and that its output takes `bytes`.
     pub fn finished(&mut self, batch: usize, bytes: u64) {
         let State::Running { steps, replica, task, counts, input } = self.take_state(batch) else {
             panic!("only a stage that is running can finish");
         };
-        let (route, progress) = (self.batches[batch].route(), &mut self.progress[batch]);
-        let (capacity_bytes, is_last) = (progress.capacity_bytes, steps.end == route.len());
+        let progress = &mut self.progress[batch];
+        let capacity_bytes = progress.capacity_bytes;
+        let is_last = steps.end == self.batches[batch].slices().len();
         // The failpoint forgets that the epoch's first stage was counted, so it is counted again.
-        if Failpoint::PartTwice.is_on() && progress.started == 1 && steps.start == 0 {
-            progress.counted_by[steps.clone()].fill(None);
+        if counts && Failpoint::PartTwice.is_on() && progress.started == 1 && steps.start == 0 {
+            self.mass.cancel(batch, steps.clone(), replica);
         } else if counts {
-            route[steps.clone()].iter().for_each(|&slice| self.slices[slice].uncounted -= 1);
+            self.mass.finish(batch, steps.clone(), replica);
         }
+        // The next stage gets half as much room again as this output took.
         let most = self.batches[batch].bound_bytes().min(self.most_capacity_bytes);
         progress.capacity_bytes = capacity_bytes.max((bytes + bytes / 2).min(most));
         (progress.input_failures, progress.avoid) = (0, None);
         let ran_on = self.replicas.get_mut(&replica).expect("its replica is present");
         ran_on.end_stage(batch, capacity_bytes, self.now);
         if bytes > capacity_bytes {
+            // The replica has dropped the output, but has counted the stage.
             self.has_oversized_batch |= bytes > most;
             return self.repeat(batch, steps.start, input);
         }
@@ -385,6 +402,7 @@ impl<T> StageQueue<T> {
         self.free(input);
         let output = Output { replica, task, bytes };
         if !self.progress[batch].needs_result && self.needed_steps(batch) <= steps.end {
+            // The batch was run only for mass, and its later steps lack none.
             self.free(Some(output));
             self.restart(batch);
         } else if is_last {
@@ -394,21 +412,21 @@ impl<T> StageQueue<T> {
         }
     }
 
-    /// The replica reports that it ran none of the stage's tiles, because it could not get the input.
+    /// Reports that a batch's stage has run none of its tiles, because it could not get its input.
     pub fn not_started(&mut self, batch: usize) {
         let progress = &mut self.progress[batch];
         if let State::Running { replica, .. } = progress.state {
             progress.avoid = Some(replica);
         }
         progress.input_failures += 1;
-        self.take_back(batch);
+        self.undo_start(batch);
         if self.progress[batch].input_failures >= MAX_INPUT_FAILURES {
             self.progress[batch].input_failures = 0;
             self.restart(batch);
         }
     }
 
-    /// The batch's result is on disk, so its memory can be freed.
+    /// Reports that a batch's class blocks are on disk, so that its output can be freed.
     pub fn saved(&mut self, batch: usize) {
         self.progress[batch].needs_result = false;
         self.restart(batch);
@@ -423,12 +441,13 @@ impl<T> StageQueue<T> {
         }
     }
 
-    /// Sets aside a place in some replica's window, and `bytes` of its buffer, for other work.
+    /// Finds the least busy replica that has room for a task other than a stage. It sets aside a
+    /// place in that replica's window, and `bytes` of its buffer.
     pub fn reserve(&mut self, bytes: u64) -> Option<ReplicaId> {
-        let ample =
+        let with_room =
             self.replicas.iter_mut().filter(|(_, replica)| replica.has_capacity(bytes, false));
         let load = |replica: &SliceReplica| f64::from(replica.tasks() + 1) / replica.total_speed();
-        let (&id, replica) = ample.min_by(|a, b| load(a.1).total_cmp(&load(b.1)))?;
+        let (&id, replica) = with_room.min_by(|a, b| load(a.1).total_cmp(&load(b.1)))?;
         replica.begin_other_task(bytes);
         Some(id)
     }
@@ -446,21 +465,22 @@ impl<T> StageQueue<T> {
         }
     }
 
-    /// Undoes the start of a stage whose mass is in no accumulator that will be merged.
-    fn take_back(&mut self, batch: usize) {
+    /// Undoes the start of a stage that ran no tile, or whose replica has been removed.
+    fn undo_start(&mut self, batch: usize) {
         let State::Running { steps, replica, counts, input, .. } = self.take_state(batch) else {
-            panic!("only a stage that is running can be taken back");
+            panic!("only a stage that is running can be undone");
         };
         if let Some(replica) = self.replicas.get_mut(&replica) {
             replica.end_stage(batch, self.progress[batch].capacity_bytes, self.now);
         }
         if counts {
-            self.progress[batch].counted_by[steps.clone()].fill(None);
+            self.mass.cancel(batch, steps.clone(), replica);
         }
         self.repeat(batch, steps.start, input);
     }
 
-    /// Queues a stage again, or its whole batch if its input is gone.
+    /// Has a stage wait to be run again. If its input is gone or it is no longer needed, the batch
+    /// restarts instead.
     fn repeat(&mut self, batch: usize, step: usize, input: Option<Output<T>>) {
         match input.filter(|input| self.replicas.contains_key(&input.replica)) {
             Some(input) if self.needed_steps(batch) > step => {
@@ -473,20 +493,16 @@ impl<T> StageQueue<T> {
         }
     }
 
-    /// Whether the mass of this step of a batch is wanted, and no replica has it or is about to.
-    fn lacks_mass(&self, batch: usize, step: usize) -> bool {
-        self.progress[batch].counted_by[step].is_none()
-            && self.slices[self.batches[batch].route()[step]].needs_mass
-    }
-
-    /// How many of a batch's steps must be run, from its first, to give all that is missing of it.
+    /// How many of a batch's steps must be run, counting from its first, to make all that is
+    /// missing of its mass and its class blocks.
     fn needed_steps(&self, batch: usize) -> usize {
         let (all, needs_result) =
-            (self.batches[batch].route().len(), self.progress[batch].needs_result);
-        (0..all).rfind(|&step| needs_result || self.lacks_mass(batch, step)).map_or(0, |it| it + 1)
+            (self.batches[batch].slices().len(), self.progress[batch].needs_result);
+        (0..all).rfind(|&step| needs_result || self.mass.lacks(batch, step)).map_or(0, |it| it + 1)
     }
 
-    /// A batch in flight carries on. It is looked at again when it comes to its end.
+    /// Queues or unqueues a batch, now that what is missing of it has changed. A batch in flight
+    /// carries on, and is looked at again when it comes to its end.
     fn reconsider(&mut self, batch: usize) {
         if matches!(self.progress[batch].state, State::Done | State::Queued) {
             self.restart(batch);
@@ -499,7 +515,9 @@ impl<T> StageQueue<T> {
             State::Waiting { input, .. } => self.free(input),
             State::Saving(output) => self.free(Some(output)),
             State::Done | State::Queued => {}
-            State::Running { .. } => panic!("a stage that may be counting must be heard from"),
+            State::Running { .. } => {
+                panic!("a batch cannot restart while its stage may be counting")
+            }
         }
         self.router.forget(batch);
         if self.needed_steps(batch) > 0 {
@@ -507,16 +525,18 @@ impl<T> StageQueue<T> {
         }
     }
 
-    /// Leaves the batch `Done`, and in no list.
+    /// Takes a batch out of every list and total, and leaves it `Done`. Every change of state is
+    /// this and then [`Self::set_state`].
     fn take_state(&mut self, batch: usize) -> State<T> {
-        if let Some((ready, key)) = self.place_in_queue(batch) {
-            ready.remove(&key);
+        if let Some((list, key)) = self.place_in_queue(batch) {
+            list.remove(&key);
         }
         self.in_flight.remove(&batch);
         self.cost_left -= self.cost_left_of(batch);
         std::mem::replace(&mut self.progress[batch].state, State::Done)
     }
 
+    /// Gives a new state to a batch that is `Done`, and enters it in the lists and totals.
     fn set_state(&mut self, batch: usize, state: State<T>) {
         if !matches!(state, State::Done | State::Queued) {
             self.in_flight.insert(batch);
@@ -528,8 +548,8 @@ impl<T> StageQueue<T> {
         }
         self.progress[batch].state = state;
         self.cost_left += self.cost_left_of(batch);
-        if let Some((ready, key)) = self.place_in_queue(batch) {
-            ready.insert(key);
+        if let Some((list, key)) = self.place_in_queue(batch) {
+            list.insert(key);
         }
     }
 
@@ -541,16 +561,18 @@ impl<T> StageQueue<T> {
         }
     }
 
-    /// A part of a split lap must still be combined after its last stage. So it counts double, and
-    /// goes ahead of every batch of light laps.
-    fn place_in_queue(&mut self, index: usize) -> Option<(&mut Ready, (Reverse<u64>, usize))> {
+    /// The list in which a queued or waiting batch belongs, and its key there.
+    ///
+    /// A part of a split lap must still be combined after its last stage. So its work counts
+    /// double, and it goes ahead of every batch of several laps.
+    fn place_in_queue(&mut self, index: usize) -> Option<(&mut ByWorkLeft, (Reverse<u64>, usize))> {
         let (batch, left) = (&self.batches[index], self.cost_left_of(index));
-        let ready = match self.progress[index].state {
+        let list = match self.progress[index].state {
             State::Queued => &mut self.queued,
             State::Waiting { .. } => &mut self.pools[self.router.next_hop(index)?.pool?].waiting,
             _ => return None,
         };
         let rank = if batch.is_part() { 2 * left + self.light_batch_cost } else { left };
-        Some((ready, (Reverse(rank), index)))
+        Some((list, (Reverse(rank), index)))
     }
 }

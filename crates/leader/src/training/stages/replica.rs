@@ -1,15 +1,17 @@
-//! What one slice replica has been given, and when it should be able to take more.
+//! What one slice replica has been given, whether it has room for more, and when it would finish
+//! it.
 
 use rotamax_planner::Throughput;
 
 use super::SliceRun;
 
-/// A running stage is never taken to have less than this share of its time left.
+/// A running stage is always assumed to have at least this share of its time still to go.
 const LEAST_SHARE_LEFT: f64 = 0.1;
 
 /// What one replica can take.
 #[derive(Clone, Copy, Debug)]
 pub(in crate::training) struct Capacity {
+    /// The slices that it has in memory.
     pub run: SliceRun,
     /// How many of its tasks run at once.
     pub threads: u32,
@@ -27,30 +29,51 @@ pub(in crate::training) enum Health {
     Suspected,
 }
 
+/// A stage that a replica has been given and has not finished.
 struct GivenStage {
     batch: usize,
-    /// Its seconds on a usual thread.
+    /// The seconds that it takes on a usual thread.
     cost: f64,
     priority: u64,
     /// When it was given, or, if it had to wait for a thread, when it got one.
     began: f64,
 }
 
-/// A replica's window and buffer. All times are in seconds.
+/// The work that would have to be done again if a replica were lost, in seconds on a usual thread.
+#[derive(Clone, Copy, Default)]
+pub(super) struct WorkAtRisk {
+    /// The total of the stages that it has been told to count.
+    pub stage_seconds: f64,
+    /// The longest that one of their batches takes from its start to the end of that stage.
+    pub longest_lap_seconds: f64,
+}
+
+/// The leader's model of one replica's threads, window and buffer. All times are in seconds.
 pub(super) struct SliceReplica {
     capacity: Capacity,
     health: Health,
-    /// In the order in which they get threads.
+    /// Its stages, in the order in which they get threads. The first `capacity.threads` are
+    /// running.
     stages: Vec<GivenStage>,
+    /// How many of its tasks are not stages.
     other_tasks: u32,
-    /// The real size of its outputs, and the room of those that are still being made.
+    /// The buffer in use: the real size of its outputs, and the room set aside for its running
+    /// tasks.
     used_bytes: u64,
+    work_at_risk: Option<WorkAtRisk>,
 }
 
 impl SliceReplica {
     pub fn new(capacity: Capacity) -> Self {
         let health = Health::Working(Throughput::assumed(capacity.threads));
-        Self { capacity, health, stages: Vec::new(), other_tasks: 0, used_bytes: 0 }
+        Self {
+            capacity,
+            health,
+            stages: Vec::new(),
+            other_tasks: 0,
+            used_bytes: 0,
+            work_at_risk: None,
+        }
     }
 
     pub fn capacity(&self) -> Capacity {
@@ -94,7 +117,8 @@ impl SliceReplica {
         self.used_bytes
     }
 
-    /// Whether it can be given another task, which needs `bytes` of its buffer.
+    /// Whether it can be given another task that needs `bytes` of its buffer. A batch's first stage
+    /// `must_leave_half` of the buffer, so that batches in flight can go on.
     pub fn has_capacity(&self, bytes: u64, must_leave_half: bool) -> bool {
         let Capacity { window, buffer_bytes, .. } = self.capacity;
         let limit = if must_leave_half { buffer_bytes / 2 } else { buffer_bytes };
@@ -108,7 +132,7 @@ impl SliceReplica {
             return cost / speed;
         }
         let (running, waiting) = self.stages.split_at(self.capacity.threads as usize);
-        // A stage that is overdue is taken to need as long again as it is overdue by.
+        // A stage that is overdue by some time is assumed to need as much time again.
         let left = |stage: &GivenStage| {
             let seconds = stage.cost / speed;
             (stage.began + seconds - now).abs().max(LEAST_SHARE_LEFT * seconds)
@@ -123,6 +147,8 @@ impl SliceReplica {
         give(cost)
     }
 
+    /// Adds a stage that takes `bytes` of the buffer. Like the node, it puts the stage ahead of
+    /// those with a lower priority that have no thread yet.
     pub fn begin_stage(&mut self, batch: usize, cost: f64, priority: u64, bytes: u64, now: f64) {
         let running = self.stages.len().min(self.capacity.threads as usize);
         let place = running + self.stages[running..].partition_point(|it| it.priority >= priority);
@@ -139,6 +165,18 @@ impl SliceReplica {
         if let Some(next) = self.stages.get_mut(last_running).filter(|_| place <= last_running) {
             next.began = now;
         }
+    }
+
+    /// What losing this replica would cost, or `None` if it has counted nothing.
+    pub fn work_at_risk(&self) -> Option<WorkAtRisk> {
+        self.work_at_risk
+    }
+
+    /// Notes that it is counting a stage, which ends `lap_seconds` after the start of its batch.
+    pub fn add_work_at_risk(&mut self, stage_seconds: f64, lap_seconds: f64) {
+        let work = self.work_at_risk.get_or_insert_default();
+        work.stage_seconds += stage_seconds;
+        work.longest_lap_seconds = work.longest_lap_seconds.max(lap_seconds);
     }
 
     pub fn begin_other_task(&mut self, bytes: u64) {

@@ -1,3 +1,5 @@
+//! Runs the queue against replicas that end their stages in any order, fail and are replaced.
+
 use std::ops::Range;
 
 use proptest::prelude::*;
@@ -11,7 +13,7 @@ const LARGEST_BYTES: u64 = 10;
 
 /// A queue, and what its replicas would have in their accumulators.
 struct Fixture {
-    /// A task's handle is the class block, the steps and whether it counts.
+    /// A task's handle is its class block, its steps, and whether it counts them.
     queue: StageQueue<(u32, Range<usize>, bool)>,
     accumulators: BTreeMap<ReplicaId, Vec<(u32, usize)>>,
     replicas_made: u64,
@@ -19,8 +21,8 @@ struct Fixture {
 }
 
 impl Fixture {
-    /// Each slice has two example blocks, and each replica `run_slices` of them and the least buffer
-    /// that is allowed. The runs of `replicas_per_slice` replicas begin at each slice.
+    /// Each slice has two example blocks, and each replica `run_slices` of them and the least
+    /// buffer that is allowed. The runs of `replicas_per_slice` replicas begin at each slice.
     fn new(slices: usize, run_slices: usize, replicas_per_slice: usize, sizes: &[u64]) -> Self {
         let all = 2 * slices as u32;
         let cut: Vec<Range<u32>> = (0..all).step_by(2).map(|at| at..at + 2).collect();
@@ -75,15 +77,15 @@ impl Fixture {
             Some(&(batch, ..)) if fails => self.queue.not_started(batch),
             Some(&(batch, replica, (block, ref steps, counts))) => {
                 let (run, all) =
-                    (self.queue.replicas[&replica].capacity().run, self.queue.slices.len());
-                let mut slices = self.queue.batches[batch].route()[steps.clone()].iter();
+                    (self.queue.replicas[&replica].capacity().run, self.queue.mass.slice_count());
+                let mut slices = self.queue.batches[batch].slices()[steps.clone()].iter();
                 assert!(slices.all(|slice| run.slices(all).any(|it| it == *slice)));
                 self.accumulators
                     .get_mut(&replica)
                     .unwrap()
                     .extend(steps.clone().filter(|_| counts).map(|step| (block, step)));
                 self.stages_run += 1;
-                // Outputs grow along the lap, which can pass their room or fill every buffer.
+                // Outputs grow along the lap, so they can outgrow their room or fill every buffer.
                 let bound = self.queue.batches[batch].bound_bytes();
                 self.queue.finished(batch, bound.min(1 + 3 * steps.start as u64));
             }
@@ -99,11 +101,11 @@ impl Fixture {
             "it is stuck"
         );
         assert!(self.queue.replicas.values().all(|replica| replica.used_bytes() == 0));
-        assert!((0..self.queue.slices.len()).all(|slice| self.queue.is_counted(slice)));
+        assert!((0..self.queue.mass.slice_count()).all(|slice| self.queue.is_counted(slice)));
         let mut counted = Vec::from_iter(self.accumulators.values().flatten().copied());
         counted.sort_unstable();
         let stages =
-            |(block, batch): (u32, &LapBatch)| (0..batch.route().len()).map(move |it| (block, it));
+            |(block, batch): (u32, &LapBatch)| (0..batch.slices().len()).map(move |it| (block, it));
         assert_eq!(counted, Vec::from_iter((0..).zip(&self.queue.batches).flat_map(stages)));
     }
 }
