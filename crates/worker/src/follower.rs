@@ -148,8 +148,8 @@ impl Follower {
     }
 
     /// Fails if the leader says that `bytes` more would exceed the caller's quota. If no leader
-    /// answers, the upload goes on: the next leader counts the copies that it finds, and refuses the
-    /// pieces after them.
+    /// answers, the upload goes on: the next leader counts the copies that it finds, and refuses
+    /// the pieces after them.
     pub async fn charge_upload(&self, caller: Caller, upload: u64, bytes: u64) -> Result<()> {
         let response = self.ask_leader(caller, ChargeUpload { upload, bytes }.into());
         match self.runtime.within(self.timeouts.failure_timeout, response).await {
@@ -160,7 +160,8 @@ impl Follower {
 
     async fn why_no_leader(&self) -> Error {
         let mut obstacle = self.state().obstacle.clone();
-        // A recovery may have ended since this node last looked, and the client would not try again.
+        // A recovery may have ended since this node last looked, and the client would not try
+        // again.
         if obstacle.as_ref().is_some_and(|it| it.kind == ErrorKind::NeedsRecovery) {
             obstacle = self.records.check_alarm().await.err();
         }

@@ -151,13 +151,13 @@ impl Drop for MemoryPermit {
 pub(crate) enum Need {
     /// What the step holds from its start to its end.
     Fixed,
-    /// The piece that it is reading, or a decompressor's window on it.
+    /// The piece that the step is reading, or a decompressor's window on it.
     Piece,
     /// Parquet's footer and pages.
     Pages,
     /// The terms of one long row.
     Terms,
-    /// What it makes from the rows, or scores them with.
+    /// What the step makes from the rows, or scores them with.
     Work,
 }
 

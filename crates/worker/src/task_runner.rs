@@ -128,7 +128,8 @@ impl TaskRunner {
     }
 }
 
-/// Returns the function that reports this task's success. It accepts only that task's type of reply.
+/// Returns the function that reports this task's success. It accepts only that task's type of
+/// reply.
 fn replier<'a, T: Variant<Of = Task>>(
     _: &T,
     token: FencingToken,

@@ -1,8 +1,8 @@
 //! Runs the steps that prepare a job for training, and the step that validates its model.
 //!
 //! The computations are pure functions in `rotamax-data`, `rotamax-algorithm` and `rotamax-model`.
-//! The steps here read their inputs, take memory for them, and save their outputs. In a job's order,
-//! they are in `parse`, `numbering`, `shuffle`, `schedule`, `inherit` and `validate`.
+//! The steps here read their inputs, take memory for them, and save their outputs. In a job's
+//! order, they are in `parse`, `numbering`, `shuffle`, `schedule`, `inherit` and `validate`.
 
 mod inherit;
 mod numbering;
@@ -112,7 +112,8 @@ struct StepContext<'a> {
 }
 
 impl StepContext<'_> {
-    /// Makes sure that the step may use this much memory, beside any other [`Need`] that it has set.
+    /// Makes sure that the step may use this much memory, beside any other [`Need`] that it has
+    /// set.
     fn reserve(&self, bytes: u64) -> Result<(), Failure> {
         let reserved = self.permit.set(Need::Fixed, bytes);
         reserved.map_err(|error| self.permit.take_shortage().unwrap_or(error.into()))

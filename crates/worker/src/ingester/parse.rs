@@ -58,8 +58,8 @@ pub(super) async fn list(cx: &StepContext<'_>, step: &ListParts) -> Result<Vec<P
     cx.compute(list).await
 }
 
-/// Parses one piece, and saves its chunks and its summary. If the step has an `excess`, it only looks
-/// for the row at which the data passes its declared bounds, and fails with that row's place.
+/// Parses one piece, and saves its chunks and its summary. If the step has an `excess`, it only
+/// looks for the row at which the data passes its declared bounds, and fails with that row's place.
 pub(super) async fn parse(cx: &StepContext<'_>, step: &Parse) -> Result<Parsed, Failure> {
     let copy = step.upload.map(|upload| {
         let gone = || Error::not_found(format!("there is no copy of {:?}", upload.digest));

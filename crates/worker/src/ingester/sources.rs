@@ -54,8 +54,8 @@ impl MovedSources {
 /// Where some consecutive sections lie in each source. A step learns from it how much memory they
 /// take, before it reads them.
 pub(super) struct Indexes {
-    /// For each source, by its position in the step's list, the offsets at which the sections start,
-    /// and the offset at which the last one ends.
+    /// For each source, by its position in the step's list, the offsets at which the sections
+    /// start, and the offset at which the last one ends.
     offsets: BTreeMap<u32, Vec<u64>>,
     sections: usize,
 }
@@ -77,7 +77,7 @@ impl Indexes {
 /// Some consecutive sections of every source.
 pub(super) struct Gathered {
     indexes: Indexes,
-    /// What each node has sent.
+    /// There is one buffer for each node that has sent sections.
     buffers: Vec<Buffer>,
     /// For each source, by its position, the buffer that has its sections and their offset in it.
     starts: BTreeMap<u32, (usize, usize)>,
@@ -163,8 +163,9 @@ impl<'a> SourceReader<'a> {
     }
 
     /// Calls `read` for each node's sources, `at_once` at a time, and returns the results in any
-    /// order. If the step may wait, sources that are out of reach are asked for again each heartbeat,
-    /// wherever the leader has last said that they are. Each source is in exactly one result.
+    /// order. If the step may wait, sources that are out of reach are asked for again each
+    /// heartbeat, wherever the leader has last said that they are. Each source is in exactly one
+    /// result.
     async fn read_from_every_node<T, F: Future<Output = Result<T, Failure>>>(
         &self,
         at_once: usize,

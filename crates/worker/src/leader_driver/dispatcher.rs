@@ -1,8 +1,8 @@
 //! Delivers the leader's actions to the sessions and the clients that they are for. It does no I/O.
 //!
-//! A response or a removal is held back until the replicas have saved the records behind it. If etcd
-//! then loses those records, a recovery brings them back, so no client has seen anything that is
-//! lost, and no file has been removed that the recovered records still need.
+//! A response or a removal is held back until the replicas have saved the records behind it. If
+//! etcd then loses those records, a recovery brings them back, so no client has seen anything that
+//! is lost, and no file has been removed that the recovered records still need.
 
 use std::{
     collections::{BTreeMap, VecDeque},

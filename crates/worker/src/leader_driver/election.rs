@@ -101,7 +101,8 @@ impl LeaderDriver {
             match self.etcd.renew(lease).await {
                 Ok(true) => renewed_at = self.runtime.now(),
                 Ok(false) => break,
-                // etcd extends every lease when it elects a leader of its own, so this one may live.
+                // etcd extends every lease when it elects a leader of its own, so this one may
+                // live.
                 Err(error) if self.runtime.now() > renewed_at + 2 * self.timeouts.etcd_lease => {
                     return Err(error);
                 }
@@ -109,7 +110,8 @@ impl LeaderDriver {
             }
             self.runtime.sleep(self.timeouts.etcd_lease / 8).await;
         }
-        // This pause lets a transaction in flight get its response, so that its rejection is logged.
+        // This pause lets a transaction in flight get its response, so that its rejection is
+        // logged.
         self.runtime.sleep(self.timeouts.heartbeat()).await;
         Err(Error::fenced("the leader's etcd lease has expired"))
     }

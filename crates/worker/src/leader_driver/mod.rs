@@ -2,8 +2,8 @@
 //!
 //! The state machine is `rotamax_leader::Leader`, which does no I/O. `election` wins and keeps the
 //! right to lead. `term` is the loop that gives the state machine its events and writes its
-//! transactions to etcd. `session` carries the nodes' reports and commands, and `dispatcher` decides
-//! when each of the state machine's actions may be delivered.
+//! transactions to etcd. `session` carries the nodes' reports and commands, and `dispatcher`
+//! decides when each of the state machine's actions may be delivered.
 
 mod dispatcher;
 mod election;

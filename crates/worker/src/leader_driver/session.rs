@@ -100,7 +100,8 @@ impl LeaderDriver {
             if commands.is_empty() {
                 return Err(stepped_down(()));
             }
-            // The position is sent at most once a heartbeat, because the node writes it to its disk.
+            // The position is sent at most once a heartbeat, because the node writes it to its
+            // disk.
             let position = *handle.safe_position.lock().unwrap();
             if position != told && self.runtime.now() >= next_telling {
                 (told, next_telling) = (position, self.runtime.now() + self.timeouts.heartbeat());

@@ -49,8 +49,8 @@ impl LeaderDriver {
         if own.is_some_and(|own| own.cluster() != cluster && !lineage.has_replaced(own.cluster())) {
             self.abstain();
             return Err(Error::bad_input(
-                "this node's disk belongs to another cluster than etcd's records do; point the node \
-                 at that cluster's etcd, or give it an empty --dir",
+                "this node's disk belongs to another cluster than etcd's records do; point the \
+                 node at that cluster's etcd, or give it an empty --dir",
             ));
         }
         let mut leader = records

@@ -1,10 +1,10 @@
 //! This node's calls to other nodes: reading objects from their disks, saving objects to them, and
-//! pulling from their memory. An object that is read from or saved to this node itself goes straight
-//! to the store.
+//! pulling from their memory. An object that is read from or saved to this node itself goes
+//! straight to the store.
 //!
 //! Small objects are moved in batches. A sparse class block often takes only tens of kilobytes, and
-//! an epoch has thousands. Moved one by one, each would cost a request, several changes of thread and
-//! two fsyncs, which together take several times as long as its arithmetic.
+//! an epoch has thousands. Moved one by one, each would cost a request, several changes of thread
+//! and two fsyncs, which together take several times as long as its arithmetic.
 //! `journal/small-objects.md` has the measurements.
 
 mod read;
@@ -121,8 +121,9 @@ fn blame(peer: &Peer, error: Error) -> Failure {
     Failure { peer: is_unreachable.then(|| peer.name.clone()), ..error.at(&peer.name).into() }
 }
 
-/// Rotates the items by an amount that differs widely between consecutive fencing tokens. Tasks that
-/// read from the same storage nodes would otherwise all queue at the first, and then at the second.
+/// Rotates the items by an amount that differs widely between consecutive fencing tokens. Tasks
+/// that read from the same storage nodes would otherwise all queue at the first, and then at the
+/// second.
 pub(crate) fn staggered<T>(items: impl IntoIterator<Item = T>, token: FencingToken) -> Vec<T> {
     const GOLDEN_FRACTION: u64 = 0x9E37_79B9_7F4A_7C15;
     let mut items: Vec<T> = items.into_iter().collect();

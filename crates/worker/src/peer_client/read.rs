@@ -168,7 +168,8 @@ impl PeerClient {
         Err(failure)
     }
 
-    /// Reads some byte strings from a slice replica's memory, and gives each to `take` as it arrives.
+    /// Reads some byte strings from a slice replica's memory, and gives each to `take` as it
+    /// arrives.
     pub async fn pull(
         &self,
         peer: &Peer,

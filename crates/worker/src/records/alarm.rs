@@ -22,8 +22,9 @@ pub(crate) struct Alarm {
 }
 
 impl Alarm {
-    /// Compares a node's position with the records. A node of another cluster is no cause for alarm,
-    /// unless these records have never had a job: then they were most likely begun in an emptied etcd.
+    /// Compares a node's position with the records. A node of another cluster is no cause for
+    /// alarm, unless these records have never had a job: then they were most likely begun in an
+    /// emptied etcd.
     pub fn check(
         node: &NodeName,
         position: Option<LogPosition>,
@@ -35,7 +36,8 @@ impl Alarm {
         let Some(position) = position.filter(|it| !is_known(it)) else { return Ok(()) };
         let reason = if position.cluster() == lineage.position().cluster() {
             format!(
-                "etcd has gone back: its records are at change {}, and lack change {} that {node} has seen",
+                "etcd has gone back: its records are at change {}, and lack change {} that \
+                 {node} has seen",
                 lineage.position().changes(),
                 position.changes()
             )

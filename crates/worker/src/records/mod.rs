@@ -82,7 +82,8 @@ impl RecordReplica {
         }
     }
 
-    /// Marks this node's disk as belonging to `cluster`, after removing any other cluster's records.
+    /// Marks this node's disk as belonging to `cluster`, after removing any other cluster's
+    /// records.
     pub async fn join_cluster(&self, cluster: u64) -> Result<()> {
         if self.store.cluster() == Some(cluster) {
             return Ok(());

@@ -55,7 +55,7 @@ impl ReplicaScan {
     }
 }
 
-/// Records to recover from.
+/// A set of records from which etcd could be recovered.
 struct Source {
     /// The node whose replica they are, or `None` if they are the records that etcd still has.
     node: Option<NodeName>,

@@ -139,7 +139,7 @@ impl Replicator {
         let cluster = self.position().cluster();
         let is_foreign = hello.records.latest.is_some_and(|it| it.cluster() != cluster);
         if is_foreign {
-            // The leader's state machine refuses it.
+            // The leader's state machine will refuse the node, because it is of another cluster.
             hello.cluster = hello.records.latest.map(LogPosition::cluster);
             return Ok(());
         }

@@ -1,8 +1,8 @@
 //! The training that a node does as a slice replica.
 //!
-//! The leader's tasks come in this order. `Hold` loads a slice (`slice`). In each epoch, `Open` loads
-//! the normalizers and makes an accumulator (`accumulator`), many `Stage` tasks run tiles and add
-//! their mass to it (`stage`), and `Merge` turns the mass into the next normalizers (`merge`).
+//! The leader's tasks come in this order. `Hold` loads a slice (`slice`). In each epoch, `Open`
+//! loads the normalizers and makes an accumulator (`accumulator`), many `Stage` tasks run tiles and
+//! add their mass to it (`stage`), and `Merge` turns the mass into the next normalizers (`merge`).
 //! Other replicas read the class blocks and the mass from this node's memory (`pull`).
 
 mod accumulator;

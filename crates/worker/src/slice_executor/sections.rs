@@ -1,5 +1,5 @@
-//! Reads a shard of normalizers, which has a section for each of a run of example blocks. Its layout
-//! is that of [`rotamax_data::sections`].
+//! Reads a shard of normalizers, which has a section for each of a run of example blocks. Its
+//! layout is that of [`rotamax_data::sections`].
 
 use std::ops::Range;
 

@@ -77,7 +77,8 @@ impl SliceExecutor {
             example_block: block.object.digest,
         };
         let keys = Vec::from_iter(hold.slice.blocks().zip(&hold.example_blocks).map(key));
-        // The cached blocks are taken first, so that making room for the others does not evict them.
+        // The cached blocks are taken first, so that making room for the others does not evict
+        // them.
         let present = Vec::from_iter(keys.iter().map(|&key| self.memory.cached_block(key)));
         let bytes = self.peers.fetch(&hold.schedule).await?;
         let schedule = Arc::new(self.runtime.blocking(move || Schedule::from_bytes(&bytes)).await?);

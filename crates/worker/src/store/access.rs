@@ -8,7 +8,8 @@ use rotamax_wire::{Durability, Object, Pin, StoredCopy};
 
 use super::{CopyFile, ObjectStore, pages};
 
-/// Reads one copy, and never returns a byte that fails its checksum. A copy that fails is discarded.
+/// Reads one copy, and never returns a byte that fails its checksum. A copy that fails is
+/// discarded.
 pub(crate) struct Reader {
     store: Arc<ObjectStore>,
     file: CopyFile,
@@ -170,7 +171,7 @@ impl Writer {
 
     /// Stores the whole object, from bytes whose hash the caller has just taken.
     pub fn write_trusted(mut self, bytes: &[u8]) -> Result<()> {
-        // A piece at a time, so that it is still in the cache when it is copied.
+        // Each piece is small enough to be still in the processor's cache when it is copied.
         bytes.chunks(4 * PIECE_BYTES).try_for_each(|piece| self.append_trusted(piece))?;
         self.publish()
     }

@@ -1,10 +1,11 @@
 //! The copies of objects on this node's disk.
 //!
-//! Each copy has a name in the node's folder. A large object has a file to itself. Small objects that
-//! are written at the same time share one file, a **pack**, which has a hard link for each of them.
-//! The name says which part of the pack is the copy's, so a pack needs no index. The file system frees
-//! a pack with its last name. Until then the store **trims** it, which is to punch holes where the
-//! removed copies were. `journal/small-objects.md` compares this with other designs.
+//! Each copy has a name in the node's folder. A large object has a file to itself. Small objects
+//! that are written at the same time share one file, a **pack**, which has a hard link for each of
+//! them. The name says which part of the pack is the copy's, so a pack needs no index. The file
+//! system frees a pack with its last name. Until then the store **trims** it, which is to punch
+//! holes where the removed copies were. `journal/small-objects.md` compares this with other
+//! designs.
 
 mod access;
 mod copy_file;
@@ -58,8 +59,9 @@ pub(crate) enum Traffic {
 /// How many transfers of each kind of [`Traffic`] run at once. Each holds a piece or two in memory.
 const TRANSFERS_AT_ONCE: [usize; 4] = [12, 8, 8, 8];
 
-/// Stores, reads, checks and removes copies, keeps them within the disk budget, and tells the leader
-/// of every change. The methods that are not `async` may block, unless they only look a copy up.
+/// Stores, reads, checks and removes copies, keeps them within the disk budget, and tells the
+/// leader of every change. The methods that are not `async` may block, unless they only look a copy
+/// up.
 pub(crate) struct ObjectStore {
     runtime: Arc<dyn Runtime>,
     timeouts: Timeouts,
@@ -183,7 +185,7 @@ impl ObjectStore {
         let mut inventory = self.inventory();
         let files = Vec::from_iter(numbers.iter().filter_map(|&it| inventory.withdraw(it)));
         drop(inventory);
-        // In two steps, so that the simulator can cut the power between them.
+        // The work has two steps, so that the simulator can cut the power between them.
         let (store, mut files) = (self.clone(), Some(files));
         self.runtime.spawn_steps(Box::new(move || {
             let Some(files) = files.take() else {
@@ -226,8 +228,8 @@ impl ObjectStore {
         }
     }
 
-    /// Gives up a copy that could not be read, and returns the error for its reader. The leader then
-    /// has it made again from a good one.
+    /// Gives up a copy that could not be read, and returns the error for its reader. The leader
+    /// then has it made again from a good one.
     fn discard(self: &Arc<Self>, file: CopyFile, why: Error) -> Error {
         let digest = file.copy.object.digest;
         if !self.discard_one(file, &why) {

@@ -1,7 +1,8 @@
 //! Reads many ranges of stored objects as one run of bytes.
 //!
-//! The shuffle asks each node for a few kilobytes of each of hundreds of objects. Joined end to end,
-//! they cost one message and one trip to a disk thread for each full piece, and not for each range.
+//! The shuffle asks each node for a few kilobytes of each of hundreds of objects. Joined end to
+//! end, they cost one message and one trip to a disk thread for each full piece, and not for each
+//! range.
 
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 

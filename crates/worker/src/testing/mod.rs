@@ -37,7 +37,8 @@ pub const TIMEOUT: Duration = Duration::from_secs(3);
 
 type Handler = dyn Fn(&mut Connection, Request) -> BoxFuture<'_, Served> + Send + Sync;
 
-/// What the nodes of one test share. It is also their network, on which a node's address is its name.
+/// What the nodes of one test share. It is also their network, on which a node's address is its
+/// name.
 pub struct World {
     pub runtime: Arc<dyn Runtime>,
     pub etcd: Arc<dyn Etcd>,
