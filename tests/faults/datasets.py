@@ -45,6 +45,8 @@ REPORT_FIELDS = ("bad_rows", "first_bad_rows", "chosen_features", "warnings")
 _DENSE_COLUMNS = 24
 # A job this large is there to need several slices, so `--data` must not change its size.
 _LARGE_ROWS = 100_000
+# Text gives many more features than numbered rows do. With more rows, small nodes would refuse it.
+_MOST_ROWS_OF_TEXT = 6000
 
 
 @dataclass(frozen=True)
@@ -124,6 +126,8 @@ class JobOverrides:
     def adjust(self, spec: Spec) -> Spec:
         if self.data and spec.rows < _LARGE_ROWS and spec.form != LISTINGS:
             spec = replace(spec, form={name: form for form, name in FORM_NAMES.items()}[self.data])
+            if spec.form in (TEXT, TABLE):
+                spec = replace(spec, rows=min(spec.rows, _MOST_ROWS_OF_TEXT))
         if self.split_laps:
             # A lap is split if its class block has at least twice `part_rows` rows.
             block_rows = spec.rows * spec.block_width // spec.classes

@@ -10,8 +10,9 @@ from pathlib import Path
 
 from .record import HISTORY, LEADER, REVISIONS_PER_RECOVERY, STATE, Recorder, spawn
 
-# We fork all the time, and only to exec. gRPC reads these when it is imported.
-os.environ.update(GRPC_ENABLE_FORK_SUPPORT="0", GRPC_VERBOSITY="NONE")
+# gRPC reads these when it is imported. We fork all the time, but only to run other programs. Its
+# own resolver waits for a name server even for a name in /etc/hosts, so it must use the system's.
+os.environ.update(GRPC_ENABLE_FORK_SUPPORT="0", GRPC_DNS_RESOLVER="native", GRPC_VERBOSITY="NONE")
 import grpc  # noqa: E402
 
 _TICK = b"rotamax/tick-of-the-fault-harness"

@@ -7,6 +7,7 @@ gather every `--out` below one folder, and `check` it. No `--out` may be on a di
 
 import os
 import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -20,6 +21,7 @@ from .history import History
 from .logs import LOG_FILTER
 from .record import Recorder, spawn, wait_for
 
+_CONNECT_SECONDS = 60
 _RESCAN_SECONDS = 20
 _STATUS_SECONDS = 1
 
@@ -56,7 +58,9 @@ def _record_peak_memory(client: Client, stop: threading.Event):
 def traffic(args):
     """Submits and queries jobs until `--until` exists, and then completes the record."""
     recorder = Recorder(args.out, "clients")
-    History(recorder, args.etcd.split(","), args.credentials)
+    history = History(recorder, args.etcd.split(","), args.credentials)
+    if not wait_for(lambda: min(history.seen.values()) > 1, _CONNECT_SECONDS):
+        sys.exit(f"some member of {args.etcd} has not answered, so its history cannot be recorded")
     scratch = Path(tempfile.mkdtemp())
     datasets = DataSets(args.binary, scratch, args.seed)
     client = Client(args.binary, args.credentials / "connection.toml", datasets, recorder)
