@@ -5,7 +5,8 @@
 //!
 //! - An epoch has been committed in the last minute.
 //! - Some node has been busy for at least half of the time, so the wait is for work.
-//! - The time is no more than the slowest node could need, so the work is not being repeated.
+//! - No work has been repeated in the extra time.
+//! - The wait is at most twice as long as the slowest node's work should take.
 
 use std::time::Duration;
 
@@ -23,6 +24,8 @@ pub struct Overtime {
     deadline: Duration,
     commits: u64,
     last_commit: Duration,
+    /// How much work had been repeated when the extra time began.
+    repeats_at_first: Option<u64>,
 }
 
 impl Overtime {
@@ -34,9 +37,10 @@ impl Overtime {
         Self {
             began: now(),
             busy_at_first: busy_times(),
-            deadline: now() + nodes.iter().map(work_left).max().unwrap_or(Duration::ZERO),
+            deadline: now() + 2 * nodes.iter().map(work_left).max().unwrap_or(Duration::ZERO),
             commits: 0,
             last_commit: now(),
+            repeats_at_first: None,
         }
     }
 
@@ -49,33 +53,36 @@ impl Overtime {
     }
 
     /// Returns how much longer the jobs may take before this is asked again, or why they may not.
-    pub fn grant(&self) -> Result<Duration, &'static str> {
+    pub fn grant(&mut self) -> Result<Duration, &'static str> {
         let at_first = self.busy_at_first.iter().chain(std::iter::repeat(&Duration::ZERO));
         let busiest = busy_times().into_iter().zip(at_first).map(|(busy, then)| busy - *then).max();
+        let repeats = trace::count_of("recovered: stages counted again")
+            + trace::count_of("recovered: lost results made again");
         let next_commit = self.last_commit + LONGEST_BETWEEN_COMMITS;
         if now() >= next_commit {
             Err("no epoch has been committed for a minute")
         } else if 2 * busiest.unwrap_or_default() < now() - self.began {
             Err("every node has been idle for most of the time")
+        } else if repeats > *self.repeats_at_first.get_or_insert(repeats) {
+            Err("work is still being repeated")
         } else if now() >= self.deadline {
-            Err("it has taken longer than the slowest node could need")
+            Err("it has taken twice as long as the slowest node's work should")
         } else {
             Ok(self.deadline.min(next_commit) - now())
         }
     }
 }
 
-/// Returns how long `node` could need for its share of the job's remaining laps.
+/// Returns how long `node` should need for its share of the job's remaining laps.
 ///
 /// It may have to run a stage of every lap, because with little memory each slice has one replica.
-/// As much again is allowed for its other work and for waiting. On a small cluster that is too
-/// little, because the node also has a large share of what each lap does only once: reading the
-/// class block, returning to the slice in which the lap began, and writing each copy.
+/// It also has its share of what each lap does only once: reading the class block, returning to the
+/// slice in which the lap began, and writing each copy.
 fn work_left(records: &JobRecords, node: &NodePlan, nodes: usize) -> Duration {
     let (job, layout) = (&records.job, records.job.needs.footprint.layout());
     let laps = (job.epochs() - records.progress.committed_epoch) * layout.class_blocks();
     let once_in_a_lap = f64::from(2 + job.plan.replicas);
-    let pieces_of_work = f64::from(laps) * (1.0 + (once_in_a_lap / nodes as f64).max(1.0));
+    let pieces_of_work = f64::from(laps) * (1.0 + once_in_a_lap / nodes as f64);
     // Each thread that runs stages needs a workspace.
     let threads = (node.slice_budget / layout.runner_bytes()).clamp(1, node.threads.into());
     // The mean of `random::up_to` is a third of its limit.

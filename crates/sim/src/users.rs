@@ -92,7 +92,7 @@ impl Cluster {
         };
         let mut limit = TIMEOUT;
         while let Some(job) = problem_after(limit, unfinished).await {
-            let granted = overtime.borrow().grant();
+            let granted = overtime.borrow_mut().grant();
             limit = match granted {
                 Ok(limit) => limit,
                 Err(reason) => {
