@@ -401,3 +401,15 @@ The failpoints, which need a debug build, were not run. The jobs have at most 12
 | The job with the largest weights follows the refusal's advice | **No.** `plan` could have been short by any amount, and was by 15%. The shortfall is now bounded by 48 bytes for each term |
 | The list of jobs may have up to four lines after a hostile error | **Not quite.** It must now have exactly four |
 | `--shared` data is refused by the rows that have been parsed | Yes. The time limit is the same |
+
+## Fixing the rows and the recipe, and validation under faults
+
+The soak and `traffic` can now give every job one kind of rows and one recipe, and they print which kinds of job finished. That table showed that the usual
+job of raw text, which has `--part-rows 400`, is too small for any lap to be split. `--split-laps` sizes the parts for each job. Two of the options needed other sizes of job:
+under `--exact` the job that must have several slices fitted on one node, and a table of 12,000 rows was rightly refused by nodes of 64 MiB.
+
+`validation_and_a_parent_folder` and the check `validations_equal_the_reference` are new. The soak also submits such jobs.
+
+The commands for separate machines were rehearsed on 20 network namespaces. The first rehearsal recorded none of etcd's history and did not say so, because gRPC's own resolver
+did not resolve the names in `/etc/hosts` where no name server answered. The harness now uses the system's resolver, and `traffic` stops if a member does not answer. The second
+rehearsal had 16 faults, 306 jobs and 2,021 commits, and no violation.

@@ -89,9 +89,11 @@ work by all three threads. And it allowed two pieces of work for each lap, thoug
 |---|---|
 | Raise the 300 s or the factor of two | It excuses every slow seed, whatever the cause. Not tried |
 | Count only the threads that the memory allows | It allows 270 s here, which is still too little |
-| That, and each node's share of the work that a lap does once | It allows 405 s. The second change matters only on clusters of up to four nodes |
+| That, and each node's share of the work that a lap does once, with nothing for waiting (d8295af) | It allows 405 s. But seed 903444, one of 4,000, failed: its two nodes are equally slow, and also wait for each other |
+| Twice that work, as the old estimate meant to allow | Both seeds pass |
 
-**The choice** is the last. Because that allows more time in some seeds, the extra time now has a further condition, which is measured and not estimated:
+**The choice** is the last. It allows more time than before, by a factor of three on two nodes and of 1.25 on sixteen, and more where memory limits the threads. So the extra
+time now has two further conditions, which are measured and not estimated. No stage or result may be made again in it. And
 some node must have had arithmetic or disk work for at least half of the wait. The old check excused any job that kept committing on a cluster with a slow node, even an idle one.
 `a_job_that_is_slow_while_every_node_is_idle_is_taken_for_a_hang` shows that the new one does not.
 
