@@ -1,5 +1,5 @@
 //! The stored encoding of a class block's weights. An absent feature takes no bytes, and a weight
-//! of zero takes at most one bit.
+//! of zero takes very few.
 //!
 //! Rows are written in feature order. Each starts with a LEB128 number: the count of features
 //! skipped since the last row, times 8, plus one of these kinds.

@@ -18,7 +18,7 @@ const SUMS_IN_A_GROUP: usize = 16;
 
 /// Returns the stored form of one example block's normalizers. It has at most 8 bytes for each row.
 ///
-/// The usual form is each row's [`Normalizer::code`] or [`ESCAPE`], followed by the escaped
+/// The usual form is each row's [`Normalizer::code`] or `u16::MAX`, followed by the escaped
 /// normalizers in full. If that would save nothing, all are written in full. The length tells
 /// which.
 pub fn pack_normalizers(normalizers: &[Normalizer]) -> Vec<u8> {

@@ -32,8 +32,8 @@
 //! A run also has a sample of its rows, from which the order of the classes is made during step 5.
 //!
 //! The catalogue and the example blocks depend only on the rows and their order. They do not depend
-//! on the files' format, or on how the work was cut into pieces, chunks and shards. [`ingest`] runs
-//! the steps on one machine, and a cluster runs the same steps as tasks.
+//! on the files' format, or on how the work was cut into pieces, chunks and shards. [`ingest()`]
+//! runs the steps on one machine, and a cluster runs the same steps as tasks.
 //!
 //! # Modules
 //!

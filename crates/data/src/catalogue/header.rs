@@ -228,7 +228,7 @@ pub fn catalogue_digest(header: Digest, pages: impl IntoIterator<Item = Digest>)
 /// How the features of a catalogue are cut into pages.
 ///
 /// A page is the names of its features, in order, each after its length. A term's name is its text,
-/// a numbered feature's is its [`index_name`], and a bin's is empty.
+/// a numbered feature's is the bytes of its index, and a bin's is empty.
 #[derive(Clone, Copy, Debug)]
 pub struct Pages {
     features: u32,

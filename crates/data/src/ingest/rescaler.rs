@@ -10,7 +10,7 @@ pub(crate) struct Rescaler {
     columns: Vec<Column>,
     /// Each feature's place among the columns.
     places: KeyMap,
-    /// The first this many columns are added to every row that lacks them, because a zero is no
+    /// How many of the first columns are added to every row that lacks them, because a zero is no
     /// longer zero once it is centred.
     filled: usize,
 }
