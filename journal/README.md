@@ -79,6 +79,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [cells.md](cells.md) | A value has one standard spelling, whatever format it comes in. |
 | [bad-rows.md](bad-rows.md) | Every cluster skips the same unreadable rows, and reports their true lines. |
 | [reading.md](reading.md) | How fast text and decimal numbers are read, and how small a part of ingest that is. |
+| [second-paths.md](second-paths.md) | Which second paths in the kernel and the readers were merged, and what the others save. |
 | [python.md](python.md) | The Python package ships the real program, because nodes that ran inside Python took more memory. |
 | [users.md](users.md) | Each user has a certificate that can be revoked, and rotamax can be installed without a compiler. |
 
