@@ -404,8 +404,8 @@ The failpoints, which need a debug build, were not run. The jobs have at most 12
 
 ## Fixing the rows and the recipe, and validation under faults
 
-The soak and `traffic` can now give every job one kind of rows and one recipe, and they print which kinds of job finished. That table showed that the usual
-job of raw text, which has `--part-rows 400`, is too small for any lap to be split. `--split-laps` sizes the parts for each job. Two of the options needed other sizes of job:
+The soak and `traffic` can now give every job one kind of rows and one recipe, and they print which kinds of job finished. In one run of all 43 scenarios and failpoints,
+that table had no job of text or of a table with split laps, and `--exact` only on sparse rows. So a release check needs these options. `--split-laps` sizes the parts for each job. Two of the options needed other sizes of job:
 under `--exact` the job that must have several slices fitted on one node, and a table of 12,000 rows was rightly refused by nodes of 64 MiB.
 
 `validation_and_a_parent_folder` and the check `validations_equal_the_reference` are new. The soak also submits such jobs.

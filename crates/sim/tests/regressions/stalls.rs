@@ -1,6 +1,6 @@
 //! Jobs that cannot make progress, and jobs that only seem not to.
 
-use rotamax_sim::{network, now, sleep};
+use rotamax_sim::{Trigger, network, now, sleep};
 use rotamax_wire::JobState;
 
 use crate::*;
@@ -70,6 +70,29 @@ fn a_job_that_is_slow_while_every_node_is_idle_is_taken_for_a_hang() {
     });
     let violation = run.violation.expect("the job finished");
     assert!(violation.ends_with("every node has been idle for most of the time"), "{violation}");
+}
+
+/// The nodes are busy and epochs are committed, but a node keeps restarting and losing its work.
+#[test]
+fn a_slow_job_that_keeps_repeating_its_work_is_taken_for_a_hang() {
+    let run = simulate(0, async {
+        let slow = |plan| NodePlan { longest_work: seconds(1), ..plan };
+        let plan = JobPlan { classes: 24, block_width: 1, epochs: 200, ..JobPlan::default() };
+        let nodes = nodes_for_slices(2, &plan, 2).into_iter().map(slow).collect();
+        let (cluster, job) = start_job(nodes, plan).await;
+        let follower = cluster.others(&[cluster.leader().await])[0];
+        let restart = async {
+            loop {
+                Trigger::AfterCommit.wait().await;
+                sleep(seconds(8)).await;
+                cluster.crash(follower);
+                cluster.boot(follower);
+            }
+        };
+        futures::join!(restart, assert_finishes(&cluster, job));
+    });
+    let violation = run.violation.expect("the job finished");
+    assert!(violation.ends_with("work is still being repeated"), "{violation}");
 }
 
 /// While the follower is away, the leader makes its outputs again. The follower then comes back with
