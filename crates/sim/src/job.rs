@@ -134,6 +134,8 @@ pub struct JobPlan {
     pub replicas: u8,
     /// Whether the job keeps the weights of every epoch.
     pub keep_epochs: bool,
+    /// The job's `--max-model-size`, if it declares one.
+    pub max_model_bytes: Option<u64>,
     /// The job's owner.
     pub user: &'static str,
 }
@@ -155,6 +157,7 @@ impl Default for JobPlan {
             replicas_per_slice: None,
             replicas: 2,
             keep_epochs: false,
+            max_model_bytes: None,
             user: "ada",
         }
     }
@@ -249,6 +252,7 @@ impl JobPlan {
                 replicas_per_slice,
                 replicas,
                 keep_epochs,
+                max_model_bytes: self.max_model_bytes,
                 ..defaults
             },
             schedule: Digest::of(&schedule.to_bytes()),
@@ -257,7 +261,7 @@ impl JobPlan {
             example_blocks: stored.iter().map(|block| Digest::of(block.as_bytes())).collect(),
             needs: Needs {
                 steps: StepMemory::new(&admitted, measured),
-                max_model_bytes: None,
+                max_model_bytes: self.max_model_bytes,
                 warm_start: parent.is_some(),
                 footprint: Footprint::estimated(Arc::new(admitted)),
                 epochs,

@@ -42,6 +42,7 @@ pub fn draw_jobs(
         replicas_per_slice: chance(0.5).then(|| within(1..=nodes.min(3))),
         replicas: if hosts > 2 && chance(0.15) { 3 } else { 2 },
         keep_epochs: chance(0.25),
+        max_model_bytes: None,
         user: pick(&["ada", "bo"]),
     };
     let draw = || {

@@ -162,6 +162,67 @@ fn two_rebuilds_take_turns_in_the_capacity_for_one() {
     });
 }
 
+/// Returns a job that declares nearly the real size of its model, so its reservation has no slack.
+fn snug_job(data_seed: u64) -> Rc<TinyJob> {
+    let plan =
+        JobPlan { data_seed, rows: 300, classes: 300, own_features: 6, exact: true, ..heavy_job() };
+    let model_bytes = plan.clone().prepare().model_bytes;
+    JobPlan { max_model_bytes: Some(model_bytes + model_bytes / 20), ..plan }.prepare()
+}
+
+/// Destroys these epochs' normalizers, and lets nothing be written until `rebuilds` have begun.
+/// All the losses are then known before any work goes on, whenever the scrubbers find them.
+async fn lose_normalizers_together(cluster: &Cluster, epochs: &[(JobId, u32)], rebuilds: u64) {
+    let nodes = cluster.nodes();
+    nodes.iter().for_each(|&node| disk::fail_writes(node, Some(ErrorKind::NoCapacity)));
+    for &(job, epoch) in epochs {
+        let shards = &records(job).unwrap().normalizers[&epoch];
+        shards.iter().for_each(|shard| damage_every_copy(shard.object.digest));
+    }
+    let have_begun = async || count_of("recovered: rebuilds begun") >= rebuilds;
+    eventually("the rebuilds begin", have_begun).await;
+    nodes.iter().for_each(|&node| disk::fail_writes(node, None));
+}
+
+/// Runs a test on a few seeds, of which at least one must have needed this remedy for full disks.
+fn needs_remedy<F: Future<Output = ()> + 'static>(remedy: &str, regression_test: fn() -> F) {
+    let runs = [0, 1, 2, 3].map(|seed| simulate(seed, regression_test()));
+    runs.iter().for_each(|run| run.assert_clean());
+    assert!(runs.iter().any(|run| run.counts.contains_key(remedy)), "the disks never filled");
+}
+
+/// Without pre-emption, each rebuild would keep for ever the disk that the others need.
+#[test]
+fn rebuilds_that_fill_the_disks_are_preempted_by_the_first() {
+    needs_remedy("recovered: full disks, by pre-emption", || async {
+        let jobs = [0, 1, 2, 3].map(snug_job);
+        let mut nodes = least_disks(&jobs[0].needs, 4);
+        let extra_bytes = 3 * jobs[0].needs.final_disk_bytes() / 4;
+        nodes.iter_mut().for_each(|node| node.disk_bytes += extra_bytes);
+        let cluster = Cluster::start(nodes).await;
+        for job in &jobs {
+            assert_finishes(&cluster, cluster.submit(job).await.unwrap()).await;
+        }
+        fill_with_small_jobs(&cluster).await;
+        lose_normalizers_together(&cluster, &[1, 2, 3, 4].map(|job| (job, 3)), 4).await;
+        cluster.settle().await;
+    });
+}
+
+/// The working space holds either the next epoch or a rebuild, but not both.
+#[test]
+fn a_half_written_epoch_is_dropped_if_a_rebuild_needs_its_disk() {
+    needs_remedy("recovered: full disks, by starting over", || async {
+        let (cluster, job) = start_tightly(&snug_job(0), 2, 0).await;
+        as_soon_as("epoch 3 is committed", async || counter(job) >= 3).await;
+        let is_half_written = async || cluster.status(job).await.unwrap().laps_done >= 180;
+        as_soon_as("epoch 4 is half written", is_half_written).await;
+        lose_normalizers_together(&cluster, &[(job, 2), (job, 3)], 1).await;
+        assert_finishes(&cluster, job).await;
+        cluster.settle().await;
+    });
+}
+
 /// No real job has been found that outgrows its reservation, so admission is made to reserve too
 /// little.
 #[cfg(debug_assertions)]
