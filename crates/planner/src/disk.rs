@@ -42,7 +42,7 @@ impl Reservation {
     pub fn and(self, other: Self) -> Self {
         Self {
             retained_bytes: self.retained_bytes.saturating_add(other.retained_bytes),
-            working_bytes: self.working_bytes.saturating_add(other.working_bytes),
+            working_bytes: self.working_bytes.max(other.working_bytes),
         }
     }
 }

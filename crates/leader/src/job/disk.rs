@@ -4,13 +4,16 @@ use std::collections::BTreeSet;
 
 use rotamax_base::{ByteSize, Digest};
 use rotamax_planner::Reservation;
-use rotamax_wire::{NodeSpec, Object, record::ParentRecord};
+use rotamax_wire::{JobId, NodeSpec, Object, record::ParentRecord};
 
 use super::Job;
+use crate::cluster::Cluster;
 
 /// How a shortage of disk is holding a job up.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum DiskWait {
+    /// It has dropped its temporary files, and does nothing until this other job has made progress.
+    PreemptedBy(JobId),
     /// It has pre-empted the other jobs and is still short of disk, for the reason given.
     Short(String),
 }
@@ -26,7 +29,7 @@ pub(crate) struct DurableProgress {
 impl Job {
     /// Whether it is writing to the disks, or is trying to.
     pub fn is_writing(&self) -> bool {
-        self.has_laps_to_run() || self.work.ingest().is_some()
+        (self.has_laps_to_run() && !self.is_preempted()) || self.work.ingest().is_some()
     }
 
     pub fn durable_progress(&self) -> DurableProgress {
@@ -37,9 +40,16 @@ impl Job {
         }
     }
 
+    pub(super) fn is_preempted(&self) -> bool {
+        matches!(self.disk_wait, Some(DiskWait::PreemptedBy(_)))
+    }
+
     /// Tells the job how a shortage of disk affects it, or with `None` that none does.
-    pub fn set_disk_wait(&mut self, wait: Option<DiskWait>) {
+    pub fn set_disk_wait(&mut self, cluster: &mut Cluster, wait: Option<DiskWait>) {
         self.disk_wait = wait;
+        if self.is_preempted() {
+            self.stop(cluster);
+        }
     }
 
     /// The most that any one epoch's class blocks have taken so far, for one copy.

@@ -29,7 +29,7 @@ impl Job {
                 Phase::Validating(Validating::new(steps(data.shape)))
             }
             _ if !self.is_active() => Phase::Ended,
-            _ if self.is_queued() => Phase::Waiting,
+            _ if self.is_queued() || self.is_preempted() => Phase::Waiting,
             None => Phase::Ingesting(Ingest::new()),
             // It uses another job's data set, and has not been admitted yet.
             Some(_) if !self.progress.started => Phase::Waiting,
@@ -91,6 +91,9 @@ impl Job {
     /// Takes in what the nodes have finished, and commits an epoch if that completes one.
     pub fn collect(&mut self, cluster: &mut Cluster) {
         self.resume();
+        if self.is_preempted() {
+            return;
+        }
         // A phase that ends is followed at once by the next, since no report would come to start it.
         if let Err(error) = self
             .advance_ingest(cluster)
@@ -296,7 +299,7 @@ impl Job {
             .chain(self.data.iter().flat_map(|data| data.objects()))
             .chain(self.parent.iter().flat_map(ParentRecord::objects));
         desired.add(stored, DesiredReplicas::saved(replicas));
-        if self.progress.failure.is_some() {
+        if self.progress.failure.is_some() || self.is_preempted() {
             self.committed_epochs.review(cluster, desired, Rebuild::Never);
             return;
         }

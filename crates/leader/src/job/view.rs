@@ -57,6 +57,9 @@ impl Job {
 
     fn reason_for_waiting(&self) -> Option<String> {
         match &self.disk_wait {
+            Some(DiskWait::PreemptedBy(first)) if self.is_active() => {
+                Some(format!("capacity on the disks, where job {first} goes first"))
+            }
             Some(DiskWait::Short(reason)) if self.progress.failure.is_none() => {
                 Some(reason.clone())
             }

@@ -290,7 +290,7 @@ impl JobQueue {
         }
         for job in self.jobs.values_mut() {
             let wait: Option<DiskWait> = shortage.as_ref().and_then(|it| it.wait_of(job.id()));
-            job.set_disk_wait(wait);
+            job.set_disk_wait(cluster, wait);
         }
         self.shortage = shortage;
     }

@@ -104,7 +104,10 @@ impl Shortage {
 
     /// How the shortage holds up this job, if it does.
     pub fn wait_of(&self, job: JobId) -> Option<DiskWait> {
-        self.reason.clone().filter(|_| job == self.job).map(DiskWait::Short)
+        match job == self.job {
+            true => self.reason.clone().map(DiskWait::Short),
+            false => self.preempts().then_some(DiskWait::PreemptedBy(self.job)),
+        }
     }
 }
 
@@ -122,6 +125,7 @@ mod tests {
         assert_eq!(observe(&mut shortage, 50, false), None);
         assert_eq!(shortage.wait_of(2), None);
         assert_eq!(observe(&mut shortage, 51, true), Some(Remedy::Preempt));
+        assert_eq!([1, 2].map(|job| shortage.wait_of(job)), [None, Some(DiskWait::PreemptedBy(1))]);
         assert_eq!(observe(&mut shortage, 56, true), None);
         assert_eq!(observe(&mut shortage, 57, true), Some(Remedy::StartOver));
         assert_eq!(observe(&mut shortage, 63, true), Some(Remedy::StartOver));
