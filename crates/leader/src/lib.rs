@@ -204,7 +204,7 @@ impl Leader {
     fn advance_jobs(&mut self, review_is_due: bool) {
         repair::collect_finished_transfers(&mut self.cluster);
         self.jobs.collect(&mut self.cluster);
-        self.jobs.admit(&mut self.cluster, |user| self.accounts.quota_bytes(user));
+        self.jobs.admit(&mut self.cluster, review_is_due, |user| self.accounts.quota_bytes(user));
         if review_is_due {
             self.review();
         }

@@ -1,4 +1,7 @@
-//! Promise 5: no job that cannot fit.
+//! Decides whether a job fits in the nodes' memory and on their disks.
+//!
+//! This keeps promise 5: a job that cannot fit is refused when it is submitted, and so a job that is
+//! admitted never fails for lack of capacity.
 
 use std::collections::BTreeSet;
 
@@ -10,23 +13,35 @@ use crate::{
     slice_budget_bytes, task_budget_bytes,
 };
 
-/// The disk that other jobs take.
+/// The disk that the other jobs take.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Taken {
+    /// What has been promised to them. It is the most that they can come to need.
     pub reserved: Reservation,
-    /// By those that have started, all working at once, and by the files of those that wait.
+    /// What they would keep if they all ended now. Their models are usually far smaller than
+    /// their reservations.
+    pub stored: Reservation,
+    /// What they may be using at this moment. Each job that has started counts with a working
+    /// space of its own, and each queued job only with what it has on disk.
     pub now_bytes: u64,
 }
 
+/// What admission has decided about a job. Each text follows the words "waiting for".
 #[derive(Clone, Debug, PartialEq)]
 pub enum Verdict {
+    /// It is admitted, and may start now.
     Fits,
-    /// It will fit once other jobs have finished.
+    /// It is admitted, but may start only when other jobs have finished.
     Later(String),
+    /// It fits only if the running jobs keep less than they have reserved. It is not admitted yet,
+    /// and must be judged again when they have finished.
+    Undecided(String),
+    /// It is refused.
     Never(Error),
 }
 
 impl Needs {
+    /// Explains why the nodes cannot hold the data in memory, if they cannot.
     fn memory_shortage(&self, nodes: &[&NodeSpec]) -> Option<String> {
         let footprint = &self.footprint;
         let replicas_per_slice = self.replicas_per_slice.unwrap_or(1) as usize;
@@ -60,7 +75,8 @@ impl Needs {
         ))
     }
 
-    /// Present if much of the disk is reserved for weights that the job is unlikely to have.
+    /// Suggests `--max-model-size` if much of the reservation is for weights that the job is
+    /// unlikely to have.
     fn model_size_advice(&self) -> Option<String> {
         let bound = self.stored_weights_bytes();
         let expected = estimated_workload(self.footprint.layout()).model_bytes as u64;
@@ -81,7 +97,7 @@ impl Needs {
     }
 }
 
-/// Whether a job fits on `nodes`.
+/// Judges whether a job fits on `nodes`, beside the disk that other jobs have `taken`.
 pub fn admit(needs: &Needs, nodes: &[&NodeSpec], taken: Taken) -> Verdict {
     let refuse =
         |why: String| Verdict::Never(Error::no_capacity(format!("the job cannot fit: {why}")));
@@ -89,7 +105,8 @@ pub fn admit(needs: &Needs, nodes: &[&NodeSpec], taken: Taken) -> Verdict {
     let replicas = usize::from(needs.replicas);
     if hosts < replicas {
         return refuse(format!(
-            "{replicas} copies need {replicas} machines, and there are {hosts}. Add a node on another"
+            "{replicas} copies need {replicas} machines, and there are {hosts}. Add a node on \
+             another machine"
         ));
     }
     if let Some(why) = needs.memory_shortage(nodes) {
@@ -99,8 +116,7 @@ pub fn admit(needs: &Needs, nodes: &[&NodeSpec], taken: Taken) -> Verdict {
     if let Err(refusal) = needs.steps.check(task_budget_bytes(largest)) {
         return Verdict::Never(refusal);
     }
-    let (capacity, reservation) =
-        (capacity_bytes(nodes, needs.replicas, |_| 0), needs.reservation(nodes));
+    let (capacity, reservation) = (capacity_bytes(nodes, needs.replicas), needs.reservation(nodes));
     let (need, need_of_all) = (reservation.bytes(), reservation.and(taken.reserved).bytes());
     let figures = |taken: u64| {
         format!(
@@ -111,15 +127,24 @@ pub fn admit(needs: &Needs, nodes: &[&NodeSpec], taken: Taken) -> Verdict {
             ByteSize(taken)
         )
     };
-    if need_of_all > capacity {
-        let (figures, short) = (figures(need_of_all - need), ByteSize(need_of_all - capacity));
-        refuse(format!(
-            "{figures}. It would fit with {short} more: add disk or nodes, or delete jobs{}",
-            needs.model_size_advice().unwrap_or_default()
-        ))
-    } else if need.saturating_add(taken.now_bytes) > capacity {
-        Verdict::Later(format!("other jobs to finish: {}", figures(taken.now_bytes)))
-    } else {
-        Verdict::Fits
+    if need_of_all <= capacity {
+        return match need.saturating_add(taken.now_bytes) <= capacity {
+            true => Verdict::Fits,
+            false => Verdict::Later(format!("other jobs to finish: {}", figures(taken.now_bytes))),
+        };
     }
+    let (figures, short) = (figures(need_of_all - need), ByteSize(need_of_all - capacity));
+    let may_fit_later = reservation.and(taken.stored).bytes() <= capacity;
+    // Its files would wait on the disks, where they must not take what other jobs were promised.
+    let can_wait = taken.reserved.bytes().saturating_add(needs.upload_disk_bytes()) <= capacity;
+    if may_fit_later && can_wait {
+        return Verdict::Undecided(format!(
+            "other jobs to finish, which will show whether it fits: {figures} until they do"
+        ));
+    }
+    refuse(format!(
+        "{figures}. It would fit with {short} more: add disk or nodes, or delete jobs{}{}",
+        if may_fit_later { ". It may also fit once the running jobs have finished" } else { "" },
+        needs.model_size_advice().unwrap_or_default()
+    ))
 }

@@ -1,8 +1,9 @@
-//! What a job takes of the cluster's disks.
+//! Works out how much disk a job reserves.
 //!
-//! A job reserves two amounts: what it retains while it is idle, and the working space that it
-//! needs on top of that to make progress. The first is its own. The second can be shared, because
-//! jobs can take turns.
+//! A job reserves two amounts. It *retains* its data, its model and its normalizers even while it is
+//! idle. It needs *working space* on top of that to make progress. A job that is running has a
+//! working space to itself, but jobs that are queued or have ended share one, because they can take
+//! turns. `journal/disk-reservations.md` has the measurements behind that choice.
 
 use std::collections::BTreeMap;
 
@@ -15,29 +16,28 @@ use crate::{Needs, slice_budget_bytes};
 /// Each copy carries a checksum for every page, and a disk cannot be filled to its last byte.
 const DISK_SLACK: f64 = 1.05;
 
-/// What an object spends on finding one section in it, at most.
+/// The most that one section adds to its object's index.
 const INDEX_BYTES: u64 = 16;
-/// A scattered row carries its number too.
+/// What ingest adds to each row while shuffling it, to record the row's number.
 const RUN_ROW_BYTES: u64 = 6;
 
 /// The disk that one job, or several, may take.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Reservation {
+    /// What stays on disk while the job is idle.
     pub retained_bytes: u64,
-    /// For the epoch being written, a rebuild or ingest. Of several jobs, the most that any needs.
+    /// The space for the epoch that is being written, for a rebuild, or for ingest. For several
+    /// jobs it is the most that any one of them needs.
     pub working_bytes: u64,
 }
 
 impl Reservation {
-    pub fn retained(retained_bytes: u64) -> Self {
-        Self { retained_bytes, working_bytes: 0 }
-    }
-
-    /// On this much disk each job can finish, if need be one at a time.
+    /// The disk on which every job can finish, though perhaps only one at a time.
     pub fn bytes(self) -> u64 {
         self.retained_bytes.saturating_add(self.working_bytes)
     }
 
+    /// The reservation of both together, with one working space between them.
     #[must_use]
     pub fn and(self, other: Self) -> Self {
         Self {
@@ -55,9 +55,14 @@ impl Needs {
             / if Failpoint::Underbooked.is_on() { 100 } else { 1 }
     }
 
-    /// Every copy of what stays on disk once the job is done.
+    /// The most that stays on disk once the job is done, counting every copy.
     pub fn final_disk_bytes(&self) -> u64 {
         self.finished_bytes(self.stored_weights_bytes())
+    }
+
+    /// The disk that all copies of its uploaded files take.
+    pub(crate) fn upload_disk_bytes(&self) -> u64 {
+        self.on_disk(self.upload_bytes)
     }
 
     fn finished_bytes(&self, weights_bytes: u64) -> u64 {
@@ -69,11 +74,12 @@ impl Needs {
         )
     }
 
+    /// The job's reservation on these nodes, for the largest model that it may have.
     pub fn reservation(&self, nodes: &[&NodeSpec]) -> Reservation {
         self.reservation_for(self.stored_weights_bytes(), nodes)
     }
 
-    /// If each epoch's class blocks take this much.
+    /// The job's reservation if each epoch's class blocks take `weights_bytes`.
     pub fn reservation_for(&self, weights_bytes: u64, nodes: &[&NodeSpec]) -> Reservation {
         let loading = self.on_disk(self.upload_bytes + self.data_set_bytes());
         Reservation {
@@ -82,8 +88,9 @@ impl Needs {
         }
     }
 
-    /// A second epoch of weights and normalizers, with the parts of its split laps, or else ingest's
-    /// scratch. A rebuild fits in the same space, with one copy of each of two old epochs.
+    /// Training needs space for a second epoch of weights and normalizers, and for the parts of its
+    /// split laps. Ingest uses the same space for its temporary files, and a rebuild uses it for one
+    /// copy of each of two old epochs.
     fn working_bytes(&self, weights_bytes: u64, nodes: &[&NodeSpec]) -> u64 {
         let split = self.footprint.layout().blocks().iter().filter(|block| block.parts > 1);
         let parts: u64 = split.map(|block| u64::from(block.parts) * block.max_stored_bytes).sum();
@@ -92,13 +99,16 @@ impl Needs {
         let training = self
             .on_disk(second_epoch.saturating_add(self.per_row_bytes::<Normalizer>()))
             .saturating_add((parts as f64 * DISK_SLACK) as u64);
-        let margins = capacity_bytes(nodes, self.replicas, |_| 0)
-            - capacity_bytes(nodes, self.replicas, |node| self.margin(node));
+        let margins = capacity_bytes(nodes, self.replicas)
+            - usable_bytes(nodes, self.replicas, |node| self.margin(node));
         training.max(self.ingest_bytes(nodes.len() as u64)).saturating_add(margins)
     }
 
-    /// Chunks and runs have one copy, on any disk. But the runs count as replicated, because they
-    /// may all be on a machine that must take a copy of every example block too.
+    /// The most that ingest's temporary files take. These are the parsed rows (chunks), the shuffled
+    /// rows (runs) and the terms' ranks.
+    ///
+    /// Chunks and runs have one copy, on any disk. But the runs are counted as if they were
+    /// replicated, because they may all be on a machine that must take every example block too.
     fn ingest_bytes(&self, nodes: u64) -> u64 {
         if !self.reads_files {
             return 0;
@@ -109,7 +119,8 @@ impl Needs {
         let names = self.catalogue_bytes() + 4 * u64::from(shape.features);
         let runs = shape.data_bytes() + shape.rows * RUN_ROW_BYTES + names + extras;
         let scattering = runs + measured.parsed_bytes + nodes * 2 * measured.largest_chunk_bytes;
-        // Only files that the nodes can read again are ever scattered beside their example blocks.
+        // Uploaded files are parsed only before the example blocks exist, so the space that is
+        // retained for those is free. Other files may be parsed again, to replace a lost block.
         let unused = if self.upload_bytes > 0 { self.on_disk(shape.data_bytes()) } else { 0 };
         let scattering = ((scattering as f64 * DISK_SLACK) as u64).saturating_sub(unused);
         // `plan` has measured nothing, so it needs a figure for the ranks that is usually enough.
@@ -117,15 +128,16 @@ impl Needs {
         self.on_disk(runs).max(scattering) + self.on_disk(ranks)
     }
 
-    /// What each node has besides its share of the copies: what ingest spreads, and the schedule. And a
-    /// copy is not split, so the last part of a disk is of no use, and as much again is needed to
-    /// move one from a fuller disk.
+    /// The part of a node's disk that cannot hold its share of the copies. Every node keeps the
+    /// catalogue's header and the schedule. A copy is never split, so up to one object's worth of
+    /// each disk is wasted, and as much again is needed to move a copy from a fuller disk.
     fn margin(&self, node: &NodeSpec) -> u64 {
         self.measured.header_bytes
             + self.schedule_bytes()
             + 2 * self.largest_object_bytes(node.memory_bytes)
     }
 
+    /// The size of the largest object that a node with this much memory may save for the job.
     pub fn largest_object_bytes(&self, memory_bytes: u64) -> u64 {
         let layout = self.footprint.layout();
         let example_block = layout.shape.data_bytes() / u64::from(layout.shape.example_blocks);
@@ -150,24 +162,26 @@ impl Needs {
         self.footprint.layout().shape.data_bytes() + self.catalogue_bytes()
     }
 
-    /// One `T` for each row, however they are cut into shards.
+    /// The stored size of one `T` for each row, however the rows are cut into shards.
     fn per_row_bytes<T>(&self) -> u64 {
         let shape = self.footprint.layout().shape;
         shape.rows * size_of::<T>() as u64 + u64::from(shape.example_blocks) * INDEX_BYTES
     }
 
+    /// The disk that all copies of objects of this total size take.
     fn on_disk(&self, bytes: u64) -> u64 {
         (bytes as f64 * f64::from(self.replicas) * DISK_SLACK) as u64
     }
 }
 
-/// What the disks can hold of objects that have so many `replicas`, less `unusable` of each disk. No
-/// host can usefully hold more than one copy of everything, however large its disk.
-pub fn capacity_bytes(
-    nodes: &[&NodeSpec],
-    replicas: u8,
-    unusable: impl Fn(&NodeSpec) -> u64,
-) -> u64 {
+/// How many bytes the disks can hold if every object has this many copies, each on another machine.
+/// A machine can use at most one copy of everything, however large its disks are.
+pub fn capacity_bytes(nodes: &[&NodeSpec], replicas: u8) -> u64 {
+    usable_bytes(nodes, replicas, |_| 0)
+}
+
+/// Like [`capacity_bytes`], but leaves out an `unusable` part of each node's disk.
+fn usable_bytes(nodes: &[&NodeSpec], replicas: u8, unusable: impl Fn(&NodeSpec) -> u64) -> u64 {
     let mut hosts: BTreeMap<&str, u64> = BTreeMap::new();
     for node in nodes {
         *hosts.entry(&node.host).or_default() += node.disk_bytes.saturating_sub(unusable(node));

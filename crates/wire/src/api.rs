@@ -218,7 +218,8 @@ pub struct ListEvents;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum JobState {
-    /// It waits for its turn, or for memory or disk.
+    /// It waits for its turn, or for memory or disk. If it is not yet admitted, it waits for the
+    /// running jobs to finish, which will show whether it fits.
     Queued,
     /// Its data is being ingested, or loaded into the nodes' memory.
     Loading,

@@ -89,21 +89,26 @@ impl Job {
     ///
     /// Jobs may share objects. Those in `counted` are left out, and the job's own are added to it.
     pub fn reservation(&self, nodes: &[&NodeSpec], counted: &mut BTreeSet<Digest>) -> Reservation {
-        let needs = self.progress.shape.map(|shape| self.needs(shape));
-        if let Some(needs) = needs.as_ref().filter(|_| self.is_active()) {
-            let weights_bytes = needs.stored_weights_bytes().max(self.written_bytes());
-            return needs.reservation_for(weights_bytes, nodes);
-        }
+        let Some(shape) = self.progress.shape.filter(|_| self.is_active()) else {
+            return self.stored(nodes, counted);
+        };
+        let needs = self.needs(shape);
+        needs.reservation_for(needs.stored_weights_bytes().max(self.written_bytes()), nodes)
+    }
+
+    /// The objects that it would keep if it ended now, and the working space to rebuild them. A
+    /// deferred job also has its uploaded files, so that their disk is promised to no other job.
+    pub fn stored(&self, nodes: &[&NodeSpec], counted: &mut BTreeSet<Digest>) -> Reservation {
         let objects = (self.committed_epochs.kept_objects())
             .chain(self.data.iter().flat_map(|data| data.objects()))
-            .chain(&self.schedule);
+            .chain(&self.schedule)
+            .chain(self.uploads().filter(|_| self.is_deferred()));
         let may_rebuild = self.progress.failure.is_none() && self.progress.committed_epoch > 0;
-        let rebuild = needs
-            .filter(|_| may_rebuild)
-            .map(|needs| needs.reservation_for(self.written_bytes(), nodes).working_bytes);
+        let rebuild = (self.progress.shape.filter(|_| may_rebuild))
+            .map(|shape| self.needs(shape).reservation_for(self.written_bytes(), nodes));
         Reservation {
             retained_bytes: self.uncounted_bytes(objects, counted),
-            working_bytes: rebuild.unwrap_or(0),
+            working_bytes: rebuild.map_or(0, |it| it.working_bytes),
         }
     }
 

@@ -73,10 +73,11 @@ impl Job {
         self.release_nodes(cluster);
         self.work.rebuilding = Rebuilding::default();
         self.committed_epochs.inherited.clear();
-        if self.is_active() {
-            self.work.phase = Phase::Waiting;
-        } else if !self.awaits_validation() {
-            self.work.phase = Phase::Ended;
+        match self.work.phase {
+            Phase::Deferred { .. } if self.is_active() => {}
+            _ if self.is_active() => self.work.phase = Phase::Waiting,
+            _ if self.awaits_validation() => {}
+            _ => self.work.phase = Phase::Ended,
         }
     }
 

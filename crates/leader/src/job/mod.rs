@@ -29,7 +29,6 @@ use crate::{
     Write,
     cluster::Cluster,
     committed_epochs::{Committed, CommittedEpochs},
-    ingest::Ingest,
     training::Training,
     write_log::put,
 };
@@ -193,9 +192,14 @@ impl Job {
         self.progress.shape.is_some()
     }
 
-    /// Whether it has been admitted, but may not use its disk yet.
-    fn is_queued(&self) -> bool {
-        self.is_admitted() && !self.progress.started
+    /// Whether admission has put off its verdict until the running jobs have finished.
+    pub fn is_deferred(&self) -> bool {
+        matches!(self.work.phase, Phase::Deferred { .. })
+    }
+
+    /// Whether admission has judged it, and has told it to wait.
+    pub fn is_queued(&self) -> bool {
+        self.is_deferred() || (self.is_admitted() && !self.progress.started)
     }
 
     /// Whether it has held-out rows that are still to be scored.
@@ -210,19 +214,25 @@ impl Job {
     /// The shape of its data, once that is known.
     pub fn shape(&self) -> Option<Shape> {
         let stored = self.data.as_ref().map(|data| data.shape);
-        stored.or(self.progress.shape).or_else(|| self.work.ingest()?.shape())
+        stored.or(self.progress.shape).or_else(|| match &self.work.phase {
+            Phase::Ingesting(ingest) => ingest.shape(),
+            Phase::Deferred { shape, .. } => Some(*shape),
+            _ => None,
+        })
     }
 
     /// The sizes that admission needs beside the shape, as far as they are known.
     fn measured(&self) -> Measured {
-        match &self.data {
+        match (&self.work.phase, &self.data) {
             _ if self.is_admitted() => self.progress.measured,
-            Some(data) => Measured {
+            (Phase::Ingesting(ingest), _) => ingest.measured(),
+            (Phase::Deferred { measured, .. }, _) => *measured,
+            (_, Some(data)) => Measured {
                 scaled_columns: data.scaled_columns,
                 header_bytes: data.catalogue[0].bytes + data.stats.bytes,
                 ..Measured::new(Object::total_bytes(&data.catalogue) + data.stats.bytes, &[], &[])
             },
-            None => self.work.ingest().map(Ingest::measured).unwrap_or_default(),
+            (_, None) => Measured::default(),
         }
     }
 
@@ -326,13 +336,20 @@ impl Job {
         (self.progress.shape, self.progress.measured) = (self.shape(), self.measured());
         self.progress.started = waiting_for.is_none();
         self.waiting_for = waiting_for;
-        if !self.progress.started {
-            // Its parsed rows are dropped, or they would take the disk of the jobs ahead of it.
+        if !self.progress.started || self.is_deferred() {
+            // A job that waits drops its parsed rows, or they would take the disk of those ahead.
             self.work.phase = Phase::Waiting;
         }
         if self.progress.started || !was_admitted {
             self.save_progress(cluster);
         }
+    }
+
+    /// Makes a job whose size is known wait, without admitting it.
+    pub fn defer(&mut self, waiting_for: String) {
+        let shape = self.shape().expect("admission judges only jobs whose size is known");
+        self.work.phase = Phase::Deferred { shape, measured: self.measured() };
+        self.waiting_for = Some(waiting_for);
     }
 
     /// Ends the job with an error, unless it has failed already. Its committed epochs stay.

@@ -5,8 +5,12 @@
 //! ```
 //!
 //! A job is `Waiting` before it enters this line, and whenever it has to give up its disk. It then
-//! enters the line at the first phase whose result is missing. A job that fails or is cancelled goes
-//! straight to `Ended`. In any phase it may also be rebuilding something that has been lost.
+//! enters the line at the first phase whose result is missing. It is `Deferred` while admission
+//! cannot decide on it. A job that fails or is cancelled goes straight to `Ended`. Once its data is
+//! stored, it may also be rebuilding something that has been lost, whatever its phase.
+
+use rotamax_algorithm::Shape;
+use rotamax_wire::Measured;
 
 use crate::{
     ingest::{Ingest, Inheriting, Scheduling, Validating},
@@ -22,6 +26,9 @@ pub(super) enum Phase {
     /// Its files are being turned into a data set. It is admitted partway through this phase, when
     /// the size of the data becomes known.
     Ingesting(Ingest),
+    /// Its data has been sized, but whether it fits depends on how much the running jobs will keep.
+    /// It has dropped its parsed rows, and waits for them. A new leader sizes the data again.
+    Deferred { shape: Shape, measured: Measured },
     /// Its schedule is being made, or is being read back for a new leader.
     Scheduling(Scheduling),
     /// Its next epoch is being run.

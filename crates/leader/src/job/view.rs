@@ -43,6 +43,7 @@ impl Job {
                 JobState::Stalled
             }
             _ if has_begun => JobState::Training,
+            _ if self.is_queued() => JobState::Queued,
             Progress { shape: None, .. } => JobState::Loading,
             Progress { started: true, .. } if self.data.is_none() || has_nodes => JobState::Loading,
             _ => JobState::Queued,

@@ -15,13 +15,16 @@ pub(super) fn nodes_up(cluster: &Cluster) -> Vec<&NodeSpec> {
 
 /// The disk that all the jobs but `except` take. Every parent model is included, even its own.
 pub(super) fn taken(jobs: &Jobs, except: Option<JobId>, nodes: &[&NodeSpec]) -> Taken {
-    let (mut taken, mut counted) = (Taken::default(), BTreeSet::new());
+    let mut taken = Taken::default();
+    let (mut counted, mut counted_as_stored) = (BTreeSet::new(), BTreeSet::new());
     for job in jobs.values().filter(|job| Some(job.id()) != except) {
+        let stored = job.stored(nodes, &mut counted_as_stored);
+        taken.stored = taken.stored.and(stored);
         let reservation = job.reservation(nodes, &mut counted);
         taken.reserved = taken.reserved.and(reservation);
         taken.now_bytes += match (job.is_active(), job.progress().started) {
             (true, true) => reservation.bytes(),
-            (true, false) if job.data().is_none() => {
+            (true, false) if job.is_admitted() && job.data().is_none() => {
                 job.upload_bytes(&mut counted).min(reservation.retained_bytes)
             }
             _ => reservation.retained_bytes,
@@ -29,6 +32,7 @@ pub(super) fn taken(jobs: &Jobs, except: Option<JobId>, nodes: &[&NodeSpec]) -> 
     }
     let parent_bytes: u64 = jobs.values().map(|job| job.parent_bytes(&mut counted)).sum();
     taken.reserved.retained_bytes += parent_bytes;
+    taken.stored.retained_bytes += parent_bytes;
     taken.now_bytes += parent_bytes;
     taken
 }
@@ -80,11 +84,11 @@ pub(super) fn lacking_bytes(jobs: &Jobs, cluster: &Cluster, id: JobId) -> u64 {
         return 0;
     }
     let (nodes, mut counted) = (nodes_up(cluster), BTreeSet::new());
-    let unadmitted = jobs.values().filter(|job| !job.is_admitted());
+    let unadmitted = jobs.values().filter(|job| !job.is_admitted() && !job.is_deferred());
     let files: u64 = unadmitted.map(|job| job.upload_bytes(&mut counted)).sum();
     let retained = taken(jobs, None, &nodes).reserved.retained_bytes + files;
     let working = job.reservation(&nodes, &mut counted).working_bytes;
-    (retained + working).saturating_sub(capacity_bytes(&nodes, job.submission().replicas, |_| 0))
+    (retained + working).saturating_sub(capacity_bytes(&nodes, job.submission().replicas))
 }
 
 /// What job `id` is waiting for, when it has pre-empted the others and the disks are still full.
@@ -119,8 +123,7 @@ pub(super) fn lack_of_capacity_for_upload(
     let uploaded: u64 = copies.filter(is_upload).map(|copy| copy.object.file_bytes()).sum();
     let stored: u64 = cluster.members.up().map(|member| member.stored_bytes).sum();
     let needed = bytes.saturating_mul(replicas.into()).saturating_add(uploaded);
-    let would_fit =
-        reserved.bytes().saturating_add(needed) <= capacity_bytes(&nodes, replicas, |_| 0);
+    let would_fit = reserved.bytes().saturating_add(needed) <= capacity_bytes(&nodes, replicas);
     let problem = format!("fewer than {replicas} machines have {} of disk free", ByteSize(bytes));
     match would_fit && stored > reserved.retained_bytes + uploaded {
         true => Error::unavailable(format!(

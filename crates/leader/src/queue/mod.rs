@@ -12,6 +12,8 @@ mod capacity;
 mod limits;
 mod shares;
 mod shortage;
+#[cfg(test)]
+mod tests;
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -206,10 +208,22 @@ impl JobQueue {
 
     /// Refuses, queues or starts each job whose size is known and that has not started yet.
     /// `quota_bytes` gives a user's quota, if they have one.
-    pub fn admit(&mut self, cluster: &mut Cluster, quota_bytes: impl Fn(&str) -> Option<u64>) {
-        let mut is_blocked = false;
+    ///
+    /// Judging is slow, so the queued jobs are judged again only if `review_is_due`, or if there is
+    /// a new job to place among them.
+    pub fn admit(
+        &mut self,
+        cluster: &mut Cluster,
+        review_is_due: bool,
+        quota_bytes: impl Fn(&str) -> Option<u64>,
+    ) {
         let awaits_start = |job: &Job| job.is_active() && !job.progress().started;
-        for id in self.in_order(|job| awaits_start(job) && job.shape().is_some()) {
+        let ids = self.in_order(|job| awaits_start(job) && job.shape().is_some());
+        if !review_is_due && ids.iter().all(|id| self.jobs[id].is_queued()) {
+            return;
+        }
+        let mut is_blocked = false;
+        for id in ids {
             let job = &self.jobs[&id];
             let quota_bytes = quota_bytes(&job.submission().user);
             let verdict = JobScope::enter(Some(id), || {
@@ -222,7 +236,13 @@ impl JobQueue {
                     job.fail(cluster, error);
                     continue;
                 }
-                // Nodes have been lost since it was admitted.
+                // It does not block the queue, since the jobs that it waits for may be behind it.
+                Some(Verdict::Undecided(why)) if !job.is_admitted() => {
+                    job.defer(why);
+                    continue;
+                }
+                // In these two cases, nodes have been lost since it was admitted.
+                Some(Verdict::Undecided(why)) => Some(why),
                 Some(Verdict::Never(error)) => Some(format!("more capacity: {error}")),
                 Some(Verdict::Later(why)) => {
                     is_blocked = true;

@@ -152,8 +152,9 @@ pub fn squeeze_disks(plans: &mut [NodePlan], jobs: &[Rc<TinyJob>], sizes: &[u64]
         jobs.iter().all(|job| {
             let others = jobs.iter().filter(|other| !Rc::ptr_eq(other, job));
             let reserved = others.map(most).fold(Reservation::default(), Reservation::and);
-            ways(job)
-                .all(|it| admit(&it, &nodes, Taken { reserved, now_bytes: 0 }) == Verdict::Fits)
+            ways(job).all(|it| {
+                admit(&it, &nodes, Taken { reserved, ..Taken::default() }) == Verdict::Fits
+            })
         })
     };
     let mut disk_bytes = 256;

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use rotamax_base::ErrorKind;
 use rotamax_planner::Needs;
 use rotamax_sim::{TinyJob, Trigger, count_of, network, sleep};
+use rotamax_wire::JobState;
 
 use crate::{
     capacity::{assert_refused, least_nodes, with_disks},
@@ -107,6 +108,30 @@ fn a_job_is_refused_if_its_files_would_wait_in_the_capacity_of_one_that_runs() {
         let second = JobPlan { rows: 400, classes: 2, parts: 8, epochs: 1, ..JobPlan::default() };
         assert_refused(&cluster, cluster.submit(&second.prepare()).await.unwrap()).await;
         assert_finishes(&cluster, first).await;
+    });
+}
+
+/// It was once refused, although a job keeps far less than it has reserved.
+#[test]
+fn a_job_that_is_short_only_of_the_disk_reserved_for_a_running_job_waits_for_it() {
+    on_a_few_seeds(|| async {
+        let first = JobPlan { epochs: 60, exact: true, ..heavy_job() }.prepare();
+        let second = JobPlan { data_seed: 1, rows: 100, classes: 40, ..heavy_job() }.prepare();
+        // There is space for the second job's files, but not for its reservation.
+        let (cluster, first) = start_tightly(&first, 2, 2 * second.needs.upload_bytes).await;
+        until_committed(first, 1).await;
+        let second = cluster.submit(&second).await.unwrap();
+        let is_judged = async || cluster.status(second).await.unwrap().state != JobState::Loading;
+        as_soon_as("the second job has been judged", is_judged).await;
+        let view = cluster.status(second).await.unwrap();
+        assert_eq!((view.state, view.admitted, view.error), (JobState::Queued, false, None));
+        // No record says that it is waiting, so the next leader must come to the same verdict.
+        let leader = cluster.leader().await;
+        cluster.crash(leader);
+        cluster.boot(leader);
+        assert!(counter(first) < 60, "the first job is still running");
+        assert_finishes(&cluster, first).await;
+        assert_finishes(&cluster, second).await;
     });
 }
 
