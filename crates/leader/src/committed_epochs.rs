@@ -19,10 +19,12 @@ use crate::{
 /// While nodes are down, whole epochs are run again only after this many repair delays, and only
 /// if the next epoch cannot go on without them.
 const DELAYS_BEFORE_A_WHOLE_EPOCH: u32 = 3;
-/// What no epoch is waiting for is rebuilt only after this many, since its nodes may well return.
+/// While nodes are down, an object that no epoch is waiting for is rebuilt only after this many
+/// repair delays, because its nodes may well return.
 pub(crate) const DELAYS_BEFORE_AN_UNHURRIED_REBUILD: u32 = 20;
 
-/// Laps to run, and whether their mass is to be merged, which takes all of an epoch's laps.
+/// The laps of one epoch that are to be run. If `merge` is set, their mass is then merged into
+/// normalizers, which needs the lap of every class block.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Goal {
     pub epoch: u32,
@@ -38,13 +40,15 @@ pub(crate) struct Inputs<'a> {
     /// How many copies to make of the epoch's class blocks, and of its normalizers.
     pub disk_replicas: u8,
     pub normalizer_replicas: u8,
-    /// Further copies of each class block, which a commit can do without and nothing repairs.
+    /// How many further copies to make of each class block. A commit does not wait for them, and
+    /// they are not repaired.
     pub spare_copies: u8,
 }
 
 /// How soon lost objects are to be rebuilt.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Rebuild {
+    /// The job has failed or is pre-empted, so nothing is rebuilt.
     Never,
     /// Nothing is waiting for them.
     Unhurried,
@@ -52,24 +56,30 @@ pub(crate) enum Rebuild {
     Urgent,
 }
 
+/// The record of one committed epoch.
 pub(crate) struct Committed {
     pub view: EpochView,
     pub blocks: Vec<SavedBlock>,
     pub normalizers: Vec<NormalizerShard>,
 }
 
+/// Every epoch that a job has committed, and the rules for which of their objects are kept.
 pub(crate) struct CommittedEpochs {
-    /// A warm start's epoch 0, while epoch 1 is being run and every block of it is there.
+    /// A warm start's first weights. This is empty unless epoch 1 is being run and every one of
+    /// these blocks has a copy.
     pub inherited: Vec<SavedBlock>,
-    /// From epoch 1.
+    /// The committed epochs in order, starting with epoch 1.
     pub epochs: Vec<Committed>,
-    /// Until when each old epoch is being read.
+    /// For each epoch that a client is reading, the time until which its weights must stay.
     pub read_pins: BTreeMap<u32, Duration>,
+    /// How many machines save each object.
     pub disk_replicas: u8,
+    /// Whether every epoch's weights are kept, and not only the last.
     pub keep_epochs: bool,
 }
 
 impl CommittedEpochs {
+    /// The number of the last committed epoch, or 0 if there is none.
     pub fn last_epoch(&self) -> u32 {
         self.epochs.len() as u32
     }
@@ -78,7 +88,7 @@ impl CommittedEpochs {
         self.epochs.get(epoch.checked_sub(1)? as usize)
     }
 
-    /// Whether its weights are maintained, rather than collected.
+    /// Whether this epoch's weights are kept and repaired. Other epochs' weights are removed.
     pub fn keeps(&self, epoch: u32) -> bool {
         self.keep_epochs || epoch == self.last_epoch()
     }
@@ -96,11 +106,13 @@ impl CommittedEpochs {
         blocks.chain(self.epochs.iter().flat_map(|it| &it.normalizers).map(|shard| &shard.object))
     }
 
+    /// The most that one copy of any epoch's class blocks takes.
     pub fn largest_epoch_bytes(&self) -> u64 {
         let bytes = |it: &Committed| it.blocks.iter().map(|block| block.object.bytes).sum();
         self.epochs.iter().map(bytes).max().unwrap_or(0)
     }
 
+    /// What this epoch's laps read, and how many copies they make of what they write.
     pub fn inputs_of(&self, epoch: u32) -> Inputs<'_> {
         let before = self.epoch(epoch - 1);
         Inputs {
@@ -112,7 +124,11 @@ impl CommittedEpochs {
         }
     }
 
-    /// Says what to keep, and returns the earliest laps to run again, if anything is lost.
+    /// Adds the objects that must be kept to `desired`. If anything is lost, returns the earliest
+    /// laps that must be run again.
+    ///
+    /// It walks back from the last epoch. `needed` holds the class blocks whose laps must be run in
+    /// the epoch after this one. Each of them that has no copy here must be rebuilt here too.
     pub fn review(
         &mut self,
         cluster: &Cluster,

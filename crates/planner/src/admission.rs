@@ -68,9 +68,9 @@ impl Needs {
             None => "larger nodes".to_owned(),
         };
         Some(format!(
-            "{replicas_per_slice} set(s) of slice replicas must each hold {data} of data and normalizers in memory, and every \
-             node {buffers} to work in, but the {} nodes have {usable} to spare in all. It \
-             would fit with {remedy}, or with --memory {each} on each node",
+            "{replicas_per_slice} set(s) of slice replicas must each hold {data} of data and \
+             normalizers in memory, and every node needs {buffers} to work in, but the {} nodes \
+             have {usable} to spare in all. It would fit with {remedy}, or with --memory {each} on each node",
             nodes.len()
         ))
     }

@@ -1,6 +1,8 @@
 //! Admission, placement and cost, as pure functions of a job's shape and the nodes' sizes.
 //! The leader and `rotamax plan` call the same functions, so they agree.
 
+#![warn(missing_docs)]
+
 mod admission;
 mod cost;
 mod disk;

@@ -1,24 +1,32 @@
 //! What admission and the disk reservations know about a job.
 
-use crate::Footprint;
-use crate::StepMemory;
 use rotamax_wire::Measured;
 
+use crate::{Footprint, StepMemory};
+
+/// The facts about a job that decide how much memory and disk it needs.
 #[derive(Clone, Debug)]
 pub struct Needs {
+    /// The job's layout, and the memory that its slices take.
     pub footprint: Footprint,
+    /// How many epochs it will commit.
     pub epochs: u32,
+    /// How many machines save each of its objects.
     pub replicas: u8,
+    /// Whether it keeps every epoch's weights, and not only the last.
     pub keep_epochs: bool,
     /// The size that the job has declared its model will stay within.
     pub max_model_bytes: Option<u64>,
+    /// Whether it starts from a parent model's weights.
     pub warm_start: bool,
+    /// How many nodes must hold each slice in memory, if the user has fixed that.
     pub replicas_per_slice: Option<u32>,
-    /// The files that the client streamed in. They are kept until the example blocks are saved.
+    /// The size of the files that the client uploaded. They are kept until the example blocks are saved.
     pub upload_bytes: u64,
-    /// It has its data still to ingest, or may have to again.
+    /// Whether it still has to read its files, or may have to read them again if data is lost.
     pub reads_files: bool,
+    /// The sizes that were measured while its data was parsed.
     pub measured: Measured,
-    /// What the steps that run on one node need.
+    /// The memory of its steps that run on a single node.
     pub steps: StepMemory,
 }

@@ -1,4 +1,4 @@
-//! The memory of the steps that run on a single node: making a job's schedule, making a warm
+//! Bounds the memory of the steps that run on a single node: making a job's schedule, making a warm
 //! start's first weights, and scoring the held-out rows.
 //!
 //! Admission and the leader get these sizes from the same place. So a step is never given less than
@@ -19,15 +19,16 @@ pub const PAGES_AT_ONCE: usize = 2;
 /// batch, so it takes up to one part in [`VALIDATION_BATCH_SHARE`] of a node's memory more.
 const VALIDATION_BATCH_BYTES: u64 = 3 << 20;
 const VALIDATION_BATCH_SHARE: u64 = 16;
-/// It fetches class blocks together, which is faster, until they take this many stored bytes.
+/// Validation fetches class blocks together, which is faster, until they take this many stored bytes.
 pub const VALIDATION_GROUP_BYTES: u64 = 256 << 10;
-/// It puts several blocks in one scoring table only if that takes at most this much more memory
+/// Validation puts several blocks in one scoring table only if that takes at most this much more memory
 /// than an empty table.
 pub const VALIDATION_TABLE_BYTES: u64 = 2 << 20;
 /// What an evaluation keeps for each class, besides its label.
 const VALIDATION_CLASS_BYTES: u64 = 128;
 
-/// The tables that a schedule is made from, the schedule itself and its stored form.
+/// What making a schedule takes for each class, class block and scaled column. This covers the
+/// tables that it is made from, the schedule itself and its stored form.
 const SCHEDULING_CLASS_BYTES: u64 = 192;
 const SCHEDULING_BLOCK_BYTES: u64 = 256;
 const SCHEDULING_COLUMN_BYTES: u64 = 64;
@@ -39,18 +40,19 @@ pub struct StepMemory {
     /// What scoring the held-out rows holds throughout: the header and one page of the catalogue, the
     /// figures for each class, and one line of input.
     pub validation_fixed_bytes: u64,
-    /// Reading the headers of the job's catalogue and its parent's. It is part of the next two.
+    /// The memory to read the headers of the job's catalogue and its parent's. The next two sizes
+    /// include it.
     pub headers_bytes: u64,
-    /// Making the schedule.
+    /// The memory to make the schedule.
     pub scheduling_bytes: u64,
-    /// Making class blocks of epoch 0 from the parent's.
+    /// The memory to make a warm start's first class blocks from its parent's.
     pub inheriting_bytes: u64,
-    /// Scoring the finished model on the held-out rows.
+    /// The memory to score the finished model on the held-out rows.
     pub validating_bytes: u64,
 }
 
 impl StepMemory {
-    /// For a job with no parent and no held-out rows.
+    /// The sizes for a job with no parent and no held-out rows.
     pub fn new(layout: &Layout, measured: Measured) -> Self {
         Self {
             scheduling_bytes: schedule_bytes(layout.shape, layout.class_blocks().into())
@@ -146,7 +148,8 @@ impl StepMemory {
     }
 }
 
-/// A job is admitted before its pages are made. One may have far longer names than the others.
+/// Estimates the largest page of the catalogue, because a job is admitted before its pages are made.
+/// One page may have far longer names than the others, so this allows eight times the mean.
 fn most_page_bytes(shape: Shape, measured: Measured) -> u64 {
     let names_bytes = measured.catalogue_bytes.saturating_sub(measured.header_bytes);
     names_bytes.min(8 * (names_bytes / u64::from(Pages::new(shape.features).count().max(1))))

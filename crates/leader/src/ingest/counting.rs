@@ -1,4 +1,4 @@
-//! The terms are counted in shards, and the features are numbered from the shards' histograms.
+//! Counts a job's terms in shards, and numbers its features from the shards' histograms.
 //!
 //! Every step that scatters rows needs every shard's result, so losing one must not mean parsing
 //! everything again. While the disks have room to spare, the term lists are kept, and a result that
@@ -67,7 +67,7 @@ impl Counting {
         !self.shards.is_empty() && self.shards.iter().all(|(_, slot)| slot.output().is_some())
     }
 
-    /// Starts all that leads to the [`result`](Self::result), unless that is there.
+    /// Starts the steps that lead to the [`result`](Self::result), unless it is known already.
     pub fn require_result(&mut self, cx: &mut Context, parsing: &mut Parsing) -> Result<()> {
         if self.numbering.output().is_some() {
             return Ok(());
@@ -96,8 +96,8 @@ impl Counting {
         Ok(())
     }
 
-    /// Where the shards' results are, if they are all there. Otherwise all that leads to them is
-    /// started. `readers` are the running steps that read them.
+    /// Returns where the shards' results are, if they all exist. Otherwise starts the steps that
+    /// lead to them. `readers` are the running steps that read them.
     pub fn require_ranks<'a>(
         &mut self,
         cx: &mut Context,
@@ -115,8 +115,8 @@ impl Counting {
         Ok(None)
     }
 
-    /// Parses the pieces whose term lists are missing. True if shards may start: either every list
-    /// is there, or steps wait and every missing list is already being made again.
+    /// Parses the pieces whose term lists are missing. Returns whether shards may start. They may
+    /// if every list exists, or if steps can wait and every missing list is being made again.
     fn require_term_lists(&mut self, cx: &mut Context, parsing: &mut Parsing) -> Result<bool> {
         let mut may_start = true;
         for piece in 0..parsing.piece_count() {
@@ -168,7 +168,7 @@ impl Counting {
         }
     }
 
-    /// Says which objects are to be kept, of its own and of those that it is made from.
+    /// Adds its outputs, and the inputs that it still needs, to the objects that must be kept.
     pub fn add_desired(
         &self,
         cluster: &Cluster,

@@ -52,7 +52,7 @@ impl ExcessFinder {
         Ok(())
     }
 
-    /// Asks for the search to be kept.
+    /// Adds the search's result to the objects that must be kept.
     pub fn add_desired(&self, desired: &mut DesiredObjects) {
         desired.add(self.0.output().map(|excess| &excess.search), DesiredReplicas::KEPT);
     }

@@ -35,8 +35,8 @@ pub(super) fn readers_wait(cluster: &Cluster) -> bool {
     cluster.members.len() > MAX_READING_NODES
 }
 
-/// Whether this node of a large cluster has a link that has failed, and the node at the link's other
-/// end does not have more of those.
+/// Whether this node of a large cluster is to blame for a failed link. It is if the node at the
+/// other end has no more failed links than it has.
 pub(super) fn is_hard_to_reach(cluster: &Cluster, member: &Member) -> bool {
     let has_no_more =
         |peer| cluster.members[peer].link_failures.len() <= member.link_failures.len();
@@ -65,7 +65,7 @@ fn copy_elsewhere(cluster: &mut Cluster, object: Object) {
 /// Remembers where the objects of one exchange were last seen.
 #[derive(Default)]
 pub(super) struct Exchange {
-    /// By position. An entry stays while its object is being made again.
+    /// The digest and the storage node of the object at each position. An entry stays while its object is being made again.
     last_seen: BTreeMap<u32, (Digest, Peer)>,
     /// `last_seen` in the form that steps are given, if it has not changed since.
     by_node: Option<Arc<[SourcesAt]>>,

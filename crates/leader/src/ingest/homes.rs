@@ -31,7 +31,8 @@ impl Homes {
         (share + self.nodes - 1) % self.nodes
     }
 
-    /// At most `most` consecutive sections that are all `desired`, for the node at this place.
+    /// Chooses at most `most` consecutive sections that are all `desired`, for the node at this
+    /// place on the hash ring.
     ///
     /// A node gets its own sections first. Then it helps the node that has the most left, so a slow
     /// node assembles fewer. With no `place`, it gets the first that are wanted, whoever they are for.

@@ -1,7 +1,7 @@
-//! A warm start's first weights, made from its parent's.
+//! Has the nodes make a warm start's first weights from its parent's.
 //!
-//! Only the parent is recorded. These follow from it, so they are made whenever the first epoch is
-//! to be run and they are not there: at the start, under a new leader, and for a rebuild.
+//! Only the parent is recorded. The first weights follow from it, so they are made whenever the
+//! first epoch is to be run and they are not there: at the start, under a new leader, and for a rebuild.
 
 use std::ops::Range;
 
@@ -18,6 +18,7 @@ use crate::{
     repair::{DesiredObjects, DesiredReplicas},
 };
 
+/// Drives the steps that make a warm start's first weights.
 pub(crate) struct Inheriting {
     steps: StepScheduler,
     schedule: Object,
@@ -31,7 +32,7 @@ pub(crate) struct Inheriting {
 struct Share {
     class_blocks: Range<u32>,
     slot: Slot<Inherit>,
-    /// Empty until the step has run, and again if one of them is lost.
+    /// The blocks that the step has made. The list is emptied if one of them is lost.
     made: Vec<SavedBlock>,
 }
 
@@ -58,7 +59,8 @@ impl Inheriting {
         }
     }
 
-    /// Every class block of epoch 0, for as long as each has a copy.
+    /// Returns every class block of epoch 0 if each has a copy. Otherwise starts to make those that
+    /// are missing.
     pub fn advance(
         &mut self,
         cluster: &mut Cluster,
@@ -123,10 +125,12 @@ impl Inheriting {
         self.shares.iter().flat_map(|share| &share.made)
     }
 
+    /// Adds the blocks that have been made to the objects that must be saved.
     pub fn add_desired(&self, desired: &mut DesiredObjects, replicas: u8) {
         desired.add(self.made().map(|block| &block.object), DesiredReplicas::saved(replicas));
     }
 
+    /// What the job is waiting for while some blocks are missing.
     pub fn waiting_for(&self) -> String {
         let usual = || "its first weights to be made from its parent's".to_owned();
         self.steps.last_fault().unwrap_or_else(usual)
@@ -136,13 +140,15 @@ impl Inheriting {
 /// Fails if part of the parent model is gone, and no node that is down could have it.
 pub(super) fn check_parent(cluster: &Cluster, parent: &ParentRecord) -> Result<()> {
     match parent.objects().find(|object| cluster.replicas.is_lost(object)) {
-        Some(lost) if cluster.members.are_all_up() => {
-            Err(Error::not_found(format!("every copy of {}, of its parent, is gone", lost.digest)))
-        }
+        Some(lost) if cluster.members.are_all_up() => Err(Error::not_found(format!(
+            "every copy of part of the parent model ({}) is gone. Submit the job again",
+            lost.digest
+        ))),
         _ => Ok(()),
     }
 }
 
+/// Tells a step where to read the parent model and the catalogue of the new data.
 pub(super) fn locate_parent(
     cluster: &mut Cluster,
     data: &DataRecord,

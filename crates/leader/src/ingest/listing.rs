@@ -1,4 +1,4 @@
-//! From a job's source to its pieces, in the order that numbers the rows.
+//! Finds a job's files, and cuts them into pieces. The order of the pieces is the order of the rows.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +14,7 @@ use super::{
 };
 use crate::cluster::Cluster;
 
-/// Smaller pieces would cost more in tasks and summaries than they gain by running side by side.
+/// The smallest piece. Smaller ones would cost more in tasks and summaries than they gain by running side by side.
 const LEAST_PIECE_BYTES: u64 = 2 << 20;
 /// The later steps call every node that has parsed a piece, and a large cluster runs more of them. So
 /// small data is left to few nodes: a piece has at least this much for each node that may call.
@@ -27,11 +27,11 @@ const MOST_PIECES_OF_A_THREAD: u64 = 6;
 /// Finds a job's files.
 #[derive(Default)]
 pub(super) struct Listing {
-    /// If every node can read them, one node lists them.
+    /// If every node can read the files, one node lists them.
     shared: Slot<ListParts>,
-    /// If each machine has its own, every node does.
+    /// If each machine has its own files, every node lists those that it can see.
     local: BTreeMap<NodeName, Slot<ListParts>>,
-    /// The nodes that could not list their own, with their reasons. They contribute nothing.
+    /// The nodes that could not list their files, with their reasons. They contribute nothing.
     refusals: BTreeMap<NodeName, Error>,
 }
 
@@ -67,7 +67,7 @@ impl Listing {
         Ok(parts.map(|parts| parts.into_iter().map(|part| (part, Origin::Anywhere)).collect()))
     }
 
-    /// True once every node that is up has said which parts it has.
+    /// Asks each node that is up which parts it has. Returns whether they have all answered.
     fn ask_every_node(&mut self, cx: &mut Context, paths: &[String]) -> Result<bool> {
         let mut all_answered = true;
         for node in cx.cluster.members.hash_ring().to_vec() {
@@ -145,7 +145,8 @@ impl Listing {
     }
 }
 
-/// The size of a piece, if each thread has this much to read, in at least so many pieces.
+/// Chooses the size of a piece, so that a thread reads its `thread_bytes` in at least
+/// `fewest_pieces` pieces.
 fn piece_bytes(thread_bytes: u64, fewest_pieces: u64) -> u64 {
     let even_bytes = thread_bytes
         / (thread_bytes / USUAL_PIECE_BYTES).clamp(fewest_pieces, MOST_PIECES_OF_A_THREAD);

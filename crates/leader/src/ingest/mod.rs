@@ -1,9 +1,17 @@
-//! Ingest on a cluster: the leader's side of the steps that `rotamax-data` describes.
+//! Drives ingest on a cluster, which turns a job's files into a stored data set. The nodes run the
+//! steps that `rotamax-data` describes, and this module decides which step runs where.
 //!
 //! ```text
 //! list -> parse -> count the terms ---> number the features -> scatter -> assemble
 //!               -> merge the summaries ->                              -> profile -> order
 //! ```
+//!
+//! The files are cut into *pieces*. Parsing a piece gives a *summary* of its labels and columns, and
+//! *chunks* of rows, each with a list of its terms. Counting the terms gives their *ranks*, from which
+//! the features are numbered. Each chunk is then scattered into a *run*, which has one *section* for
+//! each example block. A block is assembled from its sections of all the runs.
+//!
+//! Three later steps use the same scheduler: `scheduling`, `inherit` and `validate`.
 //!
 //! Most of what these steps make has one copy, on the disk of the node that made it, and is made
 //! again if that node goes. So the steps are driven as `make` drives them. Each part of this module
@@ -71,7 +79,7 @@ enum State {
     Reading(Box<Pipeline>),
 }
 
-/// All the steps that follow the listing.
+/// The steps that follow the listing of the files.
 struct Pipeline {
     parsing: Parsing,
     counting: Counting,
@@ -172,7 +180,7 @@ impl Ingest {
         Ok(data)
     }
 
-    /// Says which objects are to be kept.
+    /// Adds the objects that must be kept to `desired`.
     pub fn add_desired(&self, cluster: &Cluster, desired: &mut DesiredObjects, replicas: u8) {
         if let Some(Pipeline { parsing, counting, excess, shuffle, .. }) = self.pipeline() {
             counting.add_desired(cluster, desired, parsing, replicas);
@@ -192,7 +200,7 @@ impl Pipeline {
         }
     }
 
-    /// What numbering the features has made, and its report.
+    /// The result of numbering the features and its report, once that step has succeeded.
     fn numbered(&self) -> Option<(&NumberedData, &ReadReport)> {
         match self.counting.result()? {
             NumberingResult::Done(data, report) => Some((data, report)),
@@ -229,7 +237,9 @@ impl Pipeline {
 
         match progress.shape {
             Some(admitted) if admitted != data.shape => {
-                return Err(Error::bad_input("the files have changed since the job was admitted"));
+                return Err(Error::bad_input(
+                    "the files have changed since the job was admitted; submit the job again",
+                ));
             }
             Some(_) => {}
             None => Shuffle::check_fits(cx.cluster, &self.parsing, &data)?,

@@ -31,7 +31,7 @@ pub(super) struct ClassOrdering {
 }
 
 impl ClassOrdering {
-    /// The memory without which a node cannot run its largest step.
+    /// The least memory that a node needs to run the largest of these steps.
     pub fn least_memory_bytes(data: &NumberedData) -> u64 {
         data.order.order_memory_bytes.max(profile_bytes(data, 1))
     }
@@ -115,7 +115,7 @@ impl ClassOrdering {
         self.order.cancel();
     }
 
-    /// Says which of its objects are to be kept.
+    /// Adds the order, or the profiles until it exists, to the objects that must be kept.
     pub fn add_desired(&self, desired: &mut DesiredObjects, replicas: u8) {
         match self.order.output() {
             Some(order) => desired.add([order], DesiredReplicas::urgently(replicas)),
@@ -125,13 +125,14 @@ impl ClassOrdering {
     }
 }
 
-/// The memory of a task that makes the profiles of so many ranges.
+/// The memory of a task that makes the profiles of this many ranges of classes.
 fn profile_bytes(data: &NumberedData, ranges: u64) -> u64 {
     let sections = ranges * data.order.sample_bytes.div_ceil(data.order.ranges.into());
     STATS_MEMORY_FACTOR * data.stats.bytes + data.order.profile_memory_bytes + 2 * sections
 }
 
-/// One task for each thread, or more if a task's sections would take much of a node's memory.
+/// Divides the ranges of classes among tasks. There is one task for each thread, or more if a task's
+/// sections would take much of a node's memory.
 fn share_ranges(cluster: &Cluster, data: &NumberedData) -> Vec<(Range<u32>, Slot<ProfileClasses>)> {
     let ranges = data.order.ranges;
     let to_fit =

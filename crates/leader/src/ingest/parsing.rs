@@ -1,4 +1,4 @@
-//! The pieces are parsed, and their summaries are merged up a tree.
+//! Parses a job's pieces, and merges their summaries up a tree.
 
 use std::sync::Arc;
 
@@ -22,11 +22,11 @@ use crate::{
 /// Where a piece's bytes can be read.
 #[derive(Clone)]
 pub(super) enum Origin {
-    /// At a path that every node can open.
+    /// The piece is at a path that every node can open.
     Anywhere,
-    /// On the disk of one machine, which runs these nodes.
+    /// The piece is on the disk of one machine, which runs these nodes.
     Machine(Arc<[NodeName]>),
-    /// In an object that the client has sent.
+    /// The piece is in an object that the client has sent.
     Upload(Object),
 }
 
@@ -68,7 +68,8 @@ pub(super) struct Parsing {
     pieces: Vec<PieceState>,
     options: ReadOptions,
     chunk_bytes: u64,
-    /// It does not depend on what else the cluster is doing, because a longer line fails the job.
+    /// The longest line that is accepted. A longer one fails the job, so this limit must not depend
+    /// on what else the cluster is doing.
     longest_line_bytes: u64,
     buckets: u32,
     /// A tree over the pieces' summaries, lowest level first.
@@ -100,7 +101,7 @@ impl Parsing {
         }
     }
 
-    /// A new start on the same pieces, with other options.
+    /// Starts afresh on the same pieces, with these options.
     pub fn restarted_with(&self, cluster: &Cluster, options: ReadOptions) -> Self {
         let pieces = self.pieces.iter().map(|state| (state.piece.clone(), state.origin.clone()));
         Self::new(cluster, pieces.collect(), options)
@@ -125,7 +126,7 @@ impl Parsing {
         self.chunk_bytes > fitting_bytes && self.pieces.iter().enumerate().any(is_too_large)
     }
 
-    /// What the rows are read with.
+    /// The options that the rows are read with.
     pub fn options(&self) -> &ReadOptions {
         &self.options
     }
@@ -145,7 +146,7 @@ impl Parsing {
         self.pieces.iter().all(|state| state.slot.output().is_some())
     }
 
-    /// What the pieces that have been parsed gave, in order. Its objects may have been lost since.
+    /// The outputs of the pieces that have been parsed, in order. Their objects may have been lost.
     pub fn outputs(&self) -> impl Iterator<Item = &Parsed> + Clone {
         self.pieces.iter().flat_map(|state| state.slot.output())
     }
@@ -179,7 +180,9 @@ impl Parsing {
                 && let Some(parsed) = slot.output()
                 && *first_chunks.get_or_insert_with(|| parsed.chunks.clone()) != parsed.chunks
             {
-                return Err(Error::bad_input("it changed while it was being read").at(&piece.name));
+                return Err(
+                    Error::bad_input("the file changed while it was being read").at(&piece.name)
+                );
             }
         }
         if let Some((bad, error)) = &self.first_bad_piece
@@ -193,7 +196,7 @@ impl Parsing {
         Ok(())
     }
 
-    /// A piece's output, if `is_usable` says that all which the caller needs of it is still there.
+    /// Returns a piece's output, if `is_usable` finds that the objects which the caller needs exist.
     /// Otherwise the piece is parsed, or parsed again.
     pub fn require(
         &mut self,
@@ -231,12 +234,13 @@ impl Parsing {
         Ok(())
     }
 
-    /// The summary of all the rows, if it is there. Otherwise all that leads to it is started.
+    /// Returns the summary of all the rows if it exists. Otherwise starts the steps that lead to it.
     pub fn require_summary(&mut self, cx: &mut Context) -> Result<Option<StoredSummary>> {
         self.require_summary_at(cx, self.merges.len(), 0)
     }
 
-    /// The same for one summary of the tree. Level 0 has those of the pieces.
+    /// Like [`require_summary`](Self::require_summary), for one summary of the tree. Level 0 has the
+    /// pieces' own summaries.
     fn require_summary_at(
         &mut self,
         cx: &mut Context,
@@ -283,7 +287,7 @@ impl PieceState {
         chunk_bytes.min(self.piece.bytes.saturating_mul(20))
     }
 
-    /// A node that can read the piece and is free. It fails if the piece is gone for good.
+    /// Picks a node that can read the piece and is free. Fails if the piece is gone for good.
     fn pick_reader(&self, cx: &mut Context, memory_bytes: u64) -> Result<Option<Picked>> {
         let (cluster, name) = (&*cx.cluster, &self.piece.name);
         let awaited = match &self.origin {

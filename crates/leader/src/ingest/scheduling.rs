@@ -1,4 +1,4 @@
-//! Making a job's schedule, and fetching its layout for the leader.
+//! Has a node make a job's schedule, and fetches the schedule's layout for the leader.
 //!
 //! The schedule follows from the configuration, the data and the parent model. It is saved as an
 //! object, and is made again if every copy is lost. Its layout is too large for a record, so a new
@@ -26,7 +26,7 @@ use crate::{
 /// Decoded, a schedule takes up to about this many times its stored size.
 const MEMORY_PER_STORED_BYTE: u64 = 8;
 
-/// The step that gives a job its schedule.
+/// Drives the step that makes a job's schedule, or the one that reads it back.
 pub(crate) struct Scheduling {
     steps: StepScheduler,
     memory: StepMemory,
@@ -57,8 +57,10 @@ impl Scheduling {
         self.steps.collect(cluster, &mut self.making)?;
         self.steps.collect(cluster, &mut self.reading)?;
         if self.output().zip(recorded).is_some_and(|(made, recorded)| made.schedule != recorded) {
-            let problem = "its schedule was lost, and came out different when it was made again";
-            return Err(Error::damaged(problem));
+            return Err(Error::damaged(
+                "the job's schedule was lost, and came out different when it was made again. \
+                 Submit the job again",
+            ));
         }
         self.making.keep_output_if(|made| cluster.replicas.has(&made.schedule));
         self.reading.keep_output_if(|read| cluster.replicas.has(&read.schedule));

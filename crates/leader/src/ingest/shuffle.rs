@@ -27,7 +27,7 @@ use crate::{
 /// Decoded, the statistics of the classes take up to this many times their stored size.
 pub(super) const STATS_MEMORY_FACTOR: u64 = 4;
 
-/// What the shuffle makes.
+/// The objects that the shuffle makes.
 pub(super) struct Shuffled {
     pub example_blocks: Vec<Object>,
     pub pages: Vec<Object>,
@@ -37,12 +37,12 @@ pub(super) struct Shuffled {
 /// The steps that follow the numbering of a job's features.
 #[derive(Default)]
 pub(super) struct Shuffle {
-    /// By piece.
+    /// The step that scatters each piece.
     scatters: Vec<Slot<Scatter>>,
     runs: Exchange,
     /// The steps that are running, each with its sections of the runs.
     assembling: Vec<(Range<usize>, Slot<Assemble>)>,
-    /// By section: the example blocks, and then the pages.
+    /// What has been assembled from each section. The example blocks come first, and then the pages.
     assembled: Vec<Option<Assembled>>,
     ordering: ClassOrdering,
 }
@@ -130,8 +130,8 @@ impl Shuffle {
         Ok(None)
     }
 
-    /// Starts making the runs that are missing. True if steps that read the runs may start: either
-    /// every run is there, or such steps wait and every missing run is already being made again.
+    /// Starts making the runs that are missing. Returns whether steps that read the runs may start.
+    /// They may if every run exists, or if steps can wait and every missing run is being made again.
     fn require_runs(
         &mut self,
         cx: &mut Context,
@@ -139,7 +139,7 @@ impl Shuffle {
         counting: &mut Counting,
         data: &NumberedData,
     ) -> Result<bool> {
-        // For each piece, the chunks and the rows before it. A piece with no rows has no runs to make.
+        // `starts` counts the chunks and the rows before each piece. An empty piece has no runs.
         let mut starts = vec![(0, 0)];
         for parsed in parsing.outputs() {
             let (chunks, rows) = starts[starts.len() - 1];
@@ -192,8 +192,8 @@ impl Shuffle {
         let section_bytes = self.section_bytes(data);
         let fixed_bytes = STATS_MEMORY_FACTOR * data.stats.bytes + 2 * section_bytes;
 
-        // Every task calls every node. Several each let a slow node take fewer, but in a large
-        // cluster the calls cost more than that saves.
+        // If each node has several tasks, a slow node can take fewer. But every task calls every
+        // node, and in a large cluster those calls cost more than that saves.
         let is_large = cx.cluster.members.up_count() > MAX_READING_NODES;
         let tasks_of =
             |node| if is_large { 1 } else { 2 * (cx.cluster.members[node].spec.threads + 1) };
@@ -250,7 +250,7 @@ impl Shuffle {
         (row_bytes / u64::from(data.shape.example_blocks) * 9 / 8).max(largest_page_bytes(data))
     }
 
-    /// Says which objects are to be kept, of its own and of those that it is made from.
+    /// Adds its outputs, and the inputs that it still needs, to the objects that must be kept.
     pub fn add_desired(
         &self,
         desired: &mut DesiredObjects,

@@ -17,10 +17,11 @@ use crate::{
 
 /// A job that is not yet admitted fails after this many failures in a row with no peer to blame.
 const MAX_OWN_FAULTS: u32 = 40;
-/// A failing disk gives that many in seconds, so it must also have failed for this many repair delays.
+/// A failing disk causes that many failures within seconds. So for a disk's errors, the failures must
+/// also have lasted for this many repair delays.
 const REPAIR_DELAYS_FOR_A_DISK: u32 = 20;
 
-/// One step: the task that is running it, if any, and its output once it has run.
+/// Tracks one step. It has the task that is running the step, if any, and the output once it has run.
 pub(super) struct Slot<S: Variant<Of = IngestStep>> {
     task: Option<TaskHandle<Ingest>>,
     output: Option<S::Reply>,
@@ -73,9 +74,12 @@ pub(super) struct Picked {
 /// Where steps keep what they make. Each fault of a disk moves a job one further down the list.
 #[derive(Clone, Copy, PartialEq)]
 enum Scratch {
+    /// Each step writes to the disk of the node that runs it.
     OwnDisk,
+    /// A step may write to whichever disks have the most space.
     AnyDisk,
-    /// Nobody knows yet whether the job fits. Its counts will tell, and its rows can wait.
+    /// Parsed rows are not kept until the job is admitted. The counts are enough to tell whether it
+    /// fits, and the files are parsed again if it does.
     CountsOnly,
 }
 
@@ -125,7 +129,8 @@ impl StepScheduler {
         self.last_fault.clone()
     }
 
-    /// False while the disks are too full for the parsed rows of a job that may not fit anyway.
+    /// Whether parsed rows are saved. They are not while the disks are full and the job may yet be
+    /// refused.
     pub fn keeps_rows(&self) -> bool {
         self.is_admitted || self.scratch != Scratch::CountsOnly
     }
@@ -135,13 +140,14 @@ impl StepScheduler {
         destinations::scratch(&cluster.members, node, self.scratch != Scratch::OwnDisk)
     }
 
-    /// Asking for more than any node has would wait for ever. Running out of it gets an answer.
+    /// The memory that a step gets if it asks for `memory_bytes`. It is never more than the largest
+    /// node has, or the step would wait for ever. A step that runs out reports how much it needs.
     fn grant_bytes(&self, cluster: &Cluster, memory_bytes: u64) -> u64 {
         memory_bytes.max(self.least_memory_bytes).min(cluster.members.largest_task_bytes())
     }
 
-    /// The least busy of these nodes that has a core and the memory free. One task more than it has
-    /// threads keeps its cores busy while another waits for the disk or the network.
+    /// Picks the least busy of these nodes that has a core and the memory free. A node may run one
+    /// step more than it has threads, so that its cores stay busy while a step waits for I/O.
     pub fn pick<'a>(
         &self,
         cluster: &Cluster,
@@ -170,12 +176,12 @@ impl StepScheduler {
         Some(Picked { node, memory_bytes: bytes })
     }
 
-    /// The same, among all the nodes that are up.
+    /// Like [`pick`](Self::pick), among all the nodes that are up.
     pub fn pick_any(&self, cluster: &Cluster, memory_bytes: u64) -> Option<Picked> {
         self.pick(cluster, cluster.members.hash_ring(), memory_bytes)
     }
 
-    /// The same, but it prefers a sound node that has this object.
+    /// Like [`pick_any`](Self::pick_any), but prefers a sound node that has this object.
     pub fn pick_near(&self, cluster: &Cluster, object: &Object, bytes: u64) -> Option<Picked> {
         let near = cluster
             .replicas
@@ -228,6 +234,7 @@ impl StepScheduler {
         Ok(true)
     }
 
+    /// Prepares to retry a step that has failed, or returns the error with which the job must fail.
     fn record_fault(&mut self, cluster: &mut Cluster, fault: &Fault) -> Result<()> {
         let error = &fault.failure.error;
         tracing::warn!("an ingest step failed on {}: {error}", fault.node);
@@ -263,7 +270,8 @@ impl StepScheduler {
         Ok(())
     }
 
-    /// The disk may recover, or a node that is down may return with a sound one.
+    /// Whether this error may be temporary. A failing disk may recover, or a node that is down may
+    /// return with a sound one.
     fn may_pass(&self, cluster: &Cluster, error: &Error) -> bool {
         let timeout = REPAIR_DELAYS_FOR_A_DISK * cluster.timeouts.repair_delay();
         error.kind == ErrorKind::Io

@@ -10,6 +10,7 @@ use rotamax_wire::{
 use super::steps::{Slot, StepScheduler};
 use crate::{cluster::Cluster, committed_epochs::Committed};
 
+/// Drives the step that scores the held-out rows.
 pub(crate) struct Validating {
     steps: StepScheduler,
     memory: StepMemory,
@@ -18,7 +19,8 @@ pub(crate) struct Validating {
 
 impl Validating {
     pub fn new(memory: StepMemory) -> Self {
-        // As for a job that is not admitted, a step that cannot fit or keeps failing is given up.
+        // The model is saved already, so a step that cannot fit or keeps failing is given up, as it
+        // is for a job that has not been admitted.
         Self { steps: StepScheduler::new(false), memory, slot: Slot::default() }
     }
 
