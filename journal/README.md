@@ -48,6 +48,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [recovery.md](recovery.md) | The nodes keep replicas of etcd's records, so that etcd can be recovered from them. |
 | [room.md](room.md) | How disk space is reserved, so that a job which has been admitted can finish. |
 | [admission.md](admission.md) | What admission must count so that an admitted job can always run, and how much of that `plan` can know in advance. |
+| [disk-reservations.md](disk-reservations.md) | Why jobs share their working space on disk, and why a job that lacks only reserved disk waits for its verdict. |
 | [faulty-jobs.md](faulty-jobs.md) | A job that panics or crashes nodes fails by itself, and the other jobs carry on. |
 | [transport.md](transport.md) | Nodes send plain frames over TLS streams, and do not use gRPC. |
 | [ray.md](ray.md) | On Ray, class blocks still travel over rotamax's own connections, and not through Ray's object store. |
