@@ -154,12 +154,21 @@ impl StepScheduler {
         nodes: impl IntoIterator<Item = &'a NodeName>,
         memory_bytes: u64,
     ) -> Option<Picked> {
+        self.pick_among(cluster, nodes.into_iter().map(|node| &cluster.members[node]), memory_bytes)
+    }
+
+    fn pick_among<'a>(
+        &self,
+        cluster: &Cluster,
+        members: impl Iterator<Item = &'a Member>,
+        memory_bytes: u64,
+    ) -> Option<Picked> {
         if cluster.now < self.backoff_until {
             return None;
         }
         let bytes = self.grant_bytes(cluster, memory_bytes);
-        let mut nodes = Vec::from_iter(nodes.into_iter().map(|node| &cluster.members[node]));
-        nodes.retain(|member| task_budget_bytes(member.spec.memory_bytes) >= bytes);
+        let nodes =
+            Vec::from_iter(members.filter(|it| task_budget_bytes(it.spec.memory_bytes) >= bytes));
         let any_sound = nodes.iter().any(|member| !is_spared(cluster, member));
         let free = nodes.into_iter().filter(|member| {
             cluster.tasks.ingest_steps(member) <= member.spec.threads
@@ -178,7 +187,7 @@ impl StepScheduler {
 
     /// Like [`pick`](Self::pick), among all the nodes that are up.
     pub fn pick_any(&self, cluster: &Cluster, memory_bytes: u64) -> Option<Picked> {
-        self.pick(cluster, cluster.members.hash_ring(), memory_bytes)
+        self.pick_among(cluster, cluster.members.up(), memory_bytes)
     }
 
     /// Like [`pick_any`](Self::pick_any), but prefers a sound node that has this object.
