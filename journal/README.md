@@ -55,6 +55,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [process.md](process.md) | How much memory a node's process takes before it does any work. It also says how `cluster up` reserves ports |
 | [typed-replies.md](typed-replies.md) | Each request names its reply type, and clients learn the nodes' timeouts. |
 | [node-components.md](node-components.md) | A node is nine components with private state, and the simulator showed that cutting it so kept its behaviour. |
+| [leader-components.md](leader-components.md) | The leader is cut into components with private state, and costs no more for it. |
 | [retrain.md](retrain.md) | Earlier: measurements of a local cluster in which class blocks moved around fixed rings of nodes. |
 | [uneven-machines.md](uneven-machines.md) | Earlier: machines of the same model differ in speed, and the rings had to allow for that. |
 | [scale.md](scale.md) | Earlier: runs on 1,000 processes and on up to 200 machines. |
