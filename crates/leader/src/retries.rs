@@ -49,8 +49,9 @@ impl RetryLimit {
             return Ok(());
         }
         let (failures, seconds, error) = (self.failures, span.as_secs(), &failure.error);
-        let problem =
-            format!("its tasks failed {failures} times in {seconds} s, last on {node}: {error}");
+        let problem = format!(
+            "the job's tasks failed {failures} times in {seconds} s, most recently on {node}: {error}"
+        );
         Err(Error::new(error.kind, problem))
     }
 

@@ -76,7 +76,9 @@ impl RequestHandler<'_> {
                 | R::GetNormalizers(_)
         );
         if depends_on_copies && !self.cluster.members.is_settled() {
-            return Err(Error::unavailable("a new leader is still hearing from the nodes"));
+            return Err(Error::unavailable(
+                "a new leader is waiting for the nodes to report their copies; try again shortly",
+            ));
         }
         let user = caller.name();
         match request {

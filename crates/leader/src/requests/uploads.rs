@@ -24,9 +24,12 @@ pub(super) fn place(
         let to = near.map(|near| cluster.destination(&near, bytes, replicas, Durability::Fsynced));
         match to.filter(|to| to.candidates.len() >= usize::from(replicas)) {
             Some(to) => Ok(to),
-            None if !cluster.members.are_all_up() => {
-                Err(Error::unavailable("too few nodes are up to store the data"))
-            }
+            None if !cluster.members.are_all_up() => Err(Error::unavailable(format!(
+                "the upload needs {replicas} machines with free disk, and only {} of the {} nodes \
+                 are up; start the others, or try again later",
+                cluster.members.up_count(),
+                cluster.members.len()
+            ))),
             None => Err(jobs.lack_of_capacity_for_upload(cluster, bytes, replicas)),
         }
     };
