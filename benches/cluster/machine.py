@@ -107,11 +107,12 @@ def commands(args: argparse.Namespace) -> dict[str, tuple[list[object], int | No
 def run(args: argparse.Namespace) -> None:
     """Runs the nodes, and an etcd member on the first three machines, until it is terminated.
 
-    It first ends any earlier `run`, and starts from empty folders but for the data. Like a service
-    manager, it starts again any process that ends. Every second it records what the machine
-    has used.
+    It starts from empty folders but for the data. Like a service manager, it starts again any
+    process that ends. Every second it records what the machine has used.
     """
-    stop(args)
+    # If a new, empty etcd met one of the old nodes, the cluster would wait to be recovered.
+    if (args.dir / "runner.pid").exists():
+        sys.exit("an earlier `run` has not been stopped; first use `stop` on every machine")
     for folder in (args.logs, args.dir / "data"):
         folder.mkdir(parents=True, exist_ok=True)
     for folder in ("nodes", "pids"):
@@ -283,7 +284,8 @@ def destroy(args: argparse.Namespace) -> None:
     """
     faults.send(pids(args), signal.SIGSTOP)
     log(f"lost {' '.join(node_names(args))}")
-    shutil.rmtree(args.dir / "nodes")
+    # A write that had begun may still add a file, so the folder is first moved out of the way.
+    shutil.rmtree((args.dir / "nodes").rename(args.dir / f"lost-{os.getpid()}"), ignore_errors=True)
 
 
 def lose(args: argparse.Namespace) -> None:
@@ -336,6 +338,7 @@ def stop(args: argparse.Namespace) -> None:
             deadline = time.monotonic() + STOP_SECONDS
             while (args.dir / name).exists() and time.monotonic() < deadline:
                 time.sleep(0.05)
+        (args.dir / name).unlink(missing_ok=True)
 
 
 def main() -> None:
