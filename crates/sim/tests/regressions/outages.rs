@@ -1,6 +1,6 @@
 //! What the rest of a cluster can still do while some nodes are silent.
 
-use rotamax_sim::network;
+use rotamax_sim::{count_of, network};
 use rotamax_wire::{Durability, Object, Pin, Request, WriteObject};
 
 use crate::*;
@@ -47,6 +47,20 @@ async fn job_under_way(nodes: usize) -> (Cluster, JobId) {
     (cluster, job)
 }
 
+/// Returns 8 nodes other than `leader` that hold all of the job's slices between them. No half could
+/// go on without that, because example blocks cannot be rebuilt from other objects.
+fn half_with_every_slice(cluster: &Cluster, job: JobId, leader: usize) -> Vec<usize> {
+    let mut half = Vec::new();
+    for replicas in records(job).unwrap().slices {
+        if !replicas.iter().any(|node| half.contains(node)) {
+            half.extend(replicas.into_iter().find(|&node| node != leader));
+        }
+    }
+    let rest = cluster.others(&[&half[..], &[leader]].concat());
+    half.extend(&rest[..8 - half.len()]);
+    half
+}
+
 /// Some weights and normalizers have all their copies in the other half. They are rebuilt once an
 /// election and three repair delays have passed.
 #[test]
@@ -54,11 +68,12 @@ fn the_half_that_has_etcd_commits_again_without_the_other() {
     let regression_test = || async {
         let (cluster, job) = job_under_way(16).await;
         let leader = cluster.leader().await;
-        let near = cluster.others(&[leader])[..8].to_vec();
+        let near = half_with_every_slice(&cluster, job, leader);
         let _cut = network::cut(&cluster.others(&near), &[&near[..], &[network::ETCD]].concat());
         let epoch = counter(job);
         sleep(seconds(20)).await;
         assert!(counter(job) > epoch + 1);
+        assert!(count_of("recovered: rebuilds begun") > 0, "this half had every result");
     };
     (0..3).for_each(|seed| simulate(seed, regression_test()).assert_clean());
 }

@@ -144,6 +144,19 @@ async fn pause_a_replica(cluster: &Cluster, job: JobId, members: &[usize]) -> bo
     is_fenced
 }
 
+/// Waits until the second epoch is under way, and returns a replica that has counted a stage of it.
+/// That replica is not on the leader's node.
+async fn replica_with_work_to_lose(cluster: &Cluster, job: JobId) -> usize {
+    as_soon_as("an epoch is committed", async || counter(job) > 0).await;
+    as_soon_as("laps end", async || cluster.status(job).await.unwrap().laps_done > 0).await;
+    // A replica that is asked for a stage's output has counted that stage.
+    let (leader, mut busy) = (cluster.leader().await, Trigger::Transfer.wait().await);
+    while busy == leader {
+        busy = Trigger::Transfer.wait().await;
+    }
+    busy
+}
+
 #[test]
 fn a_paused_replica_with_no_work_to_lose_is_fenced_before_it_is_taken_to_be_down() {
     on_many_seeds(|| async {
@@ -157,13 +170,7 @@ fn a_paused_replica_with_no_work_to_lose_is_fenced_before_it_is_taken_to_be_down
 fn a_paused_replica_whose_work_is_quick_to_redo_is_fenced_before_it_is_taken_to_be_down() {
     on_many_seeds(|| async {
         let (cluster, job, members) = replicated_job(2).await;
-        as_soon_as("an epoch is committed", async || counter(job) > 0).await;
-        as_soon_as("laps end", async || cluster.status(job).await.unwrap().laps_done > 0).await;
-        // A replica that is asked for a stage's output has counted that stage.
-        let (leader, mut busy) = (cluster.leader().await, Trigger::Transfer.wait().await);
-        while busy == leader {
-            busy = Trigger::Transfer.wait().await;
-        }
+        let busy = replica_with_work_to_lose(&cluster, job).await;
         assert!(members.contains(&busy) && pause_a_replica(&cluster, job, &[busy]).await);
         assert!(count_of("recovered: stages counted again") > 0, "it had no work to lose");
     });
@@ -173,9 +180,8 @@ fn a_paused_replica_whose_work_is_quick_to_redo_is_fenced_before_it_is_taken_to_
 fn a_replica_that_pauses_in_a_long_epoch_keeps_its_work() {
     on_many_seeds(|| async {
         let (cluster, job, members) = replicated_job_slowed(2, 20).await;
-        as_soon_as("an epoch is committed", async || counter(job) > 0).await;
-        as_soon_as("laps end", async || cluster.status(job).await.unwrap().laps_done > 0).await;
-        assert!(!pause_a_replica(&cluster, job, &members).await);
+        let busy = replica_with_work_to_lose(&cluster, job).await;
+        assert!(members.contains(&busy) && !pause_a_replica(&cluster, job, &[busy]).await);
         assert_eq!(count_of("recovered: stages counted again"), 0);
     });
 }
