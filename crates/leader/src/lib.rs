@@ -129,6 +129,12 @@ impl Leader {
         self.cluster.set_unix_time(unix_time);
     }
 
+    /// Tells a new leader how many cores its machine has. With few, it gives its own node less work,
+    /// and runs jobs in fewer and longer stages.
+    pub fn set_machine_cores(&mut self, cores: u32) {
+        self.cluster.members.set_leader_cores(cores);
+    }
+
     /// Whether the nodes have had time to find this leader since its election. Until then, a node
     /// that seems to be down may be up.
     pub fn is_settled(&self) -> bool {

@@ -13,32 +13,39 @@ use crate::{Candidate, Problem};
 
 /// Light laps are put in batches, until there are at most about this many batches for each thread.
 const BATCHES_PER_THREAD: u64 = 12;
-/// So few batches are no load on the leader, so nothing is gained by having fewer.
-const CHEAP_BATCHES: u64 = 256;
+/// An epoch may always have as many batches as the leader can order in this time.
+const CHEAP_LEADER_SECONDS: f64 = 0.1;
 
 /// What it costs a core to encrypt, check and copy a byte, in and then out, on a virtual machine.
-const CORE_SECONDS_PER_TRANSFERRED_BYTE: f64 = 2.5e-9;
+const CORE_SECONDS_PER_TRANSFERRED_BYTE: f64 = 4e-9;
 /// What it costs to open a class block and close it again, for each of its bytes.
 const CORE_SECONDS_PER_OPENED_BYTE: f64 = 2.5e-9;
 /// Deciding whether to score one row against one class block.
-const CORE_SECONDS_PER_SCREENING: f64 = 0.5e-9;
+const CORE_SECONDS_PER_SCREENING: f64 = 0.3e-9;
 /// Fetching a row that is to be scored against a class block.
-const CORE_SECONDS_PER_SCORED_ROW: f64 = 200e-9;
+const CORE_SECONDS_PER_SCORED_ROW: f64 = 140e-9;
 /// Scoring one of its non-zeros, and learning from it if need be.
-const CORE_SECONDS_PER_SCORED_NONZERO: f64 = 12e-9;
+const CORE_SECONDS_PER_SCORED_NONZERO: f64 = 9e-9;
 /// The harder the classes are to tell apart, the more blocks a row is scored against. Real data has
 /// taken from the first to the second of these multiples of the estimate. See journal/admission.md.
-const SCREENED_WORK_RANGE: [f64; 2] = [0.3, 3.0];
+const SCREENED_WORK_RANGE: [f64; 2] = [0.4, 3.0];
 /// The same where every row is scored, so that few are learnt from.
 const CORE_SECONDS_PER_EXACT_NONZERO: f64 = 5e-9;
-/// The messages and wake-ups of one stage, on its replica and on the leader.
+/// The messages and wake-ups of one stage on its slice replica.
 const REPLICA_SECONDS_PER_STAGE: f64 = 200e-6;
-const LEADER_SECONDS_PER_STAGE: f64 = 40e-6;
+/// The cores that the leader's machine is taken to have, if nothing else is known.
+pub const ASSUMED_LEADER_CORES: u32 = 32;
+/// What the leader's one thread needs to read the report of a task and to choose the next task.
+const LEADER_SECONDS_PER_TASK: f64 = 40e-6;
+/// What the packets of those two messages cost a virtual machine. All of its cores share this.
+const NETWORK_CORE_SECONDS_PER_TASK: f64 = 240e-6;
+/// Saving a batch, and hearing of each of its copies, costs the leader as much as this many stages.
+const TASKS_TO_SAVE_A_BATCH: f64 = 6.0;
 /// A slow node's work spreads over this many runs of slices, divided by the share of all work that
 /// goes on hops. It is fitted to the model in `tests/timing`.
 const RUNS_THAT_SHARE_WORK: f64 = 0.3;
 /// From the end of one stage to the start of the next, besides the transfer itself.
-const HOP_SECONDS: f64 = 1e-3;
+const HOP_SECONDS: f64 = 4e-3;
 /// Saving the last objects of an epoch, and opening the next epoch.
 const BARRIER_SECONDS: f64 = 0.045;
 /// A further part, for which the slowest replica is waited for.
@@ -49,8 +56,10 @@ const BARRIER_SECONDS_PER_REPLICA: f64 = 2e-3;
 const LOAD_SETUP_SECONDS: f64 = 0.1;
 /// Reading, checking and indexing one byte of a slice.
 const CORE_SECONDS_PER_LOADED_BYTE: f64 = 12e-9;
+/// Example blocks are packed, and usually take this share of the bytes that their shape allows.
+const PACKED_SHARE_OF_DATA: f64 = 0.6;
 /// Merging a row's mass, saving its normalizer, and preparing that for the next epoch.
-const CORE_SECONDS_PER_MERGED_ROW: f64 = 50e-9;
+const CORE_SECONDS_PER_MERGED_ROW: f64 = 80e-9;
 /// What a replica sends for one row's mass, and for its true class's score if it has that.
 const PACKED_MASS_BYTES: f64 = 2.5;
 const TRUE_SCORE_BYTES: f64 = 4.0;
@@ -120,13 +129,20 @@ pub fn lap_cost(layout: &Layout, class_block: u32) -> u64 {
 /// How many batches an epoch's laps should form, if its stages take `stage_seconds` in all.
 ///
 /// With `g` batches, the threads are busy for about `g / (g + threads)` of the time. But the leader
-/// starts a stage for every batch on every slice. So this is the `g` at which the threads and the
-/// leader need the same time.
-pub fn batch_count(stage_seconds: f64, threads: u64, slices: usize) -> u64 {
-    let leader_seconds = (slices + 2) as f64 * LEADER_SECONDS_PER_STAGE;
+/// must start each of a batch's `stages`. So this is the `g` at which the threads and the leader need
+/// the same time.
+pub fn batch_count(stage_seconds: f64, threads: u64, stages: usize, leader_cores: u32) -> u64 {
+    let leader_seconds = leader_seconds_per_batch(stages as f64, leader_cores);
     let half = stage_seconds / threads.max(1) as f64 / leader_seconds / 2.0;
     let balanced = half + (half * half + stage_seconds / leader_seconds).sqrt();
-    (balanced as u64).max(CHEAP_BATCHES).min(BATCHES_PER_THREAD * threads).max(1)
+    let batches = balanced.max(CHEAP_LEADER_SECONDS / leader_seconds) as u64;
+    batches.min(BATCHES_PER_THREAD * threads).max(1)
+}
+
+/// How long a leader whose machine has this many cores is busy with one batch of this many stages.
+fn leader_seconds_per_batch(stages: f64, leader_cores: u32) -> f64 {
+    let network_seconds = NETWORK_CORE_SECONDS_PER_TASK / f64::from(leader_cores);
+    (stages + TASKS_TO_SAVE_A_BATCH) * (LEADER_SECONDS_PER_TASK + network_seconds)
 }
 
 /// The rows of a dense block are long, so it has far fewer of them to each byte.
@@ -159,7 +175,8 @@ impl Problem<'_> {
             self.workload.core_seconds + stages * hop_seconds_workload(self.workload, layout);
         // Laps that start in different slices are never in one batch. Nor are those that start at a
         // slice's first example block and the others, or the parts of split laps.
-        let batches = batch_count(stage_seconds, threads as u64, stages.ceil() as usize);
+        let batches =
+            batch_count(stage_seconds, threads as u64, stages.ceil() as usize, self.leader_cores);
         let batches = batches.max(2 * slices.len() as u64).min(self.laps) as f64;
         let cost = |node, run, share| self.replica_seconds(node, run, share, batches);
 
@@ -205,7 +222,7 @@ impl Problem<'_> {
             slowest = slowest.max(window.0 / window.1);
             window = (window.0 + joins.0 - leaves.0, window.1 + joins.1 - leaves.1);
         }
-        let leader = batches * (stages + 2.0) * LEADER_SECONDS_PER_STAGE;
+        let leader = batches * leader_seconds_per_batch(stages, self.leader_cores);
         let usual_lap = lap_seconds / batches + stages * HOP_SECONDS;
         let longest_lap = lap_seconds * self.longest_lap_share + stages * HOP_SECONDS;
         // Replicas are partly idle while the first laps set out and the last ones come in.
@@ -255,7 +272,8 @@ impl Problem<'_> {
     /// The predicted seconds that are lost while replicas fetch the example blocks that they lack.
     pub(crate) fn load_seconds(&self, slices: &[HeldSlice]) -> f64 {
         let shape = self.footprint.layout().shape;
-        let block_bytes = shape.data_bytes() as f64 / f64::from(shape.example_blocks);
+        let block_bytes =
+            PACKED_SHARE_OF_DATA * shape.data_bytes() as f64 / f64::from(shape.example_blocks);
         let seconds = |&(node, run): &(&Candidate, BlockRun)| {
             let missing = run.count() - node.blocks_held(run);
             let indexing = CORE_SECONDS_PER_LOADED_BYTE / node.speed();
@@ -287,10 +305,10 @@ mod tests {
 
     #[test]
     fn a_long_ring_gets_no_more_batches_than_its_leader_can_order() {
-        assert_eq!(batch_count(280.0, 64, 4), 64 * BATCHES_PER_THREAD);
+        assert_eq!(batch_count(280.0, 64, 4, 8), 64 * BATCHES_PER_THREAD);
         let (stage_seconds, threads, slices) = (4000.0, 900, 450);
-        let batches = batch_count(stage_seconds, threads, slices) as f64;
-        let leader_seconds = batches * slices as f64 * LEADER_SECONDS_PER_STAGE;
+        let batches = batch_count(stage_seconds, threads, slices, 8) as f64;
+        let leader_seconds = batches * leader_seconds_per_batch(slices as f64, 8);
         let thread_seconds = stage_seconds / threads as f64 * (1.0 + threads as f64 / batches);
         assert!((leader_seconds / thread_seconds - 1.0).abs() < 0.02, "{batches} batches");
     }

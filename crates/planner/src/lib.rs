@@ -14,8 +14,8 @@ mod steps;
 
 pub use admission::{Taken, Verdict, admit};
 pub use cost::{
-    batch_count, estimated_workload, hop_seconds_workload, lap_cost, measured_workload,
-    plausible_workloads, rescaled_workload,
+    ASSUMED_LEADER_CORES, batch_count, estimated_workload, hop_seconds_workload, lap_cost,
+    measured_workload, plausible_workloads, rescaled_workload,
 };
 pub use disk::{Reservation, capacity_bytes};
 pub use footprint::{

@@ -16,6 +16,7 @@ pub struct Problem<'a> {
     /// How long the nodes are expected to stay as they are.
     pub(crate) steady_seconds: f64,
     pub(crate) replicas_per_slice: Option<u32>,
+    pub(crate) leader_cores: u32,
 }
 
 /// A node that a job may use.

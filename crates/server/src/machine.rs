@@ -24,6 +24,10 @@ impl Machine for ThisMachine {
         self.roots.check(path)
     }
 
+    fn cores(&self) -> u32 {
+        std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32)
+    }
+
     fn sent_bytes(&self) -> u64 {
         self.link.sent_bytes()
     }

@@ -88,6 +88,10 @@ impl Machine for Unmetered {
         Ok(())
     }
 
+    fn cores(&self) -> u32 {
+        rotamax_planner::ASSUMED_LEADER_CORES
+    }
+
     fn sent_bytes(&self) -> u64 {
         0
     }

@@ -30,6 +30,9 @@ pub trait Machine: Send + Sync + 'static {
     /// Fails unless clients are allowed to have this node read the file at `path`.
     fn readable(&self, path: &str) -> Result<()>;
 
+    /// Returns how many cores the process may run on, which can be more than the node's threads.
+    fn cores(&self) -> u32;
+
     /// Returns how many bytes the process has written to its sockets since it started.
     fn sent_bytes(&self) -> u64;
 

@@ -139,7 +139,11 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         return Err(refusal);
     }
     let footprint = &needs.footprint;
-    let mut problem = Problem::new(footprint, replicas, needs.epochs, replicas_per_slice);
+    let new_problem = || {
+        Problem::new(footprint, replicas, needs.epochs, replicas_per_slice)
+            .with_leader_cores(args.cluster.threads)
+    };
+    let mut problem = new_problem();
     if let Some(earlier) = &earlier {
         let from = Layout::worst_case(&config, earlier.shape, 0, &[]);
         problem = problem.with_workload(rescaled_workload(earlier.work, &from, footprint.layout()));
@@ -155,12 +159,8 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     };
     let mut report = Report::new(&needs, &nodes, &problem, &place(&problem)?);
     if earlier.is_none() && footprint.layout().screened {
-        let [easy, hard] = plausible_workloads(problem.workload()).map(|workload| {
-            place(
-                &Problem::new(footprint, replicas, needs.epochs, replicas_per_slice)
-                    .with_workload(workload),
-            )
-        });
+        let [easy, hard] = plausible_workloads(problem.workload())
+            .map(|workload| place(&new_problem().with_workload(workload)));
         report.epoch_seconds_range = Some([easy?.epoch_seconds, hard?.epoch_seconds]);
     }
     global.report(&report, Report::to_string)

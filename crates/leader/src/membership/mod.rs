@@ -24,7 +24,7 @@ use std::{
 };
 
 use rotamax_base::{Digest, Error, ErrorKind, Result};
-use rotamax_planner::task_budget_bytes;
+use rotamax_planner::{ASSUMED_LEADER_CORES, task_budget_bytes};
 use rotamax_wire::{BlockRun, Command, Failure, NodeMetrics, NodeName, NodeSpec, Object, Timeouts};
 
 pub(crate) use self::member::Member;
@@ -33,6 +33,9 @@ use crate::{Action, SessionId, throughput::slow_links};
 const SUSPECTED_AFTER_HEARTBEATS: u32 = 3;
 /// The length of a quarantine, in failure timeouts.
 const QUARANTINE_TIMEOUTS: u32 = 10;
+/// Leading keeps a machine busy once the cluster has this many nodes for each of its cores. Above the
+/// second number, the leader's state also needs the memory that tasks would use.
+const NODES_PER_CORE_OF_A_BUSY_LEADER: usize = 32;
 const NODES_FOR_A_FULL_TIME_LEADER: usize = 100;
 
 /// The members of the cluster, their sessions and their health.
@@ -42,6 +45,7 @@ const NODES_FOR_A_FULL_TIME_LEADER: usize = 100;
 pub(crate) struct Membership {
     /// The node that this leader runs on.
     leader: NodeName,
+    leader_cores: u32,
     timeouts: Timeouts,
     now: Duration,
     members: BTreeMap<NodeName, Member>,
@@ -73,6 +77,7 @@ impl Membership {
     pub fn new(leader: NodeName, timeouts: Timeouts, now: Duration) -> Self {
         Self {
             leader,
+            leader_cores: ASSUMED_LEADER_CORES,
             timeouts,
             now,
             members: BTreeMap::new(),
@@ -147,7 +152,17 @@ impl Membership {
     /// Whether `node` leads so large a cluster that it should get work only as a last resort. Such
     /// a leader is busy enough to slow a job down, and its state needs the memory that tasks would use.
     pub fn is_full_time_leader(&self, node: &NodeName) -> bool {
-        self.up_count() >= NODES_FOR_A_FULL_TIME_LEADER && *node == self.leader
+        let busy_from = || NODES_PER_CORE_OF_A_BUSY_LEADER * self.leader_cores as usize;
+        *node == self.leader && self.up_count() >= busy_from().min(NODES_FOR_A_FULL_TIME_LEADER)
+    }
+
+    /// The cores of the machine that this leader runs on.
+    pub fn leader_cores(&self) -> u32 {
+        self.leader_cores
+    }
+
+    pub fn set_leader_cores(&mut self, cores: u32) {
+        self.leader_cores = cores;
     }
 
     // The hash ring.

@@ -63,7 +63,7 @@ impl Training {
         let up = cluster.members.up_count();
         if self.useful_nodes.is_none_or(|(_, then_up)| then_up != up) {
             let candidates = self.candidates(cluster, cluster.members.hash_ring());
-            let placement = self.problem(committed_epochs).place(&candidates);
+            let placement = self.problem(cluster, committed_epochs).place(&candidates);
             self.useful_nodes = Some((placement.map_or(0, |placement| placement.nodes()), up));
         }
         self.useful_nodes.map_or(0, |(useful, _)| useful)
@@ -195,16 +195,25 @@ impl Training {
         let absent = cluster.members.iter().filter(|member| !member.up || member.is_suspected());
         let latest = absent.map(|member| member.suspected_since.unwrap_or(member.down_since)).max();
         let steady_seconds = latest.map_or(f64::INFINITY, |it| (cluster.now - it).as_secs_f64());
-        let problem = self.problem(committed_epochs).steady_for(steady_seconds);
+        let problem = self.problem(cluster, committed_epochs).steady_for(steady_seconds);
         let as_held = if is_stored { None } else { problem.placement_as_held(&candidates, most) };
         let Some(placement) = as_held.or_else(|| problem.place(&candidates)) else { return false };
+        tracing::debug!(
+            "job {}: expecting epochs of {:.2} s on {} nodes that hold {} copies of the data, after \
+             {:.2} s of loading",
+            self.job,
+            placement.epoch_seconds,
+            placement.nodes(),
+            placement.copies(),
+            placement.load_seconds
+        );
         let runs = placement.runs.into_iter().map(|(node, run)| (nodes[node].clone(), run));
         self.placement.apply(cluster, &self.footprint, &runs.collect());
         true
     }
 
     /// Describes the job to the planner.
-    fn problem(&self, committed_epochs: &CommittedEpochs) -> Problem<'_> {
+    fn problem(&self, cluster: &Cluster, committed_epochs: &CommittedEpochs) -> Problem<'_> {
         let epochs_left =
             self.config.last_epoch().saturating_sub(committed_epochs.last_epoch()).max(1);
         let problem = Problem::new(
@@ -213,7 +222,9 @@ impl Training {
             epochs_left,
             self.replicas_per_slice,
         );
-        let problem = problem.with_longest_lap(self.costs.longest_share(self.footprint.layout()));
+        let problem = problem
+            .with_leader_cores(cluster.members.leader_cores())
+            .with_longest_lap(self.costs.longest_share(self.footprint.layout()));
         match committed_epochs.epochs.last() {
             Some(last) => problem.with_workload(last.view.work),
             None => problem,

@@ -17,7 +17,7 @@ use std::{
 
 use rotamax_algorithm::{Layout, LossSum, Normalizer};
 use rotamax_base::{Failpoint, Result};
-use rotamax_planner::{SliceBudget, batch_count, hop_seconds_workload};
+use rotamax_planner::{SliceBudget, hop_seconds_workload};
 use rotamax_wire::{
     BlockRun, Combine, Durability, FencingToken, JobId, Merge, NodeName, NormalizerShard, Object,
     Open, Peer, Save, SavedBlock, Stage, StageEnd, StageInput, Workload,
@@ -118,11 +118,7 @@ impl EpochDriver {
     ) -> Self {
         let laps = laps_of(&goal.class_blocks, &layout, costs, by_bounds);
         let (cut, cost) = (placement.cut().to_vec(), laps.iter().map(|lap| lap.cost).sum());
-        let batches = batch_count(
-            LapBatch::seconds_of(cost),
-            placement.threads().into(),
-            placement.stages_in_a_lap(),
-        );
+        let batches = placement.batch_count(LapBatch::seconds_of(cost));
         let limits = LapBatchLimits {
             cost: cost / batches,
             usual_bytes: placement.least_buffer_bytes() / BATCHES_PER_BUFFER,

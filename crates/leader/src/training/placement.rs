@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use rotamax_planner::{Footprint, SliceBudget, Throughput};
+use rotamax_planner::{ASSUMED_LEADER_CORES, Footprint, SliceBudget, Throughput, batch_count};
 use rotamax_wire::{
     BlockRun, FencingToken, Hold, JobId, NodeName, Object, Peer, SliceView,
     record::{JobKey, Key, PlacementRecord},
@@ -93,6 +93,8 @@ pub(super) struct SlicePlacement {
     /// The runs of the replicas that have been lost.
     vacancies: Vec<BlockRun>,
     replicas: BTreeMap<NodeName, SliceReplica>,
+    /// The cores of the leader's machine, which limit how many stages it can order.
+    leader_cores: u32,
     /// Whether etcd has been told of the latest change.
     is_recorded: bool,
 }
@@ -105,6 +107,7 @@ impl SlicePlacement {
             example_blocks,
             vacancies: Vec::new(),
             replicas: BTreeMap::new(),
+            leader_cores: ASSUMED_LEADER_CORES,
             is_recorded: true,
         }
     }
@@ -144,8 +147,13 @@ impl SlicePlacement {
         self.replicas.values().map(|replica| replica.slice_budget.threads).sum()
     }
 
+    /// How many batches an epoch's laps should form, if their stages take `seconds` in all.
+    pub fn batch_count(&self, seconds: f64) -> u64 {
+        batch_count(seconds, self.threads().into(), self.stages_in_a_lap(), self.leader_cores)
+    }
+
     /// How many stages a lap usually has, which is how many runs of the mean length cover the data.
-    pub fn stages_in_a_lap(&self) -> usize {
+    fn stages_in_a_lap(&self) -> usize {
         let held: usize = self.replicas.values().map(|it| it.run.count() as usize).sum();
         (self.example_blocks as usize * self.replicas.len()).div_ceil(held.max(1))
     }
@@ -246,6 +254,7 @@ impl SlicePlacement {
         footprint: &Footprint,
         plan: &BTreeMap<NodeName, BlockRun>,
     ) {
+        self.leader_cores = cluster.members.leader_cores();
         for node in Vec::from_iter(self.nodes().filter(|it| !plan.contains_key(*it)).cloned()) {
             self.remove(&node, "the job is as fast without it");
             // Its run is not to be filled again.

@@ -35,6 +35,7 @@ const ABSTAINING_TIMEOUTS: u32 = 4;
 /// steps down.
 pub(crate) struct LeaderDriver {
     this_node: Peer,
+    machine_cores: u32,
     timeouts: Timeouts,
     runtime: Arc<dyn Runtime>,
     counters: Arc<Counters>,
@@ -49,6 +50,7 @@ impl LeaderDriver {
     pub fn new(shared: &Shared, etcd: &Arc<dyn Etcd>, records: &Arc<RecordReplica>) -> Arc<Self> {
         Arc::new(Self {
             this_node: shared.spec.peer.clone(),
+            machine_cores: shared.machine.cores(),
             timeouts: shared.timeouts,
             runtime: shared.runtime.clone(),
             counters: shared.counters.clone(),

@@ -59,6 +59,7 @@ impl LeaderDriver {
             .map_err(|error| Error::bad_input(error).at("cannot read etcd's records"))
             .inspect_err(|_| self.abstain())?;
         leader.set_unix_time(self.runtime.unix_time());
+        leader.set_machine_cores(self.machine_cores);
         tracing::info!("leading in term {term}");
         let (messages, inbox) = mpsc::channel(MAX_EVENTS);
         let replicator = Replicator::new(records, lineage, term, fence.owner(), self.timeouts);

@@ -147,6 +147,10 @@ impl Machine for World {
         Err(Error::denied(format!("a test node may not read {path}")))
     }
 
+    fn cores(&self) -> u32 {
+        1
+    }
+
     fn sent_bytes(&self) -> u64 {
         0
     }
