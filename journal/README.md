@@ -53,7 +53,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [faulty-jobs.md](faulty-jobs.md) | A job that panics or crashes nodes fails by itself, and the other jobs carry on. |
 | [transport.md](transport.md) | Nodes send plain frames over TLS streams, and do not use gRPC. |
 | [ray.md](ray.md) | On Ray, class blocks still travel over rotamax's own connections, and not through Ray's object store. |
-| [process.md](process.md) | How much memory a node's process takes before it does any work. It also says how `cluster up` reserves ports |
+| [process.md](process.md) | How much memory a node's process takes before it does any work. It also says how `cluster up` reserves ports. |
 | [typed-replies.md](typed-replies.md) | Each request names its reply type, and clients learn the nodes' timeouts. |
 | [node-components.md](node-components.md) | A node is nine components with private state, and the simulator showed that cutting it so kept its behaviour. |
 | [leader-components.md](leader-components.md) | The leader is cut into components with private state, and costs no more for it. |
