@@ -156,9 +156,7 @@ impl<'a> PieceReader<'a> {
             other => other?,
         };
         if is_row {
-            // `--max-bad-rows` does not apply to a matrix.
-            let is_matrix = self.piece.format == Format::Rows;
-            row.tidy().map_err(if is_matrix { ReadError::Fatal } else { ReadError::BadRow })?;
+            row.tidy().map_err(ReadError::BadRow)?;
             let terms = row.text.as_ref().map_or(0, |terms| terms.places.len());
             row.term_memory.reserve_distinct(terms as u64)?;
         }
@@ -192,6 +190,8 @@ impl<'a> PieceReader<'a> {
     /// more. Otherwise returns the error, with the row's file and line.
     pub fn skip(&self, error: ReadError, log: &mut BadRowLog, limit: u64) -> Result<()> {
         match error {
+            // `--max-bad-rows` does not apply to a matrix.
+            ReadError::BadRow(error) if self.piece.format == Format::Rows => Err(error),
             ReadError::BadRow(error) => log.add(self.place(), error, limit),
             ReadError::Fatal(error) => Err(error),
         }

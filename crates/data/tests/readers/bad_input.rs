@@ -197,9 +197,8 @@ fn bad_rows_in_memory_are_named_and_a_cut_file_of_them_is_refused() {
         (CsrRows { row_labels: &[], ..good }, "row 0: the row has no label"),
         (CsrRows { weights: Some(&[f32::NAN, 1.0]), ..good }, "row 0: the weight NaN"),
     ] {
-        assert!(
-            folder.refusal(ingest_rows(rows, &IngestOptions::default())).starts_with(complaint)
-        );
+        let refusal = folder.refusal(ingest_rows(rows, &IngestOptions::default()));
+        assert!(refusal.starts_with(complaint) && !refusal.contains(SKIP_ADVICE), "{refusal}");
     }
     let mut bytes = Vec::new();
     good.write_to(&mut bytes).unwrap();
