@@ -12,7 +12,7 @@ The method keeps its own eight words, and everything else takes the word that th
 defines them. Ordinary English stays where it is used in its ordinary sense: a buffer has room, and a server answers.
 
 The moves and the names are one commit each, so that `git log --follow` finds every file. Neither changes a fingerprint, a model's
-format or what a fault test demands. `scripts/check_imports.py` fails on a new circle of imports, and lists the crates that still have one.
+format or what a fault test demands. `scripts/check_imports.py` fails on any circle of imports.
 
 - A replica of a slice is a *slice replica*, and the option is `--replicas-per-slice`, because `--replicas` already counts the copies on disk.
   Where the code needs both numbers, the second is `disk_replicas`.

@@ -13,9 +13,6 @@ from pathlib import Path
 
 CRATES = Path(__file__).resolve().parent.parent / "crates"
 
-# The crates that still have a circle. Remove a name as soon as its circle is gone.
-KNOWN_CIRCLES: set[str] = set()
-
 DEFINITION = re.compile(r"^pub(?:\(crate\))? (?:const |async )*[a-z]+ (\w+)", re.MULTILINE)
 
 
@@ -86,12 +83,8 @@ def main() -> int:
         if crate in sys.argv[1:]:
             for module, used in graph.items():
                 print(f"{crate}::{module} uses {', '.join(sorted(used)) or 'nothing'}")
-        circle = find_circle(graph)
-        if circle and crate not in KNOWN_CIRCLES:
+        if circle := find_circle(graph):
             print(f"{crate}: modules import each other in a circle: {' -> '.join(circle)}")
-            failed = True
-        if not circle and crate in KNOWN_CIRCLES:
-            print(f"{crate} has no circle any more. Remove it from KNOWN_CIRCLES in {__file__}")
             failed = True
     return int(failed)
 
