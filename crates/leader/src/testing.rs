@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use rotamax_algorithm::Config;
 use rotamax_wire::{
-    Durability, MakeCopy, NodeName, NodeSpec, Object, Peer, Pin, StoredCopy, Timeouts,
+    Durability, MakeCopy, NodeName, NodeSpec, Object, Peer, Pin, Source, StoredCopy, Submission,
+    Timeouts,
 };
 
 use crate::{Action, SessionId, Write, cluster::Cluster, tasks::TaskHandle, write_log::WriteLog};
@@ -40,6 +42,29 @@ pub fn cluster_of(specs: impl IntoIterator<Item = NodeSpec>) -> Cluster {
         cluster.members.mark_up(&name, &mut cluster.actions);
     }
     cluster
+}
+
+/// A job of two epochs on data that is stored already.
+pub fn submission() -> Submission {
+    Submission {
+        key: 0,
+        nonce: 0,
+        user: "ann".into(),
+        name: None,
+        config: Config { epochs: 2, ..Config::default() },
+        source: Source::SameAs(0),
+        options: Default::default(),
+        bounds: Default::default(),
+        priority: Default::default(),
+        replicas_per_slice: None,
+        replicas: 2,
+        keep_epochs: false,
+        max_model_bytes: None,
+        parent: None,
+        uploaded_parent: None,
+        validation: Vec::new(),
+        validation_needs: Default::default(),
+    }
 }
 
 /// The object that [`copy`] is a copy of.

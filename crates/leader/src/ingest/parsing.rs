@@ -321,3 +321,49 @@ impl PieceState {
         Ok(None)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rotamax_base::Variant;
+    use rotamax_wire::{Ingest, IngestStep};
+
+    use super::*;
+    use crate::{
+        ingest::steps::StepScheduler,
+        testing::{cluster_of, copy, node, object, spec, submission},
+    };
+
+    /// Reports that the slot's task has succeeded on the only node.
+    fn succeed<S: Variant<Of = IngestStep>>(cx: &mut Context, slot: &Slot<S>, reply: S::Reply) {
+        let token = slot.task().expect("the step is running").token;
+        cx.cluster.tasks.finish(0, &node(0), token, Ok(Ingest::wrap(S::wrap(reply))));
+    }
+
+    /// A summary that is lost while the features are being numbered is merged again. If the numbering
+    /// then succeeds, nothing asks for that summary any more. Such merges once kept their threads, and
+    /// two of them stopped all ingest on a node.
+    #[test]
+    fn a_step_that_is_no_longer_needed_frees_its_thread() {
+        let (cluster, submission) = (&mut cluster_of([spec(0)]), &submission());
+        let steps = &mut StepScheduler::new(false);
+        let cx = &mut Context { cluster, submission, steps, waiting_for: None, ended: Vec::new() };
+        let threads_held =
+            |cx: &Context| cx.cluster.tasks.ingest_steps(&cx.cluster.members[&node(0)]);
+        let pieces = ["a", "b"].map(|name| (Piece::whole(name, 100), Origin::Anywhere));
+        let mut parsing = Parsing::new(cx.cluster, pieces.into(), ReadOptions::default());
+        let summary = StoredSummary { object: object(), memory_bytes: 100 };
+
+        parsing.require_summary(cx).unwrap();
+        cx.cluster.replicas.add(&node(0), vec![copy(0)]);
+        for PieceState { slot, .. } in &parsing.pieces {
+            succeed(cx, slot, Parsed { chunks: Vec::new(), rows: 0, summary });
+        }
+        parsing.collect(cx).unwrap();
+        assert!(parsing.require_summary(cx).unwrap().is_none());
+        assert_eq!(threads_held(cx), 1);
+
+        succeed(cx, &parsing.merges[0][0], summary);
+        parsing.collect(cx).unwrap();
+        assert_eq!(threads_held(cx), 0);
+    }
+}

@@ -1,36 +1,18 @@
 //! Tests of the queue's order and of its reservations. The jobs use data that is stored already, so
 //! their size is known at once, and no task has to run.
 
-use rotamax_algorithm::{Config, Shape};
+use rotamax_algorithm::Shape;
 use rotamax_wire::{
     JobState::{self, Cancelled, Failed, Loading, Queued},
-    NodeSpec, Priority, Source,
+    NodeSpec, Priority,
     record::DataRecord,
 };
 
 use super::*;
-use crate::testing::{cluster_of, object, spec};
+use crate::testing::{cluster_of, object, spec, submission};
 
 fn records(user: &str, priority: Priority, turn: u64) -> JobRecords {
-    let submission = Submission {
-        key: 0,
-        nonce: 0,
-        user: user.into(),
-        name: None,
-        config: Config { epochs: 2, ..Config::default() },
-        source: Source::SameAs(0),
-        options: Default::default(),
-        bounds: Default::default(),
-        priority,
-        replicas_per_slice: None,
-        replicas: 2,
-        keep_epochs: false,
-        max_model_bytes: None,
-        parent: None,
-        uploaded_parent: None,
-        validation: Vec::new(),
-        validation_needs: Default::default(),
-    };
+    let submission = Submission { user: user.into(), priority, ..submission() };
     let (object, shape) = (object(), Shape::new(100_000, 2_000_000, 10_000, 1000));
     let data = DataRecord {
         hash: object.digest,
