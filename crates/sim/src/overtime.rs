@@ -5,17 +5,26 @@
 //!
 //! - An epoch has been committed in the last minute.
 //! - Some node has been busy for at least half of the time, so the wait is for work.
-//! - No work has been repeated in the extra time.
+//! - No work has been repeated in the extra time, or in the minute before it.
 //! - The wait is at most twice as long as the slowest node's work should take.
 
 use std::time::Duration;
 
 use crate::{
     JobRecords, NodePlan, promises, trace,
+    wait::TIMEOUT,
     world::executor::{busy_times, now},
 };
 
 const LONGEST_BETWEEN_COMMITS: Duration = Duration::from_secs(60);
+/// Recovery from the faults may repeat work, but only for this long into the wait.
+const LATEST_REPEAT: Duration = TIMEOUT.saturating_sub(Duration::from_secs(60));
+/// The counts that rise when work is repeated.
+const REPEATS: [&str; 3] = [
+    "recovered: stages counted again",
+    "recovered: lost results made again",
+    "recovered: rebuilds begun",
+];
 
 /// One wait for the jobs to end.
 pub struct Overtime {
@@ -24,8 +33,9 @@ pub struct Overtime {
     deadline: Duration,
     commits: u64,
     last_commit: Duration,
-    /// How much work had been repeated when the extra time began.
-    repeats_at_first: Option<u64>,
+    /// How much work had been repeated at the last poll before [`LATEST_REPEAT`].
+    allowed_repeats: u64,
+    is_extra_time: bool,
 }
 
 impl Overtime {
@@ -40,12 +50,16 @@ impl Overtime {
             deadline: now() + 2 * nodes.iter().map(work_left).max().unwrap_or(Duration::ZERO),
             commits: 0,
             last_commit: now(),
-            repeats_at_first: None,
+            allowed_repeats: repeats(),
+            is_extra_time: false,
         }
     }
 
-    /// Call it often, so that it knows when the last epoch was committed.
-    pub fn note_commits(&mut self) {
+    /// Call it often, so that it knows when epochs were committed and when work was repeated.
+    pub fn poll(&mut self) {
+        if now() < self.began + LATEST_REPEAT {
+            self.allowed_repeats = repeats();
+        }
         let commits = trace::count_of("epochs committed");
         if commits != self.commits {
             (self.commits, self.last_commit) = (commits, now());
@@ -56,14 +70,13 @@ impl Overtime {
     pub fn grant(&mut self) -> Result<Duration, &'static str> {
         let at_first = self.busy_at_first.iter().chain(std::iter::repeat(&Duration::ZERO));
         let busiest = busy_times().into_iter().zip(at_first).map(|(busy, then)| busy - *then).max();
-        let repeats = trace::count_of("recovered: stages counted again")
-            + trace::count_of("recovered: lost results made again");
+        self.is_extra_time = true;
         let next_commit = self.last_commit + LONGEST_BETWEEN_COMMITS;
         if now() >= next_commit {
             Err("no epoch has been committed for a minute")
         } else if 2 * busiest.unwrap_or_default() < now() - self.began {
             Err("every node has been idle for most of the time")
-        } else if repeats > *self.repeats_at_first.get_or_insert(repeats) {
+        } else if self.has_repeated_work() {
             Err("work is still being repeated")
         } else if now() >= self.deadline {
             Err("it has taken twice as long as the slowest node's work should")
@@ -71,6 +84,15 @@ impl Overtime {
             Ok(self.deadline.min(next_commit) - now())
         }
     }
+
+    /// Whether the jobs have needed extra time although they repeated work in it, or just before it.
+    pub fn has_repeated_work(&self) -> bool {
+        self.is_extra_time && repeats() > self.allowed_repeats
+    }
+}
+
+fn repeats() -> u64 {
+    REPEATS.into_iter().map(trace::count_of).sum()
 }
 
 /// Returns how long `node` should need for its share of the job's remaining laps.

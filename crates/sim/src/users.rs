@@ -87,7 +87,7 @@ impl Cluster {
     pub async fn finish_jobs(&self) {
         let overtime = RefCell::new(Overtime::new(self.plans()));
         let unfinished = async || {
-            overtime.borrow_mut().note_commits();
+            overtime.borrow_mut().poll();
             promises::unfinished_job()
         };
         let mut limit = TIMEOUT;
@@ -103,6 +103,9 @@ impl Cluster {
                     ));
                 }
             };
+        }
+        if overtime.borrow().has_repeated_work() {
+            trace::violate(format_args!("hang: the jobs ended late, and work was being repeated"));
         }
     }
 

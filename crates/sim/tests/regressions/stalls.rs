@@ -72,17 +72,18 @@ fn a_job_that_is_slow_while_every_node_is_idle_is_taken_for_a_hang() {
     assert!(violation.ends_with("every node has been idle for most of the time"), "{violation}");
 }
 
-/// The nodes are busy and epochs are committed, but a node keeps restarting and losing its work.
-#[test]
-fn a_slow_job_that_keeps_repeating_its_work_is_taken_for_a_hang() {
-    let run = simulate(0, async {
+/// Runs a slow job in which the nodes are busy and epochs are committed, but a node restarts and loses
+/// its work after each commit, until `period` has passed. Returns the violation.
+fn violation_with_restarts(period: Duration) -> String {
+    let run = simulate(0, async move {
         let slow = |plan| NodePlan { longest_work: seconds(1), ..plan };
         let plan = JobPlan { classes: 24, block_width: 1, epochs: 200, ..JobPlan::default() };
         let nodes = nodes_for_slices(2, &plan, 2).into_iter().map(slow).collect();
         let (cluster, job) = start_job(nodes, plan).await;
         let follower = cluster.others(&[cluster.leader().await])[0];
         let restart = async {
-            loop {
+            let end = now() + period;
+            while now() < end {
                 Trigger::AfterCommit.wait().await;
                 sleep(seconds(8)).await;
                 cluster.crash(follower);
@@ -91,7 +92,19 @@ fn a_slow_job_that_keeps_repeating_its_work_is_taken_for_a_hang() {
         };
         futures::join!(restart, assert_finishes(&cluster, job));
     });
-    let violation = run.violation.expect("the job finished");
+    run.violation.expect("the job finished")
+}
+
+#[test]
+fn a_slow_job_that_keeps_repeating_its_work_is_taken_for_a_hang() {
+    let violation = violation_with_restarts(seconds(100_000));
+    assert!(violation.ends_with("work is still being repeated"), "{violation}");
+}
+
+/// Without this rule, a job could waste all of its usual time, and then be excused for being slow.
+#[test]
+fn a_slow_job_that_repeats_its_work_just_before_the_extra_time_gets_none() {
+    let violation = violation_with_restarts(seconds(260));
     assert!(violation.ends_with("work is still being repeated"), "{violation}");
 }
 
