@@ -413,3 +413,38 @@ under `--exact` the job that must have several slices fitted on one node, and a 
 The commands for separate machines were rehearsed on 20 network namespaces. The first rehearsal recorded none of etcd's history and did not say so, because gRPC's own resolver
 did not resolve the names in `/etc/hosts` where no name server answered. The harness now uses the system's resolver, and `traffic` stops if a member does not answer. The second
 rehearsal had 16 faults, 306 jobs and 2,021 commits, and no violation.
+
+## The review of the changes since 7c7bb4c
+
+Someone who had written neither the system nor its tests read these changes. A bug that is named below was planted in a release build, and not committed.
+The commits that only rename or move tests were checked by comparing their numbers, comparisons and assertions before and after, and none was lost.
+
+| The change | Was the original wrong? | Is the new one as strict? |
+|---|---|---|
+| The simulator's [extra time for slow jobs](simulator.md#telling-a-slow-job-from-a-hang) | Yes. It counted threads that had no memory, and too little work for a lap | **No.** Its cap is up to three times as long, and more where memory limits the threads. The ban on repeated work that was to make up for it missed rebuilds, everything before the first extension, and everything in the last. It now covers those, from 240 s into the wait. `a_slow_job_that_repeats_its_work_just_before_the_extra_time_gets_none` fails under the earlier rule |
+| `the_half_that_has_etcd_commits_again_without_the_other` chooses a half that has every slice | Yes. On 5 of 12 seeds the old half had no copy of some example block, and the job said so | Yes. It fails if a rebuild is never urgent. The half no longer has to load a slice from disk, which it did only by luck. Whether it needs a rebuild still depends on the seed (10 of 12 do), but the test asserts that |
+| `a_replica_that_pauses_in_a_long_epoch_keeps_its_work` pauses one that has counted a stage | Yes. In the one seed of 20 in which the replica was fenced, no stage was counted again | Yes. It fails if the leader never waits, or waits only as long as redoing the work would take |
+| `a_paused_replica_whose_work_is_quick_to_redo_is_fenced_before_it_is_taken_to_be_down` does the same | Yes, for the same reason | Yes. It fails if the leader always waits |
+| `a_suspect_whose_merge_fails_loses_its_slice` | Yes. It depended on the order of events | Stricter. It fails if the suspect keeps its slice |
+| `a_result_whose_only_copy_is_gone_before_it_is_reported_is_made_again` | Yes. It could skip its fault | Stricter. It fails without the periodic check of results |
+| `a_replica_gets_a_new_budget_when_the_footprint_changes` builds its cluster | Yes. A pinned seed goes stale | Yes. It fails if a replica keeps its old budget |
+| `a_step_that_is_no_longer_needed_frees_its_thread` was renamed | Yes. It passed without its fix | **No,** because nothing held the fix. A unit test of that name now does, and fails if a merge is collected only when its output is asked for |
+
+These were only read.
+
+| The change | Is the new one as strict? |
+|---|---|
+| The test of a raylet kills a machine that is at work, and makes sure that it has an etcd member | Stricter. It now checks that the member dies |
+| The test of ancestors abstains at 0.4, and not at 0.2 | Yes. It still demands rows of all three kinds |
+| The test of priorities has a fixed `--disk` | Yes. It depended on the machine's free space |
+| The test of numbered features has 2.1 times the memory | Stricter. It has 2.8 times the features |
+| The disks' checks understand packs | Yes, except that a copy in a pack that lost another copy is dated by the watcher's last look, or by the pack's creation if that is later |
+| Cut links and placements follow overlapping runs of slices | Yes. A new test cuts a link that every lap needs |
+| Validation, a parent's folder, and the soak's options with their sizes of job | Yes. They only add checks and kinds of job |
+
+With the tightened rule, 15,000 seeds from 2,000,000 and 12,000 with `--tight-disks` from 900,000 had no violation, and one of them got extra time.
+The cap's factor of two stays, because slow seeds with tight disks took up to 1.45 times the estimate. The estimate is rough, though: one of the two regression
+tests of slow jobs takes only a fifth of it. So a bug that keeps a slow node busy for several times too long, without repeating anything that is counted, would pass.
+
+One planted bug was missed by all the simulator's regression tests. Late in an epoch, the leader should keep a suspected replica for as long as redoing its work would take,
+and they pass if it does not. That would cost time, but no right answer.

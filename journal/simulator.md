@@ -93,7 +93,7 @@ work by all three threads. And it allowed two pieces of work for each lap, thoug
 | Twice that work, as the old estimate meant to allow | Both seeds pass |
 
 **The choice** is the last. It allows more time than before, by a factor of three on two nodes and of 1.25 on sixteen, and more where memory limits the threads. So the extra
-time now has two further conditions, which are measured and not estimated. No stage or result may be made again in it. And
+time now has two further conditions, which are measured and not estimated. No stage or result may be made again in it, or in the minute before it. And
 some node must have had arithmetic or disk work for at least half of the wait. The old check excused any job that kept committing on a cluster with a slow node, even an idle one.
 `a_job_that_is_slow_while_every_node_is_idle_is_taken_for_a_hang` shows that the new one does not.
 
@@ -107,6 +107,6 @@ where none that existed before failed. Those that did not assert that they reach
 | `a_suspect_whose_merge_fails_loses_its_slice` | Both replicas being recorded, in order, before the first lap ended | It cuts the link as a merge asks for the other replica's sums, and demands the fence before that epoch commits |
 | `a_result_whose_only_copy_is_gone_before_it_is_reported_is_made_again` | It skipped its fault if the copy was on the leader | The leader has no disk, and the test demands that a part was dropped |
 | `a_replica_gets_a_new_budget_when_the_footprint_changes` | Seed 1008135 | It builds that cluster for 40 data sets, and demands that some change their footprint. Without the fix, five to seven of them hang, on each of seven sets of seeds |
-| `a_step_that_is_no_longer_needed_frees_its_thread` | About one seed in twelve | **It passed without its fix,** on 60 seeds. The leader now forgets a summary when its node goes, so a returning node no longer makes a step needless. It is kept as `ingest_ends_though_the_only_other_node_is_cut_off_again_and_again`, and no test holds that fix |
+| `a_step_that_is_no_longer_needed_frees_its_thread` | About one seed in twelve | **It passed without its fix,** on 60 seeds. The leader now forgets a summary when its node goes, so a returning node no longer makes a step needless. It is kept as `ingest_ends_though_the_only_other_node_is_cut_off_again_and_again`. A unit test of the leader now has the old name, and holds that fix |
 
 The first three fail with their fixes taken out.
