@@ -83,3 +83,8 @@ A node now remembers for a minute that a write to a peer has timed out, and asks
 
 Simulator seed 1008135 hung, the only one of 40,000. A job that barely fits may have its example blocks taken to be of even size, which changes each replica's budget. The planner
 then counted on one replica to combine split laps, but that replica kept its run, and so kept its old and smaller buffer. A changed budget now counts as a changed placement.
+
+## One node of another version could take the cluster over
+
+A node with another version of the protocol, but the same version of the records, could win an election. It then refused every other node, and led alone for ever. On real processes,
+one kill of the leader was enough. A leader resigns when most nodes report that they cannot reach it, but a node that was refused made no such report. It now makes one at once.

@@ -208,19 +208,23 @@ impl Follower {
                         self.end_term_if_dead(leader, *term).await;
                         waiting_since = self.runtime.now();
                     }
-                    Err(error) if error.kind == ErrorKind::BadInput => {
-                        tracing::error!("{} refuses this node: {error}", leader.name);
-                        self.runtime.sleep(self.timeouts.failure_timeout).await;
-                    }
                     Err(error) => {
-                        tracing::debug!("cannot join {}: {error}", leader.name);
+                        // A refusal is reported at once. The leader may be the only node with its
+                        // version of the protocol, and must then resign.
+                        let is_refused = error.kind == ErrorKind::BadInput;
+                        let has_waited =
+                            self.runtime.now() > waiting_since + 2 * self.timeouts.failure_timeout;
                         // If etcd is out of reach, a report would only delay the next attempt.
-                        let should_report = reaches_etcd
-                            && *term > reported_term
-                            && self.runtime.now()
-                                > waiting_since + 2 * self.timeouts.failure_timeout;
+                        let should_report =
+                            reaches_etcd && *term > reported_term && (is_refused || has_waited);
                         if should_report && self.driver.report_unreachable(*term).await.is_ok() {
                             reported_term = *term;
+                        }
+                        if is_refused {
+                            tracing::error!("{} refuses this node: {error}", leader.name);
+                            self.runtime.sleep(self.timeouts.failure_timeout).await;
+                        } else {
+                            tracing::debug!("cannot join {}: {error}", leader.name);
                         }
                     }
                 }
@@ -368,11 +372,12 @@ mod tests {
     use futures::FutureExt;
     use rotamax_base::{UserCertificate, Variant};
     use rotamax_runtime::{Responder, Transaction};
-    use rotamax_wire::{AskReply, ListJobs, Request, UserRecord, Welcome};
+    use rotamax_wire::{AskReply, ListJobs, Request, UserRecord, Welcome, versions::PROTOCOL};
 
     use super::*;
     use crate::{
-        etcd::{LEADER_KEY, put},
+        call::CallError,
+        etcd::{LEADER_KEY, UNREACHED_PREFIX, put},
         ingester::Ingester,
         testing::{TIMEOUT, TestNode, World, peer},
     };
@@ -463,6 +468,18 @@ mod tests {
             world.silence("leader");
             world.runtime.sleep(TIMEOUT).await;
             assert_eq!(["ada", "bo"].map(admit), [Ok(()), Err(ErrorKind::Unavailable)]);
+        });
+    }
+
+    /// Otherwise one node with another version of the protocol could win an election, refuse all
+    /// the others, and lead alone for ever.
+    #[test]
+    fn a_node_that_the_leader_refuses_reports_that_it_cannot_join() {
+        World::run(async |world| {
+            let refusal = || CallError::Refused(PROTOCOL.check(77).unwrap_err());
+            world.listen("leader", move |_, _| std::future::ready(Err(refusal())).boxed());
+            follow(world, "leader").await;
+            assert_eq!(world.etcd.peek(UNREACHED_PREFIX).await.unwrap().len(), 1);
         });
     }
 
