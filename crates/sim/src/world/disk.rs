@@ -203,7 +203,9 @@ pub(crate) fn lose_power(node: usize) {
 pub fn flip_bit(node: usize, digest: Digest) {
     with(node, |drive| {
         let is_it = |file: &&mut File| file.copy.is_some_and(|copy| copy.object.digest == digest);
-        for file in drive.files.0.values_mut().filter(is_it).filter(|file| !file.damaged) {
+        // A power loss may have left a scratch file with no bytes at all.
+        let can_be_damaged = |file: &&mut File| !file.damaged && !file.bytes.is_empty();
+        for file in drive.files.0.values_mut().filter(is_it).filter(can_be_damaged) {
             let Range { start, end } = file.range;
             let at = start as usize + random::below((end - start) as usize);
             // A torn scratch file may end before the copy does.
