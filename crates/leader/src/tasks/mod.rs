@@ -11,22 +11,25 @@
 //!
 //! Suppose that node A is told to save a class block under token T, and then its process is paused.
 //!
-//! 1. The leader notices that A's heartbeats have stopped (`membership`). The job drops its handles
-//!    for A, either because A is suspected or because A's session has timed out and
-//!    [`Tasks::end_session`] has failed them. That retires T. Another node gets the work, under a
-//!    new token.
+//! 1. The leader notices that A's heartbeats have stopped (`membership`). A then stops being a slice
+//!    replica, either because it is suspected (`SlicePlacement::remove_suspected_replicas`) or
+//!    because its session has timed out and [`Tasks::end_session`] has failed its tasks.
+//!    `EpochDriver::drop_accumulator` drops the handle of the save, and [`Tasks::release_retired`]
+//!    retires T. Another node gets the work, under a new token.
 //! 2. A wakes up, knows nothing of this, and writes its block to two disks. That overwrites nothing,
 //!    because an object is named by the hash of its bytes. The block would become part of the model
 //!    only if the leader accepted A's result, and then listed the block in a commit.
 //! 3. A reports its result. If its session is still open, [`Tasks::finish`] finds that T is not live,
-//!    and rejects the result. If its session has ended, the leader reads no more reports from it. A
-//!    then opens a new session and lists the tokens that it still held, and the leader rejects them all.
-//! 4. A's copies are pinned only by T. Since T is not live, `repair` removes them, unless a job wants
-//!    an object with the very same bytes.
+//!    and rejects the result. If its session has ended, `Leader::take_report` ignores the report. A
+//!    then opens a new session and lists the tokens that it still held, and `Leader::join` rejects
+//!    them all.
+//! 4. A's copies are pinned only by T. Since T is not live, `repair::reconcile` removes them, unless
+//!    a job wants an object with the very same bytes.
 //!
 //! If a new leader was elected during the pause, it has never issued T, so the same steps apply. A
-//! storage node that follows the new leader also refuses the write in step 2, because T has an older
-//! term. If the paused node was itself the leader, `write_log` explains why it can do no harm.
+//! node that follows the new leader also refuses to store the block in step 2, because T has an older
+//! term (`Follower::check_writer`, in the crate `worker`). If the paused node was itself the leader,
+//! `write_log` explains why it can do no harm.
 
 #[cfg(test)]
 mod tests;
