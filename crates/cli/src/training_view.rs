@@ -43,11 +43,12 @@ impl TrainingView {
             Event::Started { layout, epochs, resumed_epoch } => {
                 let Shape { rows, features, classes, .. } = layout.shape;
                 self.say(format!(
-                    "{} rows, {} features, {} classes in {} class blocks",
+                    "{} rows, {} features, {} classes in {} class block{}",
                     HumanCount(rows),
                     HumanCount(features.into()),
                     HumanCount(classes.into()),
                     HumanCount(layout.class_blocks().into()),
+                    if layout.class_blocks() == 1 { "" } else { "s" },
                 ));
                 self.start(Job { rows, epochs, resumed_epoch });
             }

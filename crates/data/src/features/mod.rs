@@ -230,7 +230,8 @@ impl Featuriser {
             return Ok(());
         }
         Err(Error::bad_input(format!(
-            "the model reads a table with the columns {}, not plain lines of text",
+            "the model reads a table with the columns {}, not plain lines of text; give each row \
+             those columns by name, as a CSV file or a JSON object does",
             self.column_list()
         )))
     }
