@@ -56,8 +56,6 @@ const BARRIER_SECONDS_PER_REPLICA: f64 = 2e-3;
 const LOAD_SETUP_SECONDS: f64 = 0.1;
 /// Reading, checking and indexing one byte of a slice.
 const CORE_SECONDS_PER_LOADED_BYTE: f64 = 12e-9;
-/// Example blocks are packed, and usually take this share of the bytes that their shape allows.
-const PACKED_SHARE_OF_DATA: f64 = 0.6;
 /// Merging a row's mass, saving its normalizer, and preparing that for the next epoch.
 const CORE_SECONDS_PER_MERGED_ROW: f64 = 80e-9;
 /// What a replica sends for one row's mass, and for its true class's score if it has that.
@@ -272,8 +270,9 @@ impl Problem<'_> {
     /// The predicted seconds that are lost while replicas fetch the example blocks that they lack.
     pub(crate) fn load_seconds(&self, slices: &[HeldSlice]) -> f64 {
         let shape = self.footprint.layout().shape;
-        let block_bytes =
-            PACKED_SHARE_OF_DATA * shape.data_bytes() as f64 / f64::from(shape.example_blocks);
+        // Packed blocks have about 0.6 of these bytes. The rest allows for a crowded network, since
+        // all the nodes load at once.
+        let block_bytes = shape.data_bytes() as f64 / f64::from(shape.example_blocks);
         let seconds = |&(node, run): &(&Candidate, BlockRun)| {
             let missing = run.count() - node.blocks_held(run);
             let indexing = CORE_SECONDS_PER_LOADED_BYTE / node.speed();

@@ -126,6 +126,7 @@ impl<'a> Problem<'a> {
             steady_seconds: f64::INFINITY,
             replicas_per_slice,
             leader_cores: ASSUMED_LEADER_CORES,
+            keeps_cut: false,
         }
     }
 
@@ -159,6 +160,12 @@ impl<'a> Problem<'a> {
         Self { steady_seconds, ..self }
     }
 
+    /// If `keeps_cut` is true, no gain in speed is worth a new cut. Free nodes may still join.
+    #[must_use]
+    pub fn keeping_cut(self, keeps_cut: bool) -> Self {
+        Self { keeps_cut, ..self }
+    }
+
     /// The placement that should finish the job soonest, if there is any. It leaves out nodes that
     /// would gain little, and keeps what the nodes have loaded unless a change pays.
     pub fn place(&self, nodes: &[Candidate]) -> Option<Placement> {
@@ -171,7 +178,8 @@ impl<'a> Problem<'a> {
         let pays = |fresh: &Placement| {
             let gain = self.with_risk(&held, held.epoch_seconds)
                 - self.with_risk(fresh, fresh.epoch_seconds);
-            fresh.load_seconds <= gain * (1.0 + self.steady_seconds / held.epoch_seconds)
+            !self.keeps_cut
+                && fresh.load_seconds <= gain * (1.0 + self.steady_seconds / held.epoch_seconds)
                 && self.score(fresh) < (1.0 - WORTH_A_NEW_CUT) * self.score(&held)
         };
         // Copies that were asked for come before speed.

@@ -17,6 +17,7 @@ pub struct Problem<'a> {
     pub(crate) steady_seconds: f64,
     pub(crate) replicas_per_slice: Option<u32>,
     pub(crate) leader_cores: u32,
+    pub(crate) keeps_cut: bool,
 }
 
 /// A node that a job may use.

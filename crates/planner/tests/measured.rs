@@ -68,3 +68,9 @@ fn given_the_work_an_epoch_is_predicted_within_30_percent() {
 fn a_leader_with_one_core_gets_short_laps_from_the_first_epoch_on() {
     assert!(place(LISTINGS, (64, 1), None, None).copies() >= 4);
 }
+
+/// With eight copies, loading took from 12 to 26 s on a busy network, and the epochs gained less.
+#[test]
+fn large_machines_do_not_load_more_copies_than_pay() {
+    assert!(place(ALL_LISTINGS, (64, 8), None, None).copies() <= 4);
+}

@@ -195,7 +195,12 @@ impl Training {
         let absent = cluster.members.iter().filter(|member| !member.up || member.is_suspected());
         let latest = absent.map(|member| member.suspected_since.unwrap_or(member.down_since)).max();
         let steady_seconds = latest.map_or(f64::INFINITY, |it| (cluster.now - it).as_secs_f64());
-        let problem = self.problem(cluster, committed_epochs).steady_for(steady_seconds);
+        let epoch = committed_epochs.last_epoch();
+        let has_lost_nodes = self.placement.has_vacancy() || self.nodes().len() > most;
+        let problem =
+            self.problem(cluster, committed_epochs).steady_for(steady_seconds).keeping_cut(
+                self.is_placed() && !has_lost_nodes && !self.cut_backoff.allows_cut(epoch),
+            );
         let as_held = if is_stored { None } else { problem.placement_as_held(&candidates, most) };
         let Some(placement) = as_held.or_else(|| problem.place(&candidates)) else { return false };
         tracing::debug!(
@@ -208,7 +213,11 @@ impl Training {
             placement.load_seconds
         );
         let runs = placement.runs.into_iter().map(|(node, run)| (nodes[node].clone(), run));
+        let cut_before = self.placement.cut().to_vec();
         self.placement.apply(cluster, &self.footprint, &runs.collect());
+        if self.placement.cut() != cut_before {
+            self.cut_backoff.note_cut(epoch);
+        }
         true
     }
 

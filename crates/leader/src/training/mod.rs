@@ -19,6 +19,7 @@
 mod batches;
 mod choice;
 mod costs;
+mod cut_backoff;
 mod decisions;
 mod epoch;
 mod merges;
@@ -40,6 +41,7 @@ use rotamax_wire::{
 pub(super) use self::{choice::Offer, epoch::MAX_MERGES_PER_REPLICA};
 use self::{
     costs::LapCosts,
+    cut_backoff::CutBackoff,
     epoch::{EpochDriver, EpochResult},
     placement::{SliceData, SlicePlacement},
     stopwatch::Stopwatch,
@@ -94,6 +96,7 @@ pub(super) struct Training {
     batches_by_bounds: bool,
     /// No task is started before this time, after a fault that an immediate retry would meet again.
     backoff_until: Duration,
+    cut_backoff: CutBackoff,
     /// The latest fault since a lap was last saved, for the job's status.
     last_fault: Option<String>,
     retries: RetryLimit,
@@ -124,6 +127,7 @@ impl Training {
             has_spare_copies: false,
             batches_by_bounds: false,
             backoff_until: Duration::ZERO,
+            cut_backoff: CutBackoff::default(),
             last_fault: None,
             retries: RetryLimit::default(),
         }

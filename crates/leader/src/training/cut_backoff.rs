@@ -1,0 +1,51 @@
+//! Limits how often a job's data is cut again only to gain speed.
+//!
+//! A new cut stops every node while it loads. The planner proposes one from the speeds that it has
+//! just measured, and on shared machines those change from one epoch to the next. Without a limit it
+//! cut the data after every epoch (journal/leader-load.md).
+
+/// The most epoch boundaries that a cut is kept for, however many came before it.
+const MAX_WAIT: u32 = 4;
+
+/// An exponential backoff, counted in the boundaries between epochs.
+///
+/// The first cut is kept at the first boundary, because speeds that were measured while the nodes
+/// loaded their slices say little. Each later cut is kept for twice as long as the one before.
+#[derive(Default)]
+pub(super) struct CutBackoff {
+    /// How long the latest cut was to be kept.
+    wait: u32,
+    /// The last committed epoch at which the latest cut is still kept.
+    kept_through: u32,
+}
+
+impl CutBackoff {
+    /// Notes that the data was cut when this epoch was the last one committed.
+    pub fn note_cut(&mut self, committed_epoch: u32) {
+        self.wait = (2 * self.wait).clamp(1, MAX_WAIT);
+        self.kept_through = committed_epoch + self.wait;
+    }
+
+    /// Whether a new cut may be made for speed alone, now that this epoch is committed.
+    pub fn allows_cut(&self, committed_epoch: u32) -> bool {
+        committed_epoch > self.kept_through
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_planner_that_always_wants_a_new_cut_gets_few() {
+        let (mut backoff, mut cuts) = (CutBackoff::default(), Vec::new());
+        backoff.note_cut(0);
+        for epoch in 1..=20 {
+            if backoff.allows_cut(epoch) {
+                backoff.note_cut(epoch);
+                cuts.push(epoch);
+            }
+        }
+        assert_eq!(cuts, [2, 5, 10, 15, 20]);
+    }
+}
