@@ -181,7 +181,8 @@ pub struct TinyJob {
     pub(crate) queries: Vec<Query>,
     pub(crate) example_blocks: Vec<Digest>,
     pub(crate) schedule: Digest,
-    pub(crate) has_split_laps: bool,
+    /// The number of parts in each lap that is split.
+    pub(crate) split_laps: Vec<u32>,
     /// The size of the final model.
     pub model_bytes: u64,
     /// The reference's model after each epoch, beginning with epoch 1.
@@ -256,7 +257,7 @@ impl JobPlan {
                 ..defaults
             },
             schedule: Digest::of(&schedule.to_bytes()),
-            has_split_laps: layout.blocks().iter().any(|block| block.parts > 1),
+            split_laps: layout.blocks().iter().map(|it| it.parts).filter(|&it| it > 1).collect(),
             model_bytes: last.blocks.iter().map(|block| block.as_bytes().len() as u64).sum(),
             example_blocks: stored.iter().map(|block| Digest::of(block.as_bytes())).collect(),
             needs: Needs {

@@ -3,7 +3,8 @@
 //! A few scenarios have so much work for a slow node that no scheduler could finish within the usual
 //! timeout. Their jobs get extra time, but only while all of these hold:
 //!
-//! - An epoch has been committed in the last minute.
+//! - An epoch has been committed in the last minute. If laps are split, the time that this adds to
+//!   one epoch of the slowest node is added to the minute.
 //! - Some node has been busy for at least half of the time, so the wait is for work.
 //! - No work has been repeated in the extra time, or in the minute before it.
 //! - The wait is at most twice as long as the slowest node's work should take.
@@ -31,6 +32,7 @@ pub struct Overtime {
     began: Duration,
     busy_at_first: Vec<Duration>,
     deadline: Duration,
+    longest_between_commits: Duration,
     commits: u64,
     last_commit: Duration,
     /// How much work had been repeated at the last poll before [`LATEST_REPEAT`].
@@ -43,11 +45,19 @@ impl Overtime {
     pub fn new(nodes: &[NodePlan]) -> Self {
         let jobs = promises::job_ids().into_iter().filter_map(promises::records);
         let jobs = Vec::from_iter(jobs.filter(JobRecords::is_active));
-        let work_left = |node| jobs.iter().map(|job| work_left(job, node, nodes.len())).sum();
+        let work = |job, node| EpochWork::estimate(job, node, nodes.len());
+        let work_left = |node| {
+            let epochs_left = |job: &JobRecords| job.job.epochs() - job.progress.committed_epoch;
+            jobs.iter().map(|job| work(job, node).total() * epochs_left(job)).sum()
+        };
+        let for_splitting =
+            nodes.iter().flat_map(|node| jobs.iter().map(move |job| work(job, node).splitting));
         Self {
             began: now(),
             busy_at_first: busy_times(),
             deadline: now() + 2 * nodes.iter().map(work_left).max().unwrap_or(Duration::ZERO),
+            longest_between_commits: LONGEST_BETWEEN_COMMITS
+                + for_splitting.max().unwrap_or_default(),
             commits: 0,
             last_commit: now(),
             allowed_repeats: repeats(),
@@ -71,7 +81,7 @@ impl Overtime {
         let at_first = self.busy_at_first.iter().chain(std::iter::repeat(&Duration::ZERO));
         let busiest = busy_times().into_iter().zip(at_first).map(|(busy, then)| busy - *then).max();
         self.is_extra_time = true;
-        let next_commit = self.last_commit + LONGEST_BETWEEN_COMMITS;
+        let next_commit = self.last_commit + self.longest_between_commits;
         if now() >= next_commit {
             Err("no epoch has been committed for a minute")
         } else if 2 * busiest.unwrap_or_default() < now() - self.began {
@@ -95,18 +105,38 @@ fn repeats() -> u64 {
     REPEATS.into_iter().map(trace::count_of).sum()
 }
 
-/// Returns how long `node` should need for its share of the job's remaining laps.
-///
-/// It may have to run a stage of every lap, because with little memory each slice has one replica.
-/// It also has its share of what each lap does only once: reading the class block, returning to the
-/// slice in which the lap began, and writing each copy.
-fn work_left(records: &JobRecords, node: &NodePlan, nodes: usize) -> Duration {
-    let (job, layout) = (&records.job, records.job.needs.footprint.layout());
-    let laps = (job.epochs() - records.progress.committed_epoch) * layout.class_blocks();
-    let once_in_a_lap = f64::from(2 + job.plan.replicas);
-    let pieces_of_work = f64::from(laps) * (1.0 + once_in_a_lap / nodes as f64);
-    // Each thread that runs stages needs a workspace.
-    let threads = (node.slice_budget / layout.runner_bytes()).clamp(1, node.threads.into());
-    // The mean of `random::up_to` is a third of its limit.
-    (node.longest_work / 3).mul_f64(pieces_of_work / threads as f64)
+/// How long one node should need for its share of one epoch of a job.
+struct EpochWork {
+    /// The time that it would need if no lap were split.
+    laps: Duration,
+    /// The further time for running the other parts of the split laps, and for combining them.
+    splitting: Duration,
+}
+
+impl EpochWork {
+    /// The node may have to run a stage of every lap and every part, because with little memory each
+    /// slice has one replica. It also has its share of what each does only once: reading the class
+    /// block, returning to the slice in which it began, and writing each copy.
+    ///
+    /// It may also be the only node with the memory to combine parts, for one lap at a time. That
+    /// takes a piece of work to begin, one for each part, and one to finish.
+    fn estimate(records: &JobRecords, node: &NodePlan, nodes: usize) -> Self {
+        let (job, layout) = (&records.job, records.job.needs.footprint.layout());
+        let once_in_a_lap = f64::from(2 + job.plan.replicas);
+        // Each thread that runs stages needs a workspace.
+        let threads = (node.slice_budget / layout.runner_bytes()).clamp(1, node.threads.into());
+        let pieces_in_a_lap = (1.0 + once_in_a_lap / nodes as f64) / threads as f64;
+        let parts = job.split_laps.iter().map(|&parts| f64::from(parts));
+        let pieces_for_splitting = parts.map(|n| (n - 1.0) * pieces_in_a_lap + n + 2.0);
+        // The mean of `random::up_to` is a third of its limit.
+        let piece = node.longest_work / 3;
+        Self {
+            laps: piece.mul_f64(f64::from(layout.class_blocks()) * pieces_in_a_lap),
+            splitting: piece.mul_f64(pieces_for_splitting.fold(0.0, |sum, pieces| sum + pieces)),
+        }
+    }
+
+    fn total(&self) -> Duration {
+        self.laps + self.splitting
+    }
 }

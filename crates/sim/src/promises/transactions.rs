@@ -69,7 +69,7 @@ fn count_coverage(job: &TinyJob) {
     let data = job.plan.values.name();
     let recipe = if job.plan.exact { "--exact" } else { "the default recipe" };
     trace::count_once(format!("seeds that finished a job of: {data} rows, {recipe}"));
-    if job.has_split_laps {
+    if !job.split_laps.is_empty() {
         trace::count_once(format!("seeds that finished a job of: {data} rows, split laps"));
     }
 }
@@ -260,7 +260,7 @@ impl Step {
         let blocks = records.blocks(epoch).map(|block| block.object);
         self.check_saved(records, &format!("the blocks of epoch {epoch}"), blocks);
         trace::count("epochs committed");
-        if records.job.has_split_laps {
+        if !records.job.split_laps.is_empty() {
             trace::count("epochs committed with split laps");
         }
         if epoch == records.job.epochs() {
