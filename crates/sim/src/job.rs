@@ -15,7 +15,7 @@ use rotamax_data::{
 use rotamax_kernel::mix;
 use rotamax_model::{Inheritance, Partial, Query, ScoreTable};
 use rotamax_planner::{Footprint, Needs, StepMemory};
-use rotamax_wire::{Measured, Object};
+use rotamax_wire::{Measured, Object, Priority};
 
 const FEATURES: u64 = 12;
 /// How many classes each query asks for.
@@ -136,6 +136,8 @@ pub struct JobPlan {
     pub keep_epochs: bool,
     /// The job's `--max-model-size`, if it declares one.
     pub max_model_bytes: Option<u64>,
+    /// The job's priority in the queue.
+    pub priority: Priority,
     /// The job's owner.
     pub user: &'static str,
 }
@@ -158,6 +160,7 @@ impl Default for JobPlan {
             replicas: 2,
             keep_epochs: false,
             max_model_bytes: None,
+            priority: Priority::default(),
             user: "ada",
         }
     }
@@ -254,6 +257,7 @@ impl JobPlan {
                 replicas,
                 keep_epochs,
                 max_model_bytes: self.max_model_bytes,
+                priority: self.priority,
                 ..defaults
             },
             schedule: Digest::of(&schedule.to_bytes()),

@@ -372,10 +372,18 @@ impl JobQueue {
     /// Moves each job towards its share of the nodes.
     fn share_nodes(&mut self, cluster: &mut Cluster) {
         let shares = self.shares(cluster);
+        let starved = Vec::from_iter(shares.iter().filter(|it| self.is_starved(cluster, it)));
+        // Otherwise each of these jobs could wait for ever for the nodes that the others hold.
+        for share in starved.iter().skip(1) {
+            let (training, _) = self.job_mut(share.job).training_mut().expect("it has a share");
+            if training.nodes().len() > 0 {
+                training.release_nodes(cluster, "its nodes are wanted elsewhere");
+            }
+        }
         let held =
             |share: &Share| self.jobs[&share.job].training().map_or(0, |it| it.nodes().len());
         let wanted: usize = shares.iter().map(|share| share.nodes.max(held(share))).sum();
-        let others_are_short = wanted > cluster.members.up_count();
+        let others_are_short = wanted > cluster.members.up_count() || !starved.is_empty();
         for share in shares {
             let training = self.jobs[&share.job].training().expect("it has a share");
             if !training.wants_a_change(share.nodes, others_are_short) {
@@ -387,6 +395,21 @@ impl JobQueue {
                 self.job_mut(share.job).training_mut().expect("it has a share");
             JobScope::enter(Some(share.job), || training.use_nodes(cluster, epochs, offer));
         }
+    }
+
+    /// Whether a job has a share, but cannot hold its data on its own nodes and all the free ones.
+    /// That can be so even if many nodes are free, because they may be too small for it.
+    fn is_starved(&self, cluster: &Cluster, share: &Share) -> bool {
+        let training = self.jobs[&share.job].training().expect("it has a share");
+        if share.nodes == 0 || training.is_placed() {
+            return false;
+        }
+        let (free, last_resort) = self.free_nodes(cluster);
+        let nodes = training.nodes().chain(&free).chain(&last_resort);
+        let members = nodes.filter_map(|node| cluster.members.get(node));
+        let mut memories = Vec::from_iter(members.map(|member| member.spec.memory_bytes));
+        memories.sort_unstable();
+        training.footprint().slice_count(memories.into_iter().rev()).is_none()
     }
 
     /// Gives each job in order the fewest nodes that it needs, and then shares out the rest. A job

@@ -43,6 +43,7 @@ pub fn draw_jobs(
         replicas: if hosts > 2 && chance(0.15) { 3 } else { 2 },
         keep_epochs: chance(0.25),
         max_model_bytes: None,
+        priority: Default::default(),
         user: pick(&["ada", "bo"]),
     };
     let draw = || {

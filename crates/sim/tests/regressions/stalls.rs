@@ -1,7 +1,7 @@
 //! Jobs that cannot make progress, and jobs that only seem not to.
 
 use rotamax_sim::{Trigger, network, now, sleep};
-use rotamax_wire::JobState;
+use rotamax_wire::{JobState, Priority};
 
 use crate::*;
 
@@ -23,6 +23,53 @@ fn a_job_is_stalled_while_both_storage_nodes_of_some_of_its_data_are_down() {
         replicas.into_iter().for_each(|node| cluster.boot(node));
         assert_finishes(&cluster, job).await;
         assert_eq!(cluster.status(job).await.unwrap().state, JobState::Done);
+    });
+}
+
+/// A long job with this many rows.
+fn job_of(rows: u32, priority: Priority) -> JobPlan {
+    let plan = JobPlan { classes: 8, epochs: 60, exact: true, ..JobPlan::default() };
+    JobPlan { rows, priority, replicas_per_slice: Some(1), ..plan }
+}
+
+/// Starts the job `behind`, and once it has its nodes, submits `ahead`. The last node leads.
+async fn two_jobs(nodes: Vec<NodePlan>, ahead: JobPlan, behind: JobPlan) -> (Cluster, [JobId; 2]) {
+    let slow = |plan| NodePlan { longest_work: Duration::from_millis(100), ..plan };
+    let cluster = start_led_by(nodes.len() - 1, nodes.into_iter().map(slow).collect()).await;
+    let behind = cluster.submit(&behind.prepare()).await.unwrap();
+    as_soon_as("it has its nodes", async || !replicas(behind).is_empty()).await;
+    let ahead = cluster.submit(&ahead.prepare()).await.unwrap();
+    as_soon_as("the other can run", async || records(ahead).unwrap().schedule.is_some()).await;
+    (cluster, [ahead, behind])
+}
+
+/// In this seed, a job that has lost a node and has no share holds two of the three large nodes. The
+/// job ahead of it needs two. Both once waited for ever, because three small nodes were free.
+#[test]
+fn a_job_that_cannot_run_gives_up_the_only_nodes_that_are_large_enough_for_another() {
+    rotamax_sim::Scenario::default().run(40058307).assert_clean();
+}
+
+/// Two jobs need three and four of the four large nodes. Each replaces its lost nodes one at a time,
+/// so each may come to have two.
+#[test]
+fn two_jobs_do_not_each_keep_too_few_of_the_large_nodes() {
+    on_many_seeds(|| async {
+        let (ahead, behind) = (job_of(360, Priority::Normal), job_of(480, Priority::Low));
+        let mut nodes = nodes_for_slices(10, &behind, 4);
+        let too_small = ahead.clone().prepare().needs.footprint.least_overhead_bytes();
+        nodes[4..].iter_mut().for_each(|node| node.slice_budget = too_small);
+        let (cluster, [ahead, behind]) = two_jobs(nodes, ahead, behind).await;
+        (1..4).for_each(|node| cluster.crash(node));
+        sleep(seconds(2)).await;
+        (1..4).for_each(|node| cluster.boot(node));
+        for turn in 0..12 {
+            sleep(Duration::from_millis(900)).await;
+            cluster.crash(1 + turn % 3);
+            cluster.boot(1 + turn % 3);
+        }
+        assert_finishes(&cluster, ahead).await;
+        assert_finishes(&cluster, behind).await;
     });
 }
 
