@@ -37,8 +37,8 @@ const REPLICA_SECONDS_PER_STAGE: f64 = 200e-6;
 pub const ASSUMED_LEADER_CORES: u32 = 32;
 /// What the leader's one thread needs to read the report of a task and to choose the next task.
 const LEADER_SECONDS_PER_TASK: f64 = 40e-6;
-/// What the packets of those two messages cost a virtual machine. All of its cores share this.
-const NETWORK_CORE_SECONDS_PER_TASK: f64 = 240e-6;
+/// The same with the packets of those two messages, on a virtual machine. All its cores share this.
+const MACHINE_CORE_SECONDS_PER_TASK: f64 = 280e-6;
 /// Saving a batch, and hearing of each of its copies, costs the leader as much as this many stages.
 const TASKS_TO_SAVE_A_BATCH: f64 = 6.0;
 /// A slow node's work spreads over this many runs of slices, divided by the share of all work that
@@ -139,8 +139,8 @@ pub fn batch_count(stage_seconds: f64, threads: u64, stages: usize, leader_cores
 
 /// How long a leader whose machine has this many cores is busy with one batch of this many stages.
 fn leader_seconds_per_batch(stages: f64, leader_cores: u32) -> f64 {
-    let network_seconds = NETWORK_CORE_SECONDS_PER_TASK / f64::from(leader_cores);
-    (stages + TASKS_TO_SAVE_A_BATCH) * (LEADER_SECONDS_PER_TASK + network_seconds)
+    let machine_seconds = MACHINE_CORE_SECONDS_PER_TASK / f64::from(leader_cores);
+    (stages + TASKS_TO_SAVE_A_BATCH) * LEADER_SECONDS_PER_TASK.max(machine_seconds)
 }
 
 /// The rows of a dense block are long, so it has far fewer of them to each byte.
