@@ -88,3 +88,9 @@ then counted on one replica to combine split laps, but that replica kept its run
 
 A node with another version of the protocol, but the same version of the records, could win an election. It then refused every other node, and led alone for ever. On real processes,
 one kill of the leader was enough. A leader resigns when most nodes report that they cannot reach it, but a node that was refused made no such report. It now makes one at once.
+
+## A job was failed while a copy of its data was on its way
+
+In simulator seed 499 with tight disks, both disks of an example block were emptied within four seconds. The leader knew of no copy and every node was up, so it failed the job. But a copy
+still existed, on a node whose messages were delayed. Four places each had their own version of this test. They now share `Cluster::is_gone_for_good`,
+which also waits until no copy is being made and no node has missed its heartbeats.

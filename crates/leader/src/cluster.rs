@@ -123,6 +123,14 @@ impl Cluster {
         self.replicas.storage_nodes(object).any(|node| !self.members[node].is_suspected())
     }
 
+    /// Whether the object has no copy, and none can still turn up. One could if a node is down, if a
+    /// node's reports are delayed, or if a copy was being made when the last one was lost.
+    pub fn is_gone_for_good(&self, object: &Object) -> bool {
+        self.replicas.is_lost(object)
+            && !self.replicas.is_being_copied(object)
+            && self.members.iter().all(|member| member.up && !member.is_suspected())
+    }
+
     /// Returns the object with the nodes to read it from, best first. Healthy nodes take turns at
     /// being first.
     pub fn locate(&mut self, object: Object) -> Located {

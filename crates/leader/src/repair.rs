@@ -313,6 +313,20 @@ mod tests {
         }
     }
 
+    /// The receiver may have saved its copy already, and its report may only be on its way.
+    #[test]
+    fn an_object_is_not_given_up_while_a_copy_of_it_is_being_made() {
+        let mut cluster = cluster_of((0..2).map(spec));
+        cluster.add_copies(&node(0), vec![copy(1)]);
+        review(&mut cluster, Some(DesiredReplicas::saved(2)));
+        cluster.set_time(cluster.timeouts.repair_delay());
+        assert_eq!(review(&mut cluster, Some(DesiredReplicas::saved(2)))[0], [1]);
+        cluster.drop_copies(&node(0), &[copy(1)]);
+        assert!(cluster.replicas.is_lost(&object()) && !cluster.is_gone_for_good(&object()));
+        cluster.replicas.retain_transfers(|_| false);
+        assert!(cluster.is_gone_for_good(&object()));
+    }
+
     #[test]
     fn a_copy_that_no_job_wants_is_kept_only_while_its_task_pins_it() {
         let mut cluster = cluster_of([spec(0)]);

@@ -139,12 +139,12 @@ impl Inheriting {
 
 /// Fails if part of the parent model is gone, and no node that is down could have it.
 pub(super) fn check_parent(cluster: &Cluster, parent: &ParentRecord) -> Result<()> {
-    match parent.objects().find(|object| cluster.replicas.is_lost(object)) {
-        Some(lost) if cluster.members.are_all_up() => Err(Error::not_found(format!(
+    match parent.objects().find(|object| cluster.is_gone_for_good(object)) {
+        Some(lost) => Err(Error::not_found(format!(
             "every copy of part of the parent model ({}) is gone. Submit the job again",
             lost.digest
         ))),
-        _ => Ok(()),
+        None => Ok(()),
     }
 }
 

@@ -306,9 +306,7 @@ impl PieceState {
             Origin::Machine(nodes) if nodes.iter().any(|it| cluster.members.contains(it)) => {
                 format!("{}, which has {name} and is down", nodes[0])
             }
-            Origin::Upload(object)
-                if !cluster.replicas.is_lost(object) || !cluster.members.are_all_up() =>
-            {
+            Origin::Upload(object) if !cluster.is_gone_for_good(object) => {
                 format!("a node that has the upload of {name}")
             }
             _ => {

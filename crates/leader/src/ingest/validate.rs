@@ -57,7 +57,7 @@ impl Validating {
         let blocks = || model.blocks.iter().map(|block| &block.object);
         let inputs = || rows().chain(&data.catalogue).chain([&schedule]);
         // Lost class blocks are rebuilt, so only the other inputs can be gone for good.
-        if inputs().any(|it| cluster.replicas.is_lost(it)) && cluster.members.are_all_up() {
+        if inputs().any(|it| cluster.is_gone_for_good(it)) {
             return Err(Error::not_found(
                 "every copy of the rows, the catalogue or the schedule is gone",
             ));

@@ -373,17 +373,16 @@ impl Job {
             self.work.rebuilding.data = None;
             return Ok(());
         };
-        let are_all_up = cluster.members.are_all_up();
         if self.can_read_files_again() {
             // Reading the files would slow the training, and the missing nodes will probably return.
-            let can_wait = !are_all_up
+            let can_wait = !cluster.members.are_all_up()
                 && !is_scheduling
                 && self.training().is_some_and(|it| it.has_data_in_reach(cluster))
                 && !cluster.replicas.is_lost_for(lost, DELAYS_BEFORE_AN_UNHURRIED_REBUILD);
             if !can_wait {
                 self.work.rebuilding.data.get_or_insert_with(Ingest::new);
             }
-        } else if are_all_up {
+        } else if cluster.is_gone_for_good(lost) {
             let what = match data.example_blocks.iter().position(|block| block == lost) {
                 Some(index) => format!("example block {index}"),
                 None => "the catalogue".to_owned(),

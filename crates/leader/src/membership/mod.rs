@@ -139,7 +139,7 @@ impl Membership {
         self.get(node).is_some_and(|member| member.up)
     }
 
-    /// If this is true, then an object that no node has reported is not coming back.
+    /// Whether every node that the cluster knows is up.
     pub fn are_all_up(&self) -> bool {
         self.up_count() == self.len()
     }
