@@ -41,7 +41,7 @@ gave 2.9 and 3.7 s, because each part is a batch of its own. We kept neither.
 
 ## The decision
 
-- A stage costs the leader 40 µs, plus 240 µs that its machine's cores share. Saving a batch costs as much as six stages. The number of batches follows from that,
+- A stage costs the leader's thread 40 µs, and its machine 280 µs that the cores share. The longer of the two counts. Saving a batch costs as much as six stages. The number of batches follows from that,
   and so does the number of copies, since more copies make a lap's stages fewer.
 - The leader's node holds no slice once the cluster has 32 nodes for each core of its machine.
 - We first used the node's `--threads` in place of its machine's cores. The timing model then gave `small` only 16 to 20 of its 24 nodes, although those share one large machine and their messages are cheap.
@@ -54,13 +54,28 @@ We fitted them again to 20 settings on separate machines, which are listed in `c
 
 | Constant | Was | Is | Why |
 |---|---|---|---|
-| The bytes that a node loads | As the data's shape allows | 0.6 of that | Example blocks are packed. Loading was overestimated 1.7 times, so the planner chose too few copies |
 | Transferring a byte | 2.5 ns | 4 ns | The virtual network uses the machine's own cores |
 | Between two stages | 1 ms | 4 ms | Measured with a leader that was not busy |
 | Scoring, from the shape alone | | About 0.7 of what it was | Tiles have become faster |
 
-Given an epoch's measured work, the planner's time is from 0.73 to 1.17 of the measured one, and within 25% in 19 of the 20 settings. These are the runs that it was fitted to.
+Given an epoch's measured work, the planner's time is from 0.71 to 1.17 of the measured one, and within 25% in 19 of the 20 settings. These are the runs that it was fitted to.
 From the shape of the data alone, the work itself is still out by up to a factor of two either way, and `plan` prints a range for that reason.
+
+## Two mistakes in the first version
+
+The first version (2adc7fc) also took loading to cost 0.6 of what it had assumed, because that fitted the runs above. On 64 other machines of 8 cores, whose network was
+over twice as slow, the full job then took **109.7 s.** The planner chose eight copies, which took up to 26 s to load. It then cut the data again after every epoch, since new cuts
+now looked cheap and the machines' speeds kept changing. The old estimate had been hiding that weakness.
+
+3c6edf3 restores the old estimate of loading, and keeps each cut for one, two and then four epochs, unless a node is lost. On a third set of machines the job then had two copies and no
+new cut, and took 77.3 s. With one machine slow and one lost it took 83.6 s. We never had two versions on one set of 64 large machines, so we cannot say whether
+this is better or worse than the first 64.3 s. Assembling the example blocks, which none of this touches, took 5.4, 8.8 and 7.7 s on the three sets.
+
+The first version also added the leader's two costs, which gave 70 µs with 8 cores. But such a leader had ordered 18,000 stages a second with no queue. 4dac513 takes the longer of the two.
+That change has not been timed on 64 machines.
+
+On 270 machines with a leader of 8 cores (2adc7fc), an epoch of 108 million listings took 8.4 s, of which 3.6 s were arithmetic. The leader's machine used 2.6 cores. A bad day on 36 one-core machines
+took 1.32 times the calm run, where it had taken 1.65.
 
 ## What is left
 

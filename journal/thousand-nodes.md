@@ -2,7 +2,7 @@
 
 The job is 400 million listings from raw text, on 1,000 one-core nodes whose memory holds neither the data nor the weights. Such a
 cluster is too costly to debug on, so this entry records how we looked for its problems on one machine. **None of these figures is from
-separate machines.**
+separate machines.** [leader-load.md](leader-load.md) has what real ones showed later.
 
 ## How large the job is
 
