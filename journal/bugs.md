@@ -94,3 +94,9 @@ one kill of the leader was enough. A leader resigns when most nodes report that 
 In simulator seed 499 with tight disks, both disks of an example block were emptied within four seconds. The leader knew of no copy and every node was up, so it failed the job. But a copy
 still existed, on a node whose messages were delayed. Four places each had their own version of this test. They now share `Cluster::is_gone_for_good`,
 which also waits until no copy is being made and no node has missed its heartbeats.
+
+## Two jobs waited for each other's large nodes
+
+Simulator seed 40058307 hung, the only real hang in 200,000 seeds. One job needed two of the three large nodes. Another had lost a node and had no share, but still held two large ones.
+A job gave up nodes only when the jobs together wanted more nodes than were up, and three small ones were free. A job that cannot hold its data on its own and the free nodes now
+counts as short of nodes. If several jobs are in that state, all but the first give up what they hold. That second case was built as a test, and hung too before the fix.

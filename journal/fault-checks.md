@@ -448,3 +448,43 @@ tests of slow jobs takes only a fifth of it. So a bug that keeps a slow node bus
 
 One planted bug was missed by all the simulator's regression tests. Late in an epoch, the leader should keep a suspected replica for as long as redoing its work would take,
 and they pass if it does not. That would cost time, but no right answer.
+
+## The release check of 0.2.0
+
+Someone who had written none of the system listed the promises again, and looked for a recorded check of each. Split laps, the recovery of etcd's records, owners and
+revocation, the swapping of a served model and bad rows each had one under faults. Six things had none: a job that crashes nodes, a node of another version, a job that waits
+for another's disk, quotas, expiry, and a job with too many bad rows. Each was tried on real processes, under load and 12 to 21 faults, and the usual checks were run on its record,
+allowing the refusals that it provokes. Those scenarios are not in the repository, and three of them need specially patched builds.
+
+Each run had new seeds and data. The soaks were one for each of signed, dense, table and text rows, with the default recipe, with `--exact` and with split laps.
+The simulator had 9,000 seeds for each of those twelve, 80,000 of its usual mix, and 12,000 with tight disks.
+
+| Run | Commit | First seed | Faults | Jobs | Commits | Answers | Result |
+|---|---|---|---|---|---|---|---|
+| Simulator, 56,000 seeds of various kinds | 2adc7fc | 30,000,000 | | | | | **Two failed** |
+| Simulator, 200,000 seeds | e37f5fa | 40,000,000 | | | | | **Six failed** |
+| 12 soaks | e37f5fa | 63001 | 507 | 1,185 | 9,094 | 4,675 | No violation |
+| 38 aimed scenarios and 5 failpoints | e37f5fa | 63050 | 185 | 661 | 5,284 | 3,607 | All pass |
+| 12 soaks | e7d787a | 64001 | 506 | 1,094 | 8,270 | 4,538 | No violation |
+| Simulator, 200,000 seeds | 4dac513 | 60,000,000 | | | | | No violation |
+| 12 soaks | 4dac513 | 65001 | 509 | 1,170 | 8,902 | 4,683 | No violation |
+| 38 aimed scenarios and 5 failpoints | 4dac513 | 65050 | 185 | 611 | 5,197 | 3,470 | All pass. The simulator catches its failpoints too |
+| Versions, waiting for disk, quotas, expiry and too many bad rows | 4dac513 | 66001 | | | | | No violation |
+| Jobs that crash nodes | e7d787a, patched | 66002 | 20 | 65 | 457 | 287 | **Three nodes did not restart themselves** |
+| 16 real machines | aaf30e6 | 67001 | 16 | 262 | 1,787 | 1,110 | No violation |
+
+No run showed a wrong answer, a lost commit or a second writer. The real machines had seven power losses (one of them of etcd and one of every worker, at the same time), four partitions,
+four pauses (two of the leader) and one machine destroyed. Their jobs had both recipes, split laps and every kind of rows.
+
+The 200,000 seeds at 4dac513 missed [a bug](bugs.md#a-job-was-failed-while-a-copy-of-its-data-was-on-its-way) that one of the fixed seeds of `make test` then found.
+Only the run on real machines came after its fix.
+
+| What was found | What was done |
+|---|---|
+| One node of another version [led alone for ever](bugs.md#one-node-of-another-version-could-take-the-cluster-over) | Fixed in a6bf650 |
+| Two jobs [waited for each other's large nodes](bugs.md#two-jobs-waited-for-each-others-large-nodes) (seed 40058307) | Fixed in e7d787a |
+| The simulator panicked when it flipped a bit in an empty file (seed 32018488) | Fixed in 7d498c7 |
+| Five slow jobs with split laps were taken for hangs, at least two of them with no fault at all | The test was wrong: it counted a split lap as one lap. Since c5c1189 it adds the time for the parts and their combining, both to its cap and to the minute between commits. That is looser for split laps, and the same for other jobs |
+| In one of those five (seed 32006563, tight disks), only the slowest nodes had the memory to combine parts. That took 110 s of an epoch of 138 | **Open.** It costs only time. The planner does not keep that memory on a fast node |
+| A summary of 82 KiB fitted on no disk of 74 KiB, so a job that the planner accepts was refused (seed 42805122, `--data table --recipe exact`) | **Open,** and that seed still failed at 4dac513. The planner's disk needs count no summary, and the step that merges them is retried for 80 s |
+| When a job uses up a node's memory, another thread may fail first. If that thread has no job, the node aborts and blames nobody. If it is another job's, `Buffer::zeroed` panics, and a panic fails its job at once | **Open,** and in `operations.md`. Making other threads wait for a restart that has begun was tried on the same seed, and one node still aborted. Memory ran out as the first failure printed its backtrace |
