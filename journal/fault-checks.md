@@ -488,3 +488,9 @@ Only the run on real machines came after its fix.
 | In one of those five (seed 32006563, tight disks), only the slowest nodes had the memory to combine parts. That took 110 s of an epoch of 138 | **Open.** It costs only time. The planner does not keep that memory on a fast node |
 | A summary of 82 KiB fitted on no disk of 74 KiB, so a job that the planner accepts was refused (seed 42805122, `--data table --recipe exact`) | **Open,** and that seed still failed at 4dac513. The planner's disk needs count no summary, and the step that merges them is retried for 80 s |
 | When a job uses up a node's memory, another thread may fail first. If that thread has no job, the node aborts and blames nobody. If it is another job's, `Buffer::zeroed` panics, and a panic fails its job at once | **Open,** and in `operations.md`. Making other threads wait for a restart that has begun was tried on the same seed, and one node still aborted. Memory ran out as the first failure printed its backtrace |
+
+## The disk watcher recorded a copy that had gone
+
+`kill_of_member` failed once at aaf30e6, because a copy seemed never to be cleaned up. The scan of the disk at the end of that run did not find it. The record had its removal, and
+0.1 ms later its arrival. A node opens a pack to trim it, and another thread can remove that name meanwhile. Linux then reports the closing of the file after its removal, and the
+watcher took that for a new copy. It now ignores the closing of a name that has been removed and not made again. No limit or expectation changed.

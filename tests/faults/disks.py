@@ -121,6 +121,7 @@ class DiskWatcher:
         self._inotify = _libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)
         self._drained_at = time.time()
         self._copies = set()
+        self._removed = set()  # The names that have gone, and have not been made again.
         self._links = Counter()  # How many names each pack has been seen to get.
         self.listeners = []
         self.lock = threading.RLock()  # Hold it to change the disk under the watcher.
@@ -177,8 +178,13 @@ class DiskWatcher:
                     self._handle(mask, name)
 
     def _handle(self, mask: int, name: str):
+        if mask & _CLOSE_WRITE and name in self._removed:
+            # The file was removed while it was open, as a pack can be while it is trimmed.
+            return
+        self._removed.discard(name)
         if mask & (_DELETE | _MOVED_FROM):
             self._copies.discard(name)
+            self._removed.add(name)
             self._recorder.add("gone", node=self._node, name=name)
         elif name not in self._copies:
             if since := self._arrival(mask, name):
