@@ -67,7 +67,7 @@ The first version (2adc7fc) also took loading to cost 0.6 of what it had assumed
 over twice as slow, the full job then took **109.7 s.** The planner chose eight copies, which took up to 26 s to load. It then cut the data again after every epoch, since new cuts
 now looked cheap and the machines' speeds kept changing. The old estimate had been hiding that weakness.
 
-3c6edf3 restores the old estimate of loading, and keeps each cut for one, two and then four epochs, unless a node is lost. On a third set of machines the job then had two copies and no
+3c6edf3 restores the old estimate of loading, and limits new cuts. Unless a node is lost, the first cut must last two epochs, the second three, and each later one five. On a third set of machines the job then had two copies and no
 new cut, and took 77.3 s. With one machine slow and one lost it took 83.6 s. We never had two versions on one set of 64 large machines, so we cannot say whether
 this is better or worse than the first 64.3 s. Assembling the example blocks, which none of this touches, took 5.4, 8.8 and 7.7 s on the three sets.
 

@@ -13,7 +13,8 @@ use crate::{Candidate, Problem};
 
 /// Light laps are put in batches, until there are at most about this many batches for each thread.
 const BATCHES_PER_THREAD: u64 = 12;
-/// An epoch may always have as many batches as the leader can order in this time.
+/// The leader can spend this long on an epoch without slowing it, so batches are not made fewer
+/// merely to get below that.
 const CHEAP_LEADER_SECONDS: f64 = 0.1;
 
 /// What it costs a core to encrypt, check and copy a byte, in and then out, on a virtual machine.
@@ -37,7 +38,8 @@ const REPLICA_SECONDS_PER_STAGE: f64 = 200e-6;
 pub const ASSUMED_LEADER_CORES: u32 = 32;
 /// What the leader's one thread needs to read the report of a task and to choose the next task.
 const LEADER_SECONDS_PER_TASK: f64 = 40e-6;
-/// The same with the packets of those two messages, on a virtual machine. All its cores share this.
+/// What one task costs the leader's whole machine, including the packets of its command and its
+/// report. The machine's cores share this work. It was measured on a virtual machine.
 const MACHINE_CORE_SECONDS_PER_TASK: f64 = 280e-6;
 /// Saving a batch, and hearing of each of its copies, costs the leader as much as this many stages.
 const TASKS_TO_SAVE_A_BATCH: f64 = 6.0;
@@ -270,8 +272,8 @@ impl Problem<'_> {
     /// The predicted seconds that are lost while replicas fetch the example blocks that they lack.
     pub(crate) fn load_seconds(&self, slices: &[HeldSlice]) -> f64 {
         let shape = self.footprint.layout().shape;
-        // Packed blocks have about 0.6 of these bytes. The rest allows for a crowded network, since
-        // all the nodes load at once.
+        // Packed example blocks are only about 0.6 of this size. We keep the overestimate on purpose,
+        // because all the nodes load at once and that slows the network.
         let block_bytes = shape.data_bytes() as f64 / f64::from(shape.example_blocks);
         let seconds = |&(node, run): &(&Candidate, BlockRun)| {
             let missing = run.count() - node.blocks_held(run);

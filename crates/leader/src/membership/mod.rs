@@ -33,9 +33,9 @@ use crate::{Action, SessionId, throughput::slow_links};
 const SUSPECTED_AFTER_HEARTBEATS: u32 = 3;
 /// The length of a quarantine, in failure timeouts.
 const QUARANTINE_TIMEOUTS: u32 = 10;
-/// Leading keeps a machine busy once the cluster has this many nodes for each of its cores. Above the
-/// second number, the leader's state also needs the memory that tasks would use.
+/// The leader's messages keep its machine busy once there are this many nodes for each core of it.
 const NODES_PER_CORE_OF_A_BUSY_LEADER: usize = 32;
+/// With this many nodes, the leader's state needs the memory that its own node's tasks would use.
 const NODES_FOR_A_FULL_TIME_LEADER: usize = 100;
 
 /// The members of the cluster, their sessions and their health.

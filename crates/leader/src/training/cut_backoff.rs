@@ -9,8 +9,9 @@ const MAX_WAIT: u32 = 4;
 
 /// An exponential backoff, counted in the boundaries between epochs.
 ///
-/// The first cut is kept at the first boundary, because speeds that were measured while the nodes
-/// loaded their slices say little. Each later cut is kept for twice as long as the one before.
+/// The job's first cut is not changed after its first epoch, because speeds that were measured
+/// while the nodes loaded their slices say little. Each later cut is kept for twice as many
+/// boundaries as the one before, up to [`MAX_WAIT`].
 #[derive(Default)]
 pub(super) struct CutBackoff {
     /// How long the latest cut was to be kept.
