@@ -6,26 +6,28 @@
 set -euo pipefail
 
 # retrain WEEK: reads WEEK/train, WEEK/test.csv and WEEK/unlabelled.csv, and writes WEEK/answers.parquet.
+# Every step ends with `|| return`, because bash ignores `set -e` in a call such as `retrain WEEK || alert`.
 retrain() {
-    local week=$1 job threshold
+    local week=$1 submitted job report threshold
 
     # 1. Train. With --key, a run that was interrupted finds its job again.
-    job=$(rotamax submit "$week/train" --name listings --key "$week" --wait --json \
-        --label-column category --text-column title --category-column brand --number-column price |
-        jq .job)
+    submitted=$(rotamax submit "$week/train" --name listings --key "$week" --wait --json \
+        --label-column category --text-column title --category-column brand --number-column price) || return
+    job=$(jq --exit-status .job <<<"$submitted") || return
 
     # 2. Stop with status 5 if the new model is worse than the one in use.
-    if [ -e job-in-use ]; then
-        rotamax compare "$(cat job-in-use)" "$job" "$week/test.csv" --html "$week/report.html" --fail-if-worse
+    rotamax compact "$job" --out "candidate-$job.rmx" || return
+    if [ -e listings.rmx ]; then
+        rotamax compare listings.rmx "candidate-$job.rmx" "$week/test.csv" \
+            --html "$week/report.html" --fail-if-worse || return
     fi
 
     # 3. Replace the file that the server watches. It switches without failing a request.
-    rotamax compact "$job" --out listings.rmx
-    echo "$job" >job-in-use
+    mv "candidate-$job.rmx" listings.rmx || return
 
     # 4. Label the new listings, but only where nine answers in ten are right.
-    threshold=$(rotamax evaluate listings.rmx "$week/test.csv" --json |
-        jq --exit-status '.coverage[] | select(.precision == 0.9).threshold')
+    report=$(rotamax evaluate listings.rmx "$week/test.csv" --json) || return
+    threshold=$(jq --exit-status '.coverage[] | select(.precision == 0.9).threshold' <<<"$report") || return
     rotamax predict listings.rmx "$week/unlabelled.csv" --id-column sku --out "$week/answers.parquet" \
         --min-probability "$threshold" --label-separator ' > '
 }
@@ -50,16 +52,14 @@ url=$(head -n 1 <&3 | jq --raw-output .url)
 # There are more listings now, so the model is better, and the server takes it up.
 make_up week-2 50000
 retrain week-2
-expected=$(rotamax status "$(cat job-in-use)" --json | jq .fingerprint)
+expected=$(rotamax status listings --json | jq .fingerprint)
 timeout 60 sh -c "until curl -fsS $url/model | grep -q $expected; do sleep 0.2; done"
 
 # This week's export lost most of its rows. The gate stops it, and week 2's model stays.
 make_up week-3 50000
 sed -i '10000,$d' week-3/train/*.csv
-set +e
-(set -e; retrain week-3)
-status=$?
-set -e
+status=0
+retrain week-3 || status=$?
 [ "$status" = 5 ]
 curl -fsS "$url/predict" -o served.json -d '{"rows": [{"title": "Bamboo Mug", "price": 12}], "min_probability": 0.5}'
 jq --exit-status ".fingerprint == $expected" served.json

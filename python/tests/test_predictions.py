@@ -288,7 +288,7 @@ def test_the_weekly_example(tmp_path):
     script, folder = DOCS.parent / "examples" / "weekly-retrain.sh", tmp_path / "weeks"
     environment = {**os.environ, "PATH": f"{COMMAND.parent}{os.pathsep}{os.environ['PATH']}"}
     subprocess.run([script, folder], env=environment, check=True, timeout=300)
-    assert (folder / "job-in-use").read_text() == "2\n"
+    assert Model.load(folder / "listings.rmx")._shape["rows"] == 50_000
     assert not (folder / "week-3" / "answers.parquet").exists()
     rows = pd.read_csv(folder / "week-2" / "test.csv")
     rows = rows.merge(pd.read_parquet(folder / "week-2" / "answers.parquet"), on="sku").dropna(

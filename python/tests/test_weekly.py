@@ -1,0 +1,63 @@
+"""The weekly example's function `retrain`, copied out of its script as the guide says to."""
+
+import os
+import re
+import shutil
+import subprocess
+
+import pandas as pd
+import pytest
+from conftest import COMMAND, DOCS, command, eventually
+
+from rotamax import Client, Model
+
+SCRIPT = (DOCS.parent / "examples" / "weekly-retrain.sh").read_text()
+RETRAIN = re.search(r"^retrain\(\) \{.*?^\}$", SCRIPT, re.MULTILINE | re.DOTALL)[0]
+
+
+@pytest.fixture
+def run(cluster, tmp_path, monkeypatch):
+    """Makes the weeks `good` and `useless`, and gives a function that runs a line of bash."""
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("ROTAMAX_CLUSTER", str(cluster))
+    monkeypatch.setenv("PATH", f"{COMMAND.parent}{os.pathsep}{os.environ['PATH']}")
+    command("synth", "--listings", "--rows=3000", "--classes=20", "--parts=1", "--out=good")
+    shutil.copy("good/test.csv", "good/unlabelled.csv")
+    [part] = (shutil.copytree("good", tmp_path / "useless") / "train").iterdir()
+    rows = pd.read_csv(part)
+    shuffled = rows["category"].sample(frac=1, random_state=0).to_numpy()
+    rows.assign(category=shuffled).to_csv(part, index=False)
+    yield lambda line: subprocess.run(["bash", "-c", f"{RETRAIN}\n{line}"], timeout=200).returncode
+    delete_jobs()
+
+
+def delete_jobs():
+    client = Client()
+    for job in client.jobs():
+        client.delete(job)
+
+
+def served():
+    return Model.load("listings.rmx").fingerprint
+
+
+def test_a_failed_step_stops_the_function_however_it_is_called(run):
+    # A job that was cancelled halfway prints its number, and has a model that could be served.
+    columns = {"label_column": "category", "text_column": "title"}
+    job = Client().submit("good/train", key="./good", epochs=20_000, **columns)
+    eventually(lambda: Client().status(job).committed_epoch)
+    Client().cancel(job)
+    assert run("retrain ./good") != 0 and not os.path.exists("listings.rmx")
+
+    assert run("retrain good") == 0
+    before = served()
+    for call in "retrain useless", "set -euo pipefail; retrain useless || exit":
+        assert (run(call), served()) == (5, before)
+
+
+def test_the_gate_needs_no_earlier_job(run):
+    assert run("retrain good") == 0
+    before = served()
+    delete_jobs()
+    assert (run("set -e; retrain useless"), served()) == (5, before)
+    assert run("set -e; retrain good") == 0
