@@ -2,6 +2,7 @@
 
 import json
 import os
+import time
 from contextlib import suppress
 from dataclasses import dataclass, field
 from datetime import datetime, timezone
@@ -10,10 +11,12 @@ from typing import Any, Literal
 
 from numpy.typing import ArrayLike
 
-from . import _data, _display, _inputs, _native, errors
+from . import _data, _display, _inputs, _native, _table, errors
 from ._data import StrPath
 from ._model import Model
 from ._progress import progress_bar
+
+_POLL_SECONDS = 0.2
 
 
 @dataclass(frozen=True)
@@ -169,6 +172,7 @@ class Client:
             start = self._find(warm_start, None)
             model = self.model(*start)
             parent, reading = (start[0], model.epoch), model._reading
+        data_of = None if data_of is None else self._find(data_of, None)[0]
         submission: dict[str, Any] = {
             "user": user,
             "key": key,
@@ -176,7 +180,7 @@ class Client:
             "name": name,
             "shared": shared,
             "local_parts": local_parts,
-            "data_of": None if data_of is None else self._find(data_of, None)[0],
+            "data_of": data_of,
             "parent": parent,
             "replicas_per_slice": replicas_per_slice,
             "replicas": replicas,
@@ -187,15 +191,21 @@ class Client:
         options = _inputs.with_job_file(options, config)
         data = [] if data is None else data
         given = _inputs.training_data(data, y, sample_weight, feature_names, options, reading)
-        columns_of = reading.options if reading else {}
+        inherited, stored = reading.options if reading else {}, None
         if data_of is not None:
-            columns_of = self.status(self._find(data_of, None)[0]).options
+            inherited = self.status(data_of).options
+            names_columns = any(key in inherited for key in _table.FEATURE_KEYS)
+            is_table = _table.as_table(validation) is not None
+            if is_table and validation_y is not None and not names_columns:
+                stored = self._reading_of(data_of)
         with (
             given as prepared,
-            _inputs.validation_files(validation, validation_y, prepared, columns_of) as held_out,
+            _inputs.validation_files(
+                validation, validation_y, prepared, inherited, stored
+            ) as files,
             progress_bar(progress) as show,
         ):
-            submission["validation"] = held_out
+            submission["validation"] = files
             rows = prepared.shared_paths() if shared or local_parts is not None else prepared.rows
             keys = _data.options_json(prepared.options)
             view = json.loads(self._native.submit(rows, keys, _data.to_json(submission), show))
@@ -265,14 +275,47 @@ class Client:
             raise errors.BadInputError(f"{job!r} names an epoch already")
         return number, epoch if named_epoch is None else named_epoch
 
+    def _reading_of(self, job: int) -> _inputs.Reading:
+        """Returns how a job read its data. Only its model says, so this waits for an epoch."""
+        while not (status := self.status(job)).committed_epoch:
+            if status.state in ("failed", "cancelled"):
+                raise errors.BadInputError(
+                    f"job {job} ended before its first epoch, so the names of its columns are not "
+                    "known; give `validation` as a matrix in the order of that job's columns"
+                )
+            time.sleep(_POLL_SECONDS)
+        return self.model(job)._reading
+
     def _train_and_delete(self, X: Any, y: ArrayLike, *, progress: bool, **options: Any) -> Model:
+        """Trains a model and downloads it. The job is kept while it may have the only copy."""
         job = self.submit(X, y, progress=progress, **options)
         try:
             self.wait(job, progress=progress)
-            return Model._temporary(self.model(job).save)
-        finally:
-            with suppress(errors.RotamaxError):
-                self.delete(job)
+            model = Model._temporary(self.model(job).save)
+        except KeyboardInterrupt:
+            self._try_to_delete(job)
+            raise
+        except (errors.RotamaxError, OSError) as error:
+            if self._has_failed_or_gone(job):
+                self._try_to_delete(job)
+                raise
+            kind = type(error) if isinstance(error, errors.RotamaxError) else errors.IoError
+            raise kind(
+                f"{error}. Job {job.id} has been left on the cluster; fetch its model with "
+                f"`client.export({job.id}, folder)`, or remove it with `client.delete({job.id})`"
+            ) from error
+        self._try_to_delete(job)
+        return model
+
+    def _has_failed_or_gone(self, job: Job) -> bool:
+        try:
+            return self.status(job).state == "failed"
+        except errors.RotamaxError as error:
+            return isinstance(error, errors.NotFoundError)
+
+    def _try_to_delete(self, job: Job) -> None:
+        with suppress(errors.RotamaxError):
+            self.delete(job)
 
     def __repr__(self) -> str:
         return f"Client({str(self.path)!r})"

@@ -1,6 +1,7 @@
 """Converts matrices, paths and options to the forms that the native module reads."""
 
 import json
+import numbers
 import os
 from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
@@ -9,7 +10,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 from scipy import sparse
 
-from ._table import is_missing, label_of
+from ._table import is_missing, label_of, listed
 from .errors import BadInputError
 
 StrPath = str | os.PathLike[str]
@@ -66,9 +67,27 @@ def matrix(
     )
 
 
+def exact_labels(y: Any) -> NDArray[Any]:
+    """Returns `y` as an array, without rounding its integers.
+
+    numpy makes floats of a column that has missing values, and of a list that has both small
+    integers and some of 2**63 or more. Floats cannot tell such large integers apart.
+    """
+    labels = np.asarray(y)
+    is_float = labels.dtype.kind == "f" and not isinstance(y, np.ndarray)
+    if not (is_float and (np.abs(labels, dtype=np.float64) >= 2**53).any()):
+        return labels
+    given = np.asarray(listed(y) if labels.ndim == 1 else y, object)
+    values = [int(it) if isinstance(it, numbers.Integral) else it for it in given.flat]
+    if not any(isinstance(it, int) for it in values):
+        return labels
+    is_unsigned = all(isinstance(it, int) and it >= 0 for it in values)
+    return np.array(values, np.uint64 if is_unsigned else object).reshape(labels.shape)
+
+
 def checked_labels(y: ArrayLike) -> NDArray[Any]:
     """Returns `y` as an array, and refuses a missing label, which would become the class "nan"."""
-    labels = np.asarray(y)
+    labels = exact_labels(y)
     # numpy would turn the NaN in a list of strings into a string.
     given = np.asarray(y, object) if isinstance(y, list | tuple) else labels
     if given.dtype.kind == "O":

@@ -16,7 +16,7 @@ from sklearn.utils import check_array, check_random_state
 from sklearn.utils.multiclass import check_classification_targets
 from sklearn.utils.validation import check_is_fitted, validate_data
 
-from . import _data, _inputs, _table
+from . import _data, _inputs, _numbers, _table
 from ._client import Client
 from ._model import Model, Predictions, train
 from .errors import BadInputError
@@ -77,7 +77,8 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         Start each `fit` from the last one's model, matched by label and feature. A matrix whose
         columns have been renumbered, as by fitting a vectoriser again, needs `feature_names`.
     cluster : path or Client, default=None
-        The cluster to train on. The model is brought back, and the job is then deleted.
+        The cluster to train on. The model is brought back, and the job is then deleted. If the
+        model cannot be brought back, the job is kept, and the error gives its number.
     n_jobs : int, default=-1
         The number of threads on this machine. -1 means one for each core.
     verbose : bool, default=False
@@ -154,21 +155,25 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         does. A warm start and `Model.compare` then match features by name and not by position.
         """
         if is_matrix := not self._makes_features(X):
+            table, parent = _table.as_table(X), self._parent()
+            if table and feature_names is None:
+                if parent and _inputs.is_numbered_as(parent._reading, table):
+                    X = _numbers.matrix_of(table, parent._reading.features)
+                else:
+                    feature_names = table.feature_names()
+            exact = None if y is None else _data.exact_labels(y)
             # Validating records the columns, and a fit that fails must leave the last one whole.
-            trial = copy(self)
-            rows, y = validate_data(trial, X, y, accept_sparse="csr", dtype=_FLOATS)
-            if feature_names is None:
-                feature_names = getattr(trial, "feature_names_in_", None)
+            rows, y = validate_data(copy(self), X, exact, accept_sparse="csr", dtype=_FLOATS)
             labels = y
         elif self.max_bad_rows:
-            rows, labels = (
-                X,
-                np.asarray([it for it in np.asarray(y, object) if not _table.is_missing(it)]),
-            )
+            present = [it for it in _table.listed(y) if not _table.is_missing(it)]
+            rows, labels = X, _data.exact_labels(present)
         else:
             rows, y = X, _data.checked_labels(y)
             labels = y
-        check_classification_targets(labels)
+        # scikit-learn does not know integers that fit neither int64 nor uint64.
+        if not _are_python_integers(labels):
+            check_classification_targets(labels)
         classes = np.unique(labels)
         if len(classes) < 2:
             raise BadInputError("y has only one class; a classifier needs two or more")
@@ -201,6 +206,9 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         table = _table.as_table(X)
         return table is not None and not table.is_numeric()
 
+    def _parent(self) -> Model | None:
+        return getattr(self, "model_", None) if self.warm_start else None
+
     def _train(
         self, X: Any, y: ArrayLike, weights: Any, classes: NDArray[Any], names: Any
     ) -> Model:
@@ -218,8 +226,7 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         }
         options |= {key: getattr(self, key) for key in _READING_KEYS}
         if self.cluster is None:
-            parent = getattr(self, "model_", None) if self.warm_start else None
-            return train(X, y, warm_start=parent, threads=self._threads(), **options)
+            return train(X, y, warm_start=self._parent(), threads=self._threads(), **options)
         if self.warm_start:
             raise BadInputError("for a warm start on a cluster, use Client.submit(warm_start=job)")
         client = self.cluster if isinstance(self.cluster, Client) else Client(self.cluster)
@@ -276,8 +283,16 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
 
     def _checked(self, X: Any) -> Any:
         check_is_fitted(self)
-        if self.model_._reading.columns:
+        reading, table = self.model_._reading, _table.as_table(X)
+        if reading.columns:
             return X
+        recorded = list(getattr(self, "feature_names_in_", ()))
+        if table and list(table.columns) != recorded:
+            if recorded:
+                # This refuses a frame whose names are not those of `fit`, as all estimators do.
+                validate_data(self, X, skip_check_array=True, reset=False, ensure_2d=False)
+            is_sparse = table.records is not None
+            X = _numbers.matrix_of(table, reading.features, self.n_features_in_ if is_sparse else 0)
         return validate_data(self, X, accept_sparse="csr", dtype=_FLOATS, reset=False)
 
     def _threads(self) -> int:
@@ -290,6 +305,10 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         tags = super().__sklearn_tags__()
         tags.input_tags.sparse = True
         return tags
+
+
+def _are_python_integers(labels: Any) -> bool:
+    return labels.dtype == object and all(type(label) is int for label in labels)
 
 
 def _checked_weights(weights: Any, rows: int) -> NDArray[np.float64] | None:

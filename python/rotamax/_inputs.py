@@ -15,8 +15,9 @@ import numpy as np
 from numpy.typing import ArrayLike
 from scipy import sparse
 
-from . import _data, _native
+from . import _data, _native, _numbers
 from ._data import Matrix
+from ._numbers import Features
 from ._table import FEATURE_KEYS, Table, as_table, is_texts
 from .errors import BadInputError
 
@@ -29,8 +30,8 @@ class Reading(NamedTuple):
     options: dict[str, Any]
     columns: list[str]
     """The columns that it makes features from. There are none if it was trained on a matrix."""
-    index_names: list[str]
-    """The names of that matrix's columns, if they had any."""
+    features: Features = Features()
+    """What it knows of that matrix's columns."""
 
 
 @dataclass(frozen=True)
@@ -92,10 +93,12 @@ def training_data(
         options |= {key: parent.options[key] for key in FEATURE_KEYS}
         options["text_column"] = options["text_column"] or _default_text(parent)
     elif table is not None and not names_columns and y is not None and table.is_numeric():
-        is_named = all(isinstance(name, str) for name in getattr(data, "columns", ()))
-        if feature_names is None and is_named:
-            feature_names = list(table.columns)
-        data, table = _numbers(table, list(table.columns)), None
+        if feature_names is None and parent and is_numbered_as(parent, table):
+            data = _numbers.matrix_of(table, parent.features)
+        else:
+            data = _numbers.stacked(table, list(table.columns))
+            feature_names = table.feature_names() if feature_names is None else feature_names
+        table = None
 
     if table is None and y is not None:
         yield Prepared(_data.matrix(data, y, sample_weight, feature_names), options)
@@ -110,6 +113,11 @@ def training_data(
         with _temporary_file("table.csv") as path:
             table.write_csv(names, path)
             yield Prepared([str(path)], options, path)
+
+
+def is_numbered_as(parent: Reading, table: Table) -> bool:
+    """Whether a warm start must put the table's columns at the indices that its parent has."""
+    return not parent.columns and not parent.features.names and _numbers.is_numbered(table)
 
 
 def _add_labels_and_weights(
@@ -144,12 +152,18 @@ def _add_labels_and_weights(
     options["label_column"] = label
 
     weight = options.get("weight_column") or inherited.get("weight_column")
-    if sample_weight is not None:
-        weight = options["weight_column"] = weight or _WEIGHT_COLUMN
-        table.columns[weight] = np.asarray(sample_weight)
-    elif weight == _WEIGHT_COLUMN and "weight_column" not in options:
+    is_inherited = sample_weight is None and "weight_column" not in options
+    if parent and is_inherited and weight and weight.rstrip("_") == _WEIGHT_COLUMN:
         # The parent was given `sample_weight`, and this job is not.
-        table.columns.setdefault(weight, np.ones(len(table.columns[features[0]])))
+        is_new_feature = weight in features and weight not in parent.columns
+        if weight not in table.columns or weight == label or is_new_feature:
+            sample_weight = np.ones(len(table.columns[features[0]]))
+    if sample_weight is not None:
+        if not weight or weight in (*features, label):
+            weight = _WEIGHT_COLUMN
+            while weight in table.columns:
+                weight += "_"
+        options["weight_column"], table.columns[weight] = weight, np.asarray(sample_weight)
     return list(dict.fromkeys([*features, label, *([weight] if weight else [])]))
 
 
@@ -175,8 +189,12 @@ def test_files(data: Any, y: ArrayLike | None, models: Sequence[Reading]) -> Ite
     elif not newest.columns:
         if y is None:
             raise BadInputError("the model was trained on a matrix, so give the labels as y")
+        rows = _matrix_for(data, y, newest)
+        if as_table(data) is not None:
+            for model in models[:-1]:
+                _check_shares_rows(model, newest, _matrix_for(data, y, model), rows)
         with _temporary_file("rows") as path:
-            _native.write_matrix(_matrix_for(data, y, newest), path)
+            _native.write_matrix(rows, path)
             yield [str(path)]
     else:
         tables = [_table_for(data, model) for model in models]
@@ -192,13 +210,34 @@ def test_files(data: Any, y: ArrayLike | None, models: Sequence[Reading]) -> Ite
             yield [str(path)]
 
 
+def _check_shares_rows(old: Reading, new: Reading, old_rows: Matrix, new_rows: Matrix) -> None:
+    """Raises an error unless the old model finds all that it reads in the new one's matrix."""
+    if old.features.names and new.features.names:
+        is_shared = set(old.features.names) <= set(new.features.names)
+    else:
+        parts = "row_starts", "indices", "values"
+        is_shared = all(
+            np.array_equal(getattr(old_rows, it), getattr(new_rows, it)) for it in parts
+        )
+    if not is_shared:
+        raise BadInputError(
+            "the old model reads columns of the table that the new one does not, so they cannot "
+            "be compared on it; call each model's `evaluate`"
+        )
+
+
 @contextmanager
 def validation_files(
-    data: Any, y: ArrayLike | None, training: Prepared, inherited: Mapping[str, Any]
+    data: Any,
+    y: ArrayLike | None,
+    training: Prepared,
+    inherited: Mapping[str, Any],
+    stored: Reading | None,
 ) -> Iterator[list[str]]:
     """Yields labelled rows as files that the model will be able to read once it is trained.
 
     `inherited` has the options of the job or model that fills in what `training` leaves open.
+    `stored` says how another job read the training data, if that job's data is used.
     """
     options = dict(inherited)
     if any(key in training.options for key in FEATURE_KEYS):
@@ -206,12 +245,14 @@ def validation_files(
     options = {"label_column": None, **options, **training.options}
     options |= {key: _listed(options.get(key, ())) for key in FEATURE_KEYS}
     columns = [name for key in FEATURE_KEYS for name in options[key]]
-    if isinstance(training.rows, Matrix):
-        model = Reading(options, [], training.rows.index_names)
+    if stored:
+        model = stored
+    elif isinstance(rows := training.rows, Matrix):
+        model = Reading(options, [], Features(rows.index_names, lambda: np.unique(rows.indices)))
     else:
         table = as_table(data)
         has_text = is_texts(data) or (table is not None and "text" in table.columns)
-        model = Reading(options, columns or (["text"] if has_text else []), [])
+        model = Reading(options, columns or (["text"] if has_text else []))
     with test_files(data, y, [model]) as files:
         yield files
 
@@ -236,25 +277,18 @@ def _table_for(X: Any, model: Reading) -> Table:
 
 
 def _matrix_for(X: Any, y: ArrayLike | None, model: Reading) -> Matrix:
-    table = as_table(X)
-    if is_texts(X) or (table and not model.index_names and not table.is_numeric()):
+    table, names = as_table(X), model.features.names
+    if is_texts(X) or (table and not names and not table.is_numeric()):
         raise BadInputError(
             "the model reads numbers, but was given text; transform the rows as the training rows "
             "were, or train on the text itself"
         )
     if table:
-        X = _numbers(table, model.index_names or list(table.columns))
+        X = _numbers.matrix_of(table, model.features)
     rows = _data.matrix(X, y)
-    if model.index_names and np.shape(X)[1] != len(model.index_names):
-        raise BadInputError(
-            f"X has {np.shape(X)[1]} columns, but the model has {len(model.index_names)}"
-        )
+    if names and np.shape(X)[1] != len(names):
+        raise BadInputError(f"X has {np.shape(X)[1]} columns, but the model has {len(names)}")
     return rows
-
-
-def _numbers(table: Table, names: Sequence[str]) -> Any:
-    table.require(names)
-    return np.column_stack([np.asarray(table.columns[name]) for name in names])
 
 
 def _default_text(model: Reading) -> list[str]:

@@ -7,7 +7,7 @@ import tempfile
 import warnings
 import weakref
 from collections.abc import Callable, Iterable
-from functools import cached_property
+from functools import cache, cached_property
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -16,6 +16,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from . import _data, _display, _inputs, _native
 from ._data import StrPath
+from ._numbers import Features
 from ._progress import progress_bar
 from .errors import BadInputError
 
@@ -145,7 +146,10 @@ class Model:
     def _reading(self) -> _inputs.Reading:
         native = self._native
         options = json.loads(native.read_options())
-        return _inputs.Reading(options, native.input_columns(), native.index_names())
+        # A feature that has no name is called by its index.
+        indices = cache(lambda: np.array(native.feature_names(), np.uint64))
+        features = Features(native.index_names(), indices)
+        return _inputs.Reading(options, native.input_columns(), features)
 
     def predict(
         self,
@@ -341,6 +345,9 @@ def train(
         raise BadInputError("the model to start from is on a cluster; export it first")
     options = _inputs.with_job_file(options, config)
     parent = warm_start._reading if warm_start else None
+    if warm_start:
+        # With its fingerprint named, a folder that has been replaced since is an error.
+        options = {"parent": warm_start.fingerprint} | options
 
     def write(folder: Path) -> None:
         place = {

@@ -29,8 +29,20 @@ _ON_ONE_LINE = str.maketrans("\r\n\0", "   ")
 class Table:
     """Columns of equal length, by name."""
 
-    def __init__(self, columns: Mapping[str, Any]) -> None:
-        self.columns = dict(columns)
+    def __init__(
+        self, columns: Mapping[Any, Any], records: Sequence[Mapping[Any, Any]] | None = None
+    ) -> None:
+        self.columns = {str(name): column for name, column in columns.items()}
+        self.records = records
+        """The rows, if they were given as dictionaries. Each may leave out some keys."""
+        self._is_unnamed = all(
+            isinstance(name, numbers.Integral) and int(name) == position
+            for position, name in enumerate(columns)
+        )
+
+    def feature_names(self) -> list[str] | None:
+        """Returns the columns' names, unless they are the 0, 1, 2... that pandas gives a matrix."""
+        return None if self._is_unnamed else list(self.columns)
 
     def require(self, names: Iterable[str]) -> None:
         """Raises an error unless these are columns of one length."""
@@ -96,10 +108,10 @@ class Table:
 def as_table(data: Any) -> Table | None:
     """Returns `data` as a table, if it is a data frame, a dict of columns or a list of dicts."""
     if isinstance(data, Mapping) and not hasattr(data, "tocsr"):
-        return Table({str(name): column for name, column in data.items()})
+        return Table(data)
     if isinstance(data, list | tuple) and data and all(isinstance(row, Mapping) for row in data):
         keys = dict.fromkeys(key for row in data for key in row)
-        return Table({str(key): [row.get(key) for row in data] for key in keys})
+        return Table({key: [row.get(key) for row in data] for key in keys}, data)
     if type(data).__name__ == "LazyFrame":
         raise BadInputError("the table is lazy; call its collect() first")
     names = getattr(data, "column_names", None) or getattr(data, "columns", None)
@@ -107,7 +119,7 @@ def as_table(data: Any) -> Table | None:
         return None
     if len(set(map(str, names))) < len(names):
         raise BadInputError("two of the table's columns have the same name")
-    return Table({str(name): data[name] for name in names})
+    return Table({name: data[name] for name in names})
 
 
 def is_texts(data: Any) -> bool:
@@ -147,11 +159,12 @@ def _values(column: Any, start: int, stop: int) -> list[Any]:
     if isinstance(part, np.ndarray) and part.dtype.kind in "mM":
         return list(part)
     if str(getattr(part, "dtype", getattr(part, "type", ""))).lower() in _FLOAT32_NAMES:
-        return [it if is_missing(it) or abs(it) <= 2**24 else np.float32(it) for it in _list(part)]
-    return _list(part)
+        return [it if is_missing(it) or abs(it) <= 2**24 else np.float32(it) for it in listed(part)]
+    return listed(part)
 
 
-def _list(part: Any) -> list[Any]:
+def listed(part: Any) -> list[Any]:
+    """Returns a column's values as Python's own types."""
     for method in "to_pylist", "to_list", "tolist":
         if hasattr(part, method):
             return list(getattr(part, method)())

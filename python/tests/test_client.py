@@ -126,6 +126,29 @@ def test_the_estimator_has_the_same_bits_there(client, catalogue):
         there.fit(X, y, weights)
 
 
+@pytest.mark.parametrize(
+    ("owner", "step", "failure"),
+    [
+        (Model, "save", errors.IoError("No space left on device")),
+        (Model, "_load_whole", OSError("Too many open files")),
+        (Client, "wait", errors.UnavailableError("the cluster does not answer")),
+    ],
+)
+def test_the_estimator_keeps_a_job_whose_model_it_could_not_fetch(
+    client, catalogue, monkeypatch, owner, step, failure
+):
+    def fail(*_, **__):
+        raise failure
+
+    estimator = SoftmaxClassifier(cluster=client, **catalogue.OPTIONS)
+    with monkeypatch.context() as patch, pytest.raises(type(failure), match=str(failure)) as raised:
+        patch.setattr(owner, step, fail)
+        estimator.fit(catalogue.X, catalogue.y)
+    [job] = client.jobs()
+    assert f"client.export({job.id}, folder)" in str(raised.value)
+    assert client.wait(job, progress=False).fingerprint == catalogue.fingerprint
+
+
 def test_cross_validation_in_other_processes(client, catalogue):
     X, y = catalogue.X, catalogue.y % 3
     here = cross_val_score(SoftmaxClassifier(epochs=2), X, y, cv=2)

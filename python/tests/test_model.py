@@ -196,3 +196,12 @@ def test_explanations_and_figures_for_each_class(tmp_path):
     assert model.fingerprint in html and "&lt;pets&gt;" in html and "<pets>" not in html
     html = model.compare(model, tmp_path / "test.tsv")._repr_html_()
     assert html.startswith("<iframe") and "identical" in html and "<style>" not in html
+
+
+def test_a_warm_start_refuses_a_folder_that_holds_another_model_now(catalogue, tmp_path):
+    job = {"data": catalogue.train, "epochs": 1, "out": tmp_path / "model"}
+    parent = rotamax.train(**job)
+    child = rotamax.train(warm_start=parent, **job)
+    with pytest.raises(errors.BadInputError, match=f"starts from model {parent.fingerprint[:8]}"):
+        rotamax.train(warm_start=parent, **job)
+    assert Model.load(tmp_path / "model").fingerprint == child.fingerprint

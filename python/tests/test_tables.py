@@ -193,3 +193,59 @@ def test_bytes_that_are_not_utf8_get_a_warning():
     model = rotamax.train(["red", "blue"] * 9, [0, 1] * 9)
     with pytest.warns(UserWarning, match="column 'text' has bytes that are not UTF-8"):
         model.predict({"text": [b"red caf\xe9"]})
+
+
+def test_sample_weight_leaves_a_column_of_that_name_alone():
+    mass = np.random.default_rng(0).uniform(0, 4, 400)
+    y, weights = mass.astype(int), np.arange(400) % 2 + 1
+
+    def answers(name):
+        """Those of a weighted model, and of warm starts that begin or go on to read the column."""
+        table = {name: mass, "other": np.arange(400) % 7}
+        both = {"number_column": [name, "other"]}
+        first = rotamax.train(table, y, sample_weight=weights, **both)
+        unread = rotamax.train(table, y, sample_weight=weights, number_column="other")
+        absent = {"other": table["other"]}
+        without = rotamax.train(absent, y, sample_weight=weights, number_column="other")
+        models = [
+            first,
+            rotamax.train(table, y, warm_start=first),
+            rotamax.train(table, y, warm_start=first, sample_weight=weights),
+            rotamax.train(table, y, warm_start=unread),
+            rotamax.train(table, y, warm_start=without, **both),
+            rotamax.train(table, y, warm_start=without, sample_weight=weights, **both),
+        ]
+        return [model.predict(table).probabilities for model in models]
+
+    np.testing.assert_allclose(answers("sample_weight"), answers("sample_mass"), atol=1e-4)
+
+
+HASHES, IDS = [5, 2**63 + 1, 2**63 + 2], [5, 2**60 + 1, 2**60 + 2]
+
+
+@pytest.mark.parametrize(
+    ("classes", "column"),
+    [
+        (HASHES, list),
+        ([-1, *HASHES[1:]], tuple),
+        (HASHES, lambda y: [np.uint64(it) if it > 5 else np.int64(it) for it in y]),
+        (HASHES, lambda y: pd.Series(y, dtype="UInt64")),
+        (IDS, lambda y: pd.Series(y, dtype="Int64")),
+        (IDS, lambda y: pd.Series(y, dtype="int64[pyarrow]")),
+    ],
+)
+def test_large_integer_labels_stay_apart(classes, column):
+    y = column(classes * 20)
+    for X in np.tile(np.eye(3), (20, 1)), ["mug", "spade", "lamp"] * 20:
+        model = rotamax.train(X, y)
+        assert sorted(map(int, model.labels)) == classes
+        assert model.evaluate(X, y)["top1"] == 1
+        assert SoftmaxClassifier().fit(X, y).predict(X[:3]).tolist() == classes
+
+
+@pytest.mark.parametrize("column", [list, pl.Series, pa.array, lambda y: pd.array(y, "Int64")])
+def test_large_integer_labels_stay_apart_beside_a_missing_one(column):
+    texts, y = ["mug", "spade", "lamp"] * 20 + ["rake"], column(IDS * 20 + [None])
+    with pytest.warns(UserWarning, match="bad rows were skipped: 1"):
+        fitted = SoftmaxClassifier(max_bad_rows=1).fit(texts, y)
+    assert fitted.predict(texts[:3]).tolist() == IDS

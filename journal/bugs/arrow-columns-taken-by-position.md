@@ -1,0 +1,17 @@
+# Python took named number columns by position
+
+**How it showed.** Reordered columns gave wrong labels and no error: after training on an Arrow table, in an estimator
+that was given `feature_names`, in `validation` with `data_of`, and for keys that are indices, such as `[{"4": 3.0}]`. A
+warm start from a model without names had the same fault.
+
+**Cause.** Each of these places decided for itself whether a table had names, and fell back on the order of its columns.
+
+**Fix.** `Table` says what its names are, and `matrix_of` in `python/rotamax/_numbers.py` maps every table's keys to the
+model's features. A model without names does not record whether a frame's columns 1 to 6 were its features 0 to 5, so
+new models keep such names. For the others, the indices that the model has learnt from decide, and a table that fits
+both readings is refused.
+
+**Test.** `python/tests/test_numbers.py`.
+
+**Cost.** Models of Arrow tables, and of frames with names that are not strings, have new fingerprints. Only a job's
+model has the names of its columns, so `submit(data_of=job, validation=table)` waits for that job's first epoch.

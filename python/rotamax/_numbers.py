@@ -1,0 +1,141 @@
+"""Matches the columns of a table of numbers to the features of a model of a matrix.
+
+Every such table goes through `matrix_of`. A column is found by its name or its index, as `serve`
+finds it, and is taken by position only if its name means nothing to the model.
+"""
+
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy import sparse
+
+from ._table import Table
+from .errors import BadInputError
+
+
+class Features(NamedTuple):
+    """What a model knows of the columns of the matrix that it was trained on."""
+
+    names: Sequence[str] = ()
+    """Their names, if they had any."""
+    indices: Callable[[], NDArray[Any]] | None = None
+    """Lists the indices that the model has learnt from. It is None if they are not known yet."""
+
+
+def stacked(table: Table, names: Sequence[str]) -> Any:
+    """Returns these columns side by side."""
+    table.require(names)
+    return np.column_stack([np.asarray(table.columns[name]) for name in names])
+
+
+def is_numbered(table: Table) -> bool:
+    """Whether the name of every column could be the index of a feature."""
+    return all(_index(name) is not None for name in table.columns)
+
+
+def matrix_of(table: Table, features: Features, least_width: int = 0) -> Any:
+    """Returns the table as a matrix that has each column at the index of its feature."""
+    if features.names:
+        places = _places_by_name(table, features.names)
+    else:
+        places = _places_by_index(table, features)
+    width = max(least_width, len(features.names), max(places.values(), default=-1) + 1)
+    try:
+        if table.records is not None:
+            return _sparse_rows(table.records, places, width)
+        values = np.asarray(stacked(table, list(places)), np.float32)
+    except BadInputError:
+        raise
+    except (TypeError, ValueError) as error:
+        raise BadInputError(f"the model's columns must hold numbers ({error})") from None
+    if list(places.values()) == list(range(width)):
+        return values
+    found = sparse.coo_array(values)
+    indices = np.array(list(places.values()))[found.col]
+    return sparse.csr_array((found.data, (found.row, indices)), (len(values), width))
+
+
+def _places_by_name(table: Table, names: Sequence[str]) -> dict[str, int]:
+    """Gives the index of each column that a model with these names reads."""
+    places = {name: index for index, name in enumerate(names) if name in table.columns}
+    if len(places) == len(names):
+        return places
+    if all(_index(name) is None for name in names):
+        numbered = {name: _index(name) for name in table.columns}
+        places |= {name: it for name, it in numbered.items() if it is not None and it < len(names)}
+    # A dictionary may leave out the features that are 0, unless one of its keys seems misspelt.
+    is_sparse = table.records is not None and len(places) == len(table.columns)
+    if not is_sparse:
+        found = set(places.values())
+        table.require(name for index, name in enumerate(names) if index not in found)
+        if len(found) < len(names):
+            raise BadInputError(
+                "several of the model's features have the same name, so give the rows as a matrix"
+            )
+    return _each_once(places)
+
+
+def _places_by_index(table: Table, features: Features) -> dict[str, int]:
+    """Gives the index of each column for a model without names.
+
+    Such a model does not say whether it was trained on a frame's columns 1 to 6 as the features 0
+    to 5, or on a file's features 1 to 6. The indices that it has learnt from usually tell.
+    """
+    positions = {name: position for position, name in enumerate(table.columns)}
+    numbers = {name: index for name in positions if (index := _index(name)) is not None}
+    indices, is_all_numbered = list(numbers.values()), len(numbers) == len(positions)
+    is_complete = sorted(indices) == list(range(len(positions)))
+    if is_all_numbered and (is_complete or table.records is not None or not features.indices):
+        return _each_once(numbers)
+    if not features.indices:
+        return positions
+
+    learnt = features.indices()
+    is_named = np.isin(learnt, indices)
+    width = int(learnt.max(initial=0)) + 1
+    if len(positions) < width:
+        if is_all_numbered and min(indices) < width:
+            return _each_once(numbers)
+        raise BadInputError(
+            f"the model was trained on at least {width} columns without names, but the table has "
+            f"only {table.names()}; give all the columns in order, or name each by its index"
+        )
+    could_be_indices = is_named.all() or (is_named.any() and indices != sorted(indices))
+    if could_be_indices and not numbers.items() <= positions.items():
+        raise BadInputError(
+            f"the model's features have no names, and the table's columns ({table.names()}) could "
+            "be meant by position or by index; give a matrix, such as `X.to_numpy()`, for the "
+            "first, or a list of dictionaries from index to value for the second"
+        )
+    return positions
+
+
+def _index(name: str) -> int | None:
+    is_index = name.isascii() and name.isdigit() and int(name) < 2**32
+    return int(name) if is_index else None
+
+
+def _each_once(places: dict[str, int]) -> dict[str, int]:
+    names: dict[int, str] = {}
+    for name, index in places.items():
+        if (other := names.setdefault(index, name)) != name:
+            raise BadInputError(
+                f"the columns {other!r} and {name!r} are both feature {index}; give only one"
+            )
+    return places
+
+
+def _sparse_rows(records: Sequence[Mapping[Any, Any]], places: dict[str, int], width: int) -> Any:
+    starts, indices, values = [0], [], []
+    for record in records:
+        for key, value in record.items():
+            if (index := places.get(str(key))) is not None:
+                indices.append(index)
+                values.append(value)
+        starts.append(len(indices))
+    shape = len(records), width
+    rows = sparse.csr_array((np.array(values, np.float32), indices, starts), shape)
+    rows.eliminate_zeros()
+    return rows

@@ -1,0 +1,151 @@
+"""Tables of numbers: each column reaches its own feature, in whatever order it is given."""
+
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pytest
+from sklearn.datasets import dump_svmlight_file
+
+import rotamax
+from rotamax import SoftmaxClassifier
+from rotamax.errors import BadInputError
+
+# A row's class is its largest column, so columns in the wrong places give the wrong labels.
+X = np.random.default_rng(0).normal(size=(600, 4)).astype(np.float32)
+Y = X.argmax(axis=1)
+NAMES = ["a", "b", "c", "d"]
+FORMS = {
+    "pandas": lambda frame: frame,
+    "arrow": pa.Table.from_pandas,
+    "arrow batch": pa.RecordBatch.from_pandas,
+    "polars": lambda frame: pl.from_pandas(frame.rename(columns=str)),
+    "columns": lambda frame: frame.to_dict("list"),
+    "rows": lambda frame: frame.to_dict("records"),
+}
+
+
+def frame_of(columns):
+    return pd.DataFrame(X, columns=columns)
+
+
+def backwards(frame):
+    return frame.iloc[:, ::-1]
+
+
+def check_same(model, rows, matrix=X):
+    for found, expected in zip(model.predict(rows), model.predict(matrix), strict=True):
+        np.testing.assert_array_equal(found, expected)
+
+
+@pytest.mark.parametrize("form", FORMS.values(), ids=FORMS)
+def test_every_kind_of_table_keeps_its_names(form):
+    model = rotamax.train(form(frame_of(NAMES)), Y)
+    assert model.fingerprint == rotamax.train(X, Y, feature_names=NAMES).fingerprint
+    check_same(model, form(backwards(frame_of(NAMES)).assign(note="unread")))
+    with pytest.raises(BadInputError, match="no column 'a'"):
+        model.predict(form(frame_of(["A", "b", "c", "d"])))
+
+
+@pytest.mark.parametrize("columns", [["a", 7, "c", "d"], [1, 2, 3, 4], [3, 2, 1, 0]], ids=str)
+def test_names_that_are_not_strings_are_names_too(columns):
+    model = rotamax.train(frame_of(columns), Y)
+    check_same(model, frame_of(columns))
+    check_same(model, backwards(frame_of(columns)))
+
+
+@pytest.mark.parametrize("names", [None, NAMES])
+@pytest.mark.parametrize("form", FORMS.values(), ids=FORMS)
+def test_keys_that_are_indices_are_read_as_indices(form, names):
+    check_same(rotamax.train(X, Y, feature_names=names), form(backwards(frame_of(range(4)))))
+
+
+def test_a_dictionary_leaves_out_the_features_that_are_zero():
+    matrix = np.array([[0, 0, 3, 0], [0, 1, 0, 2], [0, 0, 0, 0]])
+    check_same(rotamax.train(X, Y), [{"2": 3}, {3: 2, 1: 1, 99: 5}, {}], matrix)
+    named = rotamax.train(X, Y, feature_names=NAMES)
+    check_same(named, [{"c": 3}, {"d": 2, "1": 1}, {}], matrix)
+    with pytest.raises(BadInputError, match="'b' and '1' are both feature 1"):
+        named.predict([{"b": 1, "1": 2}])
+
+
+def test_a_model_without_names_takes_by_position_only_what_cannot_be_indices(tmp_path):
+    model = rotamax.train(X, Y)
+    assert rotamax.train(frame_of(range(4)), Y).fingerprint == model.fingerprint
+    for columns in NAMES, [1, 2, 3, 4], [2024, 2023, 2022, 2021]:
+        check_same(model, frame_of(columns))
+    check_same(model, frame_of(range(4))[[3, 1]], X * [0, 1, 0, 1])
+    for rows, complaint in [
+        (backwards(frame_of([1, 2, 3, 4])), "by position or by index"),
+        (backwards(frame_of(range(4)).assign(id=1)), "by position or by index"),
+        ([{"c": 3.0}], "at least 4 columns without names"),
+    ]:
+        with pytest.raises(BadInputError, match=complaint):
+            model.predict(rows)
+
+    dump_svmlight_file(X, Y, str(tmp_path / "rows.svm"), zero_based=False)
+    from_one = rotamax.train(tmp_path / "rows.svm")
+    check_same(from_one, frame_of([1, 2, 3, 4]), np.insert(X, 0, 0, axis=1))
+
+
+def test_a_warm_start_puts_numbered_columns_where_its_parent_has_them():
+    parent, turned = rotamax.train(X, Y), backwards(frame_of(range(4)))
+    expected = rotamax.train(X, Y, warm_start=parent).fingerprint
+    assert rotamax.train(turned, Y, warm_start=parent).fingerprint == expected
+    assert SoftmaxClassifier(warm_start=True).fit(X, Y).fit(turned, Y).fingerprint_ == expected
+
+
+@pytest.mark.parametrize(
+    ("data", "names", "columns"),
+    [(X, NAMES, NAMES), (X, None, range(4)), (frame_of([1, 2, 3, 4]), None, [1, 2, 3, 4])],
+    ids=["feature_names", "indices", "integer names"],
+)
+def test_the_estimator_matches_columns_as_its_model_does(data, names, columns):
+    fitted = SoftmaxClassifier().fit(data, Y, feature_names=names)
+    for form in FORMS.values():
+        rows = form(backwards(frame_of(columns)))
+        np.testing.assert_array_equal(fitted.predict(rows), fitted.predict(X))
+        np.testing.assert_array_equal(fitted.predict_proba(rows), fitted.predict_proba(X))
+
+
+@pytest.mark.filterwarnings("ignore:X does not have valid feature names")
+@pytest.mark.parametrize("kind", ["pandas", "arrow", "arrow batch", "polars"])
+def test_an_estimator_of_a_frame_matches_reordered_columns_or_refuses_them(kind):
+    fitted = SoftmaxClassifier().fit(FORMS[kind](frame_of(NAMES)), Y)
+    for form in FORMS.values():
+        try:
+            found = fitted.predict(form(backwards(frame_of(NAMES))))
+        except ValueError as error:
+            assert "same order" in str(error)
+        else:
+            np.testing.assert_array_equal(found, fitted.predict(X))
+
+
+@pytest.mark.parametrize("columns", [NAMES, range(4)], ids=str)
+def test_validation_is_matched_to_the_columns_of_another_jobs_data(cluster, columns):
+    client, frame = rotamax.Client(cluster), frame_of(columns)
+    held_out = {"validation": backwards(frame), "validation_y": Y}
+    first = client.submit(frame, Y, **held_out)
+    second = client.submit(data_of=first, wait=True, **held_out)
+    first = client.wait(first, progress=False)
+    client.delete(first)
+    client.delete(second)
+    assert second.validation == first.validation and first.validation["top1"] > 0.8
+
+
+@pytest.mark.parametrize("old_names", [NAMES, None])
+def test_compare_does_not_hide_a_column_that_only_the_old_model_reads(old_names):
+    frame = frame_of(NAMES)
+    old = rotamax.train(X, Y, feature_names=old_names)
+    new = rotamax.train(frame.drop(columns="b"), Y)
+    with pytest.raises(BadInputError, match="columns of the table that the new one does not"):
+        old.compare(new, frame, Y)
+
+
+def test_compare_needs_the_old_models_columns_in_a_table_but_not_in_a_matrix():
+    frame = frame_of(NAMES).drop(columns="b")
+    old, new = rotamax.train(X, Y, feature_names=NAMES), rotamax.train(frame, Y)
+    with pytest.raises(BadInputError, match="no column 'b'"):
+        old.compare(new, frame, Y)
+    top1 = old.compare(new, frame.to_numpy(), Y)["test"]["top1"]
+    assert top1["old"]["value"] == old.evaluate(X * [1, 0, 1, 1], Y)["top1"]
