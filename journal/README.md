@@ -14,6 +14,7 @@ has been replaced, as it was at commit 655cc66 or before.
 |---|---|
 | [screening.md](screening.md) | A class block scores only a sample of the rows, and keeps weights for only some features, so that time grows slowly with the number of classes. |
 | [recipe.md](recipe.md) | How the default margin, step size and penalties were chosen, and how much accuracy each of them gains. |
+| [recipe-5.md](recipe-5.md) | What tests against a known model found, how recipe 5 mends it, and what that changed on real text. |
 | [calibration.md](calibration.md) | Dividing the scores by a temperature leaves sure answers too sure, so the best class's odds are compressed too. |
 | [columns.md](columns.md) | A column that is much larger than the others is rescaled during training, and the model is converted back. |
 | [tile-speed.md](tile-speed.md) | To make training faster with many classes, rows are scored in batches, and early epochs score fewer of them. |

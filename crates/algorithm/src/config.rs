@@ -8,10 +8,20 @@ use rotamax_kernel::LANES;
 use serde::{Deserialize, Serialize};
 
 /// The version of the arithmetic. Any change to the bits of any model needs a new one.
-pub const RECIPE: u32 = 4;
+pub const RECIPE: u32 = 5;
 
 /// What is stored for a job or a data set starts with [`RECIPE`], and is checked against this.
 pub(crate) const STORED_RECIPE: FormatVersion = FormatVersion::new("the recipe", RECIPE);
+
+/// Says which version of rotamax can train or audit a model of another recipe than [`RECIPE`].
+pub fn program_with_recipe(recipe: u32) -> &'static str {
+    match recipe {
+        1 | 2 => "commit 655cc66 of rotamax",
+        3 => "commit ef6f374 of rotamax",
+        4 => "commit 6c4962e of rotamax",
+        _ => "a version of rotamax that has it",
+    }
+}
 
 /// How much each class counts in the loss.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,8 +105,9 @@ impl Config {
         check(
             recipe == RECIPE,
             format!(
-                "this build trains with recipe {RECIPE}, not recipe {recipe}; the last commit of \
-                 rotamax that can train or audit recipes 1 and 2 is 655cc66, and recipe 3 ef6f374"
+                "this build trains with recipe {RECIPE}, not recipe {recipe}; for that recipe, use \
+                 {}",
+                program_with_recipe(recipe)
             ),
         )?;
         check(

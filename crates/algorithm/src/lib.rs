@@ -44,7 +44,7 @@ pub use block_stream::{BlockStream, STREAM_PIECE_BYTES};
 pub use class_block::{ClassBlock, FeatureWeights, fingerprint};
 pub use columns::Column;
 pub use combine::Combiner;
-pub use config::{ClassWeight, Config, RECIPE};
+pub use config::{ClassWeight, Config, RECIPE, program_with_recipe};
 pub use example_block::{ExampleBlock, ExampleBlockBuilder, Row};
 pub use lap::{LapPart, LapRunner, MassList};
 pub use layout::{BlockLayout, Layout};

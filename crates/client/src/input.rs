@@ -95,15 +95,8 @@ impl Input {
     /// then each of its class blocks.
     pub(crate) fn of_model(folder: &Arc<Folder>) -> Result<Vec<Self>> {
         let (name, blocks) = (folder.path().display().to_string(), &folder.manifest().class_blocks);
-        if folder.manifest().provenance.config.recipe != rotamax_algorithm::RECIPE {
-            return Err(Error::bad_input(
-                "an older version of rotamax trained it, so a cluster cannot start from it; \
-                 `train --warm-start` can",
-            )
-            .at(name));
-        }
         let mut tables = folder.catalogue().to_parts();
-        tables.push(folder.schedule()?.to_bytes());
+        tables.push(folder.schedule_for_child()?);
         let blocks = (0..).zip(blocks).map(|(index, entry)| Self {
             piece: Piece::whole(&name, entry.bytes),
             content: Content::ClassBlock(folder.clone(), index),

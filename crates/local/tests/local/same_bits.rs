@@ -142,7 +142,7 @@ fn fingerprints_are_pinned() {
     ];
     assert_eq!(
         found,
-        ["c73f5d3a1546", "583273169f58", "8003aed467b0", "91eb90504c24", "f279e7b38326"]
+        ["c73f5d3a1546", "f583a5f6b3e2", "8003aed467b0", "91eb90504c24", "f279e7b38326"]
     );
 }
 

@@ -8,7 +8,7 @@ use std::{
 };
 
 use rayon::prelude::*;
-use rotamax_algorithm::{ClassBlock, ParentBlock, Schedule};
+use rotamax_algorithm::{ClassBlock, ParentBlock, RECIPE, Schedule, program_with_recipe};
 use rotamax_base::{Buffer, Digest, Error, Hasher, Result};
 use rotamax_data::Catalogue;
 
@@ -61,8 +61,35 @@ impl Folder {
     /// Reads the schedule that the model was trained with. For a model of another recipe, the error
     /// says which version of rotamax can train it again.
     pub fn schedule(&self) -> Result<Schedule> {
-        self.saved.manifest.provenance.config.validate().map_err(at(self.path()))?;
+        let config = &self.saved.manifest.provenance.config;
+        if config.recipe != RECIPE {
+            let (recipe, program) = (config.recipe, program_with_recipe(config.recipe));
+            let which = if recipe < RECIPE { "an earlier" } else { "a later" };
+            let problem = format!(
+                "the model was trained with {which} recipe, number {recipe}, and this build has \
+                 recipe {RECIPE}, so it cannot train the model again to check it; to audit it, use \
+                 {program}"
+            );
+            return Err(Error::bad_input(problem).at(self.path().display()));
+        }
+        config.validate().map_err(at(self.path()))?;
         self.saved.files.parse(SCHEDULE, |bytes| Schedule::from_bytes(&bytes))
+    }
+
+    /// Returns the bytes that a cluster keeps as this model's schedule, if a job starts from it.
+    pub fn schedule_for_child(&self) -> Result<Vec<u8>> {
+        let manifest = self.manifest();
+        if manifest.is_dense() {
+            let problem = "it has format 1, so a cluster cannot start from it; \
+                           `train --warm-start` can";
+            return Err(Error::bad_input(problem).at(self.path().display()));
+        }
+        if manifest.provenance.config.recipe == RECIPE {
+            return Ok(self.schedule()?.to_bytes());
+        }
+        let classes = |index| Ok(self.block(index)?.classes().to_vec());
+        let blocks = 0..manifest.class_blocks.len() as u32;
+        Ok(Schedule::stand_in_bytes(&blocks.map(classes).collect::<Result<Vec<_>>>()?))
     }
 
     /// Describes this model's blocks for a warm start's [`Schedule::new`]. Each thread of the current

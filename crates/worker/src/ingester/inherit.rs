@@ -31,14 +31,14 @@ pub(super) async fn parent_blocks(
     let schedule = cx.fetch(&parent.schedule).await?;
     let sizes = Vec::from_iter(parent.blocks.iter().map(|block| block.object.bytes));
     let describe = move || {
-        let schedule = Schedule::from_bytes(&schedule)?;
-        if schedule.layout().class_blocks() as usize != sizes.len() {
+        let classes = Schedule::classes_by_block(&schedule)?;
+        if classes.len() != sizes.len() {
             return Err(Error::damaged("the parent's class blocks do not match its schedule"));
         }
-        let block = |(index, bytes)| {
-            inheritance.parent_block(schedule.classes_of(index), bytes, calibration)
+        let block = |(classes, bytes): (Vec<u32>, _)| {
+            inheritance.parent_block(&classes, bytes, calibration)
         };
-        Ok((0..).zip(sizes).map(block).collect())
+        Ok(classes.into_iter().zip(sizes).map(block).collect())
     };
     Ok(cx.compute(describe).await?)
 }
