@@ -4,6 +4,8 @@
 //! Every size here is a hard bound. Training enforces it, by dropping the smallest weights of a
 //! block that would pass it.
 
+use std::iter::{repeat, repeat_n};
+
 use rotamax_kernel::{
     Examples, LANES, NonzeroFormat, Scratch, WeightTable, max_snapshot_bytes, mix,
 };
@@ -146,7 +148,7 @@ impl Layout {
     /// The layout that a job would have if its classes were all of one size. Use it before the data
     /// has been read. Classes of unequal size take no more bytes in all, but can have split laps.
     pub fn estimate(config: &Config, shape: Shape) -> Self {
-        let count = shape.classes.div_ceil(block_width(config, shape)).max(1);
+        let count = Self::most_class_blocks(config, shape, 0);
         let (rows, nonzeros) = (shape.rows / u64::from(count), shape.nonzeros / u64::from(count));
         let contents = BlockContents { rows, nonzeros, inherited_bytes: 0 };
         Self::new(config, shape, 0, &vec![contents; count as usize])
@@ -160,12 +162,11 @@ impl Layout {
     /// block of a warm start's parent.
     pub fn worst_case(config: &Config, shape: Shape, columns: u32, parent: &[u64]) -> Self {
         let width = block_width(config, shape);
-        // A parent's block that is wider than this job's blocks is cut into several.
-        let pieces = (LANES as u32).div_ceil(width) as usize;
-        let mut inherited = Vec::from_iter(parent.iter().flat_map(|&bytes| vec![bytes; pieces]));
-        inherited.sort_unstable_by(|a, b| b.cmp(a));
-        inherited.extend((0..shape.classes.div_ceil(width)).map(|_| 0));
-        inherited.truncate(shape.classes.max(1) as usize);
+        let mut parent = parent.to_vec();
+        parent.sort_unstable_by(|a, b| b.cmp(a));
+        let pieces = |&bytes: &u64| repeat_n(bytes, pieces_of_a_parents_block(width) as usize);
+        let count = Self::most_class_blocks(config, shape, parent.len()) as usize;
+        let inherited = Vec::from_iter(parent.iter().flat_map(pieces).chain(repeat(0)).take(count));
 
         // A block's size is a concave function of its non-zeros, so an even split takes the most.
         let nonzeros = shape.nonzeros.div_ceil(inherited.len() as u64) + LEAST_ALLOWED_NONZEROS;
@@ -183,6 +184,15 @@ impl Layout {
         // There are the most blocks if no class is the parent's, but each is largest if all are.
         let fewest_blocks = shape.classes.div_ceil(width) as usize;
         Self::with_share_of(fewest_blocks, config, shape, columns as usize, &blocks)
+    }
+
+    /// How many class blocks [`Self::worst_case`] gives a job whose parent has `parent_blocks`. It
+    /// allocates nothing, so use it to check a size that a user has given before laying that out.
+    pub fn most_class_blocks(config: &Config, shape: Shape, parent_blocks: usize) -> u32 {
+        let width = block_width(config, shape);
+        let inherited = parent_blocks as u64 * u64::from(pieces_of_a_parents_block(width));
+        let blocks = inherited + u64::from(shape.classes.div_ceil(width));
+        blocks.min(shape.classes.into()).max(1) as u32
     }
 
     /// How many class blocks there are.
@@ -265,6 +275,11 @@ impl Layout {
     pub(crate) fn nonzero_format(&self) -> NonzeroFormat {
         self.nonzero_format
     }
+}
+
+/// A parent's block that is wider than this job's blocks is cut into at most this many.
+fn pieces_of_a_parents_block(width: u32) -> u32 {
+    (LANES as u32).div_ceil(width)
 }
 
 /// How many rows of a block's own classes make one part of its lap.

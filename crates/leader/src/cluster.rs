@@ -8,7 +8,7 @@ use std::time::Duration;
 use rotamax_base::Variant;
 use rotamax_wire::{
     Destination, Durability, Located, MakeCopy, NodeName, NormalizerShard, Object, StoredCopy,
-    Task, Term, Timeouts,
+    Task, Term, Timeouts, limits::MAX_STORAGE_NODES,
 };
 
 use crate::{
@@ -19,8 +19,6 @@ use crate::{
     write_log::WriteLog,
 };
 
-/// A reader is told of at most this many nodes that have an object.
-pub(crate) const MAX_STORAGE_NODES: usize = 4;
 /// While an object is being spread, each of its copies serves at most this many receivers at once.
 const FAN_OUT: usize = 6;
 

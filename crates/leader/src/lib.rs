@@ -316,13 +316,13 @@ impl Leader {
         self.reports += 1;
         match report {
             Report::Heartbeat(metrics) => {
-                self.dirty |= cluster.members.heartbeat(&node, metrics, &mut cluster.actions);
+                self.dirty |= cluster.members.heartbeat(&node, metrics);
                 cluster.tasks.release_postponed(session, &node, &mut cluster.actions);
             }
             Report::Stored(copies) => cluster.add_copies(&node, copies),
             Report::InventoryDone => {
                 cluster.replicas.mark_up(&node, &cluster.members[&node].spec.host);
-                cluster.members.mark_up(&node, &mut cluster.actions);
+                cluster.members.mark_up(&node);
             }
             Report::Lost(copy) => cluster.drop_copies(&node, &[copy]),
             Report::Finished(token, result) => {

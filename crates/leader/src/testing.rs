@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use rotamax_algorithm::Config;
+use rotamax_algorithm::{Config, Shape};
 use rotamax_wire::{
     Durability, MakeCopy, NodeName, NodeSpec, Object, Peer, Pin, Source, StoredCopy, Submission,
-    Timeouts,
+    Timeouts, record::DataRecord,
 };
 
 use crate::{Action, SessionId, Write, cluster::Cluster, tasks::TaskHandle, write_log::WriteLog};
@@ -39,7 +39,7 @@ pub fn cluster_of(specs: impl IntoIterator<Item = NodeSpec>) -> Cluster {
         let name = spec.peer.name.clone();
         cluster.replicas.mark_up(&name, &spec.host);
         cluster.members.join(session, spec, None);
-        cluster.members.mark_up(&name, &mut cluster.actions);
+        cluster.members.mark_up(&name);
     }
     cluster
 }
@@ -70,6 +70,21 @@ pub fn submission() -> Submission {
 /// The object that [`copy`] is a copy of.
 pub fn object() -> Object {
     Object::of(b"block")
+}
+
+/// A data set of this shape, every part of which is [`object`].
+pub fn data(shape: Shape) -> DataRecord {
+    let object = object();
+    DataRecord {
+        hash: object.digest,
+        shape,
+        catalogue: vec![object],
+        catalogue_digest: object.digest,
+        stats: object,
+        order: object,
+        scaled_columns: 0,
+        example_blocks: vec![object; shape.example_blocks as usize],
+    }
 }
 
 /// An fsynced copy that nothing pins.

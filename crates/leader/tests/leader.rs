@@ -144,8 +144,13 @@ fn leader_of_two(records: BTreeMap<Key, Vec<u8>>) -> Leader {
 fn read_schedule(task: &Task) -> Option<Outcome> {
     let Task::Ingest(ingest) = task else { return None };
     let layout = Layout::estimate(&submission(1).config, shape(4)).into();
-    matches!(*ingest.step, IngestStep::ReadSchedule(_))
-        .then(|| Ingest::wrap(ReadSchedule::wrap(Scheduled { schedule: object(), layout })))
+    matches!(*ingest.step, IngestStep::ReadSchedule(_)).then(|| {
+        Ingest::wrap(ReadSchedule::wrap(Scheduled {
+            schedule: object(),
+            layout,
+            parent_blocks: Vec::new(),
+        }))
+    })
 }
 
 /// The events come as one batch, and etcd accepts whatever follows. Returns the last answer.
@@ -249,7 +254,8 @@ fn chunks_are_large_on_idle_nodes_and_are_made_smaller_if_another_job_takes_the_
     let part = Part { name: "/data/a.svm.gz".into(), bytes: 1 << 30, cuttable: None };
     assert_eq!(chunk_sizes_after(listing, ListParts::wrap(vec![part])), [(32 << 20, 16 << 20)]);
     let layout = Layout::estimate(&submission(1).config, shape).into();
-    let scheduled = ReadSchedule::wrap(Scheduled { schedule: object(), layout });
+    let scheduled =
+        ReadSchedule::wrap(Scheduled { schedule: object(), layout, parent_blocks: Vec::new() });
     assert_eq!(chunk_sizes_after(scheduling, scheduled), [(16 << 20, 16 << 20)]);
 }
 
@@ -271,7 +277,11 @@ fn nodes_taken_beside(other: Shape) -> usize {
         Leader::new("node-0".into(), 1, records, Timeouts::default(), Duration::ZERO, 0).unwrap();
     let (session, token, _) = started_steps(&mut leader, (0..8).flat_map(joining).collect())[0];
     let layout = Layout::estimate(&submission.config, shape).into();
-    let output = Ingest::wrap(ReadSchedule::wrap(Scheduled { schedule: object(), layout }));
+    let output = Ingest::wrap(ReadSchedule::wrap(Scheduled {
+        schedule: object(),
+        layout,
+        parent_blocks: Vec::new(),
+    }));
     tell(&mut leader, [Event::Reported(session, Report::Finished(token, Ok(output)))]);
     let view = ask(&mut leader, GetCluster).unwrap();
     view.nodes.iter().filter(|node| node.job == Some(1)).count()

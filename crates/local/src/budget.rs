@@ -59,8 +59,11 @@ impl Budget {
         bounds.validate()?;
         let shape = bounds.least_shape();
         let catalogue_bytes = 20 * u64::from(shape.features) + 128 * u64::from(shape.classes);
-        let block_bytes = Layout::estimate(config, shape).runner_bytes();
-        let spare = self.spare(PROCESS_BYTES + catalogue_bytes + block_bytes);
+        // The layout grows with the classes, so it is made only if their catalogue fits.
+        let spare = self.spare(PROCESS_BYTES + catalogue_bytes).and_then(|_| {
+            let block_bytes = Layout::estimate(config, shape).runner_bytes();
+            self.spare(PROCESS_BYTES + catalogue_bytes + block_bytes)
+        });
         spare.map(drop).map_err(|error| error.at("going by the declared bounds"))
     }
 

@@ -7,6 +7,7 @@ mod admission;
 mod cost;
 mod disk;
 mod footprint;
+mod messages;
 mod needs;
 mod placement;
 mod problem;
@@ -22,6 +23,7 @@ pub use footprint::{
     Footprint, ORDERING_STEP, SliceBudget, allocator_slack_bytes, memory_for_task, process_bytes,
     side_bytes, slice_budget_bytes, task_budget_bytes,
 };
+pub use messages::check_messages;
 pub use needs::Needs;
 pub use placement::Placement;
 pub use problem::{Candidate, Problem, Throughput};

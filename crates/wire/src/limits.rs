@@ -14,6 +14,8 @@ use crate::{
 
 /// The most bytes in one message, other than the objects that follow it.
 pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
+/// A reader is told of at most this many nodes that have an object.
+pub const MAX_STORAGE_NODES: usize = 4;
 /// The most objects in a [`WriteBatch`].
 pub const MAX_BATCH_OBJECTS: usize = 64;
 /// The most bytes in a [`WriteBatch`]. Its receiver holds them all in memory.

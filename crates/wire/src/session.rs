@@ -58,10 +58,10 @@ pub enum Command {
     Start(FencingToken, Option<JobId>, Box<Task>),
     /// Stop the task if it is running, and free what it holds.
     Release(FencingToken),
-    /// This peer's heartbeats have stopped. Give up every transfer with it until it is back.
-    PeerIsSuspected(NodeName),
-    /// A peer that was suspected has been heard from again.
-    PeerIsBack(NodeName),
+    /// These peers' heartbeats have stopped. Give up every transfer with them until they are back.
+    PeersAreSuspected(Arc<[NodeName]>),
+    /// These peers were suspected, and have been heard from again.
+    PeersAreBack(Arc<[NodeName]>),
     /// Some objects that this task reads have moved, and are now on these nodes.
     SourcesMoved(FencingToken, Arc<[SourcesAt]>),
     /// Delete the copies that have these [numbers](StoredCopy::number).

@@ -71,13 +71,13 @@ pub struct MakeSchedule {
     pub stats: Located,
     /// The order of the data set's classes.
     pub order: Located,
-    /// The model to start from, if the job is a warm start.
-    pub parent: Option<ParentModel>,
+    /// For a warm start, the model to start from, and all its class blocks in order.
+    pub parent: Option<(ParentModel, Vec<Located>)>,
     /// Where to save the schedule.
     pub to: Destination,
 }
 
-/// The model that a warm start begins from.
+/// The model that a warm start begins from, without its class blocks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ParentModel {
     /// The catalogue of the job that is starting. The parent's labels and features are matched
@@ -87,8 +87,6 @@ pub struct ParentModel {
     pub catalogue: Vec<Located>,
     /// The parent's schedule, which says which classes each of its blocks has.
     pub schedule: Located,
-    /// The parent's class blocks, in order.
-    pub blocks: Vec<Located>,
     /// The most memory that reading the headers of the two catalogues takes.
     pub headers_bytes: u64,
 }
@@ -102,6 +100,8 @@ pub struct Inherit {
     pub class_blocks: Range<u32>,
     /// The model whose weights are copied.
     pub parent: ParentModel,
+    /// For each of `class_blocks`, the parent's block that had its classes, if one did.
+    pub parent_blocks: Vec<Option<Located>>,
     /// Where to save the class blocks.
     pub to: Destination,
 }

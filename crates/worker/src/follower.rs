@@ -331,8 +331,12 @@ impl Follower {
                 }
                 Command::SourcesMoved(token, moved) => self.tasks.note_moved_sources(token, &moved),
                 Command::Release(token) => self.tasks.release(token),
-                Command::PeerIsSuspected(peer) => self.peers.note_suspected(peer),
-                Command::PeerIsBack(peer) => self.peers.note_back(&peer),
+                Command::PeersAreSuspected(peers) => {
+                    peers.iter().for_each(|peer| self.peers.note_suspected(peer.clone()))
+                }
+                Command::PeersAreBack(peers) => {
+                    peers.iter().for_each(|it| self.peers.note_back(it))
+                }
                 Command::Remove(numbers) => self.store.remove(&numbers),
             }
         }

@@ -7,8 +7,8 @@ use rotamax_base::{ByteSize, Error, Result};
 use rotamax_client::SharedName;
 use rotamax_planner::{
     Candidate, Footprint, Needs, ORDERING_STEP, Placement, Problem, StepMemory, Taken, Throughput,
-    Verdict, admit, check_step_fits, plausible_workloads, process_bytes, rescaled_workload,
-    task_budget_bytes,
+    Verdict, admit, check_messages, check_step_fits, plausible_workloads, process_bytes,
+    rescaled_workload, task_budget_bytes,
 };
 use rotamax_transport::BitRate;
 use rotamax_wire::{Measured, NodeSpec, Peer, Workload};
@@ -116,6 +116,9 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     let shape = args.shape(earlier.as_ref().map(|job| job.shape))?;
     let PlacementArgs { replicas_per_slice, replicas, keep_epochs, max_model_size } =
         args.placement;
+    let nodes = args.cluster.nodes();
+    check_messages(&config, shape, 0, 0, nodes.iter())?;
+    let nodes = Vec::from_iter(&nodes);
     let footprint = Footprint::estimated(Arc::new(Layout::worst_case(&config, shape, 0, &[])));
     let needs = Needs {
         steps: StepMemory::new(footprint.layout(), Measured::default()),
@@ -133,8 +136,6 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
 
     let to_order = Sampler::most_order_memory_bytes(shape);
     check_step_fits(ORDERING_STEP, to_order, task_budget_bytes(args.cluster.memory.0))?;
-    let nodes = args.cluster.nodes();
-    let nodes = Vec::from_iter(&nodes);
     if let Verdict::Never(refusal) = admit(&needs, &nodes, Taken::default()) {
         return Err(refusal);
     }

@@ -38,6 +38,25 @@ fn declared_bounds_are_judged_at_once_and_then_enforced() {
     cluster.error(2, &format!("submit --data-of {} --rows 3000", done["job"]));
 }
 
+/// Laying out a job of such a size would take many times a node's memory.
+#[test]
+fn an_absurd_declared_size_is_refused_and_harms_no_node() {
+    let cluster = Cluster::start(TINY, 2, "--memory 96MiB");
+    let term = cluster.json("cluster status")["term"].clone();
+    let sizes = [
+        "--rows 400000000 --classes 400000000",
+        "--rows 1000000000000 --classes 2",
+        "--rows 4000000000 --classes 4000000000 --block-width 1",
+    ];
+    for size in sizes {
+        let refusal = cluster.error(3, &format!("submit data/train {size}"));
+        assert!(refusal.contains("a message may have"), "{refusal}");
+        cluster.error(3, &format!("plan {size} --features 100 --nodes 2 --memory 96MiB"));
+    }
+    cluster.error(3, &format!("train data/train --no-save --memory 96MiB {}", sizes[2]));
+    assert_eq!(cluster.json("cluster status")["term"], term);
+}
+
 #[test]
 fn a_sample_refuses_data_that_would_take_minutes_to_read() {
     let cluster = Cluster::start(TINY, 2, "--memory 96MiB --disk 4GiB");

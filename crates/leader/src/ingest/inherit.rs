@@ -18,6 +18,10 @@ use crate::{
     repair::{DesiredObjects, DesiredReplicas},
 };
 
+/// Every step is told where all the parts of both catalogues are. There are few enough steps that
+/// these lists have at most this many entries in all, because the leader holds them all at once.
+const MAX_LISTED_PARTS: usize = 8192;
+
 /// Drives the steps that make a warm start's first weights.
 pub(crate) struct Inheriting {
     steps: StepScheduler,
@@ -31,22 +35,36 @@ pub(crate) struct Inheriting {
 /// The class blocks that one step makes.
 struct Share {
     class_blocks: Range<u32>,
+    /// For each of them, the parent's block that had its classes, if one did.
+    parent_blocks: Vec<Option<Object>>,
     slot: Slot<Inherit>,
     /// The blocks that the step has made. The list is emptied if one of them is lost.
     made: Vec<SavedBlock>,
 }
 
 impl Inheriting {
-    pub fn new(cluster: &Cluster, schedule: Object, needs: &Needs, parent: &ParentRecord) -> Self {
+    /// `parent_blocks` is the schedule's [`rotamax_wire::Scheduled::parent_blocks`].
+    pub fn new(
+        cluster: &Cluster,
+        schedule: Object,
+        needs: &Needs,
+        (data, parent): (&DataRecord, &ParentRecord),
+        parent_blocks: &[u32],
+    ) -> Self {
         let layout = needs.footprint.layout();
         let class_blocks = layout.class_blocks();
         // Each step reads both catalogues, so it is given at least as many bytes of weights.
         let worthwhile =
             Object::total_bytes(&parent.blocks) / Object::total_bytes(&parent.catalogue).max(1);
-        let steps = worthwhile.min(cluster.members.up_count() as u64).max(1);
+        let most = MAX_LISTED_PARTS / (data.catalogue.len() + parent.catalogue.len());
+        let steps = worthwhile.min(cluster.members.up_count().min(most) as u64).max(1);
         let each = class_blocks.div_ceil(steps as u32);
+        let range = |start: u32| start..class_blocks.min(start + each);
+        let parent_of =
+            |block: u32| parent_blocks.get(block as usize).map(|&it| parent.blocks[it as usize]);
         let share = |start: u32| Share {
-            class_blocks: start..class_blocks.min(start + each),
+            class_blocks: range(start),
+            parent_blocks: range(start).map(parent_of).collect(),
             slot: Slot::default(),
             made: Vec::new(),
         };
@@ -101,7 +119,7 @@ impl Inheriting {
         parent: &ParentRecord,
     ) {
         let (block_bytes, memory_bytes) = (self.block_bytes, self.memory.inheriting_bytes);
-        for Share { class_blocks, slot, made } in &mut self.shares {
+        for Share { class_blocks, parent_blocks, slot, made } in &mut self.shares {
             if !slot.is_idle() || !made.is_empty() {
                 continue;
             }
@@ -110,6 +128,10 @@ impl Inheriting {
                 schedule: cluster.locate(self.schedule),
                 class_blocks: class_blocks.clone(),
                 parent: locate_parent(cluster, data, parent, self.memory),
+                parent_blocks: parent_blocks
+                    .iter()
+                    .map(|it| Some(cluster.locate((*it)?)))
+                    .collect(),
                 to: cluster.destination(
                     &on.node,
                     block_bytes,
@@ -160,6 +182,67 @@ pub(super) fn locate_parent(
         child_catalogue: cluster.locate_all(&data.catalogue),
         catalogue: cluster.locate_all(&parent.catalogue),
         schedule: cluster.locate(parent.schedule),
-        blocks: cluster.locate_all(&parent.blocks),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rotamax_algorithm::{Config, Shape};
+    use rotamax_wire::{Command, IngestStep, StoredCopy, Task, record::Progress};
+
+    use super::*;
+    use crate::{
+        Action,
+        job::{Job, JobRecords},
+        testing::{cluster_of, copy, data, node, object, spec, submission},
+    };
+
+    /// Starts a warm start of 1,000 class blocks on 200 nodes, and returns its steps. The first 900
+    /// blocks come from the parent's, in the reverse order.
+    fn steps_of(parent: &ParentRecord) -> Vec<Inherit> {
+        let mut cluster = cluster_of((0..200).map(spec));
+        let copies = parent.objects().map(|&object| StoredCopy { object, ..copy(0) });
+        cluster.add_copies(&node(0), copies.collect());
+        let config = Config { block_width: Some(1), ..Config::default() };
+        let (submission, data) = (Submission { config, ..submission() }, data(parent.shape));
+        let records = JobRecords::new(submission.clone(), Progress::default());
+        let needs = Job::submitted(1, records, &cluster).needs(data.shape);
+        let origins = Vec::from_iter((0..900).rev());
+        let mut inheriting = Inheriting::new(&cluster, object(), &needs, (&data, parent), &origins);
+        inheriting.advance(&mut cluster, &submission, &data, parent).unwrap();
+        let step = |action| {
+            let Action::Command(_, Command::Start(_, _, task)) = action else { return None };
+            let Task::Ingest(ingest) = *task else { return None };
+            let IngestStep::Inherit(step) = *ingest.step else { return None };
+            Some(step)
+        };
+        cluster.actions.drain(..).filter_map(step).collect()
+    }
+
+    fn parent(catalogue_parts: usize) -> ParentRecord {
+        ParentRecord {
+            catalogue: vec![object(); catalogue_parts],
+            catalogue_digest: None,
+            schedule: object(),
+            blocks: (0..1000).map(|block| Object::of(&vec![0; 1000 + block])).collect(),
+            shape: Shape::new(10_000, 100_000, 100, 1000),
+            most_block_rows: 100,
+        }
+    }
+
+    #[test]
+    fn each_step_is_told_only_of_the_parents_blocks_that_it_reads() {
+        let (parent, steps) = (parent(2), steps_of(&parent(2)));
+        assert_eq!(steps.len(), 200);
+        let told = steps.iter().flat_map(|step| &step.parent_blocks);
+        let expected = parent.blocks[..900].iter().rev().copied().map(Some).chain([None; 100]);
+        assert!(told.map(|it| it.as_ref().map(|it| it.object)).eq(expected));
+    }
+
+    #[test]
+    fn a_catalogue_of_many_parts_is_listed_for_few_steps() {
+        let steps = steps_of(&parent(1000));
+        let listed: usize = steps.iter().map(|step| step.parent.catalogue.len()).sum();
+        assert!((1000..=MAX_LISTED_PARTS).contains(&listed), "{listed}");
     }
 }

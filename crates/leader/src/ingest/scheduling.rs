@@ -4,9 +4,6 @@
 //! object, and is made again if every copy is lost. Its layout is too large for a record, so a new
 //! leader has a node read it.
 
-use std::sync::Arc;
-
-use rotamax_algorithm::Layout;
 use rotamax_base::{Error, Result};
 use rotamax_planner::StepMemory;
 use rotamax_wire::{
@@ -53,7 +50,7 @@ impl Scheduling {
         submission: &Submission,
         (data, parent): (&DataRecord, Option<&ParentRecord>),
         recorded: Option<Object>,
-    ) -> Result<Option<(Object, Arc<Layout>)>> {
+    ) -> Result<Option<Scheduled>> {
         self.steps.collect(cluster, &mut self.making)?;
         self.steps.collect(cluster, &mut self.reading)?;
         if self.output().zip(recorded).is_some_and(|(made, recorded)| made.schedule != recorded) {
@@ -64,10 +61,10 @@ impl Scheduling {
         }
         self.making.keep_output_if(|made| cluster.replicas.has(&made.schedule));
         self.reading.keep_output_if(|read| cluster.replicas.has(&read.schedule));
-        if let Some(Scheduled { schedule, layout }) = self.output() {
+        if let Some(scheduled @ Scheduled { schedule, .. }) = self.output() {
             let is_ready =
                 recorded.is_some() || cluster.replicas.is_saved(schedule, submission.replicas);
-            return Ok(is_ready.then(|| (*schedule, layout.clone())));
+            return Ok(is_ready.then(|| scheduled.clone()));
         }
         if !self.is_idle() {
             return Ok(None);
@@ -116,7 +113,10 @@ impl Scheduling {
             config: submission.config.clone(),
             stats: cluster.locate(data.stats),
             order: cluster.locate(data.order),
-            parent: parent.map(|parent| inherit::locate_parent(cluster, data, parent, self.memory)),
+            parent: parent.map(|parent| {
+                let model = inherit::locate_parent(cluster, data, parent, self.memory);
+                (model, cluster.locate_all(&parent.blocks))
+            }),
             to: cluster.destination(&on.node, bytes, submission.replicas, Durability::Fsynced),
         };
         self.steps.start(cluster, &mut self.making, on, step);

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_wire::{
+    Scheduled,
     limits::{printable, printable_rows},
     record::{JobKey, Key, ParentRecord},
 };
@@ -144,11 +145,11 @@ impl Job {
         let inputs = (data, self.parent.as_ref());
         let made = scheduling.advance(cluster, &self.submission, inputs, self.schedule)?;
         self.waiting_for = scheduling.waiting_for();
-        let Some((schedule, layout)) = made else { return Ok(()) };
+        let Some(Scheduled { schedule, layout, parent_blocks }) = made else { return Ok(()) };
         if self.schedule.replace(schedule).is_none() {
             cluster.log.put(self.key(JobKey::Schedule), &schedule);
         }
-        (self.layout, self.waiting_for) = (Some(layout), None);
+        (self.layout, self.parent_blocks, self.waiting_for) = (Some(layout), parent_blocks, None);
         if self.work.rebuilding.schedule.take().is_none() {
             self.work.phase = self.next_phase();
         }
@@ -218,7 +219,9 @@ impl Job {
             return Ok(());
         };
         let new = (laps.training.inherits() && laps.inheriting.is_none()).then(|| {
-            Inheriting::new(cluster, schedule, &self.needs(laps.training.data().shape), parent)
+            let data = laps.training.data();
+            let needs = self.needs(data.shape);
+            Inheriting::new(cluster, schedule, &needs, (data, parent), &self.parent_blocks)
         });
         let Laps { training, inheriting } = self.work.laps_mut().expect("it has just been seen");
         *inheriting = inheriting.take().filter(|_| training.inherits()).or(new);

@@ -73,6 +73,8 @@ pub(crate) struct Job {
     schedule: Option<Object>,
     /// The schedule's layout. It is in no record, so each leader fetches it when it first needs it.
     layout: Option<Arc<Layout>>,
+    /// See [`rotamax_wire::Scheduled::parent_blocks`]. It is fetched with the layout.
+    parent_blocks: Vec<u32>,
     committed_epochs: CommittedEpochs,
     work: Work,
     /// What its work or its admission is waiting for, in words that follow "waiting for".
@@ -108,6 +110,7 @@ impl Job {
             parent,
             schedule,
             layout: None,
+            parent_blocks: Vec::new(),
             committed_epochs,
             work: Work::default(),
             waiting_for: None,
@@ -277,7 +280,7 @@ impl Job {
     /// estimate until it has its schedule.
     pub fn class_blocks(&self) -> u32 {
         let committed = self.committed_epochs.epochs.last().map(|last| last.blocks.len() as u32);
-        let estimate = |shape| Layout::estimate(&self.submission.config, shape).class_blocks();
+        let estimate = |shape| Layout::most_class_blocks(&self.submission.config, shape, 0);
         let known = self.layout.as_ref().map(|layout| layout.class_blocks()).or(committed);
         known.or_else(|| self.shape().map(estimate)).unwrap_or(0)
     }

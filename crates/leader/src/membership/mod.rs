@@ -20,6 +20,7 @@ mod tests;
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Index,
+    sync::Arc,
     time::Duration,
 };
 
@@ -31,6 +32,9 @@ pub(crate) use self::member::Member;
 use crate::{Action, SessionId, throughput::slow_links};
 
 const SUSPECTED_AFTER_HEARTBEATS: u32 = 3;
+/// Announcements of the nodes that are back are spaced this far apart for each session. Hundreds of
+/// nodes that return together then cost each session a few messages, and not one for each.
+const ANNOUNCEMENT_INTERVAL_PER_SESSION: Duration = Duration::from_micros(100);
 /// The length of a quarantine, in failure timeouts.
 const QUARANTINE_TIMEOUTS: u32 = 10;
 /// The leader's messages keep its machine busy once there are this many nodes for each core of it.
@@ -54,6 +58,9 @@ pub(crate) struct Membership {
     hash_ring: Vec<NodeName>,
     /// The nodes that their peers have been told to avoid, and have not yet been told are back.
     announced_suspects: BTreeSet<NodeName>,
+    /// The nodes that are back, and whose peers are still to be told so.
+    unannounced_returns: Vec<NodeName>,
+    next_announcement_of_returns: Duration,
     next_heartbeat_check: Duration,
     elected_at: Duration,
     last_join: Duration,
@@ -84,6 +91,8 @@ impl Membership {
             sessions: BTreeMap::new(),
             hash_ring: Vec::new(),
             announced_suspects: BTreeSet::new(),
+            unannounced_returns: Vec::new(),
+            next_announcement_of_returns: now,
             next_heartbeat_check: now,
             elected_at: now,
             last_join: now,
@@ -213,9 +222,9 @@ impl Membership {
     }
 
     /// Makes a node available for work, once it has reported every copy on its disk.
-    pub fn mark_up(&mut self, node: &NodeName, actions: &mut Vec<Action>) {
+    pub fn mark_up(&mut self, node: &NodeName) {
         self.get_mut(node).up = true;
-        self.announce_return(node, actions);
+        self.note_return(node);
         if let Err(place) = self.place_in_hash_ring(node) {
             self.hash_ring.insert(place, node.clone());
         }
@@ -283,12 +292,7 @@ impl Membership {
     // Heartbeats and suspicion.
 
     /// Records a heartbeat, and returns whether it has cleared a suspicion.
-    pub fn heartbeat(
-        &mut self,
-        node: &NodeName,
-        metrics: NodeMetrics,
-        actions: &mut Vec<Action>,
-    ) -> bool {
+    pub fn heartbeat(&mut self, node: &NodeName, metrics: NodeMetrics) -> bool {
         let now = self.now;
         let member = self.get_mut(node);
         if let Some((before, then)) = member.metrics.replace((metrics, now)) {
@@ -298,16 +302,20 @@ impl Membership {
         if was_suspected {
             member.cleared_at = Some(now);
         }
-        self.announce_return(node, actions);
+        self.note_return(node);
         was_suspected
     }
 
     /// Suspects the nodes that have missed several heartbeats, and tells the other nodes to give up
-    /// their transfers with them. Returns whether there is a new suspect.
+    /// their transfers with them. It also tells them which nodes are back. Returns whether there is
+    /// a new suspect.
     ///
-    /// It may be called as often as is convenient. It looks at the members four times a heartbeat.
+    /// Call it after each batch of events. It looks at the members four times a heartbeat.
     pub fn find_suspected_nodes(&mut self, actions: &mut Vec<Action>) -> bool {
         let (now, limit) = (self.now, self.silence_limit());
+        if now >= self.next_announcement_of_returns {
+            self.announce_returns(actions);
+        }
         if now < self.next_heartbeat_check {
             return false;
         }
@@ -317,30 +325,42 @@ impl Membership {
         if 2 * silent.clone().count() > self.up_count() {
             return false;
         }
-        let new_suspects =
-            Vec::from_iter(silent.filter(|it| !it.is_suspected()).map(Member::name).cloned());
-        for node in &new_suspects {
+        let new_suspects: Arc<[NodeName]> =
+            silent.filter(|it| !it.is_suspected()).map(Member::name).cloned().collect();
+        if new_suspects.is_empty() {
+            return false;
+        }
+        // A node's earlier return must not be announced after this suspicion.
+        self.announce_returns(actions);
+        for node in new_suspects.iter() {
             tracing::warn!("{node} has missed its heartbeats");
             self.get_mut(node).suspected_since = Some(now);
             self.announced_suspects.insert(node.clone());
-            let sessions = self.iter().filter(|it| !it.is_suspected()).filter_map(|it| it.session);
-            let warn = |session| Action::Command(session, Command::PeerIsSuspected(node.clone()));
-            actions.extend(sessions.map(warn));
         }
-        !new_suspects.is_empty()
+        let sessions = self.iter().filter(|it| !it.is_suspected()).filter_map(|it| it.session);
+        let warning = Command::PeersAreSuspected(new_suspects);
+        actions.extend(sessions.map(|session| Action::Command(session, warning.clone())));
+        true
     }
 
     fn silence_limit(&self) -> Duration {
         SUSPECTED_AFTER_HEARTBEATS * self.timeouts.heartbeat()
     }
 
-    /// Tells the nodes that `node` is back, if they had been told that it was suspected.
-    fn announce_return(&mut self, node: &NodeName, actions: &mut Vec<Action>) {
-        if self.announced_suspects.remove(node) {
-            let sessions = self.iter().filter_map(|member| member.session);
-            let tell = |session| Action::Command(session, Command::PeerIsBack(node.clone()));
-            actions.extend(sessions.map(tell));
+    /// Notes that the nodes must hear that `node` is back, if they were told that it was suspected.
+    fn note_return(&mut self, node: &NodeName) {
+        self.unannounced_returns.extend(self.announced_suspects.take(node));
+    }
+
+    /// Sends every session one list, which they all share, of the nodes that are back.
+    fn announce_returns(&mut self, actions: &mut Vec<Action>) {
+        if self.unannounced_returns.is_empty() {
+            return;
         }
+        let news = Command::PeersAreBack(self.unannounced_returns.drain(..).collect());
+        actions.extend(self.sessions().map(|session| Action::Command(session, news.clone())));
+        self.next_announcement_of_returns =
+            self.now + ANNOUNCEMENT_INTERVAL_PER_SESSION * self.sessions.len() as u32;
     }
 
     /// Marks the members whose links have lately been much slower than the others'.

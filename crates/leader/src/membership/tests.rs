@@ -10,7 +10,7 @@ fn beat(members: &mut Membership, heartbeats: u32, nodes: &[SessionId]) -> Vec<A
     let mut actions = Vec::new();
     members.set_time(heartbeats * members.timeouts.heartbeat());
     for &session in nodes {
-        members.heartbeat(&node(session), NodeMetrics::default(), &mut actions);
+        members.heartbeat(&node(session), NodeMetrics::default());
     }
     members.find_suspected_nodes(&mut actions);
     actions
@@ -29,7 +29,7 @@ fn a_node_is_up_only_between_the_end_of_its_inventory_and_the_end_of_its_session
     assert!(!members.is_up(&node(7)) && !members.are_all_up());
     assert_eq!(members.largest_task_bytes(), task_budget_bytes(1 << 30));
 
-    members.mark_up(&node(7), &mut Vec::new());
+    members.mark_up(&node(7));
     assert!(members.are_all_up() && members.hash_ring().contains(&node(7)));
     assert_eq!(members.largest_task_bytes(), task_budget_bytes(8 << 30));
 
@@ -80,15 +80,41 @@ fn peers_are_told_once_when_a_node_falls_silent_and_once_when_it_is_back() {
 
     let warnings = beat(&mut members, 4, &[0, 1]);
     let is_warning =
-        |it: &Action| matches!(it, Action::Command(0 | 1, Command::PeerIsSuspected(_)));
+        |it: &Action| matches!(it, Action::Command(0 | 1, Command::PeersAreSuspected(_)));
     assert!(warnings.len() == 2 && warnings.iter().all(is_warning), "{warnings:?}");
     assert!(members.is_quarantined(&members[&node(2)]));
     assert!(beat(&mut members, 5, &[0, 1]).is_empty());
 
     let news = beat(&mut members, 6, &[2, 2]);
-    let is_return = |it: &Action| matches!(it, Action::Command(_, Command::PeerIsBack(_)));
+    let is_return = |it: &Action| matches!(it, Action::Command(_, Command::PeersAreBack(_)));
     assert!(news.len() == 3 && news.iter().all(is_return), "{news:?}");
     assert!(!members.is_quarantined(&members[&node(2)]));
+}
+
+#[test]
+fn hundreds_of_nodes_that_pause_together_cost_each_session_a_few_messages() {
+    let (mut members, all) = (members(1000), Vec::from_iter(0..1000));
+    beat(&mut members, 0, &all);
+    let mut actions = beat(&mut members, 4, &all[480..]);
+    // They return one by one, over a quarter of a second.
+    for session in 0..500 {
+        members.set_time(members.now + Duration::from_micros(500));
+        members.heartbeat(&node(session), NodeMetrics::default());
+        members.find_suspected_nodes(&mut actions);
+    }
+    actions.extend(beat(&mut members, 6, &all));
+    assert!(actions.len() <= 5 * 1000, "{}", actions.len());
+
+    let (mut suspected, mut back) = (Vec::new(), Vec::new());
+    for action in actions {
+        match action {
+            Action::Command(999, Command::PeersAreSuspected(peers)) => suspected = peers.to_vec(),
+            Action::Command(999, Command::PeersAreBack(peers)) => back.extend(peers.to_vec()),
+            _ => {}
+        }
+    }
+    back.sort();
+    assert_eq!((suspected.len(), back), (480, suspected));
 }
 
 #[test]

@@ -22,7 +22,13 @@ pub(super) fn verdict(
     job: &Job,
     quota_bytes: Option<u64>,
 ) -> Option<Verdict> {
-    let needs = job.needs(job.shape()?);
+    let shape = job.shape()?;
+    if !job.is_admitted()
+        && let Err(error) = limits::check_shape(cluster, job, shape)
+    {
+        return Some(Verdict::Never(error));
+    }
+    let needs = job.needs(shape);
     if !job.is_admitted() {
         let over_quota = || excess_of_quota(jobs, cluster, job, &needs, quota_bytes?);
         if let Some(error) = limits::excess_of_records(jobs, cluster, job).or_else(over_quota) {
@@ -44,10 +50,13 @@ pub(super) fn early_refusal(
     source: &str,
 ) -> Option<Error> {
     let shape = size.shape(&job.submission().bounds);
-    let needs = Needs { upload_bytes, measured: Default::default(), ..job.needs(shape) };
-    let Verdict::Never(error) = verdict_for_needs(jobs, cluster, job.id(), needs)? else {
-        return None;
-    };
+    let error = limits::check_shape(cluster, job, shape).err().or_else(|| {
+        let needs = Needs { upload_bytes, measured: Default::default(), ..job.needs(shape) };
+        match verdict_for_needs(jobs, cluster, job.id(), needs)? {
+            Verdict::Never(error) => Some(error),
+            _ => None,
+        }
+    })?;
     Some(Error::no_capacity(format!(
         "{error}. These figures are the least that it could need, going by {source}: {} rows, \
          {} non-zeros, {} features and {} classes",

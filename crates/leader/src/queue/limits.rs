@@ -1,13 +1,13 @@
 //! Bounds what the jobs keep in etcd. Every new leader must read all of it before it can lead,
 //! and only a leader can delete any, so too much would stop the cluster for good.
 
+use rotamax_algorithm::Shape;
 use rotamax_base::{ByteSize, Error, Result};
-use rotamax_wire::{Submission, limits::MAX_MESSAGE_BYTES};
+use rotamax_planner::check_messages;
+use rotamax_wire::Submission;
 
 use super::Jobs;
-use crate::{
-    cluster::Cluster, cluster::MAX_STORAGE_NODES, job::Job, training::MAX_MERGES_PER_REPLICA,
-};
+use crate::{cluster::Cluster, job::Job, training::MAX_MERGES_PER_REPLICA};
 
 const MAX_RECORD_BYTES: u64 = 128 << 20;
 /// With these limits, the list of all jobs fits in one message, and their submissions in a leader's
@@ -21,9 +21,6 @@ const EPOCH_BYTES: u64 = 500;
 const SAVED_BLOCK_BYTES: u64 = 160;
 const SHARD_BYTES: u64 = 140;
 const OBJECT_BYTES: u64 = 100;
-/// The sizes in a message of an object without its storage nodes, and of the description of an epoch.
-const SENT_OBJECT_BYTES: u64 = 48;
-const SENT_EPOCH_BYTES: u64 = 96;
 
 /// Refuses a submission if the cluster, or its user, has as many jobs as it may keep.
 pub(super) fn check_number_of_jobs(jobs: &Jobs, submission: &Submission) -> Result<()> {
@@ -46,11 +43,8 @@ pub(super) fn check_number_of_jobs(jobs: &Jobs, submission: &Submission) -> Resu
     Ok(())
 }
 
-/// Returns a refusal if a new job's records would be too large, or its messages too long.
+/// Returns a refusal if a new job's records would be too large.
 pub(super) fn excess_of_records(jobs: &Jobs, cluster: &Cluster, job: &Job) -> Option<Error> {
-    if let Some(error) = excess_of_messages(cluster, job) {
-        return Some(error);
-    }
     let nodes = cluster.members.len() as u64;
     let admitted = jobs.values().filter(|other| other.is_admitted());
     let taken: u64 = admitted.map(|other| record_bytes(other, nodes)).sum();
@@ -65,25 +59,12 @@ pub(super) fn excess_of_records(jobs: &Jobs, cluster: &Cluster, job: &Job) -> Op
     })
 }
 
-/// The longest messages list a model's class blocks with its epochs, or a slice's example blocks.
-fn excess_of_messages(cluster: &Cluster, job: &Job) -> Option<Error> {
-    let peers = cluster.members.iter().map(|member| &member.spec.peer);
-    let peer_bytes = peers.map(|peer| peer.name.len() + peer.address.len() + 2).max()? as u64;
-    let located_bytes = SENT_OBJECT_BYTES + MAX_STORAGE_NODES as u64 * peer_bytes;
-    let parent_blocks = job.parent().map_or(0, |parent| parent.blocks.len() as u64);
-    let blocks = parent_blocks + u64::from(job.class_blocks().max(job.shape()?.example_blocks));
-    let bytes = blocks * located_bytes
-        + u64::from(job.planned_epochs()) * SENT_EPOCH_BYTES
-        + job.submission_bytes() as u64;
-    (bytes > MAX_MESSAGE_BYTES as u64).then(|| {
-        Error::no_capacity(format!(
-            "the job cannot fit: listing its {blocks} blocks and its epochs takes {}, and a \
-             message may have {}. It would fit with fewer epochs, fewer rows or a larger \
-             block_width",
-            ByteSize(bytes),
-            ByteSize(MAX_MESSAGE_BYTES as u64)
-        ))
-    })
+/// Refuses a job if its messages would be too long with data of this shape. Call it before
+/// [`Job::needs`], which takes memory in proportion to the shape.
+pub(super) fn check_shape(cluster: &Cluster, job: &Job, shape: Shape) -> Result<()> {
+    let parent_blocks = job.parent().map_or(0, |parent| parent.blocks.len());
+    let nodes = cluster.members.iter().map(|member| &member.spec);
+    check_messages(&job.submission().config, shape, parent_blocks, job.submission_bytes(), nodes)
 }
 
 /// The size that a job's records will have when it has ended.

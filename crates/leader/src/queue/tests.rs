@@ -5,25 +5,14 @@ use rotamax_algorithm::Shape;
 use rotamax_wire::{
     JobState::{self, Cancelled, Failed, Loading, Queued},
     NodeSpec, Priority,
-    record::DataRecord,
 };
 
 use super::*;
-use crate::testing::{cluster_of, object, spec, submission};
+use crate::testing::{cluster_of, data, spec, submission};
 
 fn records(user: &str, priority: Priority, turn: u64) -> JobRecords {
     let submission = Submission { user: user.into(), priority, ..submission() };
-    let (object, shape) = (object(), Shape::new(100_000, 2_000_000, 10_000, 1000));
-    let data = DataRecord {
-        hash: object.digest,
-        shape,
-        catalogue: vec![object],
-        catalogue_digest: object.digest,
-        stats: object,
-        order: object,
-        scaled_columns: 0,
-        example_blocks: vec![object; shape.example_blocks as usize],
-    };
+    let data = data(Shape::new(100_000, 2_000_000, 10_000, 1000));
     let progress = Progress { turn, ..Progress::default() };
     JobRecords { data: Some(data), ..JobRecords::new(submission, progress) }
 }

@@ -80,7 +80,7 @@ fn a_suspected_node_s_accumulator_is_released_and_rejected_when_the_node_is_hear
     let mut cluster = cluster_of([0, 1].map(spec));
     let open = Open { hold: FencingToken { term: 1, serial: 0 }, epoch: 1, normalizers: vec![] };
     let accumulator = cluster.start(&node(0), open, 0);
-    cluster.members.heartbeat(&node(0), NodeMetrics::default(), &mut cluster.actions);
+    cluster.members.heartbeat(&node(0), NodeMetrics::default());
     cluster.set_time(Duration::from_secs(3600));
     assert!(cluster.members.find_suspected_nodes(&mut cluster.actions));
 

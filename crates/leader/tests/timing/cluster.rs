@@ -189,8 +189,12 @@ impl Cluster<'_> {
                 Command::Remove(numbers) => {
                     numbers.iter().for_each(|it| _ = node.copies.remove(it))
                 }
-                Command::PeerIsSuspected(peer) => self.links[number_of(&peer)].is_warned_of = true,
-                Command::PeerIsBack(peer) => self.links[number_of(&peer)].is_warned_of = false,
+                Command::PeersAreSuspected(peers) => {
+                    peers.iter().for_each(|peer| self.links[number_of(peer)].is_warned_of = true)
+                }
+                Command::PeersAreBack(peers) => {
+                    peers.iter().for_each(|peer| self.links[number_of(peer)].is_warned_of = false)
+                }
                 _ => {}
             }
         }

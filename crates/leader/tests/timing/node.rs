@@ -138,7 +138,11 @@ impl Node {
         let outcome = match task {
             Task::Ingest(_) => {
                 let layout = job.layout.clone();
-                Ingest::wrap(ReadSchedule::wrap(Scheduled { schedule: object(), layout }))
+                Ingest::wrap(ReadSchedule::wrap(Scheduled {
+                    schedule: object(),
+                    layout,
+                    parent_blocks: Vec::new(),
+                }))
             }
             Task::Hold(hold) => {
                 let has = |block: &u32| self.slice.as_ref().is_some_and(|it| it.contains(*block));

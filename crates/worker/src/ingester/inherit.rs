@@ -18,18 +18,19 @@ use super::StepContext;
 pub(super) async fn parent_blocks(
     cx: &StepContext<'_>,
     parent: &ParentModel,
+    blocks: &[Located],
 ) -> Result<Vec<ParentBlock>, Failure> {
     let (inheritance, _) = match_classes(cx, parent).await?;
     // A schedule takes a few times its stored size once it is read, and so does the result.
     let held_bytes = inheritance.memory_bytes() as u64 + 4 * parent.schedule.object.bytes;
     // All blocks have the same calibration, so the smallest one is read to find it.
-    let smallest = parent.blocks.iter().min_by_key(|block| block.object.bytes);
+    let smallest = blocks.iter().min_by_key(|block| block.object.bytes);
     let smallest =
         smallest.ok_or_else(|| Error::damaged("the parent model has no class blocks"))?;
     cx.reserve(held_bytes + smallest.object.bytes)?;
     let calibration = ClassBlock::from_buffer(cx.fetch(smallest).await?)?.calibration();
     let schedule = cx.fetch(&parent.schedule).await?;
-    let sizes = Vec::from_iter(parent.blocks.iter().map(|block| block.object.bytes));
+    let sizes = Vec::from_iter(blocks.iter().map(|block| block.object.bytes));
     let describe = move || {
         let classes = Schedule::classes_by_block(&schedule)?;
         if classes.len() != sizes.len() {
@@ -50,12 +51,11 @@ pub(super) async fn inherit(cx: &StepContext<'_>, step: &Inherit) -> Result<Vec<
     let held_bytes = (schedule.memory_bytes() + inheritance.memory_bytes()) as u64;
     let (schedule, inheritance) = (Arc::new(schedule), Arc::new(inheritance));
     let mut saved = Vec::new();
-    for index in step.class_blocks.clone() {
+    for (index, stored) in step.class_blocks.clone().zip(&step.parent_blocks) {
         let (schedule, inheritance) = (schedule.clone(), inheritance.clone());
-        let block = match schedule.parent_block(index) {
+        let block = match stored {
             None => cx.compute(move || schedule.initial_block(index)).await,
-            Some(parent) => {
-                let stored = &step.parent.blocks[parent as usize];
+            Some(stored) => {
                 let held_bytes = held_bytes + stored.object.bytes;
                 cx.reserve(held_bytes)?;
                 let parent = ClassBlock::from_buffer(cx.fetch(stored).await?)?;

@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use rotamax_algorithm::{ClassOrder, DataStats, Schedule};
 use rotamax_base::{Error, Result};
-use rotamax_wire::{Failure, MakeSchedule, ReadSchedule, Scheduled};
+use rotamax_wire::{Failure, MakeSchedule, Object, ReadSchedule, Scheduled};
 
 use super::{StepContext, inherit::parent_blocks};
 
 /// Makes and saves the schedule. For a warm start, it follows the parent's class blocks.
 pub(super) async fn make(cx: &StepContext<'_>, step: &MakeSchedule) -> Result<Scheduled, Failure> {
     let parent = match &step.parent {
-        Some(parent) => parent_blocks(cx, parent).await?,
+        Some((parent, blocks)) => parent_blocks(cx, parent, blocks).await?,
         None => Vec::new(),
     };
     let (stats, order) = futures::try_join!(cx.fetch(&step.stats), cx.fetch(&step.order))?;
@@ -20,10 +20,10 @@ pub(super) async fn make(cx: &StepContext<'_>, step: &MakeSchedule) -> Result<Sc
     let make = move || -> Result<_> {
         let stats: DataStats = postcard::from_bytes(&stats).map_err(Error::damaged)?;
         let schedule = Schedule::new(&config, &stats, &ClassOrder::from_bytes(&order)?, &parent)?;
-        Ok((schedule.to_bytes(), Arc::new(schedule.layout().clone())))
+        Ok((schedule.to_bytes(), schedule))
     };
-    let (bytes, layout) = cx.compute(make).await?;
-    Ok(Scheduled { schedule: cx.save(bytes, &step.to).await?, layout })
+    let (bytes, schedule) = cx.compute(make).await?;
+    Ok(reply(cx.save(bytes, &step.to).await?, &schedule))
 }
 
 /// Returns what [`make`] does, for a schedule that is saved already.
@@ -31,6 +31,11 @@ pub(super) async fn describe(
     cx: &StepContext<'_>,
     step: &ReadSchedule,
 ) -> Result<Scheduled, Failure> {
-    let layout = Arc::new(cx.fetch_schedule(&step.schedule).await?.layout().clone());
-    Ok(Scheduled { schedule: step.schedule.object, layout })
+    Ok(reply(step.schedule.object, &cx.fetch_schedule(&step.schedule).await?))
+}
+
+fn reply(stored: Object, schedule: &Schedule) -> Scheduled {
+    let layout = Arc::new(schedule.layout().clone());
+    let parent_blocks = (0..layout.class_blocks()).map_while(|block| schedule.parent_block(block));
+    Scheduled { schedule: stored, parent_blocks: parent_blocks.collect(), layout }
 }
