@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Result};
+use crate::{Digest, Error, Result};
 
 const MAX_NAME_BYTES: usize = 64;
 
@@ -18,14 +18,22 @@ pub enum Caller {
 }
 
 /// The parts of a user's certificate that a cluster looks at.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UserCertificate {
     /// The user's name, which is the owner of their jobs.
     pub name: String,
-    /// Distinguishes this certificate from any other with the same name.
+    /// The number by which the audit log names the certificate.
     pub serial: u64,
     /// The time at which the certificate stops being valid, in seconds since 1970.
     pub expires_at: u64,
+    /// The hash of the whole certificate, which identifies it. Whoever has the authority's key can
+    /// copy the fields above, but not this.
+    pub digest: Digest,
+    /// The hash of the identifier of the authority that signed it.
+    pub authority: Digest,
+    /// Whether the node that checked it found it to be the first admin's certificate, which the
+    /// nodes' own credentials name.
+    pub is_first_admin: bool,
 }
 
 impl Caller {

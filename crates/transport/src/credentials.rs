@@ -4,6 +4,10 @@
 //! clients. etcd trusts only the first, so a client cannot reach it. A node tells a client from
 //! another node by which authority signed its certificate. The first authority's key is thrown away
 //! once it has signed. The second's key is kept in the folder, to sign for new users.
+//!
+//! Admins hold the second key, so its signature proves little, and a user must also be registered.
+//! The first admin cannot be. So the nodes' certificate, which nobody can sign again, holds the hash
+//! of theirs.
 
 use std::{
     fs,
@@ -14,12 +18,15 @@ use std::{
 
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose,
+    Issuer, KeyPair, KeyUsagePurpose, SanType,
 };
-use rotamax_base::{Error, Result, UserCertificate};
+use rotamax_base::{Digest, Error, Result, UserCertificate};
 use serde::{Deserialize, Serialize};
+use x509_parser::extensions::{GeneralName, ParsedExtension};
 
 const CLIENT_AUTHORITY: &str = "rotamax clients";
+/// One of the nodes' alternative names is this, followed by the hash of the first admin's certificate.
+const FIRST_ADMIN_URI: &str = "urn:rotamax:first-admin:";
 const FIRST_ADMIN_LIFETIME: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 
 /// The kinds of certificate that are made together with a cluster's credentials.
@@ -78,10 +85,20 @@ impl Identity {
 pub(crate) fn read_user_certificate(der: &[u8]) -> Result<UserCertificate> {
     let read = || {
         let (_, certificate) = x509_parser::parse_x509_certificate(der).ok()?;
+        let authority =
+            certificate.extensions().iter().find_map(|it| match it.parsed_extension() {
+                ParsedExtension::AuthorityKeyIdentifier(authority) => {
+                    authority.key_identifier.as_ref()
+                }
+                _ => None,
+            });
         Some(UserCertificate {
             name: certificate.subject().iter_common_name().next()?.as_str().ok()?.to_owned(),
             serial: u64::try_from(&certificate.serial).ok()?,
             expires_at: u64::try_from(certificate.validity().not_after.timestamp()).ok()?,
+            digest: Digest::of(der),
+            authority: Digest::of(authority.map_or(&[], |identifier| identifier.0)),
+            is_first_admin: false,
         })
     };
     read().ok_or_else(|| {
@@ -174,6 +191,24 @@ impl Credentials {
         })
     }
 
+    /// Returns the hash of the first admin's certificate. Credentials from release 0.2.0 or earlier
+    /// do not have it in the nodes' certificate, so then it is that of `client.pem`, if that is here.
+    pub(crate) fn first_admin(&self) -> Option<Digest> {
+        let leaf = |role| {
+            let text = read(&self.certificate_path(role)).ok()?;
+            crate::pem::certificates(&text).ok()?.into_iter().next()
+        };
+        let pinned = leaf(Role::Node).and_then(|der| {
+            let (_, node) = x509_parser::parse_x509_certificate(&der).ok()?;
+            let names = &node.subject_alternative_name().ok()??.value.general_names;
+            names.iter().find_map(|name| match name {
+                GeneralName::URI(uri) => uri.strip_prefix(FIRST_ADMIN_URI)?.parse().ok(),
+                _ => None,
+            })
+        });
+        pinned.or_else(|| Some(Digest::of(&leaf(Role::Client)?)))
+    }
+
     fn client_authority_key_path(&self) -> PathBuf {
         self.folder.join("client-ca.key")
     }
@@ -188,12 +223,19 @@ impl Credentials {
 
     fn issue(&self, hosts: &[String]) -> Result<Vec<(PathBuf, String)>, rcgen::Error> {
         let (members, clients) = (authority("rotamax members")?, authority(CLIENT_AUTHORITY)?);
-        let mut files = Vec::new();
+        let (mut files, mut first_admin) = (Vec::new(), None);
         for (role, issuer) in
-            [(Role::Node, &members), (Role::Etcd, &members), (Role::Client, &clients)]
+            [(Role::Client, &clients), (Role::Node, &members), (Role::Etcd, &members)]
         {
-            let key = new_key()?;
-            let certificate = leaf(role, hosts)?.signed_by(&key, issuer)?;
+            let (key, mut params) = (new_key()?, leaf(role, hosts)?);
+            if let (Role::Node, Some(digest)) = (role, first_admin) {
+                let uri = format!("{FIRST_ADMIN_URI}{digest}");
+                params.subject_alt_names.push(SanType::URI(uri.try_into()?));
+            }
+            let certificate = params.signed_by(&key, issuer)?;
+            if role == Role::Client {
+                first_admin = Some(Digest::of(certificate.der()));
+            }
             files.push((self.certificate_path(role), certificate.pem()));
             files.push((self.key_path(role), key.serialize_pem()));
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rotamax_base::{Caller, Error, Result};
+use rotamax_base::{Caller, Digest, Error, Result, UserCertificate};
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
     client::Resumption,
@@ -65,6 +65,8 @@ pub(crate) fn connector(identity: &Identity) -> Result<TlsConnector> {
 pub struct ServerTls {
     pub(crate) acceptor: TlsAcceptor,
     members: Arc<dyn ClientCertVerifier>,
+    /// The hash of the first admin's certificate.
+    first_admin: Option<Digest>,
 }
 
 impl ServerTls {
@@ -81,7 +83,11 @@ impl ServerTls {
         config.send_tls13_tickets = 0;
         config.session_storage = Arc::new(NoServerSessionStorage {});
         let members = verifier(&[&node.authority])?;
-        Ok(Self { acceptor: Arc::new(config).into(), members })
+        Ok(Self {
+            acceptor: Arc::new(config).into(),
+            members,
+            first_admin: credentials.first_admin(),
+        })
     }
 
     /// Identifies the caller. `chain` has passed the handshake, so one of the two authorities
@@ -90,7 +96,11 @@ impl ServerTls {
         let (leaf, rest) = chain.split_first().ok_or_else(|| Error::denied("no certificate"))?;
         match self.members.verify_client_cert(leaf, rest, UnixTime::now()) {
             Ok(_) => Ok(Caller::Node),
-            Err(_) => read_user_certificate(leaf).map(Caller::User),
+            Err(_) => {
+                let certificate = read_user_certificate(leaf)?;
+                let is_first_admin = self.first_admin == Some(certificate.digest);
+                Ok(Caller::User(UserCertificate { is_first_admin, ..certificate }))
+            }
         }
     }
 }
@@ -111,5 +121,26 @@ mod tests {
             tokio::try_join!(connector.connect(name, near), acceptor.accept(far)).unwrap();
         let group = client.get_ref().1.negotiated_key_exchange_group().unwrap();
         assert_eq!(group.name(), rustls::NamedGroup::X25519);
+    }
+
+    #[test]
+    fn a_node_knows_the_first_admin_from_its_own_certificate() {
+        let [own, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [own, other] = [&own, &other].map(|it| Credentials::create(it.path(), &[]).unwrap());
+        let added = own.issue_user("ann", std::time::Duration::from_secs(60)).unwrap();
+        let [first, lookalike] = [&own, &other].map(|it| it.identity(Role::Client).unwrap());
+        std::fs::remove_file(own.certificate_path(Role::Client)).unwrap();
+        let node = ServerTls::new(&own).unwrap();
+        let users = [first, added, lookalike].map(|identity| {
+            match node.caller(&certificates(&identity.certificate).unwrap()).unwrap() {
+                Caller::User(certificate) => certificate,
+                Caller::Node => panic!("a user passed for a node"),
+            }
+        });
+        assert_eq!(users.each_ref().map(|it| it.is_first_admin), [true, false, false]);
+        assert_eq!(
+            users.each_ref().map(|it| it.authority == users[0].authority),
+            [true, true, false]
+        );
     }
 }

@@ -26,18 +26,30 @@ pub struct Users(BTreeMap<String, UserRecord>);
 
 impl Users {
     /// Accepts a certificate only if it is the one on record, so that losing the records cannot
-    /// bring a revoked user back. The first admin's certificate needs no record, since nobody could
-    /// have made one.
+    /// bring a revoked user back. Only the first admin may be let in [without one](Self::lacks_first_admin).
     pub fn admit(&self, certificate: &UserCertificate, unix_seconds: u64) -> Result<()> {
         let problem = match self.0.get(&certificate.name) {
             _ if unix_seconds > certificate.expires_at => return Err(certificate.expired()),
-            None if certificate.serial == UserCertificate::FIRST_ADMIN_SERIAL => return Ok(()),
+            _ if self.lacks_first_admin(certificate) => return Ok(()),
+            None if certificate.serial == UserCertificate::FIRST_ADMIN_SERIAL => {
+                "is not registered with this cluster, and the nodes' credentials do not name it as \
+                 the first admin's; register a new one with `rotamax user add --admin --as-operator`"
+            }
             None => "is not registered with this cluster",
-            Some(user) if user.certificate != *certificate => "has been replaced by a newer one",
+            Some(user) if user.certificate.digest != certificate.digest => {
+                "has been replaced by a newer one"
+            }
             Some(user) if user.revoked => "has been revoked",
             Some(_) => return Ok(()),
         };
         Err(Error::denied(format!("the certificate of {} {problem}", certificate.name)))
+    }
+
+    /// Whether this is the first admin's certificate, and nobody has been registered under its name
+    /// since the present credentials were made.
+    pub fn lacks_first_admin(&self, certificate: &UserCertificate) -> bool {
+        let on_record = self.0.get(&certificate.name).map(|user| user.certificate.authority);
+        certificate.is_first_admin && on_record != Some(certificate.authority)
     }
 
     /// The user with this name.

@@ -389,7 +389,12 @@ mod tests {
     const TERM: Term = 5;
 
     fn certificate(name: &str) -> UserCertificate {
-        UserCertificate { name: name.to_owned(), serial: 9, expires_at: u64::MAX }
+        UserCertificate {
+            name: name.to_owned(),
+            serial: 9,
+            expires_at: u64::MAX,
+            ..Default::default()
+        }
     }
 
     /// Starts a follower, after writing to etcd that the node of this name leads.

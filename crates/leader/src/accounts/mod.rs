@@ -47,7 +47,7 @@ impl Accounts {
         certificate: &UserCertificate,
     ) -> Result<bool> {
         self.users.admit(certificate, cluster.unix_seconds())?;
-        if self.users.get(&certificate.name).is_none() {
+        if self.users.lacks_first_admin(certificate) {
             // Only the first admin is admitted without a record. From now on they have one too.
             let certificate = certificate.clone();
             self.change(cluster, &Caller::Node, AdminChange::AddUser { certificate, admin: true })?;
@@ -135,9 +135,10 @@ impl Accounts {
         certificate: UserCertificate,
         admin: bool,
     ) -> Result<Option<Key>> {
+        UserCertificate::check_name(&certificate.name)?;
         let earlier = self.users.get(&certificate.name);
         // A delayed repeat of this request must not undo a revocation.
-        if earlier.is_some_and(|user| user.certificate == certificate) {
+        if earlier.is_some_and(|user| user.certificate.digest == certificate.digest) {
             return Ok(None);
         }
         if earlier.is_none() && self.users.iter().len() >= MAX_USERS {

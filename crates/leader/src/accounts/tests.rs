@@ -1,8 +1,24 @@
+use rotamax_base::Digest;
+
 use super::*;
 use crate::testing::{cluster_of, confirm_all, spec};
 
 fn certificate(name: &str, serial: u64) -> UserCertificate {
-    UserCertificate { name: name.into(), serial, expires_at: u64::MAX }
+    UserCertificate {
+        name: name.into(),
+        serial,
+        expires_at: u64::MAX,
+        digest: Digest::of(format!("{name} {serial}").as_bytes()),
+        authority: Digest::default(),
+        is_first_admin: false,
+    }
+}
+
+/// The first admin of the credentials that were made in this year.
+fn first_admin(year: &str) -> UserCertificate {
+    let (digest, authority) = (Digest::of(year.as_bytes()), Digest::of(year.as_bytes()));
+    let plain = certificate("root", UserCertificate::FIRST_ADMIN_SERIAL);
+    UserCertificate { digest, authority, is_first_admin: true, ..plain }
 }
 
 fn add_ann(serial: u64) -> AdminChange {
@@ -53,10 +69,32 @@ fn a_user_s_own_quota_overrides_the_default_and_outlasts_their_certificate() {
 #[test]
 fn the_first_admin_gets_a_record_on_first_use_and_only_someone_else_can_revoke_them() {
     let (mut accounts, mut cluster) = after([]);
-    let admin = certificate("root", UserCertificate::FIRST_ADMIN_SERIAL);
+    let admin = first_admin("2026");
     assert_eq!(accounts.authenticate(&mut cluster, &admin), Ok(true));
     let revoke = AdminChange::RevokeUser("root".into());
     accounts.change(&mut cluster, &Caller::User(admin.clone()), revoke.clone()).unwrap_err();
     accounts.change(&mut cluster, &Caller::Node, revoke).unwrap();
     accounts.authenticate(&mut cluster, &admin).unwrap_err();
+}
+
+#[test]
+fn a_certificate_that_only_copies_anothers_fields_is_refused() {
+    let (mut accounts, mut cluster) = after([add_ann(77)]);
+    let twin = UserCertificate { digest: Digest::of(b"another key"), ..certificate("ann", 77) };
+    for forged in [certificate("eve", UserCertificate::FIRST_ADMIN_SERIAL), twin] {
+        accounts.authenticate(&mut cluster, &forged).unwrap_err();
+    }
+    let unreadable = AdminChange::AddUser { certificate: certificate("a/b", 5), admin: true };
+    accounts.change(&mut cluster, &Caller::Node, unreadable).unwrap_err();
+}
+
+#[test]
+fn a_replaced_first_admin_stays_out_until_the_credentials_are_new() {
+    let old = first_admin("2026");
+    let certificate = UserCertificate { authority: old.authority, ..certificate("root", 77) };
+    let (mut accounts, mut cluster) = after([AdminChange::AddUser { certificate, admin: false }]);
+    accounts.authenticate(&mut cluster, &old).unwrap_err();
+    assert_eq!(accounts.authenticate(&mut cluster, &first_admin("2027")), Ok(true));
+    accounts.change(&mut cluster, &Caller::Node, AdminChange::RevokeUser("root".into())).unwrap();
+    accounts.authenticate(&mut cluster, &first_admin("2027")).unwrap_err();
 }

@@ -265,7 +265,8 @@ fn frame_in(bytes: &[u8]) -> Option<(&[u8], usize)> {
 
 fn first_admin() -> UserCertificate {
     let serial = UserCertificate::FIRST_ADMIN_SERIAL;
-    UserCertificate { name: "admin".to_owned(), serial, expires_at: u64::MAX }
+    let (name, expires_at) = ("admin".to_owned(), u64::MAX);
+    UserCertificate { name, serial, expires_at, is_first_admin: true, ..Default::default() }
 }
 
 /// Returns the request that these bytes begin with, after any handshake, and the offset of its end.
