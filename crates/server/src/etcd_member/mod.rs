@@ -89,6 +89,7 @@ pub async fn run(mut settings: Settings) -> Result<()> {
     check_version()?;
     settings.members.sort();
     settings.members.dedup();
+    Store(settings.folder.clone()).check_data()?;
     let _lock = FolderLock::acquire(&settings.folder)?;
     let launcher = Launcher::new(settings)?;
     launcher.answer_bootstrap_probes()?;
@@ -283,6 +284,7 @@ impl Launcher {
 
     /// Replaces this member by a learner with an empty disk. Returns the peer URLs of the cluster.
     async fn become_learner(&self, mut client: Client) -> Result<Vec<String>> {
+        self.store.check_data()?;
         if let Some(former) = self.find_myself(&mut client).await? {
             client.member_remove(former.id()).await.map_err(Error::unavailable)?;
         }
