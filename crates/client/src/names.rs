@@ -1,7 +1,7 @@
 //! Finds a job by its number or by its name.
 
 use rotamax_base::{Error, Result};
-use rotamax_wire::{JobId, JobState, JobView};
+use rotamax_wire::{JobId, JobState, limits::split_epoch};
 
 use crate::{Blocking, ModelName};
 
@@ -19,6 +19,14 @@ pub enum SharedName {
     Refuse,
 }
 
+/// What is needed of a job to find it by its name.
+struct NamedJob {
+    job: JobId,
+    name: String,
+    user: String,
+    is_done: bool,
+}
+
 impl Blocking {
     /// The model that `JOB` or `JOB@EPOCH` stands for, where `JOB` is a job's number or its name.
     /// A name that several jobs have means [`SharedName::NewestDone`].
@@ -26,26 +34,62 @@ impl Blocking {
         if let Ok(numbered) = text.parse() {
             return Ok(numbered);
         }
-        let jobs = self.run(self.jobs())?;
-        let is_a_name = jobs.iter().any(|job| job.name.as_deref() == Some(text));
-        let with_epoch = text.rsplit_once('@').filter(|_| !is_a_name);
-        let with_epoch =
-            with_epoch.and_then(|(name, epoch)| Some((name, Some(epoch.parse().ok()?))));
-        let (name, epoch) = with_epoch.unwrap_or((text, None));
-        Ok(ModelName { job: choose(&jobs, name, self.user(), SharedName::NewestDone)?, epoch })
+        choose_model(&self.named_jobs()?, text, self.user())
     }
 
     /// The job that has this number or name.
     pub fn find_job(&self, text: &str, shared: SharedName) -> Result<JobId> {
         match text.parse() {
+            Ok(number) if shared == SharedName::Refuse => {
+                check_number(&self.named_jobs()?, text, number).map(|()| number)
+            }
             Ok(number) => Ok(number),
-            Err(_) => choose(&self.run(self.jobs())?, text, self.user(), shared),
+            Err(_) => choose(&self.named_jobs()?, text, self.user(), shared),
         }
+    }
+
+    fn named_jobs(&self) -> Result<Vec<NamedJob>> {
+        let named = self.run(self.jobs())?.into_iter().filter_map(|it| {
+            let is_done = it.state == JobState::Done;
+            Some(NamedJob { job: it.job, name: it.name?, user: it.user, is_done })
+        });
+        Ok(named.collect())
     }
 }
 
-fn choose(jobs: &[JobView], name: &str, user: &str, shared: SharedName) -> Result<JobId> {
-    let mut named = Vec::from_iter(jobs.iter().filter(|job| job.name.as_deref() == Some(name)));
+/// Refuses a number that is also another job's name. No new job can have such a name.
+fn check_number(jobs: &[NamedJob], text: &str, number: JobId) -> Result<()> {
+    match jobs.iter().find(|it| it.name == text && it.job != number) {
+        Some(NamedJob { job, .. }) => Err(Error::bad_input(format!(
+            "`{text}` is a number, and also the name of job {job}; give {job} for that job, or \
+             0{text} for job {number}"
+        ))),
+        None => Ok(()),
+    }
+}
+
+/// No new job can be called `NAME@EPOCH`, but an old one may be. The caller's own jobs then decide
+/// which is meant.
+fn choose_model(jobs: &[NamedJob], text: &str, user: &str) -> Result<ModelName> {
+    // It is `None` if no job has the name, and otherwise whether the caller has one.
+    let claim = |name| jobs.iter().filter(|it| it.name == name).map(|it| it.user == user).max();
+    let (name, epoch) = match split_epoch(text) {
+        Some((name, epoch)) if claim(text).is_none() || claim(name) > claim(text) => {
+            (name, Some(epoch))
+        }
+        Some((name, epoch)) if claim(name) == claim(text) => {
+            return Err(Error::bad_input(format!(
+                "`{text}` is a job's name, and also epoch {epoch} of `{name}`; give the job's \
+                 number, which `rotamax jobs` lists"
+            )));
+        }
+        _ => (text, None),
+    };
+    Ok(ModelName { job: choose(jobs, name, user, SharedName::NewestDone)?, epoch })
+}
+
+fn choose(jobs: &[NamedJob], name: &str, user: &str, shared: SharedName) -> Result<JobId> {
+    let mut named = Vec::from_iter(jobs.iter().filter(|job| job.name == name));
     if named.iter().any(|job| job.user == user) {
         named.retain(|job| job.user == user);
     }
@@ -61,10 +105,36 @@ fn choose(jobs: &[JobView], name: &str, user: &str, shared: SharedName) -> Resul
             named.len()
         )));
     }
-    let is_preferred =
-        |job: &JobView| shared == SharedName::NewestDone && job.state == JobState::Done;
+    let is_preferred = |job: &NamedJob| shared == SharedName::NewestDone && job.is_done;
     let chosen = named.iter().max_by_key(|job| (is_preferred(job), job.job));
     chosen.map(|job| job.job).ok_or_else(|| {
         Error::not_found(format!("there is no job called `{name}`; `rotamax jobs` lists them"))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn job(job: JobId, name: &str, user: &str) -> NamedJob {
+        NamedJob { job, name: name.into(), user: user.into(), is_done: true }
+    }
+
+    #[test]
+    fn an_old_name_with_an_epoch_captures_nobody_elses_reference() {
+        let jobs = [job(1, "weekly", "ann"), job(2, "weekly@3", "bob")];
+        let find = |user| choose_model(&jobs, "weekly@3", user);
+        assert_eq!(find("ann"), Ok(ModelName { job: 1, epoch: Some(3) }));
+        assert_eq!(find("bob"), Ok(ModelName { job: 2, epoch: None }));
+        assert!(find("cy").unwrap_err().message.contains("give the job's number"));
+    }
+
+    #[test]
+    fn a_number_that_is_another_jobs_old_name_is_refused() {
+        let jobs = [job(2, "1", "ann"), job(3, "3", "ann")];
+        assert!(check_number(&jobs, "1", 1).unwrap_err().message.contains("01 for job 1"));
+        for (text, number) in [("01", 1), ("2", 2), ("3", 3)] {
+            check_number(&jobs, text, number).unwrap();
+        }
+    }
 }

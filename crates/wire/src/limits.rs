@@ -109,7 +109,7 @@ impl Submission {
     /// uploads anything.
     pub fn check(&self) -> Result<()> {
         check_name("the user's name", &self.user, MAX_USER_NAME_CHARS)?;
-        self.name.iter().try_for_each(|name| check_name("--name", name, MAX_JOB_NAME_CHARS))?;
+        self.name.iter().try_for_each(|name| check_job_name(name))?;
         within("--replicas", self.replicas, REPLICAS)?;
         self.replicas_per_slice.map_or(Ok(()), |replicas_per_slice| {
             within("--replicas-per-slice", replicas_per_slice, 1..=MAX_REPLICAS_PER_SLICE)
@@ -205,6 +205,27 @@ fn check_byte_range(start: u64, end: u64) -> Result<()> {
     within("the end of a range", end, start..=MAX_FILE_BYTES)
 }
 
+/// Splits a reference of the form `JOB@EPOCH`. Returns `None` if it does not end in an epoch.
+pub fn split_epoch(reference: &str) -> Option<(&str, u32)> {
+    let (job, epoch) = reference.rsplit_once('@')?;
+    Some((job, epoch.parse().ok()?))
+}
+
+/// Refuses a job's name that is out of bounds, or that a command would take for something else.
+pub fn check_job_name(name: &str) -> Result<()> {
+    check_name("--name", name, MAX_JOB_NAME_CHARS)?;
+    let (meaning, instead) = match split_epoch(name) {
+        Some((job, epoch)) => (format!("epoch {epoch} of job `{job}`"), name.replace('@', "-")),
+        None if name.parse::<crate::JobId>().is_ok() => {
+            ("the job with that number".to_owned(), format!("run-{name}"))
+        }
+        None => return Ok(()),
+    };
+    Err(Error::bad_input(format!(
+        "--name `{name}` would mean {meaning} in other commands; choose a name such as `{instead}`"
+    )))
+}
+
 fn check_name(what: &str, name: &str, most_chars: usize) -> Result<()> {
     if name.trim().is_empty() {
         return Err(Error::bad_input(format!("{what} is empty")));
@@ -270,7 +291,10 @@ mod tests {
         fn upload(piece: Piece) -> Source {
             Source::Uploaded(vec![(piece, Object::of(b"rows"))])
         }
-        let changes: [fn(&mut Submission); 14] = [
+        let changes: [fn(&mut Submission); 17] = [
+            |it| it.name = Some("41".into()),
+            |it| it.name = Some("+041".into()),
+            |it| it.name = Some("weekly@3".into()),
             |it| it.name = Some("x".repeat(101)),
             |it| it.name = Some("two\nlines".into()),
             |it| it.name = Some("\u{202e}reversed".into()),

@@ -7,7 +7,7 @@ use rotamax_base::{Error, Result};
 use rotamax_client::{Blocking, Data, Input, ModelName, NewJob, Until, outcome};
 use rotamax_data::ReadOptions;
 use rotamax_model::{Parts, Scorer};
-use rotamax_wire::{JobId, Source};
+use rotamax_wire::{JobId, Source, limits::check_job_name};
 
 use super::{
     Sweep,
@@ -63,6 +63,7 @@ pub fn run(sweep: &Sweep, args: &ClusterArgs, global: &Global) -> Result<Report>
             "--name may have at most {MOST_NAME_CHARS} characters"
         )));
     }
+    args.name.as_deref().map_or(Ok(()), check_job_name)?;
     let cluster = global.connect()?;
     let parent = sweep.warm_start.as_ref().map(|name| pinned_model(&cluster, name)).transpose()?;
     let mut jobs = Jobs { cluster, sweep, args, parent, disposable: BTreeSet::new() };
