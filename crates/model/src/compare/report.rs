@@ -224,6 +224,9 @@ impl fmt::Display for TestSet {
             &[],
             rows,
         ))?;
+        if self.bad_rows > 0 {
+            writeln!(f, "Rows that could not be read, and were left out: {}", self.bad_rows)?;
+        }
         writeln!(f)?;
         f.write_str(&text_table(
             ["rows answered (threshold)", "old", "new"],

@@ -124,6 +124,9 @@ struct Counts<'a> {
     top5: Pairs,
     loss: Pairs,
     changed: u64,
+    /// The rows whose label neither model has, and the first such label.
+    unknown_rows: u64,
+    unknown_label: Option<String>,
     curves: [CoverageCurve; 2],
     by_label: BTreeMap<String, LabelCounts<'a>>,
 }
@@ -149,8 +152,13 @@ impl<'a> Counts<'a> {
         let [(_, old), (_, new)] = answers;
         self.top1.add(old.is_in_top(1), new.is_in_top(1));
         self.top5.add(old.is_in_top(5), new.is_in_top(5));
-        if let (Some(old), Some(new)) = (old.partial.loss(), new.partial.loss()) {
-            self.loss.add(old, new);
+        match (old.partial.loss(), new.partial.loss()) {
+            (Some(old), Some(new)) => self.loss.add(old, new),
+            (None, None) => {
+                self.unknown_rows += 1;
+                self.unknown_label.get_or_insert_with(|| old.label.clone());
+            }
+            _ => {}
         }
         self.changed += u64::from(old_label != new_label);
         let label = self.by_label.entry(old.label.clone()).or_default();
@@ -163,11 +171,30 @@ impl<'a> Counts<'a> {
         }
     }
 
-    fn finish(self, bad_rows: u64, unseen: OldAndNew<Vec<UnseenValues>>) -> Result<TestSet> {
-        let rows = self.top1.count();
-        if rows == 0 {
+    /// Fails if most rows could not tell any two models apart. The few that are left would find no
+    /// change, and a gate would take that for a pass.
+    fn check_evidence(&self, bad_rows: u64) -> Result<()> {
+        let (all, unknown) = (self.top1.count() + bad_rows, self.unknown_rows);
+        if all == 0 {
             return Err(Error::bad_input("the data has no rows"));
         }
+        if 2 * (unknown + bad_rows) <= all {
+            return Ok(());
+        }
+        let unreadable = (bad_rows > 0).then(|| format!("{bad_rows} could not be read"));
+        let unknown = self.unknown_label.as_ref().map(|label| {
+            format!("{unknown} have a label that neither model has, such as `{label}`")
+        });
+        let reasons = Vec::from_iter(unreadable.into_iter().chain(unknown)).join(", and ");
+        Err(Error::bad_input(format!(
+            "most of the {all} test rows say nothing about the models: {reasons}; correct those \
+             rows, or remove them"
+        )))
+    }
+
+    fn finish(self, bad_rows: u64, unseen: OldAndNew<Vec<UnseenValues>>) -> Result<TestSet> {
+        self.check_evidence(bad_rows)?;
+        let rows = self.top1.count();
         let classes: Vec<_> =
             self.by_label.iter().map(|(name, label)| label.change(name)).collect();
         let mut recall = Pairs::default();

@@ -1,7 +1,7 @@
 use std::{fs, path::PathBuf};
 
 use rotamax_algorithm::Config;
-use rotamax_data::Format;
+use rotamax_data::{Format, QueryOptions};
 use rotamax_model::{
     compare::{Comparison, Input, compare},
     evaluate,
@@ -71,4 +71,20 @@ fn a_week_of_changes() {
     insta::with_settings!({ filters => [(r"\b[0-9a-f]{12}\b", "[   hash   ]")] }, {
         insta::assert_snapshot!(comparison);
     });
+}
+
+#[test]
+fn rows_that_mostly_say_nothing_give_no_verdict() {
+    let [old, new] = [["cup", "mug"], ["mug", "cup"]].map(|it| lookup(&it, Config::default()));
+    let test = |good: usize, unknown: usize, bad: usize| {
+        let rows = [("cup 0:1\n", good), ("vase 0:1\n", unknown), ("cup 0:x\n", bad)];
+        fs::write(old.path("test.svm"), rows.map(|(row, n)| row.repeat(n)).concat()).unwrap();
+        let options = QueryOptions { format: Format::Auto, max_bad_rows: Some(100) };
+        compare(("old", &old.model()), ("new", &new.model()), &[old.path("test.svm")], options)
+    };
+    let usual = test(90, 6, 4).unwrap();
+    assert!(usual.why_worse().is_some() && usual.to_string().contains("were left out: 4"));
+    assert!(test(0, 100, 0).unwrap_err().message.contains("such as `vase`"));
+    assert!(test(1, 0, 99).unwrap_err().message.contains("99 could not be read"));
+    test(20, 40, 40).unwrap_err();
 }
