@@ -8,6 +8,7 @@ mod commands;
 mod job_args;
 mod job_file;
 mod job_view;
+mod log;
 mod machine_args;
 mod models;
 mod output;
@@ -17,12 +18,11 @@ mod training_view;
 
 use std::{
     ffi::OsString,
-    io::{self, IsTerminal, Write},
+    io::{self, Write},
     path::PathBuf,
 };
 
 use clap::{CommandFactory, FromArgMatches, Parser, error::ErrorKind, parser::ValueSource};
-use tracing_subscriber::EnvFilter;
 
 /// Softmax regression over very many classes, with the same model on one machine or a thousand
 #[derive(Parser)]
@@ -74,7 +74,7 @@ pub fn run(arguments: impl IntoIterator<Item = OsString>) -> u8 {
             return if usage.use_stderr() { 2 } else { 0 };
         }
     };
-    log_to_stderr();
+    log::start();
     match cli.command.run(&cli.global) {
         Ok(status) => status,
         Err(error) if error == output::reader_left() => 0,
@@ -83,19 +83,6 @@ pub fn run(arguments: impl IntoIterator<Item = OsString>) -> u8 {
             error.exit_status()
         }
     }
-}
-
-/// Starts logging. `ROTAMAX_LOG` takes a level or a filter, such as `debug` or
-/// `rotamax_worker=trace`.
-fn log_to_stderr() {
-    let filter = EnvFilter::try_from_env("ROTAMAX_LOG")
-        .unwrap_or_else(|_| EnvFilter::new("warn,rotamax=info"));
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal())
-        .with_target(false)
-        .init();
 }
 
 #[cfg(test)]

@@ -19,17 +19,19 @@ use serde::Serialize;
 use crate::Global;
 
 impl Global {
-    /// Prints a command's result: `value` under `--json`, otherwise what `text` makes of it.
+    /// Prints a command's result: `value` under `--json`, otherwise what `text` makes of it. It
+    /// succeeds if nobody reads stdout any more, so that the command goes on to its exit status.
     pub fn report<T: Serialize, D: Display>(
         &self,
         value: &T,
         text: impl FnOnce(&T) -> D,
     ) -> Result<()> {
-        if self.json {
+        let printed = if self.json {
             print_line(serde_json::to_string_pretty(value).expect("results have string keys"))
         } else {
             print_line(text(value).to_string().trim_end())
-        }
+        };
+        printed.or_else(|error| if error == reader_left() { Ok(()) } else { Err(error) })
     }
 }
 

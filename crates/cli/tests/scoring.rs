@@ -4,6 +4,8 @@ use std::{
     fmt::Write,
     fs,
     io::{BufRead, BufReader},
+    net::TcpStream,
+    os::fd::AsRawFd,
     path::Path,
     process::{Command, Stdio},
 };
@@ -189,4 +191,41 @@ fn the_memory_budget_holds_when_the_weights_do_not_fit() {
     let (capped, capped_peak) = measured(rotamax(&folder, &format!("{evaluate} --memory 48MiB")));
     assert!(capped_peak <= 48 << 20 && free_peak > 64 << 20, "{capped_peak}, {free_peak}");
     assert_eq!(capped, free);
+}
+
+#[test]
+fn a_server_whose_log_cannot_be_written_goes_on_reloading() {
+    let folder = shop();
+    let compact = |model: &str| {
+        let line = format!("compact {model} --out served.rmx --json");
+        let report = rotamax(&folder, &line).output().unwrap().stdout;
+        serde_json::from_slice::<serde_json::Value>(&report).unwrap()["fingerprint"].to_string()
+    };
+    let (_unread, mut full_pipe) = std::io::pipe().unwrap();
+    // SAFETY: this request takes no pointer.
+    let capacity = unsafe { libc::fcntl(full_pipe.as_raw_fd(), libc::F_GETPIPE_SZ) };
+    std::io::Write::write_all(&mut full_pipe, &vec![b'\n'; capacity as usize]).unwrap();
+    for log in [Stdio::from(fs::File::create("/dev/full").unwrap()), full_pipe.into()] {
+        compact("old");
+        let mut serve = rotamax(&folder, "serve served.rmx --listen 127.0.0.1:0 --threads 1");
+        let mut server = serve.stdout(Stdio::piped()).stderr(log).spawn().unwrap();
+        let line = BufReader::new(server.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+        let describe = || {
+            let mut socket = TcpStream::connect(line.rsplit('/').next().unwrap()).unwrap();
+            let request = b"GET /model HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
+            std::io::Write::write_all(&mut socket, request).unwrap();
+            std::io::read_to_string(socket).unwrap()
+        };
+        let takes_up = |model| {
+            let fingerprint = compact(model);
+            (0..600).any(|_| {
+                std::thread::sleep(std::time::Duration::from_millis(50));
+                describe().contains(&fingerprint)
+            })
+        };
+        let took_up_both = takes_up("new") && takes_up("old");
+        server.kill().unwrap();
+        server.wait().unwrap();
+        assert!(took_up_both);
+    }
 }

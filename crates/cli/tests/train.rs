@@ -173,3 +173,16 @@ fn tune_warns_if_the_held_out_rows_are_mostly_copies() {
         assert!(output.status.success() && said.contains("19 others") == warns, "{said}");
     }
 }
+
+#[test]
+fn a_log_that_cannot_be_written_stops_nothing() {
+    let folder = Folder::with_data("--rows 300 --features 100 --classes 9");
+    fs::write(folder.0.path().join("data/train/bad.svm"), "1 4:x\n").unwrap();
+    let job = "train data/train --epochs 2 --max-bad-rows 1 --no-save";
+    let full_disk = fs::File::create("/dev/full").unwrap();
+    let (_, closed_pipe) = std::io::pipe().unwrap();
+    for log in [Stdio::from(full_disk), closed_pipe.into()] {
+        let output = folder.command(job).stderr(log).output().unwrap();
+        assert_eq!(output.status.code(), Some(0));
+    }
+}

@@ -7,16 +7,17 @@ use std::{
     collections::BTreeSet,
     fs,
     os::unix::fs::MetadataExt,
+    panic::{AssertUnwindSafe, catch_unwind},
     path::{Path, PathBuf},
     sync::{
-        Arc, Mutex, RwLock,
+        Arc, Mutex, MutexGuard, RwLock, TryLockError,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use rayon::prelude::*;
-use rotamax_base::{ByteSize, Error, Result};
+use rotamax_base::{ByteSize, Error, ErrorKind, Result};
 use rotamax_data::{EncodedRow, UnseenValues, ValueCounts};
 use rotamax_model::{
     Abstention, CompactModel, LocalModel, Prediction, Query, Scorer, Taxonomy, predict,
@@ -28,6 +29,10 @@ use crate::{
 };
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
+/// A failed reload is tried again after the first of these pauses, which doubles up to the second.
+const RETRY_PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(20)];
+/// The pause if the model itself seemed to be at fault, so that reading it again is unlikely to help.
+const DAMAGED_PAUSE: Duration = Duration::from_secs(300);
 /// A model's folder has files, and folders of files.
 const FOLDER_DEPTH: u32 = 2;
 /// How often a model that is scored elsewhere is asked for a prediction, to see that it still answers.
@@ -197,13 +202,37 @@ fn add_to_stamp(path: &Path, depth: u32, stamp: &mut Stamp) {
     }
 }
 
+/// What is known of the last attempt to read the source.
+struct LastRead {
+    /// The source's stamp from just before it.
+    stamp: Stamp,
+    /// When it failed, and how long after that the same files are tried again.
+    failure: Option<(Instant, Duration)>,
+}
+
+impl LastRead {
+    /// Whether a source that now has this stamp should be read.
+    fn is_due(&self, stamp: &Stamp, now: Instant) -> bool {
+        self.stamp != *stamp || self.failure.is_some_and(|(at, pause)| now >= at + pause)
+    }
+
+    fn record(&mut self, stamp: Stamp, error: Option<&Error>, now: Instant) {
+        let [first, longest] = RETRY_PAUSES;
+        let last_pause = self.failure.filter(|_| self.stamp == stamp).map(|(_, pause)| pause);
+        let pause = error.map(|error| match error.kind {
+            ErrorKind::Damaged | ErrorKind::BadInput => DAMAGED_PAUSE,
+            _ => last_pause.map_or(first, |pause| longest.min(2 * pause)),
+        });
+        *self = Self { stamp, failure: pause.map(|pause| (now, pause)) };
+    }
+}
+
 /// The current model, and its source.
 pub(crate) struct Served {
     source: Source,
     current: RwLock<Arc<Model>>,
-    /// The source's stamp from just before it was last read. The lock is held while it is being
-    /// read.
-    last_read: Mutex<Stamp>,
+    /// The lock is held while the source is being read.
+    last_read: Mutex<LastRead>,
     pool: Arc<Pool>,
     metrics: Arc<Metrics>,
 }
@@ -221,7 +250,7 @@ impl Source {
 impl Served {
     /// Reads the first model. All models are read on the threads of `pool`.
     pub fn new(source: Source, pool: Arc<Pool>, metrics: Arc<Metrics>) -> Result<Arc<Self>> {
-        let last_read = Mutex::new(source.stamp());
+        let last_read = Mutex::new(LastRead { stamp: source.stamp(), failure: None });
         let model = pool.install(|| Model::open(&source))?;
         metrics.set_model(model.identity);
         Ok(Arc::new(Self { source, current: RwLock::new(model.into()), last_read, pool, metrics }))
@@ -231,25 +260,44 @@ impl Served {
         self.current.read().unwrap().clone()
     }
 
+    /// Returns `None` while the source is being read. A panic leaves the value valid.
+    fn last_read(&self) -> Option<MutexGuard<'_, LastRead>> {
+        match self.last_read.try_lock() {
+            Ok(guard) => Some(guard),
+            Err(TryLockError::Poisoned(poisoned)) => Some(poisoned.into_inner()),
+            Err(TryLockError::WouldBlock) => None,
+        }
+    }
+
     /// Reads the source again. If that fails, the old model stays.
     pub async fn reload(self: Arc<Self>) -> Result<Identity> {
         let reload = move || {
-            let Ok(mut last_read) = self.last_read.try_lock() else {
+            let Some(mut last_read) = self.last_read() else {
                 return Err(Error::unavailable("a model is being read already; try again"));
             };
-            *last_read = self.source.stamp();
-            let model = self.pool.install(|| Model::open(&self.source));
+            let stamp = self.source.stamp();
+            let open = AssertUnwindSafe(|| self.pool.install(|| Model::open(&self.source)));
+            let model = catch_unwind(open)
+                .unwrap_or_else(|_| Err(Error::internal("reading the model panicked")));
+            last_read.record(stamp, model.as_ref().err(), Instant::now());
             self.metrics.count_reload(model.is_ok());
-            let model =
-                model.inspect_err(|error| tracing::warn!("the old model stays: {error}"))?;
-            let identity = model.identity;
-            // The old model is freed here, after the lock has been released.
-            let _old = std::mem::replace(&mut *self.current.write().unwrap(), model.into());
-            self.metrics.set_model(identity);
-            tracing::info!("now serving {}", identity.fingerprint);
-            Ok(identity)
+            let identity = model.map(|model| self.make_current(model));
+            drop(last_read);
+            match &identity {
+                Ok(identity) => tracing::info!("now serving {}", identity.fingerprint),
+                Err(error) => tracing::warn!("the old model stays: {error}"),
+            }
+            identity
         };
         tokio::task::spawn_blocking(reload).await.map_err(Error::damaged)?
+    }
+
+    fn make_current(&self, model: Model) -> Identity {
+        let identity = model.identity;
+        // The old model is freed here, after the lock has been released.
+        let _old = std::mem::replace(&mut *self.current.write().unwrap(), model.into());
+        self.metrics.set_model(identity);
+        identity
     }
 
     /// Reloads the model when its files change, or checks that it still answers, for as long as the
@@ -268,27 +316,49 @@ impl Served {
         loop {
             tokio::time::sleep(PROBE_INTERVAL).await;
             let model = self.model();
-            if tokio::task::spawn_blocking(move || model.probe()).await.is_err() {
-                return;
+            let probed = model.clone();
+            if tokio::task::spawn_blocking(move || probed.probe()).await.is_err() {
+                model.is_answering.store(false, Relaxed);
             }
         }
     }
 
-    /// Reloads whenever the source has changed and then stayed the same for one interval.
+    /// Reloads whenever the source has changed and then stayed the same for one interval, and
+    /// some time after each failure.
     async fn reload_on_change(self: Arc<Self>) {
         let mut seen = Stamp::new();
         loop {
             tokio::time::sleep(WATCH_INTERVAL).await;
             let this = self.clone();
             let Ok(now) = tokio::task::spawn_blocking(move || this.source.stamp()).await else {
-                return;
+                continue;
             };
-            let is_new = self.last_read.try_lock().is_ok_and(|last_read| *last_read != now);
-            if is_new && now == seen {
-                // A failure has been logged and counted, and the next change is tried afresh.
+            let is_due = self.last_read().is_some_and(|it| it.is_due(&now, Instant::now()));
+            if is_due && now == seen {
+                // A failure has been logged and counted.
                 let _ = self.clone().reload().await;
             }
             seen = now;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failed_reload_is_tried_again_and_soon_unless_the_model_is_damaged() {
+        let (stamp, now) = (Stamp::from([(1, 2, 3, 4, 5)]), Instant::now());
+        let mut last = LastRead { stamp: Stamp::new(), failure: None };
+        let mut seconds_after = |error: Option<Error>| {
+            last.record(stamp.clone(), error.as_ref(), now);
+            (0..1000).find(|&seconds| last.is_due(&stamp, now + Duration::from_secs(seconds)))
+        };
+        for pause in [1, 2, 4, 8, 16, 20, 20] {
+            assert_eq!(seconds_after(Some(Error::new(ErrorKind::Io, "no files"))), Some(pause));
+        }
+        assert_eq!(seconds_after(Some(Error::damaged("half copied"))), Some(300));
+        assert_eq!(seconds_after(None), None);
     }
 }

@@ -49,7 +49,8 @@ pub struct Args {
     /// `jobs` shows the result
     #[arg(long, value_name = "DATA")]
     validation: Vec<PathBuf>,
-    /// A name for the job, which `jobs` shows. It can stand for the job's number in any command
+    /// A name for the job, which `jobs` shows. It can stand for the job's number in any command,
+    /// so it cannot be a number, or end in @ and a number
     #[arg(long)]
     name: Option<String>,
     /// For admins: the job's owner [default: the name in your certificate]
@@ -137,10 +138,9 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     let until = if args.wait { Until::Ended } else { Until::Admitted };
     let view = follow(&cluster, submitted?.job, until)?;
     crate::job_view::warnings(&view).for_each(|warning| tracing::warn!("{warning}"));
-    if global.json || outcome(&view).is_ok() {
-        global.report_job(&view)?;
-    }
-    outcome(&view)
+    let printed =
+        if global.json || outcome(&view).is_ok() { global.report_job(&view) } else { Ok(()) };
+    outcome(&view).and(printed)
 }
 
 impl Args {

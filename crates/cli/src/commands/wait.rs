@@ -17,6 +17,6 @@ pub struct Args {
 pub fn run(args: Args, global: &Global) -> Result<()> {
     let cluster = global.connect()?;
     let job = follow(&cluster, cluster.find_job(&args.job, SharedName::Newest)?, Until::Ended)?;
-    global.report_job(&job)?;
-    outcome(&job)
+    let printed = global.report_job(&job);
+    outcome(&job).and(printed)
 }

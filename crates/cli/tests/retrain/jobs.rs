@@ -170,3 +170,14 @@ fn every_command_takes_a_jobs_name_and_the_list_fits_a_terminal() {
     assert!(cluster.error(2, "delete weekly").contains("2 jobs are called `weekly`"));
     assert_eq!(cluster.json(&format!("delete {long}"))["deleted"], 2);
 }
+
+#[test]
+fn a_failed_job_is_reported_even_if_nobody_reads_stdout() {
+    let cluster = Cluster::start(TINY, 2, "--memory 96MiB");
+    std::fs::write(cluster.path("bad.svm"), "a 1:1\nb 2:x\n").unwrap();
+    for line in ["submit bad.svm --wait --json", "wait 1"] {
+        let (_, closed_pipe) = std::io::pipe().unwrap();
+        let output = cluster.command(line).stdout(closed_pipe).output().unwrap();
+        assert_eq!(output.status.code(), Some(2), "{line}");
+    }
+}

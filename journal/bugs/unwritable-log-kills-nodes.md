@@ -1,0 +1,13 @@
+# A log that could not be written ended the process
+
+**How it showed.** With the logs' disk full, every node died at its next log line. `train` saved no model if its stderr
+was a closed pipe.
+
+**Cause.** The logging library reported its failed write with `eprintln!`, which panics when stderr fails.
+
+**Fix.** The log's writer (`crates/cli/src/log.rs`) drops what it cannot write. It waits at most 2 s for a full pipe,
+and then drops lines until there is room. `SIGXFSZ` is ignored, so a log at `ulimit -f` is only another failed write.
+
+**Test.** `a_log_that_cannot_be_written_stops_nothing`.
+
+**Cost.** One `poll` for each line. A reader that stops for over 2 s with a full pipe misses lines.
