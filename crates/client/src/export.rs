@@ -3,7 +3,7 @@
 use std::{path::Path, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use rotamax_algorithm::{ClassBlock, fingerprint};
+use rotamax_algorithm::ClassBlock;
 use rotamax_base::{Error, Result};
 use rotamax_model::{BlockWeights, Manifest, ModelWriter, Parts};
 
@@ -25,16 +25,10 @@ impl Model {
         written: &(dyn Fn() + Sync),
     ) -> Result<Manifest> {
         let view = self.read_pin.view();
-        let digests: Vec<_> = view.blocks.iter().map(|block| block.object.digest).collect();
-        if fingerprint(Some(self.catalogue.prediction_digest()), &digests) != view.fingerprint {
-            return Err(Error::damaged(
-                "the model's catalogue and class blocks do not match its recorded fingerprint",
-            ));
-        }
         let (config, schedule) = (&view.config, &self.schedule);
         let writer = ModelWriter::create(out, config, schedule, &self.catalogue, view.data_hash)?;
         let writer = Arc::new(writer);
-        let blocks = (0..digests.len()).map(|index| self.export_block(&writer, index));
+        let blocks = (0..view.blocks.len()).map(|index| self.export_block(&writer, index));
         let blocks = stream::iter(Vec::from_iter(blocks)).buffer_unordered(self.blocks_in_flight());
         let epochs = (1..=view.epoch).filter(|_| parts == Parts::All);
         let epochs = epochs.map(|epoch| self.export_normalizers(&writer, epoch));

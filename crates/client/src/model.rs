@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use rotamax_algorithm::{Layout, Schedule};
-use rotamax_base::{Buffer, Result};
+use rotamax_algorithm::{Layout, Schedule, fingerprint};
+use rotamax_base::{Buffer, Error, Result};
 use rotamax_data::Catalogue;
 use rotamax_model::Provenance;
 
@@ -23,7 +23,8 @@ pub struct Model {
 }
 
 impl Client {
-    /// Opens a committed model. This downloads its catalogue and its schedule, but no weights.
+    /// Opens a committed model, and checks it against its fingerprint. This downloads its catalogue
+    /// and its schedule, but no weights.
     pub async fn model(&self, name: ModelName) -> Result<Model> {
         let read_pin = ReadPin::take(self, name).await?;
         let fetch = |part| read_pin.fetch("the catalogue", move |view| &view.catalogue[part]);
@@ -34,10 +35,17 @@ impl Client {
         };
         let bytes =
             stream::iter(fetches).buffered(PARALLEL_PAGES).try_fold(Vec::new(), join).await?;
-        let catalogue = self.runtime.blocking(move || Catalogue::from_bytes(&bytes)).await?;
+        let read = move || Catalogue::from_bytes(&bytes).map(|it| (it.prediction_digest(), it));
+        let (catalogue_digest, catalogue) = self.runtime.blocking(read).await?;
         let bytes = read_pin.fetch("the schedule", |view| &view.schedule).await?;
         let schedule = self.runtime.blocking(move || Schedule::from_bytes(&bytes)).await?;
         let view = read_pin.view();
+        let digests = Vec::from_iter(view.blocks.iter().map(|block| block.object.digest));
+        if fingerprint(Some(catalogue_digest), &digests) != view.fingerprint {
+            return Err(Error::damaged(
+                "the model's catalogue and class blocks do not match its recorded fingerprint",
+            ));
+        }
         let provenance = Provenance {
             fingerprint: view.fingerprint,
             epoch: view.epoch,

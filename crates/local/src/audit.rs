@@ -12,7 +12,7 @@ use rotamax_algorithm::{Kernel, Schedule};
 use rotamax_base::{Digest, Error, ErrorKind, Result};
 use rotamax_data::{Dataset, Format, ReadOptions};
 use rotamax_kernel::hash_words;
-use rotamax_model::{Folder, Manifest};
+use rotamax_model::{BlockEntry, BlockSummary, Folder, Manifest, StoredBlock};
 use serde::Serialize;
 
 use crate::{
@@ -107,6 +107,7 @@ fn check(
     let parent = open_parent(options.warm_start.as_deref(), provenance.config.parent)?;
     let parent = parent.filter(|_| provenance.config.parent.is_some());
     folder.verify()?;
+    folder.verify_copies_of_catalogue()?;
 
     let (budget, scratch) = (Budget::new(options.machine.memory_bytes)?, std::env::temp_dir());
     let read = ReadOptions { format: options.format, ..folder.catalogue().options().clone() };
@@ -115,8 +116,7 @@ fn check(
     let parent = parent.map(|folder| Parent::new(folder, data.catalogue())).transpose()?;
     let schedule = Arc::new(make_schedule(&provenance.config, &data, parent.as_ref())?);
     check_schedule(manifest, &stored_schedule, &schedule)?;
-    // A checksum list can be rewritten to suit a changed file, but reading a block hashes it afresh.
-    checked_blocks.iter().try_for_each(|&index| folder.block(index).map(drop))?;
+    check_saved_blocks(&folder)?;
 
     let layout = schedule.layout();
     let held_bytes = (folder.catalogue().memory_bytes() + stored_schedule.memory_bytes()) as u64;
@@ -150,7 +150,7 @@ fn train_again(
     for epoch in 1..=manifest.provenance.epoch {
         engine.run_laps(epoch, class_blocks, progress)?;
         if epoch == manifest.provenance.epoch {
-            compare_blocks(manifest, engine, class_blocks)?;
+            compare_blocks(folder, engine, class_blocks)?;
         }
         match is_whole {
             true => check_normalizers(folder, engine, epoch)?,
@@ -197,8 +197,13 @@ fn check_data(folder: &Folder, data: &Dataset) -> Result<()> {
     if folder.catalogue().digest() != data.catalogue().digest() {
         return Err(failed("the model's labels and features are not the data's"));
     }
-    if manifest.catalogue_digest.is_some_and(|it| it != folder.catalogue().prediction_digest()) {
-        return Err(failed("the model's fingerprint is not that of its labels and features"));
+    // The same rows in another format have no names for their columns.
+    let [saved, found] = [folder.catalogue(), data.catalogue()];
+    if saved.has_index_names()
+        && found.has_index_names()
+        && saved.index_names().ne(found.index_names())
+    {
+        return Err(failed("the names of the model's columns are not the data's"));
     }
     Ok(())
 }
@@ -208,6 +213,8 @@ fn check_schedule(manifest: &Manifest, stored: &Schedule, schedule: &Schedule) -
     let provenance = &manifest.provenance;
     let follows = stored == schedule
         && manifest.class_blocks.len() == schedule.layout().class_blocks() as usize
+        && (manifest.block_width, manifest.penalty)
+            == (schedule.layout().block_width, schedule.penalty())
         && (1..=schedule.epochs()).contains(&provenance.epoch)
         && manifest.losses.len() == provenance.epoch as usize;
     if follows {
@@ -215,6 +222,21 @@ fn check_schedule(manifest: &Manifest, stored: &Schedule, schedule: &Schedule) -
     } else {
         Err(failed("the manifest does not follow from its configuration"))
     }
+}
+
+/// Reads every class block, which checks it against the fingerprint, and fails unless the manifest's
+/// figures for it are true. A list of checksums can be rewritten to suit a changed file.
+fn check_saved_blocks(folder: &Folder) -> Result<()> {
+    (0..).zip(&folder.manifest().class_blocks).try_for_each(|(index, entry)| {
+        let BlockEntry { stored_rows: rows, nonzeros, squared_norm, .. } = *entry;
+        let found = BlockSummary::of(&folder.block(index)?)?;
+        if found != (BlockSummary { rows, nonzeros, squared_norm }) {
+            return Err(failed(format!(
+                "the manifest's figures for class block {index} are wrong"
+            )));
+        }
+        Ok(())
+    })
 }
 
 fn check_normalizers(folder: &Folder, engine: &mut Engine, epoch: u32) -> Result<()> {
@@ -235,12 +257,13 @@ fn check_normalizers(folder: &Folder, engine: &mut Engine, epoch: u32) -> Result
     Ok(())
 }
 
-/// Fails unless the recomputed blocks have the hashes that the manifest lists.
-fn compare_blocks(manifest: &Manifest, engine: &Engine, class_blocks: &[u32]) -> Result<()> {
+/// Fails unless the recomputed blocks are, byte for byte, those from which the folder answers.
+fn compare_blocks(folder: &Folder, engine: &Engine, class_blocks: &[u32]) -> Result<()> {
     let mut wrong = Vec::new();
     for &index in class_blocks {
-        if engine.block(index)?.digest() != manifest.class_blocks[index as usize].digest {
-            wrong.push(index);
+        match folder.block(index)? {
+            StoredBlock::Sparse(saved) if saved.as_bytes() == engine.block(index)?.as_bytes() => {}
+            _ => wrong.push(index),
         }
     }
     wrong.first().map_or(Ok(()), |first| {

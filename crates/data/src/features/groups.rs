@@ -147,6 +147,11 @@ impl FeatureGroups {
         self.typical_norm
     }
 
+    /// Whether these are the groups that `featuriser` makes from a row.
+    pub fn are_made_by(&self, featuriser: &Featuriser) -> bool {
+        self.groups == featuriser.groups
+    }
+
     /// The group together with which this one is brought to unit length, which is usually itself.
     /// In a model without scales, a column's character n-grams are joined with its words, which are
     /// the group before.

@@ -4,6 +4,7 @@ mod audit;
 mod columns;
 mod destination;
 mod fingerprint;
+mod forgery;
 mod known_truth;
 mod laps;
 mod quality;

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytemuck::cast_slice;
 use rotamax_algorithm::{Calibration, ClassBlock};
-use rotamax_base::{Buffer, Error, Result};
+use rotamax_base::{Buffer, Digest, Error, Hasher, Result};
 use safetensors::Dtype;
 
 use super::tensors;
@@ -48,6 +48,33 @@ impl DenseBlock {
             return Err(Error::damaged("its features are out of order"));
         }
         Ok(Self { classes: classes.collect(), model_features, file, tensors })
+    }
+
+    /// Returns the block's digest as format 1 defines it: the hash of the intercepts, and then of
+    /// every feature's weights, with zeros for the features that are not stored.
+    pub(super) fn digest(&self) -> Digest {
+        static ZEROS: [u8; 1 << 16] = [0; _];
+        let row_bytes = self.classes.len() * size_of::<f32>();
+        let add_zeros = |hasher: &mut Hasher, rows: u32| {
+            let bytes = rows as usize * row_bytes;
+            for start in (0..bytes).step_by(ZEROS.len()) {
+                hasher.update(&ZEROS[..ZEROS.len().min(bytes - start)]);
+            }
+        };
+        let add = |hasher: &mut Hasher, numbers: &[f32]| {
+            // Adding zero turns -0 into 0.
+            hasher.update(cast_slice(&Vec::from_iter(numbers.iter().map(|number| number + 0.0))));
+        };
+        let (mut hasher, mut next) = (Hasher::default(), 0);
+        add(&mut hasher, self.tensor(1));
+        let rows = self.tensor::<f32>(0).chunks_exact(self.classes.len());
+        for (&feature, weights) in self.tensor::<u32>(2).iter().zip(rows) {
+            add_zeros(&mut hasher, feature - next);
+            add(&mut hasher, weights);
+            next = feature + 1;
+        }
+        add_zeros(&mut hasher, self.model_features - next);
+        hasher.finish()
     }
 
     fn tensor<T: bytemuck::Pod>(&self, index: usize) -> &[T] {

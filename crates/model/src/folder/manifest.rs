@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use rotamax_algorithm::{Config, Shape, fingerprint};
 use rotamax_base::{Digest, Error, Result};
+use rotamax_data::Catalogue;
 use serde::{Deserialize, Serialize};
 
 use crate::{TableSize, scoring::MAX_WIDTH};
@@ -110,6 +111,13 @@ impl Manifest {
         self.format == DENSE_FORMAT
     }
 
+    /// Whether this is the catalogue that the fingerprint covers. The fingerprints of formats 1 and
+    /// 2 cover none, so for them only the shape can be compared.
+    pub(super) fn belongs_with(&self, catalogue: &Catalogue) -> bool {
+        let is_covered = |digest| catalogue.has_prediction_digest(digest);
+        catalogue.shape() == self.shape && self.catalogue_digest.map_or(self.format < 3, is_covered)
+    }
+
     /// Returns the classes of a block of format 1.
     pub(super) fn dense_classes(&self, class_block: u32) -> Range<u32> {
         let first = |block: u32| block.saturating_mul(self.block_width).min(self.shape.classes);
@@ -136,7 +144,16 @@ impl Manifest {
                 && block.nonzeros <= u64::from(block.stored_rows) * u64::from(block.classes)
                 && block.bytes <= (u64::from(block.stored_rows) + 16) * 512
         };
-        (1..=MAX_WIDTH as u32).contains(&self.block_width)
+        // A model must not escape the checks of its format by claiming an earlier one.
+        let (recipe, covers_catalogue) =
+            (self.provenance.config.recipe, self.catalogue_digest.is_some());
+        let is_of_its_format = match self.format {
+            DENSE_FORMAT => recipe <= 2 && !covers_catalogue,
+            2 => recipe <= 4 && !covers_catalogue,
+            _ => true,
+        };
+        is_of_its_format
+            && (1..=MAX_WIDTH as u32).contains(&self.block_width)
             && classes == u64::from(self.shape.classes)
             && self.class_blocks.iter().all(is_sound)
             && fingerprint(self.catalogue_digest, &digests) == self.provenance.fingerprint

@@ -2,6 +2,7 @@
 
 mod block;
 mod checksums;
+mod copies;
 mod manifest;
 mod normalizers;
 mod reader;
@@ -65,6 +66,10 @@ fn dense_block_name(class_block: u32) -> String {
 
 fn normalizers_name(epoch: u32) -> String {
     format!("{NORMALIZERS}/epoch-{epoch:04}.bin")
+}
+
+fn json(value: &impl serde::Serialize) -> Vec<u8> {
+    serde_json::to_vec_pretty(value).expect("its keys are strings")
 }
 
 /// Names the file in an error from reading or writing it.

@@ -15,11 +15,12 @@ use rotamax_data::Catalogue;
 use super::{
     CATALOGUE, CHECKSUMS, DenseBlock, Durability, MANIFEST, Manifest, NORMALIZERS,
     NormalizerReader, PROGRESS, Parts, SCHEDULE, StoredBlock, at, checksums::Checksums,
-    dense_block_name, normalizers_name, staging::Staging, weights_name,
+    copies::CatalogueCopy, dense_block_name, normalizers_name, staging::Staging, weights_name,
 };
 use crate::{Inheritance, Weights};
 
-/// A model's folder. Opening it reads the manifest and the catalogue, and no weights.
+/// A model's folder. Opening it checks the manifest and the catalogue against the fingerprint. It
+/// reads no weights: each class block is checked whenever it is read.
 #[derive(Debug)]
 pub struct Folder {
     saved: SavedBlocks,
@@ -32,8 +33,11 @@ impl Folder {
         let saved = SavedBlocks::open(path)?;
         let SavedBlocks { files, manifest } = &saved;
         let catalogue = files.parse(CATALOGUE, |bytes| match Catalogue::from_bytes(&bytes)? {
-            catalogue if catalogue.shape() == manifest.shape => Ok(catalogue),
-            _ => Err(Error::damaged("it belongs to another model")),
+            catalogue if manifest.belongs_with(&catalogue) => Ok(catalogue),
+            _ => Err(Error::damaged(
+                "it does not match the model's fingerprint, so it has been changed or belongs to \
+                 another model; restore the model or train it again",
+            )),
         })?;
         Ok(Self { saved, catalogue })
     }
@@ -119,6 +123,27 @@ impl Folder {
         self.saved.verify()
     }
 
+    /// Checks that the files which other programs read say what the catalogue says. A checksum
+    /// cannot show that, because whoever changes a file can change its checksum too.
+    pub fn verify_copies_of_catalogue(&self) -> Result<()> {
+        CatalogueCopy::ALL.into_iter().try_for_each(|copy| {
+            let path = self.path().join(copy.name());
+            let is_right = if copy.exists_for(&self.catalogue) {
+                let mut expected = Hasher::default();
+                copy.write(&self.catalogue, |bytes| {
+                    expected.update(bytes);
+                    Ok(())
+                })?;
+                self.saved.files.stream(copy.name(), |_| Ok(()))?;
+                self.saved.files.checksums.0[copy.name()] == expected.finish()
+            } else {
+                !path.exists()
+            };
+            let wrong = || damaged(&path, &format!("it does not say what {CATALOGUE} says"));
+            is_right.then_some(()).ok_or_else(wrong)
+        })
+    }
+
     /// Makes a checked copy, which appears whole or not at all, as a new model does.
     pub fn copy_to(&self, destination: &Path, parts: Parts) -> Result<()> {
         let staging = Staging::begin(destination, Durability::Synced)?;
@@ -164,17 +189,21 @@ impl SavedBlocks {
     pub fn block(&self, class_block: u32) -> Result<StoredBlock> {
         let (entry, shape) =
             (&self.manifest.class_blocks[class_block as usize], self.manifest.shape);
-        if self.manifest.is_dense() {
-            let classes = self.manifest.dense_classes(class_block);
-            let parse =
-                |bytes| DenseBlock::parse(bytes, classes, entry.stored_rows, shape.features);
-            return self.files.parse(&dense_block_name(class_block), parse).map(StoredBlock::Dense);
-        }
-        let path = self.files.path.join(weights_name(entry.file));
+        let is_dense = self.manifest.is_dense();
+        let name = if is_dense { dense_block_name(class_block) } else { weights_name(entry.file) };
+        let path = self.files.path.join(&name);
         let mismatch = || {
             let problem = format!("class block {class_block} does not match {MANIFEST}");
             self.files.if_replaced().unwrap_or_else(|| damaged(&path, &problem))
         };
+        if is_dense {
+            let classes = self.manifest.dense_classes(class_block);
+            let parse =
+                |bytes| DenseBlock::parse(bytes, classes, entry.stored_rows, shape.features);
+            let block = self.files.parse(&name, parse)?;
+            let matches = block.digest() == entry.digest;
+            return if matches { Ok(StoredBlock::Dense(block)) } else { Err(mismatch()) };
+        }
         let mut bytes = Buffer::zeroed(entry.bytes as usize);
         match self.files.open_file(&path)?.read_exact_at(&mut bytes, entry.offset) {
             Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => {

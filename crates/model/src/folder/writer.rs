@@ -5,20 +5,18 @@ use std::{
     sync::Mutex,
 };
 
-use bytemuck::cast_slice;
 use rayon::prelude::*;
 use rotamax_algorithm::{ClassBlock, Config, Schedule, Shape, fingerprint};
 use rotamax_base::{Digest, Error, Result};
 use rotamax_data::Catalogue;
-use safetensors::Dtype;
 
 use super::{
-    BlockEntry, CATALOGUE, FEATURES, LABELS, MANIFEST, Manifest, NormalizerWriter, PROGRESS,
-    Provenance, SCHEDULE, WORDS,
+    BlockEntry, CATALOGUE, MANIFEST, Manifest, NormalizerWriter, PROGRESS, Provenance, SCHEDULE,
+    copies::CatalogueCopy,
+    json,
     manifest::FORMAT,
     normalizers_name,
     staging::{Durability, Staging, check_replaceable, resolve},
-    tensors,
     weights_file::WeightsFile,
 };
 use crate::BlockSummary;
@@ -217,38 +215,16 @@ impl ModelWriter {
 /// Writes the files that hold no weights, side by side so that their waits for the disk overlap.
 /// rotamax reads the first two. The others repeat the catalogue for programs that are not rotamax.
 fn write_descriptions(staging: &Staging, schedule: &Schedule, catalogue: &Catalogue) -> Result<()> {
-    let files: [&(dyn Fn() -> Result<()> + Sync); 5] = [
+    let write_copy = |copy: &CatalogueCopy| {
+        let mut file = staging.create(copy.name())?;
+        copy.write(catalogue, |bytes| file.write(bytes))?;
+        file.finish().map(drop)
+    };
+    let copies = || CatalogueCopy::ALL.par_iter().filter(|copy| copy.exists_for(catalogue));
+    let files: [&(dyn Fn() -> Result<()> + Sync); 3] = [
         &|| staging.write(CATALOGUE, &[&catalogue.to_bytes()]),
         &|| staging.write(SCHEDULE, &[&schedule.to_bytes()]),
-        &|| staging.write(LABELS, &[&json(&catalogue.labels()), b"\n"]),
-        &|| write_features(staging, catalogue),
-        &|| write_words(staging, catalogue),
+        &|| copies().try_for_each(write_copy),
     ];
     files.par_iter().try_for_each(|write| write())
-}
-
-fn write_features(staging: &Staging, catalogue: &Catalogue) -> Result<()> {
-    let (keys, idf) = (catalogue.feature_keys(), catalogue.idf());
-    let shape = [keys.len()];
-    let specs = [("keys", Dtype::U64, &shape[..]), ("idf", Dtype::F32, &shape[..])];
-    let header = tensors::header(&specs[..1 + usize::from(idf.is_some())]);
-    staging.write(FEATURES, &[&header, cast_slice(keys), cast_slice(&idf.unwrap_or_default())])
-}
-
-fn write_words(staging: &Staging, catalogue: &Catalogue) -> Result<()> {
-    if catalogue.is_text() || catalogue.has_index_names() {
-        let mut file = staging.create(WORDS)?;
-        file.write(b"[")?;
-        for feature in 0..catalogue.shape().features {
-            file.write(if feature == 0 { b"\n" } else { b",\n" })?;
-            file.write(&json(&catalogue.feature_name(feature)))?;
-        }
-        file.write(b"\n]\n")?;
-        file.finish()?;
-    }
-    Ok(())
-}
-
-fn json(value: &impl serde::Serialize) -> Vec<u8> {
-    serde_json::to_vec_pretty(value).expect("its keys are strings")
 }
