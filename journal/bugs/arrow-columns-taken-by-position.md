@@ -11,7 +11,15 @@ model's features. A model without names does not record whether a frame's column
 new models keep such names. For the others, the indices that the model has learnt from decide, and a table that fits
 both readings is refused.
 
+The first version of the fix broke some valid work. A warm start took a frame's columns 0, 1, 2... by position although
+its parent had those names in another order. The estimator made a sparse frame dense, accepted a frame that lacked a
+column, and misread or refused the very frame that it had been fitted on. It now remembers that frame's columns, passes
+on a frame that is in order, and uses its own width where the model has only the indices that it learnt from.
+
 **Test.** `python/tests/test_numbers.py`.
 
 **Cost.** Models of Arrow tables, and of frames with names that are not strings, have new fingerprints. Only a job's
-model has the names of its columns, so `submit(data_of=job, validation=table)` waits for that job's first epoch.
+model has the names of its columns, so `submit(data_of=job, validation=table)` waits for that job's first epoch. A
+model that 0.2.0 trained on a frame with integer names did not keep them. If those names could be its indices, it
+refuses that frame, and if they are 0, 1, 2... in another order, it reads them as indices. Such a model needs
+`frame.to_numpy()`.

@@ -6,9 +6,10 @@ pandas column that was given to the estimator, and in a Polars or Arrow column w
 **Cause.** numpy and scikit-learn turned these labels into float64.
 
 **Fix.** `exact_labels` converts the labels before either sees them. It keeps large integers as `uint64`, or else as
-objects.
+objects. The estimator has its own `score`, because the inherited one rounded them too, and counted wrong answers as
+right.
 
-**Test.** `test_large_integer_labels_stay_apart` and `test_large_integer_labels_stay_apart_beside_a_missing_one`, in
-`python/tests/test_tables.py`.
+**Test.** `test_large_integer_labels_stay_apart`, `test_large_integer_labels_stay_apart_beside_a_missing_one` and
+`test_the_estimators_score_tells_large_integer_labels_apart`, in `python/tests/test_tables.py`.
 
 **Cost.** None.

@@ -12,6 +12,7 @@ from joblib import effective_n_jobs
 from numpy.typing import ArrayLike, NDArray
 from scipy.special import log_softmax, softmax
 from sklearn.base import BaseEstimator, ClassifierMixin
+from sklearn.metrics import accuracy_score
 from sklearn.utils import check_array, check_random_state
 from sklearn.utils.multiclass import check_classification_targets
 from sklearn.utils.validation import check_is_fitted, validate_data
@@ -156,11 +157,12 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         """
         if is_matrix := not self._makes_features(X):
             table, parent = _table.as_table(X), self._parent()
+            reading = parent._reading if parent else None
             if table and feature_names is None:
-                if parent and _inputs.is_numbered_as(parent._reading, table):
-                    X = _numbers.matrix_of(table, parent._reading.features)
+                if reading and _inputs.is_numbered_as(reading, table):
+                    X = _numbers.matrix_of(table, self._features(reading.features.names))
                 else:
-                    feature_names = table.feature_names()
+                    feature_names = _inputs.names_to_keep(table, reading)
             exact = None if y is None else _data.exact_labels(y)
             # Validating records the columns, and a fit that fails must leave the last one whole.
             rows, y = validate_data(copy(self), X, exact, accept_sparse="csr", dtype=_FLOATS)
@@ -189,6 +191,7 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
 
         if is_matrix:
             validate_data(self, X, skip_check_array=True)
+            self._columns = [str(name) for name in _table.frame_columns(X) or ()]
         else:
             self.__dict__.pop("n_features_in_", None)
             self.__dict__.pop("feature_names_in_", None)
@@ -255,6 +258,13 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         scores = self._scores(X)
         return scores[:, 1] - scores[:, 0] if len(self.classes_) == 2 else scores
 
+    def score(self, X: Any, y: ArrayLike, sample_weight: ArrayLike | None = None) -> float:
+        """Returns the share of the rows whose class is predicted."""
+        sides: list[Any] = [_data.exact_labels(y), self.predict(X)]
+        if any(_are_python_integers(labels) for labels in sides):
+            sides = [[_table.label_of(label) for label in labels.flat] for labels in sides]
+        return float(accuracy_score(*sides, sample_weight=sample_weight))
+
     @property
     def coef_(self) -> NDArray[np.float32]:
         check_is_fitted(self)
@@ -283,17 +293,36 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
 
     def _checked(self, X: Any) -> Any:
         check_is_fitted(self)
-        reading, table = self.model_._reading, _table.as_table(X)
-        if reading.columns:
+        if self.model_._reading.columns:
             return X
-        recorded = list(getattr(self, "feature_names_in_", ()))
-        if table and list(table.columns) != recorded:
-            if recorded:
+        return validate_data(self, self._placed(X), accept_sparse="csr", dtype=_FLOATS, reset=False)
+
+    def _placed(self, X: Any) -> Any:
+        """Returns `X` with its columns in the order that they had in `fit`."""
+        width, names = self.n_features_in_, self.model_._reading.features.names
+        # An estimator that was pickled by an earlier release has no `_columns`.
+        fitted = getattr(self, "_columns", None) or list(getattr(self, "feature_names_in_", ()))
+        if (given := _table.frame_columns(X)) is not None:
+            # A frame that is in order is left as it is, so a sparse one stays sparse.
+            if list(map(str, given)) == list(fitted or names or map(str, range(width))):
+                return X
+            if hasattr(self, "feature_names_in_"):
                 # This refuses a frame whose names are not those of `fit`, as all estimators do.
                 validate_data(self, X, skip_check_array=True, reset=False, ensure_2d=False)
-            is_sparse = table.records is not None
-            X = _numbers.matrix_of(table, reading.features, self.n_features_in_ if is_sparse else 0)
-        return validate_data(self, X, accept_sparse="csr", dtype=_FLOATS, reset=False)
+        if (table := _table.as_table(X)) is None:
+            return X
+        if table.records is None and len(table.columns) < width:
+            raise BadInputError(
+                f"X has {len(table.columns)} features, but SoftmaxClassifier is expecting {width} "
+                "features as input"
+            )
+        if fitted and set(fitted) <= set(table.columns):
+            names = fitted
+        return _numbers.matrix_of(table, self._features(names), width)
+
+    def _features(self, names: Sequence[str]) -> _numbers.Features:
+        """Describes the columns of `fit`. Unlike the model, it counts those that were all 0."""
+        return _numbers.Features(names, lambda: np.arange(self.n_features_in_))
 
     def _threads(self) -> int:
         return 0 if self.n_jobs == -1 else int(effective_n_jobs(self.n_jobs))

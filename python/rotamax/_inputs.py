@@ -97,7 +97,7 @@ def training_data(
             data = _numbers.matrix_of(table, parent.features)
         else:
             data = _numbers.stacked(table, list(table.columns))
-            feature_names = table.feature_names() if feature_names is None else feature_names
+            feature_names = names_to_keep(table, parent) if feature_names is None else feature_names
         table = None
 
     if table is None and y is not None:
@@ -117,7 +117,18 @@ def training_data(
 
 def is_numbered_as(parent: Reading, table: Table) -> bool:
     """Whether a warm start must put the table's columns at the indices that its parent has."""
-    return not parent.columns and not parent.features.names and _numbers.is_numbered(table)
+    is_in_place = table.feature_names() is None and table.records is None
+    if parent.columns or is_in_place or not _numbers.is_numbered(table):
+        return False
+    names = parent.features.names
+    indices = set(map(str, range(len(names))))
+    return not names or (set(table.columns) == indices and indices.isdisjoint(names))
+
+
+def names_to_keep(table: Table, parent: Reading | None) -> list[str] | None:
+    """Returns a table's feature names. 0, 1, 2... are names only if they are the parent's too."""
+    names = set(parent.features.names if parent else ())
+    return list(table.columns) if names and names <= set(table.columns) else table.feature_names()
 
 
 def _add_labels_and_weights(
@@ -159,12 +170,21 @@ def _add_labels_and_weights(
         if weight not in table.columns or weight == label or is_new_feature:
             sample_weight = np.ones(len(table.columns[features[0]]))
     if sample_weight is not None:
+        weights = np.asarray(sample_weight)
         if not weight or weight in (*features, label):
             weight = _WEIGHT_COLUMN
-            while weight in table.columns:
+            # A warm start reads the column of this name, so it must hold nothing but the weights.
+            while weight in (*features, label) or (
+                weight in table.columns and not _holds(table.columns[weight], weights)
+            ):
                 weight += "_"
-        options["weight_column"], table.columns[weight] = weight, np.asarray(sample_weight)
+        options["weight_column"], table.columns[weight] = weight, weights
     return list(dict.fromkeys([*features, label, *([weight] if weight else [])]))
+
+
+def _holds(column: Any, numbers: ArrayLike) -> bool:
+    values = np.asarray(column)
+    return values.dtype.kind in "biuf" and np.array_equal(values, numbers)
 
 
 def queries(X: Any, model: Reading) -> Matrix | list[str]:

@@ -112,14 +112,19 @@ def as_table(data: Any) -> Table | None:
     if isinstance(data, list | tuple) and data and all(isinstance(row, Mapping) for row in data):
         keys = dict.fromkeys(key for row in data for key in row)
         return Table({key: [row.get(key) for row in data] for key in keys}, data)
-    if type(data).__name__ == "LazyFrame":
-        raise BadInputError("the table is lazy; call its collect() first")
-    names = getattr(data, "column_names", None) or getattr(data, "columns", None)
-    if names is None:
+    if (names := frame_columns(data)) is None:
         return None
     if len(set(map(str, names))) < len(names):
         raise BadInputError("two of the table's columns have the same name")
     return Table({name: data[name] for name in names})
+
+
+def frame_columns(data: Any) -> list[Any] | None:
+    """Returns the names of the columns, if `data` is a data frame. It reads none of them."""
+    if type(data).__name__ == "LazyFrame":
+        raise BadInputError("the table is lazy; call its collect() first")
+    names = getattr(data, "column_names", None) or getattr(data, "columns", None)
+    return None if names is None else list(names)
 
 
 def is_texts(data: Any) -> bool:

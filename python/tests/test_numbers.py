@@ -1,5 +1,7 @@
 """Tables of numbers: each column reaches its own feature, in whatever order it is given."""
 
+import tracemalloc
+
 import numpy as np
 import pandas as pd
 import polars as pl
@@ -93,6 +95,46 @@ def test_a_warm_start_puts_numbered_columns_where_its_parent_has_them():
     expected = rotamax.train(X, Y, warm_start=parent).fingerprint
     assert rotamax.train(turned, Y, warm_start=parent).fingerprint == expected
     assert SoftmaxClassifier(warm_start=True).fit(X, Y).fit(turned, Y).fingerprint_ == expected
+
+
+@pytest.mark.parametrize("columns", [NAMES, [3, 2, 1, 0]], ids=str)
+def test_a_warm_start_matches_numbered_columns_to_a_parent_with_names(columns):
+    rows = backwards(frame_of(range(4) if columns == NAMES else columns))
+    # With so small a step, a child is right only if it has its parent's weights for each column.
+    gentle = {"epochs": 1, "step": 1e-6}
+    child = rotamax.train(rows, Y, warm_start=rotamax.train(frame_of(columns), Y), **gentle)
+    assert child.evaluate(rows, Y)["top1"] > 0.9
+    fitted = SoftmaxClassifier(warm_start=True).fit(frame_of(columns), Y)
+    assert fitted.set_params(**gentle).fit(rows, Y).score(rows, Y) > 0.9
+
+
+@pytest.mark.parametrize("columns", [[1, 2, 3, 4], [3, 2, 1, 0]], ids=str)
+def test_the_estimator_reads_the_frame_that_it_was_given_other_names_for(columns):
+    fitted = SoftmaxClassifier().fit(frame_of(columns), Y, feature_names=NAMES)
+    for rows in frame_of(columns), backwards(frame_of(columns)), backwards(frame_of(NAMES)):
+        np.testing.assert_array_equal(fitted.predict(rows), fitted.predict(X))
+
+
+def test_the_estimator_knows_how_many_columns_it_was_fitted_on():
+    blank_first = np.insert(X, 0, 0, axis=1)
+    fitted = SoftmaxClassifier(warm_start=True).fit(blank_first, Y)
+    from_one = pd.DataFrame(blank_first, columns=range(1, 6))
+    np.testing.assert_array_equal(fitted.predict(from_one), fitted.predict(blank_first))
+    with pytest.raises(ValueError, match="X has 4 features"):
+        fitted.predict(pd.DataFrame(blank_first).drop(columns=1))
+    assert fitted.fit(from_one, Y).score(blank_first, Y) > 0.9
+
+
+def test_the_estimator_keeps_a_sparse_frame_sparse():
+    frame = pd.DataFrame(np.eye(2000, 500)).astype(pd.SparseDtype(float, 0))
+    fitted = SoftmaxClassifier(epochs=1, warm_start=True).fit(frame, np.arange(2000) % 2)
+    tracemalloc.start()
+    try:
+        fitted.fit(frame, np.arange(2000) % 2).predict(frame)
+        peak = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert peak < frame.size * 4
 
 
 @pytest.mark.parametrize(

@@ -249,3 +249,28 @@ def test_large_integer_labels_stay_apart_beside_a_missing_one(column):
     with pytest.warns(UserWarning, match="bad rows were skipped: 1"):
         fitted = SoftmaxClassifier(max_bad_rows=1).fit(texts, y)
     assert fitted.predict(texts[:3]).tolist() == IDS
+
+
+@pytest.mark.parametrize(
+    ("classes", "form"),
+    [
+        ([2**60, 2**60 + 1, 2**60 + 2], lambda labels: pd.Series(labels, dtype="Int64")),
+        ([5, 2**63 + 1, 2**63 + 2], list),
+        ([-5, 2**63 + 1, 2**63 + 2], list),
+    ],
+    ids=["nullable", "unsigned", "mixed"],
+)
+def test_the_estimators_score_tells_large_integer_labels_apart(classes, form):
+    X = np.tile(np.eye(3), (20, 1))
+    fitted = SoftmaxClassifier().fit(X, form(classes * 20))
+    assert fitted.score(X, form(classes * 20)) == 1
+    assert fitted.score(X, form(classes[::-1] * 20)) == pytest.approx(1 / 3)
+
+
+def test_a_warm_start_reads_the_column_sample_weight_only_if_it_held_the_weights():
+    frame = pd.DataFrame({"text": ["red cup", "blue mug"] * 10, "sample_weight": [1.0, 3.0] * 10})
+    y, reading = ["cup", "mug"] * 10, {"text_column": "text"}
+    for weights, expected in (frame["sample_weight"],) * 2, ([2.0, 1.0] * 10, np.ones(20)):
+        parent = rotamax.train(frame, y, sample_weight=weights, **reading)
+        told = rotamax.train(frame, y, warm_start=parent, sample_weight=expected)
+        assert rotamax.train(frame, y, warm_start=parent).fingerprint == told.fingerprint
