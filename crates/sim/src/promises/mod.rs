@@ -108,7 +108,7 @@ impl JobRecords {
 /// Everything that the checker remembers of a run.
 #[derive(Default)]
 struct Checker {
-    /// The jobs that tests have prepared. A submission's name is its job's index in this list.
+    /// The jobs that tests have prepared. A submission's name ends with its index in this list.
     expected: Vec<Rc<TinyJob>>,
     jobs: BTreeMap<JobId, JobRecords>,
     deleted: BTreeMap<JobId, JobRecords>,
@@ -142,7 +142,7 @@ impl JobPlan {
 
     fn prepare_with_parent(self, parent: Option<&TinyJob>) -> Rc<TinyJob> {
         CHECKER.with_borrow_mut(|checker| {
-            let name = checker.expected.len().to_string();
+            let name = format!("job-{}", checker.expected.len());
             let job = Rc::new(self.train(name, parent).expect("the job is a valid one"));
             checker.expected.push(job.clone());
             job

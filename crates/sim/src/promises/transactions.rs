@@ -114,7 +114,8 @@ impl Step {
         let id = self.id;
         let is_new = !checker.jobs.contains_key(&id) && !checker.deleted.contains_key(&id);
         require!(is_new, "the number {id} was given to a second job");
-        let index: usize = submission.name.and_then(|name| name.parse().ok()).expect("it is ours");
+        let index = submission.name.and_then(|name| name.strip_prefix("job-")?.parse().ok());
+        let index: usize = index.expect("it is ours");
         let mut earlier = checker.jobs.iter().chain(&checker.deleted);
         if let Some((other, _)) =
             earlier.find(|(_, it)| Rc::ptr_eq(&it.job, &checker.expected[index]))
