@@ -9,6 +9,7 @@ unexport MAKEFLAGS
 FEATURES := --features rotamax-python/extension
 
 .PHONY: build demo dist test lint build-tests install-package test-rust test-python test-faults soak build-tools tools
+.PHONY: build-failpoints test-promises test-known-issues check-promises
 
 build: build-tools
 	cargo build --release
@@ -24,14 +25,14 @@ dist: build-tools
 # another, since those with clusters have time-outs and must have the machine to themselves.
 test:
 	$(MAKE) --jobs=4 --output-sync build install-package lint
-	$(MAKE) --assume-old=install-package test-rust test-python test-faults
+	$(MAKE) --assume-old=install-package test-rust test-python test-known-issues test-promises test-faults
 
 # Clippy has a folder of its own, or it would wait for the lock of the debug build.
 lint: tools .venv/ready
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets $(FEATURES) --target-dir target/clippy -- -D warnings
-	ruff format --check python scripts tests/faults
-	ruff check python scripts tests/faults
+	ruff format --check python scripts tests
+	ruff check python scripts tests
 	mypy
 	python scripts/check_imports.py
 	python scripts/check_docs.py
@@ -51,10 +52,25 @@ test-python: install-package
 	.venv/bin/python -m mypy.stubtest rotamax._native --mypy-config-file pyproject.toml
 	.venv/bin/pytest
 
-# Real processes under faults (docs/guarantees.md). The debug build is for the failpoints.
-test-faults: build .venv/ready
+# Each open bug must still show (docs/known-issues.md).
+test-known-issues: build .venv/ready
+	.venv/bin/pytest -rxfE tests/known_issues
+
+# Only a debug build has the failpoints.
+build-failpoints: build
 	cargo build --package rotamax --package rotamax-python --bin rotamax $(FEATURES)
+
+# Real processes under faults (docs/guarantees.md).
+test-faults: build-failpoints .venv/ready
 	cd tests && ../.venv/bin/python -m faults aimed
+
+# Several users' work under faults, checked against docs/promises.md.
+test-promises: build .venv/ready
+	cd tests && ../.venv/bin/python -m faults promises short
+
+SEED := 1
+check-promises: build-failpoints .venv/ready
+	cd tests && ../.venv/bin/python -m faults promises --seed $(SEED) $(PROFILES)
 
 soak: build .venv/ready
 	cd tests && ../.venv/bin/python -m faults soak --faults 200

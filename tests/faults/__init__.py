@@ -12,4 +12,6 @@ machines.
 
 `checks` compares a record with the promises. `failpoints` and `mutations` show that the checks can
 fail.
+
+`promises` uses all of these to check docs/promises.md, under the mixed load of several users.
 """

@@ -6,7 +6,7 @@ import os
 import sys
 from pathlib import Path
 
-from . import checks, machines, record, runner
+from . import checks, machines, promises, record, runner
 from .failpoints import FAILPOINTS
 from .scenarios import SCENARIOS
 from .scenarios.soak import Soak
@@ -54,6 +54,7 @@ def parser() -> argparse.ArgumentParser:
     play.add_argument("seed", type=int)
     play.add_argument("--soak", type=lambda text: Soak(**json.loads(text)))
 
+    promises.add_commands(commands, path)
     machines.add_commands(commands, path)
     return top
 

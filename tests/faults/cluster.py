@@ -56,6 +56,7 @@ class Cluster:
         logs.mkdir()
         run("mount", "-t", "tmpfs", "scratch", self.scratch)
         self.faults = 0
+        self.node_options = []  # More options for every node, which `start` passes on.
         self._has_multi_slice_jobs = False
         self.rollbacks: list[Host] = []
         self.filled: set[Host] = set()
@@ -94,7 +95,7 @@ class Cluster:
                 host.command += ["--listen", f"{host.address}:7470", "--link-rate", link_rate]
                 host.command += ["--name", host.name, "--host", host.name, "--threads", 1]
                 host.command += ["--memory", memory_bytes, "--disk", disk_bytes]
-                host.command += ["--data-root", self.scratch]
+                host.command += ["--data-root", self.scratch, *self.node_options]
                 about = {"node": host.name, "host": host.name, "memory_bytes": memory_bytes}
                 self.recorder.add("machine", **about)
             host.start()

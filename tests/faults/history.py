@@ -65,7 +65,8 @@ def _change(event: bytes) -> tuple[int, list]:
     if fields[1] == [1]:
         return revision, [key, None]
     text = b"".join(pair[5]).decode(errors="replace")
-    return revision, [key, json.loads(text) if key.startswith((STATE, HISTORY)) else text]
+    is_json = key.startswith((STATE, HISTORY)) and not key.startswith(f"{STATE}pages/")
+    return revision, [key, json.loads(text) if is_json else text]
 
 
 def _update(state: dict, changes: list):

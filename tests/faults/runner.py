@@ -22,7 +22,7 @@ from .scenarios.soak import Soak
 
 # When a scenario's process ends, however it does, the kernel ends its nodes and takes away its
 # mounts, loop devices and links. So runs can overlap, and there is nothing to clean up.
-_UNSHARE = ["unshare", "--net", "--mount", "--pid", "--mount-proc", "--kill-child"]
+UNSHARE = ["unshare", "--net", "--mount", "--pid", "--mount-proc", "--kill-child"]
 
 
 def describe(totals: Counter) -> str:
@@ -81,7 +81,7 @@ def _run_one(name: str, seed: int, binary: Path, out: Path, soak: Soak | None):
     command = [sys.executable, "-m", "faults", "--binary", binary, "play", name, folder, str(seed)]
     command += ["--soak", json.dumps(asdict(soak))] if soak else []
     done = subprocess.run(
-        _UNSHARE + command, cwd=Path(__file__).parents[1], capture_output=True, text=True
+        UNSHARE + command, cwd=Path(__file__).parents[1], capture_output=True, text=True
     )
     run = checks.Run(record.load(folder))
     failures = _failures(name, folder, checks.violations(run))

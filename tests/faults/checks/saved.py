@@ -3,7 +3,7 @@
 import itertools
 import math
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from ..disks import digest_of
 from .run import Job, Run
@@ -29,13 +29,14 @@ class Need:
     revision: int  # From this transaction...
     released: int | None  # ...until this one.
     of_an_epoch: bool = True
+    copies: int | None = None  # If it is not the job's `--replicas`.
 
     def __str__(self):
         return f"job {self.job.number}'s {self.what} ({self.digest[:12]})"
 
     @property
     def replicas(self) -> int:
-        return int(self.job.option("--replicas") or 2)
+        return self.copies or int(self.job.option("--replicas") or 2)
 
 
 def _inputs(run: Run, job: Job):
@@ -67,7 +68,28 @@ def _inputs(run: Run, job: Job):
         )
 
 
+def _is_borrowed(need: Need) -> bool:
+    if need.what == "data":
+        return bool(need.job.option("--data-of"))
+    return need.what in ("parent", "parent's schedule")
+
+
 def _needs(run: Run):
+    """Yields what the jobs need.
+
+    What a job borrows from another may have only two copies when it is submitted. It must have all
+    of the job's `--replicas` by the first commit.
+    """
+    for need in _objects_of_jobs(run):
+        if need.replicas > 2 and _is_borrowed(need):
+            yield replace(need, copies=2)
+            if first := need.job.commits.get(1):
+                yield replace(need, revision=first.revision)
+        else:
+            yield need
+
+
+def _objects_of_jobs(run: Run):
     for job in run.jobs.values():
         yield from _inputs(run, job)
         deleted = job.deleted_revision

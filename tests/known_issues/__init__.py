@@ -1,0 +1,28 @@
+"""One test for each bug that is still open. docs/known-issues.md describes the bugs.
+
+A test is marked with `known_issue`, and ends by passing the bug's symptom to `symptom`. It checks
+its own set-up with plain assertions. So there are three outcomes:
+
+- The symptom is there. That is the expected failure, and the build passes.
+- Anything else fails. The set-up is broken, and the build fails.
+- Nothing fails. The bug is fixed, and the build fails until the test has become an ordinary one.
+
+`clusters` has the command and the clusters, and `conftest` makes fixtures of them.
+"""
+
+import pytest
+
+
+class BugShown(Exception):
+    """The symptom of a known bug was seen. It is the only failure that a test here may have."""
+
+
+def known_issue(name: str) -> pytest.MarkDecorator:
+    """Marks a test, or one `pytest.param` of a table, as showing the bug of this name."""
+    return pytest.mark.xfail(reason=name, raises=BugShown, strict=True)
+
+
+def symptom(is_there: bool, what_was_seen: str):
+    """Ends the test as an expected failure if the bug's symptom is there."""
+    if is_there:
+        raise BugShown(what_was_seen)
