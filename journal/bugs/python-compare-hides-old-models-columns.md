@@ -5,9 +5,9 @@ one with that column at zero, and called a worse model better.
 
 **Cause.** One matrix was written, with the new model's columns, and both models read it.
 
-**Fix.** `compare` makes each model's matrix from the table, and refuses if the old model would not find its own in the
-new one's. A bare matrix is still taken to be numbered as the new model has it.
+**Fix.** Each model gets a file of its own from the table, as in `evaluate`. A bare matrix is still taken to be numbered
+as the new model has it. The first fix only refused such a table, which left no way to judge the dropping of a column.
 
 **Test.** `test_compare_does_not_hide_a_column_that_only_the_old_model_reads`, in `python/tests/test_numbers.py`.
 
-**Cost.** Such a pair of models cannot be compared on a table.
+**Cost.** A table is written to `TMPDIR` twice.

@@ -5,7 +5,7 @@ import os
 import re
 import tempfile
 import warnings
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -201,49 +201,51 @@ def queries(X: Any, model: Reading) -> Matrix | list[str]:
 
 
 @contextmanager
-def test_files(data: Any, y: ArrayLike | None, models: Sequence[Reading]) -> Iterator[list[str]]:
-    """Yields labelled rows as files that each of the models can read."""
-    newest = models[-1]
+def test_files(
+    data: Any, y: ArrayLike | None, model: Reading, labelled_for: Reading | None = None
+) -> Iterator[list[str]]:
+    """Yields labelled rows as files that the model can read.
+
+    Without `y`, a table's labels are in the label column of `labelled_for`, or else of the model.
+    """
     if y is None and as_table(data) is None:
         yield _paths(data)
-    elif not newest.columns:
+    elif not model.columns:
         if y is None:
             raise BadInputError("the model was trained on a matrix, so give the labels as y")
-        rows = _matrix_for(data, y, newest)
-        if as_table(data) is not None:
-            for model in models[:-1]:
-                _check_shares_rows(model, newest, _matrix_for(data, y, model), rows)
         with _temporary_file("rows") as path:
-            _native.write_matrix(rows, path)
+            _native.write_matrix(_matrix_for(data, y, model), path)
             yield [str(path)]
     else:
-        tables = [_table_for(data, model) for model in models]
-        table = Table({name: it for part in tables for name, it in part.columns.items()})
-        labels = [model.options["label_column"] or "label" for model in models]
+        table = _table_for(data, model)
+        label, given = (
+            it.options["label_column"] or "label" for it in (model, labelled_for or model)
+        )
         if y is None:
-            table.require(labels[-1:])
-        truth = table.columns[labels[-1]] if y is None else _data.checked_labels(y)
-        table.columns |= dict.fromkeys(labels, truth)
+            table.require([given])
+        table.columns[label] = table.columns[given] if y is None else _data.checked_labels(y)
         with _temporary_file("table.csv") as path:
-            names = [name for model in models for name in model.columns] + labels
-            table.write_csv(list(dict.fromkeys(names)), path)
+            table.write_csv(list(dict.fromkeys([*model.columns, label])), path)
             yield [str(path)]
 
 
-def _check_shares_rows(old: Reading, new: Reading, old_rows: Matrix, new_rows: Matrix) -> None:
-    """Raises an error unless the old model finds all that it reads in the new one's matrix."""
-    if old.features.names and new.features.names:
-        is_shared = set(old.features.names) <= set(new.features.names)
-    else:
-        parts = "row_starts", "indices", "values"
-        is_shared = all(
-            np.array_equal(getattr(old_rows, it), getattr(new_rows, it)) for it in parts
-        )
-    if not is_shared:
-        raise BadInputError(
-            "the old model reads columns of the table that the new one does not, so they cannot "
-            "be compared on it; call each model's `evaluate`"
-        )
+@contextmanager
+def compared_files(
+    data: Any, y: ArrayLike | None, old: Reading, new: Reading
+) -> Iterator[tuple[list[str], list[str] | None]]:
+    """Yields the new model's test files, and the old one's if it does not read the same files.
+
+    Each model takes its own columns from a table. Files and matrices are shared, and so is a table
+    for two models without names, which are then checked to number their features alike.
+    """
+    has_names = any(model.columns or model.features.names for model in (old, new))
+    is_table = as_table(data) is not None or (y is not None and bool(new.columns))
+    with test_files(data, y, new) as files:
+        if is_table and has_names:
+            with test_files(data, y, old, labelled_for=new) as old_files:
+                yield files, old_files
+        else:
+            yield files, None
 
 
 @contextmanager
@@ -273,7 +275,7 @@ def validation_files(
         table = as_table(data)
         has_text = is_texts(data) or (table is not None and "text" in table.columns)
         model = Reading(options, columns or (["text"] if has_text else []))
-    with test_files(data, y, [model]) as files:
+    with test_files(data, y, model) as files:
         yield files
 
 

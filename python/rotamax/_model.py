@@ -210,14 +210,14 @@ class Model:
 
         With `label_separator`, labels are paths, and `levels` has the accuracy at each level.
         """
-        with _inputs.test_files(data, y, [self._reading]) as files:
+        with _inputs.test_files(data, y, self._reading) as files:
             report = dict(json.loads(self._native.evaluate(files, False, label_separator)))
         _warn((column["warning"] for column in report["unseen"]), stacklevel=2)
         return report
 
     def evaluate_per_class(self, data: Any, y: ArrayLike | None = None) -> list[dict[str, Any]]:
         """Returns each label's figures, as `rotamax evaluate --per-class` gives them."""
-        with _inputs.test_files(data, y, [self._reading]) as files:
+        with _inputs.test_files(data, y, self._reading) as files:
             return list(json.loads(self._native.evaluate(files, True, None))["classes"])
 
     def explain(self, X: Any, features: int = 8) -> list[dict[str, Any]]:
@@ -235,12 +235,13 @@ class Model:
     def compare(self, new: "Model", data: Any = (), y: ArrayLike | None = None) -> Comparison:
         """Reports whether `new` is the same model, why not, and how both do on labelled rows.
 
-        The columns of a matrix must be those that `new` was trained on. They are matched with this
-        model's by name, if both were given `feature_names`.
+        Each model reads a table as its `evaluate` does. The columns of a matrix must be those that
+        `new` was trained on. They are matched with this model's by name, if both were given
+        `feature_names`.
         """
         names = self.name, new.name
-        with _inputs.test_files(data, y, [self._reading, new._reading]) as files:
-            found, text, html, problems = self._native.compare(new._native, names, files)
+        with _inputs.compared_files(data, y, self._reading, new._reading) as files:
+            found, text, html, problems = self._native.compare(new._native, names, *files)
         _warn(problems, stacklevel=2)
         return Comparison(found, text, html)
 

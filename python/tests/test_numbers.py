@@ -180,8 +180,19 @@ def test_compare_does_not_hide_a_column_that_only_the_old_model_reads(old_names)
     frame = frame_of(NAMES)
     old = rotamax.train(X, Y, feature_names=old_names)
     new = rotamax.train(frame.drop(columns="b"), Y)
-    with pytest.raises(BadInputError, match="columns of the table that the new one does not"):
-        old.compare(new, frame, Y)
+    found = old.compare(new, frame, Y)["test"]
+    assert found["top1"]["old"]["value"] == old.evaluate(frame, Y)["top1"]
+    assert found["top1"]["new"]["value"] == new.evaluate(frame, Y)["top1"]
+    assert "top1" in found["worse"]
+
+
+def test_compare_does_not_put_the_old_models_labels_in_a_column_that_the_new_one_reads():
+    frame = frame_of(["label", "b", "c", "d"]).assign(kind=Y)
+    old = rotamax.train(frame, Y, number_column=["b", "c"])
+    new = rotamax.train(frame, label_column="kind", number_column=["label", "d"])
+    top1 = old.compare(new, frame)["test"]["top1"]
+    assert top1["old"]["value"] == old.evaluate(frame, Y)["top1"]
+    assert top1["new"]["value"] == new.evaluate(frame)["top1"]
 
 
 def test_compare_needs_the_old_models_columns_in_a_table_but_not_in_a_matrix():

@@ -11,7 +11,7 @@ use rotamax_data::{Catalogue, CsrRows, EncodedRow, Format, RawRow, ValueCounts};
 use rotamax_model::{
     Abstention, Batches, BlockWeights, CompactModel, Compaction, DEFAULT_PRUNE, LocalModel,
     Partial, Parts, Provenance, Query, Report, ReportOptions, Scorer, Taxonomy, Weights, compact,
-    compare::compare, explain, predict, row_bytes,
+    compare::compare_apart, explain, predict, row_bytes,
 };
 use serde_json::json;
 
@@ -249,9 +249,11 @@ impl Model {
         new: &Self,
         names: (String, String),
         data: Vec<PathBuf>,
+        old_data: Option<Vec<PathBuf>>,
     ) -> PyResult<(String, String, String, Vec<String>)> {
         Task::run(py, 0, None, |_| {
-            let found = compare((&names.0, self), (&names.1, new), &data, Format::Auto)?;
+            let own = old_data.as_deref();
+            let found = compare_apart((&names.0, self), (&names.1, new), &data, own, Format::Auto)?;
             Ok((to_json(&found), found.to_string(), found.to_html(), found.warnings().collect()))
         })
     }

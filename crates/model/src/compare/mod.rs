@@ -37,6 +37,19 @@ pub fn compare(
     data: &[impl AsRef<Path>],
     options: impl Into<QueryOptions>,
 ) -> Result<Comparison> {
-    let test = (!data.is_empty()).then(|| TestSet::measure(old.1, new.1, data, options.into()));
+    compare_apart(old, new, data, None, options)
+}
+
+/// Like [`compare`], but the old model reads `old_data`, if that is given. It has the same rows as
+/// `data`, with the old model's own columns or indices.
+pub fn compare_apart<P: AsRef<Path>>(
+    old: (&str, &dyn Scorer),
+    new: (&str, &dyn Scorer),
+    data: &[P],
+    old_data: Option<&[P]>,
+    options: impl Into<QueryOptions>,
+) -> Result<Comparison> {
+    let measure = || TestSet::measure(old.1, new.1, data, old_data, options.into());
+    let test = (!data.is_empty()).then(measure);
     Ok(Comparison { identity: Identity::of(old, new), test: test.transpose()? })
 }

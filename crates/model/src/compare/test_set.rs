@@ -78,11 +78,13 @@ impl ClassChange {
 
 impl TestSet {
     /// Scores `data` with both models. Each reads it for itself, because they may cut text into
-    /// different features. Numbered features are taken to be numbered as the new model has them.
-    pub(super) fn measure(
+    /// different features. Numbered features are taken to be numbered as the new model has them,
+    /// unless the old model has the same rows in `old_data`.
+    pub(super) fn measure<P: AsRef<Path>>(
         old: &dyn Scorer,
         new: &dyn Scorer,
-        data: &[impl AsRef<Path>],
+        data: &[P],
+        old_data: Option<&[P]>,
         mut options: QueryOptions,
     ) -> Result<Self> {
         if data.iter().any(is_pipe) {
@@ -93,13 +95,16 @@ impl TestSet {
         // Both models must skip the same rows.
         options.max_bad_rows = options.max_bad_rows.or(new.catalogue().options().max_bad_rows);
         options.max_bad_rows.get_or_insert(0);
-        let rows = |model| {
+        let rows = |model, data: &[P]| {
             RowReader::open(data, Scorer::catalogue(model))
                 .map(|it| it.with_options(options).labelled())
         };
-        let old_rows = rows(old)?.without_warnings().numbered_for(new.catalogue())?;
+        let old_rows = match old_data {
+            Some(old_data) => rows(old, old_data)?.without_warnings(),
+            None => rows(old, data)?.without_warnings().numbered_for(new.catalogue())?,
+        };
         let mut old_answers = Answers::new(old, Batches::new(old_rows), EVALUATED_TOP);
-        let mut new_answers = Answers::new(new, Batches::new(rows(new)?), EVALUATED_TOP);
+        let mut new_answers = Answers::new(new, Batches::new(rows(new, data)?), EVALUATED_TOP);
         let mut counts = Counts::default();
         loop {
             match (old_answers.next_answer()?, new_answers.next_answer()?) {
