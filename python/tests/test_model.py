@@ -205,3 +205,26 @@ def test_a_warm_start_refuses_a_folder_that_holds_another_model_now(catalogue, t
     with pytest.raises(errors.BadInputError, match=f"starts from model {parent.fingerprint[:8]}"):
         rotamax.train(warm_start=parent, **job)
     assert Model.load(tmp_path / "model").fingerprint == child.fingerprint
+
+
+def test_a_loaded_compact_file_may_be_overwritten(catalogue, tmp_path):
+    Model.load(catalogue.model).compact(tmp_path / "model.rmx")
+    model = Model.load(tmp_path / "model.rmx")
+    before = model.predict(catalogue.X_test)
+    with (tmp_path / "model.rmx").open("r+b") as file:
+        file.write(bytes((tmp_path / "model.rmx").stat().st_size))
+    assert np.array_equal(model.predict(catalogue.X_test).labels, before.labels)
+
+
+def test_no_output_replaces_the_model_that_it_is_made_from(catalogue, tmp_path):
+    model = Model.load(shutil.copytree(catalogue.model, tmp_path / "model"))
+    model.save(tmp_path / "model")
+    model.compact(tmp_path / "model.rmx")
+    for write in [
+        lambda: model.save(tmp_path / "model", normalizers=False),
+        lambda: model.save(tmp_path / "model/copy"),
+        lambda: model.compact(tmp_path / "model/model.rmx"),
+        lambda: Model.load(tmp_path / "model.rmx").compact(tmp_path / "model.rmx"),
+    ]:
+        with pytest.raises(errors.BadInputError, match="is being read"):
+            write()

@@ -1,5 +1,5 @@
 //! The types that every other crate shares: errors, hashes, sizes, version checks, memory
-//! allocation and failpoints. This crate knows nothing about training.
+//! allocation, failpoints and the guard on commands' outputs. This crate knows nothing about training.
 
 #![warn(missing_docs)]
 
@@ -10,6 +10,7 @@ mod caller;
 mod digest;
 mod error;
 mod failpoint;
+pub mod guard;
 mod job_scope;
 mod mapping;
 mod request;

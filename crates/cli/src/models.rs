@@ -79,7 +79,7 @@ pub fn open(
     let path = Path::new(name);
     if !global.names_job(path) {
         return Ok(match path.is_file() {
-            true => Box::new(CompactModel::map(path)?),
+            true => Box::new(CompactModel::load(path)?),
             false => Box::new(LocalModel::open(path, memory)?),
         });
     }

@@ -5,15 +5,16 @@
 
 use std::{
     fmt::Display,
-    fs::{File, Permissions},
+    fs::File,
     io::{self, Write},
-    os::unix::fs::PermissionsExt,
-    path::Path,
+    path::{Path, PathBuf},
     time::{Duration, UNIX_EPOCH},
 };
 
-use rotamax_base::{Error, Result, text_table};
+use rotamax_base::{Error, Result, guard, text_table};
 use rotamax_data::UnseenValues;
+use rotamax_model::{Scorer, files_of};
+use rotamax_transport::ConnectionFile;
 use serde::Serialize;
 
 use crate::Global;
@@ -33,22 +34,34 @@ impl Global {
         };
         printed.or_else(|error| if error == reader_left() { Ok(()) } else { Err(error) })
     }
+
+    /// Fails if writing `output` would change the data, a model or the connection file.
+    pub fn check_output(
+        &self,
+        output: &Path,
+        data: &[PathBuf],
+        models: &[&dyn Scorer],
+    ) -> Result<()> {
+        let mut inputs = files_of(data);
+        inputs.extend(models.iter().filter_map(|model| model.path().map(Path::to_owned)));
+        inputs.extend(self.cluster.iter().map(|path| match path.is_dir() {
+            true => path.join(ConnectionFile::NAME),
+            false => path.clone(),
+        }));
+        guard::check_not_input(output, &inputs)
+    }
 }
 
-/// Has `write` fill a new file, and then renames that to `path`. So a failure leaves the old file,
-/// and never half of the new one. A device or a symbolic link is written to directly.
+/// Has `write` fill a new file, which then replaces the one that `path` is or links to. A device or
+/// a pipe is written to directly. Call [`Global::check_output`] first.
 pub fn replace_file<T>(path: &Path, write: impl FnOnce(&File) -> Result<T>) -> Result<T> {
-    let at_path = |error: io::Error| Error::from(error).at(path.display());
-    if path.is_symlink() || (path.exists() && !path.is_file()) {
-        return write(&File::create(path).map_err(at_path)?);
+    let target = guard::follow_links(path)?;
+    if target.symlink_metadata().is_ok_and(|about| !about.is_file()) {
+        return write(
+            &File::create(target).map_err(|error| Error::from(error).at(path.display()))?,
+        );
     }
-    let file = tempfile::Builder::new()
-        .permissions(Permissions::from_mode(0o666))
-        .tempfile_in(path.parent().unwrap_or(path))
-        .map_err(at_path)?;
-    let result = write(file.as_file())?;
-    file.as_file().sync_all().map_err(at_path)?;
-    file.persist(path).map(|_| result).map_err(|failure| at_path(failure.error))
+    guard::replace_file(&target, write)
 }
 
 /// Prints each warning on stderr.

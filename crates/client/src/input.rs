@@ -4,6 +4,7 @@
 use std::{
     fs::File,
     io::{self, Cursor, Read},
+    os::unix::fs::FileExt,
     path::Path,
     sync::Arc,
 };
@@ -13,7 +14,6 @@ use rotamax_data::{Format, Piece, ReadOptions, cut_pieces, list_parts};
 use rotamax_model::{Folder, StoredBlock};
 use rotamax_runtime::PIECE_BYTES;
 use rotamax_wire::Object;
-use tempfile::NamedTempFile;
 
 /// The most bytes for the list of pieces, which must fit in a submission of at most 1 MiB.
 const LIST_BYTES: usize = 900_000;
@@ -37,10 +37,25 @@ enum Content {
     /// A file of plain text, which is worth compressing.
     Text,
     Memory(Arc<Vec<u8>>),
-    /// A temporary file with what came from a pipe, since a pipe cannot be read twice.
-    Spooled(Arc<NamedTempFile>),
+    /// What came from a pipe, which cannot be read twice. The file has no name, so nothing is left
+    /// of it however the process ends.
+    Spooled(Arc<File>),
     /// One class block of a model.
     ClassBlock(Arc<Folder>, u32),
+}
+
+/// Reads a shared file from its start, whatever other readers do.
+struct SpoolReader {
+    file: Arc<File>,
+    position: u64,
+}
+
+impl Read for SpoolReader {
+    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        let length = self.file.read_at(bytes, self.position)?;
+        self.position += length as u64;
+        Ok(length)
+    }
 }
 
 /// One piece that the client uploads, with the means to read it.
@@ -111,7 +126,7 @@ impl Input {
                 content: if is_text { Content::Text } else { Content::Stored },
             });
         }
-        let mut spool = NamedTempFile::new()?;
+        let mut spool = tempfile::tempfile()?;
         piece.bytes =
             io::copy(&mut piece.open()?, &mut spool).map_err(|e| piece_error(&piece, e))?;
         Ok(Self { piece, content: Content::Spooled(Arc::new(spool)) })
@@ -156,7 +171,7 @@ impl Input {
                 StoredBlock::Sparse(block) => Box::new(Cursor::new(block.as_bytes().to_vec())),
                 _ => return Err(Error::bad_input("the model is in an older format")),
             },
-            Content::Spooled(spool) => Box::new(File::open(spool.path())?),
+            Content::Spooled(spool) => Box::new(SpoolReader { file: spool.clone(), position: 0 }),
         })
     }
 }

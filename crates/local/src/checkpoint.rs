@@ -1,4 +1,4 @@
-//! The folder `.MODEL.resume`, which holds what an interrupted job needs in order to resume.
+//! The work folder in `.MODEL.resume`, which holds what an interrupted job needs in order to resume.
 //!
 //! ```text
 //! normalizers-E       for every finished epoch: the file that the model will link to
@@ -9,7 +9,7 @@
 //! Every file is checked before a job resumes, so at worst a power cut makes the job start again.
 
 use std::{
-    fs::{self, File},
+    fs::File,
     io,
     path::{Path, PathBuf},
     sync::Arc,
@@ -17,9 +17,9 @@ use std::{
 
 use rayon::prelude::*;
 use rotamax_algorithm::{ClassBlock, Config, Normalizer, Schedule, pack_normalizers};
-use rotamax_base::{Digest, Error, Result};
+use rotamax_base::{Digest, Error, Result, guard::WorkFolder};
 use rotamax_model::{
-    Durability, ModelWriter, NormalizerReader, NormalizerWriter, SavedBlocks, lock_folder,
+    Durability, Folder, ModelWriter, NormalizerReader, NormalizerWriter, SavedBlocks,
 };
 use serde::{Deserialize, Serialize};
 
@@ -28,7 +28,9 @@ use crate::{
     engine::{each, map},
 };
 
+const RESUME: &str = "resume";
 const CHECKPOINT: &str = "checkpoint";
+const NORMALIZERS: &str = "normalizers-";
 
 /// A checkpoint that saves at least this much work is synced before the one that it replaces is
 /// removed.
@@ -52,6 +54,8 @@ pub(crate) struct Identity {
 struct Progress {
     identity: Identity,
     epochs: Vec<EpochReport>,
+    /// The hash of the held-out rows that the epochs' figures are from.
+    held_out: Option<Digest>,
     /// The hash of each epoch's file of normalizers.
     normalizers: Vec<Digest>,
     /// Whether this checkpoint was synced. Once one has been, each that replaces it must be too.
@@ -61,54 +65,70 @@ struct Progress {
 /// The folder in which a job keeps its normalizers and its last checkpoint. The folder is locked
 /// while this value exists.
 pub(crate) struct Checkpoint<'a> {
-    folder: PathBuf,
+    work: WorkFolder,
     schedule: &'a Schedule,
     /// The progress so far. Its `epochs` are those that are saved, but later epochs' normalizers
     /// may have been written too.
     progress: Progress,
-    _lock: File,
 }
 
 impl<'a> Checkpoint<'a> {
+    /// Fails if a checkpoint could not be kept for the model that will be at `model`.
+    pub fn check_place(model: &Path) -> Result<()> {
+        WorkFolder::check_beside(model, RESUME)
+    }
+
     /// Opens the checkpoint of the model that will be at `model`. Also returns the epochs that an
     /// earlier run of this job saved, if there was one.
     pub fn open(
         model: &Path,
         schedule: &'a Schedule,
         identity: Identity,
+        held_out: Option<Digest>,
     ) -> Result<(Self, Vec<EpochReport>)> {
-        let name = model.file_name().unwrap_or_default().to_string_lossy();
-        let folder = model.with_file_name(format!(".{name}.resume"));
-        let _lock = lock_folder(&folder, "training").map_err(|error| error.at(model.display()))?;
+        let work = WorkFolder::beside(model, RESUME, is_ours)?;
         let (epochs, normalizers, is_synced) = Default::default();
-        let progress = Progress { identity, epochs, normalizers, is_synced };
-        let mut checkpoint = Self { folder, schedule, progress, _lock };
-        if checkpoint.folder.join(CHECKPOINT).exists() {
-            match checkpoint.load() {
+        let progress = Progress { identity, epochs, held_out, normalizers, is_synced };
+        let mut checkpoint = Self { work, schedule, progress };
+        if checkpoint.work.path().join(CHECKPOINT).exists() {
+            match checkpoint.load().map_err(|error| checkpoint.explain(error)) {
                 Ok(progress) => checkpoint.progress = progress,
                 Err(why) => tracing::warn!("an interrupted job is not resumed: {why}"),
             }
         }
-        checkpoint.remove_unsaved().map_err(at(&checkpoint.folder))?;
+        let removed = checkpoint.remove_unsaved().map_err(at(checkpoint.work.path()));
+        removed.map_err(|error| checkpoint.explain(error))?;
         let epochs = checkpoint.progress.epochs.clone();
         Ok((checkpoint, epochs))
     }
 
     fn load(&self) -> Result<Progress> {
         let saved = self.blocks()?;
-        let progress: Progress =
+        let mut progress: Progress =
             serde_json::from_slice(&saved.progress()?).map_err(Error::damaged)?;
         if progress.identity != self.progress.identity {
             return Err(Error::bad_input("it had different data or options"));
+        }
+        if let Some(all) = &progress.identity.keep_epochs {
+            progress.epochs.iter().try_for_each(|epoch| check_kept(Path::new(all), epoch))?;
+        }
+        if progress.held_out != self.progress.held_out {
+            progress.held_out = self.progress.held_out;
+            progress.epochs.iter_mut().for_each(|epoch| epoch.validation = None);
         }
         saved.verify()?;
         let check = |(index, &digest)| self.open_normalizers(index as u32 + 1, digest).map(drop);
         progress.normalizers.par_iter().enumerate().try_for_each(check).map(|()| progress)
     }
 
+    /// Makes an error from any of these methods fit to show.
+    pub fn explain(&self, error: Error) -> Error {
+        self.work.explain(error)
+    }
+
     /// Opens the class blocks of the saved epoch.
     pub fn blocks(&self) -> Result<SavedBlocks> {
-        SavedBlocks::open(&self.folder.join(CHECKPOINT))
+        SavedBlocks::open(&self.work.path().join(CHECKPOINT))
     }
 
     /// Opens the normalizers that a finished epoch ended with.
@@ -141,14 +161,15 @@ impl<'a> Checkpoint<'a> {
         if is_synced {
             let sync = |path: PathBuf| File::open(&path)?.sync_all();
             let paths = (1..=epochs.len() as u32).map(|epoch| self.normalizers_path(epoch));
-            paths.par_bridge().try_for_each(sync).map_err(at(&self.folder))?;
+            paths.par_bridge().try_for_each(sync).map_err(at(self.work.path()))?;
         }
-        let Progress { identity, normalizers, .. } = &self.progress;
-        let (identity, normalizers) = (identity.clone(), normalizers.clone());
-        let progress = Progress { identity, epochs: epochs.to_vec(), normalizers, is_synced };
+        let Progress { identity, held_out, normalizers, .. } = &self.progress;
+        let (identity, held_out, normalizers) = (identity.clone(), *held_out, normalizers.clone());
+        let progress =
+            Progress { identity, epochs: epochs.to_vec(), held_out, normalizers, is_synced };
         let durability = if is_synced { Durability::Synced } else { Durability::Unsynced };
         let writer = ModelWriter::checkpoint(
-            (&self.folder.join(CHECKPOINT), durability),
+            (&self.work.path().join(CHECKPOINT), durability),
             &progress.identity.config,
             self.schedule,
             progress.identity.data_hash,
@@ -171,16 +192,10 @@ impl<'a> Checkpoint<'a> {
     fn remove_unsaved(&self) -> io::Result<()> {
         let saved_epoch = self.progress.epochs.len() as u32;
         let mut needed = Vec::from_iter((1..=saved_epoch).map(|it| self.normalizers_path(it)));
-        needed.extend((saved_epoch > 0).then(|| self.folder.join(CHECKPOINT)));
+        needed.extend((saved_epoch > 0).then(|| self.work.path().join(CHECKPOINT)));
         needed.sort();
-        for entry in fs::read_dir(&self.folder)? {
-            match entry?.path() {
-                path if needed.binary_search(&path).is_ok() => {}
-                path if path.is_dir() => fs::remove_dir_all(path)?,
-                path => fs::remove_file(path)?,
-            }
-        }
-        Ok(())
+        self.work
+            .remove_all_but(|path| needed.binary_search_by(|it| it.as_path().cmp(path)).is_ok())
     }
 
     fn open_normalizers(&self, epoch: u32, digest: Digest) -> Result<NormalizerReader> {
@@ -188,14 +203,37 @@ impl<'a> Checkpoint<'a> {
     }
 
     fn normalizers_path(&self, epoch: u32) -> PathBuf {
-        self.folder.join(format!("normalizers-{epoch}"))
+        self.work.path().join(format!("{NORMALIZERS}{epoch}"))
     }
 }
 
 impl Drop for Checkpoint<'_> {
     /// Leaves either a complete checkpoint or nothing. If that fails, the next run cleans up.
     fn drop(&mut self) {
-        let _ = self.remove_unsaved().and_then(|()| fs::remove_dir(&self.folder));
+        if !self.progress.epochs.is_empty() {
+            self.work.keep();
+            let _ = self.remove_unsaved();
+        }
+    }
+}
+
+/// Whether a checkpoint's folder may have an entry with this name.
+fn is_ours(name: &str) -> bool {
+    let epoch = name.strip_prefix(NORMALIZERS).and_then(|it| it.parse::<u32>().ok());
+    epoch.is_some() || [CHECKPOINT, ".checkpoint.partial"].contains(&name)
+}
+
+/// Returns where `--keep-epochs` keeps an epoch's model.
+pub(crate) fn kept_path(all: &Path, epoch: u32) -> PathBuf {
+    all.join(format!("epoch-{epoch}"))
+}
+
+/// Fails unless the model that was kept for this epoch is still there.
+fn check_kept(all: &Path, epoch: &EpochReport) -> Result<()> {
+    let path = kept_path(all, epoch.epoch);
+    match Some(Folder::open(&path)?.manifest().provenance.fingerprint) == epoch.fingerprint {
+        true => Ok(()),
+        false => Err(Error::bad_input("it is now another job's model").at(path.display())),
     }
 }
 

@@ -8,14 +8,14 @@ use std::{
 };
 
 use rotamax_algorithm::{Config, Kernel, Schedule, reference};
-use rotamax_base::Result;
+use rotamax_base::{Result, guard};
 use rotamax_data::{Bounds, CsrRows, Dataset, IngestOptions, ReadOptions, ingest, ingest_rows};
-use rotamax_model::StoredBlock;
+use rotamax_model::{StoredBlock, files_of};
 
 use crate::{
     EpochReport, Event, Options, Progress, Report, at,
     budget::Budget,
-    checkpoint::EpochState,
+    checkpoint::{Checkpoint, EpochState},
     engine::Engine,
     outputs::Outputs,
     parent::{Parent, initial_block, make_schedule, open_parent},
@@ -68,6 +68,12 @@ pub fn train(
 ) -> Result<Report> {
     config.validate()?;
     let options = &options.checked()?;
+    if let Some(out) = &options.out {
+        // The parent is not among them, because --warm-start may name the model to replace.
+        let rows = if let Source::Files(paths) = source { paths } else { &[] };
+        guard::check_not_input(out, &files_of(&[rows, &options.validation].concat()))?;
+    }
+    options.home().map_or(Ok(()), Checkpoint::check_place)?;
     let budget = Budget::new(options.machine.memory_bytes)?;
     budget.check_bounds(&options.bounds, config)?;
     let parent = open_parent(options.warm_start.as_deref(), config.parent)?;

@@ -6,13 +6,13 @@ use std::{
 };
 
 use rotamax_algorithm::{Config, Schedule, fingerprint};
-use rotamax_base::{Digest, Result};
+use rotamax_base::{Digest, Result, guard};
 use rotamax_data::Dataset;
 use rotamax_model::ModelWriter;
 
 use crate::{
     EpochReport, Options,
-    checkpoint::{Checkpoint, EpochState, Identity},
+    checkpoint::{Checkpoint, EpochState, Identity, kept_path},
     engine::{each, map},
     validation::Validation,
 };
@@ -50,8 +50,14 @@ impl<'a> Outputs<'a> {
         data: &'a Dataset,
         options: &'a Options,
     ) -> Result<Self> {
+        if let (Some(all), Some(parent)) = (&options.keep_epochs, &options.warm_start) {
+            // A job that had replaced its parent could be neither resumed nor audited.
+            let check = |epoch| guard::check_not_input(&kept_path(all, epoch), &[parent]);
+            (1..=schedule.epochs()).try_for_each(check).map_err(|it| it.at("--keep-epochs"))?;
+        }
         let read = || Validation::read(&options.validation, options.read.format, data.catalogue());
         let validation = (!options.validation.is_empty()).then(read).transpose()?;
+        let held_out = validation.as_ref().map(Validation::digest);
         let keep_epochs = options.keep_epochs.as_ref().map(|path| path.display().to_string());
         let identity = Identity {
             data_hash: data.hash(),
@@ -61,7 +67,7 @@ impl<'a> Outputs<'a> {
         };
         let (checkpoint, epochs) = match options.home() {
             Some(model) => {
-                let (checkpoint, epochs) = Checkpoint::open(model, schedule, identity)?;
+                let (checkpoint, epochs) = Checkpoint::open(model, schedule, identity, held_out)?;
                 (Some(checkpoint), epochs)
             }
             None => (None, Vec::new()),
@@ -96,14 +102,14 @@ impl<'a> Outputs<'a> {
         let (epoch, class_blocks) = (self.epoch(), self.schedule.layout().class_blocks());
         let is_last = epoch == self.schedule.epochs();
         if let Some(checkpoint) = &mut self.checkpoint {
-            checkpoint.write_normalizers(state)?;
+            checkpoint.write_normalizers(state).map_err(|error| checkpoint.explain(error))?;
         }
         let evaluate = |rows: &Validation| rows.evaluate(self.schedule, state);
         let validation = self.validation.as_ref().map(evaluate).transpose()?;
 
         let mut model_name = None;
         if let Some(all) = &self.options.keep_epochs {
-            let path = all.join(format!("epoch-{epoch}"));
+            let path = kept_path(all, epoch);
             model_name = Some(self.save_model(&path, self.last_kept.as_deref(), state)?);
             self.last_kept = Some(path);
         }
@@ -134,7 +140,7 @@ impl<'a> Outputs<'a> {
             && !is_last
             && !self.options.reference
         {
-            checkpoint.save(&self.epochs, state)?;
+            checkpoint.save(&self.epochs, state).map_err(|error| checkpoint.explain(error))?;
             self.last_checkpoint = Instant::now();
         }
         Ok(self.epochs.last().expect("it was just pushed"))

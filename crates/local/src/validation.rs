@@ -3,7 +3,7 @@
 use std::{path::PathBuf, sync::Arc};
 
 use rotamax_algorithm::Schedule;
-use rotamax_base::Result;
+use rotamax_base::{Digest, Result};
 use rotamax_data::{Catalogue, Format, RowReader};
 use rotamax_model::{Evaluation, LabelledRows, Metrics, ScoringPass};
 
@@ -26,6 +26,10 @@ impl Validation {
         let memory_bytes =
             rows.memory_bytes() as u64 + catalogue.query_memory_bytes() + TABLE_BYTES;
         Ok(Self { rows: Arc::new(rows), memory_bytes })
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.rows.digest()
     }
 
     pub fn memory_bytes(&self) -> u64 {

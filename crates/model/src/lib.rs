@@ -36,13 +36,13 @@ pub use evaluate::{
 pub use explain::{Contribution, explain};
 pub use folder::{
     BlockEntry, DenseBlock, Durability, Folder, Manifest, ModelWriter, NormalizerReader,
-    NormalizerWriter, Parts, Provenance, SavedBlocks, StoredBlock, lock_folder,
+    NormalizerWriter, Parts, Provenance, SavedBlocks, StoredBlock,
 };
 pub use inherit::Inheritance;
 pub use local::{LocalModel, default_memory};
 pub use predict::{Abstention, Prediction, predict};
 pub use scorer::{
-    Answer, Answers, Batch, BatchRow, Batches, Compaction, Scorer, is_pipe, row_bytes,
+    Answer, Answers, Batch, BatchRow, Batches, Compaction, Scorer, files_of, is_pipe, row_bytes,
     score_all_classes,
 };
 pub use scoring::{

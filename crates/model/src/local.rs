@@ -155,6 +155,10 @@ impl LocalModel {
 }
 
 impl Scorer for LocalModel {
+    fn path(&self) -> Option<&Path> {
+        Some(self.folder().path())
+    }
+
     fn provenance(&self) -> &Provenance {
         &self.folder.manifest().provenance
     }

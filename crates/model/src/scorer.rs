@@ -1,7 +1,7 @@
 //! The [`Scorer`] trait, which hides where a model's weights are, and the batches of rows that it
 //! scores.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rotamax_base::{Digest, Error, Result};
 use rotamax_data::{
@@ -17,6 +17,11 @@ pub trait Scorer {
     fn provenance(&self) -> &Provenance;
     /// Returns the model's labels and features.
     fn catalogue(&self) -> &Catalogue;
+
+    /// Returns the file or the folder that the model was opened from, if it is on this machine.
+    fn path(&self) -> Option<&Path> {
+        None
+    }
     /// Returns a complete answer to each query, with its `top` best classes.
     fn score(&self, queries: &[Query], top: u32) -> Result<Vec<Partial>>;
     /// Returns `‖W‖²`, which is the sum of the class blocks'
@@ -50,6 +55,19 @@ pub fn score_all_classes(model: &dyn Scorer, queries: &[Query], top: u32) -> Res
 pub fn is_pipe(path: impl AsRef<Path>) -> bool {
     let path = path.as_ref();
     path == "-" || (path.exists() && !path.is_file() && !path.is_dir())
+}
+
+/// Returns the paths with each local folder replaced by its data files. A folder that cannot be
+/// listed is left out, since reading it will fail.
+pub fn files_of(data: &[PathBuf]) -> Vec<PathBuf> {
+    let files = |path: &PathBuf| match path.is_dir() {
+        true => {
+            let parts = rotamax_data::list_parts(&[path]).unwrap_or_default();
+            Vec::from_iter(parts.into_iter().map(|part| part.name.into()))
+        }
+        false => vec![path.clone()],
+    };
+    data.iter().flat_map(files).collect()
 }
 
 /// Consecutive rows of the data, which are scored together.

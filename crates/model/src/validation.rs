@@ -3,7 +3,7 @@
 use std::{collections::HashSet, sync::Arc};
 
 use rotamax_algorithm::ClassBlock;
-use rotamax_base::{Error, Result};
+use rotamax_base::{Digest, Error, Hasher, Result};
 use rotamax_data::{EncodedRow, RowReader};
 
 use crate::{
@@ -44,6 +44,15 @@ impl LabelledRows {
     /// Returns how many rows could not be read, and were left out.
     pub fn bad_rows(&self) -> u64 {
         self.bad_rows
+    }
+
+    /// Returns a hash of all that the figures on these rows depend on.
+    pub fn digest(&self) -> Digest {
+        let mut hasher = Hasher::default();
+        for row in self.labels.iter().zip(&self.queries) {
+            hasher.update(&serde_json::to_vec(&row).expect("it has no map"));
+        }
+        hasher.update(&self.bad_rows.to_le_bytes()).finish()
     }
 
     /// Returns the mean number of rows that have the same features, whatever their labels.

@@ -1,6 +1,6 @@
 //! A trained model, in a folder, in a compact file or on a cluster.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use numpy::{IntoPyArray, PyArray1, PyReadwriteArray2};
 use pyo3::prelude::*;
@@ -70,7 +70,7 @@ impl Model {
             let problem = "memory applies only to a model's folder, not to a compact file";
             return Err(exception(Error::bad_input(problem)));
         }
-        let model = Task::run(py, 0, None, |_| CompactModel::map(&path))?;
+        let model = Task::run(py, 0, None, |_| CompactModel::load(&path))?;
         Ok(Self(Home::Compact(Box::new(model))))
     }
 
@@ -376,6 +376,14 @@ impl ReadLog {
 
 /// Passes every call on to the model, but stops between batches after Ctrl-C.
 impl Scorer for Model {
+    fn path(&self) -> Option<&Path> {
+        match &self.0 {
+            Home::Folder(model) => model.path(),
+            Home::Compact(model) => model.path(),
+            Home::Cluster(_) => None,
+        }
+    }
+
     fn provenance(&self) -> &Provenance {
         self.description().provenance()
     }

@@ -20,7 +20,7 @@ use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose, SanType,
 };
-use rotamax_base::{Digest, Error, Result, UserCertificate};
+use rotamax_base::{Digest, Error, Result, UserCertificate, guard::WorkFolder};
 use serde::{Deserialize, Serialize};
 use x509_parser::extensions::{GeneralName, ParsedExtension};
 
@@ -125,7 +125,7 @@ impl Credentials {
         Self { folder: folder.into() }
     }
 
-    /// Makes new credentials in `folder`, unless it already has some.
+    /// Makes new credentials in `folder`, unless it already has a file with one of their names.
     ///
     /// `hosts` are the names or addresses to put in the certificates. They must include the
     /// machines of the etcd members, because etcd checks its peers' addresses, and any node that a
@@ -138,10 +138,26 @@ impl Credentials {
         }
         let files = credentials.issue(hosts).map_err(|e| Error::bad_input(e).at("a host name"))?;
         fs::create_dir_all(folder).map_err(|error| Error::from(error).at(folder.display()))?;
-        for (path, text) in files {
-            write_private(&path, &text)?;
+        // Each file is first copied here. So if this run is interrupted, the next one can tell the
+        // files that it left from anyone else's.
+        let mut work = WorkFolder::beside(&credentials.authority_path(), "partial", |_| false)?;
+        let copy_of = |path: &Path| work.path().join(path.file_name().unwrap_or_default());
+        let is_leftover = |path: &Path| read(path).is_ok_and(|it| Ok(it) == read(&copy_of(path)));
+        let write = || {
+            for (path, _) in &files {
+                if is_leftover(path) {
+                    fs::remove_file(path)?
+                }
+            }
+            files.iter().try_for_each(|(path, _)| check_absent(path))?;
+            files.iter().try_for_each(|(path, text)| write_private(&copy_of(path), text))?;
+            files.iter().try_for_each(|(path, text)| write_private(path, text))
+        };
+        let written = write().map_err(|error| work.explain(error));
+        if written.is_err() && files.iter().any(|(path, _)| is_leftover(path)) {
+            work.keep();
         }
-        Ok(credentials)
+        written.map(|()| credentials)
     }
 
     /// Returns whether the folder holds a complete set of credentials.
@@ -297,6 +313,16 @@ fn read(path: &Path) -> Result<String> {
     fs::read_to_string(path).map_err(|error| Error::bad_input(error).at(path.display()))
 }
 
+/// Fails if there is anything at `path`, where a new key is about to be written.
+pub fn check_absent(path: &Path) -> Result<()> {
+    let problem =
+        "it exists already, and may be the only copy of a key; move it, or write elsewhere";
+    match path.symlink_metadata() {
+        Ok(_) => Err(Error::bad_input(problem).at(path.display())),
+        Err(_) => Ok(()),
+    }
+}
+
 /// Replaces a file atomically and durably. Only its owner can read the new one.
 pub fn write_private(path: &Path, text: &str) -> Result<()> {
     let write = || -> std::io::Result<()> {
@@ -309,4 +335,27 @@ pub fn write_private(path: &Path, text: &str) -> Result<()> {
         fs::File::open(folder)?.sync_all()
     };
     write().map_err(|error| Error::from(error).at(path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_is_replaced_only_if_an_interrupted_run_left_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let key = folder.path().join("client-ca.key");
+        fs::write(&key, "a key").unwrap();
+        let error = Credentials::create(folder.path(), &[]).unwrap_err();
+        assert!(error.message.contains("client-ca.key"), "{error}");
+        assert_eq!((fs::read_dir(&folder).unwrap().count(), &*read(&key).unwrap()), (1, "a key"));
+
+        let mut work =
+            WorkFolder::beside(&folder.path().join("ca.pem"), "partial", |_| false).unwrap();
+        fs::write(work.path().join("client-ca.key"), "a key").unwrap();
+        work.keep();
+        drop(work);
+        Credentials::create(folder.path(), &[]).unwrap();
+        assert_eq!(fs::read_dir(&folder).unwrap().count(), 9);
+    }
 }

@@ -15,7 +15,7 @@ mod socket;
 mod tls;
 
 pub use connection_file::ConnectionFile;
-pub use credentials::{Credentials, Identity, Role, login_name, write_private};
+pub use credentials::{Credentials, Identity, Role, check_absent, login_name, write_private};
 pub use link::{BitRate, Link};
 pub use listener::Listener;
 pub use network::TcpNetwork;

@@ -6,12 +6,11 @@ use std::{
     path::PathBuf,
 };
 
-use rotamax_base::Result;
+use rotamax_base::{Result, guard::WorkFolder};
 use rotamax_data::Format;
 use rotamax_local::{AuditOptions, AuditReport, Sample, Source, audit};
 use rotamax_model::Parts;
 use serde::Serialize;
-use tempfile::TempDir;
 
 use super::export::export;
 use crate::{Global, machine_args::MachineArgs, training_view::TrainingView};
@@ -86,14 +85,18 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
 }
 
 /// Returns the folder of a MODEL argument. A job is exported to a temporary folder, which lasts as
-/// long as the returned `TempDir`.
-fn as_folder(model: PathBuf, parts: Parts, global: &Global) -> Result<(PathBuf, Option<TempDir>)> {
+/// long as the returned `WorkFolder`.
+fn as_folder(
+    model: PathBuf,
+    parts: Parts,
+    global: &Global,
+) -> Result<(PathBuf, Option<WorkFolder>)> {
     if !global.names_job(&model) {
         return Ok((model, None));
     }
     let job = crate::models::find_model(&global.connect()?, &model)?;
-    let scratch = tempfile::tempdir()?;
-    let folder = scratch.path().join("model");
+    let scratch = WorkFolder::temporary()?;
+    let folder = scratch.path().canonicalize()?.join("model");
     export(global, job, &folder, parts)?;
     Ok((folder, Some(scratch)))
 }

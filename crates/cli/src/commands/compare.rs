@@ -42,6 +42,9 @@ pub fn run(args: Args, global: &Global) -> Result<u8> {
         return Err(Error::bad_input("--max-bad-rows applies to test rows, and none were given"));
     }
     let comparison = args.scoring.with_models([&args.old, &args.new], global, |[old, new]| {
+        if let Some(path) = &args.html {
+            global.check_output(path, &args.data, &[old, new])?;
+        }
         compare((&args.old, old), (&args.new, new), &args.data, args.scoring.reading())
     })?;
     if let Some(path) = &args.html {

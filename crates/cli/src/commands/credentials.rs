@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use rotamax_base::Result;
 use rotamax_server::Address;
-use rotamax_transport::{ConnectionFile, Credentials, Role};
+use rotamax_transport::{ConnectionFile, Credentials, Role, check_absent};
 use serde_json::json;
 
 use crate::Global;
@@ -28,8 +28,12 @@ pub struct Args {
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
     let hosts: Vec<_> = args.etcd.iter().chain(&args.nodes).map(|at| at.host.clone()).collect();
-    let credentials = Credentials::create(&args.out, &hosts)?;
     let path = args.out.join(ConnectionFile::NAME);
+    // A whole set of credentials is refused below, with a message of its own.
+    if !Credentials::at(&args.out).exist() {
+        check_absent(&path)?;
+    }
+    let credentials = Credentials::create(&args.out, &hosts)?;
     let nodes = args.nodes.iter().map(Address::to_string).collect();
     ConnectionFile { nodes, tls: Some(credentials.identity(Role::Client)?) }.save(&path)?;
     global.report(&json!({ "credentials": args.out, "connection_file": path }), |_| {

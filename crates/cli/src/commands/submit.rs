@@ -7,7 +7,7 @@ use std::{
 
 use indicatif::ProgressBar;
 use rotamax_base::{Error, Result};
-use rotamax_client::{Blocking, Data, Input, NewJob, SharedName, Until, outcome};
+use rotamax_client::{Blocking, Data, Input, ModelName, NewJob, SharedName, Until, outcome};
 use rotamax_model::Folder;
 use rotamax_wire::{Priority, Source};
 
@@ -97,18 +97,13 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     let cluster = global.connect()?;
     let source = args.source(&cluster)?;
     let user = args.user.as_deref().unwrap_or(cluster.user());
-    let (parent_job, parent_folder) = match args.warm_start {
-        Some(name) if !global.names_job(Path::new(&name)) => {
-            (None, Some(Folder::open(Path::new(&name))?))
-        }
-        name => (name, None),
-    };
+    let (parent, parent_folder) = find_parent(args.warm_start.as_deref(), &cluster, global)?;
     let mut job = NewJob {
         priority: args.priority,
         key: args.key.map(|key| NewJob::key_of(user, &key)),
         name: args.name,
-        parent: parent_job.map(|name| cluster.find_model(&name)).transpose()?,
-        parent_folder: parent_folder.map(Arc::new),
+        parent,
+        parent_folder,
         options: args.read.over(read)?,
         bounds: args.bounds.into(),
         replicas_per_slice: args.placement.replicas_per_slice,
@@ -154,6 +149,19 @@ impl Args {
             _ => return Ok(None),
         }))
     }
+}
+
+/// Returns the job or else the folder that `--warm-start` names.
+pub fn find_parent(
+    name: Option<&str>,
+    cluster: &Blocking,
+    global: &Global,
+) -> Result<(Option<ModelName>, Option<Arc<Folder>>)> {
+    Ok(match name {
+        Some(name) if global.names_job(Path::new(name)) => (Some(cluster.find_model(name)?), None),
+        Some(name) => (None, Some(Arc::new(Folder::open(Path::new(name))?))),
+        None => (None, None),
+    })
 }
 
 /// Makes a path absolute, because the nodes do not share this process's working folder.

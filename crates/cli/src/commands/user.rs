@@ -88,7 +88,7 @@ fn add(args: AddArgs, global: &Global) -> Result<()> {
     if args.valid_for > LONGEST_VALIDITY {
         return Err(Error::bad_input("--valid-for may be at most 100 years"));
     }
-    if args.out.exists() {
+    if args.out.symlink_metadata().is_ok() {
         return Err(Error::bad_input("it exists already; name a new file").at(args.out.display()));
     }
     let inside = Credentials::at(args.credentials.join("credentials"));

@@ -139,3 +139,15 @@ fn a_name_means_the_newest_job_of_that_name_that_is_done() {
     let message = cluster.error(2, "evaluate weakly data/test.svm");
     assert!(message.starts_with("weakly: there is no such file or folder, and"), "{message}");
 }
+
+#[test]
+fn a_warm_start_takes_a_folder_before_a_job_of_that_name() {
+    let cluster = Cluster::start(TINY, 2, "--memory 128MiB");
+    let folder = cluster.reference("data/train --epochs 1", "weekly");
+    cluster.submit("data/train --epochs 1 --seed 7 --name weekly --wait");
+    let options = "--validation data/test.svm --epochs 1 --try C=10,60 --out tuned";
+    cluster.text(&format!("tune data/train --warm-start weekly {options}"));
+    let manifest = fs::read(cluster.path("tuned/manifest.json")).unwrap();
+    let manifest: Value = serde_json::from_slice(&manifest).unwrap();
+    assert_eq!(manifest["config"]["parent"], folder);
+}

@@ -106,11 +106,7 @@ impl Synth {
 
     /// Writes `rows` to a file, which appears whole or not at all.
     pub fn write_file(&self, rows: Range<u64>, path: &Path) -> Result<()> {
-        let write = || -> std::io::Result<()> {
-            let folder = path.parent().unwrap_or(Path::new("."));
-            fs::create_dir_all(folder)?;
-            let create = |path: &Path| fs::File::create_new(path);
-            let mut file = tempfile::Builder::new().make_in(folder, create)?;
+        let write = |mut file: &fs::File| -> std::io::Result<()> {
             let batch_rows = match &self.kind {
                 Kind::Numbered(numbered) => (100_000 / u64::from(numbered.nonzeros())).max(1),
                 Kind::Listings(_) => {
@@ -122,12 +118,13 @@ impl Synth {
             for start in rows.clone().step_by(batch_rows as usize) {
                 text.clear();
                 self.write_rows(start..rows.end.min(start + batch_rows), &mut text);
-                file.as_file_mut().write_all(&text)?;
+                file.write_all(&text)?;
             }
-            file.persist(path)?;
             Ok(())
         };
-        write().map_err(|error| Error::from(error).at(path.display()))
+        let at_path = |error| Error::from(error).at(path.display());
+        fs::create_dir_all(path.parent().unwrap_or(path)).map_err(at_path)?;
+        rotamax_base::guard::replace_file(path, |file| write(file).map_err(at_path))
     }
 
     /// Writes every part and the test file under `folder`, in parallel.

@@ -4,19 +4,23 @@ use std::fs;
 
 use rotamax_algorithm::Config;
 use rotamax_base::{Error, ErrorKind};
-use rotamax_local::{Event, Source, train};
+use rotamax_local::{Event, Options, Source, train};
 
 use crate::rows::{Fixture, contents, epochs};
 
 /// Stops a job half way through an epoch.
 fn interrupt(fixture: &Fixture, config: &Config, during: u32) {
+    interrupt_with(fixture, config, &fixture.saving("model"), during);
+}
+
+fn interrupt_with(fixture: &Fixture, config: &Config, options: &Options, during: u32) {
     let stop = |event: Event| match event {
         Event::Tiles { epoch, share } if epoch == during && share > 0.5 => {
             Err(Error::cancelled(""))
         }
         _ => Ok(()),
     };
-    let stopped = train(Source::Files(&fixture.data), config, &fixture.saving("model"), &stop);
+    let stopped = train(Source::Files(&fixture.data), config, options, &stop);
     assert_eq!(stopped.unwrap_err().kind, ErrorKind::Cancelled);
 }
 
@@ -73,10 +77,42 @@ fn a_damaged_checkpoint_is_not_used() {
         "normalizers-2",
     ] {
         interrupt(&fixture, &epochs(4), 3);
-        let path = fixture.path(".model.resume").join(file);
+        let run = fs::read_dir(fixture.path(".model.resume")).unwrap().next().unwrap().unwrap();
+        let path = run.path().join(file);
         let mut bytes = fs::read(&path).unwrap();
         *bytes.last_mut().unwrap() ^= 1;
         fs::write(path, bytes).unwrap();
         assert_eq!(finish(&fixture, &epochs(4)), 0, "{file}");
     }
+}
+
+#[test]
+fn figures_from_other_held_out_rows_are_dropped() {
+    let (fixture, config) = (Fixture::small(), epochs(4));
+    let text = fs::read_to_string(&fixture.data[0]).unwrap();
+    let options = Options { validation: vec![fixture.path("held.svm")], ..fixture.saving("model") };
+    let hold = |rows| {
+        let rows = String::from_iter(text.split_inclusive('\n').take(rows));
+        fs::write(fixture.path("held.svm"), rows).unwrap();
+    };
+    for (later_rows, early_figures) in [(20, Some(20)), (30, None)] {
+        hold(20);
+        interrupt_with(&fixture, &config, &options, 3);
+        hold(later_rows);
+        let report = fixture.train(&config, &options).unwrap();
+        let rows = report.epochs[0].validation.as_ref().map(|it| it.rows);
+        assert_eq!((report.resumed_epoch, rows), (2, early_figures));
+    }
+}
+
+#[test]
+fn a_job_starts_afresh_if_a_kept_epoch_is_gone() {
+    let (fixture, config) = (Fixture::small(), epochs(4));
+    let options = Options { keep_epochs: Some(fixture.path("kept")), ..fixture.saving("model") };
+    interrupt_with(&fixture, &config, &options, 3);
+    assert_eq!(fixture.train(&config, &options).unwrap().resumed_epoch, 2);
+    interrupt_with(&fixture, &config, &options, 3);
+    fs::remove_dir_all(fixture.path("kept/epoch-1")).unwrap();
+    fixture.train(&config, &options).unwrap();
+    assert!(fixture.path("kept/epoch-1").exists());
 }

@@ -5,7 +5,7 @@ use std::{
     fs::File,
     io::{Read, Seek, Write},
     ops::Deref,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use bytemuck::{cast_slice, pod_read_unaligned};
@@ -28,6 +28,7 @@ type Bytes = Box<dyn Deref<Target = [u8]> + Send + Sync>;
 
 /// A model in a compact file. It scores on the threads of the current rayon pool.
 pub struct CompactModel {
+    path: PathBuf,
     bytes: Bytes,
     version: u32,
     sections: Sections,
@@ -47,8 +48,8 @@ impl CompactModel {
     /// by a rename, as `compact` does, but must not be overwritten while it is open.
     pub fn map(path: &Path) -> Result<Self> {
         Self::open(path, |file| {
-            // SAFETY: no rotamax command changes a compact file in place, and the documentation
-            // tells users not to.
+            // SAFETY: no rotamax command changes a compact file in place, and one maps only a file
+            // that it has just written.
             Ok(Box::new(unsafe { Mmap::map(&file) }?))
         })
     }
@@ -75,12 +76,12 @@ impl CompactModel {
             if start != MAGIC {
                 return Err(Error::bad_input("it is neither a model's folder nor a compact model"));
             }
-            Self::parse(read(file)?)
+            Self::parse(read(file)?, path)
         };
         open().map_err(|error| error.at(path.display()))
     }
 
-    fn parse(bytes: Bytes) -> Result<Self> {
+    fn parse(bytes: Bytes, path: &Path) -> Result<Self> {
         let header = bytes.get(..size_of::<Header>()).ok_or_else(|| damaged("it is cut short"))?;
         let header: Header = pod_read_unaligned(header);
         if header.version != 1 {
@@ -113,6 +114,7 @@ impl CompactModel {
             .ok_or_else(|| damaged("it contradicts itself"))?;
         let (checksum, version) = (Digest(header.checksum), header.version);
         Ok(Self {
+            path: path.to_owned(),
             bytes,
             version,
             sections,
@@ -141,6 +143,10 @@ impl CompactModel {
 }
 
 impl Scorer for CompactModel {
+    fn path(&self) -> Option<&Path> {
+        Some(&self.path)
+    }
+
     fn provenance(&self) -> &Provenance {
         &self.description.source
     }

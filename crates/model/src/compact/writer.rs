@@ -5,15 +5,14 @@
 //! for each feature and class.
 
 use std::{
-    fs::{File, Permissions},
+    fs::File,
     io::{BufWriter, Read, Seek, Write},
-    os::unix::fs::PermissionsExt,
     path::Path,
 };
 
 use bytemuck::{Zeroable, bytes_of, cast_slice, cast_slice_mut};
 use memmap2::MmapMut;
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, Result, guard};
 use rotamax_data::Catalogue;
 
 use super::{
@@ -46,6 +45,7 @@ pub fn compact(source: &dyn Scorer, prune: f64, out: &Path) -> Result<CompactMod
     if !(0.0..1.0).contains(&prune) {
         return Err(Error::bad_input(format!("prune is {prune}; it must be from 0 to under 1")));
     }
+    guard::check_not_input(out, source.path().as_slice())?;
     replace(out, |file, folder| {
         Spool::read(source, tempfile::tempfile_in(folder)?)?.write(source, prune, file)
     })?;
@@ -54,18 +54,9 @@ pub fn compact(source: &dyn Scorer, prune: f64, out: &Path) -> Result<CompactMod
 
 /// Has `write` fill a new file in the folder of `out`, and then durably gives it that name.
 pub(super) fn replace(out: &Path, write: impl FnOnce(&File, &Path) -> Result<()>) -> Result<()> {
-    let at_out = |error: std::io::Error| Error::from(error).at(out.display());
     check_destination(out).map_err(|error| error.at(out.display()))?;
     let folder = out.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    let file = tempfile::Builder::new()
-        .prefix(".rotamax-compact-")
-        .permissions(Permissions::from_mode(0o666))
-        .tempfile_in(folder)
-        .map_err(at_out)?;
-    write(file.as_file(), folder)?;
-    file.as_file().sync_all().map_err(at_out)?;
-    file.persist(out).map_err(|failure| at_out(failure.error))?;
-    File::open(folder).and_then(|folder| folder.sync_all()).map_err(at_out)
+    guard::replace_file(out, |file| write(file, folder))
 }
 
 /// Fails if `out` exists and is neither a compact file nor empty, so that nothing else is

@@ -16,7 +16,7 @@ pub use self::{
     manifest::{BlockEntry, Manifest, Provenance},
     normalizers::{NormalizerReader, NormalizerWriter},
     reader::{Folder, SavedBlocks},
-    staging::{Durability, lock_folder},
+    staging::Durability,
     writer::ModelWriter,
 };
 
@@ -32,19 +32,21 @@ const NORMALIZERS: &str = "normalizers";
 /// The trainer's progress, which only a checkpoint has.
 const PROGRESS: &str = "progress.json";
 
-/// Everything that a model's folder may hold at its top.
-const ENTRIES: [&str; 10] = [
-    MANIFEST,
-    CHECKSUMS,
-    CATALOGUE,
-    LABELS,
-    FEATURES,
-    WORDS,
-    SCHEDULE,
-    WEIGHTS,
-    NORMALIZERS,
-    PROGRESS,
-];
+/// Whether a model of any format may have a file with this path in its folder.
+fn is_model_file(name: &str) -> bool {
+    let is_numbered = |(folder, start, end): (&str, &str, &str)| {
+        let number = name.strip_prefix(&format!("{folder}/{start}"));
+        number.and_then(|it| it.strip_suffix(end)).is_some_and(|it| it.parse::<u32>().is_ok())
+    };
+    let numbered = [
+        (WEIGHTS, "blocks-", ".bin"),
+        (WEIGHTS, "block-", ".safetensors"),
+        (NORMALIZERS, "epoch-", ".bin"),
+        (NORMALIZERS, "epoch-", ".safetensors"),
+    ];
+    [MANIFEST, CHECKSUMS, CATALOGUE, LABELS, FEATURES, WORDS, SCHEDULE, PROGRESS].contains(&name)
+        || numbered.into_iter().any(is_numbered)
+}
 
 /// Which of a model's files to write. Only an audit reads the normalizers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

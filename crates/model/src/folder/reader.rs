@@ -14,8 +14,12 @@ use rotamax_data::Catalogue;
 
 use super::{
     CATALOGUE, CHECKSUMS, DenseBlock, Durability, MANIFEST, Manifest, NORMALIZERS,
-    NormalizerReader, PROGRESS, Parts, SCHEDULE, StoredBlock, at, checksums::Checksums,
-    copies::CatalogueCopy, dense_block_name, normalizers_name, staging::Staging, weights_name,
+    NormalizerReader, PROGRESS, Parts, SCHEDULE, StoredBlock, at,
+    checksums::Checksums,
+    copies::CatalogueCopy,
+    dense_block_name, normalizers_name,
+    staging::{Staging, resolve},
+    weights_name,
 };
 use crate::{Inheritance, Weights};
 
@@ -146,6 +150,11 @@ impl Folder {
 
     /// Makes a checked copy, which appears whole or not at all, as a new model does.
     pub fn copy_to(&self, destination: &Path, parts: Parts) -> Result<()> {
+        // A whole copy may replace the model itself, since that changes nothing.
+        let is_whole = parts == Parts::All || !self.has_normalizers();
+        if !(is_whole && self.path().canonicalize().ok() == Some(resolve(destination)?)) {
+            rotamax_base::guard::check_not_input(destination, &[self.path()])?;
+        }
         let staging = Staging::begin(destination, Durability::Synced)?;
         let names = self.saved.files.checksums.0.par_iter().map(|(name, _)| name);
         let wanted = names.filter(|name| parts == Parts::All || !name.starts_with(NORMALIZERS));

@@ -1,9 +1,8 @@
 //! Fills a new folder beside its destination, and then puts it in place atomically.
 
 use std::{
-    fs::{self, File, TryLockError},
+    fs::{self, File},
     io::{self, BufWriter, Write},
-    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{
         Arc, Mutex,
@@ -11,11 +10,15 @@ use std::{
     },
 };
 
-use rotamax_base::{Digest, Error, Hasher, Result};
+use rotamax_base::{
+    Digest, Error, Hasher, Result,
+    guard::{self, WorkFolder},
+};
 use rustix::fs::{AtFlags, CWD, RenameFlags, StatxAttributes, StatxFlags, renameat_with, statx};
 
-use super::{CHECKSUMS, ENTRIES, NORMALIZERS, WEIGHTS, at, checksums::Checksums};
+use super::{CHECKSUMS, NORMALIZERS, WEIGHTS, at, checksums::Checksums, is_model_file};
 
+const PARTIAL: &str = "partial";
 const NEW: &str = "new";
 const OLD: &str = "old";
 
@@ -33,40 +36,40 @@ pub enum Durability {
 pub(super) struct Staging {
     durability: Durability,
     destination: PathBuf,
-    /// The folder `.NAME.partial`, which holds the new model and briefly the old one. Its name is
-    /// fixed, so that the next writer cleans up after one that was killed.
-    partial_folder: PathBuf,
+    /// The folder `.NAME.partial`, which holds the new model and briefly the old one.
+    work: WorkFolder,
     checksums: Arc<Mutex<Checksums>>,
     scratch_files: AtomicU32,
-    _lock: File,
 }
 
 impl Staging {
     pub fn begin(destination: &Path, durability: Durability) -> Result<Self> {
         let destination = resolve(destination)?;
+        fs::create_dir_all(destination.parent().unwrap_or(&destination))
+            .map_err(at(&destination))?;
+        Self::begin_at(destination, durability)
+    }
+
+    /// Like [`Self::begin`], but takes the path as it is, and makes none of the folders above it.
+    pub fn begin_at(destination: PathBuf, durability: Durability) -> Result<Self> {
         check_replaceable(&destination)?;
-        let name = destination.file_name().unwrap_or_default().to_string_lossy();
-        let partial_folder = destination.with_file_name(format!(".{name}.partial"));
-        let _lock = lock_folder(&partial_folder, "writing").map_err(at(&destination))?;
+        let work = WorkFolder::beside(&destination, PARTIAL, |name| [NEW, OLD].contains(&name))?;
         let (checksums, scratch_files) = Default::default();
-        let staging =
-            Self { durability, destination, partial_folder, checksums, scratch_files, _lock };
-        staging.clear().map_err(at(&staging.destination))?;
+        let staging = Self { durability, destination, work, checksums, scratch_files };
+        staging.clear().map_err(staging.at(&staging.destination))?;
         Ok(staging)
     }
 
     fn clear(&self) -> io::Result<()> {
         self.restore_old()?;
-        for leftover in fs::read_dir(&self.partial_folder)? {
-            fs::remove_dir_all(leftover?.path())?;
-        }
-        let new = self.partial_folder.join(NEW);
-        [WEIGHTS, NORMALIZERS].iter().try_for_each(|name| fs::create_dir_all(new.join(name)))
+        self.work.remove_all_but(|_| false)?;
+        let new = self.work.path().join(NEW);
+        ["", WEIGHTS, NORMALIZERS].iter().try_for_each(|name| fs::create_dir(new.join(name)))
     }
 
     pub fn create(&self, name: &str) -> Result<NewFile> {
         let shown = self.destination.join(name);
-        let file = File::create(self.partial_folder.join(NEW).join(name)).map_err(at(&shown))?;
+        let file = File::create(self.work.path().join(NEW).join(name)).map_err(self.at(&shown))?;
         let entry = Some((self.checksums.clone(), name.to_owned()));
         Ok(NewFile { entry, durability: self.durability, shown, out: Hashed::buffered(file) })
     }
@@ -74,9 +77,9 @@ impl Staging {
     /// Adds a file whose hash is known, as a hard link to the first of `sources` that can be linked.
     /// Failing that, it copies the last.
     pub fn link(&self, name: &str, sources: &[PathBuf], digest: Digest) -> Result<()> {
-        let (path, shown) = (self.partial_folder.join(NEW).join(name), self.destination.join(name));
+        let (path, shown) = (self.work.path().join(NEW).join(name), self.destination.join(name));
         if !sources.iter().any(|source| fs::hard_link(source, &path).is_ok()) {
-            fs::copy(sources.last().expect("there is a source"), &path).map_err(at(&shown))?;
+            fs::copy(sources.last().expect("there is a source"), &path).map_err(self.at(&shown))?;
         }
         self.sync(&path).map_err(at(&shown))?;
         self.checksums.lock().expect("no writer panicked").0.insert(name.to_owned(), digest);
@@ -93,7 +96,7 @@ impl Staging {
     /// Creates a file on the same disk that has no name, and so disappears when it is closed.
     pub fn scratch_file(&self) -> io::Result<File> {
         let number = self.scratch_files.fetch_add(1, Ordering::Relaxed);
-        let path = self.partial_folder.join(NEW).join(format!("scratch-{number}"));
+        let path = self.work.path().join(NEW).join(format!("scratch-{number}"));
         let file = File::options().read(true).write(true).create_new(true).open(&path)?;
         fs::remove_file(path).map(|()| file)
     }
@@ -112,18 +115,37 @@ impl Staging {
         let checksums = self.checksums.lock().expect("no writer panicked").to_string();
         self.write(CHECKSUMS, &[checksums.as_bytes()])?;
         check_replaceable(&self.destination)?;
-        self.swap_in().map_err(at(&self.destination))
+        self.copy_access().and_then(|()| self.swap_in()).map_err(self.at(&self.destination))
+    }
+
+    /// Opens each new file to the users who could read the one that it replaces. A file with a new
+    /// name follows the old list of checksums.
+    fn copy_access(&self) -> io::Result<()> {
+        if !self.destination.exists() {
+            return Ok(());
+        }
+        let checksums = self.checksums.lock().expect("no writer panicked");
+        for name in checksums.0.keys().map(String::as_str).chain([WEIGHTS, NORMALIZERS, ""]) {
+            let old = Some(self.destination.join(name)).filter(|old| old.exists());
+            let new = File::open(self.work.path().join(NEW).join(name))?;
+            guard::copy_access(&old.unwrap_or(self.destination.join(CHECKSUMS)), &new)?;
+        }
+        Ok(())
+    }
+
+    fn at<'a>(&'a self, shown: &'a Path) -> impl Fn(io::Error) -> Error + 'a {
+        move |error| self.work.explain(at(shown)(error))
     }
 
     fn swap_in(&self) -> io::Result<()> {
-        let (new, sync) = (self.partial_folder.join(NEW), |path: &Path| self.sync(path));
+        let (new, sync) = (self.work.path().join(NEW), |path: &Path| self.sync(path));
         [new.join(WEIGHTS), new.join(NORMALIZERS), new.clone()].iter().try_for_each(|f| sync(f))?;
         if !self.destination.try_exists()? {
             fs::rename(&new, &self.destination)?;
         } else if renameat_with(CWD, &new, CWD, &self.destination, RenameFlags::EXCHANGE).is_err() {
             // Some file systems, such as NFS, cannot exchange two names. If these two renames are
             // interrupted, `restore_old` undoes the first.
-            fs::rename(&self.destination, self.partial_folder.join(OLD))?;
+            fs::rename(&self.destination, self.work.path().join(OLD))?;
             fs::rename(&new, &self.destination)?;
         }
         self.destination.parent().map_or(Ok(()), sync)?;
@@ -134,7 +156,7 @@ impl Staging {
     }
 
     fn restore_old(&self) -> io::Result<()> {
-        let old = self.partial_folder.join(OLD);
+        let old = self.work.path().join(OLD);
         if old.try_exists()? && !self.destination.try_exists()? {
             fs::rename(old, &self.destination)?;
         }
@@ -145,13 +167,16 @@ impl Staging {
 impl Drop for Staging {
     /// Removes an unfinished model, or the one that was replaced. Failing that, the next writer will.
     fn drop(&mut self) {
-        let _ = self.restore_old().and_then(|()| fs::remove_dir_all(&self.partial_folder));
+        if self.restore_old().is_err() {
+            self.work.keep();
+        }
     }
 }
 
 /// Follows links as far as the path exists, so that a link to a model stays a link and the model
 /// is replaced.
 pub(super) fn resolve(path: &Path) -> Result<PathBuf> {
+    guard::follow_links(path)?;
     let path = std::path::absolute(path).map_err(at(path))?;
     let resolved = path.ancestors().find_map(|existing| {
         let mut resolved = fs::canonicalize(existing).ok()?;
@@ -174,7 +199,7 @@ pub(super) fn check_replaceable(destination: &Path) -> Result<()> {
     let refuse = |problem: String| {
         Err(Error::bad_input(format!("{problem}; choose another folder")).at(destination.display()))
     };
-    let entries = match fs::read_dir(destination) {
+    match fs::read_dir(destination) {
         Ok(_) if is_mount_point(destination) => {
             return refuse("it is a mount point, so a model can only go inside it".to_owned());
         }
@@ -185,31 +210,35 @@ pub(super) fn check_replaceable(destination: &Path) -> Result<()> {
         Err(error) if error.kind() == io::ErrorKind::NotADirectory => {
             return refuse("it is not a folder".to_owned());
         }
-        entries => entries.map_err(at(destination))?,
-    };
+        entries => drop(entries.map_err(at(destination))?),
+    }
     let is_model = destination.join(CHECKSUMS).exists();
-    for entry in entries {
-        let name = entry.map_err(at(destination))?.file_name();
-        if !(is_model && ENTRIES.iter().any(|&known| name == known)) {
-            return refuse(format!("it holds `{}`, which is no part of a model", name.display()));
+    let mut folders = vec![PathBuf::new()];
+    while let Some(folder) = folders.pop() {
+        for entry in fs::read_dir(destination.join(&folder)).map_err(at(destination))? {
+            let entry = entry.map_err(at(destination))?;
+            let (name, kind) = (folder.join(entry.file_name()), entry.file_type()?);
+            let is_subfolder = [WEIGHTS, NORMALIZERS].iter().any(|it| name == Path::new(it));
+            if is_model && is_subfolder && kind.is_dir() {
+                folders.push(name);
+            } else if !is_model
+                || kind.is_dir()
+                || !(is_model_file(&name.to_string_lossy()) || is_subfolder && kind.is_symlink())
+            {
+                return refuse(format!(
+                    "it holds `{}`, which is no part of a model",
+                    name.display()
+                ));
+            }
         }
     }
     Ok(())
 }
 
-/// Creates and locks a temporary folder that belongs to one model, and returns the handle that holds
-/// the lock. If another process has it, the error says that that process is `doing` the model.
-pub fn lock_folder(path: &Path, doing: &str) -> Result<File> {
-    fs::create_dir_all(path)?;
-    let folder = File::open(path)?;
-    let busy = || Error::unavailable(format!("another process is {doing} this model"));
-    // Where folders cannot be locked at all, it is better to write the model than to refuse.
-    if let Err(TryLockError::WouldBlock) = folder.try_lock() {
-        return Err(busy());
-    }
-    // The last owner may have removed the folder between our opening it and locking it.
-    let is_current = fs::metadata(path)?.ino() == folder.metadata()?.ino();
-    is_current.then_some(folder).ok_or_else(busy)
+/// Fails if a model could not be written to `destination`, as far as that can be known in advance.
+pub(super) fn check_destination(destination: &Path) -> Result<()> {
+    WorkFolder::check_beside(&resolve(destination)?, PARTIAL)?;
+    check_replaceable(destination)
 }
 
 /// A file that is hashed as it is written, and counts once it is finished.

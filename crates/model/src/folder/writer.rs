@@ -16,7 +16,7 @@ use super::{
     json,
     manifest::FORMAT,
     normalizers_name,
-    staging::{Durability, Staging, check_replaceable, resolve},
+    staging::{Durability, Staging, check_destination, resolve},
     weights_file::WeightsFile,
 };
 use crate::BlockSummary;
@@ -49,7 +49,7 @@ pub struct ModelWriter {
 impl ModelWriter {
     /// Fails if a model may not be put at `destination`. It is worth asking before a long job.
     pub fn check_destination(destination: &Path) -> Result<()> {
-        check_replaceable(destination)
+        check_destination(destination)
     }
 
     /// Returns where a model for `destination` really goes: an absolute path, with links followed.
@@ -82,7 +82,7 @@ impl ModelWriter {
         data_hash: Digest,
         progress: &[u8],
     ) -> Result<Self> {
-        let staging = Staging::begin(destination, durability)?;
+        let staging = Staging::begin_at(destination.to_owned(), durability)?;
         staging.write(PROGRESS, &[progress])?;
         Ok(Self::new(staging, config, schedule, None, data_hash))
     }

@@ -118,7 +118,8 @@ fn a_full_disk_leaves_the_old_model_and_nothing_else() {
     let late_files = ["weights/blocks-1.bin", "normalizers/epoch-0002.bin"];
     for name in late_files.into_iter().chain(["manifest.json", "checksums.b3"]) {
         let writer = new.writer(&model).unwrap();
-        symlink("/dev/full", old.path(".model.partial/new").join(name)).unwrap();
+        let run = fs::read_dir(old.path(".model.partial")).unwrap().next().unwrap().unwrap();
+        symlink("/dev/full", run.path().join("new").join(name)).unwrap();
         let error = new.fill(writer).unwrap_err();
         assert_eq!(error.kind, ErrorKind::NoCapacity);
         assert!(error.message.contains(name), "{error}");
@@ -166,8 +167,16 @@ fn other_files_are_never_replaced() {
     fs::write(fixture.path("annotated/notes.txt"), "mine").unwrap();
     fs::create_dir_all(fixture.path("lookalike/weights")).unwrap();
     fs::write(fixture.path("lookalike/weights/mine"), "mine").unwrap();
+    for (model, own) in
+        [("deep", "weights/blocks-all.bin"), ("deeper", "normalizers/epoch-9.bin/x")]
+    {
+        fixture.write(&fixture.path(model)).unwrap();
+        let own = fixture.path(model).join(own);
+        fs::create_dir_all(own.parent().unwrap()).unwrap();
+        fs::write(own, "mine").unwrap();
+    }
     let before = files(fixture.scratch.path());
-    for name in ["annotated", "lookalike", "rows.svm", ""] {
+    for name in ["annotated", "lookalike", "deep", "deeper", "rows.svm", ""] {
         assert_eq!(fixture.write(&fixture.path(name)).unwrap_err().kind, ErrorKind::BadInput);
     }
     assert_eq!(files(fixture.scratch.path()), before);

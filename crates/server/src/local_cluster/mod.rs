@@ -16,7 +16,7 @@ use std::{
 
 pub use daemon::Daemon;
 use rotamax_base::{ByteSize, Error, FormatVersion, Result};
-use rotamax_transport::{ConnectionFile, Credentials, Role, write_private};
+use rotamax_transport::{ConnectionFile, Credentials, Role, check_absent, write_private};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpSocket;
 use tokio::time::{Instant, sleep, timeout};
@@ -198,6 +198,9 @@ impl LocalCluster {
 
     /// Writes the settings, the credentials if there are none, and the connection file.
     pub fn save(&self) -> Result<ConnectionFile> {
+        if !self.folder.join(SETTINGS_FILE).exists() {
+            check_absent(&self.folder.join(ConnectionFile::NAME))?;
+        }
         let credentials = self.credentials();
         if !credentials.exist() {
             Credentials::create(credentials.folder(), &[])?;

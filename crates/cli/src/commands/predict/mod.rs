@@ -5,7 +5,7 @@ mod printer;
 
 use std::path::{Path, PathBuf};
 
-use rotamax_base::{Error, Result};
+use rotamax_base::Result;
 use rotamax_data::{RowReader, UnseenValues, ValueCounts};
 use rotamax_model::{Abstention, Batch, Batches, Prediction, Scorer, Taxonomy, is_pipe, predict};
 use serde_json::json;
@@ -82,11 +82,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
             let printer = Printer::new(model, style, args.id_column.is_some(), args.explain);
             return args.answer_rows(model, Box::new(printer)).map(drop);
         };
-        let is_out = |path: &PathBuf| path.canonicalize().ok() == out.canonicalize().ok();
-        if out.exists() && args.data.iter().any(is_out) {
-            let problem = "the answers would replace the data; give --out another name";
-            return Err(Error::bad_input(problem).at(out.display()));
-        }
+        global.check_output(out, &args.data, &[model])?;
         let counts = output::replace_file(out, |file| {
             args.answer_rows(
                 model,

@@ -1,12 +1,12 @@
 //! Runs a sweep on a cluster. For each choice of features, the first trial's job reads the data,
 //! and the other trials train on its copy.
 
-use std::{collections::BTreeSet, num::NonZero};
+use std::{collections::BTreeSet, num::NonZero, sync::Arc};
 
 use rotamax_base::{Error, Result};
 use rotamax_client::{Blocking, Data, Input, ModelName, NewJob, Until, outcome};
 use rotamax_data::ReadOptions;
-use rotamax_model::{Parts, Scorer};
+use rotamax_model::{Folder, Parts, Scorer};
 use rotamax_wire::{JobId, Source, limits::check_job_name};
 
 use super::{
@@ -19,7 +19,7 @@ use crate::{
     Global,
     commands::{
         export::export,
-        submit::{for_nodes, upload_bar},
+        submit::{find_parent, for_nodes, upload_bar},
     },
     job_view::follow,
 };
@@ -65,8 +65,10 @@ pub fn run(sweep: &Sweep, args: &ClusterArgs, global: &Global) -> Result<Report>
     }
     args.name.as_deref().map_or(Ok(()), check_job_name)?;
     let cluster = global.connect()?;
-    let parent = sweep.warm_start.as_ref().map(|name| pinned_model(&cluster, name)).transpose()?;
-    let mut jobs = Jobs { cluster, sweep, args, parent, disposable: BTreeSet::new() };
+    let (parent, parent_folder) = find_parent(sweep.warm_start.as_deref(), &cluster, global)?;
+    let parent = parent.map(|model| pinned_model(&cluster, model)).transpose()?;
+    let mut jobs =
+        Jobs { cluster, sweep, args, parent, parent_folder, disposable: BTreeSet::new() };
     let report = jobs.run(global);
     // If the sweep failed, that is the error to show, and not a failure to delete its jobs.
     let tidied = jobs.disposable.clone().into_iter().try_for_each(|job| jobs.discard(job));
@@ -74,8 +76,7 @@ pub fn run(sweep: &Sweep, args: &ClusterArgs, global: &Global) -> Result<Report>
 }
 
 /// Names one epoch, so that all trials start from the same model even if its job is still running.
-fn pinned_model(cluster: &Blocking, name: &str) -> Result<ModelName> {
-    let model = cluster.find_model(name)?;
+fn pinned_model(cluster: &Blocking, model: ModelName) -> Result<ModelName> {
     let epoch = cluster.run(cluster.model(model))?.provenance().epoch;
     Ok(ModelName { epoch: Some(epoch), ..model })
 }
@@ -92,6 +93,7 @@ struct Jobs<'a> {
     sweep: &'a Sweep,
     args: &'a ClusterArgs,
     parent: Option<ModelName>,
+    parent_folder: Option<Arc<Folder>>,
     /// The jobs that this sweep has submitted, and that should not outlast it.
     disposable: BTreeSet<JobId>,
 }
@@ -165,6 +167,7 @@ impl Jobs<'_> {
         NewJob {
             name: Some(format!("{}/{settings}", self.name())),
             parent: self.parent,
+            parent_folder: self.parent_folder.clone(),
             ..NewJob::new(self.cluster.user(), trial.config().clone())
         }
     }

@@ -11,7 +11,7 @@ use std::{
     thread,
 };
 
-use rotamax_base::{ByteSize, Error, Result};
+use rotamax_base::{ByteSize, Error, Result, guard::WorkFolder};
 use rotamax_data::Dataset;
 use rotamax_local::{Event, Machine, Options, Source, read_data, train};
 use rotamax_model::{Folder, LabelledRows, LocalModel, ModelWriter, Parts, default_memory};
@@ -40,7 +40,9 @@ pub fn run(sweep: &Sweep, machine: Machine) -> Result<Report> {
     let (parallel, machine) = share_machine(machine, sweep.parallel);
     // The trials' models go beside the best one, where there must be room for a model.
     let out = ModelWriter::resolve(&sweep.out)?;
-    let scratch = tempfile::TempDir::with_prefix_in(".tune-", out.parent().unwrap_or(&out))?;
+    fs::create_dir_all(out.parent().unwrap_or(&out))?;
+    let scratch = WorkFolder::beside(&out, "tune", |_| false)?;
+    scratch.remove_all_but(|_| false)?;
     let (mut trials, mut results) = (Vec::new(), sweep.empty_results());
     for grid in &sweep.grids {
         let options = Options { machine, read: grid.first().read().clone(), ..options.clone() };

@@ -114,6 +114,7 @@ fn options_for_all_rows(trial: &Trial) -> ReadOptions {
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
     ModelWriter::check_destination(&args.out)?;
+    global.check_output(&args.out, &[&args.data[..], &args.validation].concat(), &[])?;
     let (config, read) = args.job.config()?;
     let in_file = args.job.file()?;
     let mut read = args.read.over(read)?;

@@ -1,0 +1,14 @@
+# A replaced output lost its permissions
+
+**How it showed.** A private model, compact file or file of answers became readable by everyone when it was written
+again.
+
+**Cause.** Each output is a new file or folder, which had the default permissions.
+
+**Fix.** `guard::copy_access` gives it the old one's mode, access control list, group and owner. A model is written
+inside a private folder, and each of its files gets the old one's access before it is moved out. If the group cannot be
+kept, the new group gets only what everyone does.
+
+**Test.** `an_output_keeps_the_permissions_of_the_one_that_it_replaces`.
+
+**Cost.** A few system calls for each file.
