@@ -16,6 +16,11 @@ its parent had those names in another order. The estimator made a sparse frame d
 column, and misread or refused the very frame that it had been fitted on. It now remembers that frame's columns, passes
 on a frame that is in order, and uses its own width where the model has only the indices that it learnt from.
 
+It also made one wrong answer. `train` on a frame with the columns 3, 2, 1, 0 and with `feature_names` names them by
+position, and the model then read that same frame by index. A model does not record what its columns were called before,
+so one with names refuses such a frame, as it did before the fix. Dictionaries are always read by index, so `train`
+refuses `feature_names` for those whose keys are indices in another order.
+
 **Test.** `python/tests/test_numbers.py`.
 
 **Cost.** Models of Arrow tables, and of frames with names that are not strings, have new fingerprints. Only a job's

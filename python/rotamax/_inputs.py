@@ -95,6 +95,15 @@ def training_data(
     elif table is not None and not names_columns and y is not None and table.is_numeric():
         if feature_names is None and parent and is_numbered_as(parent, table):
             data = _numbers.matrix_of(table, parent.features)
+        elif (
+            feature_names is not None
+            and table.records is not None
+            and _numbers.is_shuffled(table, len(table.columns))
+        ):
+            raise BadInputError(
+                "feature_names could follow the order of the dictionaries' keys, or the indices "
+                "that those keys are; give a matrix, or use the names as the keys"
+            )
         else:
             data = _numbers.stacked(table, list(table.columns))
             feature_names = names_to_keep(table, parent) if feature_names is None else feature_names

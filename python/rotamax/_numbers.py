@@ -35,6 +35,12 @@ def is_numbered(table: Table) -> bool:
     return all(_index(name) is not None for name in table.columns)
 
 
+def is_shuffled(table: Table, width: int) -> bool:
+    """Whether the table has columns called 0, 1, 2... for all of `width`, but in another order."""
+    indices = [it for name in table.columns if (it := _index(name)) is not None and it < width]
+    return indices != sorted(indices) == list(range(width))
+
+
 def matrix_of(table: Table, features: Features, least_width: int = 0) -> Any:
     """Returns the table as a matrix that has each column at the index of its feature."""
     if features.names:
@@ -64,6 +70,13 @@ def _places_by_name(table: Table, names: Sequence[str]) -> dict[str, int]:
         return places
     if all(_index(name) is None for name in names):
         numbered = {name: _index(name) for name in table.columns}
+        # The model may have been trained on this very frame, and named its columns by position.
+        if table.records is None and not places and is_shuffled(table, len(names)):
+            raise BadInputError(
+                f"the model's features have names, and the table's columns ({table.names()}) could "
+                "be meant by position or by index; give the columns those names, or give a matrix "
+                "in the order of training, such as `X.to_numpy()`"
+            )
         places |= {name: it for name, it in numbered.items() if it is not None and it < len(names)}
     # A dictionary may leave out the features that are 0, unless one of its keys seems misspelt.
     is_sparse = table.records is not None and len(places) == len(table.columns)

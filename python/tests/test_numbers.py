@@ -56,10 +56,26 @@ def test_names_that_are_not_strings_are_names_too(columns):
     check_same(model, backwards(frame_of(columns)))
 
 
-@pytest.mark.parametrize("names", [None, NAMES])
 @pytest.mark.parametrize("form", FORMS.values(), ids=FORMS)
-def test_keys_that_are_indices_are_read_as_indices(form, names):
-    check_same(rotamax.train(X, Y, feature_names=names), form(backwards(frame_of(range(4)))))
+def test_keys_that_are_indices_are_read_as_indices(form):
+    check_same(rotamax.train(X, Y), form(backwards(frame_of(range(4)))))
+    check_same(rotamax.train(X, Y, feature_names=NAMES), form(frame_of(range(4))))
+
+
+def test_shuffled_numbers_are_not_read_as_the_indices_of_names_that_went_by_position():
+    frame = frame_of([3, 2, 1, 0])
+    model = rotamax.train(frame, Y, feature_names=NAMES)
+    check_same(model, frame_of(NAMES))
+    check_same(model, backwards(frame_of(range(4))).to_dict("records"))
+    for use in (
+        lambda: model.predict(frame),
+        lambda: model.evaluate(frame.assign(note=0), Y),
+        lambda: rotamax.train(frame, Y, warm_start=model),
+    ):
+        with pytest.raises(BadInputError, match="by position or by index"):
+            use()
+    with pytest.raises(BadInputError, match="order of the dictionaries' keys"):
+        rotamax.train(frame.to_dict("records"), Y, feature_names=NAMES)
 
 
 def test_a_dictionary_leaves_out_the_features_that_are_zero():
@@ -99,7 +115,7 @@ def test_a_warm_start_puts_numbered_columns_where_its_parent_has_them():
 
 @pytest.mark.parametrize("columns", [NAMES, [3, 2, 1, 0]], ids=str)
 def test_a_warm_start_matches_numbered_columns_to_a_parent_with_names(columns):
-    rows = backwards(frame_of(range(4) if columns == NAMES else columns))
+    rows = frame_of(range(4)) if columns == NAMES else backwards(frame_of(columns))
     # With so small a step, a child is right only if it has its parent's weights for each column.
     gentle = {"epochs": 1, "step": 1e-6}
     child = rotamax.train(rows, Y, warm_start=rotamax.train(frame_of(columns), Y), **gentle)
