@@ -245,12 +245,14 @@ def compared_files(
     """Yields the new model's test files, and the old one's if it does not read the same files.
 
     Each model takes its own columns from a table. Files and matrices are shared, and so is a table
-    for two models without names, which are then checked to number their features alike.
+    for two models without names that put its columns in the same places. Those are then checked to
+    number their features alike.
     """
     has_names = any(model.columns or model.features.names for model in (old, new))
-    is_table = as_table(data) is not None or (y is not None and bool(new.columns))
+    table = as_table(data)
+    is_table = table is not None or (y is not None and bool(new.columns))
     with test_files(data, y, new) as files:
-        if is_table and has_names:
+        if is_table and (has_names or _numbers.differ_on(table, old.features, new.features)):
             with test_files(data, y, old, labelled_for=new) as old_files:
                 yield files, old_files
         else:

@@ -63,6 +63,11 @@ def matrix_of(table: Table, features: Features, least_width: int = 0) -> Any:
     return sparse.csr_array((found.data, (found.row, indices)), (len(values), width))
 
 
+def differ_on(table: Table | None, old: Features, new: Features) -> bool:
+    """Whether two models without names give a table's columns different indices."""
+    return table is not None and _places_by_index(table, old) != _places_by_index(table, new)
+
+
 def _places_by_name(table: Table, names: Sequence[str]) -> dict[str, int]:
     """Gives the index of each column that a model with these names reads."""
     places = {name: index for index, name in enumerate(names) if name in table.columns}

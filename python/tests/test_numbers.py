@@ -218,3 +218,12 @@ def test_compare_needs_the_old_models_columns_in_a_table_but_not_in_a_matrix():
         old.compare(new, frame, Y)
     top1 = old.compare(new, frame.to_numpy(), Y)["test"]["top1"]
     assert top1["old"]["value"] == old.evaluate(X * [1, 0, 1, 1], Y)["top1"]
+
+
+def test_compare_lets_models_without_names_number_a_table_differently(tmp_path):
+    dump_svmlight_file(X, Y, str(tmp_path / "rows.svm"), zero_based=False)
+    old, new = rotamax.train(tmp_path / "rows.svm"), rotamax.train(X, Y)
+    frame = frame_of([1, 2, 3, 4])
+    top1 = old.compare(new, frame, Y)["test"]["top1"]
+    assert top1["old"]["value"] == old.evaluate(frame, Y)["top1"]
+    assert top1["new"]["value"] == new.evaluate(frame, Y)["top1"]
