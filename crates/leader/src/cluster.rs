@@ -3,12 +3,12 @@
 //! Ask a component directly for whatever concerns it alone. The methods here are the few operations
 //! that need more than one: starting a task, and telling a task where to read and write objects.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use rotamax_base::Variant;
 use rotamax_wire::{
     Destination, Durability, Located, MakeCopy, NodeName, NormalizerShard, Object, StoredCopy,
-    Task, Term, Timeouts, limits::MAX_STORAGE_NODES,
+    Task, Term, Timeouts, limits::MAX_STORAGE_NODES, record::Key,
 };
 
 use crate::{
@@ -115,15 +115,31 @@ impl Cluster {
         self.members.subtract_stored_bytes(node, self.replicas.remove(node, copies));
     }
 
+    /// Changes the set of [absent](Membership::absent) nodes, and records it if it has changed.
+    pub fn change_absent(&mut self, change: impl FnOnce(&mut BTreeSet<NodeName>)) {
+        let mut nodes = self.members.absent().clone();
+        change(&mut nodes);
+        if nodes != *self.members.absent() {
+            self.log.put(Key::Absent, &nodes);
+            self.members.set_absent(nodes);
+        }
+    }
+
     /// Whether a node that is not suspected has the object. If none does, a task that needs the
     /// object would only wait and then fail.
     pub fn can_read(&self, object: &Object) -> bool {
         self.replicas.storage_nodes(object).any(|node| !self.members[node].is_suspected())
     }
 
-    /// Whether the object has no copy, and none can still turn up. One could if a node is down, if a
-    /// node's reports are delayed, or if a copy was being made when the last one was lost.
+    /// Whether the object has no copy, and none can still turn up, not even on a node that has been
+    /// down for so long that it is no longer a member.
     pub fn is_gone_for_good(&self, object: &Object) -> bool {
+        self.is_missing(object) && self.members.absent().is_empty()
+    }
+
+    /// Whether it is certain that no member has a copy of the object. One could if it is down, if
+    /// its reports are delayed, or if a copy was being made when the last one was lost.
+    pub fn is_missing(&self, object: &Object) -> bool {
         self.replicas.is_lost(object)
             && !self.replicas.is_being_copied(object)
             && self.members.iter().all(|member| member.up && !member.is_suspected())

@@ -293,7 +293,10 @@ impl Leader {
             job.backdate(cluster.now, epoch, age);
         }
         if cluster.members.get(&name).is_none_or(|known| known.spec != spec) {
-            cluster.log.put(Key::Node(name), &spec);
+            cluster.log.put(Key::Node(name.clone()), &spec);
+        }
+        if cluster.members.absent().contains(&name) {
+            cluster.change_absent(|nodes| _ = nodes.remove(&name));
         }
         cluster.members.join(session, spec, slice);
         self.accounts.send_users(&mut cluster.log, session);

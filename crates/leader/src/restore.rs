@@ -35,6 +35,7 @@ impl Records {
         let submission = self.require(Key::Job(id, JobKey::Submission))?;
         let mut job = JobRecords::new(submission, self.require(Key::Job(id, JobKey::Progress))?);
         job.data = self.take(Key::Job(id, JobKey::Data))?;
+        job.files = self.take(Key::Job(id, JobKey::Files))?;
         job.schedule = self.take(Key::Job(id, JobKey::Schedule))?;
         job.parent = self.take(Key::Job(id, JobKey::Parent))?;
         for epoch in 1..=job.progress.committed_epoch {
@@ -80,6 +81,7 @@ pub(crate) fn restore(
         cluster.log.put(Key::Cluster, &record);
         record
     });
+    cluster.members.set_absent(records.take(Key::Absent)?.unwrap_or_default());
     let policy: Policy = records.take(Key::Policy)?.unwrap_or_default();
     let (mut jobs, mut users, mut events) = (JobQueue::default(), Users::default(), Vec::new());
     for key in keys {

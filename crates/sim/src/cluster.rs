@@ -8,6 +8,7 @@ use rotamax_planner::slice_budget_bytes;
 use rotamax_runtime::{Connection, Dialer};
 use rotamax_wire::{NodeSpec, Peer, RecoverOptions, Recovery, Timeouts};
 use rotamax_worker::{Host, Machine, Node};
+use tempfile::TempDir;
 
 use crate::{
     random, trace,
@@ -107,6 +108,8 @@ pub struct Cluster {
     plans: Rc<[NodePlan]>,
     timeouts: Timeouts,
     processes: Rc<RefCell<Vec<Option<Process>>>>,
+    /// The real folders that the nodes read jobs' files from.
+    folders: Rc<RefCell<Vec<TempDir>>>,
     /// The production client. What it is told is not checked, so prefer the cluster's own methods.
     pub client: Client,
 }
@@ -125,7 +128,8 @@ impl Cluster {
         plans.iter().for_each(|plan| disk::install(plan.host));
         executor::set_tick(Duration::from_micros(25) * plans.len() as u32);
         let processes = Rc::new(RefCell::new(vec![None; plans.len()]));
-        let cluster = Self { plans: plans.into(), timeouts, processes, client };
+        let cluster =
+            Self { plans: plans.into(), timeouts, processes, folders: Rc::default(), client };
         cluster.nodes().into_iter().for_each(|node| cluster.boot(node));
         let all_up = async || {
             let view = cluster.client.cluster().await;
@@ -170,6 +174,10 @@ impl Cluster {
 
     pub(crate) fn plans(&self) -> &[NodePlan] {
         &self.plans
+    }
+
+    pub(crate) fn keep_folder(&self, folder: TempDir) {
+        self.folders.borrow_mut().push(folder);
     }
 
     /// Returns every node that is not one of `nodes`.

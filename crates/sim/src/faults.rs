@@ -10,7 +10,7 @@ use rotamax_base::ErrorKind;
 use rotamax_wire::Object;
 
 use crate::{
-    Cluster, JobRecords, Trigger, promises,
+    Cluster, Files, JobRecords, Trigger, promises,
     random::{self, below, chance, pick},
     trace,
     world::{
@@ -46,10 +46,13 @@ pub enum Fault {
     LostBlock,
     LostNormalizers,
     LostData,
+    HoldersAway,
+    StaggeredStart,
+    ChangedFiles,
 }
 
 /// Every fault, with the name under which a run counts it.
-pub const FAULTS: [(Fault, &str); 22] = [
+pub const FAULTS: [(Fault, &str); 25] = [
     (Fault::Crash, "fault: crash"),
     (Fault::PowerLoss, "fault: power loss"),
     (Fault::Blackout, "fault: power loss everywhere"),
@@ -72,6 +75,9 @@ pub const FAULTS: [(Fault, &str); 22] = [
     (Fault::LostBlock, "fault: every copy of a class block"),
     (Fault::LostNormalizers, "fault: every copy of normalizers"),
     (Fault::LostData, "fault: every copy of some data"),
+    (Fault::HoldersAway, "fault: every holder of some objects away"),
+    (Fault::StaggeredStart, "fault: staggered start"),
+    (Fault::ChangedFiles, "fault: files change or go"),
 ];
 
 /// Waits for a random time or for a random trigger, and returns the node to inject a fault into.
@@ -188,6 +194,8 @@ impl Fault {
             }
             Self::EarlyExpiry => etcd::expire_leases(),
             Self::LostBlock | Self::LostNormalizers | Self::LostData => self.destroy(cluster).await,
+            Self::HoldersAway | Self::StaggeredStart => self.keep_holders_away(cluster).await,
+            Self::ChangedFiles => change_files(cluster),
         }
     }
 
@@ -207,6 +215,27 @@ impl Fault {
         }
         healed.await;
         cluster.boot(node);
+    }
+
+    /// Stops every node that has a copy of a few of one job's objects, for up to three minutes. In a
+    /// staggered start the other nodes are stopped too, and are started again first.
+    async fn keep_holders_away(self, cluster: &Cluster) {
+        let objects = any_job().map(|records| records.kept()).unwrap_or_default();
+        let mut late = Vec::new();
+        for _ in (0..=below(3)).filter(|_| !objects.is_empty()) {
+            late.extend(disk::saved_copies(pick(&objects).digest).iter().map(|copy| copy.node));
+        }
+        if chance(0.5) {
+            change_files(cluster);
+        }
+        let away = random::up_to_seconds(pick(&[10, 30, 180]));
+        let stopped = cluster.nodes().into_iter();
+        let stopped = stopped.filter(|node| self == Self::StaggeredStart || late.contains(node));
+        let restart = |node| {
+            let time = if late.contains(&node) { away } else { random::up_to_seconds(2) };
+            Self::Crash.restart(cluster, node, sleep(time))
+        };
+        join_all(stopped.map(restart)).await;
     }
 
     /// Cuts the links that this kind of partition cuts, until the result is dropped.
@@ -258,6 +287,15 @@ impl Fault {
         }
         let wipe = |node| Self::EmptyDisk.restart(cluster, node, sleep(random::up_to_seconds(8)));
         join_all(replicas.map(wipe)).await;
+    }
+}
+
+/// Changes or removes the files that the nodes have read for the jobs whose data is stored.
+fn change_files(cluster: &Cluster) {
+    for job in promises::job_ids() {
+        if cluster.change_files(job, pick(&[Files::Gone, Files::Relabelled, Files::Reordered])) {
+            trace::count("files changed after they were read");
+        }
     }
 }
 

@@ -11,6 +11,7 @@
 
 mod cluster;
 mod faults;
+mod files;
 mod job;
 mod logs;
 mod overtime;
@@ -26,6 +27,7 @@ mod wait;
 mod world;
 
 pub use cluster::{Cluster, NodePlan};
+pub use files::Files;
 pub use job::{JobPlan, TinyJob, Values};
 pub use promises::{JobRecords, records};
 pub use scenario::{Data, Recipe, Scenario};

@@ -146,15 +146,18 @@ impl Cluster {
     }
 
     async fn failure_to_answer(&self, job: JobId) -> Option<String> {
-        let mut answer = self.status(job).await.map(|view| view.committed_epoch);
+        let status = self.status(job).await;
+        let mut answer = status.clone().map(|view| view.committed_epoch);
         if answer.as_ref().is_ok_and(|&epoch| epoch > 0) {
             answer = self.query(ModelName { job, epoch: None }, Duration::ZERO).await;
         }
         let records = records(job)?;
-        let is_excused = records.has_lost_input() || records.progress.failure.is_some();
-        answer
-            .err()
-            .filter(|_| !is_excused)
-            .map(|error| format!("job {job} cannot answer: {error}"))
+        let may_have_error = records.has_lost_input() || records.progress.failure.is_some();
+        match (status.ok().and_then(|view| view.error), answer) {
+            // A model that cannot answer is excused only if the job's status says why.
+            (Some(_), _) if may_have_error => None,
+            (Some(error), _) => Some(format!("job {job} has lost nothing, and shows: {error}")),
+            (None, answer) => Some(format!("job {job} cannot answer: {}", answer.err()?)),
+        }
     }
 }

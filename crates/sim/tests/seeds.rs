@@ -29,6 +29,7 @@ fn the_first_seeds_keep_every_promise() {
         "recovered: rebuilds begun",
         "jobs: failed, data destroyed",
         "jobs: refused",
+        "files changed after they were read",
         "jobs: warm starts",
         "placements: of 4 or more slices",
         "placements: of several slices with several replicas",

@@ -284,7 +284,9 @@ pub struct JobView {
     pub sources: Vec<String>,
     /// How it does on its held-out rows. It is `None` if it has none, has failed or was cancelled.
     pub validation: Option<Validation>,
-    /// Why it has failed. If it was refused, the kind is `NoCapacity` or `OverQuota`.
+    /// Why it has failed. If it was refused, the kind is `NoCapacity` or `OverQuota`. In any other
+    /// state, this names an object that the job needs, that no node has and that cannot be made
+    /// again. The error then goes away if a copy returns.
     pub error: Option<Error>,
     /// Things in its data that look like mistakes.
     pub warnings: Vec<String>,

@@ -31,6 +31,9 @@ pub enum Key {
     /// One page of a long record, by the hash and the page number that its
     /// [`Pages`](crate::pages::Pages) give.
     Page(u64, u32),
+    /// The [`NodeName`]s of the nodes that were forgotten for being down too long, and that may have
+    /// copies which are missing.
+    Absent,
 }
 
 /// Which of a job's records a key names. Each variant says what the value is.
@@ -55,6 +58,9 @@ pub enum JobKey {
     Normalizers(u32),
     /// A [`PlacementRecord`], while the job has nodes.
     Placement,
+    /// For a job that took another job's data, the [`Source`](crate::Source) from which the nodes
+    /// read that data, if they did.
+    Files,
 }
 
 /// What belongs to the cluster as a whole.
@@ -188,6 +194,7 @@ impl fmt::Display for Key {
             Self::Node(name) => return write!(f, "nodes/{name}"),
             Self::User(name) => return write!(f, "users/{name}"),
             Self::Policy => return write!(f, "policy"),
+            Self::Absent => return write!(f, "absent"),
             Self::Event(number) => return write!(f, "events/{number}"),
             Self::Page(name, page) => return write!(f, "pages/{name}/{page}"),
             Self::Job(job, key) => (job, key),
@@ -197,6 +204,7 @@ impl fmt::Display for Key {
             JobKey::Submission => write!(f, "submission"),
             JobKey::Progress => write!(f, "progress"),
             JobKey::Data => write!(f, "data"),
+            JobKey::Files => write!(f, "files"),
             JobKey::Parent => write!(f, "parent"),
             JobKey::Epoch(epoch) => write!(f, "epochs/{epoch}"),
             JobKey::Blocks(epoch, page) => write!(f, "blocks/{epoch}/{page}"),
@@ -224,11 +232,13 @@ fn parse_key(text: &str) -> Option<Key> {
         ["cluster"] => return Some(Key::Cluster),
         ["users", name] => return Some(Key::User(name.to_owned())),
         ["policy"] => return Some(Key::Policy),
+        ["absent"] => return Some(Key::Absent),
         ["events", number] => return Some(Key::Event(number.parse().ok()?)),
         ["pages", name, page] => return Some(Key::Page(name.parse().ok()?, page.parse().ok()?)),
         ["jobs", _, "submission"] => JobKey::Submission,
         ["jobs", _, "progress"] => JobKey::Progress,
         ["jobs", _, "data"] => JobKey::Data,
+        ["jobs", _, "files"] => JobKey::Files,
         ["jobs", _, "parent"] => JobKey::Parent,
         ["jobs", _, "epochs", epoch] => JobKey::Epoch(epoch.parse().ok()?),
         ["jobs", _, "blocks", epoch, page] => {

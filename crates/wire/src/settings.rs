@@ -15,7 +15,7 @@ pub struct Timeouts {
     pub etcd_lease: Duration,
     /// A peer that sends nothing for this long is taken to be down.
     pub failure_timeout: Duration,
-    /// A node that has been down for this long is taken to be gone for good.
+    /// A node that has been down for this long no longer counts as a member.
     pub forget: Duration,
 }
 

@@ -169,3 +169,13 @@ pub enum Source {
     /// The data set that another job has stored.
     SameAs(JobId),
 }
+
+impl Source {
+    /// The paths that the nodes read. There are none if the data came in another way.
+    pub fn paths(&self) -> &[String] {
+        match self {
+            Self::Shared(paths) | Self::Local { paths, .. } => paths,
+            Self::Uploaded(_) | Self::SameAs(_) => &[],
+        }
+    }
+}

@@ -83,7 +83,7 @@ struct TimeoutArgs {
     /// A peer that sends nothing for this long is taken to be down [default: 3s]
     #[arg(long, alias = "silence", value_parser = positive_time, value_name = "TIME")]
     failure_timeout: Option<Duration>,
-    /// A node that has been down for this long is taken to be gone for good [default: 15m]
+    /// A node that has been down for this long no longer counts as a member [default: 15m]
     #[arg(long, value_parser = positive_time, value_name = "TIME")]
     forget_after: Option<Duration>,
 }

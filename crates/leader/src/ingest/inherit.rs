@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use rotamax_base::{Error, Result};
+use rotamax_base::Result;
 use rotamax_planner::{Needs, StepMemory};
 use rotamax_wire::{
     Durability, Inherit, Object, ParentModel, SavedBlock, Submission,
@@ -99,7 +99,6 @@ impl Inheriting {
         if self.shares.iter().all(|share| !share.made.is_empty()) {
             return Ok(Some(self.made().copied().collect()));
         }
-        check_parent(cluster, parent)?;
         if parent
             .objects()
             .chain(&data.catalogue)
@@ -156,17 +155,6 @@ impl Inheriting {
     pub fn waiting_for(&self) -> String {
         let usual = || "its first weights to be made from its parent's".to_owned();
         self.steps.last_fault().unwrap_or_else(usual)
-    }
-}
-
-/// Fails if part of the parent model is gone, and no node that is down could have it.
-pub(super) fn check_parent(cluster: &Cluster, parent: &ParentRecord) -> Result<()> {
-    match parent.objects().find(|object| cluster.is_gone_for_good(object)) {
-        Some(lost) => Err(Error::not_found(format!(
-            "every copy of part of the parent model ({}) is gone. Submit the job again",
-            lost.digest
-        ))),
-        None => Ok(()),
     }
 }
 

@@ -106,7 +106,8 @@ impl Listing {
             self.refusals.contains_key(*node)
                 || self.local.get(*node).and_then(Slot::output).is_some()
         };
-        let unheard = cx.cluster.members.names().find(|node| !has_answered(node));
+        let members = &cx.cluster.members;
+        let unheard = members.names().chain(members.absent()).find(|node| !has_answered(node));
         if let Some(node) = unheard.filter(|_| parts.len() < expected) {
             cx.waiting_for = Some(format!("{node}, which is down and may have the missing parts"));
             return Ok(None);

@@ -303,7 +303,7 @@ impl PieceState {
                     memory_bytes,
                 ));
             }
-            Origin::Machine(nodes) if nodes.iter().any(|it| cluster.members.contains(it)) => {
+            Origin::Machine(nodes) if nodes.iter().any(|it| cluster.members.may_return(it)) => {
                 format!("{}, which has {name} and is down", nodes[0])
             }
             Origin::Upload(object) if !cluster.is_gone_for_good(object) => {

@@ -71,7 +71,7 @@ impl Scheduling {
         }
         match recorded.filter(|schedule| cluster.replicas.has(schedule)) {
             Some(schedule) => self.start_reading(cluster, schedule),
-            None => self.start_making(cluster, submission, data, parent)?,
+            None => self.start_making(cluster, submission, data, parent),
         }
         Ok(None)
     }
@@ -97,16 +97,15 @@ impl Scheduling {
         submission: &Submission,
         data: &DataRecord,
         parent: Option<&ParentRecord>,
-    ) -> Result<()> {
+    ) {
         let mut inputs = vec![&data.stats, &data.order];
         if let Some(parent) = parent {
-            inherit::check_parent(cluster, parent)?;
-            inputs.extend(data.catalogue.iter().chain(&parent.catalogue).chain([&parent.schedule]));
+            inputs.extend(data.catalogue.iter().chain(parent.objects()));
         }
         let picked = self.steps.pick_any(cluster, self.memory.scheduling_bytes);
         let Some(on) = picked.filter(|_| inputs.iter().all(|object| cluster.replicas.has(object)))
         else {
-            return Ok(());
+            return;
         };
         let bytes = data.stats.bytes + data.order.bytes;
         let step = MakeSchedule {
@@ -120,7 +119,6 @@ impl Scheduling {
             to: cluster.destination(&on.node, bytes, submission.replicas, Durability::Fsynced),
         };
         self.steps.start(cluster, &mut self.making, on, step);
-        Ok(())
     }
 
     /// Asks for the schedule to be saved.

@@ -25,15 +25,15 @@ impl Validating {
     }
 
     /// Starts the step, or starts it again after a fault. Returns its result once there is one.
+    /// `loss` says why lost parts of the model cannot be made again, if they cannot.
     pub fn advance(
         &mut self,
         cluster: &mut Cluster,
         submission: &Submission,
-        data: &DataRecord,
-        schedule: Object,
-        model: &Committed,
+        model: (&DataRecord, Object, &Committed),
+        loss: Option<&Error>,
     ) -> Option<Validation> {
-        match self.run(cluster, submission, data, schedule, model) {
+        match self.run(cluster, submission, model, loss) {
             Ok(metrics) => metrics.map(Validation::Done),
             Err(error) => {
                 Some(Validation::Failed(Error::new(error.kind, printable(&error.message))))
@@ -45,9 +45,8 @@ impl Validating {
         &mut self,
         cluster: &mut Cluster,
         submission: &Submission,
-        data: &DataRecord,
-        schedule: Object,
-        model: &Committed,
+        (data, schedule, model): (&DataRecord, Object, &Committed),
+        loss: Option<&Error>,
     ) -> Result<Option<Metrics>> {
         self.steps.collect(cluster, &mut self.slot)?;
         if !self.slot.is_idle() {
@@ -56,14 +55,11 @@ impl Validating {
         let rows = || submission.validation.iter().map(|(_, object)| object);
         let blocks = || model.blocks.iter().map(|block| &block.object);
         let inputs = || rows().chain(&data.catalogue).chain([&schedule]);
-        // Lost class blocks are rebuilt, so only the other inputs can be gone for good.
-        if inputs().any(|it| cluster.is_gone_for_good(it)) {
-            return Err(Error::not_found(
-                "every copy of the rows, the catalogue or the schedule is gone",
-            ));
+        if rows().any(|it| cluster.is_gone_for_good(it)) {
+            return Err(Error::not_found("every copy of some of the held-out rows is gone"));
         }
         if !inputs().chain(blocks()).all(|object| cluster.replicas.has(object)) {
-            return Ok(None);
+            return loss.map_or(Ok(None), |error| Err(error.clone()));
         }
         let batch_bytes = self.memory.validation_batch_bytes(cluster.members.largest_task_bytes());
         // Weights are usually far under their bound, so the step asks for more when it has seen them.

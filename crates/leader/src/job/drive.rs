@@ -4,18 +4,20 @@ use std::time::Duration;
 
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_wire::{
-    Scheduled,
+    Object, Scheduled, Source, Validation,
     limits::{printable, printable_rows},
     record::{JobKey, Key, ParentRecord},
 };
 
 use super::{
     Job,
+    loss::Loss,
     phase::{Laps, Phase, Rebuilding, Replay},
+    recovery::Rebuilds,
 };
 use crate::{
     cluster::Cluster,
-    committed_epochs::{CommittedEpochs, DELAYS_BEFORE_AN_UNHURRIED_REBUILD, Rebuild},
+    committed_epochs::{CommittedEpochs, Rebuild},
     ingest::{Ingest, Inheriting, Scheduling, Validating},
     repair::{DesiredObjects, DesiredReplicas},
     training::Training,
@@ -49,7 +51,7 @@ impl Job {
     }
 
     /// Returns `None` until the job has its data, its schedule and the schedule's layout.
-    fn new_laps(&self) -> Option<Box<Laps>> {
+    pub(super) fn new_laps(&self) -> Option<Box<Laps>> {
         self.layout.as_ref()?;
         let (data, schedule) = (self.data.clone()?, self.schedule?);
         let footprint = self.needs(data.shape).footprint;
@@ -58,7 +60,7 @@ impl Job {
         Some(Box::new(Laps { training, inheriting: None }))
     }
 
-    fn next_epoch(&self) -> Option<u32> {
+    pub(super) fn next_epoch(&self) -> Option<u32> {
         self.is_active().then_some(self.progress.committed_epoch + 1)
     }
 
@@ -83,7 +85,7 @@ impl Job {
     }
 
     /// Call it before dropping the job's laps, so that its placement is removed from the records.
-    fn release_nodes(&mut self, cluster: &mut Cluster) {
+    pub(super) fn release_nodes(&mut self, cluster: &mut Cluster) {
         if let Some(laps) = self.work.laps_mut() {
             laps.training.release_nodes(cluster, "the job has no more laps to run");
         }
@@ -96,6 +98,7 @@ impl Job {
         if self.is_preempted() {
             return;
         }
+        self.advance_reading(cluster);
         // A phase that ends is followed at once by the next, since no report would come to start it.
         if let Err(error) = self
             .advance_ingest(cluster)
@@ -108,7 +111,7 @@ impl Job {
     }
 
     fn advance_ingest(&mut self, cluster: &mut Cluster) -> Result<()> {
-        let Some(ingest) = self.work.ingest_mut() else { return Ok(()) };
+        let Phase::Ingesting(ingest) = &mut self.work.phase else { return Ok(()) };
         let data = ingest.advance(cluster, &self.submission, &self.progress)?;
         if let Some(report) = ingest.report().filter(|_| self.progress.shape.is_none()) {
             self.progress.warnings = report.warnings.iter().map(|it| printable(it)).collect();
@@ -122,18 +125,11 @@ impl Job {
             self.progress.ingest_steps = ingest.phases_since(submitted);
         }
         let Some(data) = data else { return Ok(()) };
-        if self.data.as_ref().is_some_and(|stored| stored.example_blocks != data.example_blocks) {
-            return Err(Error::not_found(
-                "some example blocks are gone, and they cannot be made again because the files \
-                 have changed. Submit the data again",
-            ));
-        }
+        assert!(self.data.is_none(), "a job's stored data is never replaced");
         cluster.log.put(self.key(JobKey::Data), &data);
         cluster.log.announce(format!("job {} has stored data set {}", self.id, data.hash.short()));
         (self.data, self.waiting_for) = (Some(data), None);
-        if self.work.rebuilding.data.take().is_none() {
-            self.work.phase = self.next_phase();
-        }
+        self.work.phase = self.next_phase();
         Ok(())
     }
 
@@ -167,6 +163,10 @@ impl Job {
 
     fn advance_training(&mut self, cluster: &mut Cluster) -> Result<()> {
         let planned_epochs = self.planned_epochs();
+        let may_commit = self.borrowed_objects().all(|object| {
+            cluster.replicas.is_saved(object, self.submission.replicas)
+                || cluster.is_missing(object)
+        });
         let Some(Laps { training, .. }) = self.work.laps_mut() else { return Ok(()) };
         if let Some((then, age)) = self.epoch_age.take() {
             training.backdate(cluster.now, age + (cluster.now - then));
@@ -188,13 +188,25 @@ impl Job {
                 (None, Some((began - submitted).as_secs_f64()));
             cluster.log.put(Key::Job(self.id, JobKey::Progress), &self.progress);
         }
-        if training.commit(cluster, &mut self.committed_epochs, &mut self.progress) {
+        if may_commit && training.commit(cluster, &mut self.committed_epochs, &mut self.progress) {
             training.set_next_epoch((epoch < planned_epochs).then_some(epoch + 1));
             if epoch == planned_epochs {
                 self.end_training(cluster);
             }
         }
         Ok(())
+    }
+
+    /// The data and the parent that it has taken from other jobs, until its first commit. Those jobs
+    /// may keep fewer copies, so that commit waits until they have as many as this job asks for.
+    /// Later ones do not, because training goes on from memory while copies are out of reach.
+    fn borrowed_objects(&self) -> impl Iterator<Item = &Object> {
+        let is_before_commit = self.is_active() && self.progress.started;
+        let is_before_commit = is_before_commit && self.progress.committed_epoch == 0;
+        let has_borrowed_data = matches!(self.submission.source, Source::SameAs(_));
+        let data = self.data.iter().filter(move |_| is_before_commit && has_borrowed_data);
+        let parent = self.parent.iter().filter(move |_| is_before_commit);
+        data.flat_map(|data| data.objects()).chain(parent.flat_map(ParentRecord::objects))
     }
 
     /// Leaves [`Phase::Training`] after the last commit. A replay that is under way carries on.
@@ -241,15 +253,23 @@ impl Job {
             self.progress.ended_at = Some(cluster.unix_seconds());
             self.save_progress(cluster);
         }
+        let loss = match &self.loss {
+            Loss::Gone(error) | Loss::NotRebuilt(error) => Some(error),
+            _ => None,
+        };
         if let Phase::Validating(validating) = &mut self.work.phase
             && let (Some(data), Some(schedule)) = (&self.data, self.schedule)
             && let Some(model) = self.committed_epochs.epochs.last()
             && let Some(result) =
-                validating.advance(cluster, &self.submission, data, schedule, model)
+                validating.advance(cluster, &self.submission, (data, schedule, model), loss)
         {
-            (self.progress.validation, self.work.phase) = (Some(result), Phase::Ended);
-            self.save_progress(cluster);
+            self.end_validation(cluster, result);
         }
+    }
+
+    pub(super) fn end_validation(&mut self, cluster: &mut Cluster, result: Validation) {
+        (self.progress.validation, self.work.phase) = (Some(result), Phase::Ended);
+        self.save_progress(cluster);
     }
 
     /// The driver of its laps and the epochs that they start from, so that the job queue can give
@@ -294,7 +314,12 @@ impl Job {
     }
 
     /// Adds the objects that it needs to `desired`, and starts to rebuild those that are lost.
-    pub fn review(&mut self, cluster: &mut Cluster, desired: &mut DesiredObjects) {
+    pub fn review(
+        &mut self,
+        cluster: &mut Cluster,
+        desired: &mut DesiredObjects,
+        rebuilds: &mut Rebuilds,
+    ) {
         self.resume();
         // A node that restarts reports its uploads as pinned again, but the job has taken them over.
         cluster.replicas.uploads_mut().hand_over(self.submission.key);
@@ -303,14 +328,13 @@ impl Job {
             .chain(self.data.iter().flat_map(|data| data.objects()))
             .chain(self.parent.iter().flat_map(ParentRecord::objects));
         desired.add(stored, DesiredReplicas::saved(replicas));
-        if self.progress.failure.is_some() || self.is_preempted() {
+        desired.add(self.borrowed_objects(), DesiredReplicas::urgently(replicas));
+        if self.is_halted() || self.is_preempted() {
+            self.loss = Loss::None;
             self.committed_epochs.review(cluster, desired, Rebuild::Never);
             return;
         }
-        self.recover_epochs(cluster, desired);
-        if let Err(error) = self.recover_data(cluster) {
-            self.fail(cluster, error);
-        }
+        self.recover(cluster, desired, rebuilds);
         if let Some(Laps { training, inheriting }) = self.work.laps_mut() {
             training.review(cluster, desired, &self.committed_epochs);
             if let Some(inheriting) = inheriting {
@@ -323,79 +347,5 @@ impl Job {
         if let Some(ingest) = self.work.ingest() {
             ingest.add_desired(cluster, desired, replicas);
         }
-    }
-
-    /// Finds what is lost of the committed epochs, and tells the job's laps to run it again.
-    fn recover_epochs(&mut self, cluster: &mut Cluster, desired: &mut DesiredObjects) {
-        let is_blocked =
-            self.training().is_some_and(|it| it.is_blocked(cluster, &self.committed_epochs));
-        let urgency = if is_blocked { Rebuild::Urgent } else { Rebuild::Unhurried };
-        let goal = self.committed_epochs.review(cluster, desired, urgency);
-        match (&goal, &self.work.rebuilding.epochs) {
-            (None, Replay::Needed | Replay::Running(_)) => {
-                self.release_nodes(cluster);
-                self.work.rebuilding.epochs = Replay::NotNeeded;
-            }
-            (Some(_), Replay::NotNeeded | Replay::Needed) if !self.is_active() => {
-                self.work.rebuilding.epochs =
-                    self.new_laps().map_or(Replay::Needed, Replay::Running);
-            }
-            _ => {}
-        }
-        if let Some(laps) = self.work.laps_mut() {
-            laps.training.rebuild(goal);
-        }
-    }
-
-    /// Starts or stops getting the schedule outside [`Phase::Scheduling`]. That is needed if it is
-    /// lost, or if a replay is waiting for its layout.
-    fn recover_schedule(&mut self, cluster: &Cluster) {
-        let is_lost = self.schedule.is_some_and(|schedule| cluster.replicas.is_lost(&schedule));
-        let lacks_layout = self.has_laps_to_run() && self.layout.is_none();
-        let is_needed = (is_lost || lacks_layout)
-            && self.progress.failure.is_none()
-            && !matches!(self.work.phase, Phase::Scheduling(_));
-        match (&self.data, &self.work.rebuilding.schedule) {
-            (Some(data), None) if is_needed => {
-                self.work.rebuilding.schedule = Some(Scheduling::new(self.needs(data.shape).steps));
-            }
-            (_, Some(_)) if !is_needed => {
-                (self.work.rebuilding.schedule, self.waiting_for) = (None, None);
-            }
-            _ => {}
-        }
-    }
-
-    /// Reads lost data again if the nodes can still read its files. Otherwise the job waits while a
-    /// node that is down might have the data, and fails when no such node is left.
-    fn recover_data(&mut self, cluster: &Cluster) -> Result<()> {
-        let Some(data) = &self.data else { return Ok(()) };
-        let is_scheduling = self.work.scheduling().is_some();
-        let lost = data.objects().find(|object| cluster.replicas.is_lost(object));
-        let Some(lost) = lost.filter(|_| self.has_laps_to_run() || is_scheduling) else {
-            self.work.rebuilding.data = None;
-            return Ok(());
-        };
-        if self.can_read_files_again() {
-            // Reading the files would slow the training, and the missing nodes will probably return.
-            let can_wait = !cluster.members.are_all_up()
-                && !is_scheduling
-                && self.training().is_some_and(|it| it.has_data_in_reach(cluster))
-                && !cluster.replicas.is_lost_for(lost, DELAYS_BEFORE_AN_UNHURRIED_REBUILD);
-            if !can_wait {
-                self.work.rebuilding.data.get_or_insert_with(Ingest::new);
-            }
-        } else if cluster.is_gone_for_good(lost) {
-            let what = match data.example_blocks.iter().position(|block| block == lost) {
-                Some(index) => format!("example block {index}"),
-                None => "the catalogue".to_owned(),
-            };
-            let digest = lost.digest;
-            return Err(Error::not_found(format!(
-                "every copy of {what} ({digest}) is gone, and it cannot be made again. \
-                 Submit the data again"
-            )));
-        }
-        Ok(())
     }
 }

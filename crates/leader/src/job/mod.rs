@@ -2,11 +2,14 @@
 //!
 //! This module has the job's records and the facts that follow from them. `phase` lists what a job
 //! can be doing, and `drive` moves it from one phase to the next. `disk` works out its reservation,
-//! and `view` describes it to clients.
+//! and `view` describes it to clients. `recovery` makes lost objects again, and `loss` says how
+//! their absence affects the job meanwhile.
 
 mod disk;
 mod drive;
+mod loss;
 mod phase;
+mod recovery;
 mod view;
 
 use std::{sync::Arc, time::Duration};
@@ -15,13 +18,17 @@ use rotamax_algorithm::{Layout, Shape};
 use rotamax_base::{Digest, Error, Result};
 use rotamax_planner::{Footprint, Needs, StepMemory};
 use rotamax_wire::{
-    JobId, Measured, NodeSpec, Object, READ_PIN_TIME, Source, Submission,
+    JobId, Measured, NodeSpec, Object, READ_PIN_TIME, Source, Submission, Validation,
     limits::printable,
     record::{BLOCKS_PER_PAGE, DataRecord, JobKey, Key, ParentRecord, Progress},
 };
 
-pub(crate) use self::disk::{DiskWait, DurableProgress};
+pub(crate) use self::{
+    disk::{DiskWait, DurableProgress},
+    recovery::Rebuilds,
+};
 use self::{
+    loss::{Attempts, Loss},
     phase::{Phase, Work},
     view::StallState,
 };
@@ -42,6 +49,7 @@ pub(crate) struct JobRecords {
     pub submission: Submission,
     pub progress: Progress,
     pub data: Option<DataRecord>,
+    pub files: Option<Source>,
     pub parent: Option<ParentRecord>,
     pub schedule: Option<Object>,
     pub epochs: Vec<Committed>,
@@ -50,7 +58,15 @@ pub(crate) struct JobRecords {
 impl JobRecords {
     /// The records of a job that has stored nothing yet.
     pub fn new(submission: Submission, progress: Progress) -> Self {
-        Self { submission, progress, data: None, parent: None, schedule: None, epochs: Vec::new() }
+        Self {
+            submission,
+            progress,
+            data: None,
+            files: None,
+            parent: None,
+            schedule: None,
+            epochs: Vec::new(),
+        }
     }
 }
 
@@ -65,8 +81,10 @@ pub(crate) struct Job {
     /// The size of the submission's record. It is kept because measuring it is slow.
     submission_bytes: usize,
     progress: Progress,
-    /// The data set, once all of it is saved.
+    /// The data set, once all of it is saved. It never changes after that.
     data: Option<DataRecord>,
+    /// If it took another job's data, the files from which the nodes read that.
+    files: Option<Source>,
     /// The model that a warm start begins from.
     parent: Option<ParentRecord>,
     /// The saved schedule. It is made after the data is stored.
@@ -77,6 +95,10 @@ pub(crate) struct Job {
     parent_blocks: Vec<u32>,
     committed_epochs: CommittedEpochs,
     work: Work,
+    loss: Loss,
+    /// The attempts to read lost data again, and to compute lost parts of the model again.
+    reading_attempts: Attempts,
+    computing_attempts: Attempts,
     /// What its work or its admission is waiting for, in words that follow "waiting for".
     waiting_for: Option<String>,
     /// How a shortage of disk is holding it up, if one is.
@@ -92,7 +114,7 @@ impl Job {
     /// A job that this leader has read back from etcd.
     pub fn restored(id: JobId, records: JobRecords, cluster: &Cluster) -> Self {
         let pinned_until = cluster.now + cluster.timeouts.stretch(READ_PIN_TIME);
-        let JobRecords { submission, progress, data, parent, schedule, epochs } = records;
+        let JobRecords { submission, progress, data, files, parent, schedule, epochs } = records;
         let committed_epochs = CommittedEpochs {
             inherited: Vec::new(),
             // Read pins are not recorded, so a client might be reading any epoch.
@@ -107,12 +129,16 @@ impl Job {
             submission,
             progress,
             data,
+            files,
             parent,
             schedule,
             layout: None,
             parent_blocks: Vec::new(),
             committed_epochs,
             work: Work::default(),
+            loss: Loss::None,
+            reading_attempts: Attempts::default(),
+            computing_attempts: Attempts::default(),
             waiting_for: None,
             disk_wait: None,
             stall_state: StallState::Unblocked,
@@ -133,6 +159,7 @@ impl Job {
             put(self.key(JobKey::Progress), &self.progress),
         ];
         writes.extend(self.data.as_ref().map(|data| put(self.key(JobKey::Data), data)));
+        writes.extend(self.files.as_ref().map(|files| put(self.key(JobKey::Files), files)));
         writes.extend(self.parent.as_ref().map(|parent| put(self.key(JobKey::Parent), parent)));
         writes
     }
@@ -190,6 +217,11 @@ impl Job {
             && self.progress.committed_epoch < self.planned_epochs()
     }
 
+    /// Whether nothing is run for it any more, not even to rebuild what it has lost.
+    fn is_halted(&self) -> bool {
+        self.progress.failure.is_some() || self.progress.crashes.len() >= MAX_CRASHES
+    }
+
     /// Whether admission has promised that it fits. It may still be queued behind other jobs.
     pub fn is_admitted(&self) -> bool {
         self.progress.shape.is_some()
@@ -230,6 +262,8 @@ impl Job {
             _ if self.is_admitted() => self.progress.measured,
             (Phase::Ingesting(ingest), _) => ingest.measured(),
             (Phase::Deferred { measured, .. }, _) => *measured,
+            // They were copied from the job that read the files.
+            _ if self.files.is_some() => self.progress.measured,
             (_, Some(data)) => Measured {
                 scaled_columns: data.scaled_columns,
                 header_bytes: data.catalogue[0].bytes + data.stats.bytes,
@@ -270,7 +304,7 @@ impl Job {
             max_model_bytes: self.submission.max_model_bytes,
             replicas_per_slice,
             upload_bytes: self.uploads().map(|object| object.bytes).sum(),
-            reads_files: self.data.is_none() || self.can_read_files_again(),
+            reads_files: self.data.is_none() || self.files().is_some(),
             measured,
             steps,
         }
@@ -285,9 +319,18 @@ impl Job {
         known.or_else(|| self.shape().map(estimate)).unwrap_or(0)
     }
 
-    /// Whether the nodes read its files themselves, so that lost data can be made again.
-    fn can_read_files_again(&self) -> bool {
-        matches!(self.submission.source, Source::Shared(_) | Source::Local { .. })
+    /// Its files, if the nodes can read them themselves, so that lost data can be made again.
+    pub fn files(&self) -> Option<&Source> {
+        let own = &self.submission.source;
+        let is_read_by_nodes = matches!(own, Source::Shared(_) | Source::Local { .. });
+        self.files.as_ref().or(is_read_by_nodes.then_some(own))
+    }
+
+    /// Whether it is reading files that each lie on one machine, and so may wait for any node.
+    pub fn is_reading_local_parts(&self) -> bool {
+        self.is_active()
+            && self.data.is_none()
+            && matches!(self.files(), Some(Source::Local { .. }))
     }
 
     /// The uploaded files that it still needs. Training rows are needed until the data set is
@@ -355,10 +398,14 @@ impl Job {
         self.waiting_for = Some(waiting_for);
     }
 
-    /// Ends the job with an error, unless it has failed already. Its committed epochs stay.
+    /// Ends the job with an error. Its committed epochs stay. A job that has ended already keeps its
+    /// state, and only gives up its present attempt to rebuild its model.
     pub fn fail(&mut self, cluster: &mut Cluster, error: Error) {
         if self.progress.failure.is_some() {
             return;
+        }
+        if !self.is_active() {
+            return self.give_up_computing(cluster, &error);
         }
         // The message may quote the job's data, and every user will see it.
         let error = Error::new(error.kind, printable(&error.message));
@@ -366,6 +413,20 @@ impl Job {
         self.progress.failure = Some(error);
         self.stop(cluster);
         self.save_progress(cluster);
+    }
+
+    /// Ends the work of which a task has panicked. It is not known which driver started the task, so
+    /// the work that matters least is ended. If that was the wrong one, the task panics again.
+    pub fn take_panic(&mut self, cluster: &mut Cluster, error: Error) {
+        let is_rebuilding = self.work.scheduling().is_some() || self.training().is_some();
+        if self.work.rebuilding.data.is_some() {
+            self.give_up_reading(cluster, &error);
+        } else if matches!(self.work.phase, Phase::Validating(_)) && !is_rebuilding {
+            let error = Error::new(error.kind, printable(&error.message));
+            self.end_validation(cluster, Validation::Failed(error));
+        } else {
+            self.fail(cluster, error);
+        }
     }
 
     /// Ends the job, and keeps its committed epochs. Returns false if it had ended already.
@@ -392,21 +453,33 @@ impl Job {
     /// so its incarnation is used to count the crash only once.
     pub fn count_crash(&mut self, cluster: &mut Cluster, node: &NodeSpec) {
         let crash = (node.peer.name.clone(), node.incarnation);
-        if self.progress.failure.is_some() || self.progress.crashes.contains(&crash) {
+        if self.is_halted() || self.progress.crashes.contains(&crash) {
             return;
         }
         cluster.log.announce(format!("job {} crashed {}", self.id, crash.0));
         self.progress.crashes.push(crash);
-        if self.progress.crashes.len() < MAX_CRASHES {
-            return self.save_progress(cluster);
+        match self.crash_error() {
+            Some(error) if self.is_active() => self.fail(cluster, error),
+            Some(error) if self.awaits_validation() => {
+                self.end_validation(cluster, Validation::Failed(error));
+            }
+            _ => self.save_progress(cluster),
         }
+        if self.is_halted() {
+            self.stop(cluster);
+        }
+    }
+
+    /// Says that the job's work has crashed too many nodes, if it has.
+    fn crash_error(&self) -> Option<Error> {
         let nodes: Vec<&str> = self.progress.crashes.iter().map(|(node, _)| &**node).collect();
-        let error = Error::internal(format!(
-            "the job was stopped because its work crashed nodes {MAX_CRASHES} times ({}). Their \
-             logs say why; if they ran out of memory, raise --memory",
-            nodes.join(", ")
-        ));
-        self.fail(cluster, error);
+        (nodes.len() >= MAX_CRASHES).then(|| {
+            Error::internal(format!(
+                "the job was stopped because its work crashed nodes {MAX_CRASHES} times ({}). \
+                 Their logs say why; if they ran out of memory, raise --memory",
+                nodes.join(", ")
+            ))
+        })
     }
 
     /// Stops the job's work and deletes its records. The submission is deleted first, because a new
@@ -417,6 +490,7 @@ impl Job {
             JobKey::Submission,
             JobKey::Progress,
             JobKey::Data,
+            JobKey::Files,
             JobKey::Parent,
             JobKey::Schedule,
         ];

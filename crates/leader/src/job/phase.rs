@@ -10,7 +10,7 @@
 //! stored, it may also be rebuilding something that has been lost, whatever its phase.
 
 use rotamax_algorithm::Shape;
-use rotamax_wire::Measured;
+use rotamax_wire::{Measured, Submission};
 
 use crate::{
     ingest::{Ingest, Inheriting, Scheduling, Validating},
@@ -50,10 +50,17 @@ pub(super) struct Laps {
 #[derive(Default)]
 pub(super) struct Rebuilding {
     /// Reads the job's files again, because part of its data set is lost.
-    pub data: Option<Ingest>,
+    pub data: Option<Box<Reading>>,
     /// Makes a lost schedule again, or fetches the layout that a replay needs.
     pub schedule: Option<Scheduling>,
     pub epochs: Replay,
+}
+
+/// A second reading of a job's files.
+pub(super) struct Reading {
+    pub ingest: Ingest,
+    /// The job's submission, with the files as its source even if it took another job's data.
+    pub submission: Submission,
 }
 
 /// Whether a job that has ended is running committed epochs again. A job that is still training
@@ -79,14 +86,7 @@ impl Work {
     pub fn ingest(&self) -> Option<&Ingest> {
         match &self.phase {
             Phase::Ingesting(ingest) => Some(ingest),
-            _ => self.rebuilding.data.as_ref(),
-        }
-    }
-
-    pub fn ingest_mut(&mut self) -> Option<&mut Ingest> {
-        match &mut self.phase {
-            Phase::Ingesting(ingest) => Some(ingest),
-            _ => self.rebuilding.data.as_mut(),
+            _ => self.rebuilding.data.as_ref().map(|reading| &reading.ingest),
         }
     }
 

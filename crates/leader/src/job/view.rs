@@ -8,7 +8,7 @@ use rotamax_wire::{
     limits::printable, record::Progress,
 };
 
-use super::{DiskWait, Job};
+use super::{DiskWait, Job, loss::Loss};
 use crate::{cluster::Cluster, training::Training};
 
 /// A job is shown as stalled once it has been blocked for this many failure timeouts, which is
@@ -64,7 +64,12 @@ impl Job {
             Some(DiskWait::Short(reason)) if self.progress.failure.is_none() => {
                 Some(reason.clone())
             }
-            _ => self.waiting_for.as_deref().map(printable),
+            _ => match &self.loss {
+                // A job that is training from memory is not held up by what it cannot reach.
+                Loss::Awaited(what) if !self.is_active() => Some(what.clone()),
+                loss if loss.is_beyond_help() && !self.is_active() => None,
+                _ => self.waiting_for.as_deref().map(printable),
+            },
         }
     }
 
@@ -96,6 +101,11 @@ impl Job {
     /// The job's status.
     pub fn view(&self) -> JobView {
         let training = self.training();
+        let error = self.progress.failure.as_ref().or(self.loss.error()).cloned();
+        let mut warnings = self.progress.warnings.clone();
+        if let Loss::NotNeededYet(warning) = &self.loss {
+            warnings.push(warning.clone());
+        }
         JobView {
             job: self.id,
             name: self.submission.name.clone(),
@@ -113,8 +123,8 @@ impl Job {
                 true => Some(Validation::Pending),
                 false => self.progress.validation.clone(),
             },
-            error: self.progress.failure.clone(),
-            warnings: self.progress.warnings.clone(),
+            error: error.or_else(|| self.crash_error()),
+            warnings,
             chosen_features: self.progress.chosen_features.clone(),
             bad_rows: self.progress.bad_rows.count,
             first_bad_rows: self.progress.bad_rows.first.clone(),

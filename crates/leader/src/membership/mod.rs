@@ -53,6 +53,9 @@ pub(crate) struct Membership {
     timeouts: Timeouts,
     now: Duration,
     members: BTreeMap<NodeName, Member>,
+    /// The nodes that stopped being members only because time passed, while something was missing
+    /// that they may have. Nobody has said that their disks are gone.
+    absent: BTreeSet<NodeName>,
     sessions: BTreeMap<SessionId, NodeName>,
     /// The members that are up, ordered by the hashes of their names.
     hash_ring: Vec<NodeName>,
@@ -88,6 +91,7 @@ impl Membership {
             timeouts,
             now,
             members: BTreeMap::new(),
+            absent: BTreeSet::new(),
             sessions: BTreeMap::new(),
             hash_ring: Vec::new(),
             announced_suspects: BTreeSet::new(),
@@ -116,8 +120,18 @@ impl Membership {
         self.members.get_mut(node).expect("the node is a member")
     }
 
-    pub fn contains(&self, node: &NodeName) -> bool {
-        self.members.contains_key(node)
+    /// Whether the node is a member, or is [absent](Self::absent).
+    pub fn may_return(&self, node: &NodeName) -> bool {
+        self.members.contains_key(node) || self.absent.contains(node)
+    }
+
+    /// The former members that may yet come back with copies which no member has.
+    pub fn absent(&self) -> &BTreeSet<NodeName> {
+        &self.absent
+    }
+
+    pub fn set_absent(&mut self, nodes: BTreeSet<NodeName>) {
+        self.absent = nodes;
     }
 
     /// Every member, up or down, in the order of their names.

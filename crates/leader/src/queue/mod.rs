@@ -28,7 +28,7 @@ use self::{
 };
 use crate::{
     cluster::Cluster,
-    job::{DiskWait, Job, JobRecords},
+    job::{DiskWait, Job, JobRecords, Rebuilds},
     repair::DesiredObjects,
     training::{Offer, Training},
 };
@@ -266,8 +266,9 @@ impl JobQueue {
             .members
             .set_largest_object_bytes(capacity::largest_object_bytes(&self.jobs, cluster));
         self.handle_shortage(cluster);
-        let mut desired = DesiredObjects::default();
-        self.for_each(|job| job.review(cluster, &mut desired));
+        let (mut desired, mut rebuilds) = (DesiredObjects::default(), Rebuilds::default());
+        self.iter().for_each(|job| job.promise_rebuilds(cluster, &mut rebuilds));
+        self.for_each(|job| job.review(cluster, &mut desired, &mut rebuilds));
         desired
     }
 
@@ -481,7 +482,7 @@ impl JobQueue {
         if failure.error.kind == ErrorKind::Internal
             && let Some(job) = cluster.tasks.job_of(token).and_then(|id| self.get_mut(id))
         {
-            job.fail(cluster, failure.error.clone().at(node));
+            job.take_panic(cluster, failure.error.clone().at(node));
         }
     }
 }

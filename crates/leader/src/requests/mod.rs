@@ -27,6 +27,8 @@ use crate::{
 /// The leader remembers the submissions of this many deleted jobs. A paused node may deliver a
 /// repeat of a submission much later, and that must not bring a deleted job back.
 const DELETIONS_REMEMBERED: usize = 256;
+/// The leader remembers this many nodes that have been forgotten, and that may have lost objects.
+const MAX_ABSENT_NODES: usize = 4096;
 /// This limit keeps a new policy from flooding etcd with deletions.
 const MAX_EXPIRIES_PER_REVIEW: usize = 4;
 
@@ -122,8 +124,11 @@ impl RequestHandler<'_> {
                 it.answer(|_| Ok(view::of_cluster(self.cluster, self.jobs, self.reports)))
             }
             R::ForgetNode(it) => it.answer(|ForgetNode { node }| {
-                if self.forget(&node)? {
-                    let (key, action) = (Key::Node(node.clone()), AuditAction::ForgetNode);
+                let was_absent = self.cluster.members.absent().contains(&node);
+                self.cluster.change_absent(|nodes| _ = nodes.remove(&node));
+                if self.forget(&node)? || was_absent {
+                    let key = if was_absent { Key::Absent } else { Key::Node(node.clone()) };
+                    let action = AuditAction::ForgetNode;
                     self.accounts.record(self.cluster, key, Some(user), action, node.to_string());
                 }
                 Ok(())
@@ -212,14 +217,22 @@ impl RequestHandler<'_> {
         let was_member = self.cluster.members.forget(node)?;
         if was_member {
             self.cluster.log.delete(Key::Node(node.clone()));
-            self.cluster.log.announce(format!("{node} is taken to be gone for good"));
+            self.cluster.log.announce(format!("{node} is no longer a member"));
         }
         Ok(was_member)
     }
 
-    /// Forgets the nodes that have been down for longer than the cluster waits for a node.
+    /// Forgets the nodes that have been down for longer than the cluster waits for a node. Their
+    /// disks may well be intact, so they count as absent for as long as anything is missing.
     pub fn forget_long_gone_nodes(&mut self) {
-        for node in self.cluster.members.long_gone() {
+        let long_gone = self.cluster.members.long_gone();
+        let is_missing_something = self.cluster.replicas.shortages().len() > 0
+            || self.jobs.iter().any(Job::is_reading_local_parts);
+        self.cluster.change_absent(|nodes| match is_missing_something {
+            true => nodes.extend(long_gone.iter().take(MAX_ABSENT_NODES - nodes.len()).cloned()),
+            false => nodes.clear(),
+        });
+        for node in long_gone {
             self.forget(&node).expect("the node is down");
         }
     }

@@ -34,14 +34,15 @@ pub(super) fn check(
             "a warm start needs the parent model; give --warm-start with its job or folder",
         ));
     }
-    let (mut data, mut progress) = (None, Progress::default());
+    let (mut data, mut files, mut progress) = (None, None, Progress::default());
     if let Source::SameAs(id) = submission.source {
         let earlier = job_with_data(jobs, id, &submission)?;
-        data = earlier.data().cloned();
+        (data, files) = (earlier.data().cloned(), earlier.files().cloned());
         // The new job says how its data was read and what was found, even after the other is deleted.
         submission.options = earlier.submission().options.clone();
-        let Progress { bad_rows, warnings, chosen_features, .. } = earlier.progress().clone();
-        progress = Progress { bad_rows, warnings, chosen_features, ..progress };
+        let Progress { bad_rows, warnings, chosen_features, measured, .. } =
+            earlier.progress().clone();
+        progress = Progress { bad_rows, warnings, chosen_features, measured, ..progress };
     }
     if !submission.bounds.is_empty() {
         jobs.check_size(cluster, &submission, Default::default(), 0)?;
@@ -59,6 +60,7 @@ pub(super) fn check(
     progress.submitted_at = Some(cluster.unix_seconds());
     Ok(Checked::Ready(Box::new(JobRecords {
         data,
+        files,
         parent,
         ..JobRecords::new(submission, progress)
     })))

@@ -48,6 +48,11 @@ pub struct JobRecords {
     pub(crate) job: Rc<TinyJob>,
     /// The files that were uploaded with the submission.
     pub uploads: Vec<Object>,
+    /// The folder from which the nodes read its data, or that of the job whose data it took.
+    pub(crate) folder: Option<String>,
+    /// Whether the files in that folder have ever been changed.
+    has_changed_files: bool,
+    has_borrowed_data: bool,
     parent: Vec<Object>,
     /// The committed-epoch counter, and whether the job has been admitted, cancelled or has failed.
     pub progress: Progress,
@@ -99,9 +104,13 @@ impl JobRecords {
         kept
     }
 
-    /// Returns whether faults have destroyed every copy of some input. If so, the job may fail.
+    /// Returns whether faults have destroyed every copy of some input that its files cannot give
+    /// again. If so, the job may fail while it is training, and its model may not answer.
     pub(crate) fn has_lost_input(&self) -> bool {
-        self.inputs().iter().any(|object| disk::was_lost(object.digest))
+        let can_read_again =
+            self.folder.is_some() && !self.has_changed_files && self.progress.started;
+        let inputs = if can_read_again { self.parent.clone() } else { self.inputs() };
+        inputs.iter().any(|object| disk::was_lost(object.digest))
     }
 }
 
@@ -153,6 +162,15 @@ impl JobPlan {
 /// Tells the checker that a user has asked to cancel or delete the job.
 pub(crate) fn give_up(job: JobId) {
     CHECKER.with_borrow_mut(|checker| checker.given_up.insert(job));
+}
+
+/// Tells the checker that the files in this folder have been changed.
+pub(crate) fn note_changed(folder: &str) {
+    CHECKER.with_borrow_mut(|checker| {
+        for records in checker.jobs.values_mut().chain(checker.deleted.values_mut()) {
+            records.has_changed_files |= records.folder.as_deref() == Some(folder);
+        }
+    });
 }
 
 /// Returns what etcd now holds about a job, or `None` if it has no such job.

@@ -122,6 +122,14 @@ impl Step {
         {
             trace::violate(format_args!("one submission made job {other}, and then job {id}"));
         }
+        let (folder, has_changed_files) = match &submission.source {
+            Source::SameAs(other) => {
+                let other = checker.jobs.get(other).or(checker.deleted.get(other));
+                other.map(|it| (it.folder.clone(), it.has_changed_files)).unwrap_or_default()
+            }
+            source => (source.paths().first().cloned(), false),
+        };
+        let has_borrowed_data = matches!(submission.source, Source::SameAs(_));
         let uploads = match submission.source {
             Source::Uploaded(pieces) => pieces.into_iter().map(|(_, object)| object).collect(),
             _ => Vec::new(),
@@ -129,6 +137,9 @@ impl Step {
         let records = JobRecords {
             job: checker.expected[index].clone(),
             uploads,
+            folder,
+            has_changed_files,
+            has_borrowed_data,
             parent: Vec::new(),
             progress: Progress::default(),
             data: None,
@@ -147,6 +158,14 @@ impl Step {
     fn take_writes(&self, records: &mut JobRecords, changes: &Changes) {
         for (key, value) in changes {
             let Some(value) = value else { continue };
+            let is_final = match *key {
+                JobKey::Data => records.data.is_some(),
+                JobKey::Parent => !records.parent.is_empty(),
+                JobKey::Schedule => records.schedule.is_some(),
+                JobKey::Epoch(epoch) => epoch <= records.progress.committed_epoch,
+                _ => false,
+            };
+            require!(!is_final, "promise 4: {} was replaced", Key::Job(self.id, *key));
             match *key {
                 JobKey::Data => self.take_data(records, parse(value)),
                 JobKey::Parent => {
@@ -201,9 +220,21 @@ impl Step {
         let (id, old, epoch) = (self.id, &records.progress, new.committed_epoch);
         let was = old.committed_epoch;
         require!(
+            records.is_active()
+                || (epoch, new.cancelled, &new.failure) == (was, old.cancelled, &old.failure),
+            "job {id} had ended, and its state has changed: {:?}",
+            new.failure
+        );
+        require!(
             epoch == was || epoch == was + 1,
             "promise 1: the counter of job {id} went from {was} to {epoch}"
         );
+        if (was, epoch) == (0, 1) {
+            let data = records.data.iter().filter(|_| records.has_borrowed_data);
+            let inputs = records.parent.iter().chain(data.flat_map(DataRecord::objects));
+            let intact = inputs.filter(|object| !disk::was_lost(object.digest));
+            self.check_saved(records, "its first epoch", intact.copied());
+        }
         if epoch > was {
             for (index, block) in records.blocks(epoch).enumerate() {
                 require!(

@@ -10,6 +10,8 @@ mod workload;
 
 use std::time::Duration;
 
+use rotamax_wire::Timeouts;
+
 use self::workload::Workload;
 use crate::{
     Cluster, Run,
@@ -129,7 +131,12 @@ async fn play(scenario: Scenario) {
     world::set_latency(Duration::from_millis(pick(&[1, 5, 40])));
     jobs.iter().for_each(|job| trace::note(format_args!("{:?}", job.plan)));
     plans.iter().for_each(|plan| trace::note(format_args!("{kind:?}: {plan:?}")));
-    let cluster = Cluster::start(plans).await;
+    let mut timeouts = Timeouts::default();
+    if kind == ScenarioKind::ManyFaults && chance(0.2) {
+        // Many faults then last so long that their nodes are forgotten.
+        timeouts.forget = Duration::from_secs(pick(&[5, 10]));
+    }
+    let cluster = Cluster::start_with(plans, timeouts).await;
     let workload = Workload::new(&cluster, jobs, kind == ScenarioKind::NoFaults, has_shared_folder);
     match kind {
         ScenarioKind::NoFaults | ScenarioKind::TooSmall => workload.run().await,

@@ -1,12 +1,11 @@
 //! The users of a random scenario, who submit, watch, query, cancel and delete jobs.
 
-use std::{cell::RefCell, rc::Rc, time::Duration};
+use std::{rc::Rc, time::Duration};
 
 use futures::future::join_all;
 use rotamax_base::{Error, ErrorKind};
 use rotamax_client::ModelName;
 use rotamax_wire::{JobId, Source};
-use tempfile::TempDir;
 
 use crate::{
     Cluster, JobRecords, TinyJob,
@@ -22,8 +21,6 @@ pub struct Workload {
     jobs: Vec<Rc<TinyJob>>,
     is_fault_free: bool,
     may_share: bool,
-    /// Real files, for the jobs whose nodes read their data for themselves.
-    folders: RefCell<Vec<TempDir>>,
 }
 
 fn find_job(is_it: impl Fn(&JobRecords) -> bool) -> Option<JobId> {
@@ -37,13 +34,7 @@ impl Workload {
         is_fault_free: bool,
         may_share: bool,
     ) -> Self {
-        Self {
-            cluster: cluster.clone(),
-            jobs,
-            is_fault_free,
-            may_share,
-            folders: RefCell::default(),
-        }
+        Self { cluster: cluster.clone(), jobs, is_fault_free, may_share }
     }
 
     pub async fn run(&self) {
@@ -63,7 +54,7 @@ impl Workload {
         };
         let source = match find_job(|it| it.data.is_some() && it.job.parts == job.parts) {
             Some(other) if chance(0.4) => Some(Source::SameAs(other)),
-            _ => (self.may_share && chance(0.15)).then(|| self.share(job)),
+            _ => (self.may_share && chance(0.3)).then(|| self.cluster.share(job)),
         };
         let submitted = self.cluster.submit_with(job, source, parent).await;
         submitted.map_err(|error| self.decline("submissions that failed", &error)).ok()
@@ -81,17 +72,6 @@ impl Workload {
             sleep(Duration::from_millis(500)).await;
         }
         None
-    }
-
-    /// Writes the job's files to a real folder, from which the nodes read them.
-    fn share(&self, job: &TinyJob) -> Source {
-        let folder = TempDir::new().expect("there is a temporary folder");
-        for (name, text) in &job.parts {
-            std::fs::write(folder.path().join(name), text).expect("it has room");
-        }
-        let path = folder.path().to_string_lossy().into_owned();
-        self.folders.borrow_mut().push(folder);
-        Source::Shared(vec![path])
     }
 
     /// Counts a failed request. Under faults any request may fail, but without faults none may.

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use rotamax_base::ErrorKind;
+use rotamax_base::{Error, ErrorKind};
 use rotamax_sim::{Trigger, count_of, sleep};
-use rotamax_wire::{Durability, ForgetNode, Pin};
+use rotamax_wire::{Durability, ForgetNode, JobState, Pin};
 
 use crate::*;
 
@@ -40,7 +40,7 @@ fn lost_normalizers_are_rebuilt() {
 }
 
 #[test]
-fn a_job_that_cannot_be_rebuilt_fails_and_names_what_is_gone() {
+fn a_done_job_that_cannot_be_rebuilt_stays_done_and_names_what_is_gone() {
     on_many_seeds(|| async {
         let (cluster, job) = finished_job(4).await;
         damage_every_copy(a_block_of(job));
@@ -48,12 +48,12 @@ fn a_job_that_cannot_be_rebuilt_fails_and_names_what_is_gone() {
         sleep(seconds(60)).await;
         let view = cluster.status(job).await.unwrap();
         assert!(view.error.unwrap().message.contains("every copy of example block 2"));
-        assert_eq!(view.committed_epoch, 3);
+        assert_eq!((view.state, view.committed_epoch), (JobState::Done, 3));
     });
 }
 
 #[test]
-fn a_job_that_fails_halfway_through_a_rebuild_frees_the_old_epochs() {
+fn a_job_that_loses_its_data_halfway_through_a_rebuild_frees_the_old_epochs() {
     on_many_seeds(|| async {
         let (cluster, job) = finished_job(4).await;
         damage_every_copy(a_block_of(job));
@@ -65,7 +65,10 @@ fn a_job_that_fails_halfway_through_a_rebuild_frees_the_old_epochs() {
         // Without a restart, it would finish with the example block that it has in memory.
         cluster.nodes().into_iter().for_each(|node| cluster.crash(node));
         cluster.nodes().into_iter().for_each(|node| cluster.boot(node));
-        eventually("it fails", async || count_of("jobs: failed, data destroyed") > 0).await;
+        let names_it = |error: Error| error.message.contains("every copy of example block 2");
+        let says_so =
+            async || cluster.status(job).await.is_ok_and(|it| it.error.is_some_and(names_it));
+        eventually("it says what is gone", says_so).await;
         cluster.settle().await;
     });
 }

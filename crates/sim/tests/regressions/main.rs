@@ -4,6 +4,7 @@
 //! test should reach its situation by construction, and should assert that it did, because any
 //! change to the leader or the worker changes the order of events in a seed.
 
+mod absences;
 mod capacity;
 mod churn;
 mod connections;

@@ -1,0 +1,379 @@
+//! What a job does about objects that have no copy on any node that is up.
+//!
+//! Such an object may only be out of reach, so nothing here is recorded. The job's [`Loss`] is
+//! worked out from the copies at every review, and ends when they return. An attempt to make an
+//! object again can add copies of the recorded objects, and can change nothing else. If it fails,
+//! only that attempt ends. A job fails only if it is still training, and needs an object that no
+//! node can have and that no job can make.
+
+use std::{collections::BTreeSet, fmt, time::Duration};
+
+use rotamax_base::{Digest, Error};
+use rotamax_wire::{
+    Object, Submission,
+    limits::printable,
+    record::{DataRecord, ParentRecord},
+};
+
+use super::{
+    Job,
+    loss::Loss,
+    phase::{Phase, Reading, Replay},
+};
+use crate::{
+    cluster::Cluster,
+    committed_epochs::{DELAYS_BEFORE_AN_UNHURRIED_REBUILD, Rebuild},
+    ingest::{Ingest, Scheduling},
+    repair::DesiredObjects,
+};
+
+/// What the jobs tell each other during one review, because they may share objects.
+#[derive(Default)]
+pub(crate) struct Rebuilds {
+    /// The objects that have no copy, and that some job is going to make again.
+    promised: BTreeSet<Digest>,
+    /// For each job that is seeing to lost data: the data's hash, the paths that it reads, and why
+    /// its last attempt failed. Other jobs with the same data and paths leave the reading to it.
+    readers: Vec<(Digest, Vec<String>, Option<Error>)>,
+}
+
+/// What an object is to a job.
+#[derive(Clone, Copy, PartialEq)]
+enum Part {
+    Catalogue,
+    /// One of the two objects of the data set that only the making of a schedule reads.
+    Statistics,
+    ExampleBlock(usize),
+    Parent,
+    Schedule,
+    ClassBlock {
+        epoch: u32,
+        index: usize,
+    },
+}
+
+impl Part {
+    fn is_data(self) -> bool {
+        matches!(self, Self::Catalogue | Self::Statistics | Self::ExampleBlock(_))
+    }
+
+    /// Whether it can be computed from the job's data and its parent.
+    fn is_computed(self) -> bool {
+        matches!(self, Self::Schedule | Self::ClassBlock { .. })
+    }
+}
+
+impl fmt::Display for Part {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Catalogue => write!(f, "the catalogue"),
+            Self::Statistics => write!(f, "the statistics of the data"),
+            Self::ExampleBlock(index) => write!(f, "example block {index}"),
+            Self::Parent => write!(f, "part of the parent model"),
+            Self::Schedule => write!(f, "the schedule"),
+            Self::ClassBlock { epoch, index } => write!(f, "class block {index} of epoch {epoch}"),
+        }
+    }
+}
+
+/// One object that has had no copy for the repair delay.
+struct Lost {
+    part: Part,
+    object: Object,
+    /// Whether the job needs it now, to answer queries or for the work that it has to do.
+    is_needed: bool,
+}
+
+impl Job {
+    /// Adds the objects that it has lost and will make again to `rebuilds`. Call it for every job
+    /// before any is reviewed.
+    pub fn promise_rebuilds(&self, cluster: &Cluster, rebuilds: &mut Rebuilds) {
+        if cluster.replicas.shortages().len() == 0 || self.is_halted() || self.loss.is_beyond_help()
+        {
+            return;
+        }
+        let can_read = self.files().is_some() && self.reading_attempts.error().is_none();
+        // A warm start may have an object in common with its parent, and cannot make that itself.
+        let is_inherited =
+            |object| self.parent.iter().any(|it| it.objects().any(|it| it == object));
+        for (part, object) in self.parts().filter(|(_, object)| !cluster.replicas.has(object)) {
+            if (part.is_computed() && !is_inherited(object))
+                || (part == Part::Catalogue && can_read)
+            {
+                rebuilds.promised.insert(object.digest);
+            }
+        }
+    }
+
+    /// The objects that the job is trained from, and those of the models that it keeps. There are
+    /// none until it has left the queue, and so has the disk to make them again.
+    fn parts(&self) -> impl Iterator<Item = (Part, &Object)> {
+        self.data.iter().filter(|_| self.progress.started).flat_map(|data| {
+            let example_blocks = data.example_blocks.iter().enumerate();
+            let parent = self.parent.iter().flat_map(ParentRecord::objects);
+            let kept = self.committed_epochs.epochs.iter();
+            let kept = kept.filter(|it| self.committed_epochs.keeps(it.view.epoch));
+            let class_blocks = kept.flat_map(|committed| {
+                let epoch = committed.view.epoch;
+                let blocks = committed.blocks.iter().enumerate();
+                blocks.map(move |(index, it)| (Part::ClassBlock { epoch, index }, &it.object))
+            });
+            (data.catalogue.iter().map(|object| (Part::Catalogue, object)))
+                .chain(self.schedule.iter().map(|object| (Part::Schedule, object)))
+                .chain(class_blocks)
+                .chain(example_blocks.map(|(index, object)| (Part::ExampleBlock(index), object)))
+                .chain([&data.stats, &data.order].map(|object| (Part::Statistics, object)))
+                .chain(parent.map(|object| (Part::Parent, object)))
+        })
+    }
+
+    /// Starts or stops making lost objects again, and works out the job's [`Loss`].
+    pub(super) fn recover(
+        &mut self,
+        cluster: &mut Cluster,
+        desired: &mut DesiredObjects,
+        rebuilds: &mut Rebuilds,
+    ) {
+        let replayed_epoch = self.recover_epochs(cluster, desired);
+        let lost = self.lost_parts(cluster, replayed_epoch);
+        if replayed_epoch.is_none() && !lost.iter().any(|it| it.part.is_computed()) {
+            self.computing_attempts.reset();
+        }
+        let reading_error = self.recover_data(cluster, &lost, rebuilds);
+        self.loss = self.judge_loss(cluster, &lost, reading_error, rebuilds);
+        if let Loss::Gone(error) = &self.loss
+            && self.is_active()
+        {
+            self.fail(cluster, error.clone());
+        }
+    }
+
+    /// Finds what is lost of the committed epochs, and tells the job's laps to run it again. Returns
+    /// the earliest epoch that has to be run again, whether or not it can be.
+    fn recover_epochs(
+        &mut self,
+        cluster: &mut Cluster,
+        desired: &mut DesiredObjects,
+    ) -> Option<u32> {
+        let is_blocked =
+            self.training().is_some_and(|it| it.is_blocked(cluster, &self.committed_epochs));
+        let urgency = if is_blocked { Rebuild::Urgent } else { Rebuild::Unhurried };
+        // A replay that cannot go on gives up its nodes, and the old epochs that it has made.
+        let is_suspended = !self.is_active()
+            && (self.loss.lacks_an_input() || !self.computing_attempts.is_due(cluster.now));
+        let goal = if is_suspended {
+            self.committed_epochs.review(cluster, desired, Rebuild::Never);
+            self.committed_epochs.review(cluster, &mut DesiredObjects::default(), urgency)
+        } else {
+            self.committed_epochs.review(cluster, desired, urgency)
+        };
+        let epoch = goal.as_ref().map(|goal| goal.epoch);
+        let goal = goal.filter(|_| !is_suspended);
+        match (&goal, &self.work.rebuilding.epochs) {
+            (None, Replay::Needed | Replay::Running(_)) => {
+                self.release_nodes(cluster);
+                self.work.rebuilding.epochs = Replay::NotNeeded;
+            }
+            (Some(_), Replay::NotNeeded | Replay::Needed) if !self.is_active() => {
+                self.computing_attempts.begin(cluster.now);
+                self.work.rebuilding.epochs =
+                    self.new_laps().map_or(Replay::Needed, Replay::Running);
+            }
+            _ => {}
+        }
+        if let Some(laps) = self.work.laps_mut() {
+            laps.training.rebuild(goal);
+        }
+        epoch
+    }
+
+    fn lost_parts(&self, cluster: &Cluster, replayed_epoch: Option<u32>) -> Vec<Lost> {
+        if cluster.replicas.shortages().len() == 0 {
+            return Vec::new();
+        }
+        let first_epoch = replayed_epoch.or(self.next_epoch());
+        let lacks_schedule =
+            self.schedule.map_or(self.is_active(), |it| cluster.replicas.is_lost(&it));
+        let lacks_first_weights =
+            first_epoch == Some(1) && self.committed_epochs.inherited.is_empty();
+        let is_needed = |part| match part {
+            Part::Catalogue | Part::Schedule | Part::ClassBlock { .. } => true,
+            Part::Statistics => lacks_schedule,
+            Part::ExampleBlock(_) => first_epoch.is_some(),
+            Part::Parent => lacks_schedule || lacks_first_weights,
+        };
+        let lost = self.parts().filter(|(_, object)| cluster.replicas.is_lost(object));
+        lost.map(|(part, &object)| Lost { part, object, is_needed: is_needed(part) }).collect()
+    }
+
+    /// Starts or stops getting the schedule outside [`Phase::Scheduling`]. That is needed if it is
+    /// lost, or if a replay is waiting for its layout.
+    pub(super) fn recover_schedule(&mut self, cluster: &Cluster) {
+        let is_lost = self.schedule.is_some_and(|schedule| cluster.replicas.is_lost(&schedule));
+        let lacks_layout = self.has_laps_to_run() && self.layout.is_none();
+        let is_needed = (is_lost || lacks_layout)
+            && !self.is_halted()
+            && self.computing_attempts.is_due(cluster.now)
+            && !matches!(self.work.phase, Phase::Scheduling(_));
+        match (&self.data, &self.work.rebuilding.schedule) {
+            (Some(data), None) if is_needed => {
+                self.work.rebuilding.schedule = Some(Scheduling::new(self.needs(data.shape).steps));
+                self.computing_attempts.begin(cluster.now);
+            }
+            (_, Some(_)) if !is_needed => {
+                (self.work.rebuilding.schedule, self.waiting_for) = (None, None);
+            }
+            _ => {}
+        }
+    }
+
+    /// Starts or stops reading the job's files again. Returns why the last attempt at that failed,
+    /// whether it was this job's or that of another job with the same data.
+    fn recover_data(
+        &mut self,
+        cluster: &Cluster,
+        lost: &[Lost],
+        rebuilds: &mut Rebuilds,
+    ) -> Option<Error> {
+        let mut lost_data = lost.iter().filter(|it| it.part.is_data()).peekable();
+        let source = self.files().filter(|_| lost_data.peek().is_some());
+        let (Some(source), Some(data)) = (source, &self.data) else {
+            self.reading_attempts.reset();
+            self.stop_reading();
+            return None;
+        };
+        let mut readers = rebuilds.readers.iter();
+        if let Some((.., error)) = readers.find(|it| it.0 == data.hash && it.1 == source.paths()) {
+            self.stop_reading();
+            return error.clone();
+        }
+        // Reading the files slows other work down, and nodes that are down will probably return.
+        let is_held_up = self.work.scheduling().is_some()
+            || self.training().is_some_and(|it| !it.has_data_in_reach(cluster));
+        let delays = if is_held_up { 1 } else { DELAYS_BEFORE_AN_UNHURRIED_REBUILD };
+        let is_due = |it: &Lost| {
+            cluster.is_missing(&it.object)
+                || (it.is_needed && cluster.replicas.is_lost_for(&it.object, delays))
+        };
+        let error = self.reading_attempts.error().cloned();
+        if self.work.rebuilding.data.is_none() && !lost_data.any(is_due) {
+            return error;
+        }
+        rebuilds.readers.push((data.hash, source.paths().to_vec(), error.clone()));
+        if self.work.rebuilding.data.is_none() && self.reading_attempts.is_due(cluster.now) {
+            let submission = Submission { source: source.clone(), ..self.submission.clone() };
+            self.work.rebuilding.data =
+                Some(Box::new(Reading { ingest: Ingest::new(), submission }));
+            self.reading_attempts.begin(cluster.now);
+        }
+        error
+    }
+
+    fn stop_reading(&mut self) {
+        if self.work.rebuilding.data.take().is_some() {
+            self.waiting_for = None;
+        }
+    }
+
+    /// Advances the second reading of the job's files. It is of use only if it gives objects that
+    /// the job has on record, and those are then there under their hashes. So its own result is
+    /// never recorded, and the other objects that it has made are collected as garbage.
+    pub(super) fn advance_reading(&mut self, cluster: &mut Cluster) {
+        let Some(reading) = &mut self.work.rebuilding.data else { return };
+        let read = reading.ingest.advance(cluster, &reading.submission, &self.progress);
+        self.waiting_for = reading.ingest.waiting_for();
+        let is_whole = |data: &DataRecord| data.objects().all(|it| cluster.replicas.has(it));
+        match read {
+            Ok(None) => {}
+            Ok(Some(read)) if self.data.iter().all(|data| *data == read || is_whole(data)) => {
+                self.stop_reading()
+            }
+            Ok(Some(_)) => self.give_up_reading(cluster, &Error::bad_input("they have changed")),
+            Err(error) => self.give_up_reading(cluster, &error),
+        }
+    }
+
+    /// Ends the present attempt to read the files again. Another follows after a pause.
+    pub(super) fn give_up_reading(&mut self, cluster: &Cluster, error: &Error) {
+        tracing::warn!("job {}: its files do not give its lost data again: {error}", self.id);
+        self.stop_reading();
+        self.reading_attempts.fail(cluster.now, pause(cluster), error);
+    }
+
+    /// Ends the present attempt of a job that has ended to compute lost objects again. Another
+    /// follows after a pause.
+    pub(super) fn give_up_computing(&mut self, cluster: &mut Cluster, error: &Error) {
+        tracing::warn!("job {}: an attempt to rebuild its model has failed: {error}", self.id);
+        self.stop(cluster);
+        self.computing_attempts.fail(cluster.now, pause(cluster), error);
+    }
+
+    fn judge_loss(
+        &self,
+        cluster: &Cluster,
+        lost: &[Lost],
+        reading_error: Option<Error>,
+        rebuilds: &Rebuilds,
+    ) -> Loss {
+        // Why the object cannot be made again, as the end of a sentence, or `None` if it may be.
+        let obstacle = |Lost { part, object, .. }: &Lost| match part {
+            _ if part.is_computed() => self.computing_attempts.error().map(|it| format!(": {it}")),
+            _ if rebuilds.promised.contains(&object.digest) => None,
+            _ if part.is_data() && self.files().is_some() => {
+                reading_error.as_ref().map(|error| format!(" from the job's files: {error}"))
+            }
+            _ => Some(String::new()),
+        };
+        let missing = lost.iter().filter(|it| cluster.is_missing(&it.object));
+        let beyond_help = missing.filter_map(|it| Some((it, obstacle(it)?)));
+        let worst = beyond_help.min_by_key(|(it, _)| (!it.is_needed, it.part.is_computed()));
+        let awaited = lost.iter().find(|it| it.is_needed);
+        match (worst, awaited) {
+            (Some((lost, why)), _) if lost.is_needed => {
+                let error = Error::not_found(printable(&describe(cluster, lost, &why)));
+                match (lost.part.is_computed(), cluster.is_gone_for_good(&lost.object)) {
+                    (true, _) => Loss::NotRebuilt(error),
+                    (false, true) => Loss::Gone(error),
+                    (false, false) => Loss::OnForgottenNodes(error),
+                }
+            }
+            (_, Some(Lost { part, object, .. })) => {
+                Loss::Awaited(match cluster.is_missing(object) {
+                    true => format!("{part} to be made again, because its copies were lost"),
+                    false => format!("{part}, of which every copy is on a node that is down"),
+                })
+            }
+            (Some((lost, why)), None) => Loss::NotNeededYet(printable(&format!(
+                "the model could not be rebuilt if part of it were lost, because {}",
+                describe(cluster, lost, &why)
+            ))),
+            (None, None) => Loss::None,
+        }
+    }
+}
+
+/// The shortest pause between two attempts.
+fn pause(cluster: &Cluster) -> Duration {
+    cluster.timeouts.repair_delay()
+}
+
+/// Says that no member has an object, that it cannot be made again and `why`, and what to do.
+fn describe(cluster: &Cluster, Lost { part, object, .. }: &Lost, why: &str) -> String {
+    let digest = object.digest;
+    let mut absent = cluster.members.absent().iter();
+    let Some(node) = absent.next() else {
+        return format!(
+            "every copy of {part} ({digest}) is gone, and it cannot be made again{why}. Submit \
+             the job again with its files"
+        );
+    };
+    let others = match absent.len() {
+        0 => String::new(),
+        count => format!(" or {count} other nodes"),
+    };
+    format!(
+        "{part} ({digest}) is on no node, unless on {node}{others}, down for longer than \
+         --forget-after. Start such a node, or run `rotamax cluster forget NODE` if it is gone for \
+         good. The object cannot be made again{why}"
+    )
+}

@@ -1,0 +1,66 @@
+//! Real folders, from which the nodes read a job's data for themselves, and which can change.
+
+use std::{fs, path::Path};
+
+use rotamax_wire::{JobId, Source};
+use tempfile::TempDir;
+
+use crate::{Cluster, TinyJob, promises, trace};
+
+/// What a job's files are like.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Files {
+    /// They are as they were submitted.
+    Unchanged,
+    /// They have been removed.
+    Gone,
+    /// The classes have other labels, in the same order. So only the catalogue comes out different.
+    Relabelled,
+    /// The same rows are in another order. So the data has the same shape, and other example blocks.
+    Reordered,
+}
+
+impl Files {
+    fn write(self, job: &TinyJob, folder: &Path) {
+        for (name, text) in &job.parts {
+            let text = String::from_utf8_lossy(text);
+            let is_header = |line: &&str| line.starts_with("label");
+            let (header, mut rows): (Vec<&str>, Vec<&str>) = text.lines().partition(is_header);
+            if self == Self::Reordered {
+                rows.reverse();
+            }
+            let prefix = if self == Self::Relabelled { "9" } else { "" };
+            let rows = rows.iter().map(|row| format!("{prefix}{row}\n"));
+            let text = String::from_iter(header.iter().map(|it| format!("{it}\n")).chain(rows));
+            match self {
+                Self::Gone => drop(fs::remove_file(folder.join(name))),
+                _ => fs::write(folder.join(name), text).expect("the folder has room"),
+            }
+        }
+    }
+}
+
+impl Cluster {
+    /// Writes the job's files to a folder that lasts as long as the cluster, and returns the source
+    /// with which the nodes read them.
+    pub fn share(&self, job: &TinyJob) -> Source {
+        let folder = TempDir::new().expect("there is a temporary folder");
+        Files::Unchanged.write(job, folder.path());
+        let path = folder.path().to_string_lossy().into_owned();
+        self.keep_folder(folder);
+        Source::Shared(vec![path])
+    }
+
+    /// Changes the files of a job whose data is stored, if the nodes have read them. Returns whether
+    /// there are such files.
+    pub fn change_files(&self, job: JobId, files: Files) -> bool {
+        let Some(records) = promises::records(job).filter(|it| it.data.is_some()) else {
+            return false;
+        };
+        let Some(folder) = &records.folder else { return false };
+        trace::note(format_args!("the files of job {job} are {files:?}"));
+        files.write(&records.job, Path::new(folder));
+        promises::note_changed(folder);
+        true
+    }
+}

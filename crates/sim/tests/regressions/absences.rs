@@ -1,0 +1,248 @@
+//! Objects that are out of reach or gone, while the files that they came from stay, change or go.
+
+use rotamax_sim::Files;
+use rotamax_wire::{ForgetNode, JobState, JobView, Object, Source, Timeouts};
+
+use crate::*;
+
+const CHANGES: [Files; 3] = [Files::Gone, Files::Relabelled, Files::Reordered];
+
+/// Runs a test on a few seeds for each way in which files can change.
+fn for_each_change<F: Future<Output = ()> + 'static>(regression_test: fn(Files) -> F) {
+    for (seed, files) in (0..9).zip(CHANGES.into_iter().cycle()) {
+        println!("seed {seed}, {files:?}");
+        simulate(seed, regression_test(files)).assert_clean();
+    }
+}
+
+async fn submit_shared(cluster: &Cluster, plan: JobPlan) -> JobId {
+    let job = plan.prepare();
+    cluster.submit_with(&job, Some(cluster.share(&job)), None).await.unwrap()
+}
+
+async fn finished_shared_job(nodes: usize) -> (Cluster, JobId) {
+    let cluster = Cluster::start(NodePlan::large(nodes)).await;
+    let job = submit_shared(&cluster, JobPlan::default()).await;
+    cluster.settle().await;
+    (cluster, job)
+}
+
+fn class_block(job: JobId) -> Object {
+    records(job).unwrap().blocks(counter(job)).next().unwrap().object
+}
+
+fn example_block(job: JobId) -> Object {
+    records(job).unwrap().data.unwrap().example_blocks[0]
+}
+
+fn catalogue(job: JobId) -> Object {
+    records(job).unwrap().data.unwrap().catalogue[0]
+}
+
+/// Restarts the cluster without the nodes that have copies of these objects, and returns those.
+fn restart_without_holders(cluster: &Cluster, objects: &[Object]) -> Vec<usize> {
+    let copies = objects.iter().flat_map(|object| disk::saved_copies(object.digest));
+    let late = Vec::from_iter(BTreeSet::from_iter(copies.map(|copy| copy.node)));
+    cluster.nodes().into_iter().for_each(|node| cluster.crash(node));
+    cluster.others(&late).into_iter().for_each(|node| cluster.boot(node));
+    late
+}
+
+/// Destroys these objects while every node is down, so that no node has them in memory either.
+fn destroy(cluster: &Cluster, objects: &[Object]) {
+    cluster.nodes().into_iter().for_each(|node| cluster.crash(node));
+    objects.iter().for_each(|object| damage_every_copy(object.digest));
+    cluster.nodes().into_iter().for_each(|node| cluster.boot(node));
+}
+
+async fn status_when(cluster: &Cluster, job: JobId, holds: impl Fn(&JobView) -> bool) -> JobView {
+    let is_shown = async || cluster.status(job).await.is_ok_and(|view| holds(&view));
+    eventually("the status shows it", is_shown).await;
+    cluster.status(job).await.unwrap()
+}
+
+async fn assert_whole(cluster: &Cluster, job: JobId) {
+    cluster.settle().await;
+    let view = status_when(cluster, job, |it| it.error.is_none() && it.waiting_for.is_none()).await;
+    assert_eq!(view.state, JobState::Done);
+    eventually("it answers", async || query(cluster, job).await.is_ok()).await;
+}
+
+#[test]
+fn a_done_job_outlasts_a_staggered_start_after_its_files_have_changed() {
+    for_each_change(|files| async move {
+        let (cluster, job) = finished_shared_job(7).await;
+        cluster.change_files(job, files);
+        let late = restart_without_holders(&cluster, &[class_block(job), example_block(job)]);
+        sleep(seconds(200)).await;
+        let view = cluster.status(job).await.unwrap();
+        assert_eq!(view.state, JobState::Done);
+        // Relabelled files give the same example blocks, with which the model can be rebuilt.
+        if files != Files::Relabelled {
+            assert!(view.waiting_for.unwrap().contains("on a node that is down"));
+        }
+        late.into_iter().for_each(|node| cluster.boot(node));
+        assert_whole(&cluster, job).await;
+    });
+}
+
+#[test]
+fn a_running_job_waits_for_its_own_data_and_does_not_take_that_of_changed_files() {
+    for_each_change(|files| async move {
+        let cluster = Cluster::start(NodePlan::large(6)).await;
+        let job = submit_shared(&cluster, JobPlan { epochs: 8, ..JobPlan::default() }).await;
+        as_soon_as("an epoch is committed", async || counter(job) > 0).await;
+        cluster.change_files(job, files);
+        let late = restart_without_holders(&cluster, &[catalogue(job), example_block(job)]);
+        assert!(counter(job) < 8);
+        sleep(seconds(100)).await;
+        late.into_iter().for_each(|node| cluster.boot(node));
+        assert_whole(&cluster, job).await;
+    });
+}
+
+/// Returns a done job and a running one, whose uploaded data is on nodes that have been forgotten.
+async fn jobs_on_forgotten_nodes() -> (Cluster, [JobId; 2], Vec<usize>) {
+    let timeouts = Timeouts { forget: seconds(10), ..Timeouts::default() };
+    let cluster = Cluster::start_with(NodePlan::large(7), timeouts).await;
+    let done = cluster.submit(&JobPlan::default().prepare()).await.unwrap();
+    cluster.settle().await;
+    let plan = JobPlan { epochs: 8, seed: 1, ..JobPlan::default() };
+    let running = cluster.submit(&plan.prepare()).await.unwrap();
+    as_soon_as("an epoch is committed", async || counter(running) > 0).await;
+    let late = restart_without_holders(&cluster, &[class_block(done), example_block(done)]);
+    sleep(seconds(60)).await;
+    // The next leader must know of those nodes too.
+    let leader = cluster.leader().await;
+    cluster.crash(leader);
+    cluster.boot(leader);
+    sleep(seconds(60)).await;
+    assert_eq!(cluster.client.cluster().await.unwrap().nodes.len(), 7 - late.len());
+    for (job, state) in [(done, JobState::Done), (running, JobState::Stalled)] {
+        let view = cluster.status(job).await.unwrap();
+        assert_eq!(view.state, state);
+        assert!(view.error.unwrap().message.contains("rotamax cluster forget"));
+    }
+    (cluster, [done, running], late)
+}
+
+#[test]
+fn jobs_go_on_when_nodes_return_that_were_down_for_long_enough_to_be_forgotten() {
+    on_many_seeds(|| async {
+        let (cluster, jobs, late) = jobs_on_forgotten_nodes().await;
+        late.into_iter().for_each(|node| cluster.boot(node));
+        for job in jobs {
+            assert_whole(&cluster, job).await;
+        }
+    });
+}
+
+#[test]
+fn an_admin_can_say_that_nodes_which_were_forgotten_are_gone_for_good() {
+    on_many_seeds(|| async {
+        let (cluster, [done, running], late) = jobs_on_forgotten_nodes().await;
+        for node in late {
+            disk::replace(node, disk::Image::default());
+            cluster.client.ask(ForgetNode { node: format!("node{node}").into() }).await.unwrap();
+        }
+        status_when(&cluster, running, |view| view.state == JobState::Failed).await;
+        let view = cluster.status(done).await.unwrap();
+        assert_eq!(view.state, JobState::Done);
+        assert!(view.error.unwrap().message.contains("is gone"));
+    });
+}
+
+#[test]
+fn changed_files_never_replace_a_catalogue_and_the_right_ones_bring_it_back() {
+    for_each_change(|files| async move {
+        let (cluster, job) = finished_shared_job(3).await;
+        // Reordered rows give the same catalogue, so that case needs an example block to be missed.
+        let lost = [catalogue(job), class_block(job), example_block(job)];
+        cluster.change_files(job, files);
+        destroy(&cluster, &lost);
+        let view = status_when(&cluster, job, |view| view.error.is_some()).await;
+        assert!(view.error.unwrap().message.contains("from the job's files"));
+        sleep(seconds(100)).await;
+        query(&cluster, job).await.unwrap_err();
+        cluster.change_files(job, Files::Unchanged);
+        assert_whole(&cluster, job).await;
+    });
+}
+
+#[test]
+fn a_lost_catalogue_is_read_again_or_is_reported() {
+    on_many_seeds(|| async {
+        let (cluster, shared) = finished_shared_job(3).await;
+        let plan = JobPlan { data_seed: 1, classes: 11, ..JobPlan::default() };
+        let uploaded = cluster.submit(&plan.prepare()).await.unwrap();
+        cluster.settle().await;
+        destroy(&cluster, &[catalogue(shared), catalogue(uploaded)]);
+        let view = status_when(&cluster, uploaded, |view| view.error.is_some()).await;
+        assert!(view.error.unwrap().message.contains("every copy of the catalogue"));
+        assert_whole(&cluster, shared).await;
+    });
+}
+
+#[test]
+fn a_model_that_still_answers_warns_that_its_data_is_gone() {
+    on_many_seeds(|| async {
+        let (cluster, job) = finished_job(3).await;
+        destroy(&cluster, &[example_block(job)]);
+        let warns = |view: &JobView| view.warnings.iter().any(|it| it.contains("example block 0"));
+        assert_eq!(status_when(&cluster, job, warns).await.error, None);
+        query(&cluster, job).await.unwrap();
+    });
+}
+
+#[test]
+fn a_job_that_took_anothers_data_reads_the_files_again_even_if_that_job_is_deleted() {
+    on_many_seeds(|| async {
+        let (cluster, first) = finished_shared_job(3).await;
+        let plan = JobPlan { seed: 1, ..JobPlan::default() }.prepare();
+        let second = cluster.submit_with(&plan, Some(Source::SameAs(first)), None).await.unwrap();
+        cluster.delete(first).await.unwrap();
+        cluster.settle().await;
+        destroy(&cluster, &[example_block(second), class_block(second)]);
+        sleep(seconds(60)).await;
+        assert_whole(&cluster, second).await;
+    });
+}
+
+#[test]
+fn a_warm_start_waits_while_its_parent_is_rebuilt() {
+    for epochs_of_the_child in [0, 2] {
+        let regression_test = move || async move {
+            let cluster = Cluster::start(NodePlan::large(3)).await;
+            let first = JobPlan { epochs: 12, ..JobPlan::default() }.prepare();
+            let parent = cluster.submit(&first).await.unwrap();
+            cluster.settle().await;
+            let plan = JobPlan { epochs: 1, seed: 1, ..JobPlan::default() }.prepare_from(&first);
+            let child = cluster.submit_with(&plan, None, Some(parent)).await.unwrap();
+            let mut lost = vec![class_block(parent)];
+            if epochs_of_the_child > 0 {
+                cluster.settle().await;
+                lost.push(class_block(child));
+            }
+            assert_eq!(counter(child), epochs_of_the_child);
+            destroy(&cluster, &lost);
+            sleep(seconds(60)).await;
+            assert_whole(&cluster, child).await;
+        };
+        (0..5).for_each(|seed| simulate(seed, regression_test()).assert_clean());
+    }
+}
+
+/// The checker counts the copies at the first commit.
+#[test]
+fn borrowed_data_and_a_parent_get_their_third_copies_before_the_first_commit() {
+    on_many_seeds(|| async {
+        let cluster = Cluster::start(NodePlan::large(4)).await;
+        let first = JobPlan::default().prepare();
+        let parent = cluster.submit(&first).await.unwrap();
+        cluster.settle().await;
+        let plan = JobPlan { replicas: 3, ..JobPlan::default() }.prepare_from(&first);
+        let source = Some(Source::SameAs(parent));
+        let child = cluster.submit_with(&plan, source, Some(parent)).await.unwrap();
+        assert_finishes(&cluster, child).await;
+    });
+}

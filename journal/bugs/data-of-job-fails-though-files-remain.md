@@ -1,0 +1,14 @@
+# A job failed for an object that another job could rebuild
+
+**How it showed.** A `--data-of` job failed when it lost an example block, although the files were there. A warm start
+failed while its parent was being rebuilt.
+
+**Cause.** Each job judged a loss alone, and only the first job knew where the files were.
+
+**Fix.** A `--data-of` job gets its own record of the paths, so it can read them even after the first job is deleted. At
+each review the jobs first list what they are going to rebuild, and no job gives up on those objects.
+
+**Test.** `a_job_that_took_anothers_data_reads_the_files_again_even_if_that_job_is_deleted` and
+`a_warm_start_waits_while_its_parent_is_rebuilt`, in `crates/sim/tests/regressions/absences.rs`.
+
+**Cost.** One new record. Such a job now has the same working space reserved for reading files as the first job has.
