@@ -138,11 +138,17 @@ class DiskWatcher:
             self.drain()
             self._objects.mkdir(parents=True, exist_ok=True)
             mask = _CLOSE_WRITE | _MOVED_FROM | _MOVED_TO | _CREATE | _DELETE
-            if _libc.inotify_add_watch(self._inotify, bytes(self._objects), mask) < 0:
+            self._watch = _libc.inotify_add_watch(self._inotify, bytes(self._objects), mask)
+            if self._watch < 0:
                 raise OSError(ctypes.get_errno(), f"cannot watch {self._objects}")
             copies, damaged = self.read()
             self._copies = set(copies)
             self._recorder.add("scan", node=self._node, copies=copies, damaged=damaged)
+
+    def look_away(self):
+        """Records nothing more until the next `scan`."""
+        with self.lock:
+            _libc.inotify_rm_watch(self._inotify, self._watch)
 
     def read(self) -> tuple[dict[str, float], list[str]]:
         """Returns the intact copies with the time at which each was made, and the damaged ones."""

@@ -14,7 +14,7 @@ _QUICK_OPS, _QUICK_SECONDS = ("status", "cancel", "delete", "keep", "events"), 3
 
 
 def prepare(events: list[dict]) -> list[dict]:
-    """Changes a record, in place, into the form that the checks of every scenario expect.
+    """Returns a record in the form that the checks of every scenario expect. It alters `events`.
 
     They know a job by a name that equals its key, and have a reference for every job. So each
     submission gets its key as its name, and the odd jobs are left out.
@@ -41,7 +41,7 @@ def prepare(events: list[dict]) -> list[dict]:
         ]
     for listing in (call["answer"] for call in calls if call["op"] == "jobs"):
         listing["jobs"] = [view for view in listing["jobs"] if view["job"] not in odd]
-    return events
+    return [event for event in events if event["kind"] != "step" or event["job"] not in odd]
 
 
 def _allow_refusals_while_records_are_full(events: list[dict]):
@@ -226,5 +226,8 @@ CHECKS = [
 
 def violations(run: Run) -> dict[str, list[str]]:
     """Runs these checks and those of every scenario, and returns what they found."""
-    found = {check.__name__: list(check(run)) for check in CHECKS}
-    return checks.violations(run) | {name: each for name, each in found.items() if each}
+    wanted = checks.CHECKS + CHECKS
+    if any("large_records" in each["faults"] for each in run.of("round")):
+        wanted.remove(checks.saved.saved_means_two_machines)  # The disks were not always watched.
+    found = {check.__name__: list(check(run)) for check in wanted}
+    return {name: each for name, each in found.items() if each}

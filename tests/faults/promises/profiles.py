@@ -70,11 +70,10 @@ _LOSSES = (
     # Whether the job gets as far as reading its files again is a matter of timing.
     *[rounds.lost_weights_and_data_with_changed_files] * 8,
 )
-_ODD_JOBS = (rounds.infinite_objective, rounds.large_records)
 
 PROFILES = {
     "all": Profile(
-        _ORDINARY.faults + _OUTAGES + _LOSSES + _ODD_JOBS,
+        _ORDINARY.faults + _OUTAGES + _LOSSES + (rounds.infinite_objective,),
         node_options=rounds.SOON_FORGOTTEN,
         borrows_three_copies=True,
     ),

@@ -246,8 +246,27 @@ def infinite_objective(cluster: Cluster):
     restart_in_any_order(cluster)
 
 
+@contextmanager
+def _disks_unwatched(cluster: Cluster):
+    for watcher in cluster.watchers.values():
+        watcher.look_away()
+    try:
+        yield
+    finally:
+        for watcher in cluster.watchers.values():
+            watcher.scan()
+
+
 def large_records(cluster: Cluster):
-    """Small jobs with very many classes pile up, until there are a dozen or one is refused."""
+    """Small jobs with very many classes pile up. They save more copies than inotify can report."""
+    with _disks_unwatched(cluster):
+        _pile_up_jobs(cluster)
+        restart_in_any_order(cluster)
+        delete_odd_jobs(cluster)
+
+
+def _pile_up_jobs(cluster: Cluster):
+    """Trains jobs of 80,000 classes, until there are a dozen or one is refused."""
     rows = cluster.scratch / "many-classes.svm"
     rows.write_text(
         "".join(f"{n // 2} {n // 2 % 997}:1 {997 + n % 991}:1\n" for n in range(160_000))
@@ -258,8 +277,6 @@ def large_records(cluster: Cluster):
         cluster.expect(f"it is done, or is refused: {call['error']}", call["answer"] or is_refused)
         if not call["answer"]:
             break
-    restart_in_any_order(cluster)
-    delete_odd_jobs(cluster)
 
 
 def delete_odd_jobs(cluster: Cluster):
