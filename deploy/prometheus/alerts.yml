@@ -64,7 +64,7 @@ groups:
         expr: max by (node) (increase(rotamax_node_damaged_copies_total[1h])) > 0
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.node }} has found a damaged copy. Its disk may be failing."
+          summary: "{{ $labels.node }} has found a damaged or unreadable copy. Its disk may be failing."
 
       - alert: RotamaxJobStalled
         expr: max by (job_id) (rotamax_job_stalled) == 1

@@ -326,7 +326,7 @@ class Traffic:
 
         def repaired():
             status = self.client.cluster_status()
-            return status and status["leader"] and not status["copies_to_repair"]
+            return status and status["leader"] and status["copies_to_repair"] == 0
 
         wait_for(repaired, FINISH_LIMIT_SECONDS, every=0.5)
         self.client.recorder.add("settled")

@@ -138,10 +138,12 @@ impl Cluster {
     }
 
     /// Whether it is certain that no member has a copy of the object. One could if it is down, if
-    /// its reports are delayed, or if a copy was being made when the last one was lost.
+    /// its reports are delayed, if a copy was being made when the last one was lost, or if its copy
+    /// is only unreadable.
     pub fn is_missing(&self, object: &Object) -> bool {
         self.replicas.is_lost(object)
             && !self.replicas.is_being_copied(object)
+            && !self.replicas.set_aside().may_return(&object.digest)
             && self.members.iter().all(|member| member.up && !member.is_suspected())
     }
 

@@ -12,11 +12,12 @@
 //! | `replicas` | `Replicas` | Where each copy is, the copies being made, and the uploads' pins |
 //! | `tasks` | `Tasks` | The fencing tokens, and the memory that each node's tasks hold |
 //! | `write_log` | `WriteLog` | The writes that etcd has not confirmed, and the actions that wait for them |
+//! | `repair` | `Repair` | The copies that are waiting to be made, and those that are being verified |
 //! | `accounts` | `Accounts` | The users, the policy and the audit events |
 //! | `queue` | `JobQueue` | The jobs, each of which drives its own `ingest` and `training` |
 //!
 //! The first four are bundled as a `Cluster`, which is what a job runs on. `requests` answers the
-//! clients, `repair` makes and removes copies, and `restore` reads an earlier leader's records.
+//! clients, and `restore` reads an earlier leader's records.
 //!
 //! To see how a paused node is kept from doing harm, read `tasks` for a worker and `write_log` for
 //! a leader.
@@ -48,7 +49,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rotamax_base::{Caller, Error, Result};
 use rotamax_wire::{
-    ClientRequest, Hello, NodeName, Report, Term, Timeouts, Welcome,
+    ClientRequest, Defect, Hello, NodeName, Report, Term, Timeouts, Welcome,
     record::{ClusterRecord, Key},
 };
 
@@ -58,6 +59,7 @@ use self::{
     cluster::Cluster,
     job::Job,
     queue::JobQueue,
+    repair::Repair,
     requests::{RequestHandler, Waiters},
     restore::{Restored, restore},
 };
@@ -86,6 +88,7 @@ pub struct Leader {
     cluster: Cluster,
     jobs: JobQueue,
     accounts: Accounts,
+    repair: Repair,
     /// The cluster's identity and the next job's number, as they are stored in etcd.
     record: ClusterRecord,
     waiters: Waiters,
@@ -116,6 +119,7 @@ impl Leader {
             cluster,
             jobs,
             accounts,
+            repair: Repair::default(),
             record,
             waiters,
             dirty: true,
@@ -208,7 +212,7 @@ impl Leader {
     }
 
     fn advance_jobs(&mut self, review_is_due: bool) {
-        repair::collect_finished_transfers(&mut self.cluster);
+        self.repair.advance(&mut self.cluster);
         self.jobs.collect(&mut self.cluster);
         self.jobs.admit(&mut self.cluster, review_is_due, |user| self.accounts.quota_bytes(user));
         if review_is_due {
@@ -227,7 +231,7 @@ impl Leader {
         self.request_handler().expire_jobs();
         let desired = self.jobs.review(&mut self.cluster);
         self.request_handler().end_unfinished_uploads();
-        let objects = repair::reconcile(&mut self.cluster, desired);
+        let objects = self.repair.reconcile(&mut self.cluster, desired);
         let least_interval = self.cluster.timeouts.heartbeat() / 2;
         self.next_review =
             self.cluster.now + least_interval.max(REVIEW_INTERVAL_PER_OBJECT * objects as u32);
@@ -235,8 +239,8 @@ impl Leader {
     }
 
     fn request_handler(&mut self) -> RequestHandler<'_> {
-        let Self { cluster, jobs, accounts, record, reports, .. } = self;
-        RequestHandler { cluster, jobs, accounts, record, reports: *reports }
+        let Self { cluster, jobs, accounts, repair, record, reports, .. } = self;
+        RequestHandler { cluster, jobs, accounts, repair, record, reports: *reports }
     }
 
     fn take_request(&mut self, id: RequestId, caller: &Caller, request: ClientRequest) {
@@ -309,6 +313,7 @@ impl Leader {
             tracing::warn!("{node} is down");
             cluster.tasks.end_session(session);
             cluster.replicas.forget(&node);
+            self.repair.note_loss();
         }
     }
 
@@ -328,6 +333,14 @@ impl Leader {
                 cluster.members.mark_up(&node);
             }
             Report::Lost(copy) => cluster.drop_copies(&node, &[copy]),
+            Report::SetAside(copy, defect) => {
+                cluster.replicas.put_aside(&node, copy, defect);
+                self.repair.note_loss();
+                if defect == Defect::Unreadable {
+                    cluster.members.quarantine(&node);
+                }
+            }
+            Report::Readable(copy) => cluster.replicas.put_back(&node, copy),
             Report::Finished(token, result) => {
                 if let Err(failure) = &result {
                     self.jobs.fail_job_if_panicked(cluster, token, &node, failure);

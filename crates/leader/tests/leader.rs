@@ -13,7 +13,7 @@ use rotamax_wire::{
     Durability, EpochTime, EpochView, FencingToken, ForgetNode, GetCluster, GetJob, GetModel,
     Hello, Ingest, IngestStep, KeepJob, ListEvents, ListJobs, ListParts, NodeSpec, NormalizerShard,
     Object, Outcome, Peer, Pin, PlaceUpload, ReadSchedule, Report, SavedBlock, Scheduled, Source,
-    StoredCopy, Submission, SubmitJob, Submitted, Task, Timeouts,
+    StoredCopy, Submission, SubmitJob, Submitted, Task, Timeouts, VerifyCopies,
     record::{ClusterRecord, DataRecord, JobKey, Key, Progress},
 };
 use serde::Serialize;
@@ -361,6 +361,15 @@ fn of_two_copies_on_one_node_the_newer_is_kept() {
     let newer = StoredCopy { number: 99, object: object(), durability, pin };
     let now = Duration::from_secs(1);
     leader.handle(now, Event::Reported(0, Report::Stored(vec![newer])));
+    for action in leader.advance(now) {
+        if let Action::Command(session, Command::Start(token, _, task)) = action
+            && let Task::VerifyCopies(_) = *task
+        {
+            let verified = Report::Finished(token, Ok(VerifyCopies::wrap(())));
+            leader.handle(now, Event::Reported(session, verified));
+        }
+    }
+    let now = 2 * now;
     leader.advance(now);
     leader.handle(now, Event::Confirmed);
     let removed = |action| match action {

@@ -7,7 +7,8 @@ use rotamax_base::Result;
 /// The folder in which a node stores its files. Every method may block, so call them through
 /// [`Runtime::spawn_blocking`](crate::Runtime::spawn_blocking) or a wrapper of it.
 pub trait Disk: Send + Sync + 'static {
-    /// Returns the name and the size in bytes of each finished file.
+    /// Returns the name and the size in bytes of each finished file. It fails rather than leave one
+    /// out.
     fn list(&self) -> Result<Vec<(String, u64)>>;
 
     /// Starts a file that has no name yet. It vanishes if it is dropped unfinished, or if the
@@ -51,6 +52,7 @@ pub trait NewFile: Send {
 
 /// A file that is open for reading. It stays readable after its name is removed.
 pub trait OpenFile: Send + Sync {
-    /// Fills `into` with the bytes that start at `offset`, or fails if the file is too short.
+    /// Fills `into` with the bytes that start at `offset`. The error is of the kind `Damaged` only
+    /// if the file is too short. Any other error says nothing about the file's contents.
     fn read_exact_at(&self, offset: u64, into: &mut [u8]) -> Result<()>;
 }

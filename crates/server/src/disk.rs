@@ -100,11 +100,14 @@ impl Disk for Folder {
         let mut files = Vec::new();
         for entry in fs::read_dir(&self.path).map_err(at(&self.path))? {
             let entry = entry.map_err(at(&self.path))?;
-            if let (Ok(name), Ok(metadata)) = (entry.file_name().into_string(), entry.metadata())
-                && metadata.is_file()
-                && !name.starts_with(UNFINISHED)
-            {
-                files.push((name, metadata.len()));
+            let name = entry.file_name().into_string().ok();
+            let Some(name) = name.filter(|name| !name.starts_with(UNFINISHED)) else { continue };
+            match entry.metadata() {
+                Ok(metadata) => files.extend(metadata.is_file().then_some((name, metadata.len()))),
+                // It has been removed in the meantime.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                // If a copy were left out, its part of a pack would be taken for garbage.
+                Err(error) => return Err(at(&entry.path())(error)),
             }
         }
         files.sort();
@@ -188,9 +191,11 @@ struct Finished {
 }
 
 impl OpenFile for Finished {
-    /// A file that is too short, or that the disk cannot read, is a damaged copy.
     fn read_exact_at(&self, offset: u64, into: &mut [u8]) -> Result<()> {
-        self.file.read_exact_at(into, offset).map_err(|e| Error::damaged(e).at(self.path.display()))
+        self.file.read_exact_at(into, offset).map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof => Error::damaged(error).at(self.path.display()),
+            _ => at(&self.path)(error),
+        })
     }
 }
 
@@ -226,6 +231,15 @@ mod tests {
         assert_eq!(bytes.len(), 1_000_000);
         assert_eq!([&bytes[..10], &bytes[20..100], &bytes[500_000..500_100]].concat(), [7; 190]);
         assert!(disk.held_bytes().unwrap() < 300_000);
+    }
+
+    #[test]
+    fn a_read_that_fails_is_not_taken_for_damage() {
+        let scratch = tempfile::tempdir().unwrap();
+        // A folder can be opened, but reading it fails.
+        fs::create_dir(scratch.path().join("folder")).unwrap();
+        let file = Folder::open(scratch.path()).unwrap().open("folder").unwrap();
+        assert_eq!(file.read_exact_at(0, &mut [0]).unwrap_err().kind, rotamax_base::ErrorKind::Io);
     }
 
     #[test]

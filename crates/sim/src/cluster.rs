@@ -201,11 +201,12 @@ impl Cluster {
             return;
         }
         trace::note(format_args!("node{node} starts"));
+        disk::note_boot(node);
         let plan = &self.plans[node];
         let process = Process::new(format!("node{node}"), plan.clock_rate, plan.longest_work);
         self.processes.borrow_mut()[node] = Some(process);
         let spec = plan.spec(node);
-        let host = Host {
+        let host = move || Host {
             runtime: Arc::new(process),
             network: Arc::new(Interface(node)),
             disk: Arc::new(Folder(node)),
@@ -216,8 +217,15 @@ impl Cluster {
         };
         let timeouts = self.timeouts;
         process.spawn(async move {
-            let started = Node::start(spec, timeouts, host).await;
-            network::listen(node, process, started.expect("its disk can be read"));
+            // A node that cannot use its disk exits, and its launcher starts it again.
+            let started = loop {
+                match Node::start(spec.clone(), timeouts, host()).await {
+                    Ok(started) => break started,
+                    Err(error) => trace::note(format_args!("node{node} cannot start: {error}")),
+                }
+                executor::sleep(Duration::from_secs(1)).await;
+            };
+            network::listen(node, process, started);
         });
     }
 

@@ -14,7 +14,7 @@ use crate::{
     random::{self, below, chance, pick},
     trace,
     world::{
-        disk::{self, Image},
+        disk::{self, Image, ReadFault},
         etcd,
         executor::{sleep, within},
         network::{self, CLIENTS, ETCD},
@@ -32,6 +32,9 @@ pub enum Fault {
     OldDisk,
     FullDisk,
     FailingDisk,
+    UnreadableDisk,
+    UnreadableDisks,
+    UnreadableCopies,
     FlippedBit,
     ResetConnections,
     Isolation,
@@ -52,7 +55,7 @@ pub enum Fault {
 }
 
 /// Every fault, with the name under which a run counts it.
-pub const FAULTS: [(Fault, &str); 25] = [
+pub const FAULTS: [(Fault, &str); 28] = [
     (Fault::Crash, "fault: crash"),
     (Fault::PowerLoss, "fault: power loss"),
     (Fault::Blackout, "fault: power loss everywhere"),
@@ -61,6 +64,9 @@ pub const FAULTS: [(Fault, &str); 25] = [
     (Fault::OldDisk, "fault: return with an old disk"),
     (Fault::FullDisk, "fault: full disk"),
     (Fault::FailingDisk, "fault: every write fails"),
+    (Fault::UnreadableDisk, "fault: every read of a disk fails"),
+    (Fault::UnreadableDisks, "fault: every read of every disk fails"),
+    (Fault::UnreadableCopies, "fault: reads of some copies fail"),
     (Fault::FlippedBit, "fault: flipped bit on disk"),
     (Fault::ResetConnections, "fault: all connections reset"),
     (Fault::Isolation, "fault: node cut off"),
@@ -107,12 +113,13 @@ pub async fn await_target(cluster: &Cluster) -> usize {
 
 /// The faults that affect only one node or link. A cluster with a node to spare must finish its
 /// jobs while one of them lasts.
-pub const LASTING: [Fault; 10] = [
+pub const LASTING: [Fault; 11] = [
     Fault::Crash,
     Fault::PowerLoss,
     Fault::Pause,
     Fault::FullDisk,
     Fault::FailingDisk,
+    Fault::UnreadableDisk,
     Fault::Isolation,
     Fault::OneWay,
     Fault::LinkBetweenSlices,
@@ -154,6 +161,26 @@ impl Fault {
                 disk::fail_writes(node, Some(kind));
                 healed.await;
                 disk::fail_writes(node, None);
+            }
+            Self::UnreadableDisk | Self::UnreadableDisks => {
+                use ReadFault::{EverythingFails, FilesAreMissing, ReadsFail};
+                let fault = pick(&[ReadsFail, EverythingFails, FilesAreMissing]);
+                let nodes = if self == Self::UnreadableDisk { vec![node] } else { cluster.nodes() };
+                nodes.iter().for_each(|&node| disk::fail_reads(node, Some(fault)));
+                healed.await;
+                nodes.iter().for_each(|&node| disk::fail_reads(node, None));
+            }
+            Self::UnreadableCopies => {
+                let mut copies = disk::all_copies();
+                copies.retain(|&(holder, _)| chance(if holder == node { 0.7 } else { 0.2 }));
+                let set = |unreadable| {
+                    for (holder, copy) in &copies {
+                        disk::set_unreadable(*holder, *copy, unreadable);
+                    }
+                };
+                set(true);
+                healed.await;
+                set(false);
             }
             Self::FlippedBit => {
                 let copies = disk::all_copies().into_iter();

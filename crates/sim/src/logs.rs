@@ -13,14 +13,17 @@ use crate::{promises, trace, world::executor};
 static VERBOSE: LazyLock<bool> = LazyLock::new(|| std::env::var_os("ROTAMAX_SIM_LOG").is_some());
 
 /// How some lines of the nodes' logs begin, and the name under which each is counted.
-const PHRASES: [(&str, &str); 10] = [
+const PHRASES: [(&str, &str); 13] = [
     ("rejected a transaction", "rejected: a deposed leader's transaction"),
     ("rejected a transfer", "rejected: a transfer"),
     ("rejected a write", "rejected: a write"),
     ("rejected the work", "rejected: a result"),
     ("rebuilding", "recovered: rebuilds begun"),
     ("running ", "recovered: stages counted again"),
-    ("discarding a damaged copy", "recovered: damaged copies found"),
+    ("setting aside a damaged copy", "recovered: damaged copies found"),
+    ("setting aside an unreadable copy", "recovered: unreadable copies found"),
+    ("the copy of ", "recovered: copies readable again"),
+    ("the node's disk cannot be read", "recovered: unreadable disks found"),
     ("pre-empts the other jobs", "recovered: full disks, by pre-emption"),
     ("starts its step again", "recovered: full disks, by starting over"),
     ("quarantining", "recovered: nodes quarantined"),

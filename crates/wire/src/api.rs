@@ -389,10 +389,12 @@ pub struct ClusterView {
     pub term: Term,
     /// Every node that the cluster knows, whether it is up or down.
     pub nodes: Vec<NodeView>,
-    /// How many objects have fewer copies than they should.
-    pub copies_to_repair: u64,
-    /// How many of those have no copy on any node that is up.
-    pub objects_unavailable: u64,
+    /// How many objects have fewer copies than they should, or have them all in one zone although
+    /// another has room. It is `None` until the leader has counted them, which it must do again
+    /// after an election, and after a node or a copy is lost.
+    pub copies_to_repair: Option<u64>,
+    /// How many of those have no readable copy on any node that is up.
+    pub objects_unavailable: Option<u64>,
     /// How many machines are up and hold a replica of the records. The leader's state machine does
     /// not know this, so the node that runs it fills it in.
     pub record_replicas: u64,

@@ -82,11 +82,25 @@ pub enum Report {
     Stored(Vec<StoredCopy>),
     /// Every copy that was on the disk when the session began has now been reported.
     InventoryDone,
-    /// This copy was found to be damaged, and has been deleted.
+    /// This scratch copy could not be read, and has been deleted.
     Lost(StoredCopy),
     /// The task with this fencing token has succeeded or failed. Whatever it keeps in memory stays
     /// there until it is released.
     Finished(FencingToken, Result<Outcome, Failure>),
+    /// This copy, which has been reported as stored, must no longer count. The node keeps its file,
+    /// and tries it again now and then, until the leader has it removed.
+    SetAside(StoredCopy, Defect),
+    /// This copy was set aside, but has now been read in full and matches its hash.
+    Readable(StoredCopy),
+}
+
+/// Why a copy has been set aside.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Defect {
+    /// Opening or reading its file failed. Its bytes may well be intact.
+    Unreadable,
+    /// The disk answered, but the file is missing or short, or has the wrong bytes.
+    Damaged,
 }
 
 /// A node's running totals since its process started, and its present use of memory.
@@ -106,7 +120,7 @@ pub struct NodeMetrics {
     pub peak_memory_bytes: u64,
     /// How many transfers and writes it has refused because their sender had been fenced off.
     pub rejections: u64,
-    /// How many copies on its disk it has found to be damaged.
+    /// How many copies on its disk it has found to be damaged or unreadable.
     pub damaged_copies: u64,
 }
 

@@ -27,6 +27,7 @@ request_enum! {
         Combine -> Object,
         Merge -> MergeEnd,
         MakeCopy -> (),
+        VerifyCopies -> (),
     }
 }
 
@@ -268,6 +269,14 @@ pub struct MakeCopy {
     pub from: Located,
     /// Whether the copy must survive a loss of power before the task ends.
     pub durability: Durability,
+}
+
+/// Read some of the node's own copies in full, and check them against their hashes. Each that fails
+/// is [set aside](crate::Report::SetAside), and the leader hears of that before the task ends.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VerifyCopies {
+    /// The copies' [numbers](crate::StoredCopy::number).
+    pub numbers: Vec<u64>,
 }
 
 /// The normalizers of some consecutive example blocks, stored as one object.

@@ -342,7 +342,7 @@ impl Follower {
         }
     }
 
-    /// Fails if the disk hangs, so that the leader takes this node to be down.
+    /// Fails if the disk hangs or cannot be read, so that the leader takes this node to be down.
     async fn send_heartbeats(&self, reports: &Reports) -> Result<Infallible> {
         loop {
             self.store.watchdog().check()?;
@@ -405,7 +405,8 @@ mod tests {
         world.silence("a");
         let (TestNode { shared, store, peers }, records) = (&node, world.records(&node));
         let slices = SliceExecutor::new(shared, store, peers);
-        let tasks = TaskRunner::new(shared, peers, &slices, Ingester::new(shared, store, peers));
+        let tasks =
+            TaskRunner::new(shared, store, peers, &slices, Ingester::new(shared, store, peers));
         let driver = LeaderDriver::new(shared, &world.etcd, &records);
         let follower = Follower::new(shared, store, peers, &slices, tasks, &records, &driver);
         world.runtime.spawn_boxed(follower.clone().run().boxed());

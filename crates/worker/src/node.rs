@@ -59,13 +59,14 @@ impl Node {
         let peers = PeerClient::new(shared, network, &store);
         let queries = QueryServer::new(shared, &store);
         let slices = SliceExecutor::new(shared, &store, &peers);
-        let tasks = TaskRunner::new(shared, &peers, &slices, Ingester::new(shared, &store, &peers));
+        let tasks =
+            TaskRunner::new(shared, &store, &peers, &slices, Ingester::new(shared, &store, &peers));
         let records = RecordReplica::new(shared, &etcd, record_files, &store, &peers);
         let leader = LeaderDriver::new(shared, &etcd, &records);
         let follower = Follower::new(shared, &store, &peers, &slices, tasks, &records, &leader);
 
         runtime.spawn_boxed(Box::pin(follower.clone().run()));
-        runtime.spawn_boxed(Box::pin(store.clone().scrub()));
+        runtime.spawn_boxed(Box::pin(store.clone().keep_checking()));
         let node = Self {
             name,
             timeouts,

@@ -12,7 +12,7 @@ use rotamax_wire::{Failure, FencingToken, JobId, Object, Outcome, Report, Save, 
 
 use crate::{
     host::Shared, ingester::Ingester, peer_client::PeerClient, reports::Reports,
-    slice_executor::SliceExecutor,
+    slice_executor::SliceExecutor, store::ObjectStore,
 };
 
 /// Passes each task to the component that does its work, and reports its result to the leader.
@@ -21,6 +21,7 @@ use crate::{
 /// Releasing a task drops its future, which both stops its work and frees whatever it holds.
 pub(crate) struct TaskRunner {
     runtime: Arc<dyn Runtime>,
+    store: Arc<ObjectStore>,
     peers: Arc<PeerClient>,
     slices: Arc<SliceExecutor>,
     ingester: Ingester,
@@ -30,12 +31,14 @@ pub(crate) struct TaskRunner {
 impl TaskRunner {
     pub fn new(
         shared: &Shared,
+        store: &Arc<ObjectStore>,
         peers: &Arc<PeerClient>,
         slices: &Arc<SliceExecutor>,
         ingester: Ingester,
     ) -> Arc<Self> {
         Arc::new(Self {
             runtime: shared.runtime.clone(),
+            store: store.clone(),
             peers: peers.clone(),
             slices: slices.clone(),
             ingester,
@@ -82,7 +85,7 @@ impl TaskRunner {
     /// Reports a success itself, and returns a failure. The futures are boxed, so that a task that
     /// only waits for its release takes little memory.
     async fn run(&self, token: FencingToken, task: Task, reports: &Reports) -> Result<(), Failure> {
-        let Self { peers, slices, ingester, .. } = self;
+        let Self { store, peers, slices, ingester, .. } = self;
         match task {
             Task::Ingest(it) => {
                 let reply = replier(&it, token, reports);
@@ -121,6 +124,11 @@ impl TaskRunner {
             Task::MakeCopy(it) => {
                 let reply = replier(&it, token, reports);
                 Box::pin(peers.copy_here(&it.from, it.durability, token)).await?;
+                reply(());
+            }
+            Task::VerifyCopies(it) => {
+                let reply = replier(&it, token, reports);
+                Box::pin(store.verify(&it.numbers)).await;
                 reply(());
             }
         }
@@ -162,7 +170,7 @@ mod tests {
 
     fn runner(TestNode { shared, store, peers }: &TestNode) -> Arc<TaskRunner> {
         let slices = SliceExecutor::new(shared, store, peers);
-        TaskRunner::new(shared, peers, &slices, Ingester::new(shared, store, peers))
+        TaskRunner::new(shared, store, peers, &slices, Ingester::new(shared, store, peers))
     }
 
     /// Starts a task, and returns the kind of its error, or `None` if it succeeds.

@@ -55,7 +55,7 @@ def expect_repair(cluster: Cluster):
 
     def repaired():
         status = cluster.client.cluster_status()
-        return status and not status["copies_to_repair"] and not status["objects_unavailable"]
+        return status and status["copies_to_repair"] == status["objects_unavailable"] == 0
 
     cluster.expect_all_up()
     cluster.expect_progress("after copies were lost")

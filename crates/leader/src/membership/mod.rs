@@ -10,7 +10,7 @@
 //!
 //! Waiting for the failure timeout is slow, so the leader also avoids some nodes that are still up.
 //! A node is **suspected** when it has missed a few heartbeats. It is **quarantined** while it is
-//! suspected, and for a while after a task's failure has pointed to its disk or its link. Both only
+//! suspected, and for a while after a failure has pointed to its disk or its link. Both only
 //! steer work elsewhere. Correctness never depends on them.
 
 mod member;
@@ -412,9 +412,14 @@ impl Membership {
             _ => return None,
         };
         tracing::warn!("quarantining {culprit}, after a task failed on {node}: {}", failure.error);
-        self.get_mut(culprit).quarantined_until =
-            self.now + QUARANTINE_TIMEOUTS * self.timeouts.failure_timeout;
+        self.quarantine(culprit);
         Some(culprit.clone())
+    }
+
+    /// Steers work and new copies away from a node for a while.
+    pub fn quarantine(&mut self, node: &NodeName) {
+        self.get_mut(node).quarantined_until =
+            self.now + QUARANTINE_TIMEOUTS * self.timeouts.failure_timeout;
     }
 
     /// Counts a failure of `node` to reach `peer`, and returns the end of the link to quarantine.

@@ -3,6 +3,7 @@
 //! No record in etcd says where copies are. The leader knows only what each node has reported in its
 //! present session, and forgets that when the session ends.
 
+mod set_aside;
 #[cfg(test)]
 mod tests;
 mod uploads;
@@ -14,9 +15,10 @@ use std::{
 };
 
 use rotamax_base::{Digest, Failpoint};
-use rotamax_wire::{Durability, MakeCopy, NodeName, Object, StoredCopy};
+use rotamax_wire::{Defect, Durability, MakeCopy, NodeName, Object, StoredCopy};
 
-use self::uploads::Uploads;
+pub(crate) use self::set_aside::BadCopy;
+use self::{set_aside::SetAside, uploads::Uploads};
 use crate::tasks::TaskHandle;
 
 /// One copy of an object, and the node that has it.
@@ -42,6 +44,12 @@ pub(crate) fn are_enough(replicas: &[Replica], desired: u8) -> bool {
     hosts >= if Failpoint::OneCopy.is_on() { 1 } else { desired.into() }
 }
 
+/// A copy that is being made.
+struct Transfer {
+    file_bytes: u64,
+    handle: TaskHandle<MakeCopy>,
+}
+
 /// The copies on the nodes that are up.
 ///
 /// The leader tells it what the nodes report. Jobs ask it whether an object is saved, readable or
@@ -59,9 +67,10 @@ pub(crate) struct Replicas {
     /// The copies of the nodes that have joined but are not up yet.
     held_back: BTreeMap<NodeName, Vec<StoredCopy>>,
     /// The tasks that are making new copies, by object and by receiving node.
-    transfers: BTreeMap<Digest, BTreeMap<NodeName, TaskHandle<MakeCopy>>>,
+    transfers: BTreeMap<Digest, BTreeMap<NodeName, Transfer>>,
     /// The objects that had fewer copies than desired at the last review, and since when.
     short_since: BTreeMap<Digest, Duration>,
+    set_aside: SetAside,
     losses: u64,
     uploads: Uploads,
 }
@@ -76,6 +85,7 @@ impl Replicas {
             held_back: BTreeMap::new(),
             transfers: BTreeMap::new(),
             short_since: BTreeMap::new(),
+            set_aside: SetAside::default(),
             losses: 0,
             uploads: Uploads::default(),
         }
@@ -117,6 +127,9 @@ impl Replicas {
     }
 
     fn remove_one(&mut self, node: &NodeName, copy: &StoredCopy) -> bool {
+        if self.set_aside.remove(node, copy) {
+            return true;
+        }
         if let Some(copies) = self.held_back.get_mut(node) {
             return copies.extract_if(.., |it| it.number == copy.number).count() > 0;
         }
@@ -127,6 +140,22 @@ impl Replicas {
             self.by_object.remove(&copy.object.digest);
         }
         was_known
+    }
+
+    /// Stops counting a copy that its node cannot read. A copy that is unknown stays so, because the
+    /// command to remove it is on its way.
+    pub fn put_aside(&mut self, node: &NodeName, copy: StoredCopy, defect: Defect) {
+        self.losses += 1;
+        if self.remove_one(node, &copy) {
+            self.set_aside.insert(BadCopy { node: node.clone(), copy, defect });
+        }
+    }
+
+    /// Counts a copy that was set aside again, unless the command to remove it is on its way.
+    pub fn put_back(&mut self, node: &NodeName, copy: StoredCopy) {
+        if self.set_aside.remove(node, &copy) {
+            self.insert(node, vec![copy]);
+        }
     }
 
     /// Starts to count a node's copies, now that it has reported them all.
@@ -140,6 +169,7 @@ impl Replicas {
     pub fn forget(&mut self, node: &NodeName) {
         self.losses += 1;
         self.held_back.remove(node);
+        self.set_aside.forget(node);
         if self.hosts.remove(node).is_some() {
             self.by_object.retain(|_, replicas| {
                 replicas.retain(|replica| replica.node != *node);
@@ -158,6 +188,11 @@ impl Replicas {
     /// Every object that has a copy, in the order of their digests.
     pub fn by_object(&self) -> impl Iterator<Item = (&Digest, &[Replica])> {
         self.by_object.iter().map(|(digest, replicas)| (digest, &replicas[..]))
+    }
+
+    /// The copies that their nodes cannot read. No other lookup includes them.
+    pub fn set_aside(&self) -> &SetAside {
+        &self.set_aside
     }
 
     /// Every copy of every object.
@@ -232,13 +267,17 @@ impl Replicas {
 
     /// Records that the task with this handle is copying `object` to the node `to`.
     pub fn add_transfer(&mut self, object: &Object, to: &NodeName, handle: TaskHandle<MakeCopy>) {
-        self.transfers.entry(object.digest).or_default().insert(to.clone(), handle);
+        let transfer = Transfer { file_bytes: object.file_bytes(), handle };
+        self.transfers.entry(object.digest).or_default().insert(to.clone(), transfer);
     }
 
     /// Drops the handles of the transfers for which `keep` returns false.
-    pub fn retain_transfers(&mut self, mut keep: impl FnMut(&TaskHandle<MakeCopy>) -> bool) {
-        self.transfers.retain(|_, receivers| {
-            receivers.retain(|_, handle| keep(handle));
+    pub fn retain_transfers(
+        &mut self,
+        mut keep: impl FnMut(&Digest, &TaskHandle<MakeCopy>) -> bool,
+    ) {
+        self.transfers.retain(|digest, receivers| {
+            receivers.retain(|_, transfer| keep(digest, &transfer.handle));
             !receivers.is_empty()
         });
     }
@@ -256,13 +295,15 @@ impl Replicas {
         self.transfers.get(&object.digest).map_or(0, BTreeMap::len)
     }
 
-    /// The number of copies that each node is receiving. Nodes that receive none are left out.
-    pub fn transfers_by_receiver(&self) -> BTreeMap<NodeName, usize> {
-        let mut counts = BTreeMap::new();
-        for node in self.transfers.values().flat_map(BTreeMap::keys) {
-            *counts.entry(node.clone()).or_default() += 1;
+    /// The number of copies that each node is receiving, and the disk space that they will take.
+    /// Nodes that receive none are left out.
+    pub fn transfers_by_receiver(&self) -> BTreeMap<NodeName, (usize, u64)> {
+        let mut loads: BTreeMap<NodeName, (usize, u64)> = BTreeMap::new();
+        for (node, transfer) in self.transfers.values().flatten() {
+            let (count, bytes) = loads.entry(node.clone()).or_default();
+            (*count, *bytes) = (*count + 1, *bytes + transfer.file_bytes);
         }
-        counts
+        loads
     }
 
     // Uploads.

@@ -21,7 +21,7 @@ use self::submission::Checked;
 pub(crate) use self::waiters::Waiters;
 use crate::{
     Action, RequestId, accounts::Accounts, cluster::Cluster, job::Job, queue::JobQueue,
-    write_log::put,
+    repair::Repair, write_log::put,
 };
 
 /// The leader remembers the submissions of this many deleted jobs. A paused node may deliver a
@@ -45,6 +45,7 @@ pub(crate) struct RequestHandler<'a> {
     pub cluster: &'a mut Cluster,
     pub jobs: &'a mut JobQueue,
     pub accounts: &'a mut Accounts,
+    pub repair: &'a Repair,
     pub record: &'a mut ClusterRecord,
     /// How many reports the leader has received, which the cluster's status shows.
     pub reports: u64,
@@ -120,9 +121,9 @@ impl RequestHandler<'_> {
                 let job = self.jobs.get(id).ok_or_else(|| no_such_job(id))?;
                 job.locate_normalizers(self.cluster, epoch)
             }),
-            R::GetCluster(it) => {
-                it.answer(|_| Ok(view::of_cluster(self.cluster, self.jobs, self.reports)))
-            }
+            R::GetCluster(it) => it.answer(|_| {
+                Ok(view::of_cluster(self.cluster, self.jobs, self.repair, self.reports))
+            }),
             R::ForgetNode(it) => it.answer(|ForgetNode { node }| {
                 let was_absent = self.cluster.members.absent().contains(&node);
                 self.cluster.change_absent(|nodes| _ = nodes.remove(&node));

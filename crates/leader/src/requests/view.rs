@@ -4,10 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rotamax_wire::{ClusterView, NodeView};
 
-use crate::{cluster::Cluster, queue::JobQueue};
+use crate::{cluster::Cluster, queue::JobQueue, repair::Repair};
 
 /// Describes the nodes and the copies. `reports` is the number of reports that the leader has received.
-pub(super) fn of_cluster(cluster: &Cluster, jobs: &JobQueue, reports: u64) -> ClusterView {
+pub(super) fn of_cluster(
+    cluster: &Cluster,
+    jobs: &JobQueue,
+    repair: &Repair,
+    reports: u64,
+) -> ClusterView {
     let (mut job_of_node, mut stragglers) = (BTreeMap::new(), BTreeSet::new());
     for training in jobs.trainings() {
         job_of_node.extend(training.nodes().map(|node| (node, training.job())));
@@ -25,8 +30,9 @@ pub(super) fn of_cluster(cluster: &Cluster, jobs: &JobQueue, reports: u64) -> Cl
         leader: cluster.members.leader().clone(),
         term: cluster.term,
         nodes: nodes.collect(),
-        copies_to_repair: cluster.replicas.shortages().len() as u64,
-        objects_unavailable: cluster.replicas.unavailable().count() as u64,
+        copies_to_repair: repair.objects_to_repair(),
+        objects_unavailable: (repair.objects_to_repair())
+            .map(|_| cluster.replicas.unavailable().count() as u64),
         // The caller fills this in, because it is the one that replicates the records.
         record_replicas: 0,
         rejections: cluster.tasks.rejections(),

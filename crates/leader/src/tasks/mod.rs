@@ -23,7 +23,7 @@
 //!    and rejects the result. If its session has ended, `Leader::take_report` ignores the report. A
 //!    then opens a new session and lists the tokens that it still held, and `Leader::join` rejects
 //!    them all.
-//! 4. A's copies are pinned only by T. Since T is not live, `repair::reconcile` removes them, unless
+//! 4. A's copies are pinned only by T. Since T is not live, `Repair::reconcile` removes them, unless
 //!    a job wants an object with the very same bytes.
 //!
 //! If a new leader was elected during the pause, it has never issued T, so the same steps apply. A

@@ -14,8 +14,8 @@ type Metric<T> = (&'static str, &'static str, fn(&T) -> Option<f64>);
 #[rustfmt::skip]
 const CLUSTER: [Metric<ClusterView>; 7] = [
     ("leader_term", "The leader's term, which rises at every election.", |c| Some(c.term as f64)),
-    ("copies_to_repair", "The objects that have too few copies.", |c| Some(c.copies_to_repair as f64)),
-    ("objects_unavailable", "The objects that have no copy on a node that is up.", |c| Some(c.objects_unavailable as f64)),
+    ("copies_to_repair", "The objects that have too few copies.", |c| Some(c.copies_to_repair? as f64)),
+    ("objects_unavailable", "The objects that have no copy on a node that is up.", |c| Some(c.objects_unavailable? as f64)),
     ("record_replicas", "The machines that have a replica of etcd's records.", |c| Some(c.record_replicas as f64)),
     ("leader_rejections_total", "The results that the leader refused because their tasks were fenced off.", |c| Some(c.rejections as f64)),
     ("leader_transactions_total", "The transactions that the leader has made in etcd.", |c| Some(c.transactions as f64)),
@@ -34,7 +34,7 @@ const NODE: [Metric<NodeView>; 11] = [
     ("node_sent_bytes_total", "The bytes that the node has sent to nodes and clients.", |n| Some(n.metrics.sent_bytes as f64)),
     ("node_arithmetic_seconds_total", "The time that the node's threads have spent on tiles.", |n| Some(n.metrics.arithmetic.seconds)),
     ("node_rejections_total", "The messages that the node refused because their senders were fenced off.", |n| Some(n.metrics.rejections as f64)),
-    ("node_damaged_copies_total", "The copies on the node that were found to have a wrong checksum.", |n| Some(n.metrics.damaged_copies as f64)),
+    ("node_damaged_copies_total", "The copies on the node that were found to be damaged or unreadable.", |n| Some(n.metrics.damaged_copies as f64)),
 ];
 
 #[rustfmt::skip]

@@ -73,8 +73,8 @@ function summary({ cluster, jobs }) {
     ["Jobs running", count("training", "loading")],
     ["Jobs queued", count("queued")],
     ["Jobs stalled", count("stalled"), count("stalled") && "warning"],
-    ["Copies to repair", cluster.copies_to_repair, cluster.copies_to_repair && "warning"],
-    ["Objects unavailable", cluster.objects_unavailable, cluster.objects_unavailable && "failed"],
+    ["Copies to repair", cluster.copies_to_repair ?? "?", cluster.copies_to_repair && "warning"],
+    ["Objects unavailable", cluster.objects_unavailable ?? "?", cluster.objects_unavailable && "failed"],
   ].map(([title, value, kind]) =>
     html("div", { class: "panel" }, span("quiet", title), html("strong", { class: kind || "" }, value)),
   );

@@ -14,6 +14,7 @@ use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet},
     rc::Rc,
+    time::Duration,
 };
 
 pub(crate) use answers::{check_answers, check_view, highest_epoch_shown};
@@ -183,16 +184,17 @@ pub(crate) fn job_ids() -> Vec<JobId> {
 }
 
 /// Checks promise 1 when a node removes a copy: an object that a job needs must remain on two
-/// machines. Returns whether any job needs the object.
-fn check_removal(node: usize, digest: Digest) -> bool {
+/// machines. Those copies must be good, or must have been seen to be good at some time `since` the
+/// node has had this one. Returns whether any job needs the object.
+fn check_removal(node: usize, digest: Digest, since: Duration) -> bool {
     let needs_it = |(_, records): &(&JobId, &JobRecords)| records.needed.contains(&digest);
     let job = CHECKER.with_borrow(|checker| Some(*checker.jobs.iter().find(needs_it)?.0));
     let Some(job) = job else { return false };
-    let hosts = disk::hosts_to_credit(digest, 0);
+    let hosts = disk::hosts_to_credit(digest, 0).min(disk::hosts_known_good(digest, since));
     require!(
         hosts >= 2,
-        "promise 1: node{node} removed {digest:?}, which job {job} needs, leaving it on \
-         {hosts} machines"
+        "promise 1: node{node} removed {digest:?}, which job {job} needs, leaving good \
+         copies on {hosts} machines"
     );
     true
 }

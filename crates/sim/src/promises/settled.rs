@@ -40,7 +40,7 @@ impl Checker {
             let may_be_gone = records.has_lost_input() || records.progress.failure.is_some();
             for &digest in &records.needed {
                 let copies = disk::saved_copies(digest);
-                let sound = copies.iter().filter(|copy| !copy.damaged);
+                let sound = copies.iter().filter(|copy| copy.is_good());
                 let hosts = sound.map(|copy| copy.host).collect::<BTreeSet<_>>().len();
                 if hosts < records.job.plan.replicas.into() && !(hosts == 0 && may_be_gone) {
                     return Some(format!("{digest:?} of job {id} is on {hosts} machines"));
@@ -60,6 +60,14 @@ impl Checker {
         }
         let mut copies = disk::all_copies();
         copies.retain(|(_, copy)| with_uploads || !matches!(copy.pin, Pin::Upload(_)));
+        // Nothing can be removed from a disk that has failed.
+        copies.retain(|(node, _)| disk::unreadable_for(*node).is_none());
+        // Damaged copies are kept for as long as a job needs the object and there is no better one.
+        copies.retain(|(_, copy)| {
+            let digest = copy.object.digest;
+            let is_beyond_repair = || disk::saved_copies(digest).iter().all(|it| it.damaged);
+            !(allowed.contains_key(&digest) && disk::was_lost(digest) && is_beyond_repair())
+        });
         copies.into_iter().find_map(|(node, copy)| {
             match allowed.get_mut(&copy.object.digest).filter(|left| **left > 0) {
                 Some(left) => *left -= 1,

@@ -24,7 +24,7 @@ pub async fn one_lasting_fault(cluster: &Cluster, users: impl Future<Output = ()
             users.clone().await;
             cluster.finish_jobs().await;
             cluster.await_answers().await;
-            if fault == Fault::EmptyDisk {
+            if matches!(fault, Fault::EmptyDisk | Fault::UnreadableDisk) {
                 // The machine is gone for good, and its copies must be made again without it.
                 cluster.settle().await;
             }
@@ -45,6 +45,7 @@ pub async fn many_faults(cluster: &Cluster) {
         flipped_bit: sometimes(per_message),
         replay: sometimes(0.3),
         failed_fsync: sometimes(0.1),
+        failed_read: sometimes(0.05),
         unknown_outcome: sometimes(0.2),
         stale_peek: sometimes(0.5),
     };

@@ -6,6 +6,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     ops::{Bound, Range},
     sync::Arc,
+    time::Duration,
 };
 
 use rotamax_base::{Digest, Error, ErrorKind, Result};
@@ -13,7 +14,7 @@ use rotamax_runtime::{Disk, NewFile, OpenFile};
 use rotamax_wire::{Durability, StoredCopy, Term};
 use rotamax_worker::CopyFile;
 
-use super::{FaultRates, etcd, observer};
+use super::{FaultRates, etcd, executor::now, observer};
 use crate::{Trigger, random, trace};
 
 /// One name of a file.
@@ -27,6 +28,7 @@ struct File {
     range: Range<u64>,
     fsynced: bool,
     damaged: bool,
+    written_at: Duration,
 }
 
 impl File {
@@ -34,7 +36,8 @@ impl File {
         let parsed = CopyFile::parse(name, bytes.len() as u64);
         let copy = parsed.map(|file| file.copy);
         let range = parsed.map_or(0..bytes.len() as u64, |file| file.range());
-        Self { inode, bytes: bytes.clone(), copy, range, fsynced, damaged: false }
+        let (bytes, written_at) = (bytes.clone(), now());
+        Self { inode, bytes, copy, range, fsynced, damaged: false, written_at }
     }
 
     fn saved_digest(&self) -> Option<Digest> {
@@ -55,6 +58,31 @@ struct Drive {
     /// The inode of each punched hole that a power loss may undo.
     unsynced_holes: Vec<u64>,
     write_error: Option<ErrorKind>,
+    /// What is wrong with every read, and since when.
+    read_fault: Option<(ReadFault, Duration)>,
+    /// The numbers of the copies whose reads fail, as they would on a bad sector.
+    unreadable: BTreeSet<u64>,
+    /// When the node's process last started.
+    booted_at: Duration,
+}
+
+impl Drive {
+    fn is_on_bad_sector(&self, file: &File) -> bool {
+        file.copy.is_some_and(|copy| self.unreadable.contains(&copy.number))
+    }
+}
+
+/// A way in which a whole disk fails to give back its files, which stay intact.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadFault {
+    /// Reading fails. Opening and writing work.
+    ReadsFail,
+    /// Opening, reading, writing and removing all fail.
+    EverythingFails,
+    /// No file is found, and none can be written, as when a volume has been unmounted.
+    FilesAreMissing,
+    /// Reading succeeds, but gives the wrong bytes.
+    WrongBytes,
 }
 
 /// An fsynced copy.
@@ -66,6 +94,15 @@ pub struct Saved {
     pub host: usize,
     /// Whether a fault has flipped a bit in it.
     pub damaged: bool,
+    /// Whether a fault keeps it from being read at present.
+    pub unreadable: bool,
+}
+
+impl Saved {
+    /// Whether a read would give the object's bytes.
+    pub fn is_good(&self) -> bool {
+        !self.damaged && !self.unreadable
+    }
 }
 
 #[derive(Default)]
@@ -76,6 +113,8 @@ struct Disks {
     destroyed: BTreeMap<Digest, Vec<(usize, u64)>>,
     /// Objects that faults have, at some time, left with no sound copy.
     lost: BTreeSet<Digest>,
+    /// When a good copy of each object was last read or written on each machine.
+    seen_good: BTreeMap<Digest, BTreeMap<usize, Duration>>,
 }
 
 thread_local! {
@@ -104,7 +143,9 @@ pub fn saved_copies(digest: Digest) -> Vec<Saved> {
                 drive.files.0.range::<str, _>((Bound::Included(&*prefix), Bound::Unbounded));
             let files = files.take_while(|(name, _)| name.starts_with(&prefix));
             let saved = |(_, file): (_, &File)| {
-                file.fsynced.then_some(Saved { node, host: drive.host, damaged: file.damaged })
+                let (host, damaged) = (drive.host, file.damaged);
+                let unreadable = drive.is_on_bad_sector(file) || drive.read_fault.is_some();
+                file.fsynced.then_some(Saved { node, host, damaged, unreadable })
             };
             found.extend(files.filter_map(saved));
         }
@@ -113,14 +154,48 @@ pub fn saved_copies(digest: Digest) -> Vec<Saved> {
 }
 
 /// Counts the machines that have the object fsynced. A copy that a fault destroyed during `term` or
-/// later still counts, because the leader of that term may not know of the loss.
+/// later still counts, because the leader of that term may not know of the loss. A copy on a disk
+/// that has been unreadable for a long time does not.
 pub(crate) fn hosts_to_credit(digest: Digest, term: Term) -> usize {
-    let mut hosts: BTreeSet<usize> = saved_copies(digest).iter().map(|copy| copy.host).collect();
+    const TIME_TO_NOTICE: Duration = Duration::from_secs(60);
+    let counts = |copy: &Saved| unreadable_for(copy.node).is_none_or(|time| time < TIME_TO_NOTICE);
+    let copies = saved_copies(digest).into_iter().filter(counts);
+    let mut hosts: BTreeSet<usize> = copies.map(|copy| copy.host).collect();
     DISKS.with_borrow(|disks| {
         let destroyed = disks.destroyed.get(&digest).into_iter().flatten();
         hosts.extend(destroyed.filter(|(_, revision)| *revision >= term).map(|(host, _)| host));
     });
     hosts.len()
+}
+
+/// Counts the machines that have a good copy of the object, or on which one was read or written at
+/// `since` or later.
+pub(crate) fn hosts_known_good(digest: Digest, since: Duration) -> usize {
+    let good = saved_copies(digest).into_iter().filter(Saved::is_good);
+    let mut hosts: BTreeSet<usize> = good.map(|copy| copy.host).collect();
+    DISKS.with_borrow(|disks| {
+        let seen = disks.seen_good.get(&digest).into_iter().flatten();
+        hosts.extend(seen.filter(|(_, at)| **at >= since).map(|(host, _)| host));
+    });
+    hosts.len()
+}
+
+fn note_good(node: usize, file: &File) {
+    let Some(digest) = file.saved_digest().filter(|_| !file.damaged) else { return };
+    let host = with(node, |drive| drive.host);
+    DISKS.with_borrow_mut(|disks| disks.seen_good.entry(digest).or_default().insert(host, now()));
+}
+
+pub(crate) fn note_boot(node: usize) {
+    with(node, |drive| drive.booted_at = now());
+}
+
+/// Returns how long every read of the node's disk has been failing with an error, in its present
+/// process.
+pub(crate) fn unreadable_for(node: usize) -> Option<Duration> {
+    let (fault, booted_at) = with(node, |drive| (drive.read_fault, drive.booted_at));
+    let (_, since) = fault.filter(|(fault, _)| *fault != ReadFault::WrongBytes)?;
+    Some(now() - since.max(booted_at))
 }
 
 pub(crate) fn was_lost(digest: Digest) -> bool {
@@ -141,6 +216,9 @@ pub fn all_copies() -> Vec<(usize, StoredCopy)> {
 /// Describes a part of a pack that still takes disk although no name refers to it, if there is one.
 pub(crate) fn untrimmed_pack() -> Option<String> {
     let untrimmed = |(node, drive): (usize, &Drive)| {
+        if drive.read_fault.is_some() {
+            return None;
+        }
         let Image(files, holes) = &drive.files;
         let mut covered = holes.clone();
         files.values().for_each(|it| covered.entry(it.inode).or_default().push(it.range.clone()));
@@ -238,6 +316,32 @@ pub fn fail_writes(node: usize, kind: Option<ErrorKind>) {
     with(node, |drive| drive.write_error = kind);
 }
 
+/// Makes every read of a node's disk go wrong in this way, or with `None` heals the disk.
+pub fn fail_reads(node: usize, fault: Option<ReadFault>) {
+    with(node, |drive| drive.read_fault = fault.map(|fault| (fault, now())));
+}
+
+/// Makes reading one of the node's copies fail, or work again.
+pub fn set_unreadable(node: usize, copy: StoredCopy, unreadable: bool) {
+    with(node, |drive| match unreadable {
+        true => drive.unreadable.insert(copy.number),
+        false => drive.unreadable.remove(&copy.number),
+    });
+}
+
+fn read_fault(node: usize) -> Option<ReadFault> {
+    with(node, |drive| Some(drive.read_fault?.0))
+}
+
+/// Fails if a fault keeps the node from using its folder.
+fn check_reachable(node: usize) -> Result<()> {
+    match read_fault(node) {
+        Some(ReadFault::EverythingFails) => Err(Error::new(ErrorKind::Io, "the disk is dead")),
+        Some(ReadFault::FilesAreMissing) => Err(Error::not_found("there is no such folder")),
+        _ => Ok(()),
+    }
+}
+
 /// The disk of the node with this number.
 pub(crate) struct Folder(pub usize);
 
@@ -256,17 +360,20 @@ impl Disk for Folder {
     }
 
     fn open(&self, name: &str) -> Result<Arc<dyn OpenFile>> {
+        check_reachable(self.0)?;
         let file = with(self.0, |drive| drive.files.0.get(name).cloned());
         Ok(Arc::new(Opened { node: self.0, file: file.ok_or_else(|| not_found(name))? }))
     }
 
     fn remove(&self, name: &str) -> Result<()> {
+        check_reachable(self.0)?;
         let removed = with(self.0, |drive| drive.files.0.remove_entry(name));
         let (name, file) = removed.ok_or_else(|| not_found(name))?;
         match file.saved_digest() {
             Some(_) if file.damaged => note_destroyed(self.0, &file),
             Some(digest) => {
-                if (observer().removal)(self.0, digest) {
+                let present_since = with(self.0, |drive| drive.booted_at.max(file.written_at));
+                if (observer().removal)(self.0, digest, present_since) {
                     note_if_lost(digest);
                 }
                 Trigger::Removed.fire(self.0);
@@ -349,6 +456,7 @@ impl NewFile for Unnamed {
 }
 
 fn check_writable(node: usize) -> Result<()> {
+    check_reachable(node)?;
     match with(node, |drive| drive.write_error) {
         Some(kind) => Err(Error::new(kind, "the disk takes no more")),
         None => Ok(()),
@@ -365,6 +473,7 @@ fn check_fsync(durable: bool) -> Result<()> {
 
 fn add_name(node: usize, name: String, file: File) {
     let (copy, durable) = (file.copy, file.fsynced);
+    note_good(node, &file);
     with(node, |drive| {
         drive.files.0.insert(name, file);
         drive.unsynced_removals.retain(|_| !durable);
@@ -384,15 +493,26 @@ struct Opened {
 
 impl OpenFile for Opened {
     fn read_exact_at(&self, offset: u64, into: &mut [u8]) -> Result<()> {
+        let fault = read_fault(self.node);
+        let is_unlucky = random::chance(FaultRates::now().failed_read);
+        let is_on_bad_sector = with(self.node, |drive| drive.is_on_bad_sector(&self.file));
+        if is_unlucky || is_on_bad_sector || fault.is_some_and(|it| it != ReadFault::WrongBytes) {
+            trace::count("small fault: failed reads");
+            return Err(Error::new(ErrorKind::Io, "the read failed"));
+        }
         let range = offset..offset + into.len() as u64;
         let bytes = self.file.bytes.get(range.start as usize..range.end as usize);
-        into.copy_from_slice(bytes.ok_or_else(|| Error::new(ErrorKind::Io, "the file is short"))?);
+        into.copy_from_slice(bytes.ok_or_else(|| Error::damaged("the file is short"))?);
         let meets_a_hole = with(self.node, |drive| {
             let mut holes = drive.files.1.get(&self.file.inode).into_iter().flatten();
             holes.any(|hole| overlap(hole, &range))
         });
         if meets_a_hole {
             into.fill(0);
+        } else if fault == Some(ReadFault::WrongBytes) {
+            into.fill(0xff);
+        } else {
+            note_good(self.node, &self.file);
         }
         Ok(())
     }

@@ -25,6 +25,8 @@ pub struct FaultRates {
     pub replay: f64,
     /// An fsync fails.
     pub failed_fsync: f64,
+    /// A read of a file fails.
+    pub failed_read: f64,
     /// A transaction's answer is an error, and it may be applied at any later time.
     pub unknown_outcome: f64,
     /// A read of etcd outside a transaction misses the last few changes.

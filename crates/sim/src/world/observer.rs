@@ -1,6 +1,6 @@
 //! How the world tells the checker what happens in it, without depending on the checker.
 
-use std::{cell::Cell, collections::BTreeMap};
+use std::{cell::Cell, collections::BTreeMap, time::Duration};
 
 use rotamax_base::Digest;
 use rotamax_leader::Write;
@@ -11,8 +11,9 @@ pub type Records = BTreeMap<String, Vec<u8>>;
 
 /// The functions that the disks, etcd and the network call as each event happens.
 pub struct Observer {
-    /// A node has removed an intact, fsynced copy. Returns whether any job needs the object.
-    pub removal: fn(node: usize, Digest) -> bool,
+    /// A node has removed an intact, fsynced copy, which its process has had since this time.
+    /// Returns whether any job needs the object.
+    pub removal: fn(node: usize, Digest, since: Duration) -> bool,
     /// etcd has applied a transaction. `term` is its sender's, if that node leads.
     pub transaction: fn(node: usize, term: Option<Term>, Vec<Write>),
     /// Returns whether `checkpoint` is to be called after every change.

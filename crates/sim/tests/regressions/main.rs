@@ -12,6 +12,7 @@ mod full_disks;
 mod losses;
 mod outages;
 mod ownership;
+mod read_errors;
 mod recovery;
 mod reports;
 mod requests;

@@ -38,3 +38,29 @@ fn a_straggler_is_still_one_without_its_slice() {
         assert_eq!((slow.job, slow.straggler), (None, true));
     });
 }
+
+/// An operator who restarts one node after another waits for this count to be 0.
+#[test]
+fn nothing_to_repair_is_never_shown_while_copies_are_missing() {
+    on_many_seeds(|| async {
+        let (cluster, job) = finished_job(4).await;
+        for has_election in [false, true] {
+            let catalogue = records(job).unwrap().data.unwrap().catalogue[0].digest;
+            let down = Vec::from_iter(disk::saved_copies(catalogue).iter().map(|copy| copy.node));
+            let stopped = if has_election { cluster.nodes() } else { down.clone() };
+            stopped.into_iter().for_each(|node| cluster.crash(node));
+            cluster.others(&down).into_iter().for_each(|node| cluster.boot(node));
+            let is_counted = async || {
+                let Ok(view) = cluster.client.cluster().await else { return false };
+                let knows = down.iter().all(|&node| !view.nodes[node].up);
+                let counts = [view.copies_to_repair, view.objects_unavailable];
+                assert!(!knows || !counts.contains(&Some(0)), "{counts:?}");
+                knows && !counts.contains(&None)
+            };
+            as_soon_as("the missing copies are counted", is_counted).await;
+            down.into_iter().for_each(|node| cluster.boot(node));
+            sleep(seconds(5)).await;
+            cluster.settle().await;
+        }
+    });
+}

@@ -9,7 +9,7 @@ use rotamax_wire::{Durability, Object, Pin, StoredCopy};
 use super::{CopyFile, ObjectStore, pages};
 
 /// Reads one copy, and never returns a byte that fails its checksum. A copy that fails is
-/// discarded.
+/// set aside.
 pub(crate) struct Reader {
     store: Arc<ObjectStore>,
     file: CopyFile,
@@ -43,15 +43,15 @@ impl Reader {
                 "a read goes past the end of {digest:?}, which has {bytes} bytes"
             )));
         }
-        self.read_pages(offset, into).map_err(|error| self.store.discard(self.file, error))
+        self.read_pages(offset, into).map_err(|error| self.store.note_failure(self.file, error))
     }
 
-    /// Checks the whole copy against its hash, and discards the copy if they differ.
+    /// Checks the whole copy against its hash, and sets the copy aside if that fails.
     pub fn verify(&self) -> Result<()> {
-        self.check_hash().map_err(|error| self.store.discard(self.file, error))
+        self.check_hash().map_err(|error| self.store.note_failure(self.file, error))
     }
 
-    /// Does what [`Self::verify`] does, but discards nothing.
+    /// Does what [`Self::verify`] does, but sets nothing aside.
     pub(super) fn check_hash(&self) -> Result<()> {
         let Object { digest, bytes } = self.object();
         let (mut hasher, mut piece) = (Hasher::default(), vec![0; PIECE_BYTES.min(bytes as usize)]);
@@ -67,7 +67,7 @@ impl Reader {
     }
 
     fn read_pages(&self, offset: u64, into: &mut [u8]) -> Result<()> {
-        pages::read(&*self.opened, &self.file, offset, into).map_err(Error::damaged)
+        pages::read(&*self.opened, &self.file, offset, into)
     }
 }
 

@@ -3,10 +3,11 @@
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     ops::Range,
+    time::Duration,
 };
 
 use rotamax_base::{ByteSize, Digest, Error, Result};
-use rotamax_wire::{Report, StoredCopy};
+use rotamax_wire::{Defect, Report, StoredCopy};
 
 use super::CopyFile;
 use crate::reports::Reports;
@@ -27,10 +28,19 @@ pub(super) struct Inventory {
     files: HashMap<u64, CopyFile>,
     /// The same copies, by object.
     numbers: BTreeSet<(Digest, u64)>,
+    /// The copies that could not be read, by number. Their files are kept.
+    set_aside: BTreeMap<u64, SetAside>,
     packs: BTreeMap<u64, Pack>,
     packs_with_garbage: BTreeSet<u64>,
     /// The leader hears of each change before the next is made, so it sees them in order.
     reports: Option<Reports>,
+}
+
+struct SetAside {
+    file: CopyFile,
+    defect: Defect,
+    since: Duration,
+    tried_at: Duration,
 }
 
 #[derive(Default)]
@@ -75,6 +85,10 @@ impl Inventory {
         let copies = Vec::from_iter(self.files().map(|file| file.copy));
         for copies in copies.chunks(COPIES_PER_REPORT) {
             reports.send(Report::Stored(copies.to_vec()));
+        }
+        for SetAside { file, defect, .. } in self.set_aside.values() {
+            reports.send(Report::Stored(vec![file.copy]));
+            reports.send(Report::SetAside(file.copy, *defect));
         }
         reports.send(Report::InventoryDone);
         self.reports = Some(reports);
@@ -127,8 +141,7 @@ impl Inventory {
     }
 
     fn insert(&mut self, file: CopyFile, file_bytes: u64) {
-        self.files.insert(file.copy.number, file);
-        self.numbers.insert((file.copy.object.digest, file.copy.number));
+        self.make_readable(file);
         if let Some(pack) = file.pack {
             let pack = self.packs.entry(pack).or_default();
             pack.file_bytes = file_bytes;
@@ -136,16 +149,67 @@ impl Inventory {
         }
     }
 
-    /// Makes a copy unreadable, and returns it unless that had been done already.
-    pub fn withdraw(&mut self, number: u64) -> Option<CopyFile> {
+    fn make_readable(&mut self, file: CopyFile) {
+        self.files.insert(file.copy.number, file);
+        self.numbers.insert((file.copy.object.digest, file.copy.number));
+    }
+
+    fn take_readable(&mut self, number: u64) -> Option<CopyFile> {
         let file = self.files.remove(&number)?;
         self.numbers.remove(&(file.copy.object.digest, number));
         Some(file)
     }
 
+    /// Makes a copy unreadable for good, and returns it unless that had been done already.
+    pub fn withdraw(&mut self, number: u64) -> Option<CopyFile> {
+        self.take_readable(number).or_else(|| Some(self.set_aside.remove(&number)?.file))
+    }
+
     /// Withdraws a copy that the leader did not ask to remove, and tells it so.
-    pub fn withdraw_damaged(&mut self, copy: StoredCopy) -> bool {
+    pub fn withdraw_lost(&mut self, copy: StoredCopy) -> bool {
         self.withdraw(copy.number).inspect(|_| self.report(Report::Lost(copy))).is_some()
+    }
+
+    /// Stops serving a copy, and tells the leader not to count it. Returns false if it had been set
+    /// aside or withdrawn already.
+    pub fn set_aside(&mut self, number: u64, defect: Defect, now: Duration) -> bool {
+        let Some(file) = self.take_readable(number) else { return false };
+        self.set_aside.insert(number, SetAside { file, defect, since: now, tried_at: now });
+        self.report(Report::SetAside(file.copy, defect));
+        true
+    }
+
+    /// Returns the copies that are set aside, and should be tried again. The pause between two tries
+    /// doubles, up to `longest_pause`. The caller must pass each result to [`Self::note_retry`].
+    pub fn due_for_retry(&self, now: Duration, longest_pause: Duration) -> Vec<CopyFile> {
+        let is_due =
+            |it: &&SetAside| now >= it.tried_at + longest_pause.min(it.tried_at - it.since);
+        self.set_aside.values().filter(is_due).map(|it| it.file).collect()
+    }
+
+    /// Records another try of a copy that is set aside, and tells the leader of any change. Returns
+    /// whether the copy is served again.
+    pub fn note_retry(
+        &mut self,
+        file: CopyFile,
+        result: Result<(), Defect>,
+        now: Duration,
+    ) -> bool {
+        let Some(entry) = self.set_aside.get_mut(&file.copy.number) else { return false };
+        entry.tried_at = now;
+        match result {
+            Ok(()) => {
+                self.set_aside.remove(&file.copy.number);
+                self.make_readable(file);
+                self.report(Report::Readable(file.copy));
+            }
+            Err(defect) if defect == entry.defect => {}
+            Err(defect) => {
+                entry.defect = defect;
+                self.report(Report::SetAside(file.copy, defect));
+            }
+        }
+        result.is_ok()
     }
 
     /// Records that the name of a withdrawn copy has been removed from the disk.

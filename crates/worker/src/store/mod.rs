@@ -6,10 +6,14 @@
 //! system frees a pack with its last name. Until then the store **trims** it, which is to punch
 //! holes where the removed copies were. `journal/small-objects.md` compares this with other
 //! designs.
+//!
+//! The store removes a saved copy only when the leader tells it to. `health` says what becomes of a
+//! copy that cannot be read.
 
 mod access;
 mod copy_file;
 mod group_commit;
+mod health;
 mod inventory;
 mod pages;
 mod range_reader;
@@ -18,12 +22,9 @@ mod tests;
 mod transfer;
 mod watchdog;
 
-use std::{
-    sync::{
-        Arc, Mutex, MutexGuard,
-        atomic::{AtomicU64, Ordering},
-    },
-    time::Duration,
+use std::sync::{
+    Arc, Mutex, MutexGuard,
+    atomic::{AtomicU64, Ordering},
 };
 
 use rotamax_base::{Digest, Error, ErrorKind, Result};
@@ -42,9 +43,6 @@ use crate::reports::Reports;
 
 const CLUSTER_FILE_PREFIX: &str = "cluster.";
 const FORMAT_FILE_PREFIX: &str = "format.";
-/// The scrubber reads no faster than this, and pauses between its rounds.
-const SCRUB_BYTES_PER_SECOND: f64 = 4e6;
-const SCRUB_PAUSE_IN_FAILURE_TIMEOUTS: u32 = 10;
 
 /// The kinds of transfer to and from the disk. Each has its own permits, so that clients on slow
 /// links cannot hold up training, and two nodes that write to each other cannot deadlock on reads.
@@ -72,6 +70,8 @@ pub(crate) struct ObjectStore {
     permits: [Semaphore; 4],
     cluster: Mutex<Option<u64>>,
     damaged_copies: AtomicU64,
+    /// The withdrawn copies whose names could not be removed. The scrubber tries again.
+    not_unlinked: Mutex<Vec<CopyFile>>,
 }
 
 impl ObjectStore {
@@ -105,6 +105,7 @@ impl ObjectStore {
             permits: TRANSFERS_AT_ONCE.map(Semaphore::new),
             cluster: Mutex::new(cluster),
             damaged_copies: AtomicU64::new(0),
+            not_unlinked: Mutex::default(),
             runtime,
             timeouts,
             disk,
@@ -135,8 +136,7 @@ impl ObjectStore {
 
     /// Durably marks the disk as belonging to this cluster, and to no other.
     pub fn join_cluster(&self, cluster: u64) -> Result<()> {
-        let format = format!("{FORMAT_FILE_PREFIX}{}", NODE_FOLDER.number());
-        self.disk.create()?.finish(&format, true)?;
+        self.disk.create()?.finish(&format_file_name(), true)?;
         if let Some(former) = self.cluster() {
             self.disk.remove(&format!("{CLUSTER_FILE_PREFIX}{former:x}"))?;
             *self.cluster.lock().unwrap() = None;
@@ -146,7 +146,7 @@ impl ObjectStore {
         Ok(())
     }
 
-    /// Returns how many damaged copies this process has discarded.
+    /// Returns how many copies this process has found to be damaged or unreadable.
     pub fn damaged_copies(&self) -> u64 {
         self.damaged_copies.load(Ordering::Relaxed)
     }
@@ -174,10 +174,7 @@ impl ObjectStore {
     }
 
     fn open_copy(self: &Arc<Self>, file: CopyFile) -> Result<Reader> {
-        Reader::open(self, file).map_err(|error| match error.kind {
-            ErrorKind::NotFound => self.discard(file, error),
-            _ => error,
-        })
+        Reader::open(self, file).map_err(|error| self.note_failure(file, error))
     }
 
     /// Makes these copies unreadable at once, and frees their disk in the background.
@@ -201,8 +198,9 @@ impl ObjectStore {
     /// budget.
     fn unlink(&self, file: &CopyFile) {
         match self.disk.remove(&file.name()) {
-            Err(error) if error.kind != ErrorKind::NotFound => {
-                tracing::warn!("cannot remove a copy of {:?}: {error}", file.copy.object.digest)
+            Err(error) if !self.shows_file_is_gone(&error) => {
+                tracing::warn!("cannot remove a copy of {:?}: {error}", file.copy.object.digest);
+                self.not_unlinked.lock().unwrap().push(*file);
             }
             _ => self.inventory().note_unlinked(file),
         }
@@ -227,58 +225,10 @@ impl ObjectStore {
             self.inventory().note_trimmed(&part, freed.is_ok());
         }
     }
+}
 
-    /// Gives up a copy that could not be read, and returns the error for its reader. The leader
-    /// then has it made again from a good one.
-    fn discard(self: &Arc<Self>, file: CopyFile, why: Error) -> Error {
-        let digest = file.copy.object.digest;
-        if !self.discard_one(file, &why) {
-            // It was removed while it was being read, so its bytes may have been trimmed away.
-            return no_copy(digest);
-        }
-        // Whatever damaged one part of a pack may have damaged more of it.
-        let neighbours = file.pack.map(|pack| self.inventory().files_in(pack));
-        for other in neighbours.into_iter().flatten() {
-            if let Err(why) = Reader::open(self, other).and_then(|reader| reader.check_hash())
-                && matches!(why.kind, ErrorKind::Damaged | ErrorKind::NotFound)
-            {
-                self.discard_one(other, &why);
-            }
-        }
-        self.trim_packs();
-        why.at(format!("cannot read the copy of {digest:?}"))
-    }
-
-    /// Withdraws and removes one damaged copy. Returns false if it had been withdrawn already.
-    fn discard_one(&self, file: CopyFile, why: &Error) -> bool {
-        let was_present = self.inventory().withdraw_damaged(file.copy);
-        if was_present {
-            tracing::warn!("discarding a damaged copy of {}: {why}", file.copy.object.digest);
-            self.damaged_copies.fetch_add(1, Ordering::Relaxed);
-            self.unlink(&file);
-        }
-        was_present
-    }
-
-    /// Reads every copy now and then, so that damage is found while the other copy is still good.
-    pub async fn scrub(self: Arc<Self>) {
-        loop {
-            self.runtime
-                .sleep(self.timeouts.failure_timeout * SCRUB_PAUSE_IN_FAILURE_TIMEOUTS)
-                .await;
-            let store = self.clone();
-            self.runtime.blocking(move || store.trim_packs()).await;
-            let copies = Vec::from_iter(self.inventory().files().map(|file| file.copy));
-            for copy in copies.into_iter().filter(|copy| copy.durability == Durability::Fsynced) {
-                let store = self.clone();
-                // A copy that fails has been discarded and reported by then.
-                if self.runtime.blocking(move || store.reader_of(copy)?.verify()).await.is_ok() {
-                    let seconds = copy.object.bytes as f64 / SCRUB_BYTES_PER_SECOND;
-                    self.runtime.sleep(Duration::from_secs_f64(seconds)).await;
-                }
-            }
-        }
-    }
+fn format_file_name() -> String {
+    format!("{FORMAT_FILE_PREFIX}{}", NODE_FOLDER.number())
 }
 
 fn no_copy(digest: Digest) -> Error {

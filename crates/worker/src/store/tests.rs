@@ -1,9 +1,9 @@
 //! Tests the store alone, on a disk in memory whose power can be cut.
 
-use std::pin::pin;
+use std::{pin::pin, time::Duration};
 
 use futures::{FutureExt, future::join_all};
-use rotamax_wire::{Object, Pin, Report};
+use rotamax_wire::{Defect, Object, Pin, Report};
 
 use super::*;
 use crate::testing::{FakeRuntime, MemoryDisk};
@@ -170,10 +170,81 @@ fn damage_to_one_copy_has_the_rest_of_its_pack_checked() {
     }
     let error = bench.store.reader(digest(1)).unwrap().read_at(0, &mut [0]).unwrap_err();
     assert_eq!(error.kind, ErrorKind::Damaged);
-    let lost = std::iter::from_fn(|| sent.try_recv().ok())
-        .filter_map(|report| if let Report::Lost(copy) = report { Some(copy) } else { None });
-    assert_eq!(Vec::from_iter(lost), damaged.map(|file| file.copy));
+    assert_eq!(set_aside(&mut sent), damaged.map(|file| (file.copy, Defect::Damaged)));
+    assert_eq!(bench.ids(), [2, 4]);
+    bench.store.remove(&damaged.map(|file| file.copy.number));
+    bench.runtime.run_threads();
     assert_eq!(bench.lose_power().ids(), [2, 4]);
+}
+
+fn set_aside(sent: &mut tokio::sync::mpsc::UnboundedReceiver<Report>) -> Vec<(StoredCopy, Defect)> {
+    let copy = |report| match report {
+        Report::SetAside(copy, defect) => Some((copy, defect)),
+        _ => None,
+    };
+    std::iter::from_fn(|| sent.try_recv().ok()).filter_map(copy).collect()
+}
+
+#[test]
+fn a_copy_that_fails_in_any_way_keeps_its_file_and_is_served_again_once_it_reads_well() {
+    // Each fault is ended by applying it again.
+    type Toggle = fn(&MemoryDisk, &str);
+    let faults: [(Toggle, Defect); 4] = [
+        (|disk, _| disk.names().reads_fail ^= true, Defect::Unreadable),
+        (|disk, name| disk.file(name).unwrap().lock().unwrap()[0] ^= 1, Defect::Damaged),
+        (
+            |disk, name| {
+                let (mut names, away) = (disk.names(), "away".to_owned());
+                let [from, to] = match names.present.contains_key(name) {
+                    true => [name.to_owned(), away],
+                    false => [away, name.to_owned()],
+                };
+                let file = names.present.remove(&from).unwrap();
+                names.present.insert(to, file);
+            },
+            Defect::Damaged,
+        ),
+        (
+            |disk, _| {
+                let names = &mut *disk.names();
+                std::mem::swap(&mut names.present, &mut names.removed);
+            },
+            Defect::Unreadable,
+        ),
+    ];
+    for (fault, defect) in faults {
+        let bench = Bench::new();
+        bench.store.join_cluster(7).unwrap();
+        bench.write(&[1, 2, 3]).unwrap();
+        let file = bench.file(1);
+        fault(&bench.disk, &file.name());
+        bench.store.reader(digest(1)).and_then(|reader| reader.verify()).unwrap_err();
+        bench.store.retry(file);
+        assert_eq!(bench.store.find(digest(1)), None);
+        // A later session hears of it too.
+        let (reports, mut sent) = Reports::channel();
+        bench.store.report_to(reports);
+        assert_eq!(set_aside(&mut sent), [(file.copy, defect)]);
+
+        fault(&bench.disk, &file.name());
+        bench.remove(&[2]);
+        let due = bench.store.inventory().due_for_retry(Duration::from_secs(1), Duration::ZERO);
+        due.into_iter().for_each(|file| bench.store.retry(file));
+        assert!(matches!(sent.try_recv(), Ok(Report::Readable(copy)) if copy == file.copy));
+        assert_eq!(bench.ids(), [1, 3]);
+    }
+}
+
+#[test]
+fn a_removal_that_fails_is_tried_again() {
+    let bench = Bench::new();
+    bench.write(&[1, 2, 3, 4]).unwrap();
+    bench.disk.names().removals_fail = true;
+    bench.remove(&[2]);
+    bench.disk.names().removals_fail = false;
+    assert_eq!(bench.write(&[5]), Err(ErrorKind::NoCapacity));
+    bench.store.finish_removals();
+    bench.write(&[5]).unwrap();
 }
 
 #[test]

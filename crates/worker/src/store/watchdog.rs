@@ -1,8 +1,8 @@
-//! Notices a disk that has stopped answering.
+//! Notices a disk that has stopped answering, or that answers every read with an error.
 //!
-//! Such a node would go on sending heartbeats while every save that involves it waits for ever. So
-//! it behaves as if it were down: it leaves its session, and turns its peers away, until the disk
-//! answers again.
+//! Such a node would go on sending heartbeats while its copies are of no use, and every save that
+//! involves it fails or waits for ever. So it behaves as if it were down: it leaves its session, and
+//! turns its peers away, until the disk works again.
 
 use std::{
     collections::BTreeSet,
@@ -26,11 +26,13 @@ pub(crate) struct Watchdog {
     timeouts: Timeouts,
     /// The deadline and serial number of each operation in progress, and the last serial number.
     deadlines: Mutex<(BTreeSet<(Duration, u64)>, u64)>,
+    /// When the probes of the disk began to fail, and the error once that has gone on for too long.
+    failing: Mutex<Option<(Duration, Option<Error>)>>,
 }
 
 impl Watchdog {
     pub fn new(runtime: Arc<dyn Runtime>, timeouts: Timeouts) -> Arc<Self> {
-        Arc::new(Self { runtime, timeouts, deadlines: Mutex::default() })
+        Arc::new(Self { runtime, timeouts, deadlines: Mutex::default(), failing: Mutex::default() })
     }
 
     /// Wraps a disk, so that its operations are timed.
@@ -38,8 +40,24 @@ impl Watchdog {
         Arc::new(self.wrap(disk))
     }
 
-    /// Fails while any operation is past its deadline.
+    /// Records whether anything on the disk could be read just now.
+    pub fn note_probe(&self, result: Result<()>) {
+        let (now, mut failing) = (self.runtime.now(), self.failing.lock().unwrap());
+        let Err(cause) = result else { return *failing = None };
+        let (since, error) = failing.get_or_insert((now, None));
+        if error.is_none() && now >= *since + self.timeouts.failure_timeout {
+            let problem = Error::unavailable(cause).at("the node's disk cannot be read");
+            tracing::error!("{problem}. The node counts as down until it can");
+            *error = Some(problem);
+        }
+    }
+
+    /// Fails while any operation is past its deadline, and while the disk has been unreadable for a
+    /// failure timeout.
     pub fn check(&self) -> Result<()> {
+        if let Some((_, Some(error))) = &*self.failing.lock().unwrap() {
+            return Err(error.clone());
+        }
         match self.deadlines.lock().unwrap().0.first() {
             Some(&(deadline, _)) if deadline < self.runtime.now() => {
                 Err(Error::unavailable("the node's disk has stopped answering"))
@@ -48,7 +66,7 @@ impl Watchdog {
         }
     }
 
-    /// Runs `work`, and fails it if the disk hangs.
+    /// Runs `work`, and fails it if the disk hangs or cannot be read.
     pub async fn guard<E: From<Error>>(
         &self,
         work: impl Future<Output = Result<(), E>>,

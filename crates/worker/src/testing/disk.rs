@@ -18,6 +18,8 @@ pub struct Names {
     pub removed: BTreeMap<String, Bytes>,
     pub sync_fails: bool,
     pub lacks_packs: bool,
+    pub reads_fail: bool,
+    pub removals_fail: bool,
 }
 
 #[derive(Clone, Default)]
@@ -49,6 +51,9 @@ impl Disk for MemoryDisk {
 
     fn remove(&self, name: &str) -> Result<()> {
         let (bytes, mut names) = (self.file(name)?, self.names());
+        if names.removals_fail {
+            return Err(Error::new(ErrorKind::Io, "unlink failed"));
+        }
         names.present.remove(name);
         names.removed.insert(name.to_owned(), bytes);
         Ok(())
@@ -93,7 +98,12 @@ impl NewFile for MemoryFile {
 
 impl OpenFile for MemoryFile {
     fn read_exact_at(&self, offset: u64, into: &mut [u8]) -> Result<()> {
-        into.copy_from_slice(&self.1.lock().unwrap()[offset as usize..][..into.len()]);
+        if self.0.names().reads_fail {
+            return Err(Error::new(ErrorKind::Io, "read failed"));
+        }
+        let bytes = self.1.lock().unwrap();
+        let part = bytes.get(offset as usize..offset as usize + into.len());
+        into.copy_from_slice(part.ok_or_else(|| Error::damaged("the file is too short"))?);
         Ok(())
     }
 }

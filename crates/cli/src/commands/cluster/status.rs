@@ -146,8 +146,8 @@ impl From<ClusterView> for Status {
             leader: Some(view.leader.to_string()),
             trouble: None,
             term: Some(view.term),
-            copies_to_repair: Some(view.copies_to_repair),
-            objects_unavailable: Some(view.objects_unavailable),
+            copies_to_repair: view.copies_to_repair,
+            objects_unavailable: view.objects_unavailable,
             record_replicas: Some(view.record_replicas),
             rejections: Some(view.rejections),
             transactions: Some(view.transactions),
@@ -209,6 +209,8 @@ fn text(status: &Status) -> String {
     let _ = writeln!(text, "\nLeader:  {}", leader.map_or("", String::as_str));
     if let (Some(short), Some(none)) = (status.copies_to_repair, status.objects_unavailable) {
         let _ = writeln!(text, "Copies:  {short} to repair, {none} objects unavailable");
+    } else if status.leader.is_some() {
+        text += "Copies:  not counted yet\n";
     }
     if let Some(replicas) = status.record_replicas {
         let _ = writeln!(text, "Records: in etcd, with {replicas} replicas on nodes");

@@ -1,0 +1,243 @@
+//! Decides which nodes get more copies of which objects, and starts those copies a few at a time.
+//!
+//! Each review fills a queue for each receiving node. When a copy ends, the next one in its queue
+//! starts, so the disks and the links set the pace of a repair, and the reviews do not.
+//!
+//! To move a copy is only to make another. A later review then finds that the old one is surplus.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet, VecDeque},
+};
+
+use rotamax_base::Digest;
+use rotamax_wire::{Durability, NodeName, Object};
+
+use super::DesiredReplicas;
+use crate::{cluster::Cluster, destinations, membership::Member};
+
+/// A node receives at most this many copies at once.
+const MAX_TRANSFERS_PER_NODE: usize = 4;
+/// A review plans at most this many copies for one node.
+const MAX_PLANNED_PER_NODE: usize = 8192;
+/// The receiver of a repair is chosen among this many nodes.
+const REPAIR_CANDIDATES: usize = 4;
+
+/// The copies that each node is to make next. Each has the number of machines that its object should
+/// be on afterwards.
+#[derive(Default)]
+pub(super) struct CopyQueues(BTreeMap<NodeName, VecDeque<(Object, u8)>>);
+
+impl CopyQueues {
+    /// Replaces the queues. `short` are the objects that lack copies, and `failed` those of which a
+    /// copy has just failed. Returns how many objects should get a copy in a second zone.
+    pub fn plan(
+        &mut self,
+        cluster: &mut Cluster,
+        short: Vec<(Object, DesiredReplicas)>,
+        failed: &BTreeSet<Digest>,
+        objects: &[(Object, DesiredReplicas)],
+    ) -> usize {
+        let mut plan = Plan { loads: cluster.replicas.transfers_by_receiver(), ..Plan::default() };
+        plan.repair(cluster, short, failed);
+        plan.relieve_crowded_disks(cluster, objects);
+        let in_one_zone = plan.spread_over_zones(cluster, objects);
+        *self = plan.queues;
+        in_one_zone
+    }
+
+    /// Starts as many of the queued copies as their nodes can take, unless they are no longer needed.
+    pub fn start_next(&mut self, cluster: &mut Cluster) {
+        self.0.retain(|node, queue| !queue.is_empty() && cluster.members.is_up(node));
+        if self.0.is_empty() {
+            return;
+        }
+        let loads = cluster.replicas.transfers_by_receiver();
+        for (node, queue) in &mut self.0 {
+            let mut running = loads.get(node).map_or(0, |&(count, _)| count);
+            while running < MAX_TRANSFERS_PER_NODE
+                && let Some((object, machines)) = queue.pop_front()
+            {
+                let (replicas, host) = (&cluster.replicas, &cluster.members[node].spec.host);
+                if replicas.has(&object)
+                    && !replicas.is_saved(&object, machines)
+                    && !replicas.saved_on(&object).contains(host.as_str())
+                {
+                    cluster.start_copy(object, node, Durability::Fsynced);
+                    running += 1;
+                }
+            }
+        }
+    }
+}
+
+/// The queues, while a review fills them.
+#[derive(Default)]
+struct Plan {
+    queues: CopyQueues,
+    /// The number and the bytes of the copies that each node is receiving or has been given.
+    loads: BTreeMap<NodeName, (usize, u64)>,
+    planned: BTreeSet<Digest>,
+}
+
+impl Plan {
+    fn load(&self, member: &Member) -> (usize, u64) {
+        self.loads.get(member.name()).copied().unwrap_or_default()
+    }
+
+    fn add(&mut self, receiver: &Member, object: Object, machines: u8) {
+        let (count, bytes) = self.loads.entry(receiver.name().clone()).or_default();
+        (*count, *bytes) = (*count + 1, *bytes + object.file_bytes());
+        self.queues.0.entry(receiver.name().clone()).or_default().push_back((object, machines));
+        self.planned.insert(object.digest);
+    }
+
+    /// Plans one more copy of each object that has been short of copies for long enough.
+    fn repair(
+        &mut self,
+        cluster: &mut Cluster,
+        mut short: Vec<(Object, DesiredReplicas)>,
+        failed: &BTreeSet<Digest>,
+    ) {
+        cluster.replicas.set_short(short.iter().map(|(object, _)| object.digest));
+        let repair_delay = cluster.timeouts.repair_delay();
+        short.sort_by_key(|(_, desired)| !desired.urgent);
+        for (object, desired) in short {
+            let short_for = cluster.replicas.short_for(&object).expect("it has just been listed");
+            // Even an urgent repair waits for one review, since a copy's report may be on its way.
+            let is_due =
+                if desired.urgent { !short_for.is_zero() } else { short_for >= repair_delay };
+            if !is_due || cluster.replicas.is_being_copied(&object) {
+                continue;
+            }
+            let turn = cluster.next_hashed_turn();
+            // If repair keeps failing, the usual receivers may be unable to reach the source. So the
+            // others get a chance.
+            let tries_any = failed.contains(&object.digest) && short_for > 2 * repair_delay;
+            if let Some(receiver) = self.choose_receiver(cluster, object, turn, tries_any) {
+                self.add(receiver, object, desired.replicas);
+            }
+        }
+    }
+
+    fn choose_receiver<'a>(
+        &self,
+        cluster: &'a Cluster,
+        object: Object,
+        turn: usize,
+        tries_any: bool,
+    ) -> Option<&'a Member> {
+        let Cluster { members, replicas, .. } = cluster;
+        let source = replicas.storage_nodes(&object).next()?;
+        let (hosts, swaps_followers) = (replicas.saved_on(&object), turn % 2 == 1);
+        let mut candidates = destinations::candidates(
+            members,
+            source,
+            object.bytes,
+            REPAIR_CANDIDATES,
+            hosts,
+            swaps_followers,
+        );
+        candidates.retain(|it| it.free_disk_bytes() >= self.load(it).1 + object.file_bytes());
+        if tries_any {
+            return candidates.get((turn / 2).checked_rem(candidates.len())?).copied();
+        }
+        // A busy receiver is waited for, if the others have failed to read a copy, are short of
+        // space or would leave the object in one zone.
+        let set_aside = replicas.set_aside().of(&object.digest);
+        let rank = |it: &&Member| {
+            let (count, bytes) = self.load(it);
+            let is_doubtful =
+                members.is_quarantined(it) || set_aside.iter().any(|bad| bad.node == *it.name());
+            let is_full = members.spare_disk_bytes(it) <= bytes + object.file_bytes();
+            let is_in_same_zone = it.name() != source && it.spec.zone == members[source].spec.zone;
+            (is_doubtful, is_full, is_in_same_zone, count / MAX_TRANSFERS_PER_NODE)
+        };
+        candidates.into_iter().min_by_key(rank).filter(|it| self.load(it).0 < MAX_PLANNED_PER_NODE)
+    }
+
+    /// Moves copies from crowded disks to the emptiest ones.
+    ///
+    /// While a node is away, copies pile up on the others. When it returns, it may have the only free
+    /// space, which is useless to an object that needs two machines. Only a few copies are moved in
+    /// each review, because a few may be enough.
+    fn relieve_crowded_disks(&mut self, cluster: &Cluster, objects: &[(Object, DesiredReplicas)]) {
+        let Cluster { members, replicas, .. } = cluster;
+        if !members.up().any(|member| members.is_crowded(member)) {
+            return;
+        }
+        let receivers = receivers_of_moves(cluster);
+        for &(object, desired) in objects {
+            if replicas.storage_nodes(&object).any(|node| members.is_crowded(&members[node]))
+                && self.can_move(cluster, object, desired)
+                && let Some(receiver) = receivers.iter().find(|it| {
+                    self.load(it).0 < MAX_TRANSFERS_PER_NODE && self.can_take(cluster, it, object)
+                })
+            {
+                self.add(receiver, object, desired.replicas + 1);
+            }
+        }
+    }
+
+    /// Moves a copy of each object that lies in one zone, if another has room. That happens to what
+    /// is saved while a zone is down. Returns how many such objects there are.
+    fn spread_over_zones(
+        &mut self,
+        cluster: &Cluster,
+        objects: &[(Object, DesiredReplicas)],
+    ) -> usize {
+        let Cluster { members, replicas, .. } = cluster;
+        let mut zones = members.up().map(|member| &member.spec.zone);
+        if zones.next().is_none_or(|first| zones.all(|zone| zone == first)) {
+            return 0;
+        }
+        let (mut receivers, mut count) = (VecDeque::from(receivers_of_moves(cluster)), 0);
+        // An object that a commit is waiting for is left alone until it is committed.
+        for &(object, desired) in objects.iter().filter(|(_, it)| it.replicas > 1 && !it.urgent) {
+            let saved = replicas.of(&object.digest).iter().filter(|it| it.is_fsynced());
+            let mut zones = saved.map(|it| &members[&it.node].spec.zone);
+            let Some(zone) = zones.next().filter(|first| zones.all(|zone| zone == *first)) else {
+                continue;
+            };
+            let is_suitable =
+                |it: &&Member| it.spec.zone != *zone && self.can_take(cluster, it, object);
+            let place = receivers.iter().position(is_suitable);
+            let Some(place) = place.filter(|_| replicas.is_saved(&object, desired.replicas)) else {
+                continue;
+            };
+            count += 1;
+            let receiver = receivers[place];
+            if self.can_move(cluster, object, desired)
+                && self.load(receiver).0 < MAX_PLANNED_PER_NODE
+            {
+                self.add(receiver, object, desired.replicas + 1);
+                // The receivers take turns.
+                receivers.rotate_left(place + 1);
+            }
+        }
+        count
+    }
+
+    /// Whether the object has exactly the desired copies, and no other is on its way.
+    fn can_move(&self, cluster: &Cluster, object: Object, desired: DesiredReplicas) -> bool {
+        desired.replicas > 0
+            && cluster.replicas.saved_on(&object).len() == usize::from(desired.replicas)
+            && !cluster.replicas.is_being_copied(&object)
+            && !self.planned.contains(&object.digest)
+    }
+
+    /// Whether a copy can be moved to this node. Its disk must not become crowded by that, or the new
+    /// copy would be the one that is removed, and the move would be repeated for ever.
+    fn can_take(&self, cluster: &Cluster, member: &Member, object: Object) -> bool {
+        cluster.members.spare_disk_bytes(member) > self.load(member).1 + object.file_bytes()
+            && !cluster.replicas.saved_on(&object).contains(member.spec.host.as_str())
+    }
+}
+
+/// The nodes that copies may be moved to, emptiest first.
+fn receivers_of_moves(Cluster { members, .. }: &Cluster) -> Vec<&Member> {
+    let is_fit = |member: &&Member| !members.is_crowded(member) && !members.is_quarantined(member);
+    let mut receivers = Vec::from_iter(members.up().filter(is_fit));
+    receivers.sort_by_key(|member| Reverse(member.free_disk_bytes()));
+    receivers
+}

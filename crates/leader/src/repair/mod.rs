@@ -1,0 +1,262 @@
+//! Repair and garbage collection: making the copies that exist match the copies that are desired.
+//!
+//! At each review the jobs list the objects that they want in [`DesiredObjects`]. Then
+//! [`Repair::reconcile`] has more copies made where there are too few or they are badly placed
+//! (`copying`), and removes the copies that nothing wants or pins. A copy of an object that a job
+//! wants is removed only once the copies that stay have been read and found good (`verification`).
+
+mod copying;
+#[cfg(test)]
+mod tests;
+mod verification;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rotamax_base::Digest;
+use rotamax_wire::{Command, Defect, NodeName, Object, Pin, StoredCopy};
+
+use self::{copying::CopyQueues, verification::Verifications};
+use crate::{
+    Action,
+    cluster::Cluster,
+    replicas::{BadCopy, Replica, are_enough},
+};
+
+/// Which copies of one object a job wants.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct DesiredReplicas {
+    /// The number of fsynced copies to maintain. If it is 0, the existing copies are left alone.
+    replicas: u8,
+    /// Whether copies that are not fsynced are kept too.
+    keep_scratch: bool,
+    /// Whether a commit is waiting for the copies. If so, repair does not wait for the repair delay.
+    urgent: bool,
+    /// Whether one copy more than `replicas` is left alone, if it exists.
+    keep_spare: bool,
+}
+
+impl DesiredReplicas {
+    /// Keeps whatever copies exist, and makes no new ones.
+    pub const KEPT: Self =
+        Self { replicas: 0, keep_scratch: true, urgent: false, keep_spare: false };
+    /// Allows one extra copy. Add it beside another entry for the same object.
+    pub const SPARE: Self = Self { keep_scratch: false, keep_spare: true, ..Self::KEPT };
+
+    /// Maintains fsynced copies on this many machines.
+    pub fn saved(replicas: u8) -> Self {
+        Self { replicas, keep_scratch: false, ..Self::KEPT }
+    }
+
+    /// Like [`Self::saved`], but a missing copy is replaced without waiting for its node to restart.
+    pub fn urgently(replicas: u8) -> Self {
+        Self { urgent: true, ..Self::saved(replicas) }
+    }
+}
+
+/// The objects that the jobs want. If an object is listed several times, every entry is satisfied.
+#[derive(Default)]
+pub(crate) struct DesiredObjects(Vec<(Object, DesiredReplicas)>);
+
+impl DesiredObjects {
+    pub fn add<'a>(
+        &mut self,
+        objects: impl IntoIterator<Item = &'a Object>,
+        desired: DesiredReplicas,
+    ) {
+        self.0.extend(objects.into_iter().map(|&object| (object, desired)));
+    }
+
+    /// Returns one entry for each object, in the order of their digests.
+    fn merged(mut self) -> Vec<(Object, DesiredReplicas)> {
+        self.0.sort_by_key(|(object, _)| object.digest);
+        self.0.dedup_by(|(object, desired), (first, sum)| {
+            let is_same = object.digest == first.digest;
+            if is_same {
+                sum.replicas = sum.replicas.max(desired.replicas);
+                sum.keep_scratch |= desired.keep_scratch;
+                sum.urgent |= desired.urgent;
+                sum.keep_spare |= desired.keep_spare;
+            }
+            is_same
+        });
+        self.0
+    }
+}
+
+/// The work of making the copies match what is desired.
+///
+/// Call [`reconcile`](Self::reconcile) at each review, which looks at every object, and
+/// [`advance`](Self::advance) in between, which only carries on with what the last review decided.
+#[derive(Default)]
+pub(crate) struct Repair {
+    queues: CopyQueues,
+    verifications: Verifications,
+    objects_to_repair: Option<u64>,
+}
+
+impl Repair {
+    /// How many objects lack a copy, or have all their copies in one zone although another has room.
+    /// It is `None` if no review has counted them since the last loss.
+    pub fn objects_to_repair(&self) -> Option<u64> {
+        self.objects_to_repair
+    }
+
+    /// Notes that a node or a copy has been lost, so that the last count may be too low.
+    pub fn note_loss(&mut self) {
+        self.objects_to_repair = None;
+    }
+
+    /// Starts the next copies in place of those that have succeeded. One that has failed keeps its
+    /// place until the next review, so that it is not retried at once.
+    pub fn advance(&mut self, cluster: &mut Cluster) {
+        let Cluster { replicas, tasks, .. } = cluster;
+        replicas.retain_transfers(|_, handle| !matches!(tasks.poll(handle), Ok(Some(_))));
+        self.queues.start_next(cluster);
+    }
+
+    /// Starts repairs and removals. Returns the number of different objects that are desired.
+    pub fn reconcile(&mut self, cluster: &mut Cluster, desired: DesiredObjects) -> usize {
+        let mut failed = BTreeSet::new();
+        cluster.replicas.retain_transfers(|digest, handle| match cluster.tasks.poll(handle) {
+            Ok(reply) => reply.is_none(),
+            Err(fault) => {
+                cluster.members.blame(&fault.node, &fault.failure);
+                failed.insert(*digest);
+                false
+            }
+        });
+        cluster.release_retired();
+        let desired = desired.merged();
+        let Difference { short, mut garbage, mut excess } = compare(cluster, &desired);
+        garbage
+            .extend(excess.iter_mut().flat_map(|it| self.verifications.take_cleared(cluster, it)));
+        excess.retain(|it| !it.surplus.is_empty());
+        self.verifications.start(cluster, excess);
+        let short_count = short.len();
+        let in_one_zone = self.queues.plan(cluster, short, &failed, &desired);
+        self.objects_to_repair = Some((short_count + in_one_zone) as u64);
+        self.queues.start_next(cluster);
+        remove(cluster, garbage);
+        desired.len()
+    }
+}
+
+/// A copy, and the node that has it.
+type NodeCopy = (NodeName, StoredCopy);
+
+/// How the copies that exist differ from those that are desired.
+#[derive(Default)]
+struct Difference {
+    /// The objects that have too few copies.
+    short: Vec<(Object, DesiredReplicas)>,
+    /// The copies that can be removed without more ado.
+    garbage: Vec<NodeCopy>,
+    /// The desired objects that have too many copies.
+    excess: Vec<Excess>,
+}
+
+/// The copies of one object. `surplus` can be removed if all of `kept` are good.
+struct Excess {
+    digest: Digest,
+    kept: Vec<NodeCopy>,
+    surplus: Vec<NodeCopy>,
+}
+
+/// Walks the desired objects and the stored ones side by side. Both are ordered by their digests.
+fn compare(cluster: &Cluster, objects: &[(Object, DesiredReplicas)]) -> Difference {
+    let Difference { mut short, mut garbage, mut excess } = Difference::default();
+    let mut stored = cluster.replicas.by_object().peekable();
+    let mut note_unwanted = |replicas: &[Replica]| {
+        let unpinned = replicas.iter().filter(|it| !is_pinned(cluster, &it.copy));
+        garbage.extend(unpinned.map(|it| (it.node.clone(), it.copy)));
+    };
+    for &(object, desired) in objects {
+        while let Some((_, replicas)) = stored.next_if(|(digest, _)| **digest < object.digest) {
+            note_unwanted(replicas);
+        }
+        let found = stored.next_if(|(digest, _)| **digest == object.digest);
+        let replicas = found.map_or(&[][..], |(_, replicas)| replicas);
+        match desired.replicas {
+            0 => {}
+            count if !are_enough(replicas, count) => short.push((object, desired)),
+            _ => excess.extend(excess_of(cluster, object.digest, replicas, desired)),
+        }
+    }
+    stored.for_each(|(_, replicas)| note_unwanted(replicas));
+    for bad in cluster.replicas.set_aside().iter() {
+        let is_wanted = is_pinned(cluster, &bad.copy)
+            || objects.binary_search_by_key(&bad.copy.object.digest, |it| it.0.digest).is_ok();
+        if !is_wanted || is_in_the_way(cluster, bad) {
+            garbage.push((bad.node.clone(), bad.copy));
+        }
+    }
+    Difference { short, garbage, excess }
+}
+
+fn is_pinned(cluster: &Cluster, copy: &StoredCopy) -> bool {
+    match copy.pin {
+        Pin::None => false,
+        Pin::FencingToken(token) => cluster.tasks.is_live(token),
+        Pin::Upload(upload) => cluster.replicas.uploads().is_pinned(upload, cluster.now),
+    }
+}
+
+/// Whether a copy has the wrong bytes, and takes the space that its replacement may need.
+fn is_in_the_way(cluster: &Cluster, bad: &BadCopy) -> bool {
+    let spare_bytes = cluster.members.spare_disk_bytes(&cluster.members[&bad.node]);
+    bad.defect == Defect::Damaged && spare_bytes < bad.copy.object.file_bytes()
+}
+
+/// Returns which copies of an object should stay and which should go, if any should go. The object
+/// must already have the desired copies.
+fn excess_of(
+    cluster: &Cluster,
+    digest: Digest,
+    copies: &[Replica],
+    desired: DesiredReplicas,
+) -> Option<Excess> {
+    let most = usize::from(desired.replicas) + usize::from(desired.keep_spare);
+    let set_aside = cluster.replicas.set_aside().of(&digest);
+    if copies.len() <= most && set_aside.is_empty() {
+        return None;
+    }
+    // Of several copies on one node, the newest stays. The object may have been made again because
+    // its older copies were damaged.
+    let mut ranked = Vec::from_iter(copies.iter().rev());
+    ranked.sort_by_cached_key(|it| copies.iter().position(|other| other.node == it.node));
+    let is_replaced = |it: &Replica| {
+        let later = copies.iter().skip_while(|other| !std::ptr::eq(*other, it)).skip(1);
+        later.filter(|newer| newer.is_fsynced()).any(|newer| newer.node == it.node)
+    };
+    // The nodes that have had the object longest keep it, and so does a node in a second zone,
+    // unless their disks are crowded.
+    let zone = |it: &Replica| &cluster.members[&it.node].spec.zone;
+    let is_crowded = |it: &Replica| cluster.members.is_crowded(&cluster.members[&it.node]);
+    ranked.sort_by_key(|it| (!it.is_fsynced(), is_replaced(it), is_crowded(it)));
+    let first_zone = zone(ranked[0]);
+    ranked[1..].sort_by_key(|it| (is_replaced(it), is_crowded(it), zone(it) == first_zone));
+    let (mut hosts, mut kept) = (BTreeSet::new(), Vec::new());
+    let mut surplus = Vec::from_iter(set_aside.iter().map(|it| (it.node.clone(), it.copy)));
+    for it in ranked {
+        if it.is_fsynced() && hosts.len() < most && hosts.insert(&it.host) {
+            kept.push((it.node.clone(), it.copy));
+        } else if it.is_fsynced() || !desired.keep_scratch {
+            surplus.push((it.node.clone(), it.copy));
+        }
+    }
+    surplus.retain(|(_, copy)| !is_pinned(cluster, copy));
+    (!surplus.is_empty()).then_some(Excess { digest, kept, surplus })
+}
+
+/// Tells the nodes to remove these copies, once etcd has confirmed that this leader still leads.
+fn remove(cluster: &mut Cluster, garbage: Vec<NodeCopy>) {
+    let mut by_node: BTreeMap<NodeName, Vec<StoredCopy>> = BTreeMap::new();
+    garbage.into_iter().for_each(|(node, copy)| by_node.entry(node).or_default().push(copy));
+    for (node, copies) in by_node {
+        // The leader stops counting the copies now, however late the node removes them.
+        cluster.drop_copies(&node, &copies);
+        let session = cluster.members[&node].session.expect("only nodes in session have copies");
+        let command = Command::Remove(copies.iter().map(|copy| copy.number).collect());
+        cluster.log.once_confirmed(Action::Command(session, command));
+    }
+}
