@@ -6,9 +6,11 @@ and when all rows but one were skipped as bad.
 **Cause.** Only a test set with no rows at all was refused. Rows that cannot tell two models apart make every change
 look like none.
 
-**Fix.** `TestSet` fails, for the command and for Python, if more than half of the rows are unreadable or have a label
-that neither model has. The report gives the number of rows left out.
+**Fix.** `TestSet` counts the rows that are unreadable, or whose label or whose features neither model knows. It fails,
+for the command and for Python, if too few others are left and they do not show the new model to be worse. The gate also
+needs ten rows. The first attempt refused whenever half of the rows had new labels, which stopped valid data with a long
+tail, and it missed rows without features.
 
-**Test.** `rows_that_mostly_say_nothing_give_no_verdict`.
+**Test.** `rows_that_mostly_say_nothing_give_no_verdict` and `the_gate_does_not_pass_on_a_handful_of_rows`.
 
 **Cost.** Such a test set must be corrected or filtered before it can be used.

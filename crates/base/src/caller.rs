@@ -27,12 +27,15 @@ pub struct UserCertificate {
     /// The time at which the certificate stops being valid, in seconds since 1970.
     pub expires_at: u64,
     /// The hash of the whole certificate, which identifies it. Whoever has the authority's key can
-    /// copy the fields above, but not this.
+    /// copy the fields above, but not this. It is zero in a record from before hashes were kept.
+    #[serde(default)]
     pub digest: Digest,
     /// The hash of the identifier of the authority that signed it.
+    #[serde(default)]
     pub authority: Digest,
     /// Whether the node that checked it found it to be the first admin's certificate, which the
     /// nodes' own credentials name.
+    #[serde(default)]
     pub is_first_admin: bool,
 }
 
@@ -52,6 +55,20 @@ impl Caller {
 impl UserCertificate {
     /// The serial number of the first admin's certificate, which is made before the cluster exists.
     pub const FIRST_ADMIN_SERIAL: u64 = 1;
+
+    /// Whether it comes from a record that has no hash yet.
+    pub fn lacks_digest(&self) -> bool {
+        self.digest == Digest::default()
+    }
+
+    /// Whether this certificate on record is the one that a caller has presented.
+    pub fn matches(&self, presented: &Self) -> bool {
+        if !self.lacks_digest() {
+            return self.digest == presented.digest;
+        }
+        (self.serial, self.expires_at) == (presented.serial, presented.expires_at)
+            && (self.serial != Self::FIRST_ADMIN_SERIAL || presented.is_first_admin)
+    }
 
     /// The error for a certificate that is past its expiry.
     pub fn expired(&self) -> Error {

@@ -16,11 +16,7 @@ mod read_args;
 mod security_args;
 mod training_view;
 
-use std::{
-    ffi::OsString,
-    io::{self, Write},
-    path::PathBuf,
-};
+use std::{ffi::OsString, io::Write, path::PathBuf};
 
 use clap::{CommandFactory, FromArgMatches, Parser, error::ErrorKind, parser::ValueSource};
 
@@ -79,7 +75,7 @@ pub fn run(arguments: impl IntoIterator<Item = OsString>) -> u8 {
         Ok(status) => status,
         Err(error) if error == output::reader_left() => 0,
         Err(error) => {
-            let _ = writeln!(io::stderr(), "error: {error}");
+            let _ = rotamax_base::Log.write_all(format!("error: {error}\n").as_bytes());
             error.exit_status()
         }
     }

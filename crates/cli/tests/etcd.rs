@@ -402,3 +402,27 @@ async fn a_damaged_log_is_replaced_and_a_second_one_does_not_overwrite_the_first
     assert!(members.data(0).with_extension("previous").join("first").exists());
     assert!(members.data(0).with_extension("latest").join("second").exists());
 }
+
+#[tokio::test]
+async fn a_member_whose_log_is_a_full_pipe_runs_and_ends_as_usual() {
+    let mut members = Members::found().await;
+    members.kill(0);
+    let (_unread, mut full_pipe) = std::io::pipe().unwrap();
+    // SAFETY: this request takes no pointer.
+    let capacity =
+        unsafe { libc::fcntl(std::os::fd::AsRawFd::as_raw_fd(&full_pipe), libc::F_GETPIPE_SZ) };
+    std::io::Write::write_all(&mut full_pipe, &vec![b'\n'; capacity as usize]).unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_rotamax"));
+    command.args(&members.cluster.etcd_members()[0].arguments).stderr(full_pipe);
+    members.launchers[0] = Some(command.spawn().unwrap());
+    members.all_vote().await;
+
+    let pid = fs::read_to_string(members.data(0).with_file_name("etcd.pid")).unwrap();
+    // SAFETY: `kill` takes no pointer.
+    unsafe { libc::kill(pid.trim().parse().unwrap(), libc::SIGKILL) };
+    let began = Instant::now();
+    while members.launchers[0].as_mut().unwrap().try_wait().unwrap().is_none() {
+        assert!(began.elapsed() < Duration::from_secs(60), "the launcher never ends");
+        sleep(Duration::from_millis(50)).await;
+    }
+}

@@ -229,3 +229,11 @@ fn a_server_whose_log_cannot_be_written_goes_on_reloading() {
         assert!(took_up_both);
     }
 }
+
+#[test]
+fn the_gate_does_not_pass_on_a_handful_of_rows() {
+    let folder = shop();
+    let status = |line| rotamax(&folder, line).output().unwrap().status.code();
+    assert_eq!(status("compare old old test.svm"), Some(0));
+    assert_eq!(status("compare old old test.svm --fail-if-worse"), Some(2));
+}

@@ -186,6 +186,8 @@ pub struct Answer {
     pub label: String,
     /// The label's class, if the model has it.
     pub class: Option<u32>,
+    /// Whether the model knows any of the row's features.
+    pub has_features: bool,
     /// The scores, which cover every class.
     pub partial: Partial,
 }
@@ -206,7 +208,12 @@ impl Batch {
     /// Pairs each row with its complete answer.
     fn answered(self, partials: Vec<Partial>) -> impl Iterator<Item = Answer> {
         let rows = self.labels.into_iter().zip(self.queries).zip(partials);
-        rows.map(|((label, query), partial)| Answer { label, class: query.class, partial })
+        rows.map(|((label, query), partial)| Answer {
+            label,
+            class: query.class,
+            has_features: !query.nonzeros.is_empty(),
+            partial,
+        })
     }
 }
 

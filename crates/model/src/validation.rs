@@ -85,7 +85,8 @@ impl LabelledRows {
     fn add_answers(&self, first: usize, partials: Vec<Partial>, evaluation: &mut Evaluation) {
         for (row, partial) in (first..).zip(partials) {
             let (label, class) = (self.labels[row].clone(), self.queries[row].class);
-            evaluation.add(Answer { label, class, partial });
+            let has_features = !self.queries[row].nonzeros.is_empty();
+            evaluation.add(Answer { label, class, has_features, partial });
         }
     }
 }

@@ -214,6 +214,8 @@ pub fn split_epoch(reference: &str) -> Option<(&str, u32)> {
 /// Refuses a job's name that is out of bounds, or that a command would take for something else.
 pub fn check_job_name(name: &str) -> Result<()> {
     check_name("--name", name, MAX_JOB_NAME_CHARS)?;
+    // Spaces around a name cannot be seen in a list, and a shell drops them.
+    let name = name.trim();
     let (meaning, instead) = match split_epoch(name) {
         Some((job, epoch)) => (format!("epoch {epoch} of job `{job}`"), name.replace('@', "-")),
         None if name.parse::<crate::JobId>().is_ok() => {
@@ -293,7 +295,7 @@ mod tests {
         }
         let changes: [fn(&mut Submission); 17] = [
             |it| it.name = Some("41".into()),
-            |it| it.name = Some("+041".into()),
+            |it| it.name = Some(" +041 ".into()),
             |it| it.name = Some("weekly@3".into()),
             |it| it.name = Some("x".repeat(101)),
             |it| it.name = Some("two\nlines".into()),

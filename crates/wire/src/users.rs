@@ -26,7 +26,8 @@ pub struct Users(BTreeMap<String, UserRecord>);
 
 impl Users {
     /// Accepts a certificate only if it is the one on record, so that losing the records cannot
-    /// bring a revoked user back. Only the first admin may be let in [without one](Self::lacks_first_admin).
+    /// bring a revoked user back. Only the first admin may be let in
+    /// [without one](Self::lacks_first_admin).
     pub fn admit(&self, certificate: &UserCertificate, unix_seconds: u64) -> Result<()> {
         let problem = match self.0.get(&certificate.name) {
             _ if unix_seconds > certificate.expires_at => return Err(certificate.expired()),
@@ -36,7 +37,7 @@ impl Users {
                  the first admin's; register a new one with `rotamax user add --admin --as-operator`"
             }
             None => "is not registered with this cluster",
-            Some(user) if user.certificate.digest != certificate.digest => {
+            Some(user) if !user.certificate.matches(certificate) => {
                 "has been replaced by a newer one"
             }
             Some(user) if user.revoked => "has been revoked",
@@ -48,8 +49,13 @@ impl Users {
     /// Whether this is the first admin's certificate, and nobody has been registered under its name
     /// since the present credentials were made.
     pub fn lacks_first_admin(&self, certificate: &UserCertificate) -> bool {
-        let on_record = self.0.get(&certificate.name).map(|user| user.certificate.authority);
-        certificate.is_first_admin && on_record != Some(certificate.authority)
+        let is_former = |on_record: &UserCertificate| match on_record.lacks_digest() {
+            // Such a record names no authority, but each authority has only one first admin.
+            true => on_record.serial == certificate.serial && !on_record.matches(certificate),
+            false => on_record.authority != certificate.authority,
+        };
+        certificate.is_first_admin
+            && self.0.get(&certificate.name).is_none_or(|user| is_former(&user.certificate))
     }
 
     /// The user with this name.

@@ -10,6 +10,8 @@ use crate::{Global, models::ScoreArgs, output};
 
 /// The exit status when `--fail-if-worse` finds the new model worse.
 const WORSE_STATUS: u8 = 5;
+/// With fewer test rows than this, even a useless model is unlikely to be found worse.
+const FEWEST_ROWS_TO_PASS: u64 = 10;
 
 /// Say whether two models are the same, why not, and which does better
 ///
@@ -61,6 +63,11 @@ pub fn run(args: Args, global: &Global) -> Result<u8> {
             let _ = writeln!(std::io::stderr(), "error: {reason}");
             Ok(WORSE_STATUS)
         }
-        None => printed.map(|()| 0),
+        None => match comparison.test.filter(|_| args.fail_if_worse).map(|test| test.rows) {
+            Some(rows @ ..FEWEST_ROWS_TO_PASS) => Err(Error::bad_input(format!(
+                "--fail-if-worse needs at least {FEWEST_ROWS_TO_PASS} test rows, and has {rows}"
+            ))),
+            _ => printed.map(|()| 0),
+        },
     }
 }

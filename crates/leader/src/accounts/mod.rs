@@ -52,6 +52,15 @@ impl Accounts {
             let certificate = certificate.clone();
             self.change(cluster, &Caller::Node, AdminChange::AddUser { certificate, admin: true })?;
         }
+        if let Some(user) = self.users.get(&certificate.name)
+            && user.certificate.lacks_digest()
+        {
+            // From now on no other certificate can pass for this one.
+            self.save_user(
+                cluster,
+                UserRecord { certificate: certificate.clone(), ..user.clone() },
+            );
+        }
         Ok(self.users.get(&certificate.name).is_some_and(|user| user.admin))
     }
 
@@ -138,7 +147,7 @@ impl Accounts {
         UserCertificate::check_name(&certificate.name)?;
         let earlier = self.users.get(&certificate.name);
         // A delayed repeat of this request must not undo a revocation.
-        if earlier.is_some_and(|user| user.certificate.digest == certificate.digest) {
+        if earlier.is_some_and(|user| user.certificate.matches(&certificate)) {
             return Ok(None);
         }
         if earlier.is_none() && self.users.iter().len() >= MAX_USERS {

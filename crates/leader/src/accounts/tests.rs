@@ -98,3 +98,20 @@ fn a_replaced_first_admin_stays_out_until_the_credentials_are_new() {
     accounts.change(&mut cluster, &Caller::Node, AdminChange::RevokeUser("root".into())).unwrap();
     accounts.authenticate(&mut cluster, &first_admin("2027")).unwrap_err();
 }
+
+#[test]
+fn a_record_without_a_hash_gets_one_at_first_use_and_keeps_its_revocation() {
+    let mut users = Users::default();
+    for (name, serial, revoked) in [("ann", 77, false), ("root", 1, true)] {
+        let certificate =
+            serde_json::json!({ "name": name, "serial": serial, "expires_at": u64::MAX });
+        let certificate = serde_json::from_value(certificate).unwrap();
+        users.insert(UserRecord { certificate, admin: false, revoked, quota_bytes: None });
+    }
+    let mut accounts = Accounts::restored(users, Policy::default(), Vec::new());
+    let mut admits = |it| accounts.authenticate(&mut cluster_of([spec(0)]), &it).is_ok();
+    assert!(admits(certificate("ann", 77)));
+    assert!(!admits(UserCertificate { digest: Digest::of(b"a twin"), ..certificate("ann", 77) }));
+    assert!(!admits(first_admin("2026")));
+    assert!(admits(UserCertificate { expires_at: u64::MAX - 1, ..first_admin("2027") }));
+}

@@ -9,6 +9,9 @@ use serde::Serialize;
 use super::estimate::{Estimate, Paired, Pairs};
 use crate::{Answer, Answers, Batches, Coverage, CoverageCurve, EVALUATED_TOP, Scorer, is_pipe};
 
+/// If most test rows say nothing about the models, at least this many must.
+const ENOUGH_ROWS: u64 = 200;
+
 /// The figures of two models on the same test rows.
 #[derive(Clone, Debug, Serialize)]
 pub struct TestSet {
@@ -132,6 +135,8 @@ struct Counts<'a> {
     /// The rows whose label neither model has, and the first such label.
     unknown_rows: u64,
     unknown_label: Option<String>,
+    /// The other rows in which neither model knows any feature.
+    blank_rows: u64,
     curves: [CoverageCurve; 2],
     by_label: BTreeMap<String, LabelCounts<'a>>,
 }
@@ -165,6 +170,8 @@ impl<'a> Counts<'a> {
             }
             _ => {}
         }
+        let has_label = old.class.or(new.class).is_some();
+        self.blank_rows += u64::from(has_label && !old.has_features && !new.has_features);
         self.changed += u64::from(old_label != new_label);
         let label = self.by_label.entry(old.label.clone()).or_default();
         label.rows += 1;
@@ -180,17 +187,20 @@ impl<'a> Counts<'a> {
     /// change, and a gate would take that for a pass.
     fn check_evidence(&self, bad_rows: u64) -> Result<()> {
         let (all, unknown) = (self.top1.count() + bad_rows, self.unknown_rows);
-        if all == 0 {
-            return Err(Error::bad_input("the data has no rows"));
-        }
-        if 2 * (unknown + bad_rows) <= all {
+        let useful = all - bad_rows - unknown - self.blank_rows;
+        // Data with a long tail has many new labels, but a fault is what makes most rows unreadable.
+        let are_enough = useful >= ENOUGH_ROWS && 10 * useful >= all && 2 * bad_rows <= all;
+        if 2 * useful >= all || are_enough {
             return Ok(());
         }
         let unreadable = (bad_rows > 0).then(|| format!("{bad_rows} could not be read"));
         let unknown = self.unknown_label.as_ref().map(|label| {
             format!("{unknown} have a label that neither model has, such as `{label}`")
         });
-        let reasons = Vec::from_iter(unreadable.into_iter().chain(unknown)).join(", and ");
+        let blank = (self.blank_rows > 0)
+            .then(|| format!("{} have no feature that either model knows", self.blank_rows));
+        let reasons =
+            Vec::from_iter(unreadable.into_iter().chain(unknown).chain(blank)).join(", and ");
         Err(Error::bad_input(format!(
             "most of the {all} test rows say nothing about the models: {reasons}; correct those \
              rows, or remove them"
@@ -198,8 +208,10 @@ impl<'a> Counts<'a> {
     }
 
     fn finish(self, bad_rows: u64, unseen: OldAndNew<Vec<UnseenValues>>) -> Result<TestSet> {
-        self.check_evidence(bad_rows)?;
-        let rows = self.top1.count();
+        let (rows, evidence) = (self.top1.count(), self.check_evidence(bad_rows));
+        if rows == 0 {
+            return evidence.and(Err(Error::bad_input("the data has no rows")));
+        }
         let classes: Vec<_> =
             self.by_label.iter().map(|(name, label)| label.change(name)).collect();
         let mut recall = Pairs::default();
@@ -231,7 +243,8 @@ impl<'a> Counts<'a> {
             curves: self.curves,
         };
         test.worse = test.worse_metrics().map(|metric| metric.key).collect();
-        Ok(test)
+        // However few the rows, a change for the worse that they show is real.
+        if test.worse.is_empty() { evidence.map(|()| test) } else { Ok(test) }
     }
 }
 

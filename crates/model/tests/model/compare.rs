@@ -76,15 +76,27 @@ fn a_week_of_changes() {
 #[test]
 fn rows_that_mostly_say_nothing_give_no_verdict() {
     let [old, new] = [["cup", "mug"], ["mug", "cup"]].map(|it| lookup(&it, Config::default()));
-    let test = |good: usize, unknown: usize, bad: usize| {
-        let rows = [("cup 0:1\n", good), ("vase 0:1\n", unknown), ("cup 0:x\n", bad)];
+    let test = |new: &Fixture, [good, unknown, bad, blank]: [usize; 4]| {
+        let rows = [
+            ("cup 0:1\n", good),
+            ("vase 0:1\n", unknown),
+            ("cup 0:x\n", bad),
+            ("cup 9:1\n", blank),
+        ];
         fs::write(old.path("test.svm"), rows.map(|(row, n)| row.repeat(n)).concat()).unwrap();
-        let options = QueryOptions { format: Format::Auto, max_bad_rows: Some(100) };
+        let options = QueryOptions { format: Format::Auto, max_bad_rows: Some(1000) };
         compare(("old", &old.model()), ("new", &new.model()), &[old.path("test.svm")], options)
     };
-    let usual = test(90, 6, 4).unwrap();
-    assert!(usual.why_worse().is_some() && usual.to_string().contains("were left out: 4"));
-    assert!(test(0, 100, 0).unwrap_err().message.contains("such as `vase`"));
-    assert!(test(1, 0, 99).unwrap_err().message.contains("99 could not be read"));
-    test(20, 40, 40).unwrap_err();
+    assert!(test(&old, [90, 6, 4, 0]).unwrap().to_string().contains("were left out: 4"));
+    test(&old, [400, 600, 0, 0]).unwrap();
+    assert!(test(&new, [20, 40, 40, 0]).unwrap().why_worse().is_some());
+    for (model, rows, says) in [
+        (&new, [0, 100, 0, 0], "such as `vase`"),
+        (&new, [1, 0, 99, 0], "99 could not be read"),
+        (&new, [0, 0, 0, 100], "100 have no feature"),
+        (&old, [20, 40, 40, 0], "most of the 100"),
+        (&old, [400, 0, 600, 0], "600 could not be read"),
+    ] {
+        assert!(test(model, rows).unwrap_err().message.contains(says), "{rows:?}");
+    }
 }

@@ -37,8 +37,8 @@ const MUST_REJOIN: [&str; 12] = [
 pub async fn relay_log(log: ChildStderr) -> bool {
     let (mut log, mut line, mut must_rejoin) = (BufReader::new(log), Vec::new(), false);
     while let Ok(1..) = (&mut log).take(LONGEST_LINE_BYTES).read_until(b'\n', &mut line).await {
-        // A full disk must not stop the reading, or etcd would block on its next line.
-        let _ = std::io::stderr().write_all(&line);
+        // A full disk or pipe must not stop the reading, or etcd would block on its next line.
+        let _ = rotamax_base::Log.write_all(&line);
         let text = String::from_utf8_lossy(&line);
         must_rejoin |= MUST_REJOIN.iter().any(|words| text.contains(words));
         line.clear();

@@ -266,7 +266,8 @@ fn frame_in(bytes: &[u8]) -> Option<(&[u8], usize)> {
 fn first_admin() -> UserCertificate {
     let serial = UserCertificate::FIRST_ADMIN_SERIAL;
     let (name, expires_at) = ("admin".to_owned(), u64::MAX);
-    UserCertificate { name, serial, expires_at, is_first_admin: true, ..Default::default() }
+    let digest = rotamax_base::Digest::of(name.as_bytes());
+    UserCertificate { name, serial, expires_at, digest, is_first_admin: true, ..Default::default() }
 }
 
 /// Returns the request that these bytes begin with, after any handshake, and the offset of its end.
