@@ -12,3 +12,6 @@ kept, the new group gets only what everyone does.
 **Test.** `an_output_keeps_the_permissions_of_the_one_that_it_replaces`.
 
 **Cost.** A few system calls for each file.
+
+At first a stranger could plant a file in a shared folder, and so choose the output's owner and mode. Such a file can
+now only take permissions away, which `another_users_link_folder_or_file_is_not_trusted` checks.

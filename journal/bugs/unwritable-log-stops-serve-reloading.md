@@ -11,3 +11,5 @@ releasing it. The loops that watch and probe go on after a panic.
 **Test.** `a_server_whose_log_cannot_be_written_goes_on_reloading`.
 
 **Cost.** None.
+
+`a_reload_that_panics_does_not_stop_the_next` tests the panic apart from the log.

@@ -5,8 +5,9 @@
 
 use std::{
     fmt::Display,
-    fs::File,
+    fs::{File, Metadata},
     io::{self, Write},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     time::{Duration, UNIX_EPOCH},
 };
@@ -52,16 +53,24 @@ impl Global {
     }
 }
 
-/// Has `write` fill a new file, which then replaces the one that `path` is or links to. A device or
-/// a pipe is written to directly. Call [`Global::check_output`] first.
+/// Has `write` fill a new file, which then replaces the one that `path` is or links to. What cannot
+/// be replaced, such as a device, is written to directly. Call [`Global::check_output`] first.
 pub fn replace_file<T>(path: &Path, write: impl FnOnce(&File) -> Result<T>) -> Result<T> {
     let target = guard::follow_links(path)?;
-    if target.symlink_metadata().is_ok_and(|about| !about.is_file()) {
-        return write(
-            &File::create(target).map_err(|error| Error::from(error).at(path.display()))?,
-        );
-    }
-    guard::replace_file(&target, write)
+    let opened = match target.symlink_metadata() {
+        // It is a file that the shell has opened, perhaps with `>>`.
+        Ok(about) if about.is_symlink() => File::options().append(true).open(target),
+        Ok(about) if !about.is_file() => File::create(target),
+        Ok(about) if path.is_symlink() && !can_rename_onto(&target, &about) => File::create(target),
+        _ => return guard::replace_file(&target, write),
+    };
+    write(&opened.map_err(|error| Error::from(error).at(path.display()))?)
+}
+
+/// Returns false if the file's folder cannot be written, or the file is mounted from elsewhere.
+fn can_rename_onto(file: &Path, about: &Metadata) -> bool {
+    let trial = tempfile::tempfile_in(file.parent().unwrap_or(file)).and_then(|it| it.metadata());
+    trial.is_ok_and(|trial| trial.dev() == about.dev())
 }
 
 /// Prints each warning on stderr.

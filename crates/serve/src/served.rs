@@ -361,4 +361,18 @@ mod tests {
         assert_eq!(seconds_after(Some(Error::damaged("half copied"))), Some(300));
         assert_eq!(seconds_after(None), None);
     }
+
+    #[tokio::test]
+    async fn a_reload_that_panics_does_not_stop_the_next() {
+        let reads = std::sync::atomic::AtomicU32::new(0);
+        let source = Source::Other(Box::new(move || {
+            assert_ne!(reads.fetch_add(1, Relaxed), 1, "a bug in the first reload");
+            let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../model/tests/format-2/numbers.rmx");
+            Ok(Box::new(CompactModel::load(Path::new(path))?))
+        }));
+        let pool = Arc::new(Pool::for_batches(1).unwrap());
+        let served = Served::new(source, pool, Arc::new(Metrics::new())).unwrap();
+        assert_eq!(served.clone().reload().await.err().unwrap().kind, ErrorKind::Internal);
+        assert!(served.reload().await.is_ok());
+    }
 }

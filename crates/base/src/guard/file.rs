@@ -1,7 +1,7 @@
 //! Replaces one file, atomically.
 
 use std::{
-    fs::{self, File, Permissions},
+    fs::{self, File, Metadata, Permissions},
     io,
     os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
     path::Path,
@@ -9,7 +9,7 @@ use std::{
 
 use rustix::fs::{AtFlags, CWD, XattrFlags, fremovexattr, fsetxattr, getxattr, linkat};
 
-use super::work_folder::{WorkFolder, path_of};
+use super::work_folder::{WorkFolder, own_user, path_of};
 use crate::{Error, Result};
 
 /// The attribute that holds a file's access control list.
@@ -27,7 +27,12 @@ pub fn replace_file<T>(path: &Path, write: impl FnOnce(&File) -> Result<T>) -> R
     };
     let (folder, mut options) = (folder_of(path), File::options());
     options.read(true).write(true);
-    let unnamed = options.clone().custom_flags(libc::O_TMPFILE).open(folder).ok();
+    let unnamed = match options.clone().custom_flags(libc::O_TMPFILE).open(folder) {
+        Err(error) if matches!(error.raw_os_error(), Some(libc::ENOENT | libc::EACCES)) => {
+            return Err(at_path(error));
+        }
+        opened => opened.ok(),
+    };
     let result = match unnamed.filter(|file| path_of(file).exists()) {
         Some(file) => {
             let result = fill(&file)?;
@@ -52,11 +57,16 @@ pub fn replace_file<T>(path: &Path, write: impl FnOnce(&File) -> Result<T>) -> R
 }
 
 /// Gives the file or folder `new` the owner, the group and the permissions of `old`, if that
-/// exists. If the group cannot be kept, the new group gets no more than everyone does.
+/// exists. If the group cannot be kept, the new group gets no more than everyone does. If `old`
+/// [may have been planted](is_planted), it can only take permissions away.
 pub fn copy_access(old: &Path, new: &File) -> io::Result<()> {
     let (Ok(about), before) = (fs::metadata(old), new.metadata()?) else { return Ok(()) };
     if about.file_type() != before.file_type() {
         return Ok(());
+    }
+    if is_planted(old) {
+        let mode = before.mode() & (about.mode() | 0o7700);
+        return new.set_permissions(Permissions::from_mode(mode & 0o7777));
     }
     // A folder must stay writable, or it could not be renamed.
     let mut mode =
@@ -76,6 +86,19 @@ pub fn copy_access(old: &Path, new: &File) -> io::Result<()> {
     // Only root may give a file away.
     let _ = fchown(new, Some(about.uid()), None);
     Ok(())
+}
+
+/// Whether `path` is another user's, in a folder where anyone could have put it.
+pub fn is_planted(path: &Path) -> bool {
+    let (Ok(entry), Ok(folder)) = (path.symlink_metadata(), folder_of(path).metadata()) else {
+        return false;
+    };
+    folder.mode() & 0o002 != 0 && is_foreign(&entry, &folder)
+}
+
+/// Whether an entry belongs neither to this user, nor to root, nor to the owner of its folder.
+pub(super) fn is_foreign(entry: &Metadata, folder: &Metadata) -> bool {
+    ![own_user(), 0, folder.uid()].contains(&entry.uid())
 }
 
 pub(super) fn folder_of(path: &Path) -> &Path {

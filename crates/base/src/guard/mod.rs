@@ -20,7 +20,7 @@ use std::{
 };
 
 pub use self::{
-    file::{copy_access, replace_file},
+    file::{copy_access, is_planted, replace_file},
     work_folder::WorkFolder,
 };
 use crate::{Error, Result};
@@ -66,8 +66,8 @@ fn stdin_metadata() -> io::Result<Metadata> {
 }
 
 /// Returns what an output's name finally stands for, which need not exist. It refuses a link that
-/// belongs neither to this user, nor to root, nor to the owner of its folder. It stops at a link to
-/// an open file, which is where `/dev/stdout` leads.
+/// belongs to another user, unless that is root, its folder's owner, or one of a group that shares
+/// the folder. It stops at a link to an open file, which is where `/dev/stdout` leads.
 pub fn follow_links(output: &Path) -> Result<PathBuf> {
     // This drops a final `/`, which would hide a link.
     let mut path = PathBuf::from_iter(output.components());
@@ -78,7 +78,9 @@ pub fn follow_links(output: &Path) -> Result<PathBuf> {
             break;
         }
         let target = folder.join(path.read_link()?);
-        if ![work_folder::own_user(), 0, folder.metadata()?.uid()].contains(&link.uid()) {
+        let around = folder.metadata()?;
+        let is_a_colleagues = around.mode() & 0o022 == 0o020 && around.gid() == link.gid();
+        if file::is_foreign(&link, &around) && !is_a_colleagues {
             let problem = format!(
                 "it is another user's link to {}; name that if you mean it, or remove the link",
                 target.display()

@@ -1,4 +1,4 @@
-use std::os::unix::fs::{lchown, symlink};
+use std::os::unix::fs::{PermissionsExt, lchown, symlink};
 
 use super::*;
 
@@ -36,7 +36,7 @@ fn a_link_that_is_planted_during_the_work_is_not_followed() {
 }
 
 #[test]
-fn another_users_link_or_folder_is_refused() {
+fn another_users_link_folder_or_file_is_not_trusted() {
     let folder = tempfile::tempdir().unwrap();
     let path = |name: &str| folder.path().join(name);
     symlink("thesis", path("answers")).unwrap();
@@ -47,6 +47,16 @@ fn another_users_link_or_folder_is_refused() {
         lchown(path("answers"), Some(4321), None).unwrap();
         lchown(path(".model.resume"), Some(4321), None).unwrap();
         assert!(follow_links(&path("answers")).is_err());
-        assert!(WorkFolder::beside(&path("model"), "resume", |_| false).is_err());
+        let work = WorkFolder::beside(&path("model"), "resume", |_| false).unwrap();
+        assert!(work.path().canonicalize().unwrap().parent().unwrap().ends_with(".model.resume-0"));
+
+        fs::write(path("planted"), "").unwrap();
+        lchown(path("planted"), Some(4321), None).unwrap();
+        for name in ["", "planted"] {
+            fs::set_permissions(path(name), fs::Permissions::from_mode(0o777)).unwrap();
+        }
+        replace_file(&path("planted"), |_| Ok(())).unwrap();
+        let written = path("planted").metadata().unwrap();
+        assert_eq!((written.uid(), written.mode() & 0o111), (0, 0));
     }
 }

@@ -48,6 +48,7 @@ impl WorkFolder {
         let name = outer_name(output, suffix);
         match name.symlink_metadata() {
             Ok(about) if !about.is_dir() => Err(in_the_way(&name, "a link or a file")),
+            Ok(about) if !is_own(&name, &about) => Err(in_the_way(&name, "another user's folder")),
             _ => Ok(()),
         }
     }
@@ -137,9 +138,19 @@ impl Drop for WorkFolder {
     }
 }
 
+/// Returns `.NAME.SUFFIX`, with this user's number added if another user has a folder of that name.
 fn outer_name(output: &Path, suffix: &str) -> PathBuf {
     let name = output.file_name().unwrap_or_default().to_string_lossy();
-    output.with_file_name(format!(".{name}.{suffix}"))
+    let plain = output.with_file_name(format!(".{name}.{suffix}"));
+    let numbered = output.with_file_name(format!(".{name}.{suffix}-{}", own_user()));
+    let is_taken = plain.symlink_metadata().is_ok_and(|it| it.is_dir() && !is_own(&plain, &it));
+    if is_taken || numbered.exists() { numbered } else { plain }
+}
+
+fn is_own(folder: &Path, about: &fs::Metadata) -> bool {
+    // Some file systems give our files to another user, and a new file shows to whom.
+    let new_files_owner = || Ok::<_, io::Error>(tempfile::tempfile_in(folder)?.metadata()?.uid());
+    about.uid() == own_user() || new_files_owner().ok() == Some(about.uid())
 }
 
 /// Makes, opens and locks an outer folder. Also returns whether its file system has locks.
@@ -157,9 +168,7 @@ fn lock(name: &Path) -> Result<(File, bool)> {
         }
     })?;
     let about = outer.metadata().map_err(at_name)?;
-    // Some file systems give our files to another user, and a new file shows to whom.
-    let new_files_owner = || Ok::<_, io::Error>(tempfile::tempfile_in(name)?.metadata()?.uid());
-    if about.uid() != own_user() && new_files_owner().ok() != Some(about.uid()) {
+    if !is_own(name, &about) {
         return Err(in_the_way(name, "another user's folder"));
     }
     let locked = outer.try_lock();

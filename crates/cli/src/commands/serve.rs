@@ -88,6 +88,10 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
             true => json!({ "url": url, "fingerprint": fingerprint }).to_string(),
             false => format!("serving {} on {url}", fingerprint.short()),
         };
-        output::print_bytes(format!("{line}\n").as_bytes())
+        // A server's stdout is often its log, and a full disk must not keep it from starting.
+        if let Err(error) = output::print_bytes(format!("{line}\n").as_bytes()) {
+            tracing::warn!("{line}, but that could not be printed: {error}");
+        }
+        Ok(())
     })
 }

@@ -16,7 +16,9 @@ use rotamax_base::{
 };
 use rustix::fs::{AtFlags, CWD, RenameFlags, StatxAttributes, StatxFlags, renameat_with, statx};
 
-use super::{CHECKSUMS, NORMALIZERS, WEIGHTS, at, checksums::Checksums, is_model_file};
+use super::{
+    CATALOGUE, CHECKSUMS, NORMALIZERS, PROGRESS, WEIGHTS, at, checksums::Checksums, is_model_file,
+};
 
 const PARTIAL: &str = "partial";
 const NEW: &str = "new";
@@ -121,8 +123,9 @@ impl Staging {
     /// Opens each new file to the users who could read the one that it replaces. A file with a new
     /// name follows the old list of checksums.
     fn copy_access(&self) -> io::Result<()> {
-        if !self.destination.exists() {
-            return Ok(());
+        if !self.destination.exists() || guard::is_planted(&self.destination) {
+            let new = File::open(self.work.path().join(NEW))?;
+            return guard::copy_access(&self.destination, &new);
         }
         let checksums = self.checksums.lock().expect("no writer panicked");
         for name in checksums.0.keys().map(String::as_str).chain([WEIGHTS, NORMALIZERS, ""]) {
@@ -213,6 +216,7 @@ pub(super) fn check_replaceable(destination: &Path) -> Result<()> {
         entries => drop(entries.map_err(at(destination))?),
     }
     let is_model = destination.join(CHECKSUMS).exists();
+    let is_checkpoint = !destination.join(CATALOGUE).exists();
     let mut folders = vec![PathBuf::new()];
     while let Some(folder) = folders.pop() {
         for entry in fs::read_dir(destination.join(&folder)).map_err(at(destination))? {
@@ -222,6 +226,7 @@ pub(super) fn check_replaceable(destination: &Path) -> Result<()> {
             if is_model && is_subfolder && kind.is_dir() {
                 folders.push(name);
             } else if !is_model
+                || (name == Path::new(PROGRESS) && !is_checkpoint)
                 || kind.is_dir()
                 || !(is_model_file(&name.to_string_lossy()) || is_subfolder && kind.is_symlink())
             {

@@ -167,16 +167,18 @@ fn other_files_are_never_replaced() {
     fs::write(fixture.path("annotated/notes.txt"), "mine").unwrap();
     fs::create_dir_all(fixture.path("lookalike/weights")).unwrap();
     fs::write(fixture.path("lookalike/weights/mine"), "mine").unwrap();
-    for (model, own) in
-        [("deep", "weights/blocks-all.bin"), ("deeper", "normalizers/epoch-9.bin/x")]
-    {
+    for (model, own) in [
+        ("noted", "progress.json"),
+        ("deep", "weights/blocks-all.bin"),
+        ("deeper", "normalizers/epoch-9.bin/x"),
+    ] {
         fixture.write(&fixture.path(model)).unwrap();
         let own = fixture.path(model).join(own);
         fs::create_dir_all(own.parent().unwrap()).unwrap();
         fs::write(own, "mine").unwrap();
     }
     let before = files(fixture.scratch.path());
-    for name in ["annotated", "lookalike", "deep", "deeper", "rows.svm", ""] {
+    for name in ["annotated", "lookalike", "noted", "deep", "deeper", "rows.svm", ""] {
         assert_eq!(fixture.write(&fixture.path(name)).unwrap_err().kind, ErrorKind::BadInput);
     }
     assert_eq!(files(fixture.scratch.path()), before);
