@@ -10,7 +10,7 @@ use std::{
 };
 
 use rotamax_base::{Error, Hasher, Result};
-use rotamax_data::{Format, Piece, ReadOptions, cut_pieces, list_parts};
+use rotamax_data::{Part, Piece, ReadOptions, cut_pieces, list_parts};
 use rotamax_model::{Folder, StoredBlock};
 use rotamax_runtime::PIECE_BYTES;
 use rotamax_wire::Object;
@@ -82,7 +82,17 @@ impl Input {
 
     /// The pieces of the files at or under `paths`, in row order, cut to suit `options`.
     pub fn list(paths: &[impl AsRef<Path>], options: &ReadOptions) -> Result<Vec<Self>> {
-        let parts = list_parts(paths)?;
+        Self::cut(list_parts(paths)?, |part| part.read_with(options))
+    }
+
+    /// The pieces of the files that a job's model is to score, which can be read whatever options
+    /// that model turns out to have. As in `evaluate`, the paths keep their order.
+    pub fn list_held_out(paths: &[impl AsRef<Path>]) -> Result<Vec<Self>> {
+        let parts: Vec<_> = paths.iter().map(|path| list_parts(&[path])).collect::<Result<_>>()?;
+        Self::cut(parts.concat(), Part::read_by_any_model)
+    }
+
+    fn cut(parts: Vec<Part>, adjust: impl Fn(Part) -> Part) -> Result<Vec<Self>> {
         let longest_name = parts.iter().map(|part| part.name.len()).max().unwrap_or(0);
         let most_pieces = LIST_BYTES / (LIST_BYTES_PER_PIECE + longest_name);
         if parts.len() >= most_pieces {
@@ -98,8 +108,8 @@ impl Input {
             .max(total_bytes.div_ceil((most_pieces - parts.len()) as u64));
         let mut inputs = Vec::new();
         for part in parts {
-            let is_text = part.cuttable.is_some_and(|format| format != Format::Parquet);
-            for piece in cut_pieces(&[part.read_with(options)], piece_bytes) {
+            let is_text = part.is_plain_text();
+            for piece in cut_pieces(&[adjust(part)], piece_bytes) {
                 inputs.push(Self::of_piece(piece, is_text)?);
             }
         }

@@ -8,7 +8,7 @@ use std::{
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use rotamax_algorithm::Config;
 use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Result};
-use rotamax_data::{Bounds, LeastSize, ReadOptions, ReadingNeeds, number_lines};
+use rotamax_data::{Bounds, LeastSize, Piece, ReadOptions, ReadingNeeds, number_lines};
 use rotamax_model::Folder;
 use rotamax_wire::{
     AbandonUpload, CheckSize, Destination, JobView, Object, Peer, Pin, PlaceUpload, Priority,
@@ -278,7 +278,9 @@ impl Upload<'_> {
         let stored = self.store_all(inputs.clone(), sent).await;
         let (objects, line_feeds): (Vec<_>, Vec<_>) =
             stored.map_err(|error| self.explain(error, inputs))?.into_iter().unzip();
-        let mut pieces = Vec::from_iter(inputs.iter().map(|input| input.piece.clone()));
+        // The nodes read the uploads and not the files, so the record needs no versions.
+        let uploaded = |input: &Input| Piece { version: None, ..input.piece.clone() };
+        let mut pieces = Vec::from_iter(inputs.iter().map(uploaded));
         number_lines(pieces.iter_mut().zip(line_feeds));
         let mut pieces = pieces.into_iter().zip(objects.iter().copied());
         let source = match data {
@@ -288,7 +290,8 @@ impl Upload<'_> {
         let mut submission = self.job.submission(self.key, self.client.runtime.random(), source);
         submission.validation = pieces.take(self.job.validation.len()).collect();
         for input in self.job.validation.iter().cloned() {
-            let measure = move || ReadingNeeds::measure(&input.piece, || input.open());
+            let options = self.job.options.clone();
+            let measure = move || ReadingNeeds::measure(&input.piece, &options, || input.open());
             let needs = self.client.runtime.blocking(measure).await?;
             submission.validation_needs = submission.validation_needs.and(needs);
         }

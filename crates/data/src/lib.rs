@@ -77,9 +77,11 @@ pub use read::{
     bad_rows::{BadRow, BadRows},
     csr::CsrRows,
     needs::ReadingNeeds,
-    part::{Part, cut_pieces, list_parts},
+    part::{Cutting, Part, cut_pieces, list_parts, list_parts_through, share_format},
     piece::{Piece, number_lines},
     sniff::decompressor_bytes,
+    store::{CheckedPath, FileAccess, OpenFile, any_file},
+    version::FileVersion,
 };
 pub use row::{
     EncodedRow, RawRow, RowId,

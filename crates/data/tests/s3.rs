@@ -94,5 +94,7 @@ fn objects_give_the_same_data_as_files() {
     next_line(&mut server);
     let error = parser.next_chunk(usize::MAX, 8).unwrap_err();
     assert!(error.message.ends_with("the object changed while it was being read"), "{error}");
+    let error = Parser::open(piece, &ReadOptions::default()).err().expect("it is another version");
+    assert!(error.message.contains("the file changed while it was being read"), "{error}");
     server.wait().unwrap();
 }

@@ -251,7 +251,7 @@ fn chunks_are_large_on_idle_nodes_and_are_made_smaller_if_another_job_takes_the_
             _ => None,
         }))
     };
-    let part = Part { name: "/data/a.svm.gz".into(), bytes: 1 << 30, cuttable: None };
+    let part = Part { name: "/data/a.svm.gz".into(), bytes: 1 << 30, ..Part::default() };
     assert_eq!(chunk_sizes_after(listing, ListParts::wrap(vec![part])), [(32 << 20, 16 << 20)]);
     let layout = Layout::estimate(&submission(1).config, shape).into();
     let scheduled =

@@ -84,11 +84,9 @@ impl Submission {
             bounds,
             ..NewJob::new(user, config)
         };
-        if self.data_of.is_none() {
-            cluster.run(cluster.inherit_options(&mut job))?;
-        }
+        cluster.run(cluster.inherit_options(&mut job))?;
         if !self.validation.is_empty() {
-            job.validation = Input::list(&self.validation, &job.options)?;
+            job.validation = Input::list_held_out(&self.validation)?;
         }
         Ok(job)
     }

@@ -1,14 +1,20 @@
 //! The real [`Machine`], which says which paths a node may read and what resources it has used.
 
 use std::{
+    os::fd::{AsRawFd, OwnedFd},
     path::{Component, Path, PathBuf},
     sync::Arc,
 };
 
 use rotamax_base::{Error, Result};
+use rotamax_data::{CheckedPath, any_file};
 use rotamax_transport::Link;
 use rotamax_wire::JobId;
 use rotamax_worker::Machine;
+use rustix::{
+    fs::{CWD, FileType, Mode, OFlags, fstat, openat},
+    io::Errno,
+};
 
 use crate::{crash, process};
 
@@ -20,7 +26,7 @@ pub struct ThisMachine {
 }
 
 impl Machine for ThisMachine {
-    fn readable(&self, path: &str) -> Result<()> {
+    fn readable(&self, path: &str) -> Result<CheckedPath> {
         self.roots.check(path)
     }
 
@@ -62,7 +68,10 @@ impl DataRoots {
 
     /// Fails unless `name` is under a root. The refusal is the same whether or not the path exists,
     /// so a client learns nothing about other files.
-    fn check(&self, name: &str) -> Result<()> {
+    ///
+    /// A user who can write under a root may swap any part of the path for a link at any time. So
+    /// the file is held open from here on, and the result leads to that file and not to its name.
+    fn check(&self, name: &str) -> Result<CheckedPath> {
         let refusal = || {
             let advice = "not under this node's data roots; add a --data-root, or upload the files";
             Err(Error::bad_input(advice).at(name))
@@ -70,21 +79,49 @@ impl DataRoots {
         let path = Path::new(name);
         if name.starts_with(S3) {
             let inside = self.prefixes.iter().any(|prefix| as_folder(name).starts_with(prefix));
-            return if inside && !climbs(path) { Ok(()) } else { refusal() };
+            return if inside && !climbs(path) { any_file(name) } else { refusal() };
         }
-        match resolve(path) {
-            Some(real) if self.folders.iter().any(|root| real.starts_with(root)) => {
-                // A pipe or a device could hold a thread for ever.
-                match real.metadata() {
-                    Ok(found) if !found.is_file() && !found.is_dir() => {
-                        Err(Error::bad_input("nodes read only files and folders").at(name))
-                    }
-                    _ => Ok(()),
-                }
-            }
-            _ => refusal(),
+        let is_inside = |real: &PathBuf| self.folders.iter().any(|root| real.starts_with(root));
+        let Some(real) = resolve(path).filter(is_inside) else { return refusal() };
+        let problem = match hold(&real) {
+            Ok((held, FileType::RegularFile | FileType::Directory)) => return Ok(Box::new(held)),
+            Ok((_, FileType::Symlink)) => return refusal(),
+            // A pipe or a device could hold a thread for ever.
+            Ok(_) => Error::bad_input("nodes read only files and folders"),
+            Err(Errno::NOENT | Errno::NOTDIR) => Error::bad_input("no such file or folder"),
+            Err(Errno::ACCESS) => Error::bad_input("permission denied"),
+            Err(other) => std::io::Error::from(other).into(),
+        };
+        Err(problem.at(name))
+    }
+}
+
+/// A file or folder that is held by a descriptor, and the path by which that can be opened.
+struct Held {
+    _descriptor: OwnedFd,
+    path: PathBuf,
+}
+
+impl AsRef<Path> for Held {
+    fn as_ref(&self) -> &Path {
+        &self.path
+    }
+}
+
+/// Goes down an absolute path one name at a time, and holds what is at its end. It follows no link,
+/// and stops at the first that it meets. Nothing is opened for reading, so it cannot wait on a pipe.
+fn hold(path: &Path) -> Result<(Held, FileType), Errno> {
+    let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let (mut descriptor, mut kind) = (openat(CWD, "/", flags, Mode::empty())?, FileType::Directory);
+    for name in path.components().skip(1) {
+        descriptor = openat(&descriptor, name.as_os_str(), flags, Mode::empty())?;
+        kind = FileType::from_raw_mode(fstat(&descriptor)?.st_mode);
+        if kind == FileType::Symlink {
+            break;
         }
     }
+    let path = format!("/proc/self/fd/{}", descriptor.as_raw_fd()).into();
+    Ok((Held { _descriptor: descriptor, path }, kind))
 }
 
 /// Adds a final slash, so that the root `s3://data` does not cover the bucket `data-private`.
@@ -110,6 +147,8 @@ fn resolve(path: &Path) -> Option<PathBuf> {
 mod tests {
     use std::{fs, os::unix::fs::symlink};
 
+    use rotamax_data::{Piece, list_parts_through};
+
     use super::*;
 
     #[test]
@@ -121,22 +160,73 @@ mod tests {
             fs::write(at(folder) + "/part", "").unwrap();
         }
         symlink(at("data-private"), at("data/escape")).unwrap();
+        symlink(at("data-private/absent"), at("data/dangling")).unwrap();
+        symlink(at("data/part"), at("data/inner")).unwrap();
         let roots = DataRoots::new(&[at("data"), "s3://bucket/in".into()]).unwrap();
 
-        for name in [at("data"), at("data/part"), at("data/absent"), "s3://bucket/in/part".into()] {
-            assert_eq!(roots.check(&name), Ok(()));
+        for name in [at("data"), at("data/part"), at("data/inner"), "s3://bucket/in/part".into()] {
+            assert!(roots.check(&name).is_ok(), "{name}");
         }
+        let complaint = |name: &str| roots.check(name).err().expect(name).message;
+        assert!(complaint(&at("data/absent")).ends_with("no such file or folder"));
         let outside = [
             "data-private/part",
             "data/../data-private/part",
             "data/absent/../../data-private/part",
             "data/escape/part",
             "data/escape/absent",
+            "data/dangling",
         ];
         let others = ["-", "s3://bucket/inner", "s3://bucket/in/../out", "s3://bucket"];
         for name in outside.map(at).into_iter().chain(others.map(String::from)) {
-            assert!(roots.check(&name).is_err(), "{name}");
+            assert!(complaint(&name).contains("not under this node's data roots"), "{name}");
         }
         assert!(DataRoots::new(&["/".into()]).unwrap().check("/dev/zero").is_err());
+    }
+
+    /// A root with the file `root/ann/rows`, and a folder outside it with `private/rows` and
+    /// `private/secret-name`.
+    fn root_and_secret() -> (tempfile::TempDir, DataRoots) {
+        let scratch = tempfile::tempdir().unwrap();
+        for (name, text) in
+            [("root/ann/rows", "own"), ("private/rows", "secret"), ("private/secret-name", "")]
+        {
+            let path = scratch.path().join(name);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, text).unwrap();
+        }
+        let roots = DataRoots::new(&[format!("{}/root", scratch.path().display())]).unwrap();
+        (scratch, roots)
+    }
+
+    #[test]
+    fn a_link_that_is_swapped_in_after_the_check_is_not_followed() {
+        for (swapped, target) in [("root/ann/rows", "private/rows"), ("root/ann", "private")] {
+            let (scratch, roots) = root_and_secret();
+            let at = |name: &str| scratch.path().join(name);
+            let check_and_swap = |name: &str| {
+                let checked = roots.check(name);
+                fs::rename(at(swapped), at("root/aside")).unwrap();
+                symlink(at(target), at(swapped)).unwrap();
+                checked
+            };
+            let piece = Piece::whole(at("root/ann/rows").to_str().unwrap(), 3);
+            let file = piece.open_file_through(&check_and_swap).unwrap();
+            assert_eq!(std::io::read_to_string(file.stream_from(0)).unwrap(), "own");
+            // The swap may also come between the resolving of the path and its opening.
+            let real = scratch.path().canonicalize().unwrap().join("root/ann/rows");
+            assert_eq!(hold(&real).unwrap().1, FileType::Symlink);
+        }
+    }
+
+    #[test]
+    fn a_listing_does_not_look_into_a_folder_outside_the_roots() {
+        let (scratch, roots) = root_and_secret();
+        let at = |name: &str| scratch.path().join(name);
+        let list = || list_parts_through(&[at("root/ann")], &|name| roots.check(name));
+        assert_eq!(list().unwrap()[0].bytes, 3);
+        symlink(at("private"), at("root/ann/link")).unwrap();
+        let message = list().unwrap_err().message;
+        assert!(message.contains("root/ann/link: not under"), "{message}");
     }
 }

@@ -85,8 +85,8 @@ impl NodePlan {
 struct Unmetered;
 
 impl Machine for Unmetered {
-    fn readable(&self, _: &str) -> Result<()> {
-        Ok(())
+    fn readable(&self, path: &str) -> Result<rotamax_data::CheckedPath> {
+        rotamax_data::any_file(path)
     }
 
     fn cores(&self) -> u32 {

@@ -112,11 +112,9 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         max_model_bytes: args.placement.max_model_size.map(|size| size.0),
         ..NewJob::new(user, config)
     };
-    if args.data_of.is_none() {
-        cluster.run(cluster.inherit_options(&mut job))?;
-    }
+    cluster.run(cluster.inherit_options(&mut job))?;
     if !args.validation.is_empty() {
-        job.validation = Input::list(&args.validation, &job.options)?;
+        job.validation = Input::list_held_out(&args.validation)?;
     }
     let data = match source {
         Some(source) => Data::InPlace(source),

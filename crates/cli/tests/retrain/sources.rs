@@ -108,3 +108,71 @@ fn the_nodes_of_one_machine_share_its_parts() {
     let done = cluster.json("submit /proc/self/cwd/data/train --local-parts 5 --epochs 2 --wait");
     assert_eq!(done["fingerprint"], cluster.reference("data/train --epochs 2", "reference"));
 }
+
+/// Lines of `label<TAB>text` whose labels start with `prefix`.
+fn labelled_lines(prefix: &str, rows: usize) -> String {
+    let line = |row| format!("{prefix}{}\tword{} other{} red mug\n", row % 3, row % 6, row % 101);
+    (0..rows).map(line).collect()
+}
+
+#[test]
+fn local_parts_have_the_order_and_the_format_that_train_gives_them() {
+    let cluster = Cluster::start(TINY, 1, "--memory 96MiB");
+    // Each node is started in another folder, so one path shows each of them different files.
+    for folder in ["in/a", "in/z", "disk/in/a", "disk/in/z", "all/in/a", "all/in/z"] {
+        fs::create_dir_all(cluster.path(folder)).unwrap();
+    }
+    let mut up = cluster.command("cluster up --nodes 2");
+    assert!(up.current_dir(cluster.path("disk")).output().unwrap().status.success());
+    let (plain, without_evidence) = (labelled_lines("c", 100), "c0\t\nc1\t\n".to_owned());
+    for (disk, name, text) in [
+        (".", "a/part-1", &plain),
+        (".", "z/part-2", &labelled_lines("d", 100)),
+        ("disk", "a/part-3", &without_evidence),
+        ("disk", "z/part-4", &without_evidence),
+    ] {
+        for disk in [disk, "all"] {
+            fs::write(cluster.path(&format!("{disk}/in/{name}")), text).unwrap();
+        }
+    }
+    let paths = |top: &str| format!("{top}/in/a {top}/in/a/../z --epochs 1");
+    let done = cluster.json(&format!("submit {} --local-parts 4 --wait", paths("/proc/self/cwd")));
+    assert_eq!(done["fingerprint"], cluster.reference(&paths("all"), "reference"));
+}
+
+#[test]
+fn stored_data_serves_only_a_job_that_would_have_read_it_in_the_same_way() {
+    let cluster = Cluster::start(TINY, 2, "--memory 256MiB");
+    fs::write(cluster.path("rows.txt"), labelled_lines("c", 500)).unwrap();
+    let run = |job: &str| cluster.json(&format!("submit {job} --epochs 1 --wait"));
+    let (first, _) = (run("rows.txt"), run("rows.txt --ngrams 1 --min-count 5"));
+    let repeated = run(&format!("--data-of 1 {}", first["chosen_features"].as_str().unwrap()));
+    assert_eq!(repeated["fingerprint"], first["fingerprint"]);
+
+    let refusal = cluster.error(2, "submit --data-of 1 --warm-start 2");
+    assert!(refusal.starts_with("--ngrams, given or taken from the parent, cannot"), "{refusal}");
+    for job in [1, 2] {
+        let stored = run(&format!("--data-of {job} --warm-start {job}"));
+        assert_eq!(
+            stored["fingerprint"],
+            run(&format!("rows.txt --warm-start {job}"))["fingerprint"]
+        );
+    }
+}
+
+#[test]
+fn held_out_files_that_are_cut_are_scored_as_evaluate_scores_them() {
+    let cluster = Cluster::start(TINY, 2, "--memory 256MiB");
+    let (header, lines) = ("kind\ttitle\n", labelled_lines("c", 50_000));
+    fs::write(cluster.path("rows.tsv"), header.to_owned() + &labelled_lines("c", 500)).unwrap();
+    fs::write(cluster.path("lines.txt"), &lines).unwrap();
+    fs::write(cluster.path("table.tsv"), header.to_owned() + &lines).unwrap();
+    let expected =
+        |job: &Value| cluster.json(&format!("evaluate {} lines.txt table.tsv", job["job"]));
+    for job in ["rows.tsv --label-column kind --text-column title", "--data-of 1"] {
+        let held_out = "--validation lines.txt --validation table.tsv";
+        let done = cluster.json(&format!("submit {job} {held_out} --epochs 1 --wait"));
+        assert_eq!(done["validation"]["done"]["rows"], 100_000);
+        assert_eq!(done["validation"]["done"]["log_loss"], expected(&done)["log_loss"]);
+    }
+}

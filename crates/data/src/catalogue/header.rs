@@ -22,6 +22,10 @@ pub(super) const MARK: &[u8] = b"rotamax catalogue ";
 pub(super) const VERSION: FormatVersion =
     FormatVersion::new("the catalogue of labels and features", 3);
 
+/// This key is added to the stored options of every model that does not have
+/// [`ReadOptions::rounds_numbers`]. Earlier models have that without saying so.
+const EXACT_NUMBERS: &str = "exact_numbers";
+
 /// A page has this many features, unless that would make more than [`MOST_PAGES`] pages.
 const PAGE_FEATURES: u32 = 1 << 16;
 const MOST_PAGES: u32 = 256;
@@ -82,7 +86,10 @@ impl CatalogueHeader {
     /// The stored form, which starts with its version. The options are JSON, so that a model stays
     /// readable when an option is added.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let options = serde_json::to_string(&self.options).expect("the options are plain data");
+        let mut options = serde_json::to_string(&self.options).expect("the options are plain data");
+        if !self.options.rounds_numbers {
+            options.insert_str(1, &format!("\"{EXACT_NUMBERS}\":true,"));
+        }
         let start = [MARK, &[VERSION.number() as u8]].concat();
         postcard::to_extend(&(options, &self.index_names, &self.contents), start)
             .expect("a header is plain data")
@@ -91,7 +98,10 @@ impl CatalogueHeader {
     /// Reads what follows the version in [`to_bytes`](Self::to_bytes), and returns what is left.
     pub(super) fn take(bytes: &[u8]) -> Option<(Self, &[u8])> {
         let ((options, index_names, contents), rest) = postcard::take_from_bytes(bytes).ok()?;
-        Some((Self { options: serde_json::from_str(options).ok()?, index_names, contents }, rest))
+        let mut keys: serde_json::Map<_, _> = serde_json::from_str(options).ok()?;
+        let rounds_numbers = keys.remove(EXACT_NUMBERS).is_none();
+        let options = ReadOptions { rounds_numbers, ..serde_json::from_value(keys.into()).ok()? };
+        Some((Self { options, index_names, contents }, rest))
     }
 
     /// Reads what [`to_bytes`](Self::to_bytes) wrote.

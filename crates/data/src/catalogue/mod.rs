@@ -188,7 +188,12 @@ impl Catalogue {
 
     /// The class that has this label.
     pub fn class_of(&self, label: impl AsRef<[u8]>) -> Option<u32> {
-        self.class_by_label.get(&label_hash(label.as_ref())).copied()
+        let find = |label: &[u8]| self.class_by_label.get(&label_hash(label)).copied();
+        find(label.as_ref()).or_else(|| {
+            let label =
+                str::from_utf8(label.as_ref()).ok().filter(|_| self.options().rounds_numbers)?;
+            find(crate::row::cell::rounded_label(label)?.as_bytes())
+        })
     }
 
     /// The key of each feature. Keys mean the same in every catalogue, so they can match two

@@ -161,6 +161,8 @@ pub(crate) struct Featuriser {
     tokeniser: Tokeniser,
     /// See [`ReadOptions::untyped_cells`].
     untyped_cells: bool,
+    /// See [`ReadOptions::rounds_numbers`].
+    rounds_numbers: bool,
 }
 
 impl Featuriser {
@@ -189,10 +191,10 @@ impl Featuriser {
                 inputs.push(Input { name, kind, groups: first..groups.len() });
             }
         }
-        let untyped_cells = options.untyped_cells;
+        let ReadOptions { untyped_cells, rounds_numbers, .. } = *options;
         let seeds = groups.iter().map(FeatureGroup::seed).collect();
         let (found, sorter, tokeniser) = Default::default();
-        Self { inputs, groups, seeds, found, sorter, tokeniser, untyped_cells }
+        Self { inputs, groups, seeds, found, sorter, tokeniser, untyped_cells, rounds_numbers }
     }
 
     /// The columns that the featuriser reads. A column that is used in two ways is listed twice.
@@ -287,6 +289,7 @@ impl Featuriser {
         let text = match kind {
             Kind::Number => &[],
             _ if self.untyped_cells => cell.untyped_spelling(kind == Kind::Category, &mut written),
+            _ if self.rounds_numbers => cell.rounded().spelling(&mut written),
             _ => cell.spelling(&mut written),
         };
         // The cells' hashes are added, because the cells may come in any order.

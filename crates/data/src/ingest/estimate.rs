@@ -121,7 +121,8 @@ fn window_at(pieces: &[Piece], mut start: u64, bytes: u64) -> Option<Piece> {
         start -= if is_inside { 0 } else { piece.bytes };
         is_inside
     })?;
-    let can_be_cut = piece.range.is_some() || sniff::cuttable(&piece.name).ok()?.is_some();
+    let start_of_file = || sniff::detect_plain(&piece.name, piece.open().ok()?).ok()?;
+    let can_be_cut = piece.range.is_some() || start_of_file()?.is_cuttable;
     let (bytes, start) = (bytes.min(piece.bytes - start), piece.start() + start);
     // Errors in a window are not shown, so the lines before it must not be counted for them.
     let window = Piece {

@@ -132,7 +132,7 @@ pub fn ingest_rows(rows: CsrRows, options: &IngestOptions) -> Result<Dataset> {
     let share = rows.rows().div_ceil(job.threads).max(4096);
     let open = |piece: usize, read: &ReadOptions| {
         let range = piece * share..rows.rows().min((piece + 1) * share);
-        Ok(Parser::new(PieceReader::of_matrix(rows, range), read))
+        Ok(Parser::new(PieceReader::of_matrix(rows, range, read), read))
     };
     let (bytes, pieces) = (8 * rows.indices.len() as u64, rows.rows().div_ceil(share));
     job.run(&Input { name: None, bytes, pieces, open: &open }, &options.read)
@@ -224,8 +224,7 @@ impl<'a> Ingest<'a> {
 
     /// A pipe can be read only once, so it is copied to a scratch file if it may be needed again.
     fn copy_if_pipe(&self, piece: &Piece) -> Result<Option<File>> {
-        let may_read_twice =
-            !self.options.bounds.is_empty() || self.options.read.may_choose_features();
+        let may_read_twice = !self.options.bounds.is_empty() || self.options.read.may_read_again();
         if !(may_read_twice && store::is_pipe(&piece.name)) {
             return Ok(None);
         }

@@ -476,6 +476,7 @@ impl NumberedFeatures {
             runs: chosen.runs,
         };
         let mut options = options.for_model(counts.is_text());
+        options.nan_is_missing = counts.summary.has_number_labels();
         options.had_header =
             summary.has_tables && counts.is_text() && !options.has_feature_columns();
         let header = CatalogueHeader { options, index_names: counts.summary.index_names, contents };

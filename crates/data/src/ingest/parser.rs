@@ -5,7 +5,7 @@ use std::{io::Read, sync::Arc};
 use rotamax_base::{Error, Result};
 
 use crate::{
-    MemoryLimit, Piece, RawRow, ReadOptions, StoredBytes, Summary,
+    MemoryLimit, OpenFile, Piece, RawRow, ReadOptions, StoredBytes, Summary,
     features::Featuriser,
     ingest::{
         chunk::{Chunk, ChunkBuilder},
@@ -65,6 +65,16 @@ impl<'a> Parser<'a> {
             options,
             Some(memory_limit),
         )
+    }
+
+    /// Like [`within`](Self::within), for a piece whose file is open.
+    pub fn of_file(
+        memory_limit: Arc<dyn MemoryLimit>,
+        piece: &Piece,
+        file: OpenFile,
+        options: &ReadOptions,
+    ) -> Result<Self> {
+        Self::of_piece(piece, Origin::File(file), options, Some(memory_limit))
     }
 
     fn of_piece(

@@ -10,7 +10,10 @@ use crate::{
     ReadOptions,
     features::{ClassSample, Featuriser, NumberSamples, TextSizes},
     ingest::{labels::Labels, sample::Sample, warnings::Suspect},
-    read::{bad_rows::BadRowLog, place::LineCounts},
+    read::{
+        bad_rows::BadRowLog,
+        place::{LineCounts, Place},
+    },
     support::names::Names,
 };
 
@@ -78,6 +81,11 @@ pub struct Summary {
     pub(crate) lines: LineCounts,
     /// The number of rows with a text or a category that is not UTF-8. They are not bad rows.
     pub(crate) rows_not_utf8: u64,
+    /// The first row whose label is `nan`.
+    pub(crate) first_nan_label: Option<Place>,
+    /// The number of rows with a quoted value whose lines could be rows, and the first of them.
+    pub(crate) rows_hiding_rows: u64,
+    pub(crate) first_hiding_rows: Option<Place>,
 }
 
 impl Summary {
@@ -113,13 +121,33 @@ impl Summary {
         self.bad_rows.merge(other.bad_rows);
         self.lines.merge(other.lines);
         self.rows_not_utf8 = self.rows_not_utf8.saturating_add(other.rows_not_utf8);
-        self.suspects.extend(other.suspects);
+        self.rows_hiding_rows = self.rows_hiding_rows.saturating_add(other.rows_hiding_rows);
+        for (ours, theirs) in [
+            (&mut self.first_nan_label, other.first_nan_label),
+            (&mut self.first_hiding_rows, other.first_hiding_rows),
+        ] {
+            *ours = ours.take().into_iter().chain(theirs).min();
+        }
+        for (label, theirs) in other.suspects {
+            let joined = match self.suspects.remove(&label) {
+                Some(ours) => ours.and(theirs),
+                None => Some(theirs),
+            };
+            self.suspects.extend(joined.map(|suspect| (label, suspect)));
+        }
         self.clear_suspects();
     }
 
     /// Chooses the features of the text columns for which `options` leaves them open. The summary
-    /// must cover all the rows, and they must have been read with `options`.
+    /// must cover all the rows, and they must have been read with `options`. The rows are also read
+    /// again if some of them have turned out to lack a label, and may be skipped.
     pub fn choose_features(&self, options: &ReadOptions) -> FeatureChoice {
+        if options.bad_row_limit() > 0 && self.missing_label().is_some() {
+            return FeatureChoice::ReadAgain(ReadOptions {
+                nan_is_missing: true,
+                ..options.clone()
+            });
+        }
         let is_text = self.text_rows > 0 && self.numeric_rows == 0;
         let chosen = self.text_sizes.choose(options, self.rows(), self.labels.len() as u64);
         match chosen.filter(|_| is_text) {
@@ -133,7 +161,9 @@ impl Summary {
 
     /// Forgets the suspect rows whose label has turned out to have other rows.
     pub(crate) fn clear_suspects(&mut self) {
-        self.suspects.retain(|label, _| self.labels.get(label).is_some_and(|it| it.rows == 1));
+        self.suspects.retain(|label, suspect| {
+            self.labels.get(label).is_some_and(|it| it.rows == suspect.rows)
+        });
     }
 
     /// The stored form, in which a summary passes between the tasks of ingest.

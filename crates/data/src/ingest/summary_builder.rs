@@ -11,7 +11,7 @@ use crate::{
         warnings::Suspect,
     },
     read::{bad_rows::BadRowLog, place::Place},
-    row::{LabelHash, label_hash},
+    row::{LabelHash, cell::is_nan_label, label_hash},
     support::names::Names,
 };
 
@@ -31,18 +31,25 @@ pub(crate) struct SummaryBuilder {
 impl SummaryBuilder {
     /// Counts a row, and returns its label's [`ClassStats::label_key`]. `place` gives the row's
     /// file and line, and is called only for a suspect row.
-    pub fn add(&mut self, row: &RawRow, place: impl FnOnce() -> Place) -> u64 {
+    pub fn add(&mut self, row: &RawRow, place: impl Fn() -> Place) -> u64 {
         let (total, key) = self.labels.entry(label_hash(row.label.as_bytes())).or_default();
         if total.rows == 0 {
             *key = ClassStats::new(&row.label, 0, 0.0).label_key;
             self.label_names.push(&row.label);
-            if let Some(suspect) = Suspect::of(row, place) {
+            if is_nan_label(&row.label) {
+                self.summary.first_nan_label.get_or_insert_with(&place);
+            }
+            if let Some(suspect) = Suspect::of(row, &place) {
                 self.suspect_bytes += row.label.len() + suspect.memory_bytes();
                 self.suspects.push((row.label.clone(), suspect));
             }
         }
         total.add(LabelTotal::of_row(row.weight));
         let key = *key;
+        if row.may_hide_rows {
+            self.summary.rows_hiding_rows += 1;
+            self.summary.first_hiding_rows.get_or_insert_with(place);
+        }
         if let Some(terms) = &row.text {
             self.summary.text_rows += 1;
             self.summary.rows_not_utf8 += u64::from(!terms.inputs_not_utf8.is_empty());

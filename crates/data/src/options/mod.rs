@@ -1,5 +1,6 @@
 //! The reading options: how files are read, and which features are made from their rows.
 
+mod stored_data;
 mod text_features;
 
 use std::{collections::BTreeMap, str::FromStr};
@@ -19,6 +20,8 @@ const DEFAULT_MAX_FEATURES: u32 = 16_000_000;
 const MOST_COLUMNS: usize = 2048;
 const LONGEST_COLUMN_NAME_BYTES: usize = 200;
 const LABEL_FLAG: &str = "--label-column";
+/// The column that holds the label if none is named.
+pub(crate) const DEFAULT_LABEL_COLUMN: &str = "label";
 /// The column that is read as text if no text, category or number column is named.
 pub(crate) const DEFAULT_TEXT_COLUMN: &str = "text";
 
@@ -126,6 +129,13 @@ pub struct ReadOptions {
     /// as it was spelt and read Parquet's dates as integers. Its queries are still read in that
     /// way.
     pub untyped_cells: bool,
+    /// Whether the label `nan` is a missing value, as it is if all the other labels are numbers.
+    pub nan_is_missing: bool,
+    /// Whether the model was trained when every fraction was read as a 64-bit float, even one with
+    /// more digits than that can hold. Its queries are still read in that way. The catalogue's
+    /// header stores it.
+    #[serde(skip)]
+    pub rounds_numbers: bool,
     /// The column of a table that identifies each row to be predicted. A model never keeps it.
     #[serde(skip)]
     pub id_column: Option<String>,
@@ -268,14 +278,6 @@ impl ReadOptions {
         options
     }
 
-    /// Returns the key of an option that is given here and has another value in `other`, if there
-    /// is one.
-    pub fn contradiction_of(&self, other: &Self) -> Option<&'static str> {
-        let as_json = |options: &Self| serde_json::to_value(options).expect("they are plain data");
-        let (given, other, unset) = (as_json(self), as_json(other), as_json(&Self::default()));
-        Self::KEYS.into_iter().find(|key| given[key] != unset[key] && given[key] != other[key])
-    }
-
     /// Refuses `same_indices` in a job that has no parent model to match features with.
     pub fn check_warm_start(&self, is_warm_start: bool) -> Result<()> {
         if self.same_indices && !is_warm_start {
@@ -383,10 +385,12 @@ impl ReadOptions {
         self.text_features.get(column).copied().or_else(of_all)
     }
 
-    /// Whether text would be read with features that are chosen from the data.
-    pub(crate) fn may_choose_features(&self) -> bool {
+    /// Whether the rows may have to be read a second time: with features that are chosen from the
+    /// data, or to skip those whose label turns out to be missing.
+    pub(crate) fn may_read_again(&self) -> bool {
+        let may_choose = self.text_names().iter().any(|name| self.features_of(name).is_none());
         !matches!(self.format, Format::Libsvm | Format::Rows)
-            && self.text_names().iter().any(|name| self.features_of(name).is_none())
+            && (may_choose || self.bad_row_limit() > 0)
     }
 
     /// Returns these options with the given text features, which must cover every text column.
@@ -432,7 +436,7 @@ impl ReadOptions {
     }
 
     pub(crate) fn label_name(&self) -> &str {
-        self.label_column.as_deref().unwrap_or("label")
+        self.label_column.as_deref().unwrap_or(DEFAULT_LABEL_COLUMN)
     }
 
     /// The flag of an option that applies only to text, if one is given.

@@ -140,7 +140,8 @@ impl BadRowLog {
     }
 }
 
-fn one_too_many(reason: &str, limit: u64) -> Error {
+/// The error for a bad row that `limit` does not allow.
+pub(crate) fn one_too_many(reason: &str, limit: u64) -> Error {
     Error::bad_input(match limit {
         0 => format!("{reason} (--max-bad-rows N skips up to N such rows)"),
         _ => format!("{reason} (there are more bad rows than --max-bad-rows {limit} allows)"),

@@ -2,18 +2,23 @@
 
 use rotamax_base::{Error, Result};
 
-use super::{Decoder, Position, ReadError, lines::Lines, number};
+use super::{
+    Decoder, Position, ReadError,
+    lines::{Lines, check_line_ends},
+    number,
+};
 use crate::{Piece, RawRow, ReadOptions, row::cell::Cell, support::message::excerpt};
 
 /// The decoder of LIBSVM files.
 pub struct Libsvm<'a> {
     lines: Lines<'a>,
     first_label: bool,
+    keeps_blank_lines: bool,
 }
 
 impl<'a> Libsvm<'a> {
     pub fn new(lines: Lines<'a>, options: &ReadOptions) -> Self {
-        Self { lines, first_label: options.first_label }
+        Self { lines, first_label: options.first_label, keeps_blank_lines: false }
     }
 }
 
@@ -24,6 +29,10 @@ impl Decoder for Libsvm<'_> {
             let is_first = self.lines.next_number_in_file() == Some(1);
             let Some(line) = self.lines.next(longest_line)? else { return Ok(false) };
             let line = line.trim_ascii();
+            check_line_ends(line, 2, |part| part.contains(&b':') || part.contains(&b'#'))?;
+            if line.is_empty() && self.keeps_blank_lines {
+                return Ok(true);
+            }
             if line.is_empty() || line[0] == b'#' || (is_first && is_size_header(line)) {
                 continue;
             }
@@ -34,6 +43,10 @@ impl Decoder for Libsvm<'_> {
 
     fn position(&self, piece: &Piece) -> Position {
         piece.position_of(self.lines.number())
+    }
+
+    fn keep_blank_lines(&mut self) {
+        self.keeps_blank_lines = true;
     }
 }
 

@@ -115,10 +115,16 @@ impl<'a> Lines<'a> {
         if has_zero {
             return Err(ReadError::BadRow(not_text()));
         }
-        // Any line may start with a byte order mark, because files that have one are sometimes
-        // concatenated.
-        let line = line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line);
-        Ok(Some(line.strip_suffix(b"\r").unwrap_or(line)))
+        Ok(Some(without_ending(line)))
+    }
+
+    /// Passes over the first line, as if the stream began after it.
+    pub fn forget_first(&mut self, longest: usize) -> Result<()> {
+        if let Err(ReadError::Fatal(error)) = self.next(longest) {
+            return Err(error);
+        }
+        (self.used, self.number) = (0, 0);
+        Ok(())
     }
 
     /// Returns the start of the first line without consuming it. Call it before
@@ -159,6 +165,74 @@ impl<'a> Lines<'a> {
             Err(error) => return Err(read_error(error)),
         }
         Ok(())
+    }
+}
+
+/// A line without its ending, and without a byte order mark. Any line may start with one, because
+/// files that have one are sometimes concatenated.
+#[inline]
+pub fn without_ending(line: &[u8]) -> &[u8] {
+    let line = line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line);
+    let line = line.strip_suffix(b"\n").unwrap_or(line);
+    line.strip_suffix(b"\r").unwrap_or(line)
+}
+
+/// Whether a table's header ends in a carriage return alone, with more after it.
+pub fn first_line_ends_in_return(head: &[u8]) -> bool {
+    let Some(end) = memchr::memchr2(b'\r', b'\n', head) else { return false };
+    let is_quoted = memchr::memchr_iter(b'"', &head[..end]).count() % 2 == 1;
+    !is_quoted && head[end..].iter().find(|&&byte| byte != b'\r').is_some_and(|&it| it != b'\n')
+}
+
+/// Fails if carriage returns divide a line into at least `fewest` parts that are all rows. That is
+/// a fault of the whole file, because skipping the line as one bad row would hide the others.
+#[inline]
+pub fn check_line_ends(line: &[u8], fewest: usize, is_row: impl Fn(&[u8]) -> bool) -> Result<()> {
+    if memchr::memchr(b'\r', line).is_none() {
+        return Ok(());
+    }
+    let parts = || line.split(|&byte| byte == b'\r').filter(|it| !it.trim_ascii().is_empty());
+    let rows = parts().filter(|part| is_row(part)).count();
+    // A long run of rows may have a few bad ones in it.
+    let is_mixed = rows >= fewest && 10 * rows >= 9 * parts().count();
+    if is_mixed { Err(mixed_line_ends()) } else { Ok(()) }
+}
+
+/// The error for a file in which only some lines end in a carriage return alone.
+pub fn mixed_line_ends() -> Error {
+    Error::bad_input(
+        "some lines end in a carriage return alone, and others in a line feed; give them all the \
+         same ending, for example with `tr '\\r' '\\n'`",
+    )
+}
+
+/// Gives line feeds to a stream whose lines end in a carriage return.
+pub struct ReturnsAsLineFeeds<'a> {
+    stream: Stream<'a>,
+    follows_return: bool,
+}
+
+impl<'a> ReturnsAsLineFeeds<'a> {
+    pub fn new(stream: Stream<'a>) -> Self {
+        Self { stream, follows_return: false }
+    }
+}
+
+impl Read for ReturnsAsLineFeeds<'_> {
+    fn read(&mut self, out: &mut [u8]) -> std::io::Result<usize> {
+        loop {
+            let (count, mut kept) = (self.stream.read(out)?, 0);
+            for at in 0..count {
+                let byte = out[at];
+                out[kept] = if byte == b'\r' { b'\n' } else { byte };
+                // A line feed after a carriage return ends no further line.
+                kept += usize::from(!(self.follows_return && byte == b'\n'));
+                self.follows_return = byte == b'\r';
+            }
+            if kept > 0 || count == 0 {
+                return Ok(kept);
+            }
+        }
     }
 }
 

@@ -21,6 +21,7 @@ pub(crate) mod sniff;
 pub(crate) mod store;
 pub(crate) mod table;
 pub(crate) mod text;
+pub(crate) mod version;
 
 use std::{io, ops::Range, sync::Arc};
 
@@ -30,11 +31,15 @@ use self::{
     bad_rows::{BadRowLog, ReadError},
     lines::Lines,
     place::{Place, Position},
-    store::Stream,
+    sniff::Detected,
+    store::{OpenFile, Stream},
 };
 use crate::{
     CsrRows, Format, MemoryLimit, Piece, RawRow, ReadOptions, StoredBytes,
-    row::{cell::Cell, memory_limit::InOrder},
+    row::{
+        cell::{Cell, is_nan_label, rounded_label},
+        memory_limit::InOrder,
+    },
     support::{message::name_list, names::Names},
 };
 
@@ -55,6 +60,8 @@ pub(crate) enum Origin<'a> {
     /// The reader opens the file that the piece names. With any other origin it never touches that
     /// path.
     Path,
+    /// That file is open already.
+    File(OpenFile),
     /// The stream has what [`Piece::open`] gave, perhaps on another machine.
     Stream(Stream<'a>),
     /// Those bytes have been stored, so Parquet can be read from them without a copy.
@@ -70,7 +77,7 @@ trait Decoder: Send {
     /// The position in its file of the row that was read last from `piece`.
     fn position(&self, piece: &Piece) -> Position;
 
-    /// Returns a warning, once, if the last row was read by a doubtful guess at the format.
+    /// Returns a warning if the last row was read by a doubtful guess, at the format or at a quote.
     fn take_warning(&mut self) -> Option<String> {
         None
     }
@@ -84,14 +91,20 @@ trait Decoder: Send {
     fn is_table(&self) -> bool {
         false
     }
+
+    /// Makes a blank line of LIBSVM a row that has no label and no features.
+    fn keep_blank_lines(&mut self) {}
 }
 
 /// Reads and checks the rows of one piece, in any format.
 pub(crate) struct PieceReader<'a> {
     piece: Piece,
-    /// Whether the piece's file may be opened, to count the lines before an error.
-    may_open_file: bool,
+    /// The piece's file, unless its bytes came from elsewhere.
+    file: Option<OpenFile>,
     longest_line: usize,
+    /// Copies of [`ReadOptions::rounds_numbers`] and [`ReadOptions::nan_is_missing`].
+    rounds_numbers: bool,
+    nan_is_missing: bool,
     memory_limit: Option<Arc<dyn MemoryLimit>>,
     decoder: Box<dyn Decoder + 'a>,
 }
@@ -105,7 +118,11 @@ impl<'a> PieceReader<'a> {
         memory_limit: Option<Arc<dyn MemoryLimit>>,
     ) -> Result<Self> {
         options.validate()?;
-        let may_open_file = matches!(origin, Origin::Path);
+        let file = match &origin {
+            Origin::Path => Some(piece.open_file()?),
+            Origin::File(file) => Some(file.clone()),
+            Origin::Stream(_) | Origin::Stored(_) => None,
+        };
         let of_parquet = |source| parquet::decoder(source, piece, options, purpose);
         let of_stream = |stream| decoder(piece, stream, options, purpose, memory_limit.clone());
         let of_sent_stream = |stream| match piece.range.is_some() && piece.format != Format::Parquet
@@ -113,11 +130,12 @@ impl<'a> PieceReader<'a> {
             true => of_stream(sniff::decompress_lines(stream).map_err(read_error)?),
             false => of_stream(stream),
         };
+        let of_file = |file| match piece.format {
+            Format::Parquet => of_parquet(parquet::Source::open(file, memory_limit.clone())?),
+            _ => of_stream(piece.bytes_in(file)?),
+        };
         let decoder = match origin {
-            Origin::Path if piece.format == Format::Parquet => {
-                of_parquet(parquet::Source::open(&piece.name, memory_limit.clone())?)
-            }
-            Origin::Path => of_stream(piece.open()?),
+            Origin::Path | Origin::File(_) => of_file(file.as_ref().expect("it is open")),
             Origin::Stream(stream) => of_sent_stream(stream),
             Origin::Stored(stored) if is_plain_parquet(piece, &stored, options)? => {
                 parquet::Source::stored(stored, piece.range.is_some(), memory_limit.clone())
@@ -125,24 +143,38 @@ impl<'a> PieceReader<'a> {
             }
             Origin::Stored(stored) => of_sent_stream(Box::new(InOrder { stored, position: 0 })),
         };
-        let decoder = decoder.map_err(|error| error.at(&piece.name))?;
-        Ok(Self { may_open_file, memory_limit, ..Self::new(piece.clone(), decoder) })
+        let decoder = decoder.map_err(|error| change_of(&file).unwrap_or(error).at(&piece.name))?;
+        Ok(Self { file, memory_limit, ..Self::new(piece.clone(), decoder, options) })
     }
 
     /// Reads a range of the rows of a matrix in memory.
-    pub fn of_matrix(rows: CsrRows<'a>, range: Range<usize>) -> Self {
+    pub fn of_matrix(rows: CsrRows<'a>, range: Range<usize>, options: &ReadOptions) -> Self {
         let piece = Piece { format: Format::Rows, ..Piece::whole("", 0) };
-        Self::new(piece, Box::new(csr::Matrix { rows, range }))
+        Self::new(piece, Box::new(csr::Matrix { rows, range }), options)
     }
 
-    fn new(piece: Piece, decoder: Box<dyn Decoder + 'a>) -> Self {
+    fn new(piece: Piece, decoder: Box<dyn Decoder + 'a>, options: &ReadOptions) -> Self {
+        let ReadOptions { rounds_numbers, nan_is_missing, .. } = *options;
         let longest_line = LONGEST_LINE_BYTES;
-        Self { piece, may_open_file: false, longest_line, memory_limit: None, decoder }
+        Self {
+            piece,
+            file: None,
+            longest_line,
+            rounds_numbers,
+            nan_is_missing,
+            memory_limit: None,
+            decoder,
+        }
     }
 
     /// Makes the reader refuse a line of more than `bytes` bytes.
     pub fn set_longest_line(&mut self, bytes: usize) {
         self.longest_line = bytes;
+    }
+
+    /// See [`Decoder::keep_blank_lines`].
+    pub fn keep_blank_lines(&mut self) {
+        self.decoder.keep_blank_lines();
     }
 
     /// Overwrites `row` with the next row, or returns false at the end of the piece.
@@ -156,9 +188,18 @@ impl<'a> PieceReader<'a> {
             other => other?,
         };
         if is_row {
+            if self.nan_is_missing && is_nan_label(&row.label) {
+                row.label.clear();
+            } else if let Some(label) =
+                self.rounds_numbers.then(|| rounded_label(&row.label)).flatten()
+            {
+                row.label = label;
+            }
             row.tidy().map_err(ReadError::BadRow)?;
             let terms = row.text.as_ref().map_or(0, |terms| terms.places.len());
             row.term_memory.reserve_distinct(terms as u64)?;
+        } else if let Some(change) = change_of(&self.file) {
+            return Err(change.into());
         }
         Ok(is_row)
     }
@@ -176,10 +217,13 @@ impl<'a> PieceReader<'a> {
 
     /// Adds the file and the line of the last row to an error.
     pub fn locate_error(&self, error: Error) -> Error {
+        if let Some(change) = change_of(&self.file) {
+            return change.at(&self.piece.name);
+        }
         let mut place = self.place();
         if let Position::Line { from_byte: 1.., line } = place.position
-            && self.may_open_file
-            && let Some(before) = self.piece.count_lines_before()
+            && let Some(file) = &self.file
+            && let Some(before) = self.piece.count_lines_before(file)
         {
             place.position = Position::Line { from_byte: 0, line: before + line };
         }
@@ -214,6 +258,12 @@ impl<'a> PieceReader<'a> {
     }
 }
 
+/// Returns an error if the file has been written to since it was opened. That is then the real
+/// cause of any other error.
+fn change_of(file: &Option<OpenFile>) -> Option<Error> {
+    file.as_ref()?.check_unchanged().err()
+}
+
 /// Whether stored bytes are Parquet that has not been compressed as a whole file, and is to be read
 /// as such.
 fn is_plain_parquet(
@@ -223,10 +273,10 @@ fn is_plain_parquet(
 ) -> Result<bool> {
     let detected = match piece.range {
         Some(_) => Some(piece.format),
-        None => sniff::plain_format(
-            &piece.name,
-            Box::new(InOrder { stored: stored.clone(), position: 0 }),
-        )?,
+        None => {
+            let stream = Box::new(InOrder { stored: stored.clone(), position: 0 });
+            sniff::detect_plain(&piece.name, stream)?.map(|detected| detected.format)
+        }
     };
     Ok(detected == Some(Format::Parquet)
         && matches!(options.format, Format::Auto | Format::Parquet))
@@ -243,22 +293,33 @@ fn decoder<'a>(
     // Only nodes have a memory limit, and a name that a client sent means nothing on their disks.
     let is_local_query = purpose != Purpose::Training && memory_limit.is_none();
     let (stream, detected) = match piece.range {
-        Some(_) => (stream, piece.format),
+        Some(_) => (stream, Detected::surely(piece.format)),
         None if is_local_query && store::is_pipe(&piece.name) => {
             sniff::detect_in_pipe(&piece.name, stream).map_err(read_error)?
         }
         None => sniff::detect(&piece.name, stream).map_err(read_error)?,
     };
-    let format = match (options.format_of(&piece.name, detected), purpose) {
-        // The first line will show whether it is a table or plain text.
-        (Format::Auto, Purpose::Query { text: true }) if piece.range.is_none() => Format::Csv,
-        (Format::Auto, Purpose::Query { text: true }) => Format::Tsv,
+    if detected.is_blank && purpose == Purpose::Training {
+        // No option can be at odds with a file that has no rows.
+        return Ok(Box::new(libsvm::Libsvm::new(Lines::new(stream, true), options)));
+    }
+    let seen = match (detected.is_sure, purpose, piece.format) {
+        (false, Purpose::Query { text: false }, _) => Format::Auto,
+        (true, ..) | (false, _, Format::Auto) => detected.format,
+        (false, _, of_data_set) => of_data_set,
+    };
+    let has_first_line = piece.range.is_none() || piece.as_table;
+    let format = match (options.format_of(&piece.name, seen), purpose) {
+        (Format::Auto | Format::Tsv, Purpose::Query { text: true }) => {
+            // The first line will show whether it is a table or plain text.
+            if has_first_line && options.format == Format::Auto { Format::Csv } else { Format::Tsv }
+        }
         (format, _) => format,
     };
     if purpose == Purpose::Training {
         options.check_applies_to(format)?;
     }
-    if piece.range.is_some() && (format == Format::Csv) != (detected == Format::Csv) {
+    if format == Format::Csv && !has_first_line {
         return Err(Error::bad_input(
             "the file is not in the format that the options ask for; check --format",
         ));
@@ -267,19 +328,36 @@ fn decoder<'a>(
         return Err(Error::bad_input("--id-column needs a table with a header, or Parquet"));
     }
 
-    let lines = |stream| Lines::new(stream, piece.start() == 0);
-    Ok(match format {
-        Format::Csv => table::decoder(piece, stream, options, purpose)?,
-        Format::Auto | Format::Libsvm => Box::new(libsvm::Libsvm::new(lines(stream), options)),
-        Format::Tsv | Format::Fasttext => {
-            Box::new(text::Text::new(lines(stream), format, options, purpose))
-        }
-        Format::Rows => Box::new(rows_file::RowsFile::new(stream)?),
+    match format {
+        Format::Rows => Ok(Box::new(rows_file::RowsFile::new(stream)?)),
         Format::Parquet => {
-            let excerpts = piece.range.is_some() && detected == format;
+            let excerpts = piece.range.is_some() && seen == format;
             let source = parquet::Source::spool(stream, excerpts, memory_limit)?;
-            parquet::decoder(source, piece, options, purpose)?
+            parquet::decoder(source, piece, options, purpose)
         }
+        _ => line_decoder(piece, Lines::new(stream, piece.start() == 0), format, options, purpose),
+    }
+}
+
+/// Returns the decoder for one of the formats that have lines.
+fn line_decoder<'a>(
+    piece: &Piece,
+    mut lines: Lines<'a>,
+    format: Format,
+    options: &ReadOptions,
+    purpose: Purpose,
+) -> Result<Box<dyn Decoder + 'a>> {
+    if format == Format::Csv && table::is_table(&piece.name, &mut lines, options, purpose)? {
+        return table::decoder(piece, lines, options, purpose);
+    }
+    if piece.as_table && piece.start() > 0 {
+        // The copy of the first line is no header after all, and the first piece has that row.
+        lines.forget_first(table::LONGEST_HEADER_BYTES + 1)?;
+    }
+    Ok(match format {
+        Format::Auto | Format::Libsvm => Box::new(libsvm::Libsvm::new(lines, options)),
+        Format::Fasttext => Box::new(text::Text::new(lines, format, options, purpose)),
+        _ => Box::new(text::Text::new(lines, Format::Tsv, options, purpose)),
     })
 }
 

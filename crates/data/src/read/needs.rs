@@ -5,7 +5,7 @@ use std::io::{self, BufRead, BufReader, Read};
 use rotamax_base::Result;
 use serde::{Deserialize, Serialize};
 
-use super::{Decoder, LONGEST_LINE_BYTES, read_error, rows_file::RowsFile, sniff};
+use super::{Decoder, LONGEST_LINE_BYTES, read_error, rows_file::RowsFile, sniff, table};
 use crate::{
     Format, Piece, RawRow, ReadOptions, features::Featuriser, read::bad_rows::ReadError,
     row::term_memory::FOUND_TERM_BYTES,
@@ -30,19 +30,35 @@ pub struct ReadingNeeds {
 
 impl ReadingNeeds {
     /// Measures a piece by reading all of it. Each call of `open` must give the bytes that
-    /// [`Piece::open`] does.
-    pub fn measure(piece: &Piece, open: impl Fn() -> Result<Box<dyn Read + Send>>) -> Result<Self> {
+    /// [`Piece::open`] does. The model that will read them may have more `options` than these.
+    pub fn measure(
+        piece: &Piece,
+        options: &ReadOptions,
+        open: impl Fn() -> Result<Box<dyn Read + Send>>,
+    ) -> Result<Self> {
         let unreadable = |error| read_error(error).at(&piece.name);
-        let (stream, format) = match piece.range {
-            Some(_) => (open()?, piece.format),
-            None => sniff::detect(&piece.name, open()?).map_err(unreadable)?,
+        let unpack = || -> Result<_> {
+            Ok(match piece.range {
+                Some(_) => (open()?, piece.format),
+                None => {
+                    let (stream, seen) = sniff::detect(&piece.name, open()?).map_err(unreadable)?;
+                    (stream, seen.format)
+                }
+            })
         };
-        let longest_line_bytes = match format {
-            Format::Parquet => 0,
-            Format::Rows => longest_row(RowsFile::new(stream)?)?,
-            _ => longest_line(stream, format == Format::Csv).map_err(unreadable)?,
+        let (stream, seen) = unpack()?;
+        let format = options.format_of(&piece.name, seen);
+        let longest_line_bytes = match (seen, format) {
+            (Format::Parquet, _) => 0,
+            (Format::Rows, _) => longest_row(RowsFile::new(stream)?)?,
+            (_, Format::Libsvm | Format::Fasttext) => longest_line(stream).map_err(unreadable)?,
+            _ => {
+                let skips_bad_rows = options.bad_row_limit() > 0;
+                let further = table::most_further_bytes(&piece.name, unpack()?.0, skips_bad_rows);
+                longest_line(stream).map_err(unreadable)? + further as u64
+            }
         };
-        let is_text = matches!(format, Format::Csv | Format::Tsv | Format::Fasttext);
+        let is_text = !matches!(format, Format::Libsvm | Format::Parquet | Format::Rows);
         let longest_text_bytes = if is_text { longest_line_bytes } else { 0 };
         let decompressor_bytes = sniff::decompressor_bytes(open()?);
         Ok(Self { longest_line_bytes, longest_text_bytes, decompressor_bytes })
@@ -77,24 +93,13 @@ impl ReadingNeeds {
     }
 }
 
-/// Returns the length of the longest line. In CSV, a line break between quotation marks does not
-/// end the line.
-fn longest_line(stream: impl Read, is_csv: bool) -> io::Result<u64> {
+fn longest_line(stream: impl Read) -> io::Result<u64> {
     let mut stream = BufReader::new(stream);
-    let (mut longest, mut line, mut is_quoted) = (0, 0, false);
-    loop {
-        let bytes = stream.fill_buf()?;
-        if bytes.is_empty() {
-            return Ok(longest);
-        }
-        for &byte in bytes {
-            is_quoted ^= is_csv && byte == b'"';
-            line = if byte == b'\n' && !is_quoted { 0 } else { line + 1 };
-            longest = longest.max(line);
-        }
-        let used = bytes.len();
-        stream.consume(used);
+    let mut longest = 0;
+    while let length @ 1.. = stream.skip_until(b'\n')? {
+        longest = longest.max(length as u64);
     }
+    Ok(longest)
 }
 
 fn longest_row(mut file: RowsFile) -> Result<u64> {
@@ -111,10 +116,28 @@ fn longest_row(mut file: RowsFile) -> Result<u64> {
 mod tests {
     use super::*;
 
+    fn measured(name: &str, text: &str, max_bad_rows: Option<u64>) -> u64 {
+        let options = ReadOptions { max_bad_rows, ..ReadOptions::default() };
+        let open = || Ok(Box::new(io::Cursor::new(text.to_owned())) as _);
+        ReadingNeeds::measure(&Piece::whole(name, 0), &options, open).unwrap().longest_text_bytes
+    }
+
     #[test]
-    fn a_quoted_line_break_joins_two_lines_of_csv_and_of_nothing_else() {
-        let text = b"label,text\na,\"first line\nsecond line\"\nb,short";
-        assert_eq!(longest_line(&text[..], true).unwrap(), 26);
-        assert_eq!(longest_line(&text[..], false).unwrap(), 13);
+    fn a_quoted_line_break_joins_two_lines_of_a_table_and_of_nothing_else() {
+        let text = "kind,title\na,\"first line\nsecond line\"\nb,short";
+        assert_eq!(measured("a.csv", text, None), 27);
+        assert_eq!(measured("a.txt", text, None), 27);
+        assert_eq!(measured("a.csv", &text.replace(',', "\t"), None), 14);
+    }
+
+    #[test]
+    fn a_quote_that_opens_no_value_does_not_make_the_rest_of_a_file_one_line() {
+        let rows = "b,red mug\n".repeat(50_000);
+        for odd in ["a,5\" nail", "a,\"big mug"] {
+            for max_bad_rows in [None, Some(1)] {
+                let text = format!("label,text\n{odd}\n{rows}a,nail 5\"\n{rows}");
+                assert_eq!(measured("a.csv", &text, max_bad_rows), 11, "{odd}");
+            }
+        }
     }
 }

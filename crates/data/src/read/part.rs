@@ -1,99 +1,235 @@
 //! Lists the files of a data set in order, and cuts them into pieces.
 
-use std::path::Path;
+use std::{borrow::BorrowMut, path::Path};
 
 use rayon::prelude::*;
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, ErrorKind, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Format, Piece, ReadOptions, compare_names,
-    read::{s3, sniff, store},
+    FileAccess, FileVersion, Format, OpenFile, Piece, ReadOptions, any_file, compare_names,
+    read::{
+        read_error, s3,
+        sniff::{self, Detected},
+        store::{self, Entry, Kind},
+    },
 };
 
-/// One file of a data set.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// At most this many compressed files are opened in search of the data set's format, and none whose
+/// decompressor takes more than this memory.
+const MOST_FILES_UNPACKED: usize = 64;
+const MOST_UNPACKING_BYTES: u64 = 8 << 20;
+
+/// One file of a data set, with all that was decided about it when it was listed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part {
     /// A path, an `s3://` address, or `-` for the standard input.
     pub name: String,
     /// The size of the file as it is stored. It is zero for a pipe.
     pub bytes: u64,
-    /// The file's format, as detected from its start, if it can be cut into pieces. Only
-    /// uncompressed text and Parquet can.
-    pub cuttable: Option<Format>,
+    /// The version that every piece of the file must find. A pipe has none.
+    pub version: Option<FileVersion>,
+    /// The format that the file's name and start suggest, whatever the options are. If they give no
+    /// evidence, or have not been looked at, it is that of the data set's other files.
+    pub format: Format,
+    /// Whether the file itself gave evidence of that format.
+    pub is_format_sure: bool,
+    /// How the file is cut into pieces.
+    pub cutting: Cutting,
+}
+
+/// The ways of cutting a file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cutting {
+    /// The file is one piece, as a pipe or a compressed file must be.
+    #[default]
+    Whole,
+    /// Parquet is cut between its row groups.
+    RowGroups,
+    /// Text is cut between its lines.
+    Lines,
+    /// See [`Piece::as_table`].
+    Table,
 }
 
 impl Part {
-    /// Adjusts the format by which the part is cut to these options. Only the options can say that
-    /// a file of lines is a table, whose pieces each need the header.
+    /// Adjusts the cutting to the options of a training. Only they can say that a file of lines is
+    /// a table, whose pieces each need the header.
     #[must_use]
     pub fn read_with(self, options: &ReadOptions) -> Self {
-        let cuttable =
-            self.cuttable.map(|seen| match (seen, options.format_of(&self.name, seen)) {
-                (Format::Parquet, _) => seen,
-                (Format::Csv, chosen) | (_, chosen @ Format::Csv) if chosen != Format::Parquet => {
-                    chosen
-                }
-                _ => seen,
-            });
-        Self { cuttable, ..self }
+        let is_table = options.format_of(&self.name, self.format) == Format::Csv;
+        self.cut_text_as(if is_table { Cutting::Table } else { Cutting::Lines })
+    }
+
+    /// Adjusts the cutting to a model that does not exist yet. That model decides by a file's first
+    /// line whether it is a table, so every piece gets that line and can be read in either way.
+    #[must_use]
+    pub fn read_by_any_model(self) -> Self {
+        self.cut_text_as(Cutting::Table)
+    }
+
+    fn cut_text_as(self, cutting: Cutting) -> Self {
+        if self.is_plain_text() { Self { cutting, ..self } } else { self }
+    }
+
+    /// Whether the file is uncompressed lines, which can be cut.
+    pub fn is_plain_text(&self) -> bool {
+        matches!(self.cutting, Cutting::Lines | Cutting::Table)
+    }
+
+    /// The name by which the file is ordered, with [`compare_names`], and told from the others. It
+    /// must not be opened, because `link/..` need not be the folder that holds the link.
+    pub fn full_name(&self) -> String {
+        absolute(&self.name)
+    }
+
+    /// Whether two listings of one name may have found the same file.
+    pub fn is_same_file(&self, other: &Self) -> bool {
+        let versions = self.version.zip(other.version);
+        self.bytes == other.bytes && versions.is_none_or(|(ours, theirs)| ours.looks_like(&theirs))
+    }
+
+    /// The format that this file gives to others which have no evidence of their own.
+    fn format_to_share(&self) -> Option<Format> {
+        let has_lines = matches!(self.format, Format::Libsvm | Format::Tsv | Format::Fasttext);
+        (self.is_format_sure && has_lines).then_some(self.format)
     }
 }
 
-/// Lists the files at or under `paths`. They are sorted by [`compare_names`], and that order
+/// Lists the files at or under `paths`. They are sorted by [`Part::full_name`], and that order
 /// decides the numbers of the rows.
 pub fn list_parts(paths: &[impl AsRef<Path>]) -> Result<Vec<Part>> {
+    list_parts_through(paths, &any_file)
+}
+
+/// Like [`list_parts`], but looks at no file or folder that `access` refuses.
+pub fn list_parts_through(paths: &[impl AsRef<Path>], access: FileAccess) -> Result<Vec<Part>> {
     let mut entries = Vec::new();
     for path in paths {
-        for (name, bytes) in list_one(path.as_ref())? {
-            entries.push((absolute(&name), name, bytes));
-        }
+        let found = list_one(path.as_ref(), access)?;
+        entries.extend(found.into_iter().map(|entry| (absolute(&entry.name), entry)));
     }
     entries.sort_by(|a, b| compare_names(&a.0, &b.0));
     if let Some(twins) = entries.windows(2).find(|pair| pair[0].0 == pair[1].0) {
-        return Err(Error::bad_input("the file is given twice").at(&twins[1].1));
+        return Err(Error::bad_input("the file is given twice").at(&twins[1].1.name));
     }
-    let describe = |(_, name, bytes): (_, String, Option<u64>)| {
-        let cuttable = if bytes > Some(0) { sniff::cuttable(&name)? } else { None };
-        Ok(Part { name, bytes: bytes.unwrap_or(0), cuttable })
-    };
+    let describe = |(_, entry)| describe(entry, access);
     // Use threads only if the caller is in a rayon pool. A node has none, and has no memory for the
     // stacks of one.
     let parts: Vec<_> = match rayon::current_thread_index() {
         Some(_) => entries.into_par_iter().map(describe).collect(),
         None => entries.into_iter().map(describe).collect(),
     };
-    parts.into_iter().collect()
+    let mut parts = parts.into_iter().collect::<Result<Vec<_>>>()?;
+    look_into_compressed(&mut parts, access)?;
+    share_format(&mut parts);
+    Ok(parts)
+}
+
+/// Gives the files that have no evidence of their format, such as a file of lines that all start
+/// with `#`, the format of the first file that has some. The parts are in order. Call it again
+/// after joining several lists.
+pub fn share_format(parts: &mut [impl BorrowMut<Part>]) {
+    let Some(format) = parts.iter().find_map(|part| part.borrow().format_to_share()) else {
+        return;
+    };
+    let parts = parts.iter_mut().map(BorrowMut::borrow_mut);
+    parts.filter(|part| !part.is_format_sure).for_each(|part| part.format = format);
 }
 
 /// Cuts plain text and Parquet into pieces of about `target_bytes`, in row order. It reads nothing.
 pub fn cut_pieces(parts: &[Part], target_bytes: u64) -> Vec<Piece> {
     let mut pieces = Vec::new();
     for part in parts {
-        let count = part.bytes.div_ceil(target_bytes.max(1));
-        let Some(format) = part.cuttable.filter(|_| count > 1) else {
-            let format = part.cuttable.unwrap_or_default();
-            pieces.push(Piece { format, ..Piece::whole(&part.name, part.bytes) });
-            continue;
+        let whole = Piece {
+            // A piece in the format Parquet is read in place, which a compressed one cannot be.
+            format: match (part.cutting, part.format) {
+                (Cutting::Whole, Format::Parquet | Format::Rows) => Format::Auto,
+                (_, format) => format,
+            },
+            as_table: part.cutting == Cutting::Table,
+            version: part.version,
+            ..Piece::whole(&part.name, part.bytes)
         };
+        let count = part.bytes.div_ceil(target_bytes.max(1));
+        if part.cutting == Cutting::Whole || count <= 1 {
+            pieces.push(whole);
+            continue;
+        }
         let cut = |i: u64| (u128::from(part.bytes) * u128::from(i) / u128::from(count)) as u64;
         pieces.extend((0..count).map(|i| Piece {
-            name: part.name.clone(),
             range: Some((cut(i), cut(i + 1))),
             bytes: cut(i + 1) - cut(i),
-            format,
-            lines_before: None,
+            ..whole.clone()
         }));
     }
     pieces
 }
 
-fn list_one(path: &Path) -> Result<Vec<store::Entry>> {
-    let entries = store::list(&store::name_of(path)?)?;
+fn list_one(path: &Path, access: FileAccess) -> Result<Vec<Entry>> {
+    let entries = store::list(&store::name_of(path)?, access)?;
     if entries.is_empty() {
         return Err(Error::bad_input("the folder has no data files").at(path.display()));
     }
     Ok(entries)
+}
+
+/// Takes a file's size and version, and looks at its start unless it is compressed.
+fn describe(Entry { name, kind }: Entry, access: FileAccess) -> Result<Part> {
+    let (bytes, version, detected) = match kind {
+        Kind::Pipe => (0, None, None),
+        Kind::File => {
+            let file = OpenFile::open(&name, access)?;
+            let (bytes, version) = file.describe().map_err(|error| error.at(&name))?;
+            let start = (bytes > 0).then(|| sniff::detect_plain(&name, file.stream_from(0)));
+            (bytes, version, start.transpose()?.flatten())
+        }
+        // In S3 the extension decides where it can. Reading the start of an object costs two
+        // requests, and there may be thousands of objects.
+        Kind::Object(s3::Listed { bytes, version }) => {
+            let detected = match name.rsplit('.').next() {
+                Some("gz" | "zst" | "bz2") => None,
+                Some("parquet") => Some(Detected::surely(Format::Parquet)),
+                Some("svm") => Some(Detected::surely(Format::Libsvm)),
+                _ => sniff::detect_plain(&name, OpenFile::open(&name, access)?.stream_from(0))?,
+            };
+            (bytes, version, detected)
+        }
+    };
+    let by_name = sniff::format_by_name(&name).map(Detected::surely);
+    let packed = by_name.map(|detected| Detected { is_cuttable: false, ..detected });
+    let Detected { format, is_sure, is_cuttable, .. } = detected.or(packed).unwrap_or_default();
+    let cutting = match format {
+        _ if !is_cuttable => Cutting::Whole,
+        Format::Parquet => Cutting::RowGroups,
+        Format::Csv => Cutting::Table,
+        _ => Cutting::Lines,
+    };
+    Ok(Part { name, bytes, version, format, is_format_sure: is_sure, cutting })
+}
+
+/// Detects the formats of the compressed files that come before the first file with a format to
+/// share. The others are detected when they are read.
+fn look_into_compressed(parts: &mut [Part], access: FileAccess) -> Result<()> {
+    let mut unpacked = 0;
+    for part in parts {
+        if part.bytes > 0 && part.cutting == Cutting::Whole && !part.is_format_sure {
+            let file = OpenFile::open(&part.name, access)?;
+            if sniff::decompressor_bytes(file.stream_from(0)) <= MOST_UNPACKING_BYTES {
+                match sniff::detect(&part.name, file.stream_from(0)).map_err(read_error) {
+                    Ok((_, it)) => (part.format, part.is_format_sure) = (it.format, it.is_sure),
+                    // The parser will meet the damage again, and report it in its turn.
+                    Err(error) if error.kind == ErrorKind::BadInput => {}
+                    Err(error) => return Err(error.at(&part.name)),
+                }
+            }
+            unpacked += 1;
+        }
+        if part.format_to_share().is_some() || unpacked == MOST_FILES_UNPACKED {
+            break;
+        }
+    }
+    Ok(())
 }
 
 /// Makes a path absolute, so that the order of the files does not depend on how their paths were

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Format, read::place::Position};
+use crate::{FileVersion, Format, read::place::Position};
 
 /// The share of one file that one parser reads.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,9 +14,16 @@ pub struct Piece {
     pub range: Option<(u64, u64)>,
     /// The approximate number of stored bytes that the piece covers.
     pub bytes: u64,
-    /// The format that was detected from the start of the file, which a piece from the middle
-    /// cannot see.
+    /// The file's [`crate::Part::format`]. A piece from the middle cannot see the file's start, and
+    /// a whole file that gives no evidence of its format is read in this one.
     pub format: Format,
+    /// Whether the file is cut as a table: between records, and with a copy of its first line at
+    /// the start of each later piece.
+    #[serde(default)]
+    pub as_table: bool,
+    /// If it is set, opening the piece fails unless the file still has this version.
+    #[serde(default)]
+    pub version: Option<FileVersion>,
     /// The number of the file's lines that come before the piece, if they have been counted. See
     /// [`number_lines`].
     pub lines_before: Option<u64>,
@@ -25,7 +32,15 @@ pub struct Piece {
 impl Piece {
     /// Makes a piece that is a whole file of `bytes` bytes. Its format is detected when it is read.
     pub fn whole(name: &str, bytes: u64) -> Self {
-        Self { name: name.to_owned(), range: None, bytes, format: Format::Auto, lines_before: None }
+        Self {
+            name: name.to_owned(),
+            range: None,
+            bytes,
+            format: Format::Auto,
+            as_table: false,
+            version: None,
+            lines_before: None,
+        }
     }
 
     pub(crate) fn start(&self) -> u64 {
@@ -50,7 +65,7 @@ pub fn number_lines<'a>(pieces: impl IntoIterator<Item = (&'a mut Piece, u64)>) 
         let is_first = piece.start() == 0;
         lines = if is_first { 0 } else { lines };
         piece.lines_before = piece.range.map(|_| lines);
-        let has_copy_of_header = !is_first && piece.format == Format::Csv;
+        let has_copy_of_header = !is_first && piece.as_table;
         lines += line_feeds.saturating_sub(has_copy_of_header.into());
     }
 }

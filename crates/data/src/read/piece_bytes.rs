@@ -2,32 +2,56 @@
 
 use std::io::{self, BufRead, BufReader, Read};
 
-use rotamax_base::{Error, Result};
+use rotamax_base::Result;
 
-use super::{parquet, table};
+use super::{parquet, read_error, table};
 use crate::{
-    Format, Piece,
+    FileAccess, Format, OpenFile, Piece, any_file,
     read::store::{self, Stream},
 };
 
 impl Piece {
     /// Opens the bytes that a parser needs to read this piece, perhaps on another machine. They are
     /// whole lines, or a table's records with its header, or Parquet's row groups with the footer,
-    /// or the whole file as it is stored.
+    /// or the whole file as it is stored. Reading them fails if the file has changed.
     pub fn open(&self) -> Result<Box<dyn Read + Send>> {
-        let Some((start, end)) = self.range else { return store::open(&self.name, 0) };
-        if self.format == Format::Parquet {
-            return parquet::extract(&self.name, start..end);
+        let file = self.open_file()?;
+        let stream = self.bytes_in(&file).map_err(|error| error.at(&self.name))?;
+        Ok(Box::new(Unchanged { stream, file }))
+    }
+
+    /// Opens the piece's file, in the process that listed it.
+    pub(crate) fn open_file(&self) -> Result<OpenFile> {
+        self.open_version(&any_file, false)
+    }
+
+    /// Opens the piece's file on a node, which need not be the one that listed it.
+    pub fn open_file_through(&self, access: FileAccess) -> Result<OpenFile> {
+        self.open_version(access, true)
+    }
+
+    fn open_version(&self, access: FileAccess, may_be_copy: bool) -> Result<OpenFile> {
+        let mut file = OpenFile::open(&self.name, access)?;
+        if let Some(listed) = &self.version {
+            file.require(listed, may_be_copy).map_err(|error| error.at(&self.name))?;
         }
-        if self.format == Format::Csv {
-            return table::open_range(&self.name, start..end);
+        Ok(file)
+    }
+
+    /// Finds the bytes that [`open`](Self::open) describes, in the piece's open file.
+    pub(super) fn bytes_in(&self, file: &OpenFile) -> Result<Stream<'static>> {
+        let Some((start, end)) = self.range else { return Ok(file.stream_from(0)) };
+        if self.format == Format::Parquet {
+            return parquet::extract(file, start..end);
+        }
+        if self.as_table {
+            return table::open_range(&self.name, file, start..end);
         }
         // A line starts at `start` only if the byte before it ends one.
         let mut position = start.saturating_sub(1);
-        let mut stream = BufReader::new(store::open(&self.name, position)?);
+        let mut stream = BufReader::new(file.stream_from(position));
         if start > 0 {
-            let skipped = stream.skip_until(b'\n').map_err(|e| Error::from(e).at(&self.name))?;
-            position += skipped as u64;
+            position += stream.skip_until(b'\n').map_err(read_error)? as u64;
         }
         let left = end.saturating_sub(position);
         Ok(Box::new(WholeLines { stream, left, mid_line: false }))
@@ -35,12 +59,12 @@ impl Piece {
 
     /// Counts the lines before the piece by reading the file up to it. That is slow, so it is done
     /// only to explain an error.
-    pub(crate) fn count_lines_before(&self) -> Option<u64> {
-        let start = match self.format {
-            Format::Csv => table::record_start(&self.name, self.start()).ok()?,
-            _ => self.start(),
+    pub(crate) fn count_lines_before(&self, file: &OpenFile) -> Option<u64> {
+        let start = match self.as_table {
+            true => table::record_start(&self.name, file, self.start()).ok()?,
+            false => self.start(),
         };
-        let head = store::open(&self.name, 0).ok()?.take(start - 1);
+        let head = file.stream_from(0).take(start - 1);
         let mut head = BufReader::with_capacity(256 << 10, head);
         let mut lines = 1;
         loop {
@@ -52,6 +76,22 @@ impl Piece {
             let used = bytes.len();
             head.consume(used);
         }
+    }
+}
+
+/// A stream of a file's bytes, which fails at its end if the file has been written to.
+struct Unchanged {
+    stream: Stream<'static>,
+    file: OpenFile,
+}
+
+impl Read for Unchanged {
+    fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
+        let count = self.stream.read(out)?;
+        if count == 0 {
+            self.file.check_unchanged().map_err(io::Error::other)?;
+        }
+        Ok(count)
     }
 }
 

@@ -15,16 +15,19 @@ use object_store::{
     aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey},
     path::Path,
 };
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, ErrorKind, Result};
 use tokio::runtime::Runtime;
 
-use crate::read::store::{Entry, is_bookkeeping};
+use crate::{read::version::FileVersion, support::file_name::is_bookkeeping};
 
 const SCHEME: &str = "s3://";
 /// The first request is small, because often only the start of a file is wanted, to detect its
 /// format.
 const FIRST_REQUEST_BYTES: u64 = 32 << 10;
 const FULL_REQUEST_BYTES: u64 = 16 << 20;
+/// A download fails once this many answers in a row have brought no bytes. The client has already
+/// retried each of them.
+const MOST_EMPTY_ANSWERS: u32 = 3;
 /// The runtime has few threads with small stacks, because a node's memory limit counts stacks in
 /// full.
 const THREADS: usize = 2;
@@ -46,8 +49,18 @@ pub fn is_address(name: &str) -> bool {
     name.starts_with(SCHEME)
 }
 
+/// What a listing says about an object.
+pub struct Listed {
+    pub bytes: u64,
+    pub version: Option<FileVersion>,
+}
+
+fn version_of(object: &ObjectMeta) -> Option<FileVersion> {
+    object.e_tag.as_deref().map(|e_tag| FileVersion::of_object(object.size, e_tag))
+}
+
 /// Lists the object at `address` or, if there is none, the objects under it as if it were a folder.
-pub fn list(address: &str) -> Result<Vec<Entry>> {
+pub fn list(address: &str) -> Result<Vec<(String, Listed)>> {
     let (bucket_name, bucket, key) = resolve(address)?;
     let depth = key.parts().count();
     let objects = wait_for(async move {
@@ -66,7 +79,8 @@ pub fn list(address: &str) -> Result<Vec<Entry>> {
         object.size > 0 && !names.any(|name| is_bookkeeping(name.as_ref()))
     });
     let name = |object: &ObjectMeta| format!("{SCHEME}{bucket_name}/{}", object.location);
-    Ok(objects.iter().map(|object| (name(object), Some(object.size))).collect())
+    let listed = |object: &ObjectMeta| Listed { bytes: object.size, version: version_of(object) };
+    Ok(objects.iter().map(|object| (name(object), listed(object))).collect())
 }
 
 /// Splits an address into its bucket's name, that bucket's client, and the object's key.
@@ -117,6 +131,7 @@ fn wait_for<T: Send + 'static>(
 }
 
 /// One version of an object. Reading fails if the object has been replaced since it was opened.
+#[derive(Clone)]
 pub struct Object {
     bucket: Arc<AmazonS3>,
     about: ObjectMeta,
@@ -133,20 +148,20 @@ impl Object {
         self.about.size
     }
 
+    pub fn version(&self) -> Option<FileVersion> {
+        version_of(&self.about)
+    }
+
     pub fn read(&self, range: Range<u64>) -> Result<Bytes> {
-        let response = self.get(range);
-        wait_for(async move { response.await?.bytes().await })
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        let mut download = Download::new(self.clone(), range, FULL_REQUEST_BYTES);
+        download.read_exact(&mut bytes).map_err(|it| it.downcast().unwrap_or_else(Error::from))?;
+        Ok(bytes.into())
     }
 
     pub fn stream_from(self, start: u64) -> impl Read + Send {
-        let request_bytes = FIRST_REQUEST_BYTES;
-        Download {
-            object: self,
-            requested_to: start,
-            request_bytes,
-            ready: Bytes::new(),
-            body: None,
-        }
+        let end = self.len();
+        Download::new(self, start..end, FIRST_REQUEST_BYTES)
     }
 
     fn get(
@@ -162,31 +177,74 @@ impl Object {
 
 type Body = BoxStream<'static, object_store::Result<Bytes>>;
 
-/// Reads an object as a stream. It takes bytes only when they are wanted, and leaves reading ahead
-/// to the socket's buffer, which is outside our memory budget.
+/// Reads a range of an object as a stream. It takes bytes only when they are wanted, and leaves
+/// reading ahead to the socket's buffer, which is outside our memory budget.
+///
+/// An answer may end early, because the store cut it short, or because the link or the consumer was
+/// so slow that it timed out. So each request starts at the first byte that has not arrived.
 struct Download {
     object: Object,
-    requested_to: u64,
+    /// The bytes that have not arrived yet.
+    missing: Range<u64>,
     request_bytes: u64,
     ready: Bytes,
-    body: Option<Body>,
+    /// The answer that is being read, and the end of the range that it was asked for.
+    body: Option<(Body, u64)>,
+    /// How many requests have been made since bytes last arrived.
+    fruitless_requests: u32,
 }
 
 impl Download {
+    fn new(object: Object, missing: Range<u64>, request_bytes: u64) -> Self {
+        let ready = Bytes::new();
+        Self { object, missing, request_bytes, ready, body: None, fruitless_requests: 0 }
+    }
+
     fn fill(&mut self) -> Result<()> {
-        while self.ready.is_empty() {
-            if let Some(mut body) = self.body.take() {
-                let next = wait_for(async move { Ok(body.try_next().await?.zip(Some(body))) })?;
-                (self.ready, self.body) =
-                    next.map_or((Bytes::new(), None), |(bytes, body)| (bytes, Some(body)));
-            } else if self.requested_to < self.object.len() {
-                let end = self.object.len().min(self.requested_to + self.request_bytes);
-                self.body = Some(wait_for(self.object.get(self.requested_to..end))?.into_stream());
-                (self.requested_to, self.request_bytes) = (end, FULL_REQUEST_BYTES);
-            } else {
-                break;
+        while self.ready.is_empty() && !self.missing.is_empty() {
+            let (mut body, end) = match self.body.take() {
+                Some(open) => open,
+                None => self.request()?,
+            };
+            let next = wait_for(async move { Ok(body.try_next().await?.zip(Some(body))) });
+            let failure = match next {
+                Ok(Some((bytes, body))) => {
+                    self.receive(bytes, body, end)?;
+                    continue;
+                }
+                Ok(None) => Error::unavailable(format!(
+                    "the store sends none of the bytes from {} on, although it says that the \
+                     object has {}",
+                    self.missing.start,
+                    self.object.len()
+                )),
+                Err(error) => error,
+            };
+            if failure.kind != ErrorKind::Unavailable
+                || self.fruitless_requests >= MOST_EMPTY_ANSWERS
+            {
+                return Err(failure);
             }
         }
+        Ok(())
+    }
+
+    fn request(&mut self) -> Result<(Body, u64)> {
+        let end = self.missing.end.min(self.missing.start + self.request_bytes);
+        self.request_bytes = FULL_REQUEST_BYTES;
+        self.fruitless_requests += 1;
+        Ok((wait_for(self.object.get(self.missing.start..end))?.into_stream(), end))
+    }
+
+    fn receive(&mut self, bytes: Bytes, body: Body, end: u64) -> Result<()> {
+        self.missing.start += bytes.len() as u64;
+        if self.missing.start > end {
+            return Err(Error::unavailable("the store sent more bytes than it was asked for"));
+        }
+        if !bytes.is_empty() {
+            self.fruitless_requests = 0;
+        }
+        (self.ready, self.body) = (bytes, Some((body, end)));
         Ok(())
     }
 }
@@ -197,5 +255,87 @@ impl Read for Download {
         let count = out.len().min(self.ready.len());
         self.ready.copy_to_slice(&mut out[..count]);
         Ok(count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        io::{BufRead, BufReader, Write},
+        net::TcpListener,
+    };
+
+    use object_store::RetryConfig;
+
+    use super::*;
+
+    fn contents() -> Vec<u8> {
+        Vec::from_iter((0..100_000_u32).map(|it| (it % 251) as u8))
+    }
+
+    /// An object in a store that answers a request for `n` bytes with `fault(n)`, which is the
+    /// length that it states and the length that it sends. The client itself retries nothing.
+    fn object_with(fault: fn(usize) -> (usize, usize)) -> Object {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        std::thread::spawn(move || {
+            for mut socket in listener.incoming().flatten() {
+                let lines = BufReader::new(&socket).lines().map_while(Result::ok);
+                let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+                let range = head.iter().find_map(|line| line.strip_prefix("range: bytes="));
+                let (first, last) = range.unwrap().split_once('-').unwrap();
+                let (first, last): (usize, usize) = (first.parse().unwrap(), last.parse().unwrap());
+                let (stated, sent) = fault(last + 1 - first);
+                let head = format!(
+                    "HTTP/1.1 206 Partial Content\r\nConnection: close\r\nETag: \"1\"\r\n\
+                     Last-Modified: Wed, 01 Jan 2020 00:00:00 GMT\r\nContent-Length: {stated}\r\n\
+                     Content-Range: bytes {first}-{last}/100000\r\n\r\n"
+                );
+                let _ = socket.write_all(&[head.as_bytes(), &contents()[first..][..sent]].concat());
+            }
+        });
+        LazyLock::force(&RUNTIME);
+        let bucket = AmazonS3Builder::new()
+            .with_bucket_name("data")
+            .with_endpoint(endpoint)
+            .with_allow_http(true)
+            .with_skip_signature(true)
+            .with_proxy_url("http://127.0.0.1:1")
+            .with_proxy_excludes("127.0.0.1")
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+        let about = ObjectMeta {
+            location: "rows".into(),
+            last_modified: Default::default(),
+            size: 100_000,
+            e_tag: Some("\"1\"".into()),
+            version: None,
+        };
+        Object { bucket: Arc::new(bucket.build().unwrap()), about }
+    }
+
+    fn check_whole(object: Object) {
+        assert!(object.read(7..90_000).unwrap() == contents()[7..90_000]);
+        let mut bytes = Vec::new();
+        object.stream_from(7).read_to_end(&mut bytes).unwrap();
+        assert!(bytes == contents()[7..], "{} bytes came", bytes.len());
+    }
+
+    #[test]
+    fn the_rest_of_a_short_answer_is_asked_for() {
+        check_whole(object_with(|bytes| (bytes.min(9000), bytes.min(9000))));
+    }
+
+    /// A time-out ends an answer in the same way, once the client's own retries are used up.
+    #[test]
+    fn a_download_outlasts_any_number_of_broken_answers_that_bring_some_bytes() {
+        check_whole(object_with(|bytes| (bytes, bytes.min(9000))));
+    }
+
+    #[test]
+    fn a_store_that_sends_nothing_is_an_error() {
+        for object in [object_with(|_| (0, 0)), object_with(|bytes| (bytes, 0))] {
+            assert_eq!(object.read(0..10).unwrap_err().kind, ErrorKind::Unavailable);
+            assert!(object.stream_from(0).read_to_end(&mut Vec::new()).is_err());
+        }
     }
 }

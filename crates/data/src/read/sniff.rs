@@ -7,19 +7,48 @@ use std::{
 
 use rotamax_base::Result;
 
-use super::{libsvm, lines::BYTE_ORDER_MARK, read_error, rows_file, text::LABEL_PREFIX};
+use super::{
+    libsvm,
+    lines::{BYTE_ORDER_MARK, ReturnsAsLineFeeds, first_line_ends_in_return, without_ending},
+    read_error, rows_file,
+    table::read_header,
+    text::{LABEL_PREFIX, is_usual_header},
+};
 use crate::{
     Format,
-    read::{
-        s3,
-        store::{self, Stream},
-    },
+    options::{DEFAULT_LABEL_COLUMN, DEFAULT_TEXT_COLUMN},
+    read::store::Stream,
     support::file_name::extension,
 };
 
 /// The format is detected from this many bytes at the start of a file.
-const HEAD_BYTES: u64 = 16 << 10;
+const HEAD_BYTES: usize = 16 << 10;
+/// If those bytes have no line feed, or could all be comments, up to this many are looked at.
+const LONG_HEAD_BYTES: usize = 1 << 20;
+/// A file's only line feed is taken for an editor's addition if it ends a file that has more
+/// carriage returns than this.
+const MOST_RETURNS_IN_ONE_LINE: usize = 16;
 const COMPRESSED_BUFFER_BYTES: usize = 64 << 10;
+
+/// What a file's name and its start say about it.
+#[derive(Clone, Copy, Default)]
+pub struct Detected {
+    /// `Auto` stands for lines that could be either bare text or malformed LIBSVM.
+    pub format: Format,
+    /// Whether there is evidence of the format. Otherwise the data set's other files decide.
+    pub is_sure: bool,
+    /// Whether the file is read as it is stored, so that one can start in the middle.
+    pub is_cuttable: bool,
+    /// Whether the file has nothing but white space.
+    pub is_blank: bool,
+}
+
+impl Detected {
+    /// A file that is stored as it is read, and certainly has this format.
+    pub fn surely(format: Format) -> Self {
+        Self { format, is_sure: true, is_cuttable: format != Format::Rows, is_blank: false }
+    }
+}
 
 #[derive(Clone, Copy)]
 enum Compression {
@@ -28,54 +57,93 @@ enum Compression {
     Bzip2,
 }
 
-/// Returns the format of a file, if one can start reading it in the middle.
-pub fn cuttable(name: &str) -> Result<Option<Format>> {
-    // In S3 the extension decides where it can. Reading the start of an object costs two requests,
-    // and there may be thousands of objects.
-    match name.rsplit('.').next().filter(|_| s3::is_address(name)) {
-        Some("gz" | "zst" | "bz2") => return Ok(None),
-        Some("parquet") => return Ok(Some(Format::Parquet)),
-        Some("svm") => return Ok(Some(Format::Libsvm)),
-        _ => {}
+/// Looks at a file, unless it is compressed.
+pub fn detect_plain(name: &str, mut stream: Stream) -> Result<Option<Detected>> {
+    let unreadable = |error| read_error(error).at(name);
+    let head = read_head(&mut stream).map_err(unreadable)?;
+    if compression(name, &head).is_some() {
+        return Ok(None);
     }
-    Ok(plain_format(name, store::open(name, 0)?)?.filter(|&seen| seen != Format::Rows))
+    Ok(Some(detect_unpacked(name, head, stream).map_err(unreadable)?.1))
 }
 
-/// Returns the file's format, or `None` if it is compressed.
-pub fn plain_format(name: &str, mut stream: Stream) -> Result<Option<Format>> {
-    let head = read_head(&mut stream).map_err(|e| read_error(e).at(name))?;
-    Ok(compression(name, &head).is_none().then(|| format(name, &head)))
-}
-
-/// Returns a stream of the file's bytes, decompressed, and their format.
-pub fn detect<'a>(name: &str, mut stream: Stream<'a>) -> io::Result<(Stream<'a>, Format)> {
-    let mut head = read_head(&mut stream)?;
-    if let Some(compression) = compression(name, &head) {
-        stream = decompress(compression, Box::new(Cursor::new(head).chain(stream)))?;
-        head = read_head(&mut stream)?;
-    }
-    let format = format(name, &head);
-    Ok((Box::new(Cursor::new(head).chain(stream)), format))
+/// Returns a stream of the file's bytes, decompressed and with line feeds, and what they are.
+pub fn detect<'a>(name: &str, mut stream: Stream<'a>) -> io::Result<(Stream<'a>, Detected)> {
+    let head = read_head(&mut stream)?;
+    let Some(compression) = compression(name, &head) else {
+        return detect_unpacked(name, head, stream);
+    };
+    let mut stream = decompress(compression, Box::new(Cursor::new(head).chain(stream)))?;
+    let (stream, detected) = detect_unpacked(name, read_head(&mut stream)?, stream)?;
+    Ok((stream, Detected { is_cuttable: false, ..detected }))
 }
 
 /// Like [`detect`], but reads no more than the first line of plain text. The writer of a pipe may
 /// wait for an answer before it sends a second line.
-pub fn detect_in_pipe<'a>(name: &str, mut stream: Stream<'a>) -> io::Result<(Stream<'a>, Format)> {
-    let (mut head, mut filled) = (vec![0; HEAD_BYTES as usize], 0);
-    while filled < head.len() && !head[..filled].contains(&b'\n') {
-        match stream.read(&mut head[filled..]) {
+pub fn detect_in_pipe<'a>(
+    name: &str,
+    mut stream: Stream<'a>,
+) -> io::Result<(Stream<'a>, Detected)> {
+    let (mut head, mut more, mut has_line) = (Vec::new(), vec![0; HEAD_BYTES], false);
+    while !has_line && head.len() < LONG_HEAD_BYTES {
+        match stream.read(&mut more) {
             Ok(0) => break,
-            Ok(count) => filled += count,
+            Ok(count) => {
+                has_line = more[..count].contains(&b'\n');
+                head.extend(&more[..count]);
+            }
             Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
             Err(error) => return Err(error),
         }
     }
-    head.truncate(filled);
-    let plain = compression(name, &head).is_none().then(|| format(name, &head));
+    let is_plain = compression(name, &head).is_none() && !has_return_endings(name, &head, false);
+    let plain = is_plain.then(|| format(name, &head[..head.len().min(HEAD_BYTES)]));
     let stream = Box::new(Cursor::new(head).chain(stream));
     match plain {
-        Some(format) => Ok((stream, format)),
+        Some(detected) => Ok((stream, detected)),
         None => detect(name, stream),
+    }
+}
+
+/// Detects the line endings and the format of uncompressed bytes, of which `head` has been read.
+fn detect_unpacked<'a>(
+    name: &str,
+    mut head: Vec<u8>,
+    mut stream: Stream<'a>,
+) -> io::Result<(Stream<'a>, Detected)> {
+    let mut detected = format(name, &head);
+    if matches!(detected.format, Format::Parquet | Format::Rows) {
+        return Ok((Box::new(Cursor::new(head).chain(stream)), detected));
+    }
+    let mut is_whole = head.len() < HEAD_BYTES;
+    let may_be_comments = detected.format == Format::Tsv && !detected.is_sure;
+    while !is_whole && head.len() < LONG_HEAD_BYTES && (may_be_comments || !head.contains(&b'\n')) {
+        let more = read_head(&mut stream)?;
+        is_whole = more.len() < HEAD_BYTES;
+        head.extend(more);
+    }
+    if has_return_endings(name, &head, is_whole) {
+        let mut stream: Stream =
+            Box::new(ReturnsAsLineFeeds::new(Box::new(Cursor::new(head).chain(stream))));
+        let (stream, detected) = detect_unpacked(name, read_head(&mut stream)?, stream)?;
+        return Ok((stream, Detected { is_cuttable: false, ..detected }));
+    }
+    if may_be_comments {
+        detected = format(name, &head);
+    }
+    detected.is_blank = is_whole && without_ending(&head).trim_ascii().is_empty();
+    Ok((Box::new(Cursor::new(head).chain(stream)), detected))
+}
+
+/// Whether the lines of a file that starts with `head` end in a carriage return alone. A file that
+/// has line feeds may have carriage returns in its texts.
+fn has_return_endings(name: &str, head: &[u8], is_whole: bool) -> bool {
+    let returns = memchr::memchr_iter(b'\r', head).count();
+    match memchr::memchr(b'\n', head) {
+        None => returns > 0,
+        // The quoted values of such a table may hold line feeds.
+        Some(_) if extension(name) == "csv" => first_line_ends_in_return(head),
+        Some(at) => is_whole && at + 1 == head.len() && returns > MOST_RETURNS_IN_ONE_LINE,
     }
 }
 
@@ -107,7 +175,7 @@ pub fn decompress_lines(mut stream: Stream) -> io::Result<Stream> {
 
 fn read_head(stream: &mut Stream) -> io::Result<Vec<u8>> {
     let mut head = Vec::new();
-    stream.take(HEAD_BYTES).read_to_end(&mut head)?;
+    stream.take(HEAD_BYTES as u64).read_to_end(&mut head)?;
     Ok(head)
 }
 
@@ -134,27 +202,57 @@ fn compression(name: &str, head: &[u8]) -> Option<Compression> {
     }
 }
 
-/// Detects the format of an uncompressed file: by its magic number, its extension or its lines, in
-/// that order.
-fn format(name: &str, head: &[u8]) -> Format {
+/// The format that a file's extension states, if it states one.
+pub fn format_by_name(name: &str) -> Option<Format> {
+    match extension(name) {
+        "parquet" => Some(Format::Parquet),
+        "csv" => Some(Format::Csv),
+        "svm" | "libsvm" | "svmlight" => Some(Format::Libsvm),
+        _ => None,
+    }
+}
+
+/// Detects the format of an uncompressed file: by its magic number, its extension, its header or
+/// its lines, in that order.
+fn format(name: &str, head: &[u8]) -> Detected {
     // A label may start with `PAR1` too, but would not go on with the header of a Thrift field.
     if head.strip_prefix(b"PAR1").and_then(|rest| rest.first()).is_some_and(|&byte| byte == 0x15) {
-        return Format::Parquet;
+        return Detected::surely(Format::Parquet);
     }
     if head.starts_with(rows_file::MAGIC_PREFIX) {
-        return Format::Rows;
+        return Detected::surely(Format::Rows);
     }
-    let extension = extension(name);
-    match extension {
-        "parquet" => return Format::Parquet,
-        "csv" => return Format::Csv,
-        "svm" | "libsvm" | "svmlight" => return Format::Libsvm,
-        _ => {}
+    let head = head.strip_prefix(BYTE_ORDER_MARK).unwrap_or(head);
+    let by_header = || names_default_columns(name, head).then_some(Format::Csv);
+    if let Some(format) = format_by_name(name).or_else(by_header) {
+        return Detected::surely(format);
     }
-    match line_format(head.strip_prefix(BYTE_ORDER_MARK).unwrap_or(head)) {
-        Format::Auto if extension == "tsv" => Format::Tsv,
-        seen => seen,
+    match line_format(head) {
+        Format::Auto if extension(name) == "tsv" => Detected::surely(Format::Tsv),
+        Format::Auto => {
+            let format = if may_be_text_with_hashes(head) { Format::Tsv } else { Format::Auto };
+            Detected { is_sure: false, ..Detected::surely(format) }
+        }
+        seen => Detected::surely(seen),
     }
+}
+
+/// Whether the first line is the header of a table that has the columns `label` and `text`.
+fn names_default_columns(name: &str, head: &[u8]) -> bool {
+    let line = without_ending(head.split(|&byte| byte == b'\n').next().unwrap_or_default());
+    let Ok((_, names)) = read_header(name, line) else { return false };
+    let is_named = |column: &&str| names.iter().any(|name| name == column.as_bytes());
+    !is_usual_header(line) && [DEFAULT_LABEL_COLUMN, DEFAULT_TEXT_COLUMN].iter().all(is_named)
+}
+
+/// Whether lines that give no other evidence could be raw text, in which a `#` starts no comment.
+fn may_be_text_with_hashes(head: &[u8]) -> bool {
+    let whole_lines = &head[..memchr::memrchr(b'\n', head).unwrap_or(head.len())];
+    let may_be_text = |line: &[u8]| {
+        let before_hash = &line[..memchr::memchr(b'#', line).unwrap_or(line.len())];
+        line.trim_ascii().is_empty() || (line.contains(&b'\t') && !before_hash.contains(&b':'))
+    };
+    whole_lines.contains(&b'#') && whole_lines.split(|&byte| byte == b'\n').all(may_be_text)
 }
 
 /// Guesses the format of a text file from its first lines. Returns `Auto` if they could be either

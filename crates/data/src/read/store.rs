@@ -2,13 +2,18 @@
 
 use std::{
     fs::{self, File},
-    io::{self, Read, Seek, SeekFrom},
+    io::{self, Read},
+    os::unix::fs::FileExt,
     path::Path,
+    sync::Arc,
 };
 
 use rotamax_base::{Error, Result};
 
-use crate::read::s3;
+use crate::{
+    read::{s3, version::FileVersion},
+    support::file_name::is_bookkeeping,
+};
 
 pub type Stream<'a> = Box<dyn Read + Send + 'a>;
 
@@ -16,48 +21,68 @@ const STDIN: &str = "-";
 /// Folders nested deeper than this are taken for a loop of symbolic links.
 const DEEPEST: usize = 32;
 
-/// A file's name and size. Pipes have no size, and can be read only once.
-pub type Entry = (String, Option<u64>);
+/// A path that leads to a file or folder which has been checked, for as long as the value lives.
+pub type CheckedPath = Box<dyn AsRef<Path> + Send>;
+
+/// Decides whether a file, a folder or an S3 address may be read. What is then opened is the path
+/// that it returns and not the name, which may meanwhile have come to mean another file.
+pub type FileAccess<'a> = &'a (dyn Fn(&str) -> Result<CheckedPath> + Sync);
+
+/// The [`FileAccess`] of a program that reads for its own user, and so may read whatever it can.
+pub fn any_file(name: &str) -> Result<CheckedPath> {
+    Ok(Box::new(name.to_owned()))
+}
+
+/// A file that a listing has found.
+pub struct Entry {
+    pub name: String,
+    pub kind: Kind,
+}
+
+/// What an [`Entry`] is.
+pub enum Kind {
+    File,
+    /// It has no size, and can be read only once.
+    Pipe,
+    Object(s3::Listed),
+}
 
 /// Lists the file at `name`, or the files under it, in no particular order.
-pub fn list(name: &str) -> Result<Vec<Entry>> {
+pub fn list(name: &str, access: FileAccess) -> Result<Vec<Entry>> {
     if name == STDIN {
-        return Ok(vec![(name.to_owned(), None)]);
+        return access(name).map(|_| vec![Entry { name: name.to_owned(), kind: Kind::Pipe }]);
     }
     if s3::is_address(name) {
-        return s3::list(name);
+        access(name)?;
+        let entry = |(name, listed)| Entry { name, kind: Kind::Object(listed) };
+        return Ok(s3::list(name)?.into_iter().map(entry).collect());
     }
     let mut entries = Vec::new();
-    walk(Path::new(name), 0, &mut entries)?;
+    walk(name, 0, access, &mut entries)?;
     Ok(entries)
 }
 
-fn walk(path: &Path, depth: usize, entries: &mut Vec<Entry>) -> Result<()> {
-    let unreadable = |error| unreadable(path.display(), error);
-    let metadata = fs::metadata(path).map_err(unreadable)?;
+fn walk(name: &str, depth: usize, access: FileAccess, entries: &mut Vec<Entry>) -> Result<()> {
+    let (path, unreadable) = (access(name)?, |error| unreadable(name, error));
+    let metadata = fs::metadata(&*path).map_err(unreadable)?;
     if !metadata.is_dir() {
-        entries.push((name_of(path)?, metadata.is_file().then_some(metadata.len())));
+        let kind = if metadata.is_file() { Kind::File } else { Kind::Pipe };
+        entries.push(Entry { name: name.to_owned(), kind });
         return Ok(());
     }
     if depth == DEEPEST {
         return Err(Error::bad_input(format!(
             "the folders are nested {DEEPEST} deep, so symbolic links probably form a loop"
         ))
-        .at(path.display()));
+        .at(name));
     }
-    for child in fs::read_dir(path).map_err(unreadable)? {
-        let child = child.map_err(unreadable)?;
-        if !is_bookkeeping(&child.file_name().to_string_lossy()) {
-            walk(&child.path(), depth + 1, entries)?;
+    for child in fs::read_dir(&*path).map_err(unreadable)? {
+        let child = child.map_err(unreadable)?.file_name();
+        if !is_bookkeeping(&child.to_string_lossy()) {
+            walk(&name_of(&Path::new(name).join(child))?, depth + 1, access, entries)?;
         }
     }
     Ok(())
-}
-
-/// Whether the file is one that Spark, Hadoop or an editor leaves beside the data, such as
-/// `_SUCCESS`, `.part-0.crc` or `.DS_Store`.
-pub fn is_bookkeeping(file_name: &str) -> bool {
-    file_name.starts_with(['.', '_'])
 }
 
 pub fn name_of(path: &Path) -> Result<String> {
@@ -72,23 +97,98 @@ pub fn is_pipe(name: &str) -> bool {
     name == STDIN || fs::metadata(name).is_ok_and(|metadata| !metadata.is_file())
 }
 
-/// Opens the file's bytes from `start` to its end.
-pub fn open(name: &str, start: u64) -> Result<Stream<'static>> {
-    if name == STDIN {
-        return Ok(Box::new(io::stdin()));
-    }
-    if s3::is_address(name) {
-        return Ok(Box::new(s3::Object::open(name)?.stream_from(start)));
-    }
-    let mut file = open_file(name)?;
-    if start > 0 {
-        file.seek(SeekFrom::Start(start)).map_err(|error| unreadable(name, error))?;
-    }
-    Ok(Box::new(file))
+/// A file that is open. Everything that reads one piece shares it, so that the file's name is
+/// looked up only once.
+#[derive(Clone)]
+pub struct OpenFile {
+    pub(super) handle: Handle,
+    /// The version that the file had when it was opened, if it must keep that version.
+    version: Option<FileVersion>,
 }
 
-pub fn open_file(name: &str) -> Result<File> {
-    File::open(name).map_err(|error| unreadable(name, error))
+#[derive(Clone)]
+pub(super) enum Handle {
+    Stdin,
+    Pipe(Arc<File>),
+    File(Arc<File>),
+    Object(s3::Object),
+}
+
+impl OpenFile {
+    /// Opens a file, in whatever version it has.
+    pub(super) fn open(name: &str, access: FileAccess) -> Result<Self> {
+        let (path, unreadable) = (access(name)?, |error| unreadable(name, error));
+        let handle = if name == STDIN {
+            Handle::Stdin
+        } else if s3::is_address(name) {
+            Handle::Object(s3::Object::open(name)?)
+        } else {
+            let file = Arc::new(File::open(&*path).map_err(unreadable)?);
+            match file.metadata().map_err(unreadable)?.is_file() {
+                true => Handle::File(file),
+                false => Handle::Pipe(file),
+            }
+        };
+        Ok(Self { handle, version: None })
+    }
+
+    /// Returns the file's size and its version. A pipe has neither.
+    pub(super) fn describe(&self) -> Result<(u64, Option<FileVersion>)> {
+        Ok(match &self.handle {
+            Handle::Stdin | Handle::Pipe(_) => (0, None),
+            Handle::File(file) => {
+                let metadata = file.metadata()?;
+                (metadata.len(), Some(FileVersion::of_file(file, &metadata)?))
+            }
+            Handle::Object(object) => (object.len(), object.version()),
+        })
+    }
+
+    /// Fails unless the file has the version that was listed. For `may_be_copy`, see
+    /// [`FileVersion::matches`].
+    pub(super) fn require(&mut self, listed: &FileVersion, may_be_copy: bool) -> Result<()> {
+        let (_, found) = self.describe()?;
+        let is_same = match (&self.handle, &found) {
+            (Handle::File(file), Some(found)) => {
+                listed.matches(found, &file.metadata()?, may_be_copy)
+            }
+            (Handle::Object(_), _) => found.is_none_or(|found| listed.looks_like(&found)),
+            _ => false,
+        };
+        self.version = found;
+        if is_same { Ok(()) } else { Err(changed()) }
+    }
+
+    /// Fails if the file has been written to since [`require`](Self::require). Call it after the
+    /// last read. An object in S3 needs no such check, because every request names its ETag.
+    pub(super) fn check_unchanged(&self) -> Result<()> {
+        match (&self.handle, &self.version) {
+            (Handle::File(_), Some(version)) => self.clone().require(version, false),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the file's bytes from `start` to its end. A pipe goes on from where it is.
+    pub fn stream_from(&self, start: u64) -> Box<dyn Read + Send> {
+        match &self.handle {
+            Handle::Stdin => Box::new(io::stdin()),
+            Handle::Pipe(pipe) => Box::new(pipe.clone()),
+            Handle::File(file) => Box::new(FromOffset { file: file.clone(), offset: start }),
+            Handle::Object(object) => Box::new(object.clone().stream_from(start)),
+        }
+    }
+}
+
+/// Reads a file without moving its cursor, so that several streams can share it.
+struct FromOffset {
+    file: Arc<File>,
+    offset: u64,
+}
+
+impl Read for FromOffset {
+    fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
+        self.file.read_at(out, self.offset).inspect(|&count| self.offset += count as u64)
+    }
 }
 
 fn unreadable(name: impl std::fmt::Display, error: io::Error) -> Error {
@@ -100,7 +200,13 @@ fn unreadable(name: impl std::fmt::Display, error: io::Error) -> Error {
     .at(name)
 }
 
+fn changed() -> Error {
+    Error::bad_input(
+        "the file changed while it was being read; try again once nothing is writing to it",
+    )
+}
+
 /// The error for a file that ends before a piece of it does.
 pub fn shortened() -> io::Error {
-    io::Error::other("the file has become shorter since it was listed")
+    io::Error::other(changed())
 }

@@ -2,7 +2,11 @@
 
 use rotamax_base::{Error, Result};
 
-use super::{Decoder, Position, Purpose, ReadError, lines::Lines, number::any_value};
+use super::{
+    Decoder, Position, Purpose, ReadError,
+    lines::{Lines, check_line_ends},
+    number::any_value,
+};
 use crate::{
     Format, Piece, RawRow, ReadOptions, features::Featuriser, row::cell::Cell,
     support::message::excerpt,
@@ -11,6 +15,9 @@ use crate::{
 pub const LABEL_PREFIX: &[u8] = b"__label__";
 /// A field with more words than this is taken for text.
 const MOST_WORDS_IN_COLUMN_NAME: usize = 4;
+/// A text may hold carriage returns and tabs, so a line must have this many parts that look like
+/// rows to be taken for several.
+const FEWEST_ROWS_IN_A_LINE: usize = 3;
 /// A first line that has two of these as fields is taken for a header.
 const USUAL_COLUMN_NAMES: [&str; 14] = [
     "brand",
@@ -72,7 +79,16 @@ impl Decoder for Text<'_> {
         loop {
             let number = self.lines.next_number_in_file();
             let Some(line) = self.lines.next(longest_line)? else { return Ok(false) };
-            if line.eq_ignore_ascii_case(b"label\ttext") {
+            if self.format == Format::Fasttext {
+                check_line_ends(line, 2, |part| {
+                    memchr::memmem::find(part, LABEL_PREFIX).is_some()
+                })?;
+            } else if self.is_guessed {
+                check_line_ends(line, FEWEST_ROWS_IN_A_LINE, |it| {
+                    it.trim_ascii().contains(&b'\t')
+                })?;
+            }
+            if is_usual_header(line) {
                 if number == Some(1) {
                     continue;
                 }
@@ -153,22 +169,29 @@ fn may_be_column_names(line: &[u8]) -> bool {
     }
 }
 
-/// Returns whether every field of the line is a single name. It fails if they are the usual names
-/// of columns and the format was only guessed.
+/// Whether the line is the only header that raw text may have.
+pub(super) fn is_usual_header(line: &[u8]) -> bool {
+    line.eq_ignore_ascii_case(b"label\ttext")
+}
+
+/// Returns whether every field of the line is a single name. It fails if the line is plainly a
+/// header and the format was only guessed.
 fn reads_like_header(line: &[u8], is_guessed: bool) -> Result<bool> {
     let fields = || line.split(|&byte| byte == b'\t').map(<[u8]>::trim_ascii);
-    if is_guessed && fields().filter(|field| is_usual_column_name(field)).count() >= 2 {
+    let is_name = |field: &[u8]| {
+        field.first().is_some_and(u8::is_ascii_alphabetic)
+            && field.iter().all(|&byte| byte.is_ascii_alphanumeric() || byte == b'_')
+    };
+    let (are_names, usual) =
+        (fields().all(is_name), fields().filter(|field| is_usual_column_name(field)).count());
+    if is_guessed && (usual >= 2 || (usual == 1 && are_names && fields().count() > 2)) {
         return Err(Error::bad_input(format!(
             "{} looks like a header; name its columns with --label-column and --text-column, or \
              insist that it is a row with --format tsv",
             excerpt(line)
         )));
     }
-    let is_name = |field: &[u8]| {
-        field.first().is_some_and(u8::is_ascii_alphabetic)
-            && field.iter().all(|&byte| byte.is_ascii_alphanumeric() || byte == b'_')
-    };
-    Ok(fields().all(is_name))
+    Ok(are_names)
 }
 
 pub(super) fn is_usual_column_name(name: &[u8]) -> bool {

@@ -39,6 +39,8 @@ pub struct RawRow {
     pub(crate) text: Option<Terms>,
     /// Whether the row is a file's first line and looks like the names of columns.
     pub(crate) may_be_header: bool,
+    /// Whether the row has a quoted value whose lines could be rows of their own.
+    pub(crate) may_hide_rows: bool,
     /// Whether the row could not be read. It then has no label and no features, but it may have its
     /// id.
     pub is_bad: bool,
@@ -195,7 +197,7 @@ impl RawRow {
     pub(crate) fn clear(&mut self) {
         self.label.clear();
         self.weight = 1.0;
-        (self.may_be_header, self.is_bad) = (false, false);
+        (self.may_be_header, self.may_hide_rows, self.is_bad) = (false, false, false);
         self.id = RowId::Missing;
         self.deferred_texts.iter_mut().for_each(Vec::clear);
         self.keys.clear();

@@ -8,6 +8,12 @@ pub(crate) fn extension(name: &str) -> &str {
     name.rsplit_once('.').map_or("", |(_, extension)| extension)
 }
 
+/// Whether the file is one that Spark, Hadoop or an editor leaves beside the data, such as
+/// `_SUCCESS`, `.part-0.crc` or `.DS_Store`.
+pub(crate) fn is_bookkeeping(file_name: &str) -> bool {
+    file_name.starts_with(['.', '_'])
+}
+
 /// Compares two names by their bytes, except that digits compare as numbers, so that `part-2` comes
 /// before `part-10`. This is the order in which a data set's files are read.
 pub fn compare_names(a: &str, b: &str) -> Ordering {

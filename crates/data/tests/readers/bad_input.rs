@@ -116,7 +116,7 @@ fn a_table_is_not_taken_for_labels_or_for_words() {
         ("a;0.5;1\nb;1.5;0\n", &usual, "a:1: `a;0.5;1` looks like a line of CSV"),
         ("0,5,1\n1,7,0\n", &first_label, "a: no row has a feature, so the file may be CSV"),
         ("a\t0.5\t-1\nb\t1.5\t0\n", &usual, &format!("a:1: {numeric}")),
-        ("class\tx\ty\na\t0.5\t-1\nb\t1.5\t0\n", &usual, &format!("a:2: {numeric}")),
+        ("kind\tx\ty\na\t0.5\t-1\nb\t1.5\t0\n", &usual, &format!("a:2: {numeric}")),
     ] {
         let message = folder.refusal(load_with(folder.write("a", table), options));
         assert!(message.starts_with(complaint), "{message}");

@@ -113,11 +113,66 @@ fn a_line_that_is_too_long_for_one_machine_is_never_skipped() {
     assert!(refusal.starts_with("a.svm:2: the line is longer"), "{refusal}");
 }
 
+#[test]
+fn a_stray_quote_beside_a_cut_is_skipped_as_anywhere_else() {
+    let line = |number: u64| match number % 5000 {
+        100 => "a,\",x\n",
+        2500 => "b,\"red, red\nkite\",x\n",
+        _ => "a,red cup and a long title,x\n",
+    };
+    let folder = Folder::new();
+    let path = folder
+        .write("a.csv", format!("label,text,y\n{}", String::from_iter((0..40_000).map(line))));
+    let options = options(json!({"ngrams": 1, "max_bad_rows": 8}));
+    let whole = shared_report(&path, u64::MAX, &options).unwrap();
+    assert_eq!(whole.bad_rows.count, 8);
+    for piece_bytes in [73_000, 145_000, 500_000] {
+        assert_eq!(shared_report(&path, piece_bytes, &options).as_ref(), Ok(&whole));
+    }
+}
+
+#[test]
+fn a_cut_falls_between_the_records_even_if_both_ways_of_pairing_the_quotes_are_valid() {
+    let (folder, options) = (Folder::new(), options(json!({"category_column": "x"})));
+    let rows = "a,\"\n\"\nb,\"a\n\"\n".repeat(9) + &"\"\n\",\"\n\"\n".repeat(80_000);
+    let path = folder.write("a.csv", format!("label,x\n{rows}"));
+    let options = skipping(80_000, &options);
+    let whole = shared_report(&path, u64::MAX, &options).unwrap();
+    assert_eq!(whole.bad_rows.count, 80_000);
+    for piece_bytes in [99_991, 170_003] {
+        assert_eq!(shared_report(&path, piece_bytes, &options).as_ref(), Ok(&whole));
+    }
+}
+
+#[test]
+fn a_quote_that_a_later_inch_mark_closes_does_not_swallow_the_rows_between() {
+    let (folder, read) = (Folder::new(), options(json!({"ngrams": 1})));
+    let table = |between: &str| format!("label,text\nb,red\na,\"Big red\n{between}b,red 5\"\n");
+    let path = folder.write("a.csv", table(&"a,red cup\n".repeat(20)));
+    let message = folder.refusal(load_with(&path, &read));
+    assert!(
+        message.starts_with("a.csv:3: a quote opens in this row and takes in the next 21"),
+        "{message}"
+    );
+    let skipped = load_with(&path, &skipping(1, &read)).unwrap();
+    assert_eq!(skipped.catalogue().shape().rows, 22);
+    assert_eq!(upload(&path, 40, 99, &skipping(1, &read)), Ok(skipped.hash()));
+
+    // A few such lines may well be one value.
+    let path = folder.write("a.csv", table("a,red cup\n"));
+    for piece_bytes in [9, u64::MAX] {
+        let warnings = shared_report(&path, piece_bytes, &read).unwrap().warnings;
+        assert!(warnings[0].contains("a.csv:3: a quote opens in this row"), "{warnings:?}");
+    }
+    let verse =
+        load_with(folder.write("a.csv", table(&"red, so red\nand blue,\n".repeat(20))), &read);
+    assert_eq!(verse.unwrap().report().warnings, [""; 0]);
+}
+
 proptest! {
-    /// Random quotes can make a cut impossible. That must then be an error, and never other rows.
     #[test]
     fn a_cut_never_changes_which_rows_are_skipped(
-        lines in prop::collection::vec("[ab\"]{0,3},[ab,\"]{1,3}", 1..12),
+        lines in prop::collection::vec("[ab\"\u{feff}]{0,3},?[ab,\"\0]{0,3}\r?", 1..12),
         piece_bytes in 1..40_u64,
     ) {
         let folder = Folder::new();
@@ -125,12 +180,7 @@ proptest! {
         let options = options(json!({"category_column": "x", "min_count": 1, "max_bad_rows": 99}));
         let whole = load_with(&path, &options).unwrap();
         prop_assert!(rows_of(&whole).len() >= 2);
-        match shared_report(&path, piece_bytes, &options) {
-            Ok(report) => {
-                prop_assert_eq!(&report, whole.report());
-                prop_assert_eq!(upload(&path, piece_bytes, 1, &options), Ok(whole.hash()));
-            }
-            Err(error) => prop_assert!(error.message.contains("could not be cut") || error.message.contains("too irregular"), "{}", error),
-        }
+        prop_assert_eq!(shared_report(&path, piece_bytes, &options), Ok(whole.report().clone()));
+        prop_assert_eq!(upload(&path, piece_bytes, 1, &options), Ok(whole.hash()));
     }
 }

@@ -3,8 +3,10 @@
 mod bad_input;
 mod bad_rows;
 mod bounds;
+mod data_sets;
 mod fuzz;
 mod libsvm;
+mod on_nodes;
 mod parquet;
 mod same_data;
 mod tables;

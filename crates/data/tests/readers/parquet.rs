@@ -4,8 +4,9 @@ use std::{fs, process::Command, sync::Arc};
 
 use proptest::prelude::*;
 use rotamax_data::{Parser, Piece, ReadOptions, RowReader, cut_pieces, list_parts};
+use serde_json::json;
 
-use crate::{AtMost, Folder, SKIP_ADVICE, fuzz, gzip, load, load_with, upload};
+use crate::{AtMost, Folder, SKIP_ADVICE, fuzz, gzip, load, load_with, tables::options, upload};
 
 fn files() -> Folder {
     let folder = Folder::new();
@@ -80,6 +81,30 @@ fn a_table_gives_the_same_data_in_parquet_and_in_csv() {
         assert_eq!(load_with(&path, &options).unwrap().hash(), expected, "{name}");
         assert_eq!(upload(&path, 9000, 999, &options), Ok(expected), "{name}");
     }
+}
+
+#[test]
+fn a_tables_column_called_weight_is_used_only_if_it_is_named() {
+    let folder = files();
+    let plain = load(folder.path().join("text.tsv")).unwrap().hash();
+    let hash = |keys| {
+        let path = folder.path().join("text-with-weight.parquet");
+        load_with(path, &options(keys)).unwrap().hash()
+    };
+    assert_eq!([hash(json!({})), hash(json!({"label_column": "label"}))], [plain; 2]);
+    assert_ne!(hash(json!({"weight_column": "weight"})), plain);
+}
+
+#[test]
+fn a_map_gives_indices_and_values_and_is_no_list() {
+    let folder = files();
+    let (path, twin) = (folder.path().join("map.parquet"), folder.path().join("sparse.svm"));
+    let data = load_with(&path, &options(json!({"values_column": "features"}))).unwrap();
+    assert_eq!(data.hash(), load(twin).unwrap().hash());
+    assert_eq!(
+        folder.refusal(load_with(&path, &options(json!({"indices_column": "features"})))),
+        "map.parquet: the column `features` must be a list of integers"
+    );
 }
 
 #[test]

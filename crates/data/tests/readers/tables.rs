@@ -322,8 +322,7 @@ fn a_warm_start_matches_features_by_column_and_term() {
 }
 
 proptest! {
-    /// Values that are made of separators, quotes and line breaks can fool the guess at a cut.
-    /// That must then be an error, and never other rows.
+    /// The values are made of separators, quotes and line breaks.
     #[test]
     fn a_cut_never_changes_the_rows(
         cells in prop::collection::vec(("[ab,\"\n]{0,6}", "[ab,\"\n]{0,6}"), 2..12),
@@ -339,8 +338,6 @@ proptest! {
         let options = options(json!({"category_column": ["x", "y"], "min_count": 1}));
         let whole = load_with(&path, &options).unwrap();
         prop_assert_eq!(rows_of(&whole).len(), cells.len() + 1);
-        if let Ok(hash) = upload(&path, piece_bytes, 1, &options) {
-            prop_assert_eq!(hash, whole.hash());
-        }
+        prop_assert_eq!(upload(&path, piece_bytes, 1, &options), Ok(whole.hash()));
     }
 }

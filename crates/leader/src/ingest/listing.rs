@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rotamax_base::{Error, ErrorKind, Result};
-use rotamax_data::{Part, Piece, compare_names, cut_pieces};
+use rotamax_data::{Part, Piece, compare_names, cut_pieces, share_format};
 use rotamax_wire::{ListParts, NodeName, Source};
 
 use super::{
@@ -126,23 +126,28 @@ impl Listing {
     /// The parts that the nodes have listed, in order. The nodes of one machine share its disk, so
     /// each of them lists the same files.
     fn distinct_parts(&self, cluster: &Cluster) -> Result<Vec<(Part, Origin)>> {
-        let mut listed: Vec<(&Part, &NodeName)> = Vec::new();
+        let mut listed: Vec<(String, &Part, &NodeName)> = Vec::new();
         for (node, slot) in &self.local {
-            listed.extend(slot.output().into_iter().flatten().map(|part| (part, node)));
+            let parts = slot.output().into_iter().flatten();
+            listed.extend(parts.map(|part| (part.full_name(), part, node)));
         }
-        listed.sort_by(|a, b| compare_names(&a.0.name, &b.0.name));
+        listed.sort_by(|a, b| compare_names(&a.0, &b.0));
         let host = |node: &NodeName| cluster.members.get(node).map(|member| &member.spec.host);
-        let merge = |same_name: &[(&Part, &NodeName)]| {
-            let (part, first) = same_name[0];
-            let is_another_file = |it: &&(&Part, _)| it.0 != part || host(it.1) != host(first);
-            if let Some((_, second)) = same_name.iter().find(is_another_file) {
+        let merge = |same_name: &[(String, &Part, &NodeName)]| {
+            let (_, part, first) = same_name[0];
+            let is_another_file =
+                |it: &&(_, &Part, _)| !it.1.is_same_file(part) || host(it.2) != host(first);
+            if let Some((.., second)) = same_name.iter().find(is_another_file) {
                 let problem = format!("the part is repeated, on {first} and on {second}");
                 return Err(Error::bad_input(problem).at(&part.name));
             }
-            let nodes = same_name.iter().map(|&(_, node)| node.clone()).collect();
+            let nodes = same_name.iter().map(|&(.., node)| node.clone()).collect();
             Ok((part.clone(), Origin::Machine(nodes)))
         };
-        listed.chunk_by(|a, b| a.0.name == b.0.name).map(merge).collect()
+        let merged = listed.chunk_by(|a, b| a.0 == b.0).map(merge);
+        let mut parts = merged.collect::<Result<Vec<_>>>()?;
+        share_format(&mut Vec::from_iter(parts.iter_mut().map(|(part, _)| part)));
+        Ok(parts)
     }
 }
 

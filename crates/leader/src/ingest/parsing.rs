@@ -220,7 +220,7 @@ impl Parsing {
         let memory_bytes = 3 * state.most_chunk_bytes(self.chunk_bytes) + (2 << 20);
         let Some(on) = state.pick_reader(cx, memory_bytes)? else { return Ok(()) };
         let step = Parse {
-            piece: state.piece.clone(),
+            piece: state.piece_to_parse(),
             upload: if let Origin::Upload(object) = state.origin { Some(object) } else { None },
             options: self.options.clone(),
             chunk_bytes: self.chunk_bytes,
@@ -282,6 +282,13 @@ impl Parsing {
 }
 
 impl PieceState {
+    /// The piece as a node is given it. Once it has been parsed, its chunks show exactly whether it
+    /// has changed. So a file that has since been written again with the same bytes still serves.
+    fn piece_to_parse(&self) -> Piece {
+        let version = self.piece.version.filter(|_| self.first_chunks.is_none());
+        Piece { version, ..self.piece.clone() }
+    }
+
     /// About the most memory that one of its chunks takes, if they are ended at `chunk_bytes`.
     fn most_chunk_bytes(&self, chunk_bytes: u64) -> u64 {
         chunk_bytes.min(self.piece.bytes.saturating_mul(20))
@@ -335,6 +342,24 @@ mod tests {
     fn succeed<S: Variant<Of = IngestStep>>(cx: &mut Context, slot: &Slot<S>, reply: S::Reply) {
         let token = slot.task().expect("the step is running").token;
         cx.cluster.tasks.finish(0, &node(0), token, Ok(Ingest::wrap(S::wrap(reply))));
+    }
+
+    /// Its chunks are compared instead, so a file with the same bytes and a new time still serves.
+    #[test]
+    fn only_the_first_parsing_of_a_piece_demands_the_version_that_was_listed() {
+        let (cluster, submission) = (&mut cluster_of([spec(0)]), &submission());
+        let steps = &mut StepScheduler::new(false);
+        let cx = &mut Context { cluster, submission, steps, waiting_for: None, ended: Vec::new() };
+        let piece = Piece { version: Some(Default::default()), ..Piece::whole("a", 100) };
+        let pieces = vec![(piece.clone(), Origin::Anywhere)];
+        let mut parsing = Parsing::new(cx.cluster, pieces, ReadOptions::default());
+        assert_eq!(parsing.pieces[0].piece_to_parse(), piece);
+
+        parsing.parse(cx, 0, None).unwrap();
+        let summary = StoredSummary { object: object(), memory_bytes: 100 };
+        succeed(cx, &parsing.pieces[0].slot, Parsed { chunks: Vec::new(), rows: 0, summary });
+        parsing.collect(cx).unwrap();
+        assert_eq!(parsing.pieces[0].piece_to_parse().version, None);
     }
 
     /// A summary that is lost while the features are being numbered is merged again. If the numbering

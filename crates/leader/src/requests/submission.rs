@@ -74,16 +74,21 @@ fn job_with_data<'a>(jobs: &'a JobQueue, id: JobId, submission: &Submission) -> 
         ));
     }
     let job = jobs.get(id).ok_or_else(|| no_such_job(id))?;
-    if let Some(key) = submission.options.contradiction_of(&job.submission().options) {
-        return Err(Error::bad_input(format!(
-            "--{} cannot apply with --data-of: job {id} has read its data already, with other \
-             options. Submit the files again",
-            key.replace('_', "-")
-        )));
-    }
     if job.data().is_none() {
         return Err(Error::bad_input(format!(
             "job {id} has not stored its data; wait until it has, or submit the files again"
+        )));
+    }
+    let (stored, chosen) = (&job.submission().options, job.progress().chosen_features.as_deref());
+    let is_warm_start = submission.config.parent.is_some();
+    if let Some(flag) = submission.options.difference_from(stored, chosen, is_warm_start) {
+        let (origin, remedy) = match is_warm_start {
+            true => (", given or taken from the parent,", ", or give that job's options"),
+            false => ("", ""),
+        };
+        return Err(Error::bad_input(format!(
+            "{flag}{origin} cannot apply with --data-of: job {id} has read its data already, with \
+             other options. Submit the files again{remedy}"
         )));
     }
     Ok(job)

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{TableSize, scoring::MAX_WIDTH};
 
+/// No model of this recipe or a later one has [`rotamax_data::ReadOptions::rounds_numbers`].
+const FIRST_EXACT_RECIPE: u32 = 5;
 /// The version of the folder that this build writes.
 pub(super) const FORMAT: u32 = 3;
 
@@ -115,7 +117,10 @@ impl Manifest {
     /// 2 cover none, so for them only the shape can be compared.
     pub(super) fn belongs_with(&self, catalogue: &Catalogue) -> bool {
         let is_covered = |digest| catalogue.has_prediction_digest(digest);
-        catalogue.shape() == self.shape && self.catalogue_digest.map_or(self.format < 3, is_covered)
+        let may_round = self.provenance.config.recipe < FIRST_EXACT_RECIPE;
+        catalogue.shape() == self.shape
+            && (may_round || !catalogue.options().rounds_numbers)
+            && self.catalogue_digest.map_or(self.format < 3, is_covered)
     }
 
     /// Returns the classes of a block of format 1.

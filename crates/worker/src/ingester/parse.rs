@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_data::{
-    Chunk, ExcessSearch, Parser, Part, StoredBytes, decompressor_bytes, list_parts,
+    Chunk, ExcessSearch, Parser, Part, StoredBytes, decompressor_bytes, list_parts_through,
 };
 use rotamax_wire::{Failure, ListParts, Object, Parse, Parsed, StoredChunk, StoredCopy};
 
@@ -45,17 +45,11 @@ fn unreadable(error: Error) -> Error {
     if error.kind == ErrorKind::NotFound { Error::bad_input(error) } else { error }
 }
 
-/// Lists the files under the job's paths, and checks that clients may have this node read each.
+/// Lists the files under the job's paths. It looks only at what clients may have this node read.
 pub(super) async fn list(cx: &StepContext<'_>, step: &ListParts) -> Result<Vec<Part>, Failure> {
     let (machine, paths) = (cx.ingester.machine.clone(), step.paths.clone());
-    let list = move || {
-        paths.iter().try_for_each(|path| machine.readable(path)).map_err(unreadable)?;
-        let parts = list_parts(&paths).map_err(unreadable)?;
-        // A link inside a data root may lead out of it.
-        parts.iter().try_for_each(|part| machine.readable(&part.name))?;
-        Ok(parts)
-    };
-    cx.compute(list).await
+    let list = move || list_parts_through(&paths, &|name| machine.readable(name));
+    Ok(cx.compute(list).await.map_err(unreadable)?)
 }
 
 /// Parses one piece, and saves its chunks and its summary. If the step has an `excess`, it only
@@ -123,22 +117,25 @@ async fn save_chunk(
 impl Parsing {
     fn open(&self) -> Result<Parser<'static>> {
         let (Parse { piece, options, chunk_bytes, .. }, store) = (&self.step, &self.store);
-        let (upload, window_bytes) = match self.copy {
+        let reserve = |window_bytes| {
+            self.permit.set(Need::Fixed, READER_BYTES)?;
+            self.permit.set(Need::Work, 2 * piece.bytes.saturating_mul(20).min(*chunk_bytes))?;
+            self.permit.set(Need::Piece, window_bytes)
+        };
+        let parser = match self.copy {
             Some(copy) => {
+                reserve(decompressor_bytes(store.reader_of(copy)?))?;
                 let upload: Arc<dyn StoredBytes> = Arc::new(store.reader_of(copy)?);
-                (Some(upload), decompressor_bytes(store.reader_of(copy)?))
+                Parser::within(self.permit.clone(), piece, Some(upload), options)
             }
             None => {
-                self.machine.readable(&piece.name).map_err(unreadable)?;
-                let whole = piece.range.is_none().then(|| piece.open().ok()).flatten();
-                (None, whole.map_or(0, decompressor_bytes))
+                let file = piece.open_file_through(&|name| self.machine.readable(name));
+                let file = file.map_err(unreadable)?;
+                let whole = piece.range.is_none().then(|| file.stream_from(0));
+                reserve(whole.map_or(0, decompressor_bytes))?;
+                Parser::of_file(self.permit.clone(), piece, file, options).map_err(unreadable)
             }
         };
-        self.permit.set(Need::Fixed, READER_BYTES)?;
-        self.permit.set(Need::Work, 2 * piece.bytes.saturating_mul(20).min(*chunk_bytes))?;
-        self.permit.set(Need::Piece, window_bytes)?;
-        let parser = Parser::within(self.permit.clone(), piece, upload, options);
-        let parser = if self.copy.is_some() { parser } else { parser.map_err(unreadable) };
         Ok(parser?.with_longest_line(self.step.longest_line_bytes as usize))
     }
 

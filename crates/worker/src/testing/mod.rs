@@ -143,7 +143,7 @@ impl Network for World {
 }
 
 impl Machine for World {
-    fn readable(&self, path: &str) -> Result<()> {
+    fn readable(&self, path: &str) -> Result<rotamax_data::CheckedPath> {
         Err(Error::denied(format!("a test node may not read {path}")))
     }
 

@@ -137,7 +137,8 @@ impl Jobs<'_> {
         for (index, trial) in trials.iter().enumerate().skip(start) {
             for later in trials.iter().take(index.saturating_add(parallel)).skip(submitted.len()) {
                 let data = Data::InPlace(Source::SameAs(first));
-                submitted.push(self.submit(&self.trial_job(later), &data)?);
+                let job = self.reading_with(self.trial_job(later), first_trial.read())?;
+                submitted.push(self.submit(&job, &data)?);
             }
             let job = submitted[index];
             outcome(&follow(&self.cluster, job, Until::Ended)?)
@@ -172,10 +173,16 @@ impl Jobs<'_> {
         }
     }
 
+    /// Gives a job these reading options, and those that they leave to its parent.
+    fn reading_with(&self, job: NewJob, read: &ReadOptions) -> Result<NewJob> {
+        let mut job = NewJob { options: read.clone(), ..job };
+        self.cluster.run(self.cluster.inherit_options(&mut job))?;
+        Ok(job)
+    }
+
     /// Submits a job that reads the files, and waits until it is known to fit.
     fn submit_files(&mut self, job: NewJob, read: &ReadOptions) -> Result<JobId> {
-        let mut job = NewJob { options: read.clone(), bounds: self.sweep.bounds, ..job };
-        self.cluster.run(self.cluster.inherit_options(&mut job))?;
+        let job = NewJob { bounds: self.sweep.bounds, ..self.reading_with(job, read)? };
         let paths = &self.sweep.data;
         let data = match self.args.shared {
             true => Data::InPlace(Source::Shared(

@@ -146,13 +146,12 @@ impl<'a> RowReader<'a> {
                 Ok(false) => {
                     let Some(piece) = self.waiting.next() else { return Ok(false) };
                     let purpose = Purpose::Query { text: self.catalogue.is_text() };
-                    self.current = Some(PieceReader::open(
-                        &piece,
-                        Origin::Path,
-                        &self.options,
-                        purpose,
-                        None,
-                    )?);
+                    let mut reader =
+                        PieceReader::open(&piece, Origin::Path, &self.options, purpose, None)?;
+                    if !self.needs_labels {
+                        reader.keep_blank_lines();
+                    }
+                    self.current = Some(reader);
                 }
                 Err(error) => {
                     self.tolerate(error)?;
@@ -173,8 +172,9 @@ impl<'a> RowReader<'a> {
         }
         if self.format_warning.is_none() {
             // A line that starts with one of the model's labels and a tab is no header.
-            self.format_warning =
-                reader.take_warning().filter(|_| self.catalogue.class_of(&row.label).is_none());
+            let stands =
+                |_: &String| row.may_hide_rows || self.catalogue.class_of(&row.label).is_none();
+            self.format_warning = reader.take_warning().filter(stands);
             if let (true, Some(warning)) = (self.warns, &self.format_warning) {
                 tracing::warn!("{warning}");
             }
@@ -222,7 +222,7 @@ impl<'a> RowReader<'a> {
     }
 
     /// The warning that was logged for the first file that was read as plain lines of text,
-    /// although it may be a table.
+    /// although it may be a table, or for the first quoted value that may hide rows.
     pub fn format_warning(&self) -> Option<&str> {
         self.format_warning.as_deref()
     }

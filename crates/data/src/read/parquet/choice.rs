@@ -1,6 +1,9 @@
 //! Finds the columns of a Parquet file that hold the label, the weight, the id and the features.
 
-use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
+use parquet::{
+    basic::ConvertedType,
+    schema::types::{ColumnDescriptor, SchemaDescriptor, Type},
+};
 use rotamax_base::{Error, Result};
 
 use super::column::Kind::{self, Boolean, Float, Integer, Text};
@@ -70,10 +73,13 @@ impl Columns<usize> {
         let (indices, values) = match purpose {
             Purpose::Query { text: true } => (None, None),
             _ if options.has_feature_columns() => (None, None),
-            _ => (
-                optional(&INDICES, &options.indices_column, "indices")?,
-                optional(&VALUES, &options.values_column, "values")?,
-            ),
+            _ => match map_of_values(schema, options) {
+                Some((keys, values)) => (Some(keys), Some(values)),
+                None => (
+                    optional(&INDICES, &options.indices_column, "indices")?,
+                    optional(&VALUES, &options.values_column, "values")?,
+                ),
+            },
         };
         let has_lists = indices.or(values).is_some();
         if let Some(flag) = options.text_flag().filter(|_| has_lists) {
@@ -89,8 +95,7 @@ impl Columns<usize> {
             inputs.map(|it| Role::scalar(it.kind.flag()).require(schema, &it.name, purpose));
         let inputs = inputs.collect::<Result<_>>()?;
         // In a table of products, a column that is called `weight` is not a sample weight.
-        let may_guess_weight = !options.has_feature_columns();
-        let weight = match training && (may_guess_weight || options.weight_column.is_some()) {
+        let weight = match training && (has_lists || options.weight_column.is_some()) {
             true => optional(&WEIGHT, &options.weight_column, "weight")?,
             false => None,
         };
@@ -134,29 +139,73 @@ impl Role {
     /// Returns the index of the column called `name`, if there is one. It fails if the column's
     /// type does not suit this role.
     fn find(&self, schema: &SchemaDescriptor, name: &str) -> Result<Option<usize>> {
-        let position =
-            |name: &str| schema.columns().iter().position(|column| is_named(column, name));
         // Spark's vectors are a struct of the two lists, usually called `features`.
-        let in_spark_vector = || position(&format!("features.{name}")).filter(|_| self.is_list);
-        let Some(index) = position(name).or_else(in_spark_vector) else {
-            return Ok(None);
-        };
-        let column = schema.column(index);
-        let fits = Kind::of(&column).is_some_and(|kind| self.kinds.contains(&kind));
-        if !fits || column.max_rep_level() != i16::from(self.is_list) {
-            return Err(Error::bad_input(format!(
-                "the column `{name}` must be {}",
-                self.description
-            )));
+        let in_spark_vector =
+            || Field::named(schema, &format!("features.{name}")).filter(|_| self.is_list);
+        match Field::named(schema, name).or_else(in_spark_vector) {
+            None => Ok(None),
+            Some(Field { leaves, is_map: false }) if self.suits(schema, &leaves) => {
+                Ok(Some(leaves[0]))
+            }
+            Some(_) => {
+                Err(Error::bad_input(format!("the column `{name}` must be {}", self.description)))
+            }
         }
-        Ok(Some(index))
+    }
+
+    /// Whether there is exactly one of these columns, and it has a type for this role.
+    fn suits(&self, schema: &SchemaDescriptor, leaves: &[usize]) -> bool {
+        let &[leaf] = leaves else { return false };
+        let column = schema.column(leaf);
+        Kind::of(&column).is_some_and(|kind| self.kinds.contains(&kind))
+            && column.max_rep_level() == i16::from(self.is_list)
     }
 }
 
-/// Whether the user would call this column `name`. The values of a list are two levels below the
-/// list's name in the schema, or one level in old files.
-fn is_named(column: &ColumnDescriptor, name: &str) -> bool {
-    let path = column.path().string();
-    let below = path.strip_prefix(name).filter(|rest| rest.is_empty() || rest.starts_with('.'));
-    below.is_some_and(|rest| rest.matches('.').count() <= 2 * column.max_rep_level() as usize)
+/// The columns of the keys and of the values, if `--values-column` names a map from indices to
+/// numbers and no other column is named for the indices.
+fn map_of_values(schema: &SchemaDescriptor, options: &ReadOptions) -> Option<(usize, usize)> {
+    let name = options.values_column.as_ref()?;
+    let Field { leaves, is_map } = Field::named(schema, name)?;
+    let (keys, values) = leaves.split_at(1);
+    let is_wanted = is_map && options.indices_column.as_ref().is_none_or(|other| other == name);
+    (is_wanted && INDICES.suits(schema, keys) && VALUES.suits(schema, values))
+        .then(|| (keys[0], values[0]))
+}
+
+/// A field of the schema that a user has named.
+struct Field {
+    /// The indices of the columns that store it. There is at least one.
+    leaves: Vec<usize>,
+    is_map: bool,
+}
+
+impl Field {
+    fn named(schema: &SchemaDescriptor, name: &str) -> Option<Self> {
+        let columns = schema.columns();
+        let path = columns.iter().find_map(|column| path_named(column, name))?;
+        let leaves = (0..columns.len()).filter(|&it| columns[it].path().parts().starts_with(path));
+        let field = path.iter().try_fold(schema.root_schema(), |group: &Type, name| {
+            let fields = if group.is_group() { group.get_fields() } else { &[] };
+            fields.iter().map(|field| &**field).find(|field| field.name() == name)
+        });
+        let is_map = field.is_some_and(|field| {
+            let kind = field.get_basic_info().converted_type();
+            matches!(kind, ConvertedType::MAP | ConvertedType::MAP_KEY_VALUE)
+        });
+        let mut leaves = Vec::from_iter(leaves);
+        if field.is_some_and(Type::is_primitive) {
+            // Of several plain columns with one name, the first is read.
+            leaves.truncate(1);
+        }
+        Some(Self { leaves, is_map })
+    }
+}
+
+/// The start of the column's path that the user would call `name`, if there is one. The values of a
+/// list are two levels below the list's name in the schema, or one level in old files.
+fn path_named<'a>(column: &'a ColumnDescriptor, name: &str) -> Option<&'a [String]> {
+    let path = column.path().parts();
+    let shortest = path.len().saturating_sub(2 * column.max_rep_level() as usize).max(1);
+    (shortest..=path.len()).map(|length| &path[..length]).find(|start| start.join(".") == name)
 }

@@ -30,7 +30,7 @@ use self::{
 };
 use super::{Decoder, Position, Purpose, ReadError, read_error, weight_of};
 use crate::{
-    Format, Piece, RawRow, ReadOptions, RowId, features::Featuriser, read::store::Stream,
+    Format, OpenFile, Piece, RawRow, ReadOptions, RowId, features::Featuriser, read::store::Stream,
     row::cell::Cell,
 };
 pub use source::Source;
@@ -102,16 +102,15 @@ pub(super) fn decoder(
 }
 
 /// Extracts the row groups that start in `range`, and the footer, for a parser on another machine.
-pub fn extract(name: &str, range: Range<u64>) -> Result<Stream<'static>> {
-    let source = Source::open(name, None)?;
-    let excerpts = guarded(|| {
+pub fn extract(file: &OpenFile, range: Range<u64>) -> Result<Stream<'static>> {
+    let source = Source::open(file, None)?;
+    guarded(|| {
         let file = SerializedFileReader::new(source.clone()).map_err(failure)?;
         let groups = file.metadata().row_groups();
         let spans = groups[groups_in(groups, range)].iter().filter_map(span);
         let rows = spans.reduce(hull).unwrap_or(0..0);
         Ok(source.excerpts([rows, source.len() - footer_bytes(&source)?..source.len()]))
-    });
-    excerpts.map_err(|error: Error| error.at(name))
+    })
 }
 
 /// Returns the length of the footer, including the [`TAIL_BYTES`] after it.

@@ -22,7 +22,7 @@ use crate::{
     MemoryLimit, StoredBytes,
     read::{
         read_error, s3,
-        store::{self, Stream},
+        store::{Handle, OpenFile, Stream},
     },
 };
 
@@ -52,16 +52,19 @@ enum Storage {
 }
 
 impl Source {
-    pub fn open(name: &str, memory_limit: Option<Arc<dyn MemoryLimit>>) -> Result<Self> {
-        if !s3::is_address(name) {
-            return Self::stored(
-                Arc::new(LocalFile::new(store::open_file(name)?)?),
-                false,
-                memory_limit,
-            );
+    pub fn open(file: &OpenFile, memory_limit: Option<Arc<dyn MemoryLimit>>) -> Result<Self> {
+        match &file.handle {
+            Handle::File(file) => {
+                Self::stored(Arc::new(LocalFile::new(file.clone())?), false, memory_limit)
+            }
+            Handle::Object(object) => {
+                let storage = Storage::Object(object.clone(), Mutex::default());
+                Ok(Self::new(object.len(), storage, memory_limit))
+            }
+            Handle::Stdin | Handle::Pipe(_) => {
+                Self::spool(file.stream_from(0), false, memory_limit)
+            }
         }
-        let object = s3::Object::open(name)?;
-        Ok(Self::new(object.len(), Storage::Object(object, Mutex::default()), memory_limit))
     }
 
     /// Reads stored bytes. They are a whole file or, if `excerpts` is set, what [`Self::excerpts`]
@@ -87,7 +90,7 @@ impl Source {
         let Some(memory_limit) = memory_limit else {
             let mut file = tempfile::tempfile()?;
             io::copy(&mut stream, &mut file).map_err(read_error)?;
-            return Self::stored(Arc::new(LocalFile::new(file)?), excerpts, None);
+            return Self::stored(Arc::new(LocalFile::new(file.into())?), excerpts, None);
         };
         let mut bytes = Vec::new();
         while bytes.len() == bytes.capacity() {
@@ -184,12 +187,12 @@ fn find_excerpts(stored: &dyn StoredBytes) -> Result<Vec<Excerpt>> {
 }
 
 struct LocalFile {
-    file: File,
+    file: Arc<File>,
     bytes: u64,
 }
 
 impl LocalFile {
-    fn new(file: File) -> Result<Self> {
+    fn new(file: Arc<File>) -> Result<Self> {
         Ok(Self { bytes: file.metadata()?.len(), file })
     }
 }

@@ -1,149 +1,239 @@
 //! Cuts a table into pieces that different parsers can read.
 //!
 //! A quoted field may hold line breaks, so a line in the middle of a CSV file need not start a
-//! record, and only reading from the top can say for certain. Instead the bytes after a cut are
-//! read both ways, as outside quotes and as inside them, and the reading with fewer faults is
-//! believed.
+//! record. But a record ends at most [`WINDOW_BYTES`] after its first line, or else a reader that
+//! skips bad rows takes that line for one and goes on with the next. So in any stretch of that
+//! length some line starts a record. The cutter reads on from every line of such a stretch before
+//! the cut, by the reader's own rules. Those readings soon fall into step, and if they agree at the
+//! cut, it is where a reader of the whole file starts a record. If they do not, it starts further
+//! back.
 //!
-//! A wrong guess cannot give wrong rows. The pieces on both sides of a cut make the same guess, the
-//! first piece starts at a true record, and a piece that ends inside quotes is an error. So if no
-//! piece fails, every piece began at a true record.
-//!
-//! With `--max-bad-rows`, a line whose quote is not properly closed within [`WINDOW_BYTES`] is a
-//! bad row, and reading goes on with the next line. A piece that ends inside quotes may do the same
-//! only if the bytes after it could not close them, which its [`End`] says.
+//! A reader that skips no rows also accepts longer records, and a cut may fall inside one. The
+//! piece before that cut then ends inside quotes, which is an error. So the rows are never changed.
 
 use std::{
+    collections::BTreeSet,
     io::{self, BufRead, BufReader, Cursor, Read},
     ops::Range,
 };
 
-use rotamax_base::{Error, Result};
+use rotamax_base::Result;
 
-use super::{
-    read_header,
-    record::{Closing, Quoting, closing_quote},
-    separator_of,
+use super::record::{
+    Closing, Quoting, RowLikeLines, WINDOW_BYTES, closing_quote, read_header, separator_of,
 };
-use crate::{
-    Piece,
-    read::{
-        read_error,
-        store::{self, Stream, shortened},
-    },
+use crate::read::{
+    lines::{BYTE_ORDER_MARK, without_ending},
+    read_error,
+    store::{OpenFile, Stream, shortened},
 };
 
-pub(super) const LONGEST_HEADER_BYTES: usize = 1 << 20;
-/// How far a guess looks. A quoted field that is longer than this may be cut wrongly.
-pub(super) const WINDOW_BYTES: u64 = 256 << 10;
+pub(in crate::read) const LONGEST_HEADER_BYTES: usize = 1 << 20;
+/// The readings first get this many bytes in which to fall into step.
+const MARGIN_BYTES: u64 = 32 << 10;
 
-/// What follows the last line of a piece.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum End {
-    /// Nothing follows, because the piece is a whole file.
-    OfFile,
-    /// The bytes that follow could not close a quote which is open at the cut.
-    SafeCut,
-    /// The bytes that follow could close such a quote.
-    DoubtfulCut,
+/// Opens a piece of a table. The stream has the header line, and then the records from the cut at
+/// the start of `range` to the cut at its end.
+pub(crate) fn open_range(
+    name: &str,
+    file: &OpenFile,
+    range: Range<u64>,
+) -> Result<Stream<'static>> {
+    let cutter = Cutter::new(name, file).map_err(read_error)?;
+    let start = cutter.cut_at(range.start).map_err(read_error)?;
+    let end = cutter.cut_at(range.end).map_err(read_error)?;
+    // The cuts are in order, unless the file is being written to.
+    let bytes = end.checked_sub(start).ok_or_else(|| read_error(shortened()))?;
+    let header = Cursor::new(if start > 0 { cutter.header } else { Vec::new() });
+    Ok(Box::new(header.chain(Exactly(file.stream_from(start).take(bytes)))))
 }
 
-/// Reads the first byte of what [`open_range`] gave, if the piece is not a whole file.
-pub(super) fn take_end<'a>(mut stream: Stream<'a>, piece: &Piece) -> Result<(End, Stream<'a>)> {
-    let mut end = [End::OfFile as u8];
-    if piece.range.is_some() {
-        stream.read_exact(&mut end).map_err(read_error)?;
+/// Where the piece whose range starts at `offset` has its first record.
+pub(crate) fn record_start(name: &str, file: &OpenFile, offset: u64) -> io::Result<u64> {
+    Cutter::new(name, file)?.cut_at(offset)
+}
+
+/// Finds the starts of records in one file.
+struct Cutter<'a> {
+    file: &'a OpenFile,
+    /// The file's first line, with a line feed. One that is too long for a header is cut short.
+    header: Vec<u8>,
+    separator: u8,
+    /// The number of the header's fields, or `None` if no record can have several lines.
+    columns: Option<usize>,
+}
+
+impl<'a> Cutter<'a> {
+    fn new(name: &str, file: &'a OpenFile) -> io::Result<Self> {
+        let mut header = Vec::new();
+        let head = file.stream_from(0).take(LONGEST_HEADER_BYTES as u64 + 1);
+        BufReader::new(head).read_until(b'\n', &mut header)?;
+        if !header.ends_with(b"\n") {
+            header.push(b'\n');
+        }
+        let (line, separator) = (without_ending(&header), separator_of(name, &header));
+        // A file whose header cannot be read is either refused or read as plain lines.
+        let names = read_header(name, line).ok().filter(|_| separator != b'\t');
+        Ok(Self { file, separator, columns: names.map(|(_, names)| names.len()), header })
     }
-    let known = [End::OfFile, End::SafeCut].into_iter().find(|&it| it as u8 == end[0]);
-    Ok((known.unwrap_or(End::DoubtfulCut), stream))
-}
 
-/// Opens a piece of a table. The stream has one byte for the [`End`], the header line, and then the
-/// records that start in `range`.
-pub(crate) fn open_range(name: &str, range: Range<u64>) -> Result<Stream<'static>> {
-    let header = header_line(name)?;
-    let [start, end] = [range.start, range.end].map(|offset| start_after(name, &header, offset));
-    let ((start, _), (end, kind)) = (start?, end?);
-    let bytes = end.checked_sub(start).ok_or_else(|| {
-        Error::bad_input("its quotes are too irregular to cut it; compress it or use Parquet")
-            .at(name)
-    })?;
-    let records = Exactly(store::open(name, start)?.take(bytes));
-    let header = Cursor::new(if start > 0 { header } else { Vec::new() });
-    Ok(Box::new(Cursor::new([kind as u8]).chain(header).chain(records)))
-}
-
-/// Where the first record at or after `offset` starts.
-pub(crate) fn record_start(name: &str, offset: u64) -> Result<u64> {
-    start_after(name, &header_line(name)?, offset).map(|(start, _)| start)
-}
-
-/// Reads the file's first line, including its line ending.
-fn header_line(name: &str) -> Result<Vec<u8>> {
-    let mut header = Vec::new();
-    let mut stream = BufReader::new(store::open(name, 0)?.take(LONGEST_HEADER_BYTES as u64 + 1));
-    stream.read_until(b'\n', &mut header).map_err(|error| Error::from(error).at(name))?;
-    Ok(header)
-}
-
-/// Guesses where the first record at or after `offset` starts, and says whether that guess is safe.
-fn start_after(name: &str, header: &[u8], offset: u64) -> Result<(u64, End)> {
-    let Some(before) = offset.checked_sub(1) else { return Ok((0, End::SafeCut)) };
-    let at_file = |error: io::Error| Error::from(error).at(name);
-    let mut stream = BufReader::new(store::open(name, before)?);
-    let skipped = stream.skip_until(b'\n').map_err(at_file)?;
-    if skipped == 0 {
-        return Err(at_file(shortened()));
+    /// Returns the start of a record at or soon after `offset`. A greater offset never gives an
+    /// earlier start.
+    fn cut_at(&self, offset: u64) -> io::Result<u64> {
+        let Some(before) = offset.checked_sub(1) else { return Ok(0) };
+        let Some(columns) = self.columns else {
+            return match BufReader::new(self.file.stream_from(before)).skip_until(b'\n')? {
+                0 => Err(shortened()),
+                skipped => Ok(before + skipped as u64),
+            };
+        };
+        let start = self.first_record_from(offset, columns)?;
+        // If a quote that follows could end a very long value, it is safer to cut after it.
+        let mut window = Window::new(self.file, start);
+        match proper_closing(window.peek()?, self.separator) {
+            Some(length) => self.first_record_from(start + length as u64, columns),
+            None => Ok(start),
+        }
     }
-    let (line_start, separator) = (before + skipped as u64, separator_of(name, header));
-    if separator == b'\t' {
-        return Ok((line_start, End::SafeCut));
-    }
-    let mut window = Vec::new();
-    stream.take(WINDOW_BYTES).read_to_end(&mut window).map_err(at_file)?;
-    if !window.contains(&b'"') || closing_quote(&window, separator) != Closing::Proper {
-        return Ok((line_start, End::SafeCut));
-    }
-    let (_, names) = read_header(name, header.trim_ascii_end()).map_err(|error| error.at(name))?;
-    let [outside, inside] = [Quoting::FieldStart, Quoting::Quoted]
-        .map(|state| Reading::of(&window, state, separator, names.len()));
-    let rest_of_record = inside.first_record_bytes.filter(|_| inside.faults < outside.faults);
-    Ok((line_start + rest_of_record.unwrap_or(0) as u64, End::DoubtfulCut))
-}
 
-/// The result of parsing a window of bytes under one guess about whether it starts inside quotes.
-struct Reading {
-    /// The number of misplaced quotes, and of records with the wrong number of fields.
-    faults: usize,
-    first_record_bytes: Option<usize>,
-}
-
-impl Reading {
-    fn of(window: &[u8], mut state: Quoting, separator: u8, columns: usize) -> Self {
-        let mut reading = Self { faults: 0, first_record_bytes: None };
-        // If a record began before the window, the number of its earlier fields is unknown.
-        let (mut fields, mut is_whole) = (0, state == Quoting::FieldStart);
-        let mut record_start = 0;
-        for (at, &byte) in window.iter().enumerate() {
-            let is_fault;
-            (state, is_fault) = state.step(byte, separator);
-            reading.faults += usize::from(is_fault);
-            fields += usize::from(state == Quoting::FieldStart);
-            if state == Quoting::FieldStart && byte == b'\n' {
-                let is_blank = window[record_start..at].trim_ascii().is_empty();
-                let is_short = is_whole && !is_blank && fields < columns;
-                reading.faults += usize::from(is_short || fields > columns);
-                reading.first_record_bytes.get_or_insert(at + 1);
-                (fields, is_whole, record_start) = (0, true, at + 1);
+    /// Where a reader that skips bad rows starts its first record at or after `offset`.
+    fn first_record_from(&self, offset: u64, columns: usize) -> io::Result<u64> {
+        let mut back = WINDOW_BYTES as u64 + MARGIN_BYTES;
+        loop {
+            match self.agreed_start(offset.saturating_sub(back), offset, columns)? {
+                Some(start) => return Ok(start),
+                None => back *= 2,
             }
         }
-        let ends_the_file = (window.len() as u64) < WINDOW_BYTES;
-        if ends_the_file && state == Quoting::Quoted {
-            reading.faults += 1;
-        } else if ends_the_file {
-            reading.first_record_bytes.get_or_insert(window.len());
+    }
+
+    /// Reads from `from` in every way that could be right, and returns the first start at or after
+    /// `offset` if they all give the same. From the top of the file there is only one way.
+    fn agreed_start(&self, from: u64, offset: u64, columns: usize) -> io::Result<Option<u64>> {
+        let mut window = Window::new(self.file, from);
+        window.take_line(self.separator)?;
+        let last_candidate = window.position + if from > 0 { WINDOW_BYTES as u64 } else { 0 };
+        // Where each reading starts its next record.
+        let mut starts = BTreeSet::new();
+        loop {
+            let line_start = window.position;
+            starts.extend((line_start <= last_candidate).then_some(line_start));
+            if line_start >= offset {
+                let is_agreed = line_start >= last_candidate && starts.len() == 1;
+                return Ok(starts.pop_first().filter(|_| is_agreed));
+            }
+            let open_fields = window.take_line(self.separator)?;
+            if starts.remove(&line_start) {
+                let rest = match open_fields {
+                    Some(fields) => self.rest_of_record(window.peek()?, fields, columns),
+                    None => None,
+                };
+                starts.insert(window.position + rest.unwrap_or(0) as u64);
+            }
         }
-        reading
+    }
+
+    /// The length of the further lines of a record whose first line ends inside quotes, in its
+    /// `fields`th field. It is `None` if the reader takes that first line for a bad row.
+    fn rest_of_record(&self, ahead: &[u8], mut fields: usize, columns: usize) -> Option<usize> {
+        let (mut length, mut row_like) = (0, RowLikeLines::new(self.separator, columns));
+        for line in ahead.split_inclusive(|&byte| byte == b'\n') {
+            length += line.len();
+            let line = without_ending(line);
+            if length > WINDOW_BYTES
+                || fields > columns
+                || line.contains(&0)
+                || closing_quote(line, self.separator) == Closing::Misplaced
+            {
+                return None;
+            }
+            row_like.add(line);
+            if scan(Quoting::Quoted, line, self.separator, &mut fields) != Quoting::Quoted {
+                return (fields == columns && !row_like.are_surely_rows()).then_some(length);
+            }
+        }
+        None
+    }
+}
+
+/// Returns the state after a part of a line, and counts the fields that begin in it.
+fn scan(state: Quoting, bytes: &[u8], separator: u8, fields: &mut usize) -> Quoting {
+    bytes.iter().fold(state, |state, &byte| {
+        let (next, _) = state.step(byte, separator);
+        *fields += usize::from(next == Quoting::FieldStart);
+        next
+    })
+}
+
+/// If a quote that is open at the start of `ahead` is properly closed in it, returns the offset
+/// after that value.
+fn proper_closing(ahead: &[u8], separator: u8) -> Option<usize> {
+    let mut state = Quoting::Quoted;
+    for (at, &byte) in ahead.iter().enumerate().skip(memchr::memchr(b'"', ahead)?) {
+        state = match state.step(byte, separator) {
+            (_, true) => return None,
+            (Quoting::FieldStart, _) => return Some(at),
+            (next, _) => next,
+        };
+    }
+    let ends_the_file = ahead.len() <= WINDOW_BYTES;
+    (ends_the_file && state != Quoting::Quoted).then_some(ahead.len())
+}
+
+/// Goes through a file's lines and can look ahead, in a fixed memory however long they are.
+struct Window {
+    stream: Stream<'static>,
+    buffer: Vec<u8>,
+    /// The next byte's offset in the buffer, and in the file.
+    start: usize,
+    position: u64,
+    is_finished: bool,
+}
+
+impl Window {
+    fn new(file: &OpenFile, position: u64) -> Self {
+        let stream = file.stream_from(position);
+        Self { stream, buffer: Vec::new(), start: 0, position, is_finished: false }
+    }
+
+    /// The next bytes. There is one more than [`WINDOW_BYTES`], unless the file ends sooner.
+    fn peek(&mut self) -> io::Result<&[u8]> {
+        if self.buffer.len() - self.start <= WINDOW_BYTES && !self.is_finished {
+            self.buffer.drain(..std::mem::take(&mut self.start));
+            let wanted = WINDOW_BYTES + WINDOW_BYTES / 4 - self.buffer.len();
+            self.buffer.reserve_exact(wanted);
+            let read = (&mut self.stream).take(wanted as u64).read_to_end(&mut self.buffer)?;
+            self.is_finished = read < wanted;
+        }
+        let ahead = &self.buffer[self.start..];
+        Ok(&ahead[..ahead.len().min(WINDOW_BYTES + 1)])
+    }
+
+    /// Passes over a line. If it would leave a new record inside quotes, returns how many fields
+    /// that record has begun.
+    fn take_line(&mut self, separator: u8) -> io::Result<Option<usize>> {
+        let (mut state, mut fields, mut has_zero) = (Quoting::FieldStart, 1, false);
+        let line_start = self.position;
+        loop {
+            let is_first = self.position == line_start;
+            let ahead = self.peek()?;
+            if ahead.is_empty() && is_first {
+                return Err(shortened());
+            }
+            let line_feed = memchr::memchr(b'\n', ahead);
+            let is_last = line_feed.is_some() || ahead.len() <= WINDOW_BYTES;
+            let part = &ahead[..line_feed.unwrap_or(ahead.len())];
+            let used = part.len() + usize::from(line_feed.is_some());
+            if !(is_first && is_last) || memchr::memchr(b'"', part).is_some() {
+                let part = part.strip_prefix(BYTE_ORDER_MARK).filter(|_| is_first).unwrap_or(part);
+                state = scan(state, part, separator, &mut fields);
+                has_zero |= part.contains(&0);
+            }
+            (self.start, self.position) = (self.start + used, self.position + used as u64);
+            if is_last {
+                return Ok((state == Quoting::Quoted && !has_zero).then_some(fields));
+            }
+        }
     }
 }
 

@@ -3,45 +3,55 @@
 
 mod cut;
 mod record;
+mod records;
 
 use rotamax_base::{Error, Result};
 
 pub(crate) use self::cut::{open_range, record_start};
-use self::{
-    cut::End,
-    record::{Record, separator_of},
-};
+use self::records::{Records, Rules};
+pub(super) use self::{cut::LONGEST_HEADER_BYTES, record::read_header};
 use super::{
-    Decoder, Position, Purpose, ReadError, lines::Lines, no_such_column, store::Stream, text,
+    Decoder, LONGEST_LINE_BYTES, Position, Purpose, ReadError,
+    lines::{Lines, first_line_ends_in_return, mixed_line_ends},
+    no_such_column,
+    store::Stream,
+    text,
 };
 use crate::{
     Format, Piece, RawRow, ReadOptions, RowId, features::Featuriser, row::cell::Cell,
     support::file_name::extension,
 };
 
-/// Returns the decoder of a table. A file that a model is to score may instead turn out to be plain
-/// lines of text.
-pub(super) fn decoder<'a>(
-    piece: &Piece,
-    stream: Stream<'a>,
+/// Whether a file that may be a table is to be read as one. A file that a model is to score may
+/// instead turn out to be plain lines of text. Only its first line decides, so all its pieces agree.
+pub(super) fn is_table(
+    name: &str,
+    lines: &mut Lines,
     options: &ReadOptions,
     purpose: Purpose,
-) -> Result<Box<dyn Decoder + 'a>> {
-    let (end, stream) = cut::take_end(stream, piece)?;
+) -> Result<bool> {
     if purpose == (Purpose::Query { text: false }) {
         return Err(Error::bad_input(
             "the model was trained on numbered features, so it cannot read a table",
         ));
     }
-    let mut lines = Lines::new(stream, piece.start() == 0);
-    let is_guessed = purpose != Purpose::Training
-        && options.format != Format::Csv
-        && extension(&piece.name) != "csv";
-    if lines.is_empty()? || (is_guessed && !has_header(&piece.name, lines.peek_first()?, options)) {
-        return Ok(Box::new(text::Text::new(lines, Format::Tsv, options, purpose)));
-    }
-    let table = Table::open(lines, end, piece, options, purpose).map_err(|mut error| {
-        if is_guessed && Featuriser::new(options).reads_one_text() {
+    Ok(!lines.is_empty()?
+        && (!is_guessed(name, options, purpose) || has_header(name, lines.peek_first()?, options)))
+}
+
+fn is_guessed(name: &str, options: &ReadOptions, purpose: Purpose) -> bool {
+    purpose != Purpose::Training && options.format != Format::Csv && extension(name) != "csv"
+}
+
+/// Returns the decoder of a table.
+pub(super) fn decoder<'a>(
+    piece: &Piece,
+    lines: Lines<'a>,
+    options: &ReadOptions,
+    purpose: Purpose,
+) -> Result<Box<dyn Decoder + 'a>> {
+    let table = Table::open(lines, piece, options, purpose).map_err(|mut error| {
+        if is_guessed(&piece.name, options, purpose) && Featuriser::new(options).reads_one_text() {
             error.message += "; if these are plain lines, use --format tsv";
         }
         error
@@ -49,11 +59,25 @@ pub(super) fn decoder<'a>(
     Ok(Box::new(table))
 }
 
+/// The most bytes that any record has after its first line, if the stream is read as a table. It
+/// stops at the first fatal error, which the real reader will report.
+pub(super) fn most_further_bytes(name: &str, stream: Stream, skips_bad_rows: bool) -> usize {
+    let mut lines = Lines::new(stream, true);
+    let Ok(Some(line)) = lines.next(LONGEST_HEADER_BYTES) else { return 0 };
+    let Ok((record, header)) = read_header(name, line) else { return 0 };
+    let rules =
+        Rules { columns: header.len(), keeps_blank_lines: false, skips_bad_rows, is_cut: false };
+    let (mut records, mut most) = (Records::new(lines, record, rules), 0);
+    while let Ok(true) | Err(ReadError::BadRow(_)) = records.next(LONGEST_LINE_BYTES) {
+        most = most.max(records.further_bytes());
+    }
+    most
+}
+
 /// The decoder of a table. `label`, `weight` and `id` are the numbers of the fields that hold
 /// those.
 struct Table<'a> {
-    lines: Lines<'a>,
-    record: Record,
+    records: Records<'a>,
     header: Vec<Vec<u8>>,
     label: Option<usize>,
     weight: Option<usize>,
@@ -61,27 +85,23 @@ struct Table<'a> {
     /// The field that holds each of the featuriser's inputs.
     inputs: Vec<usize>,
     featuriser: Featuriser,
-    /// Whether a blank line is a row whose only field is missing.
-    keeps_blank_lines: bool,
-    end: End,
-    /// Whether bad rows are skipped, which limits how long a record of several lines may be.
-    skips_bad_rows: bool,
     /// The number of lines that the piece has and the file does not. A piece from the middle of a
     /// file starts with a copy of the header.
     added_lines: u64,
-    record_line: u64,
 }
 
 impl<'a> Table<'a> {
     /// Reads the header and finds the columns in it.
     fn open(
         mut lines: Lines<'a>,
-        end: End,
         piece: &Piece,
         options: &ReadOptions,
         purpose: Purpose,
     ) -> Result<Self> {
-        let line = lines.next(cut::LONGEST_HEADER_BYTES).map_err(ReadError::into_error)?;
+        if first_line_ends_in_return(lines.peek_first()?) {
+            return Err(mixed_line_ends());
+        }
+        let line = lines.next(LONGEST_HEADER_BYTES).map_err(ReadError::into_error)?;
         let (record, header) = read_header(&piece.name, line.unwrap_or_default())?;
         let find = |name: &str, flag: &str, required: bool| {
             let mut places = (0..header.len()).filter(|&field| header[field] == name.as_bytes());
@@ -104,89 +124,25 @@ impl<'a> Table<'a> {
         let id = id.map_or(Ok(None), |name| find(name, "--id-column", true))?;
         let inputs = featuriser.inputs().iter().map(|it| find(&it.name, it.kind.flag(), true));
         let inputs = inputs.filter_map(Result::transpose).collect::<Result<_>>()?;
-        Ok(Self {
+        let rules = Rules {
+            columns: header.len(),
             keeps_blank_lines: !training && header.len() == 1,
-            end,
             skips_bad_rows: options.bad_row_limit() > 0,
-            added_lines: (piece.start() > 0).into(),
-            record_line: 1,
-            lines,
-            record,
-            header,
-            label,
-            weight,
-            id,
-            inputs,
-            featuriser,
-        })
-    }
-
-    /// Reads lines until they make a whole record. Returns false at the end of the data.
-    fn next_record(&mut self, longest_line: usize) -> Result<bool, ReadError> {
-        self.record.clear();
-        loop {
-            self.record_line = self.lines.next_number();
-            let Some(line) = self.lines.next(longest_line)? else { return Ok(false) };
-            if !line.is_empty() || self.keeps_blank_lines {
-                self.record.push_line(line)?;
-                break;
-            }
-        }
-        if self.record.is_open() {
-            // If the quote was opened by mistake, then only its own line is bad.
-            self.lines.mark();
-            self.close_record(longest_line).inspect_err(|_| self.lines.rewind())?;
-            self.lines.unmark();
-        }
-        Ok(true)
-    }
-
-    /// Reads the further lines of a record whose first line ends inside quotes.
-    fn close_record(&mut self, longest_line: usize) -> Result<(), ReadError> {
-        let not_closed = |more: &str| {
-            Error::bad_input(format!("a quote opens in this row and is not closed{more}"))
+            is_cut: piece.range.is_some(),
         };
-        while self.record.is_open() {
-            let Some(line) = self.lines.next(longest_line)? else {
-                let miscut = "; if it is closed, the file could not be cut here, so compress it or \
-                              use Parquet";
-                return Err(match (self.end, self.skips_bad_rows) {
-                    (End::DoubtfulCut, _) => not_closed(miscut).into(),
-                    (End::SafeCut, false) => ReadError::BadRow(not_closed(miscut)),
-                    _ => ReadError::BadRow(not_closed("")),
-                });
-            };
-            // A piece may end before the misplaced quote, and must still report the same reason.
-            let reason = |error| if self.skips_bad_rows { not_closed("") } else { error };
-            self.record.push_line(line).map_err(|error| ReadError::BadRow(reason(error)))?;
-            if self.skips_bad_rows && self.lines.bytes_since_mark() as u64 > cut::WINDOW_BYTES {
-                return Err(ReadError::BadRow(not_closed("")));
-            }
-            if self.lines.bytes_since_mark() > longest_line {
-                return Err(not_closed("").into());
-            }
-        }
-        self.check_field_count().map_err(ReadError::BadRow)
-    }
-
-    fn check_field_count(&self) -> Result<()> {
-        let (expected, found) = (self.header.len(), self.record.len());
-        if found == expected {
-            return Ok(());
-        }
-        let advice = self.record.quoting_advice();
-        Err(Error::bad_input(format!(
-            "the header has {expected} fields but this row has {found}; {advice}"
-        )))
+        let (records, added_lines) =
+            (Records::new(lines, record, rules), (piece.start() > 0).into());
+        Ok(Self { records, header, label, weight, id, inputs, featuriser, added_lines })
     }
 
     /// Fills the row from the record that was read last.
     fn decode(&mut self, row: &mut RawRow) -> Result<()> {
-        let record = &self.record;
+        let record = self.records.record();
         if let Some(field) = self.id.filter(|&field| field < record.len()) {
             row.id = RowId::of(Cell::Text(record.field(field)));
         }
-        self.check_field_count()?;
+        self.records.check_field_count()?;
+        row.may_hide_rows = self.records.may_hide_rows();
         let repeats_header = |field: usize| record.field(field).trim_ascii() == self.header[field];
         if record.len() > 1 && (0..record.len()).all(repeats_header) {
             return Err(text::repeated_header());
@@ -208,10 +164,16 @@ impl<'a> Table<'a> {
 
 impl Decoder for Table<'_> {
     fn next_row(&mut self, row: &mut RawRow, longest_line: usize) -> Result<bool, ReadError> {
-        if !self.next_record(longest_line)? {
+        if !self.records.next(longest_line)? {
             return Ok(false);
         }
         self.decode(row).map(|()| true).map_err(ReadError::BadRow)
+    }
+
+    fn take_warning(&mut self) -> Option<String> {
+        let warning = "a quote opens in this row and takes in lines that look like rows of their \
+                       own; if that is a mistake, write a quote inside quotes as \"\"";
+        self.records.may_hide_rows().then(|| warning.to_owned())
     }
 
     fn is_table(&self) -> bool {
@@ -219,19 +181,8 @@ impl Decoder for Table<'_> {
     }
 
     fn position(&self, piece: &Piece) -> Position {
-        piece.position_of(self.record_line - self.added_lines)
+        piece.position_of(self.records.first_line() - self.added_lines)
     }
-}
-
-/// The names in a header line, and a record that is set up to read the lines after it.
-fn read_header(file_name: &str, line: &[u8]) -> Result<(Record, Vec<Vec<u8>>)> {
-    let mut record = Record::new(separator_of(file_name, line));
-    record.push_line(line)?;
-    if record.is_open() {
-        return Err(Error::bad_input("a quote opens in the header and is not closed on its line"));
-    }
-    let names = (0..record.len()).map(|field| record.field(field).trim_ascii().to_vec()).collect();
-    Ok((record, names))
 }
 
 /// Guesses whether a file to be scored starts with a header, if its format is not stated. A model
@@ -251,6 +202,10 @@ fn has_header(file_name: &str, first_line: &[u8], options: &ReadOptions) -> bool
         return true;
     }
     let Ok((_, names)) = read_header(file_name, first_line) else { return false };
+    // Raw text may start with this line, and its texts may then hold tabs.
+    if text::is_usual_header(first_line.trim_ascii_end()) && !options.has_feature_columns() {
+        return false;
+    }
     let known = [options.label_name(), &featuriser.inputs()[0].name];
     let has_known = names.iter().any(|name| known.iter().any(|it| it.as_bytes() == name));
     if has_known && is_table_model {
@@ -267,9 +222,13 @@ fn has_header(file_name: &str, first_line: &[u8], options: &ReadOptions) -> bool
         && names.iter().all(is_name)
         && !first_line.windows(2).any(|pair| matches!(pair, [b',' | b';', b' ']));
     let is_all_usual = names.iter().all(|name| text::is_usual_column_name(name));
-    let is_plain_to_see = match is_table_model {
-        true => is_list || is_all_usual || (has_usual && names.len() == 1),
-        false => names.len() > 1 && (is_all_usual || (is_list && has_usual)),
+    let names_the_text = names.iter().any(|name| name == known[1].as_bytes());
+    let is_plain_to_see = match (is_table_model, tabs) {
+        (true, 0) => is_list || is_all_usual || (has_usual && names.len() == 1),
+        (false, 0) => names.len() > 1 && (is_all_usual || (is_list && has_usual)),
+        // A label, a tab and a short text make an ordinary row, so tabs need more evidence.
+        (true, 2..) => is_list && has_usual,
+        _ => is_list && names_the_text,
     };
-    options.format == Format::Auto && tabs == 0 && is_plain_to_see
+    options.format == Format::Auto && is_plain_to_see
 }

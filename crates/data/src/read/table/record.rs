@@ -5,6 +5,22 @@ use rotamax_base::{Error, Result};
 
 use crate::support::file_name::extension;
 
+/// With `--max-bad-rows`, a record must end within this many bytes after its first line.
+pub(super) const WINDOW_BYTES: usize = 256 << 10;
+/// A quoted value that has this many lines which look like rows is taken for a mistake.
+const SURE_ROW_LIKE_LINES: usize = 8;
+
+/// The names in a header line, and a record that is set up to read the lines after it.
+pub(in crate::read) fn read_header(file_name: &str, line: &[u8]) -> Result<(Record, Vec<Vec<u8>>)> {
+    let mut record = Record::new(separator_of(file_name, line));
+    record.push_line(line)?;
+    if record.is_open() {
+        return Err(Error::bad_input("a quote opens in the header and is not closed on its line"));
+    }
+    let names = (0..record.len()).map(|field| record.field(field).trim_ascii().to_vec()).collect();
+    Ok((record, names))
+}
+
 /// The separator of a table with this header line.
 pub(super) fn separator_of(file_name: &str, header: &[u8]) -> u8 {
     let usual = if extension(file_name) == "tsv" { b'\t' } else { b',' };
@@ -63,8 +79,42 @@ pub(super) fn closing_quote(bytes: &[u8], separator: u8) -> Closing {
     if state == Quoting::Quoted { Closing::Absent } else { Closing::Proper }
 }
 
+/// Counts the further lines of a record that could be rows of their own. A quote that is opened by
+/// mistake and closed by a later inch mark makes a valid record of all the rows between them.
+pub(super) struct RowLikeLines {
+    separator: u8,
+    columns: usize,
+    lines: usize,
+    row_like: usize,
+}
+
+impl RowLikeLines {
+    pub fn new(separator: u8, columns: usize) -> Self {
+        Self { separator, columns, lines: 0, row_like: 0 }
+    }
+
+    /// A line is like a row if it has a field for each column. Prose and verse have commas too, but
+    /// a space or the end of the line follows each of those.
+    pub fn add(&mut self, line: &[u8]) {
+        let separators = || memchr::memchr_iter(self.separator, line);
+        let is_prose = separators().all(|at| line.get(at + 1).is_none_or(|&next| next == b' '));
+        self.row_like += usize::from(!is_prose && separators().count() + 1 == self.columns);
+        self.lines += usize::from(!line.is_empty());
+    }
+
+    /// Whether most of the lines are like rows.
+    pub fn may_be_rows(&self) -> bool {
+        2 * self.row_like > self.lines
+    }
+
+    /// Whether so many are that the record must not be believed.
+    pub fn are_surely_rows(&self) -> bool {
+        self.row_like >= SURE_ROW_LIKE_LINES && self.may_be_rows()
+    }
+}
+
 /// One record, built from one line, or from several if a quoted field has line breaks in it.
-pub(super) struct Record {
+pub(in crate::read) struct Record {
     separator: u8,
     reader: Box<Reader>,
     /// The fields end to end, without their quotes. Only the first `used_bytes` are meaningful.
@@ -80,7 +130,7 @@ impl Record {
     pub fn new(separator: u8) -> Self {
         let reader =
             ReaderBuilder::new().delimiter(separator).terminator(Terminator::Any(b'\n')).build();
-        Self {
+        let mut record = Self {
             separator,
             reader: Box::new(reader),
             text: Vec::new(),
@@ -88,19 +138,32 @@ impl Record {
             ends: vec![0; 16],
             fields: 0,
             is_open: false,
-        }
+        };
+        record.reset_reader();
+        record
+    }
+
+    /// The parser drops a byte order mark from the first bytes that it gets. Those are a blank line,
+    /// so that a row means the same wherever its piece begins.
+    fn reset_reader(&mut self) {
+        self.reader.reset();
+        self.reader.read_record(b"\n", &mut [0], &mut [0]);
     }
 
     pub fn clear(&mut self) {
         (self.used_bytes, self.fields) = (0, 0);
         if std::mem::take(&mut self.is_open) {
-            self.reader.reset();
+            self.reset_reader();
         }
     }
 
     /// Whether the last line ended inside quotes, so that the record needs another.
     pub fn is_open(&self) -> bool {
         self.is_open
+    }
+
+    pub fn separator(&self) -> u8 {
+        self.separator
     }
 
     pub fn len(&self) -> usize {

@@ -18,6 +18,8 @@ use crate::support::message::excerpt;
 const MISSING_NUMBERS: [&str; 7] = ["", "na", "n/a", "nan", "null", "none", "\\n"];
 /// From here on, a 32-bit float cannot hold every integer.
 const LARGEST_EXACT_F32: f32 = (1 << 24) as f32;
+/// The exact value of a 64-bit float has fewer digits than this.
+const MOST_FLOAT_DIGITS: usize = 800;
 
 /// One value of a table, or a row's label.
 #[derive(Clone, Copy, Debug)]
@@ -75,7 +77,12 @@ impl<'a> Cell<'a> {
     {
         let cell = match self.typed() {
             Self::Text(text) => return text,
-            Self::Decimal { digits, places } => Self::Float(decimal_value(digits, places)),
+            Self::Decimal { mut digits, mut places } => {
+                while places > 0 && digits % 10 == 0 {
+                    (digits, places) = (digits / 10, places - 1);
+                }
+                Self::Decimal { digits, places }.typed()
+            }
             other => other,
         };
         scratch.clear();
@@ -102,6 +109,18 @@ impl<'a> Cell<'a> {
             other => other.to_string(),
         };
         scratch.as_bytes()
+    }
+
+    /// Returns the value that a model with [`rounds_numbers`](crate::ReadOptions::rounds_numbers)
+    /// expects. It differs only for a number that no 64-bit float stands for.
+    pub fn rounded(self) -> Self {
+        match self.typed() {
+            Self::Decimal { digits, places } => Self::Float(decimal_value(digits, places)),
+            Self::Text(text) if text.iter().any(|byte| matches!(byte, b'e' | b'E')) => {
+                spelt_number(text).unwrap_or(self)
+            }
+            typed => typed,
+        }
     }
 
     /// Appends the cell as a label, or nothing if it is missing.
@@ -135,7 +154,14 @@ impl<'a> Cell<'a> {
                 [] | b"nan" | b"NaN" => Self::Missing,
                 text if text.iter().all(u8::is_ascii_digit) => Self::Text(text),
                 text @ [b'0'..=b'9' | b'+' | b'-' | b'.', ..] => {
-                    spelt_number(text).or_else(|| time::parse(text)).unwrap_or(Self::Text(text))
+                    let is_exact = |cell: &Self| match *cell {
+                        Self::Float(number) => stands_for(number, text),
+                        _ => true,
+                    };
+                    spelt_number(text)
+                        .filter(is_exact)
+                        .or_else(|| time::parse(text))
+                        .unwrap_or(Self::Text(text))
                 }
                 text @ [b'P', ..] => time::parse(text).unwrap_or(Self::Text(text)),
                 text => boolean(text).map_or(Self::Text(text), Self::Boolean),
@@ -146,7 +172,11 @@ impl<'a> Cell<'a> {
         match 10_i128.checked_pow(places.into()) {
             Some(unit) if digits % unit == 0 => Self::Integer(digits / unit),
             Some(_) if digits % 10 == 0 => cell,
-            _ => Self::Float(decimal_value(digits, places)),
+            _ => {
+                let number = decimal_value(digits, places);
+                let is_exact = stands_for(number, itoa::Buffer::new().format(digits).as_bytes());
+                if is_exact { Self::Float(number) } else { cell }
+            }
         }
     }
 }
@@ -184,6 +214,28 @@ pub fn standard_label(label: &str) -> String {
     let mut standard = String::new();
     let written = Cell::Text(label.as_bytes()).write_label(&mut standard);
     if written.is_ok() { standard } else { label.to_owned() }
+}
+
+/// Returns the name that a model with [`rounds_numbers`](crate::ReadOptions::rounds_numbers) has
+/// for a label in the standard spelling, if that is another one.
+pub(crate) fn rounded_label(label: &str) -> Option<String> {
+    let cell = Cell::Text(label.as_bytes());
+    let is_kept = match cell.typed() {
+        Cell::Decimal { digits, places } => digits % 10 == 0 && places <= 38,
+        Cell::Text(_) => !matches!(cell.rounded(), Cell::Float(_)),
+        _ => true,
+    };
+    (!is_kept).then(|| cell.rounded().to_string())
+}
+
+/// Whether the label is one of the ways in which programs print a missing number.
+pub(crate) fn is_nan_label(label: &str) -> bool {
+    label.strip_prefix('-').unwrap_or(label).eq_ignore_ascii_case("nan")
+}
+
+/// Whether a label in the standard spelling is a number or a boolean.
+pub(crate) fn is_number_label(label: &str) -> bool {
+    label.parse::<f64>().is_ok() || boolean(label.as_bytes()).is_some()
 }
 
 /// Checks that the bytes can be a label. Labels are printed between tabs, one answer to a line, so
@@ -235,6 +287,27 @@ fn spelt_number(text: &[u8]) -> Option<Cell<'static>> {
         })?;
     let digits = if text[0] == b'-' { -digits } else { digits };
     Some(Cell::Decimal { digits, places: places.try_into().ok()? })
+}
+
+/// Whether a program that prints `number`, which was read from `text`, could have written the digits
+/// of `text`. If not, the float has lost some, and other numbers would be read as the same one.
+fn stands_for(number: f64, text: &[u8]) -> bool {
+    fn mantissa(text: &[u8]) -> impl Iterator<Item = u8> {
+        let mantissa = text.iter().take_while(|byte| !matches!(byte, b'e' | b'E'));
+        mantissa.copied().filter(u8::is_ascii_digit).skip_while(|&digit| digit == b'0')
+    }
+    let significant = |text: &[u8]| {
+        let mut digits = Vec::from_iter(mantissa(text));
+        digits.truncate(digits.iter().rposition(|&digit| digit != b'0').map_or(0, |last| last + 1));
+        digits
+    };
+    if number.is_normal() && mantissa(text).count() <= f64::DIGITS as usize {
+        return true;
+    }
+    let digits = significant(text);
+    let places = digits.len().saturating_sub(1).min(MOST_FLOAT_DIGITS);
+    let (shortest, as_long) = (format!("{number:e}"), format!("{number:.places$e}"));
+    [shortest, as_long].iter().any(|printed| significant(printed.as_bytes()) == digits)
 }
 
 /// The 64-bit float that is nearest to `digits / 10^places`.
@@ -318,6 +391,26 @@ mod tests {
         for (label, category) in [("1.10", "1.1"), ("-0.050", "-0.05"), ("nan", "")] {
             assert_eq!(spelling(Cell::Text(label.as_bytes())), category);
             assert_eq!(standard_label(label), label);
+        }
+    }
+
+    #[test]
+    fn numbers_that_a_float_cannot_tell_apart_stay_apart_except_for_an_earlier_model() {
+        for (text, as_float) in [
+            ("3E-401", "0"),
+            ("20240101120000.000001", "20240101120000"),
+            ("-0.12345678901234567891", "-0.12345678901234568"),
+            ("1.00000000000000000001e+03", "1000"),
+        ] {
+            let cell = Cell::Text(text.as_bytes());
+            assert_eq!([spelling(cell), standard_label(text)], [text; 2]);
+            assert_eq!([spelling(cell.rounded()), rounded_label(text).unwrap()], [as_float; 2]);
+        }
+        let decimal = Cell::Decimal { digits: 202_401_011_200_000_000_010, places: 7 };
+        assert_eq!(spelling(decimal), "20240101120000.000001");
+        for label in ["1.10", "1.1", "7", "007", "1e5", "hall", "true", "P3D", "nan"] {
+            let cell = Cell::Text(label.as_bytes());
+            assert_eq!((spelling(cell.rounded()), rounded_label(label)), (spelling(cell), None));
         }
     }
 

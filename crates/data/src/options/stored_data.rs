@@ -1,0 +1,152 @@
+//! Checks that a job's options ask for the features which another job's stored data has.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{Format, ReadOptions, TextFeatures};
+
+impl ReadOptions {
+    /// Returns the flag of an option with which these options would read the data otherwise than it
+    /// was read, if there is one. It was read with `stored`, and then with the features `chosen`
+    /// (see [`crate::ReadReport::chosen_features`]).
+    ///
+    /// An option that is not given means the stored one. But a warm start has
+    /// [inherited](Self::inheriting) its parent's options, so there it means the default.
+    pub fn difference_from(
+        &self,
+        stored: &Self,
+        chosen: Option<&str>,
+        is_warm_start: bool,
+    ) -> Option<&'static str> {
+        let is_text =
+            chosen.is_some() || stored.text_flag().is_some() || stored.has_feature_columns();
+        let has_terms = stored.reads_text() || !stored.category_columns.is_empty();
+        let inherits_limits = is_warm_start && has_terms;
+        let has_other_features = |name: &String| {
+            let is_stored = |wanted| match stored.features_of(name) {
+                Some(features) => features == wanted,
+                None => chosen.is_some_and(|flags| was_chosen(flags, name, wanted)),
+            };
+            self.features_of(name).is_some_and(|wanted| !is_stored(wanted))
+        };
+        let other_text = stored.text_names().into_iter().find(has_other_features);
+        let text_flag = match other_text {
+            Some(name) if self.text_features.contains_key(&name) => Some("--text-features"),
+            Some(_) => self.text_flag(),
+            None => self.text_flag().filter(|_| !stored.reads_text() && !is_warm_start),
+        };
+        let differences = [
+            ("--format", self.format != Format::Auto && self.format != stored.format),
+            (
+                "--min-count",
+                (self.min_count.is_some() || inherits_limits)
+                    && self.least_rows(is_text) != stored.least_rows(is_text),
+            ),
+            (
+                "--max-features",
+                (self.max_features.is_some() || inherits_limits)
+                    && self.most_terms(true) != stored.most_terms(true),
+            ),
+            ("--max-bad-rows", self.max_bad_rows.is_some_and(|it| it != stored.bad_row_limit())),
+            ("--first-label", self.first_label && !stored.first_label),
+            ("--same-indices", self.same_indices && !stored.same_indices),
+        ];
+        // Columns that a parent has passed on do not apply to LIBSVM.
+        let has_columns = !self.remembered || is_text || stored.column_flag().is_some();
+        let column_flag = self.other_columns_than(stored).filter(|_| has_columns);
+        column_flag.or(text_flag).or(first_flag(differences))
+    }
+
+    /// The flag of columns that are named here, and are not those that `stored` reads.
+    fn other_columns_than(&self, stored: &Self) -> Option<&'static str> {
+        let names = self.has_feature_columns();
+        let differ = |ours: &[String], theirs: &[String]| {
+            // Naming only some kinds of column leaves the others as they were.
+            (!ours.is_empty() || (names && self.remembered))
+                && BTreeSet::from_iter(ours) != BTreeSet::from_iter(theirs)
+        };
+        let is_other = |ours: &Option<String>, theirs: &Option<String>, usual: &str| {
+            ours.as_ref().is_some_and(|name| name != theirs.as_deref().unwrap_or(usual))
+        };
+        first_flag([
+            (
+                "--label-column",
+                is_other(&self.label_column, &stored.label_column, stored.label_name()),
+            ),
+            ("--weight-column", is_other(&self.weight_column, &stored.weight_column, "")),
+            ("--text-column", differ(&self.text_columns, &stored.text_names())),
+            ("--category-column", differ(&self.category_columns, &stored.category_columns)),
+            ("--number-column", differ(&self.number_columns, &stored.number_columns)),
+            ("--indices-column", is_other(&self.indices_column, &stored.indices_column, "indices")),
+            ("--values-column", is_other(&self.values_column, &stored.values_column, "values")),
+        ])
+    }
+}
+
+fn first_flag<const N: usize>(flags: [(&'static str, bool); N]) -> Option<&'static str> {
+    flags.into_iter().find(|&(_, differs)| differs).map(|(flag, _)| flag)
+}
+
+/// Whether `flags`, which state a choice of features, give these features to this column. They are
+/// either for all the columns alike, or have one flag for each.
+fn was_chosen(flags: &str, column: &str, features: TextFeatures) -> bool {
+    let text_features = BTreeMap::from([(column.to_owned(), features)]);
+    let for_all = ReadOptions::default().with_chosen_features(text_features.clone());
+    let for_one = ReadOptions { text_features, ..ReadOptions::default() };
+    flags == for_all.text_feature_flags()
+        || format!("{flags} ").contains(&format!("{} ", for_one.text_feature_flags()))
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    const CHOSEN: Option<&str> = Some("--ngrams 2 --char-ngrams 2-4");
+
+    fn options(keys: Value) -> ReadOptions {
+        serde_json::from_value(keys).unwrap()
+    }
+
+    #[test]
+    fn options_that_are_in_effect_may_be_written_out() {
+        let of_default = |keys| options(keys).difference_from(&options(json!({})), CHOSEN, false);
+        for same in [
+            json!({}),
+            json!({"ngrams": 2, "char_ngrams": "2-4"}),
+            json!({"text_features": {"text": "words:2,chars:2-4"}}),
+            json!({"min_count": 2, "max_bad_rows": 0, "label_column": "label", "text_column": "text"}),
+        ] {
+            assert_eq!(of_default(same.clone()), None, "{same}");
+        }
+        assert_eq!(of_default(json!({"ngrams": 2})), Some("--ngrams"));
+        assert_eq!(of_default(json!({"min_count": 1})), Some("--min-count"));
+        assert_eq!(of_default(json!({"text_column": "title"})), Some("--text-column"));
+
+        let stored = options(json!({"text_column": ["a", "b"]}));
+        let chosen = Some("--text-features a=words:2,chars:2-4 --text-features b=words:2");
+        let with = |column: &str| {
+            let keys = json!({"text_column": ["b", "a"], "text_features": {column: "words:2"}});
+            options(keys).difference_from(&stored, chosen, false)
+        };
+        assert_eq!([with("a"), with("b")], [Some("--text-features"), None]);
+    }
+
+    #[test]
+    fn a_warm_start_needs_data_with_its_parents_features() {
+        let difference = |parent, stored, chosen| {
+            let inherited = ReadOptions::default().inheriting(&options(parent).for_model(true));
+            inherited.difference_from(&options(stored), chosen, true)
+        };
+        let usual = || json!({"ngrams": 2, "char_ngrams": "2-4"});
+        assert_eq!(difference(usual(), json!({}), CHOSEN), None);
+        assert_eq!(difference(usual(), usual(), None), None);
+        assert_eq!(difference(json!({"ngrams": 2}), json!({}), CHOSEN), Some("--ngrams"));
+        assert_eq!(difference(usual(), json!({"min_count": 5}), CHOSEN), Some("--min-count"));
+        let wider = json!({"category_column": "a", "number_column": "b"});
+        assert_eq!(
+            difference(json!({"category_column": "a"}), wider, None),
+            Some("--number-column")
+        );
+    }
+}

@@ -1,0 +1,142 @@
+//! Joins the lines of a table into records, and decides what a quote that is left open means.
+
+use rotamax_base::{Error, Result};
+
+use super::record::{Record, RowLikeLines, WINDOW_BYTES};
+use crate::read::{
+    bad_rows::ReadError,
+    lines::{Lines, check_line_ends},
+};
+
+/// Gives out the records that follow a table's header. The cutter repeats its rules for a record of
+/// several lines, so change the two together.
+pub(super) struct Records<'a> {
+    lines: Lines<'a>,
+    record: Record,
+    rules: Rules,
+    first_line: u64,
+    further_bytes: usize,
+    may_hide_rows: bool,
+}
+
+/// How the records of one piece are read.
+pub(super) struct Rules {
+    /// The number of the header's fields.
+    pub columns: usize,
+    /// Whether a blank line is a record whose only field is empty.
+    pub keeps_blank_lines: bool,
+    /// Whether bad rows are skipped, which limits how long a record of several lines may be.
+    pub skips_bad_rows: bool,
+    /// Whether the piece is only a part of its file.
+    pub is_cut: bool,
+}
+
+impl<'a> Records<'a> {
+    /// `record` is the one that has read the header.
+    pub fn new(lines: Lines<'a>, record: Record, rules: Rules) -> Self {
+        Self { lines, record, rules, first_line: 1, further_bytes: 0, may_hide_rows: false }
+    }
+
+    /// The record that was read last.
+    pub fn record(&self) -> &Record {
+        &self.record
+    }
+
+    /// The number in the stream of that record's first line.
+    pub fn first_line(&self) -> u64 {
+        self.first_line
+    }
+
+    /// The length of that record's lines after its first.
+    pub fn further_bytes(&self) -> usize {
+        self.further_bytes
+    }
+
+    /// Whether that record has a quoted value whose lines could be rows of their own.
+    pub fn may_hide_rows(&self) -> bool {
+        self.may_hide_rows
+    }
+
+    /// Reads lines until they make a whole record. Returns false at the end of the data.
+    pub fn next(&mut self, longest_line: usize) -> Result<bool, ReadError> {
+        self.record.clear();
+        (self.further_bytes, self.may_hide_rows) = (0, false);
+        loop {
+            self.first_line = self.lines.next_number();
+            let Some(line) = self.lines.next(longest_line)? else { return Ok(false) };
+            if line.is_empty() && !self.rules.keeps_blank_lines {
+                continue;
+            }
+            self.record.push_line(line)?;
+            let (separator, columns) = (self.record.separator(), self.rules.columns);
+            if self.record.len() > columns {
+                let fields = |part: &[u8]| memchr::memchr_iter(separator, part).count() + 1;
+                check_line_ends(line, 2, |part| fields(part) >= columns)?;
+            }
+            break;
+        }
+        if self.record.is_open() {
+            // If the quote was opened by mistake, then only its own line is bad.
+            self.lines.mark();
+            let closed = self.close_record(longest_line).inspect_err(|_| self.lines.rewind());
+            closed.map_err(|error| match error {
+                // A piece may end before the fault shows, and must still report the same reason.
+                ReadError::BadRow(_) if self.rules.skips_bad_rows => {
+                    ReadError::BadRow(not_closed(""))
+                }
+                other => other,
+            })?;
+            self.further_bytes = self.lines.bytes_since_mark();
+            self.lines.unmark();
+        }
+        Ok(true)
+    }
+
+    /// Reads the further lines of a record whose first line ends inside quotes.
+    fn close_record(&mut self, longest_line: usize) -> Result<(), ReadError> {
+        let Rules { columns, skips_bad_rows, is_cut, .. } = self.rules;
+        let mut row_like = RowLikeLines::new(self.record.separator(), columns);
+        while self.record.is_open() {
+            let Some(line) = self.lines.next(longest_line)? else {
+                let miscut = "; if its value has over 256 KiB, the file could not be cut here, so \
+                              compress it or use Parquet";
+                return Err(ReadError::BadRow(not_closed(if is_cut { miscut } else { "" })));
+            };
+            self.record.push_line(line).map_err(ReadError::BadRow)?;
+            row_like.add(line);
+            let further_bytes = self.lines.bytes_since_mark();
+            if skips_bad_rows && further_bytes > WINDOW_BYTES {
+                return Err(ReadError::BadRow(not_closed("")));
+            }
+            if !skips_bad_rows && further_bytes > longest_line {
+                return Err(not_closed("").into());
+            }
+        }
+        self.check_field_count().map_err(ReadError::BadRow)?;
+        if row_like.are_surely_rows() {
+            return Err(ReadError::BadRow(Error::bad_input(format!(
+                "a quote opens in this row and takes in the next {} lines, which look like rows; \
+                 inside quotes, write a quote as \"\", or use Parquet if they really are one value",
+                self.lines.number() - self.first_line
+            ))));
+        }
+        self.may_hide_rows = row_like.may_be_rows();
+        Ok(())
+    }
+
+    /// Fails unless the last record has as many fields as the header.
+    pub fn check_field_count(&self) -> Result<()> {
+        let (expected, found) = (self.rules.columns, self.record.len());
+        if found == expected {
+            return Ok(());
+        }
+        let advice = self.record.quoting_advice();
+        Err(Error::bad_input(format!(
+            "the header has {expected} fields but this row has {found}; {advice}"
+        )))
+    }
+}
+
+fn not_closed(more: &str) -> Error {
+    Error::bad_input(format!("a quote opens in this row and is not closed{more}"))
+}

@@ -1,0 +1,89 @@
+//! Tells whether a file that has been opened is still the one that was listed.
+//!
+//! The pieces of a file are opened at different times, and perhaps on different machines. If the
+//! file were replaced meanwhile, the rows would be a mix of two versions.
+
+use std::{
+    fs::{File, Metadata},
+    io,
+    os::unix::fs::{FileExt, MetadataExt},
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
+
+/// A file's sample is this many windows of this size, spread from its start to its end.
+const WINDOWS: u64 = 4;
+const WINDOW_BYTES: u64 = 4 << 10;
+
+/// What identifies a file's contents, short of reading all of it.
+///
+/// The numbers are kept as bytes, so that the length of a message does not depend on them. A
+/// simulated run could otherwise not be replayed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileVersion {
+    /// A hash of the size and of a sample of the bytes or, in S3, of the size and the ETag.
+    sample: [u8; 8],
+    /// The time of the last write, in nanoseconds.
+    modified: [u8; 8],
+    /// There is no device number beside it, because that differs between the machines that mount
+    /// one file system.
+    inode: [u8; 8],
+    /// When the version was taken, in nanoseconds since 1970.
+    seen_at: [u8; 8],
+}
+
+impl FileVersion {
+    /// The present version of a regular file.
+    pub(super) fn of_file(file: &File, metadata: &Metadata) -> io::Result<Self> {
+        let (mut sample, mut window) =
+            (Xxh3::with_seed(metadata.len()), [0; WINDOW_BYTES as usize]);
+        let window = &mut window[..metadata.len().min(WINDOW_BYTES) as usize];
+        let last_start = metadata.len() - window.len() as u64;
+        for number in 0..WINDOWS {
+            match file.read_exact_at(window, last_start - last_start / (WINDOWS - 1) * number) {
+                // The file is being shortened, so this version will match no other.
+                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => break,
+                other => other?,
+            }
+            sample.update(window);
+        }
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        Ok(Self {
+            sample: sample.digest().to_le_bytes(),
+            modified: nanoseconds(metadata.mtime(), metadata.mtime_nsec()).to_le_bytes(),
+            inode: metadata.ino().to_le_bytes(),
+            seen_at: (now.as_nanos() as i64).to_le_bytes(),
+        })
+    }
+
+    /// The version of an object in S3.
+    pub(super) fn of_object(bytes: u64, e_tag: &str) -> Self {
+        // Some stores quote the tag in a header, and not in a listing.
+        let sample = xxh3_64_with_seed(e_tag.trim_matches('"').as_bytes(), bytes);
+        Self { sample: sample.to_le_bytes(), ..Self::default() }
+    }
+
+    /// Whether the two have the same size and the same sample.
+    pub(super) fn looks_like(&self, other: &Self) -> bool {
+        self.sample == other.sample
+    }
+
+    /// Whether `found`, which is the version of a file with this `metadata`, is this version.
+    ///
+    /// Some file systems number their inodes afresh, and `may_be_copy` says that this machine may
+    /// have its own copy of the file, with its own time. Neither can be the result of a change if
+    /// the system has noted none since this version was taken.
+    pub(super) fn matches(&self, found: &Self, metadata: &Metadata, may_be_copy: bool) -> bool {
+        let changed_at = nanoseconds(metadata.ctime(), metadata.ctime_nsec());
+        let is_older = changed_at < i64::from_le_bytes(self.seen_at);
+        self.looks_like(found)
+            && (self.modified == found.modified || (may_be_copy && is_older))
+            && (self.inode == found.inode || is_older)
+    }
+}
+
+fn nanoseconds(seconds: i64, nanoseconds: i64) -> i64 {
+    seconds.wrapping_mul(1_000_000_000).wrapping_add(nanoseconds)
+}

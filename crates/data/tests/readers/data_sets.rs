@@ -1,0 +1,246 @@
+//! What is decided once for a whole data set: its files' versions, their line ends and their format.
+
+use std::{
+    fs::{self, File},
+    io::{Read, Write},
+    path::Path,
+    time::{Duration, SystemTime},
+};
+
+use rotamax_base::Result;
+use rotamax_data::{Dataset, Parser, Piece, ReadOptions, RowReader, cut_pieces, list_parts};
+use serde_json::json;
+
+use crate::{Folder, gzip, load, load_bytes, load_with, tables::options, upload};
+
+const LINES: &str = "a\tred cup\nb\tred ball\na\tblue cup\nb\tblue ball\n";
+pub const CHANGED: &str = "the file changed while it was being read";
+
+/// The label of each row that a model is given.
+fn asked(data: &Dataset, path: &Path) -> Result<Vec<String>> {
+    let (mut reader, mut labels) = (RowReader::open(&[path], data.catalogue())?, Vec::new());
+    while reader.next_row()?.is_some() {
+        labels.push(reader.raw_row().label.clone());
+    }
+    Ok(labels)
+}
+
+/// Checks that the files give these rows on one machine, and when they are cut and uploaded.
+fn check(path: &Path, read: &ReadOptions, expected: &Dataset) {
+    assert_eq!(load_with(path, read).map(|it| it.hash()), Ok(expected.hash()), "{path:?}");
+    for piece_bytes in [7, 1 << 20] {
+        assert_eq!(upload(path, piece_bytes, 99, read), Ok(expected.hash()), "{path:?}");
+    }
+}
+
+#[test]
+fn lines_may_end_in_a_carriage_return_alone() {
+    let (folder, read) = (Folder::new(), ReadOptions::default());
+    for (name, text) in [
+        ("a.csv", format!("label\ttext\tsku\n{}", LINES.replace('\n', "\t7\n")).replace('\t', ",")),
+        ("a.tsv", LINES.to_owned()),
+        ("a.txt", "__label__a red\n__label__b red\n__label__a blue\n__label__b red".to_owned()),
+        ("a", "a 1:1 # first\nb 2:1\na 1:2\nb 2:3\n".to_owned()),
+    ] {
+        let (expected, returns) = (load_bytes(name, &text), text.replace('\n', "\r"));
+        for path in
+            [folder.write(name, &returns), folder.write(&format!("{name}.gz"), gzip(&returns))]
+        {
+            check(&path, &read, &expected);
+            assert_eq!(asked(&expected, &path).unwrap(), ["a", "b", "a", "b"], "{name}");
+        }
+    }
+    let expected = load_bytes("a.tsv", LINES);
+    let in_quotes = "label,text\ra,\"red\ncup\"\rb,\"red\rball\"\ra,blue cup\r\nb,blue ball\r";
+    check(&folder.write("b.csv", in_quotes), &read, &expected);
+    // In a file that has line feeds, a carriage return is white space.
+    check(&folder.write("b.tsv", LINES.replace(' ', "\r")), &read, &expected);
+}
+
+#[test]
+fn rows_behind_the_other_kind_of_line_end_are_not_skipped_as_one() {
+    let folder = Folder::new();
+    for (name, first, row) in [
+        ("a.csv", "label,text", "a,red cup"),
+        ("a.tsv", "b\tred", "a\tred cup"),
+        ("a.svm", "b 1:1", "a 1:1 # a cup"),
+    ] {
+        let path = folder.write(name, format!("{first}\n{}\n", format!("{row}\r").repeat(5)));
+        let message = folder.refusal(load_with(path, &options(json!({"max_bad_rows": 9}))));
+        assert!(message.starts_with(&format!("{name}:2: some lines end in a carr")), "{message}");
+    }
+}
+
+#[test]
+fn a_file_without_evidence_has_the_format_of_the_others() {
+    let read = options(json!({"ngrams": 1}));
+    for odd in ["#new\tred cup\n#sale\tred\n", "c#\tred cup\n", "a\t\nb\t\n", "", "\n \n"] {
+        let expected = load_with(Folder::new().write("a.tsv", format!("{odd}{LINES}")), &read);
+        for (first, second) in [(false, false), (false, true), (true, false), (true, true)] {
+            let (folder, bytes) = (Folder::new(), |text: &str, is_packed| match is_packed {
+                true => gzip(text),
+                false => text.into(),
+            });
+            folder.write("part-0", bytes(odd, first));
+            folder.write("part-1", bytes(LINES, second));
+            check(folder.path(), &read, expected.as_ref().unwrap());
+        }
+    }
+    let folder = Folder::new();
+    folder.write("part-0", "#made\tby hand\n");
+    folder.write("part-1", "a 1:1\nb 2:1\n");
+    check(folder.path(), &ReadOptions::default(), &load_bytes("a", "a 1:1\nb 2:1\n"));
+}
+
+#[test]
+fn lines_that_all_start_with_a_hash_are_text_unless_libsvm_follows() {
+    let tagged = "#new\tred cup\n#sale\tred ball\n".repeat(1000);
+    assert_eq!(load_bytes("a", &tagged).catalogue().labels(), ["#new", "#sale"]);
+    assert_eq!(load_bytes("a", tagged + "a 1:1\nb 2:1\n").catalogue().labels(), ["a", "b"]);
+}
+
+#[test]
+fn a_header_that_names_the_default_columns_makes_a_table_of_any_file() {
+    let (folder, expected) = (Folder::new(), load_bytes("a.tsv", LINES));
+    let table = format!(
+        "id\tlabel\ttext\n{}",
+        String::from_iter(LINES.lines().map(|it| format!("7\t{it}\n")))
+    );
+    check(&folder.write("a.tsv", &table), &ReadOptions::default(), &expected);
+    check(&folder.write("a.txt", table.replace('\t', ",")), &ReadOptions::default(), &expected);
+
+    let of_table = load(folder.write("a.csv", &table)).unwrap();
+    for model in [&expected, &of_table] {
+        assert_eq!(asked(model, &folder.write("q.tsv", &table)).unwrap(), ["a", "b", "a", "b"]);
+        for query in ["row_id\ttext\tsource\n1\tred cup\tweb\n", "row_id\ttext\n1\tred cup\n"] {
+            assert_eq!(asked(model, &folder.write("q.tsv", query)).unwrap(), [""], "{query}");
+        }
+        for lines in ["a\tred\tcup\n", "label\ttext\na\tred\tcup\n"] {
+            assert_eq!(asked(model, &folder.write("q.tsv", lines)).unwrap(), ["a"], "{lines}");
+        }
+    }
+}
+
+#[test]
+fn the_headers_of_several_files_do_not_become_a_class() {
+    for header in ["label\tbody\tsource", "kind\tbody"] {
+        let folder = Folder::new();
+        for name in ["part-0.tsv", "part-1.tsv", "part-2.tsv"] {
+            folder.write(name, format!("{header}\n{}", LINES.repeat(5)));
+        }
+        for refused in [
+            load(folder.path()).map(drop),
+            upload(folder.path(), 50, 99, &ReadOptions::default()).map(drop),
+        ] {
+            let message = folder.refusal(refused);
+            assert!(
+                message.contains("part-0.tsv:1: ") && message.contains("like a header"),
+                "{message}"
+            );
+        }
+        let insisting = load_with(folder.path(), &options(json!({"format": "tsv"}))).unwrap();
+        assert!(insisting.report().warnings[0].contains("if the line is a header"));
+    }
+}
+
+#[test]
+fn a_blank_line_of_libsvm_is_answered_but_not_evaluated() {
+    let (data, folder) = (load_bytes("a", "a 1:1\nb 2:1\n"), Folder::new());
+    let path = folder.write("q", "\na 1:1\n \r\n# a comment\nb 2:1\n");
+    assert_eq!(asked(&data, &path).unwrap(), ["", "a", "", "b"]);
+    let mut reader = RowReader::open(&[path], data.catalogue()).unwrap().labelled();
+    assert_eq!(std::iter::from_fn(|| reader.next_row().unwrap()).count(), 2);
+}
+
+/// Rows that differ from those of another label only in one row, which is in no file's sample.
+pub fn rows_with(label: &str) -> String {
+    format!("label,text\n{}{label},red\n{}", "a,red\n".repeat(2000), "b,red\n".repeat(18_000))
+}
+
+/// Writes a file whose time is not that of any file which is written later.
+pub fn write_old(path: &Path, text: &str) {
+    fs::write(path, text).unwrap();
+    File::open(path).unwrap().set_modified(SystemTime::now() - Duration::from_secs(60)).unwrap();
+}
+
+fn parse(piece: &Piece, meanwhile: impl FnOnce()) -> Result<()> {
+    let mut parser = Parser::open(piece, &ReadOptions::default())?;
+    meanwhile();
+    while parser.next_chunk(1 << 20, 8)?.is_some() {}
+    Ok(())
+}
+
+#[test]
+fn a_file_that_changes_after_it_was_listed_is_refused() {
+    let replace = |path: &Path| {
+        fs::write(path.with_extension("new"), rows_with("y")).unwrap();
+        fs::rename(path.with_extension("new"), path).unwrap();
+    };
+    let overwrite = |path: &Path| fs::write(path, rows_with("y")).unwrap();
+    let append = |path: &Path| {
+        File::options().append(true).open(path).unwrap().write_all(b"a,red\n").unwrap();
+    };
+    let changes = [(replace as fn(&Path), false), (overwrite, true), (append, true)];
+    for (change, is_in_place) in changes {
+        for piece_bytes in [50_000, u64::MAX] {
+            let folder = Folder::new();
+            let path = folder.path().join("a.csv");
+            write_old(&path, &rows_with("x"));
+            let piece = cut_pieces(&list_parts(&[&path]).unwrap(), piece_bytes).remove(0);
+            let mut sending = piece.open().unwrap();
+
+            // A file that is open goes on being the old one, unless it is written to.
+            assert_eq!(parse(&piece, || change(&path)).is_err(), is_in_place);
+            assert_eq!(sending.read_to_end(&mut Vec::new()).is_err(), is_in_place);
+            for refused in [parse(&piece, || ()), piece.open().map(drop)] {
+                assert!(folder.refusal(refused).starts_with(&format!("a.csv: {CHANGED}")));
+            }
+        }
+    }
+}
+
+#[test]
+fn nan_among_numbers_is_a_missing_label_and_among_words_a_class() {
+    let (folder, words) = (Folder::new(), options(json!({"ngrams": 1})));
+    let path = folder.write("a.csv", "label,text\n1,red\n2.0,red\nnan,red\n1,red\nNaN,red\n");
+    for refused in [load(&path).map(drop), upload(&path, 9, 99, &words).map(drop)] {
+        let message = folder.refusal(refused);
+        assert!(message.contains("a.csv:4: the row has no label"), "{message}");
+    }
+    let clean =
+        load_with(folder.write("b.csv", "label,text\n1,red\n2,red\n1,red\n"), &words).unwrap();
+    let skipping = ReadOptions { max_bad_rows: Some(2), ..words };
+    check(&path, &skipping, &clean);
+    assert_eq!(load_with(&path, &skipping).unwrap().report().bad_rows.count, 2);
+    assert_eq!(asked(&clean, &path).unwrap(), ["1", "2", "", "1", ""]);
+
+    let languages = load_bytes("a.csv", "label,text\neng,red\nnan,red\nnan,red\n");
+    assert_eq!(languages.catalogue().labels(), ["eng", "nan"]);
+    assert!(languages.report().warnings[0].contains("a.csv:3: the label `nan` became a class"));
+}
+
+#[test]
+fn labels_and_categories_that_are_different_numbers_stay_apart() {
+    let codes = ["0", "20240101120000.000001", "20240101120000.000002", "3E-401", "3E-402"];
+    let table = String::from_iter(codes.map(|code| format!("{code},{code}\n")));
+    let (folder, read) = (Folder::new(), options(json!({"category_column": "x", "min_count": 1})));
+    let data = load_with(folder.write("a.csv", format!("label,x\n{table}")), &read).unwrap();
+    assert_eq!(data.catalogue().labels(), codes);
+    assert_eq!(data.catalogue().shape().features, 5);
+}
+
+#[test]
+fn a_model_that_was_trained_on_rounded_numbers_still_rounds_them() {
+    let (folder, read) = (Folder::new(), options(json!({"category_column": "x", "min_count": 1})));
+    let data = load_with(folder.write("a.csv", "label,x\n0,0\n1,1\n"), &read).unwrap();
+    let (present, mark) = (data.catalogue().to_bytes(), br#""exact_numbers":true,"#);
+    let (mut earlier, at) = (present.clone(), memchr::memmem::find(&present, mark).unwrap());
+    earlier[at..][..mark.len()].fill(b' ');
+    for (bytes, expected) in [(present, (None, 0)), (earlier, (Some(0), 1))] {
+        let bytes = rotamax_data::Catalogue::from_bytes(&bytes).unwrap().to_bytes();
+        let catalogue = rotamax_data::Catalogue::from_bytes(&bytes).unwrap();
+        let query = folder.write("q.csv", "label,x\n3E-401,3E-401\n");
+        let row = RowReader::open(&[query], &catalogue).unwrap().next_row().unwrap().unwrap();
+        assert_eq!((row.class, row.features.len()), expected);
+    }
+}

@@ -1,0 +1,14 @@
+# Different numbers became one label
+
+**How it showed.** `3E-401`, `3E-402` and `0` were one class, and so were two timestamps with 20 digits.
+
+**Cause.** Every fraction was rewritten through a 64-bit float.
+
+**Fix.** A value is rewritten only if printing the float, in its shortest form or with as many digits, gives the same
+digits. So numpy's `1.100000000000000089e+00` still means `1.1`. A new catalogue says `exact_numbers` in its options,
+and one without that key rounds as before. No model of recipe 5 or later may lack it.
+
+**Test.** `labels_and_categories_that_are_different_numbers_stay_apart` and
+`a_model_that_was_trained_on_rounded_numbers_still_rounds_them`.
+
+**Cost.** A label or a category with over 15 digits is printed twice to check it.

@@ -1,0 +1,15 @@
+# A TSV table was read as labelled lines
+
+**How it showed.** The headers of two parts became a class, and `predict` answered a header, so that every answer was
+one line late.
+
+**Cause.** A file with tabs was a table only if an option named a column.
+
+**Fix.** A header with `label` and `text` makes a table of any file. For a query, `has_header` now judges files with
+tabs too. In training, a first line of three or more names with a usual one among them is refused, and so is one line of
+names that starts several files and whose label no other row has. `--format tsv` still insists on lines.
+
+**Test.** `a_header_that_names_the_default_columns_makes_a_table_of_any_file` and
+`the_headers_of_several_files_do_not_become_a_class`.
+
+**Cost.** A single file with a header of unusual names still gets only a warning, because it cannot be told from a row.
