@@ -12,8 +12,9 @@ Two kinds of valid work needed care. A node may have its own copy with another t
 sample whose `ctime` is before the listing. And a piece that is parsed again has no version, because the leader compares
 its chunks, so a file with the same bytes and a new time still serves.
 
-A node cannot tell such a copy from an older file with the same size and sample to which a link or a folder was
-switched. Hashing whole files in the listing would, but one node would then read all the data.
+The first version took an older file with the same size and sample for such a copy, when a link or a folder was switched
+to it. The times of the links and folders on the path are now looked at too. Only hashing whole files in the listing
+would prove that two machines' copies are the same, and one node would then read all the data.
 
 **Test.** `a_file_that_changes_after_it_was_listed_is_refused`,
 `a_node_may_have_its_own_copy_of_a_file_but_not_a_newer_one`,

@@ -16,3 +16,5 @@ back. The random tests now demand the same rows for every cut, where they used t
 
 **Cost.** A cut reads about 1 MiB where it read 256 KiB. A file whose quotes pair up in two valid ways is read from its
 top for each cut. Without `--max-bad-rows`, a cut inside a value of over 256 KiB can still stop the job.
+One epoch on 900,000 rows that all have a quoted line break, with 8 threads, took 1.70 s of CPU where it took 1.26 s
+(one run each, on a busy machine).

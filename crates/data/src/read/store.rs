@@ -101,6 +101,7 @@ pub fn is_pipe(name: &str) -> bool {
 /// looked up only once.
 #[derive(Clone)]
 pub struct OpenFile {
+    name: Arc<str>,
     pub(super) handle: Handle,
     /// The version that the file had when it was opened, if it must keep that version.
     version: Option<FileVersion>,
@@ -129,7 +130,7 @@ impl OpenFile {
                 false => Handle::Pipe(file),
             }
         };
-        Ok(Self { handle, version: None })
+        Ok(Self { name: name.into(), handle, version: None })
     }
 
     /// Returns the file's size and its version. A pipe has neither.
@@ -150,7 +151,7 @@ impl OpenFile {
         let (_, found) = self.describe()?;
         let is_same = match (&self.handle, &found) {
             (Handle::File(file), Some(found)) => {
-                listed.matches(found, &file.metadata()?, may_be_copy)
+                listed.matches(found, Path::new(&*self.name), &file.metadata()?, may_be_copy)
             }
             (Handle::Object(_), _) => found.is_none_or(|found| listed.looks_like(&found)),
             _ => false,

@@ -7,6 +7,7 @@ use std::{
     fs::{File, Metadata},
     io,
     os::unix::fs::{FileExt, MetadataExt},
+    path::Path,
     time::{SystemTime, UNIX_EPOCH},
 };
 
@@ -52,7 +53,7 @@ impl FileVersion {
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         Ok(Self {
             sample: sample.digest().to_le_bytes(),
-            modified: nanoseconds(metadata.mtime(), metadata.mtime_nsec()).to_le_bytes(),
+            modified: modified_at(metadata).to_le_bytes(),
             inode: metadata.ino().to_le_bytes(),
             seen_at: (now.as_nanos() as i64).to_le_bytes(),
         })
@@ -70,18 +71,44 @@ impl FileVersion {
         self.sample == other.sample
     }
 
-    /// Whether `found`, which is the version of a file with this `metadata`, is this version.
+    /// Whether `found`, which is the version of the file at `path` with this `metadata`, is this
+    /// version.
     ///
     /// Some file systems number their inodes afresh, and `may_be_copy` says that this machine may
     /// have its own copy of the file, with its own time. Neither can be the result of a change if
     /// the system has noted none since this version was taken.
-    pub(super) fn matches(&self, found: &Self, metadata: &Metadata, may_be_copy: bool) -> bool {
-        let changed_at = nanoseconds(metadata.ctime(), metadata.ctime_nsec());
-        let is_older = changed_at < i64::from_le_bytes(self.seen_at);
+    pub(super) fn matches(
+        &self,
+        found: &Self,
+        path: &Path,
+        metadata: &Metadata,
+        may_be_copy: bool,
+    ) -> bool {
+        let seen_at = i64::from_le_bytes(self.seen_at);
+        let is_older = || changed_at(metadata) < seen_at && !was_switched(path, seen_at);
         self.looks_like(found)
-            && (self.modified == found.modified || (may_be_copy && is_older))
-            && (self.inode == found.inode || is_older)
+            && (self.modified == found.modified || (may_be_copy && is_older()))
+            && (self.inode == found.inode || is_older())
     }
+}
+
+/// Whether a link on the path was made, or a folder on it was renamed, at or after `time`. The path
+/// may then lead to other files, however old they are.
+fn was_switched(path: &Path, time: i64) -> bool {
+    // The links under `/proc` get their times when they are first looked at.
+    let steps = path.ancestors().filter(|step| !step.starts_with("/proc"));
+    steps.filter_map(|step| step.symlink_metadata().ok()).any(|step| {
+        // A new entry gives a folder both times alike, and renaming the folder changes only one.
+        changed_at(&step) >= time && (step.is_symlink() || changed_at(&step) != modified_at(&step))
+    })
+}
+
+fn changed_at(metadata: &Metadata) -> i64 {
+    nanoseconds(metadata.ctime(), metadata.ctime_nsec())
+}
+
+fn modified_at(metadata: &Metadata) -> i64 {
+    nanoseconds(metadata.mtime(), metadata.mtime_nsec())
 }
 
 fn nanoseconds(seconds: i64, nanoseconds: i64) -> i64 {

@@ -1,6 +1,6 @@
 //! How a node reads the pieces that another machine has listed and cut.
 
-use std::{fs, io::Read, path::Path, sync::Arc, time::Duration};
+use std::{fs, io::Read, os::unix::fs::symlink, path::Path, sync::Arc, time::Duration};
 
 use rotamax_data::{
     CatalogueHeader, Dataset, Format, PagedEncoder, Piece, RowReader, any_file, cut_pieces,
@@ -31,6 +31,26 @@ fn a_node_may_have_its_own_copy_of_a_file_but_not_a_newer_one() {
     std::thread::sleep(Duration::from_millis(50));
     fs::write(&copy, rows_with("y")).unwrap();
     assert!(folder.refusal(open(&copy)).contains(CHANGED));
+}
+
+#[test]
+fn a_node_does_not_take_an_older_file_to_which_the_path_was_switched_for_its_own_copy() {
+    for is_link in [true, false] {
+        let folder = Folder::new();
+        let at = |name: &str| folder.path().join(name);
+        write_old(&folder.write("old/a.csv", ""), &rows_with("x"));
+        folder.write("new/a.csv", rows_with("y"));
+        let make_current = |week: &str| match is_link {
+            true => symlink(at(week), at("current")).unwrap(),
+            false => fs::rename(at(week), at("current")).unwrap(),
+        };
+        make_current("old");
+        let piece = cut_pieces(&list_parts(&[at("current")]).unwrap(), 50_000).remove(0);
+        std::thread::sleep(Duration::from_millis(50));
+        fs::rename(at("current"), at("former")).unwrap();
+        make_current("new");
+        assert!(folder.refusal(piece.open_file_through(&any_file)).contains(CHANGED));
+    }
 }
 
 fn rows_of(mut reader: RowReader) -> Vec<(String, Vec<u64>)> {
