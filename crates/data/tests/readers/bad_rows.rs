@@ -134,13 +134,12 @@ fn a_stray_quote_beside_a_cut_is_skipped_as_anywhere_else() {
 #[test]
 fn a_cut_falls_between_the_records_even_if_both_ways_of_pairing_the_quotes_are_valid() {
     let (folder, options) = (Folder::new(), options(json!({"category_column": "x"})));
-    let rows = "a,\"\n\"\nb,\"a\n\"\n".repeat(9) + &"\"\n\",\"\n\"\n".repeat(80_000);
-    let path = folder.write("a.csv", format!("label,x\n{rows}"));
-    let options = skipping(80_000, &options);
-    let whole = shared_report(&path, u64::MAX, &options).unwrap();
-    assert_eq!(whole.bad_rows.count, 80_000);
+    // Each of these lines could open a record or end one, so only the top of the file can tell.
+    let path = folder.write("a.csv", format!("label,x\na,b\n{}", "\",b\n".repeat(200_000)));
+    let whole = load_with(&path, &options).unwrap();
+    assert_eq!(whole.catalogue().shape().rows, 100_001);
     for piece_bytes in [99_991, 170_003] {
-        assert_eq!(shared_report(&path, piece_bytes, &options).as_ref(), Ok(&whole));
+        assert_eq!(upload(&path, piece_bytes, 1 << 20, &options), Ok(whole.hash()));
     }
 }
 
