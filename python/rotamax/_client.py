@@ -26,7 +26,9 @@ class Job:
     id: int
     name: str | None
     user: str
-    state: Literal["queued", "loading", "training", "stalled", "done", "failed", "cancelled"]
+    state: Literal[
+        "queued", "loading", "training", "stalled", "done", "failed", "cancelled", "damaged"
+    ]
     kept: bool
     waiting_for: str | None
     committed_epoch: int
@@ -278,7 +280,7 @@ class Client:
     def _reading_of(self, job: int) -> _inputs.Reading:
         """Returns how a job read its data. Only its model says, so this waits for an epoch."""
         while not (status := self.status(job)).committed_epoch:
-            if status.state in ("failed", "cancelled"):
+            if status.state in ("failed", "cancelled", "damaged"):
                 raise errors.BadInputError(
                     f"job {job} ended before its first epoch, so the names of its columns are not "
                     "known; give `validation` as a matrix in the order of that job's columns"

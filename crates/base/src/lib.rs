@@ -12,6 +12,7 @@ mod error;
 mod failpoint;
 pub mod guard;
 mod job_scope;
+pub mod json_number;
 mod log;
 mod mapping;
 mod request;

@@ -64,6 +64,21 @@ fn a_command_that_uses_no_cluster_refuses_the_flag_but_not_the_variable() {
 }
 
 #[test]
+fn an_infinite_penalty_is_refused_and_an_infinite_figure_can_be_read_back() {
+    let folder = Folder::with_data("--rows 500 --features 100 --classes 2");
+    let tiny = "--label-weight 0=1e-320 --label-weight 1=1e-320";
+    let output = folder.command(&format!("train data/train -C 1 {tiny} --out model")).output();
+    assert_refused(output.unwrap(), 2, "the penalty is infinite");
+
+    folder.json("train data/train --epochs 1 --out model");
+    let path = folder.0.path().join("model/manifest.json");
+    let mut manifest: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    manifest["losses"][0] = f64::INFINITY.into();
+    let manifest: rotamax_model::Manifest = serde_json::from_value(manifest).unwrap();
+    assert_eq!(manifest.losses, [f64::INFINITY]);
+}
+
+#[test]
 fn it_keeps_to_its_memory_when_neither_data_nor_weights_fit() {
     train_within(64, "--exact");
 }

@@ -24,7 +24,7 @@ const SHORTEST_WAIT: Duration = Duration::from_millis(100);
 pub fn outcome(job: &JobView) -> Result<()> {
     let name = format!("job {}", job.job);
     match (&job.error, job.state) {
-        (Some(error), JobState::Failed) => Err(error.clone().at(name)),
+        (Some(error), JobState::Failed | JobState::Damaged) => Err(error.clone().at(name)),
         (_, JobState::Cancelled) => Err(Error::cancelled(format!("{name} was cancelled"))),
         _ => match &job.validation {
             Some(Validation::Failed(error)) => {

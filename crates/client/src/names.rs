@@ -50,7 +50,8 @@ impl Blocking {
 
     fn named_jobs(&self) -> Result<Vec<NamedJob>> {
         let named = self.run(self.jobs())?.into_iter().filter_map(|it| {
-            let is_done = it.state == JobState::Done;
+            // A damaged job may be done, and its name must not silently mean an older one.
+            let is_done = matches!(it.state, JobState::Done | JobState::Damaged);
             Some(NamedJob { job: it.job, name: it.name?, user: it.user, is_done })
         });
         Ok(named.collect())

@@ -1,10 +1,11 @@
 //! Rebuilds a new leader's state from the records that earlier leaders wrote to etcd.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use rotamax_algorithm::fingerprint;
 use rotamax_base::{Error, Result};
 use rotamax_wire::{
-    JobId, Policy, SavedBlock, Users,
+    AuditEvent, JobId, Policy, SavedBlock, Source, Users,
     pages::Pages,
     record::{ClusterRecord, JobKey, Key},
 };
@@ -21,35 +22,113 @@ use crate::{
 /// The records that have not been read yet. Any that remain at the end are stale, and are deleted.
 struct Records(BTreeMap<Key, Vec<u8>>);
 
+fn parse<T: DeserializeOwned>(key: &Key, json: &[u8]) -> Result<T> {
+    // The reference to a long record's pages has been replaced by them, if they were all there.
+    if Pages::referred_to_by(json).is_some() {
+        return Err(Error::damaged("a page of this long record is missing from etcd").at(key));
+    }
+    serde_json::from_slice(json).map_err(|error| Error::damaged(error).at(key))
+}
+
+fn missing(key: Key) -> Error {
+    Error::damaged("the record is missing").at(key)
+}
+
 impl Records {
     fn take<T: DeserializeOwned>(&mut self, key: Key) -> Result<Option<T>> {
-        let parse = |value: Vec<u8>| serde_json::from_slice(&value);
-        self.0.remove(&key).map(parse).transpose().map_err(|error| Error::damaged(error).at(&key))
+        self.0.remove(&key).map(|json| parse(&key, &json)).transpose()
     }
 
     fn require<T: DeserializeOwned>(&mut self, key: Key) -> Result<T> {
-        self.take(key.clone())?.ok_or_else(|| Error::damaged("the record is missing").at(key))
+        self.take(key.clone())?.ok_or_else(|| missing(key))
     }
 
-    fn take_job(&mut self, id: JobId) -> Result<JobRecords> {
-        let submission = self.require(Key::Job(id, JobKey::Submission))?;
-        let mut job = JobRecords::new(submission, self.require(Key::Job(id, JobKey::Progress))?);
-        job.data = self.take(Key::Job(id, JobKey::Data))?;
-        job.files = self.take(Key::Job(id, JobKey::Files))?;
-        job.schedule = self.take(Key::Job(id, JobKey::Schedule))?;
-        job.parent = self.take(Key::Job(id, JobKey::Parent))?;
+    /// Takes a record that the cluster can do without. If it cannot be read, it is left in etcd.
+    fn take_if_readable<T: DeserializeOwned>(&mut self, key: Key) -> Option<T> {
+        self.take(key).inspect_err(|error| tracing::error!("ignoring {error}")).ok().flatten()
+    }
+
+    /// Takes all of a job's records. If they cannot be used, the job is set aside.
+    fn take_job(&mut self, id: JobId, events: &[AuditEvent], cluster: &Cluster) -> Job {
+        let keys = Key::Job(id, JobKey::Submission)..Key::Job(id + 1, JobKey::Submission);
+        let values = self.0.extract_if(keys, |_, _| true).map(|(key, json)| match key {
+            Key::Job(_, key) => (key, json),
+            _ => unreachable!("a job's keys are next to each other"),
+        });
+        let mut stored = StoredJob { id, values: values.collect(), read: BTreeSet::new() };
+        let records = match stored.read_all() {
+            Ok(records) => records,
+            Err(error) => return Job::damaged(id, &stored.values, &error, events, cluster),
+        };
+        let stale = stored.values.into_iter().filter(|(key, _)| !stored.read.contains(key));
+        self.0.extend(stale.map(|(key, json)| (Key::Job(id, key), json)));
+        Job::restored(id, records, cluster)
+    }
+}
+
+/// One job's records as etcd has them, and which of them have been read.
+struct StoredJob {
+    id: JobId,
+    values: BTreeMap<JobKey, Vec<u8>>,
+    read: BTreeSet<JobKey>,
+}
+
+impl StoredJob {
+    fn get<T: DeserializeOwned>(&mut self, key: JobKey) -> Result<Option<T>> {
+        self.read.insert(key);
+        self.values.get(&key).map(|json| parse(&Key::Job(self.id, key), json)).transpose()
+    }
+
+    fn require<T: DeserializeOwned>(&mut self, key: JobKey) -> Result<T> {
+        self.get(key)?.ok_or_else(|| missing(Key::Job(self.id, key)))
+    }
+
+    fn read_all(&mut self) -> Result<JobRecords> {
+        let submission = self.require(JobKey::Submission)?;
+        let mut job = JobRecords::new(submission, self.require(JobKey::Progress)?);
+        job.data = self.get(JobKey::Data)?;
+        job.files = self.get(JobKey::Files)?;
+        job.schedule = self.get(JobKey::Schedule)?;
+        job.parent = self.get(JobKey::Parent)?;
         for epoch in 1..=job.progress.committed_epoch {
             let mut blocks: Vec<SavedBlock> = Vec::new();
             for page in 0.. {
-                let key = Key::Job(id, JobKey::Blocks(epoch, page));
-                let Some(page) = self.take::<Vec<SavedBlock>>(key)? else { break };
+                let key = JobKey::Blocks(epoch, page);
+                let Some(page) = self.get::<Vec<SavedBlock>>(key)? else { break };
                 blocks.extend(page);
             }
-            let view = self.require(Key::Job(id, JobKey::Epoch(epoch)))?;
-            let normalizers = self.require(Key::Job(id, JobKey::Normalizers(epoch)))?;
+            let view = self.require(JobKey::Epoch(epoch))?;
+            let normalizers = self.require(JobKey::Normalizers(epoch))?;
             job.epochs.push(Committed { view, blocks, normalizers });
         }
-        Ok(job)
+        self.check(&job).map(|()| job)
+    }
+
+    /// Fails if the records do not fit together. A leader would take the objects that they fail to
+    /// name for garbage.
+    fn check(&self, job: &JobRecords) -> Result<()> {
+        let (key, epoch) = (|key| Key::Job(self.id, key), job.progress.committed_epoch);
+        let has_borrowed_data = matches!(job.submission.source, Source::SameAs(_));
+        for (needed, is_needed) in [
+            (JobKey::Schedule, epoch > 0),
+            (JobKey::Data, job.schedule.is_some() || has_borrowed_data),
+            (JobKey::Parent, job.submission.config.parent.is_some()),
+        ] {
+            if is_needed && !self.values.contains_key(&needed) {
+                return Err(missing(key(needed)));
+            }
+        }
+        if self.values.contains_key(&JobKey::Epoch(epoch + 1)) {
+            let problem = format!("it has {epoch} committed epochs, but a later one is recorded");
+            return Err(Error::damaged(problem).at(key(JobKey::Progress)));
+        }
+        let Some((last, data)) = job.epochs.last().zip(job.data.as_ref()) else { return Ok(()) };
+        let digests = Vec::from_iter(last.blocks.iter().map(|block| block.object.digest));
+        if fingerprint(Some(data.catalogue_digest), &digests) != last.view.fingerprint {
+            let problem = "its fingerprint is not that of the recorded catalogue and class blocks";
+            return Err(Error::damaged(problem).at(key(JobKey::Epoch(epoch))));
+        }
+        Ok(())
     }
 }
 
@@ -71,7 +150,7 @@ pub(crate) fn restore(
     // A long record holds only a reference to its pages, which are joined here.
     for key in keys.iter().filter(|key| !matches!(key, Key::Page(..))) {
         let Some(pages) = Pages::referred_to_by(&records[key]) else { continue };
-        let value = pages.join(|page| records.remove(page)).map_err(|error| error.at(key))?;
+        let Ok(value) = pages.join(|page| records.remove(page)) else { continue };
         records.insert(key.clone(), value);
         cluster.log.adopt_pages(key.clone(), pages);
     }
@@ -81,19 +160,27 @@ pub(crate) fn restore(
         cluster.log.put(Key::Cluster, &record);
         record
     });
-    cluster.members.set_absent(records.take(Key::Absent)?.unwrap_or_default());
+    cluster.members.set_absent(records.take_if_readable(Key::Absent).unwrap_or_default());
     let policy: Policy = records.take(Key::Policy)?.unwrap_or_default();
     let (mut jobs, mut users, mut events) = (JobQueue::default(), Users::default(), Vec::new());
+    let mut job_ids = Vec::new();
     for key in keys {
         match key {
-            Key::Node(_) => cluster.members.restore(records.require(key)?),
+            Key::Node(name) => match records.take_if_readable(Key::Node(name.clone())) {
+                Some(spec) => cluster.members.restore(spec),
+                // Its record is written again when it joins.
+                None => cluster.change_absent(|nodes| _ = nodes.insert(name)),
+            },
             Key::User(_) => users.insert(records.require(key)?),
-            Key::Event(_) => events.push(records.require(key)?),
-            Key::Job(id, JobKey::Submission) => {
-                jobs.insert(Job::restored(id, records.take_job(id)?, cluster));
-            }
+            Key::Event(_) => events.extend(records.take_if_readable(key)),
+            Key::Job(id, JobKey::Submission) => job_ids.push(id),
             _ => {}
         }
+    }
+    job_ids.into_iter().for_each(|id| jobs.insert(records.take_job(id, &events, cluster)));
+    if jobs.iter().any(Job::is_damaged) {
+        // The pages that no record refers to may be those of a damaged one.
+        records.0.retain(|key, _| !matches!(key, Key::Page(..)));
     }
     // The stale records include the last term's placements, which the election has fenced off.
     records.0.into_keys().for_each(|key| cluster.log.delete(key));

@@ -15,7 +15,7 @@ use rotamax_wire::{
     pages::{MAX_VALUE_BYTES, Pages},
     record::Key,
 };
-use serde::Serialize;
+use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{Action, Write};
 
@@ -24,8 +24,15 @@ const MAX_WRITES: usize = 100;
 const MAX_BYTES: usize = 1 << 20;
 
 /// Returns the write that stores `value` as JSON under `key`.
-pub(crate) fn put(key: Key, value: &impl Serialize) -> Write {
-    (key, Some(serde_json::to_vec(value).expect("records are plain data")))
+///
+/// Panics if the next leader could not read it back. That is a bug in the record's type, and it is
+/// better to lose this leader, whose changes nobody has seen, than to keep the record for ever.
+pub(crate) fn put<T: Serialize + DeserializeOwned>(key: Key, value: &T) -> Write {
+    let json = serde_json::to_vec(value).expect("records are plain data");
+    if let Err(error) = serde_json::from_slice::<T>(&json) {
+        panic!("the record {key} could not be read back: {error}");
+    }
+    (key, Some(json))
 }
 
 /// An item of the log. All but `Writes` take effect once every write before them is in etcd.
@@ -87,7 +94,7 @@ impl WriteLog {
     }
 
     /// Stores `value` as JSON under `key`.
-    pub fn put(&mut self, key: Key, value: &impl Serialize) {
+    pub fn put(&mut self, key: Key, value: &(impl Serialize + DeserializeOwned)) {
         self.atomically(vec![put(key, value)]);
     }
 
@@ -206,6 +213,12 @@ mod tests {
         log.put(Key::Policy, &1);
         log.put_beside(&Key::Policy, put(Key::Cluster, &1));
         assert_eq!(sizes(&mut log), [MAX_WRITES - 1, 2]);
+    }
+
+    #[test]
+    #[should_panic = "could not be read back"]
+    fn a_record_that_could_not_be_read_back_is_not_written() {
+        WriteLog::default().put(Key::Policy, &f64::INFINITY);
     }
 
     #[test]

@@ -78,7 +78,7 @@ fn records(committed_epoch: u32, shards: u32) -> BTreeMap<Key, Vec<u8>> {
             epoch,
             seconds: 1.0,
             loss: 1.0,
-            fingerprint: digest,
+            fingerprint: rotamax_algorithm::fingerprint(Some(digest), &[digest]),
             time,
             work: Default::default(),
         };
@@ -495,4 +495,21 @@ fn a_user_who_floods_the_audit_log_pushes_out_only_their_own_repeats() {
     let events = ask(&mut leader, ListEvents).unwrap();
     let numbers = Vec::from_iter(events.iter().map(|event| event.number));
     assert_eq!(numbers, Vec::from_iter([1, 2].into_iter().chain(105..=20_102)));
+}
+
+#[test]
+fn figures_that_are_not_finite_are_read_back_by_the_next_leader() {
+    let mut etcd = records(1, 4);
+    let json = |key| serde_json::from_slice::<serde_json::Value>(&etcd[&Key::Job(1, key)]).unwrap();
+    let (mut epoch, mut progress) = (json(JobKey::Epoch(1)), json(JobKey::Progress));
+    epoch["loss"] = f64::NAN.into();
+    progress["validation"] = serde_json::json!({"done": {
+        "rows": 1, "unknown_label_rows": 0, "top1": 1.0, "top5": 1.0, "macro_recall": 1.0,
+        "log_loss": 0.5, "objective": f64::INFINITY,
+    }});
+    etcd.extend([record(JobKey::Epoch(1), &epoch), record(JobKey::Progress, &progress)]);
+    let view = ask(&mut leader_of_two(etcd), GetJob { job: 1 }).unwrap();
+    assert_eq!((view.error, view.epochs[0].loss), (None, f64::INFINITY));
+    let Some(rotamax_wire::Validation::Done(metrics)) = view.validation else { panic!() };
+    assert_eq!(metrics.objective, f64::INFINITY);
 }

@@ -118,6 +118,7 @@ pub struct EpochReport {
     /// The wall time that it took, including validation and saving its model.
     pub seconds: f64,
     /// The mean log-loss on the training rows, each scored just before it was learnt from.
+    #[serde(deserialize_with = "rotamax_base::json_number::one")]
     pub loss: f64,
     /// The model's fingerprint, for the last epoch and for those that were kept.
     #[serde(skip_serializing_if = "Option::is_none")]

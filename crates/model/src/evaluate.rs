@@ -27,15 +27,20 @@ pub struct Metrics {
     #[serde(default)]
     pub bad_rows: u64,
     /// The share of rows whose label is the best answer.
+    #[serde(deserialize_with = "rotamax_base::json_number::one")]
     pub top1: f64,
     /// The share of rows whose label is among the five best answers.
+    #[serde(deserialize_with = "rotamax_base::json_number::one")]
     pub top5: f64,
     /// The mean, over the labels that occur, of the share of their rows that were answered
     /// correctly.
+    #[serde(deserialize_with = "rotamax_base::json_number::one")]
     pub macro_recall: f64,
     /// The mean of `−ln p`, where `p` is the probability that a row's label was given.
+    #[serde(deserialize_with = "rotamax_base::json_number::one")]
     pub log_loss: f64,
     /// The log-loss plus the model's penalty.
+    #[serde(deserialize_with = "rotamax_base::json_number::one")]
     pub objective: f64,
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::{LocalBoxFuture, join_all};
 use rotamax_base::ErrorKind;
-use rotamax_wire::Object;
+use rotamax_wire::{Object, record::Key};
 
 use crate::{
     Cluster, Files, JobRecords, Trigger, promises,
@@ -52,10 +52,11 @@ pub enum Fault {
     HoldersAway,
     StaggeredStart,
     ChangedFiles,
+    DamagedRecord,
 }
 
 /// Every fault, with the name under which a run counts it.
-pub const FAULTS: [(Fault, &str); 28] = [
+pub const FAULTS: [(Fault, &str); 29] = [
     (Fault::Crash, "fault: crash"),
     (Fault::PowerLoss, "fault: power loss"),
     (Fault::Blackout, "fault: power loss everywhere"),
@@ -84,6 +85,7 @@ pub const FAULTS: [(Fault, &str); 28] = [
     (Fault::HoldersAway, "fault: every holder of some objects away"),
     (Fault::StaggeredStart, "fault: staggered start"),
     (Fault::ChangedFiles, "fault: files change or go"),
+    (Fault::DamagedRecord, "fault: damaged record of a job"),
 ];
 
 /// Waits for a random time or for a random trigger, and returns the node to inject a fault into.
@@ -223,6 +225,7 @@ impl Fault {
             Self::LostBlock | Self::LostNormalizers | Self::LostData => self.destroy(cluster).await,
             Self::HoldersAway | Self::StaggeredStart => self.keep_holders_away(cluster).await,
             Self::ChangedFiles => change_files(cluster),
+            Self::DamagedRecord => damage_a_record(healed).await,
         }
     }
 
@@ -324,6 +327,31 @@ fn change_files(cluster: &Cluster) {
             trace::count("files changed after they were read");
         }
     }
+}
+
+/// Cuts one of a job's records short, and puts it back when `healed` completes. Each time, another
+/// leader is elected to read it.
+async fn damage_a_record(healed: impl Future<Output = ()>) {
+    let is_sound = |key: &Key| {
+        etcd::record(key).is_some_and(|json| json.ends_with(b"}") || json.ends_with(b"]"))
+    };
+    let mut keys = etcd::record_keys();
+    keys.retain(|key| matches!(key, Key::Job(..)) && is_sound(key));
+    if keys.is_empty() {
+        return;
+    }
+    let key = keys.swap_remove(below(keys.len()));
+    let json = etcd::record(&key).expect("it has just been listed");
+    let damaged = [&json[..json.len() / 2], b"?"].concat();
+    trace::count("records damaged");
+    promises::note_damaged(&key);
+    etcd::forge_record(&key, damaged.clone());
+    etcd::expire_leases();
+    healed.await;
+    if etcd::record(&key) == Some(damaged) {
+        etcd::forge_record(&key, json);
+    }
+    etcd::expire_leases();
 }
 
 fn any_job() -> Option<JobRecords> {

@@ -32,6 +32,7 @@ fn the_first_seeds_keep_every_promise() {
         "recovered: rebuilds begun",
         "jobs: failed, data destroyed",
         "jobs: refused",
+        "records damaged",
         "files changed after they were read",
         "jobs: warm starts",
         "placements: of 4 or more slices",

@@ -39,7 +39,8 @@ impl Until {
         is_admitted: bool,
         epochs: u32,
     ) -> bool {
-        let has_ended = matches!(state, JobState::Done | JobState::Failed | JobState::Cancelled);
+        use JobState::{Cancelled, Damaged, Done, Failed};
+        let has_ended = matches!(state, Done | Failed | Cancelled | Damaged);
         (has_ended && !is_validating)
             || (self == Self::Admitted && is_admitted)
             || (self == Self::Committed && epochs > 0)
@@ -235,11 +236,14 @@ pub enum JobState {
     Failed,
     /// A user has stopped it.
     Cancelled,
+    /// One of its records cannot be read, so it has been set aside, and it is not known to have
+    /// ended. [`JobView::error`] names the record.
+    Damaged,
 }
 
 impl JobState {
     /// Every state, in the order of a job's life.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Queued,
         Self::Loading,
         Self::Training,
@@ -247,6 +251,7 @@ impl JobState {
         Self::Done,
         Self::Failed,
         Self::Cancelled,
+        Self::Damaged,
     ];
 
     /// Returns the word that users see for the state, which is also its name in JSON.
@@ -329,6 +334,7 @@ pub struct EpochView {
     /// How long it took, up to its commit.
     pub seconds: f64,
     /// The running loss, for which each training row is scored just before it is learnt from.
+    #[serde(deserialize_with = "rotamax_base::json_number::one")]
     pub loss: f64,
     /// The fingerprint of the model at its end.
     pub fingerprint: Digest,
@@ -343,11 +349,14 @@ pub struct EpochView {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct EpochTime {
     /// The time spent running tiles.
+    #[serde(deserialize_with = "rotamax_base::json_number::one")]
     pub arithmetic_seconds: f64,
     /// The time spent idle while some laps were still to begin, waiting for class blocks, slices or
     /// normalizers.
+    #[serde(deserialize_with = "rotamax_base::json_number::one")]
     pub waiting_seconds: f64,
     /// The time spent idle after every lap had begun.
+    #[serde(deserialize_with = "rotamax_base::json_number::one")]
     pub tail_seconds: f64,
     /// The time from the end of the last lap to the commit.
     pub commit_seconds: f64,

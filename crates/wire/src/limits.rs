@@ -120,9 +120,12 @@ impl Submission {
             ));
         }
         // Going through the JSON form covers every text, including those in fields added later.
-        check_all_texts("submission", &serde_json::to_value(self).map_err(Error::bad_input)?)?;
+        let json = serde_json::to_value(self).map_err(Error::bad_input)?;
+        check_all_texts("submission", &json)?;
         self.config.validate()?;
         self.options.validate()?;
+        serde_json::from_value::<Self>(json)
+            .map_err(|error| Error::bad_input(error).at("the submission cannot be recorded"))?;
         self.bounds.validate()?;
         self.bounds.rows.map_or(Ok(()), |rows| within("--rows", rows, 0..=MAX_NONZEROS))?;
         self.pieces().try_for_each(|(piece, object)| {

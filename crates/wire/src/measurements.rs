@@ -6,8 +6,10 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Workload {
     /// The total time of its tiles, on threads of the cluster's usual speed.
+    #[serde(deserialize_with = "rotamax_base::json_number::one")]
     pub core_seconds: f64,
     /// The total size of its class blocks, in the form in which they travel between stages.
+    #[serde(deserialize_with = "rotamax_base::json_number::one")]
     pub model_bytes: f64,
 }
 

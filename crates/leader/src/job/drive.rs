@@ -249,7 +249,7 @@ impl Job {
 
     /// Does what follows the end of training: records the time, and scores the held-out rows.
     pub fn finish(&mut self, cluster: &mut Cluster) {
-        if !self.is_active() && self.progress.ended_at.is_none() {
+        if !self.is_active() && self.progress.ended_at.is_none() && !self.is_damaged() {
             self.progress.ended_at = Some(cluster.unix_seconds());
             self.save_progress(cluster);
         }

@@ -86,6 +86,11 @@ impl Attempts {
         self.last_error = Some(error.clone());
     }
 
+    /// Takes the outcome of another job's attempts at the same thing for its own.
+    pub fn adopt_error(&mut self, error: Option<Error>) {
+        self.last_error = error;
+    }
+
     /// Forgets the failures. Call it when nothing is lost any more.
     pub fn reset(&mut self) {
         *self = Self::default();

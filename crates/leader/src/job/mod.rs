@@ -3,8 +3,9 @@
 //! This module has the job's records and the facts that follow from them. `phase` lists what a job
 //! can be doing, and `drive` moves it from one phase to the next. `disk` works out its reservation,
 //! and `view` describes it to clients. `recovery` makes lost objects again, and `loss` says how
-//! their absence affects the job meanwhile.
+//! their absence affects the job meanwhile. `damage` sets aside a job whose records cannot be read.
 
+mod damage;
 mod disk;
 mod drive;
 mod loss;
@@ -23,14 +24,15 @@ use rotamax_wire::{
     record::{BLOCKS_PER_PAGE, DataRecord, JobKey, Key, ParentRecord, Progress},
 };
 
-pub(crate) use self::{
-    disk::{DiskWait, DurableProgress},
-    recovery::Rebuilds,
-};
 use self::{
+    damage::Damage,
     loss::{Attempts, Loss},
     phase::{Phase, Work},
     view::StallState,
+};
+pub(crate) use self::{
+    disk::{DiskWait, DurableProgress},
+    recovery::Rebuilds,
 };
 use crate::{
     Write,
@@ -94,6 +96,8 @@ pub(crate) struct Job {
     /// See [`rotamax_wire::Scheduled::parent_blocks`]. It is fetched with the layout.
     parent_blocks: Vec<u32>,
     committed_epochs: CommittedEpochs,
+    /// Present if its records cannot be used. The fields above then only stand in for them.
+    damage: Option<Box<Damage>>,
     work: Work,
     loss: Loss,
     /// The attempts to read lost data again, and to compute lost parts of the model again.
@@ -135,6 +139,7 @@ impl Job {
             layout: None,
             parent_blocks: Vec::new(),
             committed_epochs,
+            damage: None,
             work: Work::default(),
             loss: Loss::None,
             reading_attempts: Attempts::default(),
@@ -346,6 +351,7 @@ impl Job {
 
     /// Its model with this fingerprint, as the parent of a warm start.
     pub fn model_as_parent(&self, cluster: &Cluster, fingerprint: Digest) -> Result<ParentRecord> {
+        self.check_undamaged()?;
         let is_stored = |model: &&Committed| {
             self.committed_epochs.keeps(model.view.epoch)
                 || model.blocks.iter().all(|block| cluster.replicas.has(&block.object))
@@ -372,6 +378,7 @@ impl Job {
     }
 
     fn save_progress(&self, cluster: &mut Cluster) {
+        assert!(!self.is_damaged(), "damaged records are left as they are");
         cluster.log.put(self.key(JobKey::Progress), &self.progress);
     }
 
@@ -500,6 +507,7 @@ impl Job {
             keys.extend([JobKey::Epoch(epoch), JobKey::Normalizers(epoch)]);
             keys.extend((0..pages as u32).map(|page| JobKey::Blocks(epoch, page)));
         }
+        let keys = self.damage.take().map_or(keys, |damage| damage.keys);
         keys.into_iter().for_each(|key| cluster.log.delete(self.key(key)));
     }
 }

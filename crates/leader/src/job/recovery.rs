@@ -245,6 +245,7 @@ impl Job {
         let mut readers = rebuilds.readers.iter();
         if let Some((.., error)) = readers.find(|it| it.0 == data.hash && it.1 == source.paths()) {
             self.stop_reading();
+            self.reading_attempts.adopt_error(error.clone());
             return error.clone();
         }
         // Reading the files slows other work down, and nodes that are down will probably return.
@@ -340,6 +341,9 @@ impl Job {
             (_, Some(Lost { part, object, .. })) => {
                 Loss::Awaited(match cluster.is_missing(object) {
                     true => format!("{part} to be made again, because its copies were lost"),
+                    false if cluster.replicas.set_aside().may_return(&object.digest) => {
+                        format!("{part}, whose copies cannot be read from their disks")
+                    }
                     false => format!("{part}, of which every copy is on a node that is down"),
                 })
             }

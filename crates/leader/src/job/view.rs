@@ -29,6 +29,9 @@ pub(super) enum StallState {
 impl Job {
     /// The one word that `status` shows for the job.
     pub fn state(&self) -> JobState {
+        if let Some(damage) = &self.damage {
+            return damage.state;
+        }
         let training = self.training();
         let has_nodes =
             self.work.scheduling().is_some() || training.is_some_and(|it| it.nodes().len() > 0);
@@ -151,6 +154,7 @@ impl Job {
     ///
     /// This keeps promise 4, because it reads only `committed_epochs`, to which only a commit adds.
     pub fn read_model(&mut self, cluster: &mut Cluster, epoch: Option<u32>) -> Result<ModelView> {
+        self.check_undamaged()?;
         let (id, committed_epochs) = (self.id, &mut self.committed_epochs);
         let epoch = epoch.unwrap_or(committed_epochs.last_epoch());
         let (Some(committed), Some(data), Some(schedule)) =
@@ -192,6 +196,7 @@ impl Job {
         cluster: &mut Cluster,
         epoch: u32,
     ) -> Result<Vec<NormalizerShard<Located>>> {
+        self.check_undamaged()?;
         let committed =
             self.committed_epochs.epoch(epoch).ok_or_else(|| self.uncommitted(epoch))?;
         Ok(cluster.locate_shards(&committed.normalizers))

@@ -269,6 +269,7 @@ impl JobQueue {
         let (mut desired, mut rebuilds) = (DesiredObjects::default(), Rebuilds::default());
         self.iter().for_each(|job| job.promise_rebuilds(cluster, &mut rebuilds));
         self.for_each(|job| job.review(cluster, &mut desired, &mut rebuilds));
+        self.for_each(|job| job.keep_objects_if_damaged(cluster, &mut desired));
         desired
     }
 

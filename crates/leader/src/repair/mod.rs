@@ -66,6 +66,11 @@ impl DesiredObjects {
         self.0.extend(objects.into_iter().map(|&object| (object, desired)));
     }
 
+    /// The hashes of the objects that have been added so far.
+    pub fn digests(&self) -> BTreeSet<Digest> {
+        self.0.iter().map(|(object, _)| object.digest).collect()
+    }
+
     /// Returns one entry for each object, in the order of their digests.
     fn merged(mut self) -> Vec<(Object, DesiredReplicas)> {
         self.0.sort_by_key(|(object, _)| object.digest);

@@ -183,6 +183,7 @@ impl RequestHandler<'_> {
 
     fn cancel(&mut self, user: &str, CancelJob { job: id }: CancelJob) -> Result<JobView> {
         let job = self.jobs.get_mut(id).ok_or_else(|| no_such_job(id))?;
+        job.check_undamaged()?;
         if job.cancel(self.cluster) {
             let (key, detail) = (job.key(JobKey::Progress), job.description());
             self.accounts.record(self.cluster, key, Some(user), AuditAction::Cancel, detail);
@@ -192,6 +193,7 @@ impl RequestHandler<'_> {
 
     fn keep(&mut self, user: &str, KeepJob { job: id, kept }: KeepJob) -> Result<JobView> {
         let job = self.jobs.get_mut(id).ok_or_else(|| no_such_job(id))?;
+        job.check_undamaged()?;
         if job.set_kept(self.cluster, kept) {
             let (key, detail) = (job.key(JobKey::Progress), job.description());
             let action = if kept { AuditAction::Keep } else { AuditAction::Release };

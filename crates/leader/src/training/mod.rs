@@ -407,7 +407,7 @@ impl Training {
         let Committed { view, blocks, normalizers } = committed;
         let (job, epoch) = (self.job, view.epoch);
         for (page, blocks) in blocks.chunks(BLOCKS_PER_PAGE).enumerate() {
-            cluster.log.put(Key::Job(job, JobKey::Blocks(epoch, page as u32)), &blocks);
+            cluster.log.put(Key::Job(job, JobKey::Blocks(epoch, page as u32)), &blocks.to_vec());
         }
         cluster.log.atomically(vec![
             put(Key::Job(job, JobKey::Normalizers(epoch)), normalizers),

@@ -51,8 +51,10 @@ pub(super) struct Header {
 pub(super) struct Description {
     pub source: Provenance,
     /// `‖W‖²` of the source.
+    #[serde(deserialize_with = "rotamax_base::json_number::one")]
     pub squared_norm: f64,
     /// `λ` of the source.
+    #[serde(deserialize_with = "rotamax_base::json_number::one")]
     pub penalty: f64,
     /// The source's odds compression. See [`rotamax_algorithm::Calibration`].
     #[serde(default)]

@@ -47,8 +47,10 @@ pub struct Manifest {
     /// The most classes that a class block has.
     pub block_width: u32,
     /// `λ`: the objective is the mean loss plus `λ·‖W‖²/2`.
+    #[serde(deserialize_with = "rotamax_base::json_number::one")]
     pub penalty: f64,
     /// Each epoch's mean training loss.
+    #[serde(deserialize_with = "rotamax_base::json_number::list")]
     pub losses: Vec<f64>,
     /// Where each class block is stored, and what it holds.
     pub class_blocks: Vec<BlockEntry>,
@@ -74,6 +76,7 @@ pub struct BlockEntry {
     /// How many of its weights are not zero. In format 1 this is an upper bound.
     pub nonzeros: u64,
     /// The sum of the squares of its weights.
+    #[serde(deserialize_with = "rotamax_base::json_number::one")]
     pub squared_norm: f64,
 }
 

@@ -206,7 +206,13 @@ impl ModelWriter {
             losses: losses.to_vec(),
             class_blocks,
         };
-        self.staging.write(MANIFEST, &[&json(&manifest), b"\n"])?;
+        let text = json(&manifest);
+        Manifest::parse(&text).map_err(|error| {
+            Error::internal(format!(
+                "the model is not saved, as it could not be read back: {error}"
+            ))
+        })?;
+        self.staging.write(MANIFEST, &[&text, b"\n"])?;
         self.staging.commit()?;
         Ok(manifest)
     }

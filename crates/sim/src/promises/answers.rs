@@ -1,6 +1,6 @@
 //! The checks on what clients are told.
 
-use rotamax_base::Digest;
+use rotamax_base::{Digest, ErrorKind};
 use rotamax_model::Partial;
 use rotamax_wire::{JobId, JobView};
 
@@ -38,7 +38,12 @@ pub(crate) fn check_view(view: &JobView, floor: u32) {
     let (job, epoch) = (view.job, view.committed_epoch);
     trace::count("answers: views checked");
     CHECKER.with_borrow_mut(|checker| {
-        let Some(records) = checker.show(job, epoch, floor) else { return };
+        let is_set_aside = checker.damaged.contains(&job)
+            && view.error.as_ref().is_some_and(|error| error.kind == ErrorKind::Damaged);
+        // Such a job still shows its counter, but none of its epochs.
+        let Some(records) = checker.show(job, epoch, floor).filter(|_| !is_set_aside) else {
+            return;
+        };
         let oracles = records.job.oracles.iter().take(epoch as usize);
         let epochs = view.epochs.iter().map(|epoch| (epoch.fingerprint, epoch.loss));
         require!(

@@ -22,7 +22,7 @@ pub(crate) use decisions::see_log_line;
 use rotamax_base::Digest;
 use rotamax_wire::{
     JobId, NormalizerShard, Object, SavedBlock,
-    record::{DataRecord, Progress},
+    record::{DataRecord, Key, Progress},
 };
 pub(crate) use settled::{leaked_record, missing_or_leaked_copy, unfinished_job};
 
@@ -124,6 +124,8 @@ struct Checker {
     deleted: BTreeMap<JobId, JobRecords>,
     /// The jobs that a user has asked to cancel or delete.
     given_up: BTreeSet<JobId>,
+    /// The jobs of which a record has been damaged.
+    damaged: BTreeSet<JobId>,
     /// The highest counter that any client has been shown.
     shown: BTreeMap<JobId, u32>,
     writers: sessions::Writers,
@@ -172,6 +174,13 @@ pub(crate) fn note_changed(folder: &str) {
             records.has_changed_files |= records.folder.as_deref() == Some(folder);
         }
     });
+}
+
+/// Tells the checker that this record is being damaged, so that its job may be set aside.
+pub fn note_damaged(key: &Key) {
+    if let Key::Job(job, _) = key {
+        CHECKER.with_borrow_mut(|checker| checker.damaged.insert(*job));
+    }
 }
 
 /// Returns what etcd now holds about a job, or `None` if it has no such job.

@@ -131,6 +131,20 @@ pub fn forge_lineage(json: &[u8]) {
     STORE.with_borrow_mut(|store| store.keys.get_mut(LINEAGE_KEY).unwrap().value = json.to_vec());
 }
 
+/// Returns the value of one of the leader's records.
+pub fn record(key: &Key) -> Option<Vec<u8>> {
+    let key = format!("{STATE_PREFIX}{key}");
+    STORE.with_borrow(|store| store.keys.get(&key).map(|entry| entry.value.clone()))
+}
+
+/// Overwrites one of the leader's records, as a bug or an operator might. The present leader does
+/// not notice, and nor does the checker.
+pub fn forge_record(key: &Key, value: Vec<u8>) {
+    trace::note(format_args!("FAULT {key} is overwritten"));
+    let key = format!("{STATE_PREFIX}{key}");
+    STORE.with_borrow_mut(|store| store.keys.get_mut(&key).unwrap().value = value);
+}
+
 /// Makes every later transaction of this node fail. `None` ends that.
 pub fn refuse_transactions_of(node: Option<usize>) {
     STORE.with_borrow_mut(|store| store.refused = node);

@@ -209,6 +209,21 @@ fn a_job_that_took_anothers_data_reads_the_files_again_even_if_that_job_is_delet
 }
 
 #[test]
+fn jobs_that_share_a_reading_of_their_files_all_say_that_it_has_failed() {
+    on_many_seeds(|| async {
+        let (cluster, first) = finished_shared_job(3).await;
+        let plan = JobPlan { seed: 1, ..JobPlan::default() }.prepare();
+        let second = cluster.submit_with(&plan, Some(Source::SameAs(first)), None).await.unwrap();
+        cluster.settle().await;
+        cluster.change_files(first, Files::Gone);
+        destroy(&cluster, &[catalogue(first)]);
+        for job in [first, second] {
+            status_when(&cluster, job, |view| view.error.is_some()).await;
+        }
+    });
+}
+
+#[test]
 fn a_warm_start_waits_while_its_parent_is_rebuilt() {
     for epochs_of_the_child in [0, 2] {
         let regression_test = move || async move {

@@ -8,6 +8,7 @@ mod absences;
 mod capacity;
 mod churn;
 mod connections;
+mod damaged_records;
 mod full_disks;
 mod losses;
 mod outages;
