@@ -36,6 +36,16 @@ impl FormatVersion {
         )))
     }
 
+    /// Returns the refusal of a format that has this version's number, but that changed again before
+    /// it was released.
+    pub fn older_form(self) -> Error {
+        let Self { name, number } = self;
+        Error::bad_input(format!(
+            "found an older, unreleased form of version {number} of {name}, which rotamax {RELEASE} \
+             cannot read; see docs/recovery.md#upgrading"
+        ))
+    }
+
     /// Checks a file that begins with `prefix` and then its version in decimal digits. Bytes that
     /// do not begin that way pass, because they are some other format and not another version.
     pub fn check_magic(self, prefix: &[u8], bytes: &[u8]) -> Result<()> {

@@ -25,6 +25,10 @@ pub trait Etcd: Send + Sync + 'static {
 
     /// Ends a lease at once, which deletes the keys that are attached to it.
     async fn revoke(&self, lease: LeaseId) -> Result<()>;
+
+    /// Sends later calls to the next of etcd's members first. Each member answers reads from its own
+    /// database, so another may have a sound copy of a value that is damaged in this one.
+    fn use_next_member(&self);
 }
 
 /// An atomic change to etcd. If every comparison holds, the operations are applied together.

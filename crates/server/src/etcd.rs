@@ -244,6 +244,11 @@ impl Etcd for EtcdCluster {
         let call = |mut client: Client| async move { found(client.lease_revoke(lease).await) };
         self.hedged(HEDGE, call).await.map(drop)
     }
+
+    fn use_next_member(&self) {
+        let member = self.preferred.lock().unwrap().member;
+        self.prefer((member + 1) % self.members.len(), None);
+    }
 }
 
 /// Turns the error for a missing lease into `false`. `etcd-client` distinguishes that error only by

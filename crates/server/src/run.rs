@@ -93,7 +93,13 @@ async fn serve(mut settings: Settings) -> Result<Infallible> {
     if settings.advertise.port == 0 {
         settings.advertise.port = listener.address().port();
     }
-    let objects = Arc::new(Folder::open(&settings.folder.join("objects"))?);
+    // Opening the folder clears away unfinished files, so one of another format is refused first.
+    let objects_path = settings.folder.join("objects");
+    let entries = std::fs::read_dir(&objects_path).into_iter().flatten().flatten();
+    rotamax_worker::check_folder_format(&Vec::from_iter(
+        entries.flat_map(|it| it.file_name().into_string()),
+    ))?;
+    let objects = Arc::new(Folder::open(&objects_path)?);
     let host = real_host(&settings, link, objects.clone())?;
     let node = Node::start(settings.spec(&host, &objects)?, settings.timeouts, host).await?;
     tracing::info!("{} is listening as {}", settings.name, settings.advertise);

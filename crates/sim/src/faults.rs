@@ -46,6 +46,7 @@ pub enum Fault {
     EtcdOutage,
     LateTransaction,
     EarlyExpiry,
+    FlippedBitInEtcd,
     LostBlock,
     LostNormalizers,
     LostData,
@@ -56,7 +57,7 @@ pub enum Fault {
 }
 
 /// Every fault, with the name under which a run counts it.
-pub const FAULTS: [(Fault, &str); 29] = [
+pub const FAULTS: [(Fault, &str); 30] = [
     (Fault::Crash, "fault: crash"),
     (Fault::PowerLoss, "fault: power loss"),
     (Fault::Blackout, "fault: power loss everywhere"),
@@ -79,6 +80,7 @@ pub const FAULTS: [(Fault, &str); 29] = [
     (Fault::EtcdOutage, "fault: etcd without quorum"),
     (Fault::LateTransaction, "fault: transaction held up"),
     (Fault::EarlyExpiry, "fault: lease expired early"),
+    (Fault::FlippedBitInEtcd, "fault: flipped bit in an etcd member"),
     (Fault::LostBlock, "fault: every copy of a class block"),
     (Fault::LostNormalizers, "fault: every copy of normalizers"),
     (Fault::LostData, "fault: every copy of some data"),
@@ -222,6 +224,11 @@ impl Fault {
                 inject.await;
             }
             Self::EarlyExpiry => etcd::expire_leases(),
+            Self::FlippedBitInEtcd => {
+                etcd::flip_any_bit();
+                // Only an election reads the records.
+                etcd::expire_leases();
+            }
             Self::LostBlock | Self::LostNormalizers | Self::LostData => self.destroy(cluster).await,
             Self::HoldersAway | Self::StaggeredStart => self.keep_holders_away(cluster).await,
             Self::ChangedFiles => change_files(cluster),

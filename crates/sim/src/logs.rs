@@ -13,7 +13,7 @@ use crate::{promises, trace, world::executor};
 static VERBOSE: LazyLock<bool> = LazyLock::new(|| std::env::var_os("ROTAMAX_SIM_LOG").is_some());
 
 /// How some lines of the nodes' logs begin, and the name under which each is counted.
-const PHRASES: [(&str, &str); 13] = [
+const PHRASES: [(&str, &str); 14] = [
     ("rejected a transaction", "rejected: a deposed leader's transaction"),
     ("rejected a transfer", "rejected: a transfer"),
     ("rejected a write", "rejected: a write"),
@@ -26,6 +26,7 @@ const PHRASES: [(&str, &str); 13] = [
     ("the node's disk cannot be read", "recovered: unreadable disks found"),
     ("pre-empts the other jobs", "recovered: full disks, by pre-emption"),
     ("starts its step again", "recovered: full disks, by starting over"),
+    ("etcd returned damaged records", "recovered: damaged records mended"),
     ("quarantining", "recovered: nodes quarantined"),
 ];
 

@@ -29,6 +29,7 @@ fn the_first_seeds_keep_every_promise() {
         "recovered: unreadable copies found",
         "recovered: copies readable again",
         "recovered: unreadable disks found",
+        "recovered: damaged records mended",
         "recovered: rebuilds begun",
         "jobs: failed, data destroyed",
         "jobs: refused",

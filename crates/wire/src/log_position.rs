@@ -3,16 +3,21 @@
 //! Each transaction that changes a record moves the records to a new [`LogPosition`], and stores
 //! the [`RecordLineage`] that led there. Every node keeps the latest position that it has been
 //! told. If the lineage in etcd does not contain a node's position, etcd has lost changes.
+//!
+//! The lineage also has a digest of all the records, because etcd keeps no checksum of its values.
 
-use std::{cmp::Ordering, collections::VecDeque, fmt, str::FromStr};
+use std::{collections::VecDeque, fmt, str::FromStr};
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Digest, Error, Hasher, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::{NodeName, Term, versions::RECORDS};
 
 /// A lineage lists this many leaders. An older position is assumed to be in it.
 const WRITERS_REMEMBERED: usize = 64;
+/// A lineage lists this many of the positions that recoveries gave up, and as many absent nodes. One
+/// that is no longer listed raises the alarm again.
+const LOSSES_REMEMBERED: usize = 64;
 /// etcd's revisions stay below two to this power.
 const REVISION_BITS: u32 = 40;
 
@@ -43,6 +48,11 @@ impl LogPosition {
     /// How many transactions have changed the records.
     pub fn changes(self) -> u64 {
         self.changes
+    }
+
+    /// Whether this writer made the position's last change, which is no later than the one given.
+    fn is_by(self, (writer, last_change): (u64, u64)) -> bool {
+        self.writer == writer && self.changes <= last_change
     }
 
     /// The term of a leader that is elected at this etcd revision. Revisions start again when etcd
@@ -79,6 +89,20 @@ impl FromStr for LogPosition {
     }
 }
 
+/// The exclusive or of a hash of each record's key and value. It does not depend on their order, so a
+/// transaction updates it without reading the other records.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RecordSum(Digest);
+
+impl RecordSum {
+    /// Adds a record that the sum lacks, or takes out one that it has.
+    pub fn toggle(&mut self, key: &str, value: &[u8]) {
+        let length = (key.len() as u64).to_le_bytes();
+        let hash = Hasher::default().update(&length).update(key.as_bytes()).update(value).finish();
+        self.0.0.iter_mut().zip(hash.0).for_each(|(sum, byte)| *sum ^= byte);
+    }
+}
+
 /// The records' present position, and enough about earlier ones to recognise them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RecordLineage {
@@ -92,6 +116,13 @@ pub struct RecordLineage {
     /// After etcd is emptied, a node with an empty disk may found a new cluster in it. If the last
     /// recovery overwrote such a cluster, this is its identity, and its nodes may join this one.
     replaced_cluster: Option<u64>,
+    /// The writer and the last change of each history that a forced recovery gave up.
+    given_up: Vec<(u64, u64)>,
+    /// Each node that a forced recovery went on without, and the number of that recovery. Whatever
+    /// the node had seen before it was given up too.
+    absent_nodes: Vec<(NodeName, u32)>,
+    /// The hash of the records' [`RecordSum`], and of the other fields here.
+    digest: Digest,
 }
 
 impl RecordLineage {
@@ -103,6 +134,9 @@ impl RecordLineage {
             earlier_writers: VecDeque::new(),
             unlisted_changes: 0,
             replaced_cluster: None,
+            given_up: Vec::new(),
+            absent_nodes: Vec::new(),
+            digest: Digest::default(),
         }
     }
 
@@ -110,12 +144,31 @@ impl RecordLineage {
     pub fn from_json(json: &[u8]) -> Result<Self> {
         let json: serde_json::Value = serde_json::from_slice(json).map_err(Error::damaged)?;
         RECORDS.check(u32::deserialize(&json["version"]).map_err(Error::damaged)?)?;
+        if json.get("digest").is_none() && json.get("given_up").is_none() {
+            return Err(RECORDS.older_form());
+        }
         Self::deserialize(json).map_err(Error::damaged)
     }
 
-    /// The form stored in etcd.
-    pub fn to_json(&self) -> Vec<u8> {
-        serde_json::to_vec(self).expect("a lineage is plain data")
+    /// The form that is stored in etcd beside records that have this sum.
+    pub fn to_json(&self, sum: RecordSum) -> Vec<u8> {
+        self.json_with(self.digest_with(sum))
+    }
+
+    /// Fails unless this lineage, and the records that have this sum, are as they were written.
+    pub fn check(&self, sum: RecordSum) -> Result<()> {
+        match self.digest == self.digest_with(sum) {
+            true => Ok(()),
+            false => Err(Error::damaged("the records do not match their digest")),
+        }
+    }
+
+    fn digest_with(&self, sum: RecordSum) -> Digest {
+        Digest::of(&self.json_with(sum.0))
+    }
+
+    fn json_with(&self, digest: Digest) -> Vec<u8> {
+        serde_json::to_vec(&Self { digest, ..self.clone() }).expect("a lineage is plain data")
     }
 
     /// Where the records are now.
@@ -128,24 +181,45 @@ impl RecordLineage {
         self.replaced_cluster == Some(cluster)
     }
 
-    /// Whether the records are at `other`, or have passed through it. A recovery supersedes every
-    /// position from before it.
-    pub fn contains(&self, other: LogPosition) -> bool {
-        let LogPosition { cluster, recoveries, changes, writer } = self.position;
+    /// Whether the records are at `other`, or are known to have passed through it.
+    pub fn lists(&self, other: LogPosition) -> bool {
+        let LogPosition { cluster, changes, writer, .. } = self.position;
         let mut writers = self.earlier_writers.iter().copied().chain([(writer, changes)]);
-        let is_listed =
-            writers.any(|(writer, last)| writer == other.writer && other.changes <= last);
-        cluster == other.cluster
-            && match other.recoveries.cmp(&recoveries) {
-                Ordering::Less => true,
-                Ordering::Equal => is_listed || other.changes <= self.unlisted_changes,
-                Ordering::Greater => false,
-            }
+        other == LogPosition::start(cluster)
+            || (self.may_follow(other) && writers.any(|writer| other.is_by(writer)))
+    }
+
+    /// Like [`Self::lists`], but a position that is too old to be listed is assumed to be in it.
+    pub fn contains(&self, other: LogPosition) -> bool {
+        self.lists(other) || (self.may_follow(other) && other.changes <= self.unlisted_changes)
+    }
+
+    /// Whether an operator has chosen to go on without `other`, which `node` has seen.
+    pub fn has_given_up(&self, node: &NodeName, other: LogPosition) -> bool {
+        let was_absent =
+            |(name, recovery): &(NodeName, u32)| name == node && other.recoveries < *recovery;
+        self.may_follow(other)
+            && (self.given_up.iter().any(|&writer| other.is_by(writer))
+                || self.absent_nodes.iter().any(was_absent))
+    }
+
+    /// Whether a node that has seen `other` knows of nothing that these records should have.
+    pub fn accounts_for(&self, node: &NodeName, other: LogPosition) -> bool {
+        self.contains(other) || self.has_given_up(node, other)
+    }
+
+    fn may_follow(&self, other: LogPosition) -> bool {
+        other.cluster == self.position.cluster && other.recoveries <= self.position.recoveries
     }
 
     /// Moves to the next position. `writer` is the random number of the leader that makes the
     /// change.
     pub fn advance(&mut self, writer: u64) {
+        self.change_writer(writer);
+        self.position.changes += 1;
+    }
+
+    fn change_writer(&mut self, writer: u64) {
         if writer != self.position.writer {
             self.earlier_writers.push_back((self.position.writer, self.position.changes));
         }
@@ -153,22 +227,36 @@ impl RecordLineage {
             self.unlisted_changes = self.earlier_writers.pop_front().expect("it is not empty").1;
         }
         self.position.writer = writer;
-        self.position.changes += 1;
     }
 
-    /// The lineage to store with recovered records. It comes after every position in `known`.
-    pub fn recovered(
+    /// The lineage to store with recovered records. It comes after every position in `known`, and
+    /// gives up those that it lacks, and whatever the `absent` nodes have seen. Any other position
+    /// that it lacks belongs to another history, and raises the alarm if a node turns up with it.
+    pub fn recovered<'a>(
         &self,
         known: impl Iterator<Item = LogPosition>,
+        absent: impl IntoIterator<Item = &'a NodeName>,
         writer: u64,
         replaced_cluster: Option<u64>,
     ) -> Self {
-        let recoveries = known.map(|it| it.recoveries).fold(self.position.recoveries, u32::max) + 1;
-        Self {
-            position: LogPosition { recoveries, writer, ..self.position },
-            replaced_cluster: replaced_cluster.or(self.replaced_cluster),
-            ..Self::new(self.position.cluster)
+        let mut next = self.clone();
+        for position in known {
+            next.position.recoveries = next.position.recoveries.max(position.recoveries);
+            if !self.lists(position) && !next.given_up.iter().any(|&it| position.is_by(it)) {
+                next.given_up.retain(|(writer, _)| *writer != position.writer);
+                next.given_up.push((position.writer, position.changes));
+            }
         }
+        next.position.recoveries += 1;
+        for node in absent {
+            next.absent_nodes.retain(|(name, _)| name != node);
+            next.absent_nodes.push((node.clone(), next.position.recoveries));
+        }
+        next.given_up.drain(..next.given_up.len().saturating_sub(LOSSES_REMEMBERED));
+        next.absent_nodes.drain(..next.absent_nodes.len().saturating_sub(LOSSES_REMEMBERED));
+        next.change_writer(writer);
+        next.replaced_cluster = replaced_cluster.or(self.replaced_cluster);
+        next
     }
 }
 
@@ -222,16 +310,50 @@ mod tests {
         assert!(!other.contains(lost.position()) && !lost.contains(other.position()));
         assert!(!lost.contains(LogPosition::start(8)));
 
-        let recovered = lost.recovered([other.position()].into_iter(), 4, None);
-        assert!(recovered.contains(other.position()) && !other.contains(recovered.position()));
+        let recovered = lost.recovered([other.position()].into_iter(), [], 4, None);
+        assert!(recovered.accounts_for(&"a".into(), other.position()));
+        assert!(recovered.contains(snapshot.position()) && !other.contains(recovered.position()));
         assert!(recovered.position().term_at(1) > lost.position().term_at(1_000_000_000));
+    }
+
+    #[test]
+    fn a_recovery_supersedes_only_what_it_saw_or_was_told_to_go_on_without() {
+        let backup = after(RecordLineage::new(7), [1, 1]);
+        let [present, absent] = ["present", "absent"].map(NodeName::from);
+        let rehearsal = backup.recovered([backup.position()].into_iter(), [&absent], 9, None);
+        for writer in [1, 2] {
+            let live = after(backup.clone(), [writer]).position();
+            assert!(
+                !rehearsal.accounts_for(&present, live) && rehearsal.accounts_for(&absent, live)
+            );
+        }
+        let second_rehearsal = backup.recovered(std::iter::empty(), [], 10, None);
+        assert!(!rehearsal.accounts_for(&absent, second_rehearsal.position()));
+    }
+
+    #[test]
+    fn any_flipped_bit_in_a_lineage_is_noticed() {
+        let (lineage, mut sum) = (after(RecordLineage::new(7), [1, 2]), RecordSum::default());
+        sum.toggle("key", b"value");
+        let read = |json: &[u8]| RecordLineage::from_json(json).and_then(|it| it.check(sum));
+        let json = lineage.to_json(sum);
+        assert_eq!(read(&json), Ok(()));
+        for bit in 0..8 * json.len() {
+            let mut flipped = json.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            // A flip that changes nothing, such as one in the case of a hexadecimal digit, may pass.
+            let is_same = |it: RecordLineage| it.to_json(sum) == json;
+            assert!(
+                read(&flipped).is_err() || RecordLineage::from_json(&flipped).is_ok_and(is_same)
+            );
+        }
     }
 
     #[test]
     fn a_node_that_missed_many_leaders_is_still_in_the_lineage() {
         let early = after(RecordLineage::new(7), [1]);
         let late = after(early.clone(), 2..1000);
-        assert!(late.contains(early.position()) && late.to_json().len() < 4096);
+        assert!(late.contains(early.position()) && late.to_json(RecordSum::default()).len() < 4096);
         assert_eq!(late.position().to_string().parse(), Ok(late.position()));
     }
 

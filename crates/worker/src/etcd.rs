@@ -107,6 +107,11 @@ fn sequence_value(owner: u64, sequence: u64) -> Vec<u8> {
     [number(owner), number(sequence)].join(&b'/')
 }
 
+/// Returns the operations that read every record, and their lineage.
+pub(crate) fn read_records() -> [Operation; 2] {
+    [LINEAGE_KEY, STATE_PREFIX].map(|prefix| Operation::Read { prefix: prefix.to_owned() })
+}
+
 pub(crate) fn put(key: impl Into<String>, value: Vec<u8>) -> Operation {
     Operation::Put { key: key.into(), value, lease: None }
 }

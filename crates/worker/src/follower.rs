@@ -57,6 +57,9 @@ struct State {
     /// Why this node cannot lead, if an operator must act. Clients get this error while there is no
     /// leader.
     obstacle: Option<Error>,
+    /// Whether etcd has been seen to hold no records of another format. Until then this node writes
+    /// nothing to it, and joins no leader.
+    has_checked_format: bool,
 }
 
 impl Follower {
@@ -259,6 +262,10 @@ impl Follower {
 
     /// Returns the leader that etcd names. If there is none, this node stands for election.
     async fn find_or_become_leader(&self) -> Result<Option<(Peer, Revision)>> {
+        if !self.state().has_checked_format {
+            self.records.check_format().await?;
+            self.state().has_checked_format = true;
+        }
         let is_leading = self.driver.is_leading();
         match self.driver.find_leader().await? {
             // etcd names this node's previous process, so there is no need to wait for its lease.

@@ -42,4 +42,4 @@ mod testing;
 pub use etcd::{ALARM_KEY, LEADER_KEY, LINEAGE_KEY, STATE_PREFIX};
 pub use host::{Host, Machine};
 pub use node::Node;
-pub use store::CopyFile;
+pub use store::{CopyFile, check_folder_format};

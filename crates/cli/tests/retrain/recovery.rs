@@ -100,6 +100,16 @@ fn a_node_refuses_a_folder_of_another_version_and_leaves_it_alone() {
     cluster.json("cluster down");
     let folder = cluster.path("cluster/nodes/node-0/objects");
     let format = folder.join(format!("format.{}", rotamax_wire::versions::NODE_FOLDER.number()));
+    // A node that accepted the folder would remove these two.
+    for name in [".unfinished-1".to_owned(), format!("{}.1.scratch", "0".repeat(64))] {
+        fs::write(folder.join(name), "").unwrap();
+    }
+    fs::remove_file(folder.join("revision.2")).unwrap();
+    let before = BTreeSet::from_iter(files_under(&folder));
+    let refusal = cluster.error(1, "cluster up");
+    assert!(refusal.contains("found an older, unreleased form of version 3 of"), "{refusal}");
+    assert_eq!(BTreeSet::from_iter(files_under(&folder)), before);
+
     fs::rename(format, folder.join("format.77")).unwrap();
     for version in [77, 1] {
         let before = BTreeSet::from_iter(files_under(&folder));

@@ -12,7 +12,7 @@ use rotamax_runtime::{
     Compare, Etcd, KeyValue, LeaseId, Operation, Transaction, Verdict, async_trait,
 };
 use rotamax_wire::{
-    LogPosition, RecordLineage, Term,
+    LogPosition, RecordLineage, RecordSum, Term,
     pages::Pages,
     record::{JobKey, Key},
 };
@@ -33,6 +33,8 @@ const MAX_REQUEST_BYTES: usize = 1536 << 10;
 const MAX_OPERATIONS: usize = 128;
 /// What the encoding of a request adds to each operation, at most.
 const OPERATION_BYTES: usize = 32;
+/// The number of etcd's members. They differ only in how [`damage`] has affected them.
+pub const MEMBERS: usize = 3;
 
 #[derive(Clone)]
 struct Entry {
@@ -62,6 +64,17 @@ struct Store {
     refused: Option<usize>,
     /// The records' position after their last change, even if etcd has lost it since.
     position: Option<LogPosition>,
+    damage: Option<Damage>,
+    /// How often each node has moved on to the next member.
+    member_changes: BTreeMap<usize, usize>,
+}
+
+/// A key that some members return wrongly, until it is written again.
+struct Damage {
+    members: Vec<usize>,
+    key: String,
+    /// What they return in its place.
+    wrong: Option<KeyValue>,
 }
 
 thread_local! {
@@ -73,7 +86,7 @@ pub(super) fn reset() {
 }
 
 /// Returns the present revision, in a form that can be compared with terms.
-pub(super) fn revision() -> u64 {
+pub fn revision() -> u64 {
     STORE.with_borrow(|store| store.term_at(store.revision))
 }
 
@@ -137,12 +150,47 @@ pub fn record(key: &Key) -> Option<Vec<u8>> {
     STORE.with_borrow(|store| store.keys.get(&key).map(|entry| entry.value.clone()))
 }
 
-/// Overwrites one of the leader's records, as a bug or an operator might. The present leader does
-/// not notice, and nor does the checker.
+/// Overwrites one of the leader's records, as a bug in a leader might, so that the digest matches it.
+/// The present leader does not notice, and nor does the checker. End its term at once.
 pub fn forge_record(key: &Key, value: Vec<u8>) {
     trace::note(format_args!("FAULT {key} is overwritten"));
     let key = format!("{STATE_PREFIX}{key}");
-    STORE.with_borrow_mut(|store| store.keys.get_mut(&key).unwrap().value = value);
+    STORE.with_borrow_mut(|store| {
+        store.keys.get_mut(&key).unwrap().value = value;
+        let mut sum = RecordSum::default();
+        store.state().iter().for_each(|(key, value)| sum.toggle(key, value));
+        let lineage = &mut store.keys.get_mut(LINEAGE_KEY).unwrap().value;
+        *lineage = RecordLineage::from_json(lineage).unwrap().to_json(sum);
+    });
+}
+
+/// Makes these members return a key as `change` leaves it, or not at all if that returns `None`. It
+/// lasts until the key is written again, or another is damaged.
+pub fn damage(members: &[usize], key: &str, change: impl FnOnce(KeyValue) -> Option<KeyValue>) {
+    trace::note(format_args!("FAULT {key} is damaged on the members {members:?}"));
+    let found = STORE.with_borrow(|store| store.read(key, 0).into_iter().next());
+    let wrong = change(found.filter(|it| it.key == key).expect("the key exists"));
+    let damage = Damage { members: members.to_vec(), key: key.to_owned(), wrong };
+    STORE.with_borrow_mut(|store| store.damage = Some(damage));
+}
+
+/// Flips one bit of any record or of their lineage, in one member.
+pub(crate) fn flip_any_bit() {
+    let mut keys = Vec::from_iter(STORE.with_borrow(Store::state).into_keys());
+    if keys.is_empty() {
+        return;
+    }
+    keys.push(LINEAGE_KEY.to_owned());
+    damage(&[random::below(MEMBERS)], &keys[random::below(keys.len())], |mut found| {
+        let at = random::below(found.value.len());
+        found.value[at] ^= 1 << random::below(8);
+        Some(found)
+    });
+}
+
+/// Returns whether some member still has a damaged key.
+pub fn is_damaged() -> bool {
+    STORE.with_borrow(|store| store.damage.is_some())
 }
 
 /// Makes every later transaction of this node fail. `None` ends that.
@@ -226,6 +274,7 @@ impl Store {
     }
 
     fn set(&mut self, key: String, entry: Option<Entry>) {
+        self.damage.take_if(|damage| damage.key == key);
         let old = self.keys.remove(&key);
         if old.is_some() != entry.is_some() && !key.starts_with(STATE_PREFIX) {
             self.past.push((key.clone(), old));
@@ -246,6 +295,18 @@ impl Store {
             Some(KeyValue { key: key.clone(), value, created_at })
         };
         found.into_iter().filter_map(key_value).collect()
+    }
+
+    /// Reads as the member that this node uses does.
+    fn read_for(&self, node: usize, prefix: &str, changes: usize) -> Vec<KeyValue> {
+        let mut found = self.read(prefix, changes);
+        let member = (node + self.member_changes.get(&node).unwrap_or(&0)) % MEMBERS;
+        if let Some(damage) = self.damage.as_ref().filter(|it| it.members.contains(&member))
+            && let Some(place) = found.iter().position(|it| it.key == damage.key)
+        {
+            found.splice(place..=place, damage.wrong.clone());
+        }
+        found
     }
 
     fn term_of(&self, session: Session) -> Option<Term> {
@@ -288,7 +349,7 @@ impl Store {
                 }
                 Operation::Delete { key } => (key, None),
                 Operation::Read { prefix } => {
-                    read.extend(self.read(&prefix, 0));
+                    read.extend(self.read_for(from.node, &prefix, 0));
                     continue;
                 }
             };
@@ -424,7 +485,8 @@ impl Etcd for Session {
             trace::count("small fault: stale reads of etcd");
         }
         let changes = if stale { 1 + random::below(4) } else { 0 };
-        self.call(false, move |store| Ok(store.read(&prefix, changes))).await
+        let node = self.node;
+        self.call(false, move |store| Ok(store.read_for(node, &prefix, changes))).await
     }
 
     async fn grant(&self, ttl_seconds: u64) -> Result<LeaseId> {
@@ -452,5 +514,9 @@ impl Etcd for Session {
             Ok(())
         };
         self.call(false, revoke).await
+    }
+
+    fn use_next_member(&self) {
+        STORE.with_borrow_mut(|store| *store.member_changes.entry(self.node).or_default() += 1);
     }
 }

@@ -4,6 +4,7 @@ use futures::future::join;
 use rotamax_base::ErrorKind;
 use rotamax_sim::{FaultRates, Trigger, count_of, etcd, sleep};
 use rotamax_wire::{ListJobs, RecoverOptions, StoredCopy, record::Key};
+use rotamax_worker::{LINEAGE_KEY, STATE_PREFIX};
 
 use crate::*;
 
@@ -255,6 +256,86 @@ fn records_of_another_version_are_refused_and_left_alone() {
         let refusal = cluster.client.ask(ListJobs).await.unwrap_err().message;
         assert!(refusal.contains("found version 77 of the etcd records"), "{refusal}");
         assert_eq!((saved_files(), etcd::record_keys()), (files, keys));
+    });
+}
+
+/// Version 3 had no digest at first. The nodes' disks are new, so only etcd can stop them.
+#[test]
+fn records_without_a_digest_are_refused_before_anything_is_written_to_etcd() {
+    on_many_seeds(|| async {
+        let (cluster, _) = finished_job(3).await;
+        power_off(&cluster);
+        cluster.nodes().into_iter().for_each(|node| disk::replace(node, disk::Image::default()));
+        etcd::forge_lineage(
+            br#"{"version":3,"position":{"cluster":7,"recoveries":0,"changes":9,"writer":1},
+                 "earlier_writers":[[0,0]],"unlisted_changes":0,"replaced_cluster":null}"#,
+        );
+        sleep(seconds(10)).await;
+        let revision = etcd::revision();
+        power_on(&cluster);
+        sleep(seconds(30)).await;
+        let listed = cluster.client.ask(ListJobs).await.unwrap_err();
+        for refusal in [listed, cluster.recover(RecoverOptions::default()).await.unwrap_err()] {
+            assert!(refusal.message.contains("older, unreleased form of version 3"), "{refusal}");
+        }
+        assert_eq!(etcd::revision(), revision);
+    });
+}
+
+/// Makes these members return one of job 1's records wrongly: with the counter moved back, with
+/// another hash for the catalogue, or not at all.
+fn damage_record(members: &[usize], way: usize) {
+    let catalogue = records(1).unwrap().data.unwrap().catalogue[0].digest.to_string();
+    let zeros = "0".repeat(64);
+    let (key, right, wrong) = [
+        ("progress", r#""committed_epoch":3"#, Some(r#""committed_epoch":2"#)),
+        ("data", &catalogue, Some(&*zeros)),
+        ("submission", "", None),
+    ][way];
+    etcd::damage(members, &format!("{STATE_PREFIX}jobs/1/{key}"), |mut found| {
+        let value = String::from_utf8(found.value).unwrap();
+        assert!(value.contains(right));
+        found.value = value.replace(right, wrong?).into_bytes();
+        Some(found)
+    });
+}
+
+#[test]
+fn a_damaged_record_is_written_again_from_another_member_or_from_a_replica() {
+    on_many_seeds(|| async {
+        let (cluster, job) = finished_job(4).await;
+        let files = saved_files();
+        for (members, way) in
+            [&[0, 1][..], &[0, 1, 2]].into_iter().flat_map(|it| [0, 1, 2].map(|way| (it, way)))
+        {
+            damage_record(members, way);
+            while etcd::is_damaged() {
+                // The new leader may happen to use the member that is sound.
+                let leader = cluster.leader().await;
+                cluster.crash(leader);
+                sleep(seconds(1)).await;
+                cluster.boot(leader);
+                sleep(seconds(1)).await;
+                assert_eq!(query(&cluster, job).await, Ok(3));
+            }
+        }
+        assert_eq!(saved_files().len(), files.len());
+        assert_eq!(count_of("recovered: damaged records mended"), 6);
+    });
+}
+
+#[test]
+fn records_that_cannot_be_mended_stop_the_cluster_until_it_is_recovered() {
+    on_many_seeds(|| async {
+        let (cluster, _) = cluster_and_old_snapshot(3).await;
+        power_off(&cluster);
+        let before = saved_files();
+        etcd::damage(&[0, 1, 2], LINEAGE_KEY, |mut found| found.value.pop().map(|_| found));
+        power_on(&cluster);
+        assert_stops(&cluster, "etcd's records are damaged").await;
+        assert_eq!(saved_files(), before);
+        recover(&cluster).await;
+        assert_nothing_was_lost(&cluster).await;
     });
 }
 

@@ -14,10 +14,7 @@ use rotamax_wire::Peer;
 
 use super::LeaderDriver;
 use crate::{
-    etcd::{
-        ALARM_KEY, Fence, LEADER_KEY, LINEAGE_KEY, Revision, STATE_PREFIX, UNREACHED_PREFIX,
-        number, put,
-    },
+    etcd::{ALARM_KEY, Fence, LEADER_KEY, Revision, UNREACHED_PREFIX, number, put, read_records},
     records::Records,
 };
 
@@ -49,12 +46,11 @@ impl LeaderDriver {
         let value = serde_json::to_vec(&self.this_node).expect("a peer is plain data");
         let owner = self.runtime.random();
         let when = vec![leads(0), Compare::CreatedAt { key: ALARM_KEY.to_owned(), revision: 0 }];
-        let then = vec![
+        let mut then = vec![
             Operation::Put { key: LEADER_KEY.to_owned(), value, lease: Some(lease) },
             Fence::first_sequence(owner),
-            Operation::Read { prefix: LINEAGE_KEY.to_owned() },
-            Operation::Read { prefix: STATE_PREFIX.to_owned() },
         ];
+        then.extend(read_records());
         // Reading many records can take longer than the lease lasts, so the lease is renewed
         // meanwhile. A node that loses has its answer before the first renewal.
         let renewals = async {

@@ -17,11 +17,11 @@ use std::{
     time::Duration,
 };
 
-use rotamax_base::Result;
+use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_runtime::{Etcd, Runtime};
 use rotamax_wire::{Peer, Timeouts};
 
-use self::session::LeaderHandle;
+use self::{election::ElectionResult, session::LeaderHandle};
 use crate::{etcd::Revision, host::Shared, metrics::Counters, records::RecordReplica};
 
 /// A node that could not lead stays out of elections for this many failure timeouts, which is long
@@ -77,15 +77,31 @@ impl LeaderDriver {
     }
 
     /// Stands for election, and starts leading if this node wins. Returns the revision at which it
-    /// won. If it wins but cannot lead with etcd's records, it gives up the leader key and fails.
+    /// won. If it wins but cannot lead with etcd's records, it gives up the leader key. It then
+    /// fails, unless the records were damaged and it has mended them for the next election.
     pub async fn try_to_lead(self: &Arc<Self>) -> Result<Option<Revision>> {
         let Some(won) = self.campaign().await? else { return Ok(None) };
         let (lease, revision) = (won.lease, won.fence.revision());
-        let started = self.start_term(won).await;
-        if started.is_err() {
+        let started = match won.records.lineage() {
+            Ok(lineage) => self.start_term(won, lineage).await.map(|()| Some(revision)),
+            Err(why) => self.mend_records(won, why).await.map(|()| None),
+        };
+        if !matches!(started, Ok(Some(_))) {
             let _ = self.etcd.revoke(lease).await;
         }
-        started.map(|()| Some(revision))
+        started
+    }
+
+    async fn mend_records(&self, won: ElectionResult, why: Error) -> Result<()> {
+        let mended = tokio::select! {
+            biased;
+            mended = self.records.mend(won.fence, won.records, why) => mended,
+            ended = self.keep_lease(won.lease) => match ended? {},
+        };
+        if mended.as_ref().is_err_and(|error| error.kind == ErrorKind::BadInput) {
+            self.abstain();
+        }
+        mended
     }
 
     fn abstain(&self) {

@@ -34,11 +34,14 @@ const _: () = assert!(
 
 impl LeaderDriver {
     /// Checks the records against what this node's disk knows, builds the state machine from them,
-    /// and spawns the task that leads until the term ends.
-    pub(super) async fn start_term(self: &Arc<Self>, won: ElectionResult) -> Result<()> {
+    /// and spawns the task that leads until the term ends. A new cluster has no `lineage`.
+    pub(super) async fn start_term(
+        self: &Arc<Self>,
+        won: ElectionResult,
+        lineage: Option<RecordLineage>,
+    ) -> Result<()> {
         let ElectionResult { fence, lease, records } = won;
         let (now, name) = (self.runtime.now(), self.this_node.name.clone());
-        let lineage = records.lineage().inspect_err(|_| self.abstain())?;
         let lineage = lineage.unwrap_or_else(|| RecordLineage::new(self.runtime.random()));
         let (cluster, term) =
             (lineage.position().cluster(), lineage.position().term_at(fence.revision()));

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::{RecordReplica, Records};
 use crate::etcd::{ALARM_KEY, Fence, LEADER_KEY, WAITING_PREFIX, put};
 
-/// Evidence that etcd has lost changes.
+/// Evidence that etcd has lost changes, or has damaged its records.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Alarm {
     /// The node that knows more than etcd, and its position.
@@ -31,15 +31,16 @@ impl Alarm {
         records: &Records,
         lineage: &RecordLineage,
     ) -> Result<(), Self> {
-        let is_known =
-            |it: &LogPosition| lineage.contains(*it) || lineage.has_replaced(it.cluster());
+        let is_known = |it: &LogPosition| {
+            lineage.accounts_for(node, *it) || lineage.has_replaced(it.cluster())
+        };
         let Some(position) = position.filter(|it| !is_known(it)) else { return Ok(()) };
         let reason = if position.cluster() == lineage.position().cluster() {
+            let (own, seen) = (lineage.position().changes(), position.changes());
+            let history = if seen <= own { " in another history" } else { "" };
             format!(
-                "etcd has gone back: its records are at change {}, and lack change {} that \
-                 {node} has seen",
-                lineage.position().changes(),
-                position.changes()
+                "etcd has gone back: its records are at change {own}, and lack change {seen} that \
+                 {node} has seen{history}"
             )
         } else if records.have_had_jobs() {
             return Ok(());
@@ -54,6 +55,12 @@ impl Alarm {
     /// Returns the alarm for a node that has served a later term than etcd's present one.
     pub(super) fn for_later_term(node: &NodeName, term: Term, position: LogPosition) -> Self {
         let reason = format!("etcd has gone back: it lacks term {term}, which {node} has served");
+        Self { reporting_node: node.clone(), position, reason }
+    }
+
+    /// Returns the alarm for records that no member has a sound copy of. `position` is the node's.
+    pub(super) fn for_damage(node: &NodeName, position: LogPosition, damage: &Error) -> Self {
+        let reason = format!("etcd's records are damaged: {damage}");
         Self { reporting_node: node.clone(), position, reason }
     }
 

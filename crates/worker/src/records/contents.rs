@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use rotamax_base::{Error, Result};
 use rotamax_runtime::KeyValue;
 use rotamax_wire::{
-    RecordChange, RecordLineage,
+    LogPosition, RecordChange, RecordLineage, RecordSum,
     record::{ClusterRecord, Key},
     versions::RECORDS,
 };
@@ -50,14 +50,37 @@ impl Records {
     }
 
     /// Returns the lineage, or `None` if there are no records. Records of another version are an
-    /// error.
+    /// error of the kind `BadInput`, and records that do not match their digest one of `Damaged`.
     pub fn lineage(&self) -> Result<Option<RecordLineage>> {
         match self.0.get(LINEAGE_KEY) {
-            Some(json) => RecordLineage::from_json(json).map(Some),
+            Some(json) => {
+                let lineage = RecordLineage::from_json(json)?;
+                lineage.check(self.sum()).map(|()| Some(lineage))
+            }
             None if self.0.is_empty() => Ok(None),
             // Version 1 had no lineage.
             None => RECORDS.check(1).map(|()| None),
         }
+    }
+
+    /// Returns the position that the lineage gives, even if the records are damaged.
+    pub(super) fn unchecked_position(&self) -> Option<LogPosition> {
+        Some(RecordLineage::from_json(self.0.get(LINEAGE_KEY)?).ok()?.position())
+    }
+
+    /// Returns the sum of all the records but the lineage.
+    pub(super) fn sum(&self) -> RecordSum {
+        let mut sum = RecordSum::default();
+        let state = self.0.iter().filter(|(key, _)| *key != LINEAGE_KEY);
+        state.for_each(|(key, value)| sum.toggle(key, value));
+        sum
+    }
+
+    /// Returns the changes that turn these records into `other`.
+    pub(super) fn changes_to(&self, other: &Self) -> Vec<RecordChange> {
+        let gone = self.0.keys().filter(|key| !other.0.contains_key(*key));
+        let differing = other.all().filter(|(key, value)| self.0.get(key) != value.as_ref());
+        gone.map(|key| (key.clone(), None)).chain(differing).collect()
     }
 
     /// Returns the records in the form that a new leader reads.

@@ -3,12 +3,14 @@
 //! The leader copies every change of its records to a few nodes' disks (`replicator`, `transfer`,
 //! `files`), and tells every node the records' log position. If a node knows a position that etcd
 //! does not have, an alarm is raised. It stops all elections (`alarm`) until `rotamax cluster
-//! recover` has written the latest replica back to etcd (`recover`). Keys and values are opaque
+//! recover` has written the latest replica back to etcd (`recover`). Damaged records are
+//! replaced by sound ones before anyone leads with them (`mend`). Keys and values are opaque
 //! here, so a new kind of record needs no change in this module.
 
 mod alarm;
 mod contents;
 mod files;
+mod mend;
 mod recover;
 mod replicator;
 #[cfg(test)]

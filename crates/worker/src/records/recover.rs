@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::{StreamExt, stream};
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_runtime::{Operation, Transaction};
 use rotamax_wire::{
@@ -34,17 +33,24 @@ struct ReplicaScan {
 }
 
 impl ReplicaScan {
-    /// Returns the replica to recover from: the latest one of this cluster, or that of the node
-    /// `from`.
-    fn best(
+    /// Returns each node's replica of this cluster's records, or only that of the node `from`, with
+    /// the node's address.
+    fn replicas(
         &self,
         cluster: u64,
         from: Option<&NodeName>,
-    ) -> Option<(LogPosition, &NodeName, &str)> {
-        let answers = self.answers.iter().filter(|(name, _)| from.is_none_or(|from| from == *name));
+    ) -> impl Iterator<Item = (LogPosition, &NodeName, &str)> {
+        let answers =
+            self.answers.iter().filter(move |(name, _)| from.is_none_or(|from| from == *name));
         let replicas =
             answers.filter_map(|(name, (address, it))| Some((it.replica?, name, &**address)));
-        replicas.filter(|(position, ..)| position.cluster() == cluster).max()
+        replicas.filter(move |(position, ..)| position.cluster() == cluster)
+    }
+
+    /// Returns the nodes that these records name, and that have not answered.
+    fn absent(&self, records: &Records) -> Result<Vec<NodeName>> {
+        let names = nodes_in(records)?.into_iter().map(|node| node.peer.name);
+        Ok(names.filter(|name| !self.answers.contains_key(name)).collect())
     }
 
     /// Returns every position of this cluster that some node knows of.
@@ -81,15 +87,16 @@ fn list<'a>(names: impl IntoIterator<Item = &'a NodeName>) -> String {
 /// them.
 fn objections(source: &Source, scan: &ReplicaScan, alarm: &Alarm) -> Result<Vec<Error>> {
     let mut objections = Vec::new();
-    let nodes = nodes_in(&source.records)?;
-    let names = nodes.iter().map(|node| &node.peer.name);
-    let silent = list(names.filter(|name| !scan.answers.contains_key(*name)));
+    let silent = list(&scan.absent(&source.records)?);
     if !silent.is_empty() {
         objections.push(Error::unavailable(format!(
             "there was no answer from {silent}, which may have later records"
         )));
     }
-    let ahead = scan.known(alarm).filter(|&(_, position)| !source.lineage.contains(position));
+    // A position that is too old for the lineage to list may be of another history.
+    let ahead = scan.known(alarm).filter(|&(node, position)| {
+        !source.lineage.lists(position) && !source.lineage.has_given_up(node, position)
+    });
     let ahead = list(ahead.map(|(name, _)| name));
     if !ahead.is_empty() {
         let source = source.node.as_deref().unwrap_or("etcd");
@@ -112,6 +119,7 @@ impl RecordReplica {
         options: RecoverOptions,
         ask_leader: impl Future<Output = Result<T>>,
     ) -> Result<Recovery> {
+        self.check_format().await?;
         let Some((alarm, revision)) = self.find_alarm().await? else {
             return match ask_leader.await {
                 Ok(_) => Ok(Recovery::default()),
@@ -140,10 +148,10 @@ impl RecordReplica {
         let in_etcd = Records::from_etcd(verdict.read);
         let etcd_keys: Vec<String> = in_etcd.0.keys().cloned().collect();
 
-        // An interrupted recovery leaves records without a lineage, which are of no use.
+        // An interrupted recovery leaves records without a lineage. Those are of no use, and nor are
+        // records that do not match their digest.
         let cluster = alarm.position.cluster();
-        let lineage =
-            in_etcd.0.get(LINEAGE_KEY).map(|json| RecordLineage::from_json(json)).transpose()?;
+        let lineage = in_etcd.lineage().ok().flatten();
         let replaced =
             lineage.as_ref().map(|it| it.position().cluster()).filter(|&id| id != cluster);
         let own = lineage.filter(|_| replaced.is_none());
@@ -165,11 +173,13 @@ impl RecordReplica {
         if let Some(Source { node, mut records, lineage }) = source {
             // Each lost change may have given out one job number.
             let known = || scan.known(&alarm).map(|(_, position)| position);
-            let lost = known().filter(|&it| !lineage.contains(it)).map(LogPosition::changes).max();
+            let lost = scan.known(&alarm).filter(|&(node, it)| !lineage.accounts_for(node, it));
+            let lost = lost.map(|(_, position)| position.changes()).max();
             records
                 .skip_job_numbers(lost.unwrap_or(0).saturating_sub(lineage.position().changes()))?;
-            let lineage = lineage.recovered(known(), self.runtime.random(), replaced);
-            last.push((LINEAGE_KEY.to_owned(), Some(lineage.to_json().into())));
+            let absent = scan.absent(&records)?;
+            let lineage = lineage.recovered(known(), &absent, self.runtime.random(), replaced);
+            last.push((LINEAGE_KEY.to_owned(), Some(lineage.to_json(records.sum()).into())));
             records.0.remove(LINEAGE_KEY);
             (recovery.records, recovery.source) = (records.0.len() as u64, node);
             if recovery.source.is_some() {
@@ -210,27 +220,27 @@ impl RecordReplica {
                 );
             }
             addresses.retain(|address| scan.asked.insert(address.clone()));
-            let ask = async |address: String| (self.scan(&address).await, address);
-            let asking = stream::iter(std::mem::take(&mut addresses)).map(ask);
-            for (answer, address) in
-                asking.buffered(self.peers.calls_at_once()).collect::<Vec<_>>().await
-            {
+            for (address, answer) in self.scan_all(std::mem::take(&mut addresses)).await {
                 match answer {
                     Ok((name, positions)) => drop(scan.answers.insert(name, (address, positions))),
                     Err(error) => tracing::warn!("cannot scan a node's replica: {error}"),
                 }
             }
-            let is_better = |position: LogPosition| match &source {
+            let is_better = |&(position, node, _): &(LogPosition, &NodeName, &str)| match &source {
                 Some(source) if from.is_some() => source.node != from,
+                Some(source) if source.lineage.accounts_for(node, position) => false,
                 // etcd may have more changes and still lack some: a leader can write a few, unseen
                 // by anyone, before it meets a node that knows more.
-                Some(Source { node: None, lineage, .. }) => !lineage.contains(position),
-                Some(source) => position > source.lineage.position(),
-                None => true,
+                Some(Source { node: None, .. }) | None => true,
+                // Of two histories, the longer one wins, however often the other was recovered.
+                Some(Source { lineage, .. }) => {
+                    (position.changes(), position)
+                        > (lineage.position().changes(), lineage.position())
+                }
             };
-            let best = scan.best(cluster, from.as_ref());
-            let Some((position, node, address)) = best.filter(|best| is_better(best.0)) else {
-                return match from.filter(|_| best.is_none()) {
+            let replicas = || scan.replicas(cluster, from.as_ref());
+            let Some((position, node, address)) = replicas().filter(is_better).max() else {
+                return match from.as_ref().filter(|_| replicas().next().is_none()) {
                     Some(from) => Err(Error::unavailable(format!(
                         "{from} did not answer, or has no replica of the records"
                     ))),
@@ -248,12 +258,17 @@ impl RecordReplica {
         }
     }
 
-    async fn write_page(&self, fence: Fence, sequence: u64, page: Vec<RecordChange>) -> Result<()> {
+    pub(super) async fn write_page(
+        &self,
+        fence: Fence,
+        sequence: u64,
+        page: Vec<RecordChange>,
+    ) -> Result<()> {
         let transaction = fence.transaction(sequence, page);
         match transact_in_sequence(&*self.etcd, &*self.runtime, self.timeouts, transaction).await? {
             true => Ok(()),
             false => {
-                Err(Error::unavailable("another recovery has started, so this one has stopped"))
+                Err(Error::unavailable("another node has taken over the writing of the records"))
             }
         }
     }

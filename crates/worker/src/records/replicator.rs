@@ -14,7 +14,9 @@ use std::{
 
 use rotamax_base::Result;
 use rotamax_leader::{SessionId, Write};
-use rotamax_wire::{Hello, LogPosition, NodeSpec, RecordChange, RecordLineage, Term, Timeouts};
+use rotamax_wire::{
+    Hello, LogPosition, NodeSpec, RecordChange, RecordLineage, RecordSum, Term, Timeouts,
+};
 
 use super::{
     alarm::Alarm,
@@ -66,6 +68,8 @@ pub(crate) struct Replicator {
     writer: u64,
     records: Records,
     lineage: RecordLineage,
+    /// The sum of the records, with the transaction in flight applied.
+    sum: RecordSum,
     /// The transaction in flight, and the lineage that it stores.
     unconfirmed: Option<(Vec<RecordChange>, RecordLineage)>,
     /// For the latest transactions, the position before each and the keys that it changed.
@@ -88,6 +92,7 @@ impl Replicator {
             timeouts,
             term,
             writer,
+            sum: records.sum(),
             records,
             lineage,
             unconfirmed: None,
@@ -109,7 +114,12 @@ impl Replicator {
         if !changes.is_empty() {
             let mut lineage = self.lineage.clone();
             lineage.advance(self.writer);
-            changes.push((LINEAGE_KEY.to_owned(), Some(lineage.to_json().into())));
+            // A transaction never writes a key twice.
+            for (key, value) in &changes {
+                let old_and_new = self.records.0.get(key).into_iter().chain(value);
+                old_and_new.for_each(|value| self.sum.toggle(key, value));
+            }
+            changes.push((LINEAGE_KEY.to_owned(), Some(lineage.to_json(self.sum).into())));
             self.unconfirmed = Some((changes.clone(), lineage));
         }
         changes

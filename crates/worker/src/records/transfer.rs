@@ -1,6 +1,7 @@
 //! Sends records to a replica, and reads them back. Each page of records is one message, and an
 //! empty page marks the end.
 
+use futures::{StreamExt, stream};
 use rotamax_base::{Error, Result};
 use rotamax_runtime::Responder;
 use rotamax_wire::{DiskPositions, NodeName, ReadRecords, RecordChange, SaveRecords, ScanRecords};
@@ -50,9 +51,17 @@ impl RecordReplica {
         reply_with(&mut connection, add).await
     }
 
-    /// Has the node at this address check its replica, and returns its name and its positions.
-    pub(super) async fn scan(&self, address: &str) -> Result<(NodeName, DiskPositions)> {
-        self.peers.dialer().call(address, ScanRecords).await
+    /// Has the nodes at these addresses check their replicas. Returns each address, with the node's
+    /// name and its positions.
+    pub(super) async fn scan_all(
+        &self,
+        addresses: Vec<String>,
+    ) -> Vec<(String, Result<(NodeName, DiskPositions)>)> {
+        let ask = async |address: String| {
+            let answer = self.peers.dialer().call(&address, ScanRecords).await;
+            (address, answer)
+        };
+        stream::iter(addresses).map(ask).buffered(self.peers.calls_at_once()).collect().await
     }
 
     /// Serves [`ScanRecords`].

@@ -43,6 +43,8 @@ use crate::reports::Reports;
 
 const CLUSTER_FILE_PREFIX: &str = "cluster.";
 const FORMAT_FILE_PREFIX: &str = "format.";
+/// Version 3 changed after some folders had been written with that number. Those lack this file.
+const REVISION_FILE: &str = "revision.2";
 
 /// The kinds of transfer to and from the disk. Each has its own permits, so that clients on slow
 /// links cannot hold up training, and two nodes that write to each other cannot deadlock on reads.
@@ -85,7 +87,7 @@ impl ObjectStore {
         let watchdog = Watchdog::new(runtime.clone(), timeouts);
         let disk = watchdog.watch(disk);
         let names = disk.list()?;
-        check_format(&names).map_err(|error| error.at("cannot use the node's --dir"))?;
+        check_folder_format(&Vec::from_iter(names.iter().map(|(name, _)| name)))?;
         let (mut cluster, mut found) = (None, Vec::new());
         for (name, bytes) in names {
             if let Some(number) = name.strip_prefix(CLUSTER_FILE_PREFIX) {
@@ -136,6 +138,7 @@ impl ObjectStore {
 
     /// Durably marks the disk as belonging to this cluster, and to no other.
     pub fn join_cluster(&self, cluster: u64) -> Result<()> {
+        self.disk.create()?.finish(REVISION_FILE, true)?;
         self.disk.create()?.finish(&format_file_name(), true)?;
         if let Some(former) = self.cluster() {
             self.disk.remove(&format!("{CLUSTER_FILE_PREFIX}{former:x}"))?;
@@ -235,13 +238,17 @@ fn no_copy(digest: Digest) -> Error {
     Error::not_found(format!("there is no copy of {digest:?}"))
 }
 
-/// Fails if the folder was written by another version. The format file is written before the
-/// cluster file, so a folder that has only the cluster file is of version 1.
-fn check_format(files: &[(String, u64)]) -> Result<()> {
-    let find = |prefix| files.iter().find_map(|(name, _)| name.strip_prefix(prefix));
-    match (find(FORMAT_FILE_PREFIX), find(CLUSTER_FILE_PREFIX)) {
-        (Some(version), _) => NODE_FOLDER.check(version.parse().map_err(Error::damaged)?),
+/// Fails if a folder of objects that has these names was written in another format. The format file
+/// is written before the cluster file, so a folder that has only the cluster file is of version 1.
+pub fn check_folder_format(names: &[impl AsRef<str>]) -> Result<()> {
+    let find = |prefix| names.iter().find_map(|name| name.as_ref().strip_prefix(prefix));
+    let check = || match (find(FORMAT_FILE_PREFIX), find(CLUSTER_FILE_PREFIX)) {
+        (Some(version), _) => {
+            NODE_FOLDER.check(version.parse().map_err(Error::damaged)?)?;
+            find(REVISION_FILE).map(drop).ok_or_else(|| NODE_FOLDER.older_form())
+        }
         (None, Some(_)) => NODE_FOLDER.check(1),
         (None, None) => Ok(()),
-    }
+    };
+    check().map_err(|error| error.at("cannot use the node's --dir"))
 }

@@ -77,4 +77,6 @@ impl Etcd for FakeEtcd {
         state.keys.retain(|_, (_, its_lease)| *its_lease != Some(lease));
         Ok(())
     }
+
+    fn use_next_member(&self) {}
 }
