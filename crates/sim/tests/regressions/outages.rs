@@ -1,7 +1,7 @@
 //! What the rest of a cluster can still do while some nodes are silent.
 
-use rotamax_sim::{count_of, network};
-use rotamax_wire::{Durability, Object, Pin, Request, WriteObject};
+use rotamax_sim::{Trigger, count_of, network};
+use rotamax_wire::{Durability, Object, Pin, Request, SavedBlock, WriteObject};
 
 use crate::*;
 
@@ -47,18 +47,32 @@ async fn job_under_way(nodes: usize) -> (Cluster, JobId) {
     (cluster, job)
 }
 
-/// Returns 8 nodes other than `leader` that hold all of the job's slices between them. No half could
+/// Returns 8 nodes other than `avoided` that hold all of the job's slices between them. No half could
 /// go on without that, because example blocks cannot be rebuilt from other objects.
-fn half_with_every_slice(cluster: &Cluster, job: JobId, leader: usize) -> Vec<usize> {
+fn half_with_every_slice(cluster: &Cluster, job: JobId, avoided: &[usize]) -> Vec<usize> {
     let mut half = Vec::new();
     for replicas in records(job).unwrap().slices {
         if !replicas.iter().any(|node| half.contains(node)) {
-            half.extend(replicas.into_iter().find(|&node| node != leader));
+            half.extend(replicas.into_iter().find(|node| !avoided.contains(node)));
         }
     }
-    let rest = cluster.others(&[&half[..], &[leader]].concat());
+    let rest = cluster.others(&[&half[..], avoided].concat());
     half.extend(&rest[..8 - half.len()]);
     half
+}
+
+/// Returns such a half that has no copy of some class block of the last epoch.
+fn half_without_some_block(cluster: &Cluster, job: JobId, leader: usize) -> Vec<usize> {
+    let records = records(job).unwrap();
+    let nodes_to_avoid = |block: &SavedBlock| {
+        let copies = disk::saved_copies(block.object.digest);
+        Vec::from_iter(copies.iter().map(|copy| copy.node).chain([leader]))
+    };
+    let spares_every_slice = |avoided: &Vec<usize>| {
+        records.slices.iter().all(|replicas| replicas.iter().any(|node| !avoided.contains(node)))
+    };
+    let avoided = records.blocks(counter(job)).map(nodes_to_avoid).find(spares_every_slice);
+    half_with_every_slice(cluster, job, &avoided.unwrap())
 }
 
 /// Some weights and normalizers have all their copies in the other half. They are rebuilt once an
@@ -68,7 +82,8 @@ fn the_half_that_has_etcd_commits_again_without_the_other() {
     let regression_test = || async {
         let (cluster, job) = job_under_way(16).await;
         let leader = cluster.leader().await;
-        let near = half_with_every_slice(&cluster, job, leader);
+        Trigger::AfterCommit.wait().await;
+        let near = half_without_some_block(&cluster, job, leader);
         let _cut = network::cut(&cluster.others(&near), &[&near[..], &[network::ETCD]].concat());
         let epoch = counter(job);
         sleep(seconds(20)).await;
