@@ -2,8 +2,8 @@
 //!
 //! It must not stop the other jobs, and nothing may be destroyed on the word of records that are
 //! known to be wrong. So it is set aside: it is listed and can be deleted, nothing is run for it,
-//! its records are left as they are, and every object that may be its own is kept. If the record is
-//! mended, the next leader takes the job up again.
+//! its records are left as they are, and every object that may be its own is kept. A later leader that
+//! can use the record takes the job up again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -60,7 +60,8 @@ impl Job {
     ) -> Self {
         let error = Error::damaged(printable(&format!(
             "job {id} is set aside, because one of its records in etcd cannot be used. Its objects \
-             are kept. Delete the job, or mend the record and restart the leader: {error}"
+             are kept. Please report this as a bug, and delete the job if you can do without it: \
+             {error}"
         )));
         tracing::error!("{error}");
         let json = |key| records.get(&key).map_or(&[][..], Vec::as_slice);
