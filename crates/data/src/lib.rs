@@ -64,7 +64,7 @@ pub use ingest::{
     estimate::LeastSize,
     ingest, ingest_rows,
     numbering::{Counts, Numbered, NumberedFeatures, Numbering},
-    parser::Parser,
+    parser::{Forecast, Parser},
     sections,
     shard::{count_terms, counting_memory_bytes, rank_bytes},
     shuffle::{Run, Scatterer, assemble, assemble_page},
@@ -79,14 +79,13 @@ pub use read::{
     needs::ReadingNeeds,
     part::{Cutting, Part, cut_pieces, list_parts, list_parts_through, share_format},
     piece::{Piece, number_lines},
-    sniff::decompressor_bytes,
     store::{CheckedPath, FileAccess, OpenFile, any_file},
     version::FileVersion,
 };
 pub use row::{
     EncodedRow, RawRow, RowId,
     cell::standard_label,
-    memory_limit::{MemoryLimit, StoredBytes},
+    memory_limit::{Holding, MemoryLimit, StoredBytes},
     value_counts::ValueCounts,
 };
 pub use support::file_name::compare_names;

@@ -129,6 +129,8 @@ pub struct StoredSummary {
 /// Merge some summaries into one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MergeSummaries {
+    /// The most memory that any one of the summaries takes once it has been read.
+    pub most_memory_bytes: u64,
     /// The summaries, in any order.
     pub summaries: Vec<Located>,
     /// Where to save the result.

@@ -7,7 +7,7 @@ use std::{
 
 use rotamax_algorithm::Examples;
 use rotamax_base::{ByteSize, Digest, Error, Result};
-use rotamax_data::MemoryLimit;
+use rotamax_data::{Holding, MemoryLimit};
 use rotamax_planner::{memory_for_task, slice_budget_bytes, task_budget_bytes};
 use rotamax_wire::Failure;
 use tokio::sync::Notify;
@@ -147,17 +147,15 @@ impl Drop for MemoryPermit {
 }
 
 /// One of the things that a step of ingest needs memory for. Most steps use only `Fixed`.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Need {
     /// What the step holds from its start to its end.
     Fixed,
-    /// The piece that the step is reading, or a decompressor's window on it.
+    /// The piece that the step is reading, if that is in memory.
     Piece,
-    /// Parquet's footer and pages.
-    Pages,
-    /// The terms of one long row.
-    Terms,
-    /// What the step makes from the rows, or scores them with.
+    /// Something that the step's reader or parser has asked for.
+    Reader(Holding),
+    /// What the step scores the rows with.
     Work,
 }
 
@@ -169,7 +167,7 @@ pub(crate) struct GrowingPermit(Mutex<Needs>);
 struct Needs {
     permit: MemoryPermit,
     /// The size of each [`Need`].
-    bytes: [u64; 5],
+    bytes: BTreeMap<Need, u64>,
     /// The last failure to grow. A reader's errors cannot carry the size that it wanted.
     shortage: Option<Failure>,
 }
@@ -180,20 +178,25 @@ impl GrowingPermit {
 
     /// Starts with every need at zero.
     pub fn new(permit: MemoryPermit) -> Arc<Self> {
-        Arc::new(Self(Mutex::new(Needs { permit, bytes: [0; 5], shortage: None })))
+        Arc::new(Self(Mutex::new(Needs { permit, bytes: BTreeMap::new(), shortage: None })))
     }
 
     /// Returns the size that a need was last given, even if there was no room for it.
     pub fn get(&self, need: Need) -> u64 {
-        self.0.lock().unwrap().bytes[need as usize]
+        self.0.lock().unwrap().bytes.get(&need).copied().unwrap_or(0)
     }
 
     /// Changes the size of one need. It fails if the permit cannot grow to hold them all.
     pub fn set(&self, need: Need, bytes: u64) -> Result<()> {
         let needs = &mut *self.0.lock().unwrap();
-        needs.bytes[need as usize] = bytes.min(Self::MOST_BYTES);
-        let grown = needs.permit.grow_to(needs.bytes.iter().sum());
+        needs.bytes.insert(need, bytes.min(Self::MOST_BYTES));
+        let grown = needs.permit.grow_to(needs.bytes.values().sum());
         grown.map_err(|failure| needs.shortage.insert(failure).error.clone())
+    }
+
+    /// Forgets what a reader has asked for, once it has been dropped. The permit keeps its size.
+    pub fn forget_reader(&self) {
+        self.0.lock().unwrap().bytes.retain(|need, _| !matches!(need, Need::Reader(_)));
     }
 
     /// Returns the lack of memory that made [`set`](Self::set) fail, if it has failed.
@@ -203,12 +206,9 @@ impl GrowingPermit {
 }
 
 impl MemoryLimit for GrowingPermit {
-    fn grow_to(&self, bytes: u64) -> Result<()> {
-        self.set(Need::Pages, bytes.max(self.get(Need::Pages)))
-    }
-
-    fn grow_terms_to(&self, bytes: u64) -> Result<()> {
-        self.set(Need::Terms, bytes.max(self.get(Need::Terms)))
+    fn grow_to(&self, holding: Holding, bytes: u64) -> Result<()> {
+        let need = Need::Reader(holding);
+        self.set(need, bytes.max(self.get(need)))
     }
 }
 

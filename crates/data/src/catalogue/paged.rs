@@ -7,7 +7,7 @@ use rotamax_base::Result;
 
 use super::{Catalogue, CatalogueHeader, header::PageReader};
 use crate::{
-    EncodedRow, Format, MemoryLimit, Piece, RawRow, ReadOptions, RowReader, StoredBytes,
+    EncodedRow, Format, Holding, MemoryLimit, Piece, RawRow, ReadOptions, RowReader, StoredBytes,
     features::NumberedRow,
     read::{Origin, PieceReader, Purpose},
 };
@@ -47,6 +47,18 @@ struct Batch {
     next_feature: u32,
 }
 
+/// A memory limit whose owner has reserved the memory for the longest line already.
+struct LinesReserved(Arc<dyn MemoryLimit>);
+
+impl MemoryLimit for LinesReserved {
+    fn grow_to(&self, holding: Holding, bytes: u64) -> Result<()> {
+        match holding {
+            Holding::Line | Holding::Fields => Ok(()),
+            _ => self.0.grow_to(holding, bytes),
+        }
+    }
+}
+
 impl PagedEncoder {
     /// Makes an encoder for the catalogue that has this header.
     pub fn new(header: CatalogueHeader) -> Self {
@@ -54,7 +66,8 @@ impl PagedEncoder {
     }
 
     /// Opens a piece that a client has uploaded, for [`fill`](Self::fill) to read. The reader never
-    /// touches the piece's path, and refuses a line of more than `longest_line` bytes.
+    /// touches the piece's path, and refuses a line of more than `longest_line` bytes. The caller
+    /// must have reserved [`crate::ReadingNeeds::line_memory_bytes`].
     pub fn open(
         &self,
         piece: &Piece,
@@ -70,7 +83,7 @@ impl PagedEncoder {
             Origin::Stored(upload),
             &options,
             purpose,
-            Some(memory_limit),
+            Some(Arc::new(LinesReserved(memory_limit))),
         )?;
         reader.set_longest_line(longest_line);
         Ok(RowReader::of_piece(reader, options, self.catalogue.clone()))

@@ -111,7 +111,7 @@ impl Catalogue {
             })?;
             featuriser.add(index, cell, &mut row)?;
         }
-        featuriser.finish(&mut row);
+        featuriser.finish(&mut row)?;
         Ok(row)
     }
 

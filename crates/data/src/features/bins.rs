@@ -16,6 +16,9 @@ use crate::row::Terms;
 /// The quantiles of each column are taken from this many values.
 pub(super) const SAMPLE_VALUES: usize = 1024;
 
+/// The memory for one distinct value of a sample. A bucket of a histogram takes twice as much.
+const ENTRY_BYTES: usize = 32;
+
 /// The usual number of bins is between these two. It may then be doubled.
 const FEWEST_BINS: u64 = 4;
 const MOST_BINS: u64 = 32;
@@ -169,7 +172,17 @@ impl NumberSamples {
     pub fn memory_bytes(&self) -> usize {
         let entries =
             |it: &ColumnSamples| 2 * it.of_rows.buckets.len() + it.of_distinct_values.0.len();
-        32 * self.by_group.values().map(entries).sum::<usize>()
+        ENTRY_BYTES * self.by_group.values().map(entries).sum::<usize>()
+    }
+
+    /// The most that [`memory_bytes`](Self::memory_bytes) grows by when this row is offered.
+    pub fn most_growth_bytes(terms: &Terms) -> usize {
+        3 * ENTRY_BYTES * terms.numbers.len()
+    }
+
+    /// The memory that the samples take once those of every column are full.
+    pub fn full_bytes(&self) -> usize {
+        3 * ENTRY_BYTES * SAMPLE_VALUES * self.by_group.len()
     }
 
     /// Chooses the centres of a column's bins, in ascending order.

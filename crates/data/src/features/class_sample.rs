@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::RawRow;
+use crate::{RawRow, row::Terms};
 
 /// At most this many classes are sampled.
 const MOST_CLASSES: usize = 512;
@@ -90,6 +90,16 @@ impl ClassSample {
         self.bytes + 512 * self.classes.len()
     }
 
+    /// The most that [`memory_bytes`](Self::memory_bytes) grows by when this row is offered.
+    pub fn most_growth_bytes(terms: &Terms) -> usize {
+        1024 + size_of::<SampledTerm>() * terms.places.len().min(MOST_TERMS * terms.groups)
+    }
+
+    /// Estimates the memory that the sample takes once it is full of rows like its present ones.
+    pub fn full_bytes(&self) -> usize {
+        self.memory_bytes() * MOST_ROWS / self.classes().flatten().count().max(1)
+    }
+
     /// The sampled rows, class by class.
     pub(super) fn classes(&self) -> impl Iterator<Item = impl Iterator<Item = &SampledRow>> {
         self.classes.values().map(BTreeMap::values)
@@ -113,7 +123,8 @@ impl ClassSample {
         if let Some(row) = rows.get_mut(&hash) {
             row.copies = row.copies.saturating_add(copies);
         } else if has_room_for(rows, hash, most_rows) {
-            let row = SampledRow { copies, terms: terms() };
+            let mut row = SampledRow { copies, terms: terms() };
+            row.terms.shrink_to_fit();
             self.bytes += row.memory_bytes();
             rows.insert(hash, row);
             self.bytes -= truncate(rows, most_rows);

@@ -19,6 +19,7 @@ impl KeySorter {
     /// The keys in ascending order, each with its place in `keys`. Equal keys keep their order.
     pub fn sort(&mut self, keys: &[u64]) -> &[(u64, u32)] {
         self.sorted.clear();
+        self.sorted.reserve_exact(keys.len());
         self.sorted.resize(keys.len(), (0, 0));
         match keys.len() {
             0..=8 => self.place_by_rank::<8>(keys),
@@ -26,7 +27,8 @@ impl KeySorter {
             17..=32 => self.place_by_rank::<32>(keys),
             33..=MOST_BUCKETED => self.place_by_bucket(keys),
             _ => {
-                self.sorted = keys.iter().copied().zip(0..).collect();
+                self.sorted.clear();
+                self.sorted.extend(keys.iter().copied().zip(0..));
                 self.sorted.sort_unstable();
             }
         }

@@ -25,12 +25,25 @@ pub(crate) use self::{
     class_sample::ClassSample,
     groups::{FeatureGroups, NumberedRow},
 };
-use self::{key_sorter::KeySorter, tokens::Tokeniser};
+use self::{
+    key_sorter::KeySorter,
+    tokens::{CuttingSize, Tokeniser},
+};
 use crate::{
     CharNgrams, RawRow, ReadOptions, TextFeatures,
-    row::{Terms, TextSize, cell::Cell},
+    row::{Terms, TextSize, cell::Cell, term_memory::FOUND_TERM_BYTES},
     support::message::name_list,
 };
+
+/// The terms of a cell that is longer than this are counted before memory is reserved for them.
+/// For a shorter one an upper bound will do.
+const LONG_CELL_BYTES: usize = 4 << 10;
+/// The memory for one occurrence of a term, in [`Found`] and in the [`KeySorter`].
+const OCCURRENCE_BYTES: usize = 40;
+/// The memory for one distinct term of a row: its key, its value and its place.
+const ROW_TERM_BYTES: usize = 24;
+/// A row with more occurrences than this reserves the memory for its distinct terms.
+const MANY_OCCURRENCES: usize = 4 << 10;
 
 /// The way in which features are made from a column.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +82,15 @@ impl Kind {
             Self::Words(longest) => bytes.div_ceil(2) * u64::from(longest),
             Self::Characters(lengths) => (bytes + 1) * lengths.lengths().count() as u64,
             Self::Category | Self::Number => 1,
+        }
+    }
+
+    /// Measures what cutting this text takes, without allocating anything.
+    fn cutting_size(self, text: &[u8]) -> CuttingSize {
+        match self {
+            Self::Words(longest) => CuttingSize::of_words(text, longest as usize),
+            Self::Characters(lengths) => CuttingSize::of_characters(text, lengths),
+            Self::Category | Self::Number => CuttingSize::of_whole(text),
         }
     }
 
@@ -267,8 +289,16 @@ impl Featuriser {
         let terms = row.text.as_mut().expect("the row was begun");
         for group in self.inputs[input].groups.clone() {
             if let Cell::Text(text) = cell {
-                row.term_memory
-                    .reserve_found(self.groups[group].kind.most_terms(text.len() as u64))?;
+                let kind = self.groups[group].kind;
+                if text.len() <= LONG_CELL_BYTES {
+                    let bytes = FOUND_TERM_BYTES * kind.most_terms(text.len() as u64);
+                    row.term_memory.reserve(2 * text.len() + bytes as usize)?;
+                } else {
+                    let size = kind.cutting_size(text);
+                    row.term_memory.reserve(OCCURRENCE_BYTES * size.terms + size.working_bytes)?;
+                    self.found.keys.reserve_exact(size.terms);
+                    self.found.details.reserve_exact(size.terms);
+                }
             }
             self.add_to_group(input, group, cell, terms)
                 .map_err(|error| error.at(format_args!("column `{}`", self.inputs[input].name)))?;
@@ -340,15 +370,24 @@ impl Featuriser {
     }
 
     /// Writes the row's keys in ascending order, each with its count or its number.
-    pub fn finish(&mut self, row: &mut RawRow) {
+    pub fn finish(&mut self, row: &mut RawRow) -> Result<()> {
         let terms = row.text.as_mut().expect("the row was begun");
-        for same in self.sorter.sort(&self.found.keys).chunk_by(|a, b| a.0 == b.0) {
+        let distinct = self.sorter.sort(&self.found.keys).chunk_by(|a, b| a.0 == b.0);
+        if self.found.keys.len() > MANY_OCCURRENCES {
+            let count = distinct.clone().count();
+            row.term_memory.reserve(ROW_TERM_BYTES * count)?;
+            row.keys.reserve_exact(count);
+            row.values.reserve_exact(count);
+            terms.places.reserve_exact(count);
+        }
+        for same in distinct {
             let (key, first) = same[0];
             let (value, group, span) = self.found.details[first as usize].clone();
             row.keys.push(key);
             row.values.push(value * same.len() as f32);
             terms.places.push((group, span));
         }
+        Ok(())
     }
 
     /// Adds the texts that were deferred to a finished row. The row is then the same as if they
@@ -360,8 +399,7 @@ impl Featuriser {
         self.found.clear();
         others.for_each(|((key, value), (group, span))| self.found.push(key, value, group, span));
         texts.iter().try_for_each(|(input, text)| self.add(*input, Cell::Text(text), row))?;
-        self.finish(row);
-        Ok(())
+        self.finish(row)
     }
 
     /// Makes the features of a row that is one text. It fails if the options name other columns
@@ -370,7 +408,6 @@ impl Featuriser {
         self.check_reads_one_text()?;
         self.begin(row);
         self.add(0, Cell::Text(text), row)?;
-        self.finish(row);
-        Ok(())
+        self.finish(row)
     }
 }

@@ -20,6 +20,56 @@ const WORD_BYTES: [u8; 256] = {
 /// ASCII text is cleaned this many bytes at a time.
 const BLOCK_BYTES: usize = 128;
 
+/// What it takes to cut one text.
+pub(super) struct CuttingSize {
+    /// An upper bound on the occurrences of terms, which is nearly exact for a long text.
+    pub terms: usize,
+    /// The memory for the cleaned text and for the [`Tokeniser`], whose vectors may have twice the
+    /// capacity that they need.
+    pub working_bytes: usize,
+}
+
+impl CuttingSize {
+    /// The size for [`Tokeniser::words`].
+    pub fn of_words(text: &[u8], longest: usize) -> Self {
+        let mut words = 0;
+        for stretch in text.utf8_chunks() {
+            let mut is_in_word = false;
+            for letter in stretch.valid().chars() {
+                let is_part = match letter.is_ascii() {
+                    true => letter.is_ascii_alphanumeric(),
+                    false => is_part_of_word(letter),
+                };
+                let is_alone = !letter.is_ascii() && is_ideograph(letter);
+                words += usize::from(is_part && (is_alone || !is_in_word));
+                is_in_word = is_part && !is_alone;
+            }
+        }
+        Self::new(words * longest, text.len() + words, words)
+    }
+
+    /// The size for [`Tokeniser::characters`].
+    pub fn of_characters(text: &[u8], lengths: CharNgrams) -> Self {
+        let (mut terms, mut cleaned_bytes, mut longest_part) = (0, 0, 0);
+        for part in text.utf8_chunks().flat_map(|stretch| stretch.valid().split_whitespace()) {
+            let characters = 2 + part.chars().flat_map(char::to_lowercase).count();
+            terms += lengths.lengths().map(|it| 1 + characters.saturating_sub(it)).sum::<usize>();
+            cleaned_bytes += 2 + part.len();
+            longest_part = longest_part.max(characters);
+        }
+        Self::new(terms, cleaned_bytes, longest_part)
+    }
+
+    /// The size for a cell that is one term. A byte that is not UTF-8 becomes three.
+    pub fn of_whole(text: &[u8]) -> Self {
+        Self::new(1, text.len() * if str::from_utf8(text).is_ok() { 1 } else { 3 }, 0)
+    }
+
+    fn new(terms: usize, cleaned_bytes: usize, starts: usize) -> Self {
+        Self { terms, working_bytes: 2 * (cleaned_bytes + starts * size_of::<usize>()) }
+    }
+}
+
 /// Cuts texts into word or character n-grams. It keeps its memory from one text to the next.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Tokeniser {

@@ -136,12 +136,18 @@ struct Dictionary {
 }
 
 impl Dictionary {
-    /// Counts the row's terms, and overwrites `local_numbers` with theirs.
+    /// The size of a table that has room for `more` terms.
+    #[inline]
+    fn slots_for(&self, more: usize) -> usize {
+        let least = 8 * (self.name_ends.len() + more) / 5 + 1;
+        least.next_power_of_two().max(self.slots.len()).max(64)
+    }
+
+    /// Counts the row's terms, and appends their local numbers to `local_numbers`.
     fn add(&mut self, row: &RawRow, local_numbers: &mut Vec<u32>) {
-        while 8 * (self.name_ends.len() + row.keys.len()) >= 5 * self.slots.len() {
+        while self.slots.len() < self.slots_for(row.keys.len()) {
             self.grow();
         }
-        local_numbers.clear();
         for (position, &key) in row.keys.iter().enumerate() {
             let place = self.find(key);
             if self.slots[place].group_and_rows == 0 {
@@ -262,11 +268,41 @@ impl ChunkBuilder {
         }
     }
 
+    /// Enlarges the buffers that are too small to add `row`, once `ask` has granted the memory that
+    /// the builder then takes in all.
+    #[inline]
+    pub fn make_room(&mut self, row: &RawRow, ask: impl FnOnce(usize) -> Result<()>) -> Result<()> {
+        let Dictionary { slots, name_ends, names } = &self.dictionary;
+        let terms = row.keys.len();
+        let record_bytes = record::HEADER_BYTES + size_of::<u64>() + 8 * terms + 8;
+        let name_bytes = match &row.text {
+            Some(text) => text.places.iter().map(|(_, span)| span.len()).sum(),
+            None => size_of::<u64>() * terms,
+        };
+        let table = self.dictionary.slots_for(terms);
+        // The old table is held while the new one is filled.
+        let table_growth = if table > slots.len() { table + table / 2 - slots.len() } else { 0 };
+        let growth = growth_bytes(&self.records, record_bytes)
+            + growth_bytes(names, name_bytes)
+            + growth_bytes(name_ends, terms)
+            + growth_bytes(&self.local_numbers, terms)
+            + size_of::<Slot>() * table_growth;
+        if growth > 0 {
+            ask(self.memory_bytes() + growth)?;
+            self.records.reserve(record_bytes);
+            self.dictionary.names.reserve(name_bytes);
+            self.dictionary.name_ends.reserve(terms);
+            self.local_numbers.reserve(terms);
+        }
+        Ok(())
+    }
+
     /// Adds a row. `label_key` is the hash of its label, as in [`rotamax_algorithm::ClassStats`].
     pub fn add(&mut self, row: &RawRow, label_key: u64) {
         self.dictionary.add(row, &mut self.local_numbers);
         let tag = label_key.to_le_bytes();
         record::write(&mut self.records, &tag, row.weight, &self.local_numbers, &row.values);
+        self.local_numbers.clear();
         self.rows += 1;
     }
 
@@ -279,10 +315,17 @@ impl ChunkBuilder {
     }
 
     /// The approximate memory that the builder keeps between chunks.
-    pub fn memory_bytes(&self) -> usize {
+    fn memory_bytes(&self) -> usize {
         let Dictionary { slots, name_ends, names } = &self.dictionary;
-        let buffers = self.records.capacity() + names.capacity() + 4 * name_ends.capacity();
-        buffers + size_of_val(&slots[..])
+        let numbers = name_ends.capacity() + self.local_numbers.capacity();
+        self.records.capacity() + names.capacity() + 4 * numbers + size_of_val(&slots[..])
+    }
+
+    /// The approximate memory that the builder and its chunk take together, if it is finished now.
+    pub fn finished_bytes(&self) -> usize {
+        let Dictionary { name_ends, names, .. } = &self.dictionary;
+        let term_bytes = size_of::<ListedTerm>() + 3 * size_of::<u32>();
+        self.memory_bytes() + self.records.len() + names.len() + term_bytes * name_ends.len()
     }
 
     /// The chunk of the rows that were added since the last call, if there are any.
@@ -297,6 +340,13 @@ impl ChunkBuilder {
         self.dictionary.clear();
         Some(Chunk { rows, bytes, term_list })
     }
+}
+
+/// How much a vector grows when it reserves room for `more` items.
+#[inline]
+fn growth_bytes<T>(items: &Vec<T>, more: usize) -> usize {
+    let (needed, capacity) = (items.len() + more, items.capacity());
+    if needed > capacity { size_of::<T>() * (needed.max(2 * capacity) - capacity) } else { 0 }
 }
 
 /// Reads a chunk's [`bytes`](Chunk::bytes).

@@ -132,7 +132,7 @@ pub fn ingest_rows(rows: CsrRows, options: &IngestOptions) -> Result<Dataset> {
     let share = rows.rows().div_ceil(job.threads).max(4096);
     let open = |piece: usize, read: &ReadOptions| {
         let range = piece * share..rows.rows().min((piece + 1) * share);
-        Ok(Parser::new(PieceReader::of_matrix(rows, range, read), read))
+        Ok(Parser::new(PieceReader::of_matrix(rows, range, read, None), read))
     };
     let (bytes, pieces) = (8 * rows.indices.len() as u64, rows.rows().div_ceil(share));
     job.run(&Input { name: None, bytes, pieces, open: &open }, &options.read)

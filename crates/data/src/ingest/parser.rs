@@ -5,7 +5,7 @@ use std::{io::Read, sync::Arc};
 use rotamax_base::{Error, Result};
 
 use crate::{
-    MemoryLimit, OpenFile, Piece, RawRow, ReadOptions, StoredBytes, Summary,
+    Holding, MemoryLimit, OpenFile, Piece, RawRow, ReadOptions, StoredBytes, Summary,
     features::Featuriser,
     ingest::{
         chunk::{Chunk, ChunkBuilder},
@@ -15,12 +15,16 @@ use crate::{
         Origin, PieceReader, Purpose,
         bad_rows::{BadRowLog, ReadError},
     },
-    row::term_memory::{DISTINCT_TERM_BYTES, FOUND_TERM_BYTES},
+    row::{
+        memory_limit::ask,
+        term_memory::{DISTINCT_TERM_BYTES, FOUND_TERM_BYTES},
+    },
 };
 
-/// A row with more terms than this is added to its chunk at once, so that two such rows are never
-/// in memory together.
+/// A row with more terms than this, or whose buffers have grown larger than this, is added to its
+/// chunk at once, so that two such rows are never in memory together.
 const MOST_TERMS_HELD_BACK: usize = 256;
+const MOST_BYTES_HELD_BACK: usize = 256 << 10;
 
 /// Reads one piece. Call [`next_chunk`](Self::next_chunk) until it has no more, and then
 /// [`finish`](Self::finish).
@@ -77,7 +81,7 @@ impl<'a> Parser<'a> {
         Self::of_piece(piece, Origin::File(file), options, Some(memory_limit))
     }
 
-    fn of_piece(
+    pub(crate) fn of_piece(
         piece: &Piece,
         origin: Origin<'a>,
         options: &ReadOptions,
@@ -100,9 +104,7 @@ impl<'a> Parser<'a> {
         }
     }
 
-    /// Makes the parser refuse a line of more than `bytes` bytes. Parsing a line takes up to about
-    /// eight times its length, besides the memory for its terms, which is reserved from the memory
-    /// limit.
+    /// Makes the parser refuse a line of more than `bytes` bytes.
     #[must_use]
     pub fn with_longest_line(mut self, bytes: usize) -> Self {
         self.reader.set_longest_line(bytes);
@@ -119,16 +121,26 @@ impl<'a> Parser<'a> {
         let mut previous_label = None;
         while !self.chunk.is_full(max_bytes) && self.next_row()? {
             self.chunk.prefetch(&self.row);
+            let limit = self.reader.memory_limit();
+            self.summary.make_room(&self.row, |bytes| ask(limit, Holding::Summary, bytes))?;
             let label_key = self.summary.add(&self.row, || self.reader.place());
-            previous_label.take().inspect(|&key| self.chunk.add(&self.previous_row, key));
-            if self.row.keys.len() > MOST_TERMS_HELD_BACK {
-                self.chunk.add(&self.row, label_key);
+            if let Some(key) = previous_label.take() {
+                add_row(&mut self.chunk, &self.previous_row, key, limit)?;
+            }
+            if self.row.keys.len() > MOST_TERMS_HELD_BACK
+                || self.row.memory_bytes() > MOST_BYTES_HELD_BACK
+            {
+                add_row(&mut self.chunk, &self.row, label_key, limit)?;
             } else {
                 std::mem::swap(&mut self.row, &mut self.previous_row);
                 previous_label = Some(label_key);
             }
         }
-        previous_label.inspect(|&key| self.chunk.add(&self.previous_row, key));
+        let limit = self.reader.memory_limit();
+        if let Some(key) = previous_label {
+            add_row(&mut self.chunk, &self.previous_row, key, limit)?;
+        }
+        ask(limit, Holding::Chunk, self.chunk.finished_bytes())?;
         Ok(self.chunk.finish(buckets))
     }
 
@@ -144,16 +156,30 @@ impl<'a> Parser<'a> {
         Ok(())
     }
 
-    /// Reads the remaining rows without cutting their texts, and returns the most memory that the
-    /// terms of any one of them could take. It stops at the first fatal error.
-    pub fn most_term_bytes(mut self, options: &ReadOptions) -> u64 {
-        let mut longest = 0;
-        self.row.deferred_texts = Some(Vec::new());
-        while let Ok(true) | Err(ReadError::BadRow(_)) = self.reader.next_row(&mut self.row) {
-            let texts = self.row.deferred_texts.iter().flatten();
-            longest = longest.max(texts.map(|(_, text)| text.len() as u64).sum());
+    /// Estimates what the whole piece needs, after this parser has been refused memory. It drops
+    /// the parser, and reads the rows of a new one from `reopen` without cutting their texts, up to
+    /// the first fatal error.
+    pub fn forecast(
+        self,
+        options: &ReadOptions,
+        reopen: impl FnOnce() -> Result<Self>,
+    ) -> Result<Forecast> {
+        let growth = self.summary.growth();
+        drop(self);
+        let Self { mut reader, mut row, .. } = reopen()?;
+        let (mut rows, mut longest_text, mut most_keys) = (0, 0, 0);
+        row.deferred_texts = Some(Vec::new());
+        while let Ok(true) | Err(ReadError::BadRow(_)) = reader.next_row(&mut row) {
+            let texts = row.deferred_texts.iter().flatten();
+            longest_text = longest_text.max(texts.map(|(_, text)| text.len() as u64).sum());
+            most_keys = most_keys.max(row.keys.len() as u64);
+            rows += 1;
         }
-        Featuriser::most_terms(options, longest) * (FOUND_TERM_BYTES + DISTINCT_TERM_BYTES)
+        let terms = Featuriser::most_terms(options, longest_text);
+        Ok(Forecast {
+            row_bytes: FOUND_TERM_BYTES * terms + DISTINCT_TERM_BYTES * (terms + most_keys),
+            summary_bytes: growth.bytes_after(rows),
+        })
     }
 
     /// Reads on to the next row that is to be trained on. Returns false at the end of the piece.
@@ -174,14 +200,29 @@ impl<'a> Parser<'a> {
         Ok(false)
     }
 
-    /// The approximate memory that the parser keeps between chunks, including room to finish the
-    /// summary.
-    pub fn memory_bytes(&self) -> usize {
-        self.chunk.memory_bytes() + 2 * self.summary.memory_bytes()
-    }
-
     /// The summary of the chunks given out so far.
     pub fn finish(self) -> Summary {
         self.summary.finish()
     }
+}
+
+/// The result of [`Parser::forecast`].
+pub struct Forecast {
+    /// The most that one row can take, with what it adds to its chunk.
+    pub row_bytes: u64,
+    /// The size that the piece's summary will reach.
+    pub summary_bytes: u64,
+}
+
+/// Adds a row to the chunk, once the limit has granted the memory for it.
+#[inline]
+fn add_row(
+    chunk: &mut ChunkBuilder,
+    row: &RawRow,
+    label_key: u64,
+    limit: Option<&Arc<dyn MemoryLimit>>,
+) -> Result<()> {
+    chunk.make_room(row, |bytes| ask(limit, Holding::Chunk, bytes))?;
+    chunk.add(row, label_key);
+    Ok(())
 }

@@ -3,17 +3,26 @@
 
 use foldhash::HashMap;
 use rotamax_algorithm::ClassStats;
+use rotamax_base::Result;
 
 use crate::{
     RawRow, Summary,
+    features::{ClassSample, NumberSamples},
     ingest::{
         summary::{LabelTotal, is_unit_length, norm_bucket},
         warnings::Suspect,
     },
     read::{bad_rows::BadRowLog, place::Place},
-    row::{LabelHash, cell::is_nan_label, label_hash},
+    row::{LabelHash, cell::is_nan_label, label_hash, term_memory::NONZERO_BYTES},
     support::names::Names,
 };
+
+/// The builder asks for at least this much more than it has, so that it seldom has to ask.
+const LEAST_ROOM_BYTES: usize = 64 << 10;
+/// The most that a row adds for its label, besides the label's text, if it is also a suspect row.
+const NEW_LABEL_BYTES: usize = 1024;
+/// Once there are this many labels, more rows are expected to bring more of them.
+const MANY_LABELS: usize = 4096;
 
 /// Makes the [`Summary`] of the rows that are added to it.
 #[derive(Default)]
@@ -26,9 +35,43 @@ pub(crate) struct SummaryBuilder {
     norms: HashMap<u32, u64>,
     suspects: Vec<(String, Suspect)>,
     suspect_bytes: usize,
+    /// How much the builder may still grow before it must ask for memory again.
+    room_bytes: usize,
 }
 
 impl SummaryBuilder {
+    /// Call this before a row is added. If the row may not fit in what has been granted so far, it
+    /// gives `ask` the memory that the builder needs in all. That is twice its size, because its
+    /// tables double, and the summary is copied when it is finished and when it is stored.
+    #[inline]
+    pub fn make_room(&mut self, row: &RawRow, ask: impl FnOnce(usize) -> Result<()>) -> Result<()> {
+        let sampled_bytes = match &row.text {
+            Some(it) => NumberSamples::most_growth_bytes(it) + ClassSample::most_growth_bytes(it),
+            None => NONZERO_BYTES * row.keys.len(),
+        };
+        let growth = NEW_LABEL_BYTES + 2 * row.label.len() + sampled_bytes;
+        if growth > self.room_bytes {
+            self.room_bytes = growth.max(LEAST_ROOM_BYTES);
+            ask(2 * (self.memory_bytes() + self.room_bytes))?;
+        }
+        self.room_bytes -= growth;
+        Ok(())
+    }
+
+    /// How large the builder is after the rows so far, and how it has been growing.
+    pub fn growth(&self) -> SummaryGrowth {
+        let Summary { numbers, by_class, .. } = &self.summary;
+        let rows = self.summary.rows().max(1);
+        let label_bytes = if self.labels.len() >= MANY_LABELS { self.label_bytes() } else { 0 };
+        let parts = [
+            (label_bytes, usize::MAX),
+            (numbers.memory_bytes(), numbers.full_bytes()),
+            (by_class.memory_bytes(), by_class.full_bytes()),
+        ];
+        let parts = parts.map(|(bytes, most_bytes)| (bytes as u64, most_bytes as u64));
+        SummaryGrowth { rows, bytes: self.memory_bytes() as u64, parts }
+    }
+
     /// Counts a row, and returns its label's [`ClassStats::label_key`]. `place` gives the row's
     /// file and line, and is called only for a suspect row.
     pub fn add(&mut self, row: &RawRow, place: impl Fn() -> Place) -> u64 {
@@ -89,9 +132,12 @@ impl SummaryBuilder {
     }
 
     /// The approximate memory that the builder takes.
-    pub fn memory_bytes(&self) -> usize {
-        let labels = self.labels.len() * 128 + self.label_names.memory_bytes();
-        labels + self.suspect_bytes + self.summary.memory_bytes()
+    fn memory_bytes(&self) -> usize {
+        self.label_bytes() + self.summary.memory_bytes()
+    }
+
+    fn label_bytes(&self) -> usize {
+        self.labels.len() * 128 + self.label_names.memory_bytes() + self.suspect_bytes
     }
 
     /// The summary of all the rows that were added.
@@ -105,5 +151,23 @@ impl SummaryBuilder {
         };
         summary.clear_suspects();
         summary
+    }
+}
+
+/// The size of a summary after some rows, from which its size after more rows is estimated.
+pub(crate) struct SummaryGrowth {
+    rows: u64,
+    bytes: u64,
+    /// The size of each part that grows with the rows, and the size at which it stops.
+    parts: [(u64, u64); 3],
+}
+
+impl SummaryGrowth {
+    /// The size after `rows` rows, if they are like those so far.
+    pub fn bytes_after(&self, rows: u64) -> u64 {
+        let growth = |&(bytes, most_bytes): &(u64, u64)| {
+            (bytes.saturating_mul(rows) / self.rows).min(most_bytes).saturating_sub(bytes)
+        };
+        self.parts.iter().map(growth).fold(self.bytes, u64::saturating_add)
     }
 }

@@ -7,7 +7,10 @@ use super::{
     lines::{Lines, check_line_ends},
     number,
 };
-use crate::{Piece, RawRow, ReadOptions, row::cell::Cell, support::message::excerpt};
+use crate::{Holding, Piece, RawRow, ReadOptions, row::cell::Cell, support::message::excerpt};
+
+/// The pairs of a longer line are counted, to ask for their memory before they are read.
+const LONG_LINE_BYTES: usize = 64 << 10;
 
 /// The decoder of LIBSVM files.
 pub struct Libsvm<'a> {
@@ -35,6 +38,9 @@ impl Decoder for Libsvm<'_> {
             }
             if line.is_empty() || line[0] == b'#' || (is_first && is_size_header(line)) {
                 continue;
+            }
+            if line.len() > LONG_LINE_BYTES {
+                row.make_room(Holding::Fields, memchr::memchr_iter(b':', line).count())?;
             }
             read_line(line, self.first_label, row).map_err(ReadError::BadRow)?;
             return Ok(true);

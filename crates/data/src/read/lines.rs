@@ -1,11 +1,18 @@
 //! Splits a stream into lines, without copying them.
 
-use std::io::{ErrorKind, Read};
+use std::{
+    io::{BufRead, BufReader, ErrorKind, Read},
+    sync::Arc,
+};
 
 use rotamax_base::{ByteSize, Error, Result};
 
 use super::read_error;
-use crate::read::{bad_rows::ReadError, store::Stream};
+use crate::{
+    Holding, MemoryLimit,
+    read::{bad_rows::ReadError, store::Stream},
+    row::memory_limit::ask,
+};
 
 pub const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 /// The buffer starts small, for tiny inputs, and grows to a size that stays in the L2 cache. Only a
@@ -29,6 +36,7 @@ pub struct Lines<'a> {
     /// The point to which [`Self::rewind`] returns: an offset in the buffer, and the value of
     /// `used` there.
     mark: Option<(usize, u64)>,
+    memory_limit: Option<Arc<dyn MemoryLimit>>,
 }
 
 impl<'a> Lines<'a> {
@@ -45,7 +53,19 @@ impl<'a> Lines<'a> {
             number: 0,
             from_top,
             mark: None,
+            memory_limit: None,
         }
+    }
+
+    /// Makes the buffer ask this limit before it grows for a long line.
+    #[must_use]
+    pub fn within(self, memory_limit: Option<Arc<dyn MemoryLimit>>) -> Self {
+        Self { memory_limit, ..self }
+    }
+
+    /// The limit that was given to [`within`](Self::within).
+    pub fn memory_limit(&self) -> Option<&Arc<dyn MemoryLimit>> {
+        self.memory_limit.as_ref()
     }
 
     /// The number, from 1, of the line that was given out last or that could not be read. At the
@@ -100,12 +120,11 @@ impl<'a> Lines<'a> {
             // This error is fatal and not a bad row, because the limit depends on the machine, and
             // which rows are skipped must not.
             if searched > longest {
-                let longest = ByteSize(longest as u64);
-                return Err(Error::bad_input(format!("the line is longer than {longest}")).into());
+                return Err(too_long(longest).into());
             }
             match (found, self.finished) {
                 _ if is_zero => {}
-                (None, false) => self.fill()?,
+                (None, false) => self.fill(longest)?,
                 (None, true) if searched == 0 => return Ok(None),
                 _ => break searched,
             }
@@ -134,7 +153,7 @@ impl<'a> Lines<'a> {
             && self.end < FULL_BUFFER_BYTES
             && !self.buffer[..self.end].contains(&b'\n')
         {
-            self.fill()?;
+            self.fill(FULL_BUFFER_BYTES)?;
         }
         let line = self.buffer[..self.end].split(|&byte| byte == b'\n').next().unwrap_or_default();
         Ok(line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line))
@@ -148,7 +167,7 @@ impl<'a> Lines<'a> {
 
     /// Reads more of the stream. It first drops the bytes that are no longer needed, and grows the
     /// buffer if that leaves no room.
-    fn fill(&mut self) -> Result<()> {
+    fn fill(&mut self, longest: usize) -> Result<()> {
         let was_full = self.end == self.buffer.len();
         let unwanted = self.mark.map_or(self.start, |(start, _)| start);
         if unwanted > 0 {
@@ -156,8 +175,10 @@ impl<'a> Lines<'a> {
             (self.start, self.end) = (self.start - unwanted, self.end - unwanted);
             self.mark = self.mark.map(|(_, used)| (0, used));
         }
-        if self.end == self.buffer.len() || (was_full && self.buffer.len() < FULL_BUFFER_BYTES) {
+        if was_full && self.buffer.len() < FULL_BUFFER_BYTES {
             self.buffer.resize(self.buffer.len() * 2, 0);
+        } else if self.end == self.buffer.len() {
+            self.grow(longest)?;
         }
         match self.stream.read(&mut self.buffer[self.end..]) {
             Ok(count) => (self.end, self.finished) = (self.end + count, count == 0),
@@ -166,6 +187,37 @@ impl<'a> Lines<'a> {
         }
         Ok(())
     }
+
+    /// Enlarges a buffer that is full of one line, or of the lines since the mark.
+    #[cold]
+    fn grow(&mut self, longest: usize) -> Result<()> {
+        // A decoder may copy the line once.
+        let limit = self.memory_limit.clone();
+        let ask_for = |bytes| ask(limit.as_ref(), Holding::Line, 2 * bytes);
+        let grown = |bytes: usize| bytes + bytes / 4;
+        let bytes = grown(self.buffer.len());
+        if let Err(shortage) = ask_for(bytes) {
+            // The refusal should say what the whole line needs, so the rest of it is measured.
+            let whole_bytes = self.buffer.len() + self.skip_rest_of_line(longest)?;
+            if whole_bytes - self.start > longest {
+                return Err(too_long(longest));
+            }
+            return Err(ask_for(grown(whole_bytes)).err().unwrap_or(shortage));
+        }
+        self.buffer.reserve_exact(bytes - self.buffer.len());
+        self.buffer.resize(bytes, 0);
+        Ok(())
+    }
+
+    /// Reads on to the next line feed, or a little past `most` bytes, and returns how far that was.
+    fn skip_rest_of_line(&mut self, most: usize) -> Result<usize> {
+        let mut rest = BufReader::new((&mut self.stream).take(most as u64 + 2));
+        Ok(rest.skip_until(b'\n').map_err(read_error)?.saturating_sub(1))
+    }
+}
+
+fn too_long(longest: usize) -> Error {
+    Error::bad_input(format!("the line is longer than {}", ByteSize(longest as u64)))
 }
 
 /// A line without its ending, and without a byte order mark. Any line may start with one, because

@@ -127,7 +127,9 @@ impl<'a> PieceReader<'a> {
         let of_stream = |stream| decoder(piece, stream, options, purpose, memory_limit.clone());
         let of_sent_stream = |stream| match piece.range.is_some() && piece.format != Format::Parquet
         {
-            true => of_stream(sniff::decompress_lines(stream).map_err(read_error)?),
+            true => of_stream(
+                sniff::decompress_lines(stream, memory_limit.clone()).map_err(read_error)?,
+            ),
             false => of_stream(stream),
         };
         let of_file = |file| match piece.format {
@@ -148,9 +150,14 @@ impl<'a> PieceReader<'a> {
     }
 
     /// Reads a range of the rows of a matrix in memory.
-    pub fn of_matrix(rows: CsrRows<'a>, range: Range<usize>, options: &ReadOptions) -> Self {
+    pub fn of_matrix(
+        rows: CsrRows<'a>,
+        range: Range<usize>,
+        options: &ReadOptions,
+        memory_limit: Option<Arc<dyn MemoryLimit>>,
+    ) -> Self {
         let piece = Piece { format: Format::Rows, ..Piece::whole("", 0) };
-        Self::new(piece, Box::new(csr::Matrix { rows, range }), options)
+        Self { memory_limit, ..Self::new(piece, Box::new(csr::Matrix { rows, range }), options) }
     }
 
     fn new(piece: Piece, decoder: Box<dyn Decoder + 'a>, options: &ReadOptions) -> Self {
@@ -172,6 +179,11 @@ impl<'a> PieceReader<'a> {
         self.longest_line = bytes;
     }
 
+    /// The limit that the reader asks for memory.
+    pub fn memory_limit(&self) -> Option<&Arc<dyn MemoryLimit>> {
+        self.memory_limit.as_ref()
+    }
+
     /// See [`Decoder::keep_blank_lines`].
     pub fn keep_blank_lines(&mut self) {
         self.decoder.keep_blank_lines();
@@ -179,14 +191,18 @@ impl<'a> PieceReader<'a> {
 
     /// Overwrites `row` with the next row, or returns false at the end of the piece.
     pub fn next_row(&mut self, row: &mut RawRow) -> Result<bool, ReadError> {
-        row.clear();
-        row.term_memory.begin(self.memory_limit.as_ref());
-        let is_row = match self.decoder.next_row(row, self.longest_line) {
+        match self.read_row(row) {
             // A lack of memory is fatal, because which rows are skipped must not depend on a node's
             // memory.
             Err(ReadError::BadRow(error)) if error.kind == ErrorKind::NoCapacity => Err(error)?,
-            other => other?,
-        };
+            other => other,
+        }
+    }
+
+    fn read_row(&mut self, row: &mut RawRow) -> Result<bool, ReadError> {
+        row.clear();
+        row.term_memory.begin(self.memory_limit.as_ref());
+        let is_row = self.decoder.next_row(row, self.longest_line)?;
         if is_row {
             if self.nan_is_missing && is_nan_label(&row.label) {
                 row.label.clear();
@@ -196,8 +212,6 @@ impl<'a> PieceReader<'a> {
                 row.label = label;
             }
             row.tidy().map_err(ReadError::BadRow)?;
-            let terms = row.text.as_ref().map_or(0, |terms| terms.places.len());
-            row.term_memory.reserve_distinct(terms as u64)?;
         } else if let Some(change) = change_of(&self.file) {
             return Err(change.into());
         }
@@ -290,14 +304,15 @@ fn decoder<'a>(
     purpose: Purpose,
     memory_limit: Option<Arc<dyn MemoryLimit>>,
 ) -> Result<Box<dyn Decoder + 'a>> {
-    // Only nodes have a memory limit, and a name that a client sent means nothing on their disks.
-    let is_local_query = purpose != Purpose::Training && memory_limit.is_none();
+    // A name that a client has sent means nothing on a node's disk.
+    let is_local = memory_limit.as_ref().is_none_or(|it| it.is_local());
+    let is_local_query = purpose != Purpose::Training && is_local;
     let (stream, detected) = match piece.range {
         Some(_) => (stream, Detected::surely(piece.format)),
         None if is_local_query && store::is_pipe(&piece.name) => {
-            sniff::detect_in_pipe(&piece.name, stream).map_err(read_error)?
+            sniff::detect_in_pipe(&piece.name, stream, memory_limit.clone()).map_err(read_error)?
         }
-        None => sniff::detect(&piece.name, stream).map_err(read_error)?,
+        None => sniff::detect(&piece.name, stream, memory_limit.clone()).map_err(read_error)?,
     };
     if detected.is_blank && purpose == Purpose::Training {
         // No option can be at odds with a file that has no rows.
@@ -329,13 +344,16 @@ fn decoder<'a>(
     }
 
     match format {
-        Format::Rows => Ok(Box::new(rows_file::RowsFile::new(stream)?)),
+        Format::Rows => Ok(Box::new(rows_file::RowsFile::new(stream, memory_limit.as_ref())?)),
         Format::Parquet => {
             let excerpts = piece.range.is_some() && seen == format;
             let source = parquet::Source::spool(stream, excerpts, memory_limit)?;
             parquet::decoder(source, piece, options, purpose)
         }
-        _ => line_decoder(piece, Lines::new(stream, piece.start() == 0), format, options, purpose),
+        _ => {
+            let lines = Lines::new(stream, piece.start() == 0).within(memory_limit);
+            line_decoder(piece, lines, format, options, purpose)
+        }
     }
 }
 

@@ -41,7 +41,8 @@ impl ReadingNeeds {
             Ok(match piece.range {
                 Some(_) => (open()?, piece.format),
                 None => {
-                    let (stream, seen) = sniff::detect(&piece.name, open()?).map_err(unreadable)?;
+                    let (stream, seen) =
+                        sniff::detect(&piece.name, open()?, None).map_err(unreadable)?;
                     (stream, seen.format)
                 }
             })
@@ -50,7 +51,7 @@ impl ReadingNeeds {
         let format = options.format_of(&piece.name, seen);
         let longest_line_bytes = match (seen, format) {
             (Format::Parquet, _) => 0,
-            (Format::Rows, _) => longest_row(RowsFile::new(stream)?)?,
+            (Format::Rows, _) => longest_row(RowsFile::new(stream, None)?)?,
             (_, Format::Libsvm | Format::Fasttext) => longest_line(stream).map_err(unreadable)?,
             _ => {
                 let skips_bad_rows = options.bad_row_limit() > 0;

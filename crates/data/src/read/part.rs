@@ -1,13 +1,14 @@
 //! Lists the files of a data set in order, and cuts them into pieces.
 
-use std::{borrow::BorrowMut, path::Path};
+use std::{borrow::BorrowMut, path::Path, sync::Arc};
 
 use rayon::prelude::*;
 use rotamax_base::{Error, ErrorKind, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    FileAccess, FileVersion, Format, OpenFile, Piece, ReadOptions, any_file, compare_names,
+    FileAccess, FileVersion, Format, Holding, MemoryLimit, OpenFile, Piece, ReadOptions, any_file,
+    compare_names,
     read::{
         read_error, s3,
         sniff::{self, Detected},
@@ -208,6 +209,16 @@ fn describe(Entry { name, kind }: Entry, access: FileAccess) -> Result<Part> {
     Ok(Part { name, bytes, version, format, is_format_sure: is_sure, cutting })
 }
 
+/// Allows a decompressor [`MOST_UNPACKING_BYTES`].
+struct SmallWindow;
+
+impl MemoryLimit for SmallWindow {
+    fn grow_to(&self, _: Holding, bytes: u64) -> Result<()> {
+        let refusal = || Error::no_capacity("the window is too large to look into the file");
+        (bytes <= MOST_UNPACKING_BYTES).then_some(()).ok_or_else(refusal)
+    }
+}
+
 /// Detects the formats of the compressed files that come before the first file with a format to
 /// share. The others are detected when they are read.
 fn look_into_compressed(parts: &mut [Part], access: FileAccess) -> Result<()> {
@@ -215,13 +226,13 @@ fn look_into_compressed(parts: &mut [Part], access: FileAccess) -> Result<()> {
     for part in parts {
         if part.bytes > 0 && part.cutting == Cutting::Whole && !part.is_format_sure {
             let file = OpenFile::open(&part.name, access)?;
-            if sniff::decompressor_bytes(file.stream_from(0)) <= MOST_UNPACKING_BYTES {
-                match sniff::detect(&part.name, file.stream_from(0)).map_err(read_error) {
-                    Ok((_, it)) => (part.format, part.is_format_sure) = (it.format, it.is_sure),
-                    // The parser will meet the damage again, and report it in its turn.
-                    Err(error) if error.kind == ErrorKind::BadInput => {}
-                    Err(error) => return Err(error.at(&part.name)),
+            let (stream, limit) = (file.stream_from(0), Arc::new(SmallWindow));
+            match sniff::detect(&part.name, stream, Some(limit)).map_err(read_error) {
+                Ok((_, it)) => (part.format, part.is_format_sure) = (it.format, it.is_sure),
+                // The parser will meet the damage or the window again, and report it in its turn.
+                Err(error) if matches!(error.kind, ErrorKind::BadInput | ErrorKind::NoCapacity) => {
                 }
+                Err(error) => return Err(error.at(&part.name)),
             }
             unpacked += 1;
         }

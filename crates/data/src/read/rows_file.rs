@@ -2,16 +2,20 @@
 //! number of rows, the length of the columns' names, those names, and then a [`Record`] for each
 //! row.
 
-use std::io::{self, BufReader, Read};
+use std::{
+    io::{self, BufReader, Read},
+    sync::Arc,
+};
 
 use rotamax_base::{Error, FormatVersion, Result};
 
 use super::{Decoder, Position, ReadError, read_error};
 use crate::{
-    Piece, RawRow,
+    Holding, MemoryLimit, Piece, RawRow,
     read::store::Stream,
     row::{
         cell::Cell,
+        memory_limit::ask,
         record::{self, Record},
     },
     support::names::Names,
@@ -33,7 +37,7 @@ pub(super) struct RowsFile<'a> {
 }
 
 impl<'a> RowsFile<'a> {
-    pub fn new(stream: Stream<'a>) -> Result<Self> {
+    pub fn new(stream: Stream<'a>, memory_limit: Option<&Arc<dyn MemoryLimit>>) -> Result<Self> {
         let mut stream = BufReader::new(stream);
         let (mut magic, mut rows) = ([0; MAGIC.len()], [0; 8]);
         stream
@@ -54,7 +58,14 @@ impl<'a> RowsFile<'a> {
                 "the names of the features take {length} bytes, but the limit is 256 MiB"
             )));
         }
+        // The names go into the summary. They are held twice while they are decoded.
+        ask(memory_limit, Holding::Summary, 2 * length as usize)?;
         (&mut stream).take(length).read_to_end(&mut names).map_err(read_error)?;
+        names.shrink_to_fit();
+        if let Ok(((_, count), rest)) = postcard::take_from_bytes::<(&[u8], usize)>(&names) {
+            let ends_bytes = size_of::<usize>() * count.min(rest.len());
+            ask(memory_limit, Holding::Summary, 2 * (names.len() + ends_bytes))?;
+        }
         let names: Names = postcard::from_bytes(&names)
             .map_err(|_| cut_short(io::ErrorKind::UnexpectedEof.into()))?;
         let (rows, index_names) = (u64::from_le_bytes(rows), (names.len() > 0).then_some(names));
@@ -83,6 +94,7 @@ impl Decoder for RowsFile<'_> {
             ))
             .into());
         }
+        row.term_memory.hold(Holding::Line, 2 * length)?;
         self.record.clear();
         self.record.extend(header);
         (&mut self.stream).take(length as u64).read_to_end(&mut self.record).map_err(read_error)?;
@@ -90,6 +102,7 @@ impl Decoder for RowsFile<'_> {
             .map_err(|_| cut_short(io::ErrorKind::UnexpectedEof.into()))?;
         Cell::Text(record.tag).write_label(&mut row.label)?;
         (row.weight, row.text) = (record.weight, None);
+        row.make_room(Holding::Fields, record.count)?;
         record.unpack(&mut row.keys, &mut row.values);
         Ok(true)
     }

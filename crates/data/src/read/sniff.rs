@@ -3,9 +3,17 @@
 use std::{
     cmp::Ordering,
     io::{self, BufReader, Cursor, Read},
+    sync::Arc,
 };
 
-use rotamax_base::Result;
+use rotamax_base::{Error, Result};
+use zstd::{
+    stream::{
+        raw::{self, InBuffer, Operation, OutBuffer},
+        zio,
+    },
+    zstd_safe::WriteBuf,
+};
 
 use super::{
     libsvm,
@@ -15,9 +23,10 @@ use super::{
     text::{LABEL_PREFIX, is_usual_header},
 };
 use crate::{
-    Format,
+    Format, Holding, MemoryLimit,
     options::{DEFAULT_LABEL_COLUMN, DEFAULT_TEXT_COLUMN},
     read::store::Stream,
+    row::memory_limit::ask,
     support::file_name::extension,
 };
 
@@ -29,6 +38,12 @@ const LONG_HEAD_BYTES: usize = 1 << 20;
 /// carriage returns than this.
 const MOST_RETURNS_IN_ONE_LINE: usize = 16;
 const COMPRESSED_BUFFER_BYTES: usize = 64 << 10;
+/// The memory for bzip2's largest block.
+const BZIP2_BYTES: usize = 4 << 20;
+/// The header of a zstd frame has at most this many bytes.
+const FRAME_HEADER_BYTES: usize = 18;
+/// The zstd library refuses a frame with a larger window.
+const LARGEST_WINDOW_BYTES: u64 = (128 << 20) + 1;
 
 /// What a file's name and its start say about it.
 #[derive(Clone, Copy, Default)]
@@ -68,12 +83,17 @@ pub fn detect_plain(name: &str, mut stream: Stream) -> Result<Option<Detected>> 
 }
 
 /// Returns a stream of the file's bytes, decompressed and with line feeds, and what they are.
-pub fn detect<'a>(name: &str, mut stream: Stream<'a>) -> io::Result<(Stream<'a>, Detected)> {
+pub fn detect<'a>(
+    name: &str,
+    mut stream: Stream<'a>,
+    memory_limit: Option<Arc<dyn MemoryLimit>>,
+) -> io::Result<(Stream<'a>, Detected)> {
     let head = read_head(&mut stream)?;
     let Some(compression) = compression(name, &head) else {
         return detect_unpacked(name, head, stream);
     };
-    let mut stream = decompress(compression, Box::new(Cursor::new(head).chain(stream)))?;
+    let mut stream =
+        decompress(compression, Box::new(Cursor::new(head).chain(stream)), memory_limit)?;
     let (stream, detected) = detect_unpacked(name, read_head(&mut stream)?, stream)?;
     Ok((stream, Detected { is_cuttable: false, ..detected }))
 }
@@ -83,6 +103,7 @@ pub fn detect<'a>(name: &str, mut stream: Stream<'a>) -> io::Result<(Stream<'a>,
 pub fn detect_in_pipe<'a>(
     name: &str,
     mut stream: Stream<'a>,
+    memory_limit: Option<Arc<dyn MemoryLimit>>,
 ) -> io::Result<(Stream<'a>, Detected)> {
     let (mut head, mut more, mut has_line) = (Vec::new(), vec![0; HEAD_BYTES], false);
     while !has_line && head.len() < LONG_HEAD_BYTES {
@@ -101,7 +122,7 @@ pub fn detect_in_pipe<'a>(
     let stream = Box::new(Cursor::new(head).chain(stream));
     match plain {
         Some(detected) => Ok((stream, detected)),
-        None => detect(name, stream),
+        None => detect(name, stream, memory_limit),
     }
 }
 
@@ -147,30 +168,37 @@ fn has_return_endings(name: &str, head: &[u8], is_whole: bool) -> bool {
     }
 }
 
-/// Returns the memory that decompressing this stream takes. A zstd frame states the size of its
-/// window, which `zstd --long` can make larger than a small node's memory.
+/// Returns the memory that decompressing the start of this stream takes.
 pub fn decompressor_bytes(stored: impl Read) -> u64 {
     let mut head = Vec::new();
     // An error is ignored here, because the parser will meet it again and report it.
-    let _ = stored.take(18).read_to_end(&mut head);
-    match head[..] {
+    let _ = stored.take(FRAME_HEADER_BYTES as u64).read_to_end(&mut head);
+    if head.starts_with(b"BZh") { BZIP2_BYTES as u64 } else { window_bytes(&head) }
+}
+
+/// The window of the zstd frame that starts with `head`, or zero if too little of it is there to
+/// say. `zstd --long` can make it larger than a small node's memory.
+fn window_bytes(head: &[u8]) -> u64 {
+    match *head {
         [0x28, 0xb5, 0x2f, 0xfd, flags, ..] if flags & 0x20 != 0 => {
-            zstd::zstd_safe::get_frame_content_size(&head).ok().flatten().unwrap_or(0)
+            zstd::zstd_safe::get_frame_content_size(head).ok().flatten().unwrap_or(0)
         }
         [0x28, 0xb5, 0x2f, 0xfd, _, window, ..] => {
             (8 + u64::from(window & 7)) << (7 + (window >> 3))
         }
-        [b'B', b'Z', b'h', ..] => 4 << 20,
         _ => 0,
     }
 }
 
 /// Decompresses lines from the middle of a file, if their sender has compressed them.
-pub fn decompress_lines(mut stream: Stream) -> io::Result<Stream> {
+pub fn decompress_lines(
+    mut stream: Stream,
+    memory_limit: Option<Arc<dyn MemoryLimit>>,
+) -> io::Result<Stream> {
     let head = read_head(&mut stream)?;
     let is_compressed = matches!(compression("", &head), Some(Compression::Zstd));
     let stream = Box::new(Cursor::new(head).chain(stream));
-    if is_compressed { decompress(Compression::Zstd, stream) } else { Ok(stream) }
+    if is_compressed { decompress(Compression::Zstd, stream, memory_limit) } else { Ok(stream) }
 }
 
 fn read_head(stream: &mut Stream) -> io::Result<Vec<u8>> {
@@ -281,17 +309,64 @@ fn line_format(head: &[u8]) -> Format {
     }
 }
 
-fn decompress(compression: Compression, stream: Stream) -> io::Result<Stream> {
+fn decompress(
+    compression: Compression,
+    stream: Stream,
+    memory_limit: Option<Arc<dyn MemoryLimit>>,
+) -> io::Result<Stream> {
     let stream = BufReader::with_capacity(COMPRESSED_BUFFER_BYTES, Stored(stream));
     Ok(match compression {
         Compression::Gzip => {
             Box::new(Decoded(flate2::bufread::MultiGzDecoder::new(stream), "gzip"))
         }
         Compression::Bzip2 => {
+            ask(memory_limit.as_ref(), Holding::Window, BZIP2_BYTES).map_err(io::Error::other)?;
             Box::new(Decoded(bzip2::bufread::MultiBzDecoder::new(stream), "bzip2"))
         }
-        Compression::Zstd => Box::new(Decoded(zstd::Decoder::with_buffer(stream)?, "zstd")),
+        Compression::Zstd => {
+            let frames = Frames { decoder: raw::Decoder::new()?, head: Vec::new(), memory_limit };
+            Box::new(Decoded(zio::Reader::new(stream, frames), "zstd"))
+        }
     })
+}
+
+/// A zstd decoder that asks for each frame's window before the library allocates it.
+struct Frames {
+    decoder: raw::Decoder<'static>,
+    /// The start of the present frame. The library takes in all of a header that is not complete.
+    head: Vec<u8>,
+    memory_limit: Option<Arc<dyn MemoryLimit>>,
+}
+
+impl Operation for Frames {
+    fn run<C: WriteBuf + ?Sized>(
+        &mut self,
+        input: &mut InBuffer,
+        output: &mut OutBuffer<C>,
+    ) -> io::Result<usize> {
+        if self.head.len() < FRAME_HEADER_BYTES {
+            self.head.extend(input.src[input.pos..].iter().take(FRAME_HEADER_BYTES));
+            if let bytes @ ..=LARGEST_WINDOW_BYTES = window_bytes(&self.head) {
+                // It is wrapped twice, as the errors of the disk are.
+                ask(self.memory_limit.as_ref(), Holding::Window, bytes as usize)
+                    .map_err(|error| io::Error::other(io::Error::other(error)))?;
+            }
+        }
+        self.decoder.run(input, output)
+    }
+
+    fn reinit(&mut self) -> io::Result<()> {
+        self.head.clear();
+        self.decoder.reinit()
+    }
+
+    fn finish<C: WriteBuf + ?Sized>(
+        &mut self,
+        output: &mut OutBuffer<C>,
+        finished_frame: bool,
+    ) -> io::Result<usize> {
+        self.decoder.finish(output, finished_frame)
+    }
 }
 
 /// Wraps the errors of the disk or the network, so that [`Decoded`] can tell them from the
@@ -311,7 +386,14 @@ impl<R: Read> Read for Decoded<R> {
     fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
         self.0.read(out).map_err(|error| {
             error.downcast::<io::Error>().unwrap_or_else(|error| {
-                // The zstd library gives no error code for this case, only these words.
+                // The zstd library gives no error code for these cases, only these words.
+                if ["out of memory", "not enough memory"]
+                    .iter()
+                    .any(|it| error.to_string().contains(it))
+                {
+                    let problem = format!("there is no memory to unpack the {} data", self.1);
+                    return io::Error::other(Error::no_capacity(problem + "; raise --memory"));
+                }
                 let message = match error.to_string().contains("too much memory") {
                     true => {
                         "its zstd window is over 128 MiB; unpack it with `zstd -d --long=31`".into()

@@ -213,6 +213,7 @@ fn is_numeric_table(text: &[u8]) -> bool {
 fn take_labels<'a>(line: &'a [u8], first_label: bool, text: &mut Vec<u8>) -> Result<&'a [u8]> {
     let mut found = None;
     text.clear();
+    text.reserve_exact(line.len() + 1);
     for word in line.split(u8::is_ascii_whitespace) {
         match word.strip_prefix(LABEL_PREFIX) {
             Some(_) if found.is_some() && !first_label => return Err(several_labels()),

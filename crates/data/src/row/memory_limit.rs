@@ -1,18 +1,48 @@
-//! The traits through which a node limits a reader's memory, and gives it uploaded bytes.
+//! The traits through which a reader's memory is limited, and a node gives it uploaded bytes.
 
 use std::{io, sync::Arc};
 
 use rotamax_base::Result;
 
-/// Grants a reader the memory whose size depends on a file's contents: Parquet's footer and pages,
-/// and the terms of a long text. The reader asks before it allocates, and stops if it is refused.
-pub trait MemoryLimit: Send + Sync {
-    /// Asks for enough memory to hold `bytes` bytes of the file in total.
-    fn grow_to(&self, bytes: u64) -> Result<()>;
+/// The things that a reader or a parser holds, whose size depends on a file's contents.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Holding {
+    /// A decompressor's window.
+    Window,
+    /// Parquet's footer, its pages, and the values that have been decoded from them.
+    Pages,
+    /// A long line, and one copy of it.
+    Line,
+    /// The fields or the pairs into which a long line is split.
+    Fields,
+    /// The terms of one long row.
+    Terms,
+    /// The chunk that is being made, with its dictionary.
+    Chunk,
+    /// The summary of the rows so far, with room to finish it.
+    Summary,
+}
 
-    /// Asks for enough memory to hold `bytes` bytes for the terms of one row, in addition to the
-    /// file's.
-    fn grow_terms_to(&self, bytes: u64) -> Result<()>;
+/// Grants a reader its memory. The reader asks before it allocates, and stops if it is refused.
+pub trait MemoryLimit: Send + Sync {
+    /// Asks for `holding` to have `bytes` bytes, in addition to all the others. Buffers keep their
+    /// size, so a holding keeps the most that was ever asked for it.
+    fn grow_to(&self, holding: Holding, bytes: u64) -> Result<()>;
+
+    /// Whether the reader runs on the user's own machine. It may then make temporary files, and the
+    /// name of its file means something on this disk.
+    fn is_local(&self) -> bool {
+        false
+    }
+}
+
+/// Asks the limit for memory. Without a limit, a reader may take any amount.
+pub(crate) fn ask(
+    limit: Option<&Arc<dyn MemoryLimit>>,
+    holding: Holding,
+    bytes: usize,
+) -> Result<()> {
+    limit.map_or(Ok(()), |limit| limit.grow_to(holding, bytes as u64))
 }
 
 /// The bytes that [`crate::Piece::open`] gave on another machine, stored where they can be read in

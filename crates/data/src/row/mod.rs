@@ -14,8 +14,11 @@ use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use self::{cell::Cell, term_memory::TermMemory};
-use crate::ValueCounts;
+use self::{
+    cell::Cell,
+    term_memory::{NONZERO_BYTES, TermMemory},
+};
+use crate::{Holding, ValueCounts};
 
 /// Sample weights are added up in fixed point, so they need an upper bound.
 const LARGEST_WEIGHT: f32 = 1e12;
@@ -204,6 +207,21 @@ impl RawRow {
         self.values.clear();
     }
 
+    /// Makes room for `count` keys and values in all, once the memory limit has granted it.
+    #[inline]
+    pub(crate) fn make_room(&mut self, holding: Holding, count: usize) -> Result<()> {
+        self.term_memory.hold(holding, NONZERO_BYTES * count)?;
+        self.keys.reserve_exact(count.saturating_sub(self.keys.len()));
+        self.values.reserve_exact(count.saturating_sub(self.values.len()));
+        Ok(())
+    }
+
+    /// The approximate memory of the row's buffers, which keep the size of its longest row.
+    pub(crate) fn memory_bytes(&self) -> usize {
+        let text_bytes = self.text.as_ref().map_or(0, |terms| terms.text.capacity());
+        self.label.capacity() + NONZERO_BYTES * self.keys.capacity() + text_bytes
+    }
+
     /// Marks the row as bad, and drops everything that was read of it except its id.
     pub(crate) fn make_bad(&mut self, is_text: bool) {
         let id = std::mem::take(&mut self.id);
@@ -237,6 +255,7 @@ impl RawRow {
     }
 
     fn sort_and_drop_zeros(&mut self) -> Result<()> {
+        self.term_memory.reserve((NONZERO_BYTES + size_of::<(u64, f32)>()) * self.keys.len())?;
         let mut pairs: Vec<_> = self.keys.drain(..).zip(self.values.drain(..)).collect();
         pairs.sort_unstable_by_key(|&(key, _)| key);
         if let Some(twins) = pairs.windows(2).find(|pair| pair[0].0 == pair[1].0) {

@@ -1,26 +1,28 @@
-//! Reserves memory before a long text is cut into terms, which can take hundreds of times its
-//! length.
+//! Reserves memory before a long row is made. A text that is cut into terms can take hundreds of
+//! times its length.
 
 use std::sync::Arc;
 
 use rotamax_base::Result;
 
-use crate::MemoryLimit;
+use crate::{Holding, MemoryLimit, row::memory_limit::ask};
 
-/// The memory that cutting a text takes for each occurrence of a term. It allows for vectors whose
-/// capacity is twice their length.
+/// The most memory that cutting a text takes for each occurrence of a term. It allows for vectors
+/// whose capacity is twice their length.
 pub(crate) const FOUND_TERM_BYTES: u64 = 96;
-/// Each distinct term then takes this much more, in the dictionary of its chunk.
+/// Each distinct term then takes up to this much more, in its chunk and in the summary.
 pub(crate) const DISTINCT_TERM_BYTES: u64 = 160;
+/// The memory for one key and its value.
+pub(crate) const NONZERO_BYTES: usize = 12;
 /// A row whose terms take no more than this reserves nothing from the memory limit. A reader's
 /// fixed share of memory covers it.
-const SPARE_BYTES: u64 = 1 << 20;
+const SPARE_BYTES: usize = 1 << 20;
 
 /// Counts the memory that the terms of one row take, and reserves it from the memory limit.
 #[derive(Clone, Default)]
 pub(crate) struct TermMemory {
     memory_limit: Option<Arc<dyn MemoryLimit>>,
-    bytes: u64,
+    bytes: usize,
 }
 
 impl TermMemory {
@@ -31,26 +33,16 @@ impl TermMemory {
         self.memory_limit = memory_limit.cloned();
     }
 
-    /// Reserves memory for cutting a text in which up to `terms` terms occur.
+    /// Reserves `bytes` more for this row.
     #[inline]
-    pub fn reserve_found(&mut self, terms: u64) -> Result<()> {
-        self.reserve(terms * FOUND_TERM_BYTES)
-    }
-
-    /// Reserves memory for adding a row of `terms` distinct terms to its chunk.
-    #[inline]
-    pub fn reserve_distinct(&mut self, terms: u64) -> Result<()> {
-        self.reserve(terms * DISTINCT_TERM_BYTES)
-    }
-
-    #[inline]
-    fn reserve(&mut self, bytes: u64) -> Result<()> {
+    pub fn reserve(&mut self, bytes: usize) -> Result<()> {
         self.bytes += bytes;
-        match &self.memory_limit {
-            Some(memory_limit) if self.bytes > SPARE_BYTES => {
-                memory_limit.grow_terms_to(self.bytes)
-            }
-            _ => Ok(()),
-        }
+        self.hold(Holding::Terms, self.bytes)
+    }
+
+    /// Asks for `holding` to have `bytes` in all, unless that is too little to count.
+    #[inline]
+    pub fn hold(&self, holding: Holding, bytes: usize) -> Result<()> {
+        if bytes > SPARE_BYTES { ask(self.memory_limit.as_ref(), holding, bytes) } else { Ok(()) }
     }
 }

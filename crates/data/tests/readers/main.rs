@@ -103,11 +103,7 @@ fn rows_of(data: &Dataset) -> Vec<String> {
 struct AtMost(u64);
 
 impl rotamax_data::MemoryLimit for AtMost {
-    fn grow_terms_to(&self, bytes: u64) -> rotamax_base::Result<()> {
-        self.grow_to(bytes)
-    }
-
-    fn grow_to(&self, bytes: u64) -> Result<()> {
+    fn grow_to(&self, _: rotamax_data::Holding, bytes: u64) -> Result<()> {
         if bytes <= self.0 { Ok(()) } else { Err(rotamax_base::Error::no_capacity("no memory")) }
     }
 }

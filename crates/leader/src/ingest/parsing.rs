@@ -264,10 +264,14 @@ impl Parsing {
         let Some(children): Option<Vec<_>> = children.into_iter().collect() else {
             return Ok(None);
         };
-        let memory_bytes = 6 * children.iter().map(|child| child.memory_bytes).max().unwrap_or(0);
-        if let Some(on) = cx.steps.pick_any(cx.cluster, memory_bytes) {
+        let most_memory_bytes = children.iter().map(|child| child.memory_bytes).max().unwrap_or(0);
+        if let Some(on) = cx.steps.pick_any(cx.cluster, 6 * most_memory_bytes) {
             let summaries = children.iter().map(|child| cx.cluster.locate(child.object)).collect();
-            let step = MergeSummaries { summaries, to: cx.steps.scratch(cx.cluster, &on.node) };
+            let step = MergeSummaries {
+                most_memory_bytes,
+                summaries,
+                to: cx.steps.scratch(cx.cluster, &on.node),
+            };
             cx.steps.start(cx.cluster, &mut self.merges[level - 1][index], on, step);
         }
         Ok(None)

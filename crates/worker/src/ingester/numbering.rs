@@ -25,6 +25,7 @@ pub(super) async fn merge_summaries(
     let (stored_bytes, mut total) = (stored_bytes(&step.summaries), Summary::default());
     cx.reserve(stored_bytes)?;
     for bytes in cx.fetch_many(&step.summaries).await? {
+        cx.reserve(stored_bytes + total.memory_bytes() as u64 + step.most_memory_bytes)?;
         let part = cx.compute(move || Summary::from_bytes(&bytes)).await?;
         cx.reserve(stored_bytes + 2 * (total.memory_bytes() + part.memory_bytes()) as u64)?;
         let merge = move || {

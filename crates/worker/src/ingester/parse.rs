@@ -4,9 +4,7 @@
 use std::sync::Arc;
 
 use rotamax_base::{Error, ErrorKind, Result};
-use rotamax_data::{
-    Chunk, ExcessSearch, Parser, Part, StoredBytes, decompressor_bytes, list_parts_through,
-};
+use rotamax_data::{Chunk, ExcessSearch, Holding, Parser, Part, StoredBytes, list_parts_through};
 use rotamax_wire::{Failure, ListParts, Object, Parse, Parsed, StoredChunk, StoredCopy};
 
 use super::StepContext;
@@ -18,6 +16,8 @@ use crate::{
 
 /// The memory that a reader takes for its own buffers.
 const READER_BYTES: u64 = 2 << 20;
+/// The steps that merge summaries and number the features take about this many times their size.
+const SUMMARY_COPIES: u64 = 5;
 
 impl StoredBytes for Reader {
     fn bytes(&self) -> u64 {
@@ -85,10 +85,11 @@ pub(super) async fn parse(cx: &StepContext<'_>, step: &Parse) -> Result<Parsed, 
     let (mut chunks, mut rows) = (Vec::new(), 0);
     loop {
         let work = work.clone();
-        let next = move || match work.next_chunk(&mut parser) {
-            Ok(chunk) => Ok((chunk, parser)),
-            Err(error) => Err(work.explain(error)),
-        };
+        let next =
+            move || match parser.next_chunk(work.step.chunk_bytes as usize, work.step.buckets) {
+                Ok(chunk) => Ok((chunk, parser)),
+                Err(error) => Err(work.explain_with_forecast(error, parser)),
+            };
         let chunk;
         (chunk, parser) = cx.compute(next).await?;
         let Some(chunk) = chunk else { break };
@@ -116,59 +117,50 @@ async fn save_chunk(
 
 impl Parsing {
     fn open(&self) -> Result<Parser<'static>> {
-        let (Parse { piece, options, chunk_bytes, .. }, store) = (&self.step, &self.store);
-        let reserve = |window_bytes| {
-            self.permit.set(Need::Fixed, READER_BYTES)?;
-            self.permit.set(Need::Work, 2 * piece.bytes.saturating_mul(20).min(*chunk_bytes))?;
-            self.permit.set(Need::Piece, window_bytes)
-        };
+        let (Parse { piece, options, .. }, store) = (&self.step, &self.store);
+        self.permit.set(Need::Fixed, READER_BYTES)?;
         let parser = match self.copy {
             Some(copy) => {
-                reserve(decompressor_bytes(store.reader_of(copy)?))?;
                 let upload: Arc<dyn StoredBytes> = Arc::new(store.reader_of(copy)?);
                 Parser::within(self.permit.clone(), piece, Some(upload), options)
             }
             None => {
                 let file = piece.open_file_through(&|name| self.machine.readable(name));
                 let file = file.map_err(unreadable)?;
-                let whole = piece.range.is_none().then(|| file.stream_from(0));
-                reserve(whole.map_or(0, decompressor_bytes))?;
                 Parser::of_file(self.permit.clone(), piece, file, options).map_err(unreadable)
             }
         };
         Ok(parser?.with_longest_line(self.step.longest_line_bytes as usize))
     }
 
-    fn next_chunk(&self, parser: &mut Parser) -> Result<Option<Chunk>> {
-        let Some(chunk) = parser.next_chunk(self.step.chunk_bytes as usize, self.step.buckets)?
+    /// Like [`explain`](Self::explain), but with better advice if the piece can never fit on this
+    /// node. A parser asks for its memory bit by bit, so the amount at which it was stopped says
+    /// little about what the whole piece needs.
+    fn explain_with_forecast(&self, error: Error, parser: Parser<'static>) -> Failure {
+        let failure = self.explain(error);
+        let Some(wanted_bytes) = failure.memory_bytes.filter(|&it| !self.memory.can_hold(it))
         else {
-            return Ok(None);
+            return failure;
         };
-        let bytes = chunk.bytes.len() + chunk.term_list.len() + parser.memory_bytes();
-        self.permit.set(Need::Work, bytes as u64)?;
-        Ok(Some(chunk))
-    }
-
-    /// Returns a better error for a long text that can never fit on this node. Such a text asks for
-    /// its memory in several steps, and a longer one may follow, so the error names an upper bound
-    /// for the whole piece.
-    fn advice_for_long_texts(&self, shortage: &Failure) -> Option<Error> {
-        let (memory, wanted_bytes) = (&self.memory, shortage.memory_bytes?);
-        let asked_bytes = self.permit.get(Need::Terms);
-        if asked_bytes == 0 || memory.can_hold(wanted_bytes) {
-            return None;
-        }
-        self.permit.set(Need::Terms, 0).ok()?;
-        let term_bytes = self.open().ok()?.most_term_bytes(&self.step.options).max(asked_bytes);
+        let [term_bytes, summary_bytes] =
+            [Holding::Terms, Holding::Summary].map(|it| self.permit.get(Need::Reader(it)));
+        let reopen = || {
+            self.permit.forget_reader();
+            self.open()
+        };
+        let Ok(forecast) = parser.forecast(&self.step.options, reopen) else { return failure };
+        let bytes = wanted_bytes - term_bytes - summary_bytes
+            + forecast.row_bytes.max(term_bytes)
+            + forecast.summary_bytes.saturating_mul(SUMMARY_COPIES).clamp(summary_bytes, 1 << 50);
         // The extra eighth is for chunks, which are larger on a larger node.
-        Some(memory.shortage(wanted_bytes - asked_bytes + term_bytes + term_bytes / 8).error)
+        let error = self.memory.shortage(bytes + bytes / 8).error.at(&self.step.piece.name);
+        Failure { error, ..failure }
     }
 
     /// Finds the real cause of a parser's error, which may be a lack of memory or a damaged copy.
     fn explain(&self, error: Error) -> Failure {
         if let Some(shortage) = self.permit.take_shortage() {
-            let error = self.advice_for_long_texts(&shortage).unwrap_or(shortage.error);
-            return Failure { error: error.at(&self.step.piece.name), ..shortage };
+            return Failure { error: shortage.error.at(&self.step.piece.name), ..shortage };
         }
         match self.copy {
             // A damaged copy must not be taken for a fault in the user's file.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rotamax_algorithm::ClassBlock;
 use rotamax_base::{Buffer, Error, Result};
-use rotamax_data::{CatalogueHeader, PagedEncoder, StoredBytes, decompressor_bytes};
+use rotamax_data::{CatalogueHeader, PagedEncoder, StoredBytes};
 use rotamax_model::{EVALUATED_TOP, Evaluation, LabelledRows, Metrics, ScoringPass, row_bytes};
 use rotamax_planner::{VALIDATION_GROUP_BYTES, VALIDATION_TABLE_BYTES};
 use rotamax_wire::{Failure, Located, Validate};
@@ -49,11 +49,9 @@ async fn score_pieces(cx: &StepContext<'_>, step: &Validate) -> Result<Metrics, 
     let (batch_bytes, longest_line) =
         (step.batch_bytes as usize, step.reading.longest_line_bytes());
     for (piece, upload) in &step.pieces {
-        cx.permit.set(Need::Pages, 0)?;
+        cx.permit.forget_reader();
         cx.permit.set(Need::Piece, upload.object.bytes)?;
         let bytes = cx.fetch(upload).await?;
-        let window_bytes = decompressor_bytes(&bytes[..]);
-        cx.permit.set(Need::Piece, upload.object.bytes.saturating_add(window_bytes))?;
         let (piece, format, memory_limit) = (piece.clone(), step.format, cx.permit.clone());
         let open = move || {
             let upload = Arc::new(Fetched(bytes));

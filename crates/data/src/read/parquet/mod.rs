@@ -201,8 +201,7 @@ fn decode(
     for (input, column) in columns.inputs.iter_mut().enumerate() {
         featuriser.add(input, column.next_scalar()?, row).map_err(ReadError::BadRow)?;
     }
-    featuriser.finish(row);
-    Ok(())
+    Ok(featuriser.finish(row)?)
 }
 
 /// Reads a row of numbered features. Values without indices are a dense row. Indices without a

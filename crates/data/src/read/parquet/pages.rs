@@ -13,7 +13,7 @@ use parquet::{
 
 use rotamax_base::{ByteSize, Error};
 
-use crate::MemoryLimit;
+use crate::{Holding, MemoryLimit};
 
 const LARGEST_PAGE_BYTES: u64 = 256 << 20;
 /// A decoded dictionary has a handle for each string.
@@ -47,7 +47,9 @@ impl MemoryTracker {
     }
 
     fn ask(&self, bytes: u64) -> Result<(), Error> {
-        self.memory_limit.as_ref().map_or(Ok(()), |memory_limit| memory_limit.grow_to(bytes))
+        self.memory_limit
+            .as_ref()
+            .map_or(Ok(()), |memory_limit| memory_limit.grow_to(Holding::Pages, bytes))
     }
 
     /// Records that something which held `before` bytes now holds `after`. It can fail only if that

@@ -19,7 +19,7 @@ use rotamax_base::{Error, Result};
 
 use super::pages::{self, MemoryTracker};
 use crate::{
-    MemoryLimit, StoredBytes,
+    Holding, MemoryLimit, StoredBytes,
     read::{
         read_error, s3,
         store::{Handle, OpenFile, Stream},
@@ -80,22 +80,22 @@ impl Source {
         Ok(Self::new(len, Storage::Stored(stored, excerpts), memory_limit))
     }
 
-    /// Copies a stream so that it can be read in any order. The copy is in memory if there is a
-    /// memory limit to account for it, and otherwise in a temporary file.
+    /// Copies a stream so that it can be read in any order. The copy is in memory on a node,
+    /// and otherwise in a temporary file.
     pub fn spool(
         mut stream: Stream,
         excerpts: bool,
         memory_limit: Option<Arc<dyn MemoryLimit>>,
     ) -> Result<Self> {
-        let Some(memory_limit) = memory_limit else {
+        let Some(memory_limit) = memory_limit.clone().filter(|it| !it.is_local()) else {
             let mut file = tempfile::tempfile()?;
             io::copy(&mut stream, &mut file).map_err(read_error)?;
-            return Self::stored(Arc::new(LocalFile::new(file.into())?), excerpts, None);
+            return Self::stored(Arc::new(LocalFile::new(file.into())?), excerpts, memory_limit);
         };
         let mut bytes = Vec::new();
         while bytes.len() == bytes.capacity() {
             let more = AHEAD_BYTES.max(bytes.len() as u64 / 4);
-            memory_limit.grow_to(bytes.len() as u64 + more)?;
+            memory_limit.grow_to(Holding::Pages, bytes.len() as u64 + more)?;
             bytes.reserve_exact(more as usize);
             (&mut stream).take(more).read_to_end(&mut bytes).map_err(read_error)?;
         }

@@ -18,9 +18,14 @@ use super::{
     text,
 };
 use crate::{
-    Format, Piece, RawRow, ReadOptions, RowId, features::Featuriser, row::cell::Cell,
+    Format, Holding, Piece, RawRow, ReadOptions, RowId,
+    features::Featuriser,
+    row::{cell::Cell, memory_limit::ask},
     support::file_name::extension,
 };
+
+/// The memory that each name in a header takes, besides its text.
+const NAME_BYTES: usize = 72;
 
 /// Whether a file that may be a table is to be read as one. A file that a model is to score may
 /// instead turn out to be plain lines of text. Only its first line decides, so all its pieces agree.
@@ -101,7 +106,10 @@ impl<'a> Table<'a> {
         if first_line_ends_in_return(lines.peek_first()?) {
             return Err(mixed_line_ends());
         }
+        let memory_limit = lines.memory_limit().cloned();
         let line = lines.next(LONGEST_HEADER_BYTES).map_err(ReadError::into_error)?;
+        let names = memchr::memchr3_iter(b'\t', b',', b';', line.unwrap_or_default()).count();
+        ask(memory_limit.as_ref(), Holding::Fields, NAME_BYTES * names)?;
         let (record, header) = read_header(&piece.name, line.unwrap_or_default())?;
         let find = |name: &str, flag: &str, required: bool| {
             let mut places = (0..header.len()).filter(|&field| header[field] == name.as_bytes());
@@ -157,8 +165,7 @@ impl<'a> Table<'a> {
         for (input, &field) in self.inputs.iter().enumerate() {
             self.featuriser.add(input, Cell::Text(record.field(field)), row)?;
         }
-        self.featuriser.finish(row);
-        Ok(())
+        self.featuriser.finish(row)
     }
 }
 

@@ -1,10 +1,14 @@
 //! Splits the lines of a table into fields.
 
+use std::sync::Arc;
+
 use csv_core::{ReadRecordResult, Reader, ReaderBuilder, Terminator};
 use rotamax_base::{Error, Result};
 
-use crate::support::file_name::extension;
+use crate::{Holding, MemoryLimit, row::memory_limit::ask, support::file_name::extension};
 
+/// A reader's fixed share of memory covers a record with fewer fields than this.
+const UNCOUNTED_FIELDS: usize = 32 << 10;
 /// With `--max-bad-rows`, a record must end within this many bytes after its first line.
 pub(super) const WINDOW_BYTES: usize = 256 << 10;
 /// A quoted value that has this many lines which look like rows is taken for a mistake.
@@ -183,9 +187,24 @@ impl Record {
         }
     }
 
+    /// Asks for the memory that the ends of the fields may take once `line` has been added.
+    #[inline]
+    pub fn ask_for_fields(&self, line: &[u8], limit: Option<&Arc<dyn MemoryLimit>>) -> Result<()> {
+        if self.fields + line.len() < UNCOUNTED_FIELDS {
+            return Ok(());
+        }
+        let fields = self.fields + memchr::memchr_iter(self.separator, line).count() + 1;
+        ask(limit, Holding::Fields, 2 * size_of::<usize>() * fields)
+    }
+
     /// Adds a line that has no line ending.
     pub fn push_line(&mut self, line: &[u8]) -> Result<()> {
-        self.text.resize(self.text.len().max(self.used_bytes + line.len() + 2), 0);
+        let bytes = self.used_bytes + line.len() + 2;
+        if bytes > self.text.len() {
+            // A long line is allowed memory for one copy, so the text must not double.
+            self.text.reserve_exact(bytes + bytes / 16 - self.text.len());
+            self.text.resize(self.text.capacity(), 0);
+        }
         if self.is_open {
             if closing_quote(line, self.separator) == Closing::Misplaced {
                 return Err(Error::bad_input(

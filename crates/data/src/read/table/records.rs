@@ -1,11 +1,16 @@
 //! Joins the lines of a table into records, and decides what a quote that is left open means.
 
+use std::sync::Arc;
+
 use rotamax_base::{Error, Result};
 
 use super::record::{Record, RowLikeLines, WINDOW_BYTES};
-use crate::read::{
-    bad_rows::ReadError,
-    lines::{Lines, check_line_ends},
+use crate::{
+    MemoryLimit,
+    read::{
+        bad_rows::ReadError,
+        lines::{Lines, check_line_ends},
+    },
 };
 
 /// Gives out the records that follow a table's header. The cutter repeats its rules for a record of
@@ -17,6 +22,7 @@ pub(super) struct Records<'a> {
     first_line: u64,
     further_bytes: usize,
     may_hide_rows: bool,
+    memory_limit: Option<Arc<dyn MemoryLimit>>,
 }
 
 /// How the records of one piece are read.
@@ -34,7 +40,16 @@ pub(super) struct Rules {
 impl<'a> Records<'a> {
     /// `record` is the one that has read the header.
     pub fn new(lines: Lines<'a>, record: Record, rules: Rules) -> Self {
-        Self { lines, record, rules, first_line: 1, further_bytes: 0, may_hide_rows: false }
+        let memory_limit = lines.memory_limit().cloned();
+        Self {
+            lines,
+            record,
+            rules,
+            first_line: 1,
+            further_bytes: 0,
+            may_hide_rows: false,
+            memory_limit,
+        }
     }
 
     /// The record that was read last.
@@ -67,6 +82,7 @@ impl<'a> Records<'a> {
             if line.is_empty() && !self.rules.keeps_blank_lines {
                 continue;
             }
+            self.record.ask_for_fields(line, self.memory_limit.as_ref())?;
             self.record.push_line(line)?;
             let (separator, columns) = (self.record.separator(), self.rules.columns);
             if self.record.len() > columns {
@@ -102,6 +118,7 @@ impl<'a> Records<'a> {
                               compress it or use Parquet";
                 return Err(ReadError::BadRow(not_closed(if is_cut { miscut } else { "" })));
             };
+            self.record.ask_for_fields(line, self.memory_limit.as_ref())?;
             self.record.push_line(line).map_err(ReadError::BadRow)?;
             row_like.add(line);
             let further_bytes = self.lines.bytes_since_mark();
