@@ -51,7 +51,8 @@ pub(crate) struct Header {
     pub classes: [u32; LANES],
     /// The intercepts as training sees them.
     pub intercepts: [f32; LANES],
-    /// The intercepts as the model has them. They are set when a lap is finished.
+    /// The intercepts as the model has them, once a lap is finished. During a lap they hold only
+    /// the [level correction](crate::level), which is added to them at its end.
     pub model_intercepts: [f32; LANES],
     pub screen: ScreenState,
     /// The [`Calibration::odds_compression`], which is set when a lap is finished.

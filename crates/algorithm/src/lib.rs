@@ -28,6 +28,7 @@ mod encoding;
 mod example_block;
 mod lap;
 mod layout;
+mod level;
 mod order;
 mod packing;
 mod recipe;

@@ -11,7 +11,11 @@ use std::cmp::Ordering;
 use rotamax_kernel::{Calibration, HeldOutRows, ScreenRule, UpdateRule, exp, ln};
 use serde::{Deserialize, Serialize};
 
-use crate::{Config, DataStats, Layout, ParentBlock, Shape, layout::is_dense};
+use crate::{
+    Config, DataStats, Layout, ParentBlock, Shape,
+    columns::{LEAST_TYPICAL_VALUE, Units},
+    layout::is_dense,
+};
 
 /// The default `C` and first step of the exact recipe.
 const EXACT_C: f64 = 30.0;
@@ -33,6 +37,13 @@ const SHORT_ROW: f64 = 24.0;
 /// No row of weight 1 moves its own scores more than this many times as far as a typical row does
 /// at first, so that a few huge rows cannot wreck a model.
 const STEP_CAP: f64 = 2.0;
+
+/// Long rows need no smaller step unless their `‖x‖²` is over this many times the typical one.
+const HARMLESS_RATIO: f64 = 4.0;
+
+/// The most that [`long_row_fall`] may divide the first step and the last by, for each update of a
+/// weight. `journal/recipe-5.md` has the measurements.
+const FALL_PER_UPDATE: [f64; 2] = [0.01, 10.0];
 
 /// See [`RowWeights::damping`]. Both were fitted to the runs in `journal/row-weights.md`.
 const DAMPING_PER_VARIANCE: f64 = 10.0;
@@ -72,6 +83,9 @@ const WANTED_HELD_OUT_ROWS: u64 = 2048;
 const MOST_HELD_OUT_ROWS: u64 = 8192;
 
 /// The settings that follow from a job's options and data.
+///
+/// `update` and `screen` are in the units that tiles see, and the rest are in the user's. They differ
+/// by [`Units::scale`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Recipe {
     /// The inverse strength of the L2 penalty, as in scikit-learn.
@@ -84,6 +98,10 @@ pub(crate) struct Recipe {
     /// The step is divided by a number that rises from this to its square over the job. It is 1
     /// unless the recipe is exact and the classes have uneven weights.
     pub damping: f64,
+    /// The step is also divided by a number that rises geometrically over the job. These are its
+    /// first and its last logarithm, which are zero unless some rows are far longer than most.
+    pub long_row_fall: [f64; 2],
+    pub units: Units,
     pub update: UpdateRule,
     /// How rows are screened, or `None` if every row is scored.
     pub screen: Option<ScreenRule>,
@@ -116,15 +134,21 @@ impl Recipe {
         parent: Option<&ParentBlock>,
     ) -> Self {
         let shape = stats.shape;
-        let norm =
-            if stats.typical_norm > 0.0 { stats.typical_norm.clamp(1e-20, 1e20) } else { 1.0 };
+        let norm = if stats.typical_norm > 0.0 { stats.typical_norm } else { 1.0 };
+        let norm = norm.max(LEAST_TYPICAL_VALUE * LEAST_TYPICAL_VALUE);
         let default_c = if config.exact { EXACT_C } else { DEFAULT_C };
         let c = config.c.unwrap_or(default_c / norm / weights.mean).clamp(1e-100, 1e100);
         let step_from = |has_parent| {
             config.step.unwrap_or_else(|| default_step(config, stats, layout, has_parent))
         };
         let step = step_from(config.parent.is_some());
-        let first_step = (step / norm).min(MAX_LAP_DECAY * c * weights.mean);
+        let steps = ((step / norm).max(f64::MIN_POSITIVE), MAX_LAP_DECAY * c * weights.mean);
+        let first_step = steps.0.min(steps.1);
+        let units = Units::new(&stats.columns, norm, steps, config.exact || config.c.is_some());
+        // The intercepts bear no penalty, so their step is given back with that of the columns.
+        let (scale, boost) = (units.scale, units.largest_boost());
+        let long_row_fall = long_row_fall(stats, config.epochs, first_step, step);
+        let intercept_share = if config.exact { 0.05 } else { 0.1 };
         let nonzeros = (shape.nonzeros as f64 / shape.rows as f64).max(1.0);
         // The most that one row can change the weight of one of its typical features.
         let largest_change = first_step * (norm / nonzeros).sqrt();
@@ -144,8 +168,11 @@ impl Recipe {
             } else {
                 1.0
             },
+            long_row_fall,
+            units,
             update: UpdateRule {
-                intercept_share: (0.05 * norm) as f32,
+                intercept_share: (intercept_share * norm * (scale * boost) * (scale * boost))
+                    .min(1e30) as f32,
                 step_cap: (STEP_CAP * step) as f32,
                 sample_other_rows_below: SAMPLE_BELOW,
                 sample_own_rows_below: 0.0,
@@ -171,8 +198,13 @@ impl Recipe {
         if layout.screened {
             recipe.add_changes_for_speed(config, layout, norm, largest_change);
         }
-        recipe.unit = recipe.unit.clamp(1e-25, 1e25);
-        recipe.update.least_unit = 0.7 * recipe.unit;
+        // A long row has large values, so smaller weights matter to it.
+        let fineness = exp(-0.5 * long_row_fall[1]);
+        recipe.drop_below *= fineness;
+        recipe.update.least_first_change *= fineness as f32;
+        recipe.unit *= fineness * boost;
+        recipe.unit = recipe.unit.clamp(1e-25 * scale, 1e25 * scale);
+        recipe.update.least_unit = 0.7 * recipe.unit / scale;
         recipe
     }
 
@@ -185,7 +217,12 @@ impl Recipe {
             certain_mass_per_step: rule.certain_mass_per_step / factor,
             ..rule
         });
-        (step as f32 * factor, update, screen)
+        (self.step_in_tiles(step) as f32 * factor, update, screen)
+    }
+
+    /// Converts a step to the units that tiles see.
+    fn step_in_tiles(&self, step: f64) -> f64 {
+        step / (self.units.scale * self.units.scale)
     }
 
     /// Turns on updates that are shared between neighbours, the penalty on common features, and
@@ -198,7 +235,6 @@ impl Recipe {
         parent: Option<&ParentBlock>,
     ) {
         let shape = stats.shape;
-        self.update.intercept_share = (0.1 * norm) as f32;
         self.update.neighbour_share = 0.1;
         self.update.sample_own_rows_below = SAMPLE_BELOW;
         // A user who gives `C` has chosen the penalty.
@@ -242,7 +278,8 @@ impl Recipe {
         self.update.neighbour_share *= 1.0 + 0.5 * extra_screening;
         self.screen = Some(ScreenRule {
             certain_mass,
-            certain_mass_per_step: 4.0 * certain_mass / self.first_step.max(1e-30) as f32,
+            certain_mass_per_step: 4.0 * certain_mass
+                / self.step_in_tiles(self.first_step).max(1e-30) as f32,
             least_probability: (0.5 / layout.class_blocks() as f32).min(0.01),
             memory: 1.0 - 1.0 / tiles,
             least_threshold: 0.4,
@@ -259,7 +296,7 @@ impl Recipe {
         self.unit = (UNIT * scale).min(largest_change / 8.0);
         self.drop_below = (DROP_BELOW * scale).min(2.0 * largest_change);
         self.update.least_first_change =
-            (LEAST_FIRST_CHANGE * scale).min(largest_change / 4.0) as f32;
+            ((LEAST_FIRST_CHANGE * scale).min(largest_change / 4.0) / self.units.scale) as f32;
         let steps = self.frequency_steps.iter().skip(ALWAYS_ADMITTED_LOG_ROWS + 1);
         self.update.admission_steps.iter_mut().zip(steps).for_each(|(to, &from)| *to = from);
     }
@@ -400,6 +437,21 @@ fn abundance(stats: &DataStats) -> f64 {
     if stats.shape.rows < 4096 { 0.0 } else { (ln(worth / 32.0) / ln(8.0)).clamp(0.0, 1.0) }
 }
 
+/// Chooses [`Recipe::long_row_fall`].
+///
+/// A row's step is at most `step_cap / ‖x‖²`. While that holds a long row back, it counts for less
+/// than a short one, as if it had a small sample weight. So the step must fall to the one that suits
+/// them. But it may fall only as far as the number of updates of each weight allows, or the weights
+/// of rare features would stop short. With few updates, the model fits the long rows anyway. With
+/// very many, the step starts low too, because a large one leaves the long rows' scores too large.
+fn long_row_fall(stats: &DataStats, epochs: u32, first_step: f64, step: f64) -> [f64; 2] {
+    let ratio = first_step * stats.long_norm / step;
+    let needed = ratio.min((ratio / HARMLESS_RATIO) * (ratio / HARMLESS_RATIO));
+    let rows_per_weight = rows_per_class(stats.shape) / f64::from(stats.shape.features.max(1));
+    let updates = first_step * stats.typical_norm * f64::from(epochs) * rows_per_weight;
+    FALL_PER_UPDATE.map(|allowed| ln(needed.min(allowed * updates)).max(0.0))
+}
+
 /// Chooses the first step size. A job that sees each class only a few times takes larger steps. So
 /// does a short job, unless it has a parent to start from.
 fn default_step(config: &Config, stats: &DataStats, layout: &Layout, has_parent: bool) -> f64 {
@@ -427,6 +479,7 @@ mod tests {
         let stats = DataStats {
             shape: Shape::new(rows, rows * row_length, features, 1000),
             typical_norm: 1.0,
+            long_norm: 1.0,
             row_length: row_length as f64,
             has_bins: false,
             classes: Vec::new(),

@@ -91,6 +91,9 @@ pub struct DataStats {
     pub shape: Shape,
     /// The median `‖x‖²` of the rows that are not empty, after `columns` have been rescaled.
     pub typical_norm: f64,
+    /// The `‖x‖²` of the longest rows that are not outliers. Only training needs it, so a stored
+    /// catalogue leaves it out, and gives zero when it is read.
+    pub long_norm: f64,
     /// The mean number of non-zeros in a row. Character n-grams are not counted, because they only
     /// repeat what a text's words say.
     pub row_length: f64,

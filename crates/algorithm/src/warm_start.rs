@@ -33,7 +33,7 @@ impl Schedule {
 
         // Go from the model's units to training's.
         header.intercepts[..classes].copy_from_slice(intercepts);
-        for column in &self.columns {
+        for column in &self.recipe.units.columns {
             if let Ok(place) = rows.binary_search_by_key(&column.feature, |row| row.0) {
                 for (weight, intercept) in
                     rows[place].1[..classes].iter_mut().zip(&mut header.intercepts)

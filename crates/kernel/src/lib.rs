@@ -29,7 +29,7 @@ pub use elementary::{exp, fast_exp, ln};
 pub use examples::{Examples, ExamplesBuilder, NonzeroFormat, Target};
 pub use hash::{hash_words, mix, scale_hash};
 pub use index::MAX_ROWS;
-pub use mass::{Mass, Normalizer, PartialSum};
+pub use mass::{Drift, Mass, Normalizer, PartialSum};
 pub use normalizers::Normalizers;
 pub use screen::{ScreenRule, ScreenState};
 pub use simd::{Kernel, LANES, ROUNDER, WeightRow, nonzero_lanes, prefetch, set_bits};

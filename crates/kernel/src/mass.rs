@@ -18,6 +18,18 @@ use crate::{
 /// times this epoch's `Z`.
 const MASS_ONE: f32 = (1 << 17) as f32;
 
+/// The codes from this one up stand for masses that are too large for the fixed point. They count
+/// the mass's logarithm, with [`LOG_MASS_ONE`] for 1. A sum of such masses is the largest of them,
+/// which also depends on no order.
+const OUT_OF_RANGE: u32 = u32::MAX << 20;
+const LOG_MASS_ONE: f32 = 256.0;
+
+/// The code at which a sum in fixed point saturates. It counts as 2^15.
+const SATURATED: u32 = OUT_OF_RANGE - 1;
+
+/// The least mass that the fixed point cannot hold.
+pub(crate) const MASS_LIMIT: f32 = OUT_OF_RANGE as f32 / MASS_ONE;
+
 /// Scores are clamped to this magnitude, so that no input can make a normalizer infinite.
 const MAX_SCORE: f32 = 1e6;
 
@@ -27,6 +39,28 @@ const SCORE: u32 = 1 << 31;
 /// A held-out row's scores, log-odds and entropy are 16-bit fixed-point numbers, in which this
 /// stands for 1.
 const SHORT_ONE: f32 = 256.0;
+
+/// Where [`Drift`] is measured, the lowest this many bits of [`PartialSum::scores`] hold it, and the
+/// others hold the true class's score less the old `ln Z`. Both are signed, and in fixed point.
+const DRIFT_BITS: u32 = 12;
+const DRIFT_ONE: f32 = 64.0;
+const TRUE_SCORE_ONE: f32 = 4096.0;
+const LARGEST_DRIFT: f32 = 24.0;
+const LARGEST_TRUE_SCORE: f32 = 127.0;
+
+/// A row's *drift* is the mean of `w·x` over all the classes.
+///
+/// Adding one vector to the weights of every class changes no probability, so only the penalty
+/// prefers a drift of zero. Normalizers that are held still keep it from acting, and noise then
+/// moves the weights further with every epoch. So each row's next normalizer is lowered by a share
+/// of its drift, and the scores of all the classes follow it.
+#[derive(Clone, Copy, Debug)]
+pub struct Drift {
+    /// The inverse of the number of classes.
+    pub per_class: f32,
+    /// The share of a row's drift that its next normalizer takes back.
+    pub share_taken_back: f32,
+}
 
 /// A normalizer's 16-bit code has `ln Z` in its upper 9 bits, from this value up, and `ln Z − ln R`
 /// in the lower 7. Both are in steps of 1 / [`CODE_STEPS`].
@@ -134,33 +168,46 @@ impl Normalizer {
     ///
     /// A row's margin is taken off the true class's score in the normalizer, but not in the loss.
     /// Screening makes the measured `R` noisy, so a share `memory` of the next `R` is the old one.
-    /// The loss comes from the new measurement alone.
+    /// The loss comes from the new measurement alone. `drift` must be what the tiles were given.
     pub fn next_all(
         old: &[Self],
         totals: &[PartialSum],
         margins: &[f32],
         memory: f32,
+        drift: Option<Drift>,
     ) -> (Vec<Self>, Vec<f32>) {
-        Kernel::fastest().dispatch(NextNormalizers { old, totals, margins, memory })
+        Kernel::fastest().dispatch(NextNormalizers { old, totals, margins, memory, drift })
     }
 
     /// Returns the next normalizer and the log-loss of one row. See [`Self::next_all`].
     #[inline(always)]
-    fn next(self, total: PartialSum, margin: f32, memory: f32) -> (Self, f32) {
-        let (old_log_total, mass) = (self.log_total(), total.mass());
-        let true_score = f32::from_bits(total.scores);
-        let loss = softplus(old_log_total + fast_ln(mass) - true_score);
+    fn next(
+        self,
+        total: PartialSum,
+        margin: f32,
+        memory: f32,
+        drift: Option<Drift>,
+    ) -> (Self, f32) {
+        let old_log_total = self.log_total();
+        let (true_score, shift) = match drift {
+            None => (f32::from_bits(total.scores), 0.0),
+            Some(rule) => {
+                let (true_score, drift) = total.true_score_and_drift();
+                (old_log_total + true_score, rule.share_taken_back * drift.clamp(-1.0, 1.0))
+            }
+        };
+        let loss = softplus(old_log_total + total.log_mass(0.0, 0.0) - true_score);
         let old_mass = fast_exp(f32::from_bits(self.rest) - old_log_total);
-        let log_rest = old_log_total + fast_ln(mass + memory * (old_mass - mass));
+        let log_rest = old_log_total + total.log_mass(memory, old_mass);
         let log_total = log_rest + softplus(true_score - log_rest - margin);
-        (Self::ordinary(log_total, log_rest), loss)
+        (Self::ordinary(log_total - shift, log_rest - shift), loss)
     }
 
     /// Returns a held-out row's next normalizer and its log-loss. The old `R` has no part in it,
     /// and the margin applies only to `Z`.
     pub fn next_held_out(self, total: PartialSum, margin: f32) -> (Self, f32) {
         let old_log_total = self.log_total();
-        let log_rest = old_log_total + fast_ln(total.mass());
+        let log_rest = old_log_total + total.log_mass(0.0, 0.0);
         let short = |bits: u32| f32::from(bits as i16) / SHORT_ONE;
         let true_score = old_log_total + short(total.scores);
         let loss = softplus(log_rest - true_score);
@@ -187,6 +234,7 @@ struct NextNormalizers<'a> {
     totals: &'a [PartialSum],
     margins: &'a [f32],
     memory: f32,
+    drift: Option<Drift>,
 }
 
 impl Routine for NextNormalizers<'_> {
@@ -194,11 +242,11 @@ impl Routine for NextNormalizers<'_> {
 
     #[inline(always)]
     fn run<S: Simd>(self) -> Self::Output {
-        let Self { old, totals, margins, memory } = self;
+        let Self { old, totals, margins, memory, drift } = self;
         let (mut next, mut losses) = (vec![Normalizer::zeroed(); old.len()], vec![0.0; old.len()]);
         let rows = old.iter().zip(totals).zip(margins).zip(next.iter_mut().zip(&mut losses));
         for (((old, &total), &margin), (next, loss)) in rows {
-            (*next, *loss) = old.next(total, margin, memory);
+            (*next, *loss) = old.next(total, margin, memory, drift);
         }
         (next, losses)
     }
@@ -227,7 +275,32 @@ impl Mass {
     #[inline(always)]
     pub(crate) fn of_wrong_classes(row: usize, mass: f32, dither: f32, coarse_bits: u32) -> Self {
         let units = mass.mul_add(MASS_ONE / (1 << coarse_bits) as f32, dither) as u32;
-        Self { row: row as u32, bits: units.saturating_mul(1 << coarse_bits) }
+        Self { row: row as u32, bits: units.saturating_mul(1 << coarse_bits).min(SATURATED) }
+    }
+
+    /// Records the logarithm of a mass of [`MASS_LIMIT`] or more.
+    #[inline(always)]
+    pub(crate) fn out_of_range(row: usize, log_mass: f32) -> Self {
+        let steps = log_mass.mul_add(LOG_MASS_ONE, 0.5) as u32;
+        Self { row: row as u32, bits: OUT_OF_RANGE.saturating_add(steps) }
+    }
+
+    /// Records a block's part of a row's [`Drift`], where `sum` is `Σ w·x` over its `classes`
+    /// classes. `true_score` is relative to the last epoch's `ln Z`, and is zero unless the block has
+    /// the true class.
+    #[inline(always)]
+    pub(crate) fn of_drift(
+        row: usize,
+        (sum, classes): (f32, usize),
+        drift: Drift,
+        true_score: f32,
+        dither: f32,
+    ) -> Self {
+        let limit = LARGEST_DRIFT * classes as f32;
+        let part = sum.clamp(-limit, limit).mul_add(drift.per_class * DRIFT_ONE, dither).floor();
+        let score = true_score.clamp(-LARGEST_TRUE_SCORE, LARGEST_TRUE_SCORE) * TRUE_SCORE_ONE;
+        let bits = ((score.round() as i32) << DRIFT_BITS).wrapping_add(part as i32);
+        Self { row: row as u32 | SCORE, bits: bits as u32 }
     }
 
     /// Whether adding it would change nothing.
@@ -268,15 +341,28 @@ impl Mass {
 pub struct PartialSum {
     mass: u32,
     /// For most rows, the bits of the true class's score, to which other blocks add zero. For a
-    /// held-out row, two 16-bit sums: see [`Mass::of_held_out`].
+    /// held-out row, two 16-bit sums: see [`Mass::of_held_out`]. See also [`DRIFT_BITS`].
     scores: u32,
 }
 
 impl PartialSum {
-    /// Returns the sum of the masses, which is at least one unit so that it has a logarithm.
+    /// Returns the logarithm of the sum of the masses, of which a share `memory` is replaced by
+    /// `old_mass`. The sum counts as at least one unit, so that it has a logarithm.
     #[inline(always)]
-    fn mass(self) -> f32 {
-        self.mass.max(1) as f32 / MASS_ONE
+    fn log_mass(self, memory: f32, old_mass: f32) -> f32 {
+        let units = if self.mass == SATURATED { u32::MAX } else { self.mass.max(1) };
+        let mass = units as f32 / MASS_ONE;
+        let in_range = fast_ln(mass + memory * (old_mass - mass));
+        let out_of_range = self.mass.saturating_sub(OUT_OF_RANGE) as f32 / LOG_MASS_ONE;
+        if self.mass < OUT_OF_RANGE { in_range } else { out_of_range }
+    }
+
+    /// Returns the sums of what [`Mass::of_drift`] recorded.
+    #[inline(always)]
+    fn true_score_and_drift(self) -> (f32, f32) {
+        let drift = (self.scores << (32 - DRIFT_BITS)) as i32 >> (32 - DRIFT_BITS);
+        let true_score = (self.scores as i32).wrapping_sub(drift) >> DRIFT_BITS;
+        (true_score as f32 / TRUE_SCORE_ONE, drift as f32 / DRIFT_ONE)
     }
 
     /// Adds what one tile found to the sums of that tile's example block.
@@ -303,7 +389,8 @@ impl PartialSum {
 
     #[inline(always)]
     fn add(&mut self, other: Self) {
-        self.mass = self.mass.saturating_add(other.mass);
+        let sum = self.mass.saturating_add(other.mass).min(SATURATED);
+        self.mass = sum.max(self.mass).max(other.mass);
         self.scores = self.scores.wrapping_add(other.scores);
     }
 }

@@ -23,10 +23,12 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Examples, Kernel, LANES, Mass, Normalizers, ScreenRule, ScreenState, WeightTable, Work,
+    Drift, Examples, Kernel, LANES, Mass, Normalizers, ScreenRule, ScreenState, WeightTable, Work,
+    elementary::fast_ln,
     examples::Rows,
     gradient::{RowLoss, TrueClass},
     hash::uniform_pair,
+    mass::MASS_LIMIT,
     mix, prefetch,
     screen::{Choice, Screen, held_out_boost},
     set_bits,
@@ -140,6 +142,8 @@ pub struct Tile<'a> {
     pub step: f32,
     /// What is done with the rows that are marked as held out.
     pub held_out_rows: HeldOutRows,
+    /// Whether the tile measures each row's drift too. No row may then be held out.
+    pub drift: Option<Drift>,
     /// The seed of the draws that sample updates and round results.
     pub key: u64,
     /// The start of the sequence of draws that chooses the rows to score.
@@ -158,6 +162,8 @@ struct Scored {
     mass: f32,
     /// The largest term of that sum.
     largest: f32,
+    /// The sum of `w·x` over the block's classes, if the drift is measured.
+    drift: f32,
     /// Where the row's terms start among the batch's.
     first_term: usize,
 }
@@ -282,10 +288,15 @@ impl Tile<'_> {
                 rows.prefetch_nonzeros(row + count);
             }
             let dot: S = self.scratch.batch.dot(weights, starts[place]..starts[place + 1]);
-            let scores = dot.mul_add(S::splat(unit * rows.head(row).value_unit), intercepts);
+            let unit = unit * rows.head(row).value_unit;
+            let scores = dot.mul_add(S::splat(unit), intercepts);
             let masses = scores.add(S::splat(-self.normalizers.values[row].log_total())).exp();
-            scored[place] =
-                Scored { mass: masses.sum(), largest: masses.largest(), first_term: starts[place] };
+            scored[place] = Scored {
+                mass: masses.sum(),
+                largest: masses.largest(),
+                drift: if self.drift.is_some() { dot.sum() * unit } else { 0.0 },
+                first_term: starts[place],
+            };
         }
         count
     }
@@ -301,28 +312,42 @@ impl Tile<'_> {
         boosts: &[f32; LANES],
         work: &mut Work,
     ) -> u32 {
-        let (mut needed, mut found, mut count) = (0, [Mass::default(); BATCH_ROWS], 0);
+        let (mut needed, mut found, mut count) = (0, [Mass::default(); 2 * BATCH_ROWS], 0);
         let coarse_bits = if self.screen_rule.is_some() { SCREENED_COARSE_BITS } else { 0 };
         // No branch here depends on the row, because the processor could not predict it.
-        for (place, (choice, &Scored { mass, largest, .. })) in batch.iter().zip(scored).enumerate()
-        {
+        for (place, (choice, scored)) in batch.iter().zip(scored).enumerate() {
+            let Scored { mass, largest, .. } = *scored;
             let (row, boost) =
                 (usize::from(choice.row), boosts[usize::from(choice.bucket) % LANES]);
             let (target, (draw, dither)) = (rows.head(row).target, self.draws(row));
             let is_other = target.class_block() != self.classes.index;
             let is_done = is_other & !(target.is_held_out() & !self.trains_held_out_rows());
             found[count] = Mass::of_wrong_classes(row, boosted(mass, boost), dither, coarse_bits);
-            count += usize::from(is_done & !found[count].is_zero());
+            let is_out_of_range = self.is_out_of_range(mass);
+            count += usize::from(is_done & !is_out_of_range & !found[count].is_zero());
+            if let Some(drift) = self.drift {
+                let sum = (scored.drift, self.classes.count);
+                found[count] = Mass::of_drift(row, sum, drift, 0.0, dither);
+                count += usize::from(is_done & !found[count].is_zero());
+            }
             if self.screen_rule.is_some() {
                 self.screen_state.record(choice.bucket, mass * target.weight.max(1.0), is_other);
                 work.other_nonzeros += u64::from(is_other) * rows.nonzeros(row).len() as u64;
             }
             work.other_rows += u64::from(is_other);
             let passes = largest * boost * target.weight > draw * self.rule.sample_other_rows_below;
-            needed |= u32::from(passes & (self.step > 0.0) | !is_done) << place;
+            needed |= u32::from(passes & (self.step > 0.0) | !is_done | is_out_of_range) << place;
         }
         self.mass.extend_from_slice(&found[..count]);
         needed
+    }
+
+    /// Whether a mass must be recorded by its logarithm. A tile that only measures has just a guess
+    /// for `Z`, and the true one may be far larger. In training, a limit on how fast `Z` grows is
+    /// useful.
+    #[inline(always)]
+    fn is_out_of_range(&self, mass: f32) -> bool {
+        (self.step == 0.0) & (mass >= MASS_LIMIT)
     }
 
     #[inline(always)]
@@ -352,8 +377,8 @@ impl Tile<'_> {
         let Scratch { batch, present, .. } = self.scratch;
         batch.copy_present::<S>(terms.clone(), self.weights.slots(), present);
         let dot: S = present.dot(self.weights.rows(), 0..present.len());
-        let unit = S::splat(self.weights.unit as f32 * head.value_unit);
-        let mut scores = dot.mul_add(unit, S::from_array(self.intercepts));
+        let unit = self.weights.unit as f32 * head.value_unit;
+        let mut scores = dot.mul_add(S::splat(unit), S::from_array(self.intercepts));
 
         let is_own = target.class_block() == self.classes.index;
         let (mut true_score, mut boost) = (log_total, boost);
@@ -374,9 +399,22 @@ impl Tile<'_> {
             if !self.trains_held_out_rows() {
                 return;
             }
-        } else if is_own {
-            self.mass.push(Mass::of_wrong_classes(row, masses.sum(), dither, 0));
-            self.mass.push(Mass::of_true_class(row, true_score));
+        } else {
+            let mass = masses.sum();
+            if self.is_out_of_range(mass) {
+                let largest = scores.largest();
+                let rest = scores.add(S::splat(-largest)).exp().sum();
+                self.mass.push(Mass::out_of_range(row, largest + fast_ln(rest.max(1.0))));
+            } else if is_own {
+                self.mass.push(Mass::of_wrong_classes(row, mass, dither, 0));
+            }
+            if is_own {
+                let sum = (dot.sum() * unit, self.classes.count);
+                self.mass.push(match self.drift {
+                    None => Mass::of_true_class(row, true_score),
+                    Some(drift) => Mass::of_drift(row, sum, drift, true_score - log_total, dither),
+                });
+            }
         }
 
         let mut true_class = None;

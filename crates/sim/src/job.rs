@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use rotamax_algorithm::{
-    ClassBlock, ClassOrder, Config, EpochEnd, ExampleBlock, Kernel, Layout, Sampler, Schedule,
-    reference,
+    ClassBlock, ClassOrder, Config, DataStats, EpochEnd, ExampleBlock, Kernel, Layout, Sampler,
+    Schedule, reference,
 };
 use rotamax_base::{Digest, Result};
 use rotamax_client::{Input, NewJob};
@@ -211,7 +211,7 @@ impl JobPlan {
         let (_, header) = self.values.file_format();
         let rows = parts.iter().flat_map(|(_, text)| &text[header.len()..]);
         let text = Vec::from_iter(header.as_bytes().iter().chain(rows).copied());
-        let Ingested { catalogue, example_blocks: stored, order, header_bytes } =
+        let Ingested { catalogue, stats, example_blocks: stored, order, header_bytes } =
             ingest(&parts[0].0, &text, &options)?;
         let inheritance =
             parent.map(|it| Inheritance::new(&catalogue, &it.catalogue)).transpose()?;
@@ -223,7 +223,7 @@ impl JobPlan {
             parent.blocks.iter().map(describe)
         });
         let parent_blocks = Vec::from_iter(parent_blocks);
-        let schedule = Arc::new(Schedule::new(&config, catalogue.stats(), &order, &parent_blocks)?);
+        let schedule = Arc::new(Schedule::new(&config, &stats, &order, &parent_blocks)?);
         let (layout, epochs) = (schedule.layout(), schedule.epochs());
         let query = |index: u32| Query {
             class: Some(index % layout.shape.classes),
@@ -337,6 +337,8 @@ fn parse(name: &str, text: &[u8], options: &ReadOptions) -> Result<(Chunk, Summa
 /// A data set, and the size of its catalogue's header.
 struct Ingested {
     catalogue: Catalogue,
+    /// The statistics as ingest made them, with the figure that a stored catalogue leaves out.
+    stats: DataStats,
     example_blocks: Vec<ExampleBlock>,
     order: ClassOrder,
     header_bytes: u64,
@@ -369,6 +371,7 @@ fn ingest(name: &str, text: &[u8], options: &ReadOptions) -> Result<Ingested> {
         (0..sampler.ranges()).map(|it| sampler.profiles(it, [section(&run, first_sample + it)?]));
     Ok(Ingested {
         catalogue: Catalogue::from_bytes(&catalogue)?,
+        stats: stats.clone(),
         example_blocks: example_blocks.collect::<Result<_>>()?,
         order: ClassOrder::from_profiles(stats, profiles.collect::<Result<Vec<_>>>()?, false)?,
         header_bytes,

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use foldhash::HashMap;
-use rotamax_algorithm::{DataStats, MAX_EXAMPLE_BLOCKS, varint};
+use rotamax_algorithm::{ClassStats, Column, DataStats, MAX_EXAMPLE_BLOCKS, Shape, varint};
 use rotamax_base::{Digest, Error, FormatVersion, Hasher, Result};
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +48,7 @@ pub struct CatalogueHeader {
 /// The part of a header that depends only on the rows, and not on the files that they came in.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Contents {
+    #[serde(with = "StoredStats")]
     pub stats: DataStats,
     pub labels: Vec<String>,
     /// How text and tables become features. It is `None` for numbered features.
@@ -56,6 +57,22 @@ pub(crate) struct Contents {
     /// most rows touch lie together.
     pub runs: Vec<FeatureRun>,
     pub term_counts: TermCounts,
+}
+
+/// The form in which a catalogue stores its [`DataStats`]. Saved models' fingerprints cover it, so it
+/// must not change.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "DataStats")]
+struct StoredStats {
+    shape: Shape,
+    typical_norm: f64,
+    #[serde(skip)]
+    long_norm: f64,
+    row_length: f64,
+    has_bins: bool,
+    classes: Vec<ClassStats>,
+    columns: Vec<Column>,
+    frequency_steps: Vec<u32>,
 }
 
 /// Features with consecutive numbers that are in the same group and in equally many rows.

@@ -376,6 +376,7 @@ mod tests {
         let stats = DataStats {
             shape,
             typical_norm: 1.0,
+            long_norm: 1.0,
             row_length: 0.0,
             has_bins: false,
             classes: vec![ClassStats::new("a", 10_000, 10_000.0)],

@@ -169,6 +169,7 @@ fn convert(
     let stats = DataStats {
         shape,
         typical_norm,
+        long_norm: 0.0,
         row_length,
         has_bins: false,
         classes,

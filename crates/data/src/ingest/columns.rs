@@ -10,7 +10,7 @@ use rotamax_algorithm::Column;
 
 use crate::{
     Summary,
-    ingest::{rescaler::Rescaler, sample::SampledRow},
+    ingest::{rescaler::Rescaler, sample::SampledRow, summary::RowNorms},
 };
 
 /// With fewer sampled rows than this, nothing is rescaled.
@@ -33,7 +33,12 @@ const WORTHWHILE_SHARE: f64 = 0.005;
 /// further would give it weights so large that they and the intercepts would cancel beyond an
 /// `f32`'s precision.
 const LEAST_SPREAD: f64 = 1.0 / 4096.0;
-const LEAST_FACTOR: f64 = 1e-19;
+/// A factor is an `f32`, and must be a normal one.
+const LEAST_FACTOR: f64 = f32::MIN_POSITIVE as f64;
+/// A column is scaled up if its values are under this share of the usual value, and the sample has at
+/// least this many of them. Fewer could be small by chance.
+const SMALL_SHARE: f64 = 1.0 / 8.0;
+const LEAST_SMALL_VALUES: usize = 16;
 /// At most this many columns that the sample missed are rescaled. Each rescaled column costs every
 /// tile about as much as a few non-zeros do.
 const MOST_GUESSES: usize = 1 << 15;
@@ -41,8 +46,8 @@ const MOST_GUESSES: usize = 1 << 15;
 /// The columns that have been chosen for rescaling.
 pub(crate) struct Rescaling {
     pub columns: Vec<Column>,
-    /// The median `‖x‖²` of a row once the columns are rescaled.
-    pub typical_norm: f32,
+    /// The rows' `‖x‖²` once the columns are rescaled.
+    pub norms: RowNorms,
     /// The number of non-zeros that centring adds to the data set.
     pub filled_nonzeros: u64,
 }
@@ -181,19 +186,21 @@ fn choose(summary: &Summary, sampled: &[KeptIndex]) -> Option<Rescaling> {
     let scale = Scale::of(&scan.profiles)?;
     let columns = |wanted: &dyn Fn(&Profile) -> bool| {
         let all = scan.profiles.iter().filter(|p| wanted(p)).map(|p| scale.column(p));
-        Vec::from_iter(all.filter(|column| column.factor < 1.0 || column.centre != 0.0))
+        Vec::from_iter(all.filter(|column| column.factor != 1.0 || column.centre != 0.0))
     };
     let norms = scan.norms(&[]).zip(scan.norms(&columns(&|p| p.exceeds(scale.usual_size))));
     let halved = norms.filter(|(before, after)| *before > 2.0 * after).count();
-    if halved as f64 * scan.row_weight() < WORTHWHILE_SHARE * summary.rows() as f64 {
+    if halved as f64 * scan.row_weight() < WORTHWHILE_SHARE * summary.rows() as f64
+        && !scan.profiles.iter().any(|p| p.is_small(scale.usual_value))
+    {
         return None;
     }
     // Once any column is rescaled, it costs nothing to centre every one that can be.
-    let columns = columns(&|p| p.exceeds(scale.usual_size) || p.centre != 0.0);
+    let columns = columns(&|_| true);
     let rescaler = Rescaler::new(&columns);
     let missing = |column: &Column| summary.rows().saturating_sub(scan.rows_with(column.feature));
     Some(Rescaling {
-        typical_norm: scan.typical_norm(&columns),
+        norms: scan.row_norms(&columns),
         filled_nonzeros: rescaler.filled().iter().map(missing).fold(0, u64::saturating_add),
         columns,
     })
@@ -243,20 +250,15 @@ impl<'a> ColumnScan<'a> {
         })
     }
 
-    /// The median `‖x‖²` if these columns were rescaled. It counts the rows of unit length too,
+    /// The rows' `‖x‖²` if these columns were rescaled. It counts the rows of unit length too,
     /// which were never offered to the sample.
-    fn typical_norm(&self, columns: &[Column]) -> f32 {
+    fn row_norms(&self, columns: &[Column]) -> RowNorms {
         let rows: f64 = self.summary.norms.values().map(|&rows| rows as f64).sum();
         let sampled = self.norms(columns).filter(|&norm| norm > 0.0);
         let mut norms = Vec::from_iter(sampled.map(|norm| (norm, self.row_weight())));
         norms.push((1.0, rows - self.summary.sample.offered as f64));
         norms.sort_by(|a, b| a.0.total_cmp(&b.0));
-        let mut left = norms.iter().map(|&(_, rows)| rows).sum::<f64>() / 2.0;
-        let median = norms.iter().find(|&&(_, rows)| {
-            left -= rows;
-            left <= 0.0
-        });
-        median.map_or(1.0, |&(norm, _)| norm.min(1e38) as f32)
+        RowNorms::of(&norms)
     }
 }
 
@@ -273,14 +275,17 @@ struct Profile {
     centre: f32,
     /// The column's size once it is centred.
     spread: f64,
+    /// The number of its values that the sample has.
+    sampled: usize,
 }
 
 impl Profile {
     /// Measures a column from its sampled `values`, which must be in ascending order.
     fn new(feature: u32, rows: u64, all_rows: u64, values: &[f64]) -> Self {
         let (density, size) = (rows as f64 / all_rows as f64, mean_square(values, 0.0).sqrt());
+        let sampled = values.len();
         if density < DENSE_SHARE {
-            return Self { feature, rows, density, size, centre: 0.0, spread: size };
+            return Self { feature, rows, density, size, centre: 0.0, spread: size, sampled };
         }
         let outliers = (values.len() as f64 * OUTLIER_SHARE) as usize;
         let (low, high) = (values[outliers], values[values.len() - 1 - outliers]);
@@ -288,11 +293,20 @@ impl Profile {
         let centre = density * sum / values.len() as f64;
         let variance = density * mean_square(values, centre) + (1.0 - density) * centre * centre;
         let spread = variance.sqrt().max(size * LEAST_SPREAD);
-        Self { feature, rows, density, size, centre: centre as f32, spread }
+        Self { feature, rows, density, size, centre: centre as f32, spread, sampled }
     }
 
     fn exceeds(&self, usual_size: f64) -> bool {
         self.size > usual_size * if self.density > FREQUENT_SHARE { 2.0 } else { 4.0 }
+    }
+
+    /// Whether the column varies so little that it would hardly be learnt from. A flag that nearly
+    /// every row has is not small, because its zeros lie far from its centre.
+    fn is_small(&self, usual_value: f64) -> bool {
+        let variation = if self.density < 1.0 { self.size } else { self.spread };
+        variation < usual_value * SMALL_SHARE
+            && self.spread > self.size * LEAST_SPREAD
+            && self.sampled >= LEAST_SMALL_VALUES
     }
 
     /// The amount that the column adds to the mean `‖x‖²`, once it is centred.
@@ -312,9 +326,11 @@ fn quantile(ascending: &[f64], share: f64) -> f64 {
     ascending[((ascending.len() - 1) as f64 * share) as usize]
 }
 
-/// The size to which large columns are scaled down.
+/// The size to which large columns are scaled down, and small ones up.
 struct Scale {
     usual_size: f64,
+    /// The size of a usual value outside the large columns, where common columns count for more.
+    usual_value: f64,
     /// The most that a rescaled column may add to the mean `‖x‖²`. A column that most rows have is
     /// learnt from far more often than a word, so it is made smaller than a word.
     most_energy: f64,
@@ -325,30 +341,38 @@ impl Scale {
         let varied = profiles.iter().filter(|p| p.spread > p.size * LEAST_SPREAD);
         let mut spreads = Vec::from_iter(varied.map(|profile| profile.spread));
         spreads.sort_unstable_by(f64::total_cmp);
-        let usual_size = (!spreads.is_empty()).then(|| usual_size(&spreads))?;
+        // If no factor could bring the largest column down so far, the others must come up.
+        let least_size = spreads.last()? * LEAST_FACTOR * 8.0;
+        let usual_size = usual_size(&spreads).max(least_size);
 
         let (large, rest): (Vec<_>, Vec<_>) = profiles.iter().partition(|p| p.exceeds(usual_size));
         let large_in_a_row: f64 = large.iter().map(|profile| profile.density).sum();
         let share = SHARE_OF_EACH.min(SHARE_OF_ALL / large_in_a_row);
-        let share_of_the_rest = share * rest.iter().map(|profile| profile.energy()).sum::<f64>();
+        let rest_energy: f64 = rest.iter().map(|profile| profile.energy()).sum();
+        let rest_in_a_row: f64 = rest.iter().map(|profile| profile.density).sum();
+        let share_of_the_rest = (share * rest_energy).max(least_size * least_size);
         // Where all columns are dense, the large ones need only be made like the small ones.
         let small = profiles.iter().filter(|profile| profile.spread <= usual_size);
         Some(Self {
             usual_size,
+            usual_value: (rest_energy / rest_in_a_row).sqrt().max(least_size).min(usual_size),
             most_energy: small.map(Profile::energy).fold(share_of_the_rest, f64::max),
         })
     }
 
     /// Chooses the centre and the factor of one column.
     fn column(&self, profile: &Profile) -> Column {
-        let wanted = match profile.exceeds(self.usual_size) {
-            true => {
-                (self.usual_size / profile.spread).min((self.most_energy / profile.energy()).sqrt())
-            }
-            false => 1.0,
+        let to_reach =
+            |size: f64| (size / profile.spread).min((self.most_energy / profile.energy()).sqrt());
+        let wanted = if profile.exceeds(self.usual_size) {
+            to_reach(self.usual_size).clamp(LEAST_FACTOR, 1.0)
+        } else if profile.is_small(self.usual_value) {
+            to_reach(self.usual_value).clamp(1.0, 1.0 / LEAST_FACTOR)
+        } else {
+            1.0
         };
         // Clearing the mantissa then gives the nearest power of two.
-        let raised = (wanted * SQRT_2).clamp(LEAST_FACTOR, 1.0) as f32;
+        let raised = (wanted * SQRT_2) as f32;
         let factor = f32::from_bits(raised.to_bits() & 0x7f80_0000);
         Column { feature: profile.feature, centre: profile.centre, factor }
     }

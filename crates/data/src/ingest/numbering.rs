@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     chunk::NUMBERED,
     shard::{EqualTerms, ShardSummary},
+    summary::RowNorms,
 };
 use crate::{
     Bounds, ReadOptions, ReadReport, Summary,
@@ -443,12 +444,14 @@ impl NumberedFeatures {
         let classes = labels.iter().map(|(it, sum)| ClassStats::new(it, sum.rows, sum.weight()));
         let classes = Vec::from_iter(classes);
         check_label_keys(&classes)?;
-        let Rescaling { columns, typical_norm, filled_nonzeros } =
+        let Rescaling { columns, norms, filled_nonzeros } =
             search.finish().unwrap_or_else(|| Rescaling {
                 columns: Vec::new(),
-                typical_norm: groups
-                    .as_ref()
-                    .map_or(summary.typical_norm(), |it| it.typical_norm()),
+                // The rows of text and of tables are scaled to much the same length.
+                norms: groups.as_ref().map_or(summary.row_norms(), |groups| {
+                    let norm = groups.typical_norm().into();
+                    RowNorms { typical: norm, long: norm }
+                }),
                 filled_nonzeros: 0,
             });
         let nonzeros = chosen.nonzeros.saturating_add(filled_nonzeros);
@@ -456,7 +459,8 @@ impl NumberedFeatures {
         let counted = chosen.runs.iter().filter(|run| !is_characters(run.group));
         let stats = DataStats {
             shape: Shape::new(summary.rows(), nonzeros, chosen.features, classes.len() as u32),
-            typical_norm: typical_norm.into(),
+            typical_norm: norms.typical,
+            long_norm: norms.long,
             row_length: counted.map(|run| run.rows as f64 * f64::from(run.features)).sum::<f64>()
                 / summary.rows() as f64,
             has_bins: groups.as_ref().is_some_and(FeatureGroups::has_bins),

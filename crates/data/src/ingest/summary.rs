@@ -19,8 +19,14 @@ use crate::{
 
 /// Sample weights are added in units of 2^-48.
 const WEIGHT_ONE: f64 = (1_u64 << 48) as f64;
-/// Squared norms are counted in buckets: their f32 bits, rounded to 7 bits of mantissa.
-const NORM_BITS_DROPPED: u32 = 16;
+/// Squared norms are counted in buckets: their f64 bits, rounded to 7 bits of mantissa.
+const NORM_BITS_DROPPED: u32 = 45;
+
+/// The longest this share of the rows count as outliers. Rows whose `‖x‖²` is over [`HUGE_NORM`] times
+/// the typical one are probably mistakes, so more of them are needed before they count.
+const LONG_SHARE: f64 = 0.005;
+const HUGE_SHARE: f64 = 0.05;
+const HUGE_NORM: f64 = 1e5;
 
 /// The number of rows that have one label, and their total weight in fixed point.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -191,27 +197,51 @@ impl Summary {
             + self.by_class.memory_bytes()
     }
 
-    /// The median squared norm of the rows that are not empty, to within 0.4%.
-    pub(crate) fn typical_norm(&self) -> f32 {
-        let half = self.norms.values().map(|&rows| u128::from(rows)).sum::<u128>().div_ceil(2);
-        let mut seen = 0;
-        let median = self.norms.iter().find(|&(_, &rows)| {
-            seen += u128::from(rows);
-            seen >= half
-        });
-        median.map_or(1.0, |(&bucket, _)| f32::from_bits(bucket << NORM_BITS_DROPPED))
+    /// The squared norms of the rows of numbered features, to within 0.4%.
+    pub(crate) fn row_norms(&self) -> RowNorms {
+        let entry = |(&bucket, &rows): (&u32, &u64)| (norm_of(bucket), rows as f64);
+        RowNorms::of(&Vec::from_iter(self.norms.iter().map(entry)))
     }
+}
+
+/// The `‖x‖²` of a typical row and of a long one. Empty rows do not count.
+#[derive(Clone, Copy)]
+pub(crate) struct RowNorms {
+    pub typical: f64,
+    pub long: f64,
+}
+
+impl RowNorms {
+    /// Finds them in a list of norms in ascending order, each with its number of rows.
+    pub fn of(norms: &[(f64, f64)]) -> Self {
+        let all_rows: f64 = norms.iter().map(|&(_, rows)| rows).sum();
+        let quantile = |share: f64| {
+            let mut left = share * all_rows;
+            let found = norms.iter().find(|&&(_, rows)| {
+                left -= rows;
+                left <= 0.0
+            });
+            found.map_or(1.0, |&(norm, _)| norm)
+        };
+        let (typical, long) = (quantile(0.5), quantile(1.0 - LONG_SHARE));
+        let is_huge = long > HUGE_NORM * typical;
+        Self { typical, long: if is_huge { quantile(1.0 - HUGE_SHARE) } else { long } }
+    }
+}
+
+/// The `‖x‖²` of the rows in this [`norm_bucket`].
+fn norm_of(bucket: u32) -> f64 {
+    f64::from_bits(u64::from(bucket) << NORM_BITS_DROPPED)
 }
 
 /// Whether the rows in this [`norm_bucket`] have unit length. The user has normalised such a row
 /// already, so it says nothing about which columns are out of scale.
 pub(crate) fn is_unit_length(bucket: u32) -> bool {
-    (0.98..=1.02).contains(&f32::from_bits(bucket << NORM_BITS_DROPPED))
+    (0.98..=1.02).contains(&norm_of(bucket))
 }
 
 /// The bucket of a row's `‖x‖²` in the histogram of norms.
 pub(crate) fn norm_bucket(values: &[f32]) -> u32 {
     let squared: f64 = values.iter().map(|&value| f64::from(value) * f64::from(value)).sum();
-    let bits = (squared.clamp(1e-37, 1e38) as f32).to_bits();
-    (bits + (1 << (NORM_BITS_DROPPED - 1))) >> NORM_BITS_DROPPED
+    ((squared.to_bits() + (1 << (NORM_BITS_DROPPED - 1))) >> NORM_BITS_DROPPED) as u32
 }

@@ -4,6 +4,7 @@
 use std::fmt::Write;
 
 use rotamax_algorithm::Config;
+use rotamax_base::ErrorKind;
 use rotamax_kernel::hash_words;
 use rotamax_local::Options;
 
@@ -14,12 +15,12 @@ const TEST_ROWS: u64 = 10_000;
 /// A row's features, each with its index and its value.
 pub type Row = Vec<(u64, f64)>;
 
-pub fn uniform(key: &[u64]) -> f64 {
+fn uniform(key: &[u64]) -> f64 {
     ((hash_words(key) >> 11) as f64 + 0.5) / (1_u64 << 53) as f64
 }
 
 /// Roughly normal, with a mean of 0 and a variance of 1.
-pub fn normal(key: &[u64]) -> f64 {
+fn normal(key: &[u64]) -> f64 {
     let bits = hash_words(key);
     (0..4).map(|i| (bits >> (16 * i) & 0xffff) as f64 / 65_536.0 - 0.5).sum::<f64>() * 3_f64.sqrt()
 }
@@ -106,11 +107,16 @@ impl<'a> Truth<'a> {
 /// Demands a top-1 within 2 points of the true model's, and a log-loss within 5%.
 #[track_caller]
 fn assert_nearly_true(train: &Drawn, test: &Drawn, config: &Config) {
+    assert_close(train, test, config, 1.05);
+}
+
+#[track_caller]
+fn assert_close(train: &Drawn, test: &Drawn, config: &Config, loss_factor: f64) {
     let options = Options { validation: test.fixture.data.to_vec(), ..Options::default() };
     let mut report = train.fixture.train(config, &options).unwrap();
     let found = report.epochs.pop().unwrap().validation.unwrap();
     assert!(
-        found.top1 > test.top1 - 0.02 && found.log_loss < 1.05 * test.log_loss,
+        found.top1 > test.top1 - 0.02 && found.log_loss < loss_factor * test.log_loss,
         "top-1 {:.3} and log-loss {:.3}, where the true model has {:.3} and {:.3}, with {config:?}",
         found.top1,
         found.log_loss,
@@ -149,4 +155,78 @@ fn split_laps_of_more_classes() {
     Truth::new(10, 0.9, &sparse).assert_is_learnt(400_000, &[epochs(10), parts_of(8000)]);
     Truth::new(70, 1.0, &sparse).assert_is_learnt(400_000, &[epochs(10)]);
     Truth::new(70, 0.6, &dense(10)).assert_is_learnt(200_000, &[parts_of(4000)]);
+}
+
+/// One row in ten is 30 times as long as the others. Those rows say the most about the weights.
+#[test]
+fn rows_of_uneven_length() {
+    let is_long = |row: &u64| row.is_multiple_of(10);
+    let lengthened = |plain: &dyn Fn(u64) -> Row, row| {
+        let length = if is_long(&row) { 30.0 } else { 1.0 };
+        plain(row).into_iter().map(|(index, x)| (index, length * x)).collect()
+    };
+    let rows: [&dyn Fn(u64) -> Row; 2] =
+        [&|row| lengthened(&dense(20), row), &|row| lengthened(&codes(&[10, 10, 20, 20]), row)];
+    for row in rows {
+        let truth = Truth::new(5, 0.03, row);
+        let train = truth.draw(0..40_000);
+        let long_rows = truth.draw((40_000..40_000 + 10 * TEST_ROWS).filter(is_long));
+        for config in [epochs(10), exact(20)] {
+            // So few epochs leave the scores of these rows somewhat too large.
+            assert_close(&train, &long_rows, &config, 1.25);
+        }
+    }
+}
+
+#[test]
+fn a_few_huge_rows_with_the_wrong_labels_do_not_wreck_the_model() {
+    let row = dense(20);
+    let truth = Truth::new(5, 0.4, &row);
+    let (train, test) = (truth.draw(0..20_000), truth.draw(20_000..20_000 + TEST_ROWS));
+    let mut text = std::fs::read_to_string(&train.fixture.data[0]).unwrap();
+    for number in 0..15 {
+        let pairs = row(number).into_iter().map(|(index, x)| format!(" {index}:{:e}", 1e4 * x));
+        writeln!(text, "{}{}", number % 5, String::from_iter(pairs)).unwrap();
+    }
+    assert_nearly_true(&Drawn { fixture: Fixture::of(&text), ..train }, &test, &exact(10));
+}
+
+#[test]
+fn columns_that_are_far_smaller_than_the_rest() {
+    let weak_penalty = |config| Config { c: Some(1e12), ..config };
+    let configs = [epochs(10), parts_of(5000), weak_penalty(epochs(10)), weak_penalty(exact(10))];
+    let unit = |index| if index <= 3 { 0.01_f64.powi(index as i32) } else { 1.0 };
+    Truth { unit: &unit, ..Truth::new(5, 0.6, &dense(20)) }.assert_is_learnt(20_000, &configs);
+    // The first column of codes has the indices under 100,000.
+    let unit = |index| if index < 100_000 { 0.001 } else { 1.0 };
+    let sparse = codes(&[5, 10, 20, 50]);
+    Truth { unit: &unit, ..Truth::new(5, 0.8, &sparse) }.assert_is_learnt(20_000, &configs);
+}
+
+#[test]
+fn values_that_are_huge_or_tiny() {
+    let configs = [epochs(10), parts_of(5000), exact(10)];
+    let units: [&dyn Fn(u64) -> f64; 7] = [
+        &|_| 1e-30,
+        &|_| 1e-12,
+        &|_| 1e12,
+        &|_| 1e36,
+        &|index| if index == 1 { 1e25 } else { 1.0 },
+        &|index| if index == 1 { 1e-25 } else { 1.0 },
+        &|index| if index == 1 { 1e30 } else { 1e-20 },
+    ];
+    for (place, unit) in units.into_iter().enumerate() {
+        for row in [&dense(10) as &dyn Fn(u64) -> Row, &codes(&[5, 10, 20, 50])] {
+            // The exact recipe's default `C` leaves no weight to columns that must be scaled up.
+            let configs = &configs[..if place < 5 { 3 } else { 2 }];
+            Truth { unit, ..Truth::new(5, 0.6, row) }.assert_is_learnt(20_000, configs);
+        }
+    }
+}
+
+#[test]
+fn values_whose_weights_would_overflow_are_refused() {
+    let drawn = Truth { unit: &|_| 1e-38, ..Truth::new(5, 0.6, &dense(10)) }.draw(0..100);
+    let error = drawn.fixture.train(&epochs(1), &Options::default()).unwrap_err();
+    assert!(error.kind == ErrorKind::BadInput && error.message.contains("multiply"), "{error}");
 }

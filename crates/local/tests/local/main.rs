@@ -7,6 +7,7 @@ mod fingerprint;
 mod forgery;
 mod known_truth;
 mod laps;
+mod optimum;
 mod quality;
 mod resume;
 mod rows;

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt::Write, num::NonZero};
 
 use proptest::prelude::*;
-use rotamax_algorithm::{ClassWeight, Config, Kernel};
+use rotamax_algorithm::{ClassWeight, Config, Kernel, Schedule};
 use rotamax_base::ErrorKind;
 use rotamax_local::{Machine, Options};
 
@@ -67,13 +67,19 @@ fn awkward_text() -> impl Strategy<Value = String> {
     let classes = prop::sample::select(vec![2_u32, 3, 17, 67, 131]);
     let rows = prop::sample::select(vec![2_usize, 3, 13, 97, 1009]);
     let features = prop::sample::select(vec![8, 90, 90_u32]);
-    (values, classes, rows, features).prop_flat_map(|(value, classes, rows, features)| {
-        let row = (
-            0..classes,
-            prop::collection::btree_map(1..features, value, 0..20.min(features as usize - 1)),
-        );
-        prop::collection::vec(row, rows).prop_map(|rows| libsvm(&rows))
-    })
+    (values, classes, rows, features)
+        .prop_flat_map(|(value, classes, rows, features)| {
+            let row = (
+                0..classes,
+                prop::collection::btree_map(1..features, value, 0..20.min(features as usize - 1)),
+            );
+            prop::collection::vec(row, rows).prop_map(|rows| libsvm(&rows))
+        })
+        .prop_filter("the weights for such small values would overflow", |text| {
+            let data = rotamax_data::ingest(&Fixture::of(text).data, &Default::default()).unwrap();
+            let refusal = Schedule::check(&Config::default(), data.catalogue().stats()).err();
+            !refusal.is_some_and(|error| error.message.contains("do not fit in 32-bit floats"))
+        })
 }
 
 fn libsvm(rows: &[(u32, BTreeMap<u32, f32>)]) -> String {
@@ -142,7 +148,7 @@ fn fingerprints_are_pinned() {
     ];
     assert_eq!(
         found,
-        ["c73f5d3a1546", "f583a5f6b3e2", "8003aed467b0", "91eb90504c24", "f279e7b38326"]
+        ["c73f5d3a1546", "f583a5f6b3e2", "11cd353b7790", "91eb90504c24", "f279e7b38326"]
     );
 }
 

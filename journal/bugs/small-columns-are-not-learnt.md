@@ -1,0 +1,16 @@
+# small-columns-are-not-learnt
+
+**How it showed.** With three of 20 columns divided by 100, top-1 was 68% whatever `C` was. scikit-learn has 82%.
+
+**The cause.** Columns were only ever scaled down, and all share one step, so these learnt 10,000 times more slowly.
+
+**The fix.** A column under an eighth of the usual size is scaled up, if the sample has 16 of its values. With `--exact`
+or a given `C` the penalty stays on the user's weights, and the job lowers the factor if that penalty would be too
+strong for the step. Otherwise the column is penalised as if the user had scaled it.
+
+**The tests.** `columns_that_are_far_smaller_than_the_rest`, in `crates/local/tests/local/known_truth.rs`.
+
+**The cost.** Data with such columns gets another hash and other bits, so a saved model of it has a data hash that this
+version does not give. Small columns that are too rare for the sample are still not scaled up.
+
+[Recipe 5](../recipe-5.md) has the measurements.
