@@ -5,7 +5,7 @@ use std::{
     ptr::{NonNull, null_mut},
 };
 
-use crate::mapping;
+use crate::{job_memory, mapping};
 
 /// An allocation of at least this many bytes gets its own memory mapping (`mmap`).
 const MAPPED_FROM_BYTES: usize = 256 << 10;
@@ -24,14 +24,19 @@ fn is_mapped(layout: Layout) -> bool {
     layout.size() >= MAPPED_FROM_BYTES && layout.align() <= SMALLEST_PAGE_BYTES
 }
 
-fn pointer(start: Option<NonNull<u8>>) -> *mut u8 {
+/// Turns the result of asking for `bytes` more into a pointer, and notes a refusal.
+#[inline]
+fn pointer(start: Option<NonNull<u8>>, bytes: usize) -> *mut u8 {
+    if start.is_none() {
+        job_memory::note_refusal(bytes);
+    }
     start.map_or(null_mut(), NonNull::as_ptr)
 }
 
 /// Calls the system's allocator. If that fails, releases the freed mappings and calls it again.
 #[inline]
 fn from_heap(ask: impl Fn() -> *mut u8) -> *mut u8 {
-    pointer(mapping::with_retry(|| NonNull::new(ask())))
+    pointer(mapping::with_retry(|| NonNull::new(ask())), MAPPED_FROM_BYTES)
 }
 
 // SAFETY: an allocation's layout alone decides whether `mapping` or `System` made it, and it always
@@ -39,7 +44,7 @@ fn from_heap(ask: impl Fn() -> *mut u8) -> *mut u8 {
 unsafe impl GlobalAlloc for MappingAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         match is_mapped(layout) {
-            true => pointer(mapping::allocate(layout.size(), false)),
+            true => pointer(mapping::allocate(layout.size(), false), layout.size()),
             // SAFETY: see above.
             false => from_heap(|| unsafe { System.alloc(layout) }),
         }
@@ -47,7 +52,7 @@ unsafe impl GlobalAlloc for MappingAllocator {
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         match is_mapped(layout) {
-            true => pointer(mapping::allocate(layout.size(), true)),
+            true => pointer(mapping::allocate(layout.size(), true), layout.size()),
             // SAFETY: see above.
             false => from_heap(|| unsafe { System.alloc_zeroed(layout) }),
         }
@@ -60,7 +65,8 @@ unsafe impl GlobalAlloc for MappingAllocator {
             match (is_mapped(old), is_mapped(new)) {
                 (false, false) => from_heap(|| System.realloc(start, old, bytes)),
                 (true, true) => {
-                    pointer(mapping::resize(NonNull::new_unchecked(start), old.size(), bytes))
+                    let moved = mapping::resize(NonNull::new_unchecked(start), old.size(), bytes);
+                    pointer(moved, bytes.saturating_sub(old.size()))
                 }
                 _ => {
                     let moved = self.alloc(new);

@@ -5,9 +5,10 @@ use std::{
     ops::{Deref, DerefMut},
     ptr::NonNull,
     slice,
+    sync::atomic::{AtomicBool, Ordering},
 };
 
-use crate::mapping;
+use crate::{Failpoint, JobScope, job_memory, job_scope::NODE_IS_OUT_OF_MEMORY, mapping};
 
 /// A buffer of at least this many bytes gets its own memory mapping, even in a program that uses
 /// another allocator, such as Python.
@@ -34,7 +35,11 @@ impl Buffer {
     /// memory.
     pub fn zeroed(len: usize) -> Self {
         if len >= MAPPED_FROM_BYTES {
-            let start = mapping::allocate(len, true).expect("out of memory");
+            let start = if is_refused_on_purpose() { None } else { mapping::allocate(len, true) };
+            let Some(start) = start else {
+                assert!(!job_memory::is_own_fault(len), "out of memory");
+                panic!("{NODE_IS_OUT_OF_MEMORY}");
+            };
             return Self { start, len, capacity: len, heap: Vec::new() };
         }
         // The system's allocator is much slower when it is asked for an alignment.
@@ -64,6 +69,14 @@ impl Buffer {
         // SAFETY: `capacity` bytes are allocated and initialised for as long as `self` lives.
         unsafe { slice::from_raw_parts(self.start.as_ptr(), self.capacity) }
     }
+}
+
+/// Implements [`Failpoint::RefusedBuffer`].
+fn is_refused_on_purpose() -> bool {
+    static WAS_REFUSED: AtomicBool = AtomicBool::new(false);
+    Failpoint::RefusedBuffer.is_on()
+        && JobScope::current().job().is_some()
+        && !WAS_REFUSED.swap(true, Ordering::Relaxed)
 }
 
 impl Deref for Buffer {

@@ -23,6 +23,8 @@ pub enum Failpoint {
     /// On a node's compute threads, job 1's work panics and job 2's work asks for more memory than
     /// the machine has. In the leader, job 3's steps panic.
     FaultyJobs,
+    /// Each node is refused the first large buffer that it asks for to do a job's work.
+    RefusedBuffer,
     /// Every query panics.
     FaultyQueries,
     /// Job 1's tasks, and the results of job 2's tasks, are too long for a message.
@@ -57,6 +59,7 @@ mod switch {
             "part-twice" => Failpoint::PartTwice,
             "underbooked" => Failpoint::Underbooked,
             "faulty-jobs" => Failpoint::FaultyJobs,
+            "refused-buffer" => Failpoint::RefusedBuffer,
             "faulty-queries" => Failpoint::FaultyQueries,
             "oversized-messages" => Failpoint::OversizedMessages,
             other => panic!("ROTAMAX_FAILPOINT has no switch named `{other}`"),

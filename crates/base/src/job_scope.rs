@@ -14,6 +14,9 @@ thread_local! {
     static CURRENT: Cell<JobScope> = const { Cell::new(JobScope { job: None, catches: false }) };
 }
 
+/// The message of the panic with which work stops if it is refused memory that others have taken.
+pub(crate) const NODE_IS_OUT_OF_MEMORY: &str = "the node has run out of memory";
+
 /// The job that some code runs for, and whether a panic in that code will be caught.
 #[derive(Clone, Copy, Debug)]
 pub struct JobScope {
@@ -73,6 +76,12 @@ impl Panic {
     pub fn message(&self) -> &str {
         let text = self.0.downcast_ref::<String>().map(String::as_str);
         text.or(self.0.downcast_ref::<&str>().copied()).unwrap_or("a panic with no message")
+    }
+
+    /// Whether the work was refused memory through no fault of its own. It is then worth trying
+    /// again, unlike after any other panic.
+    pub fn is_lack_of_memory(&self) -> bool {
+        self.message() == NODE_IS_OUT_OF_MEMORY
     }
 
     /// Continues the panic on the calling thread.

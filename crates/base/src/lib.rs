@@ -11,6 +11,7 @@ mod digest;
 mod error;
 mod failpoint;
 pub mod guard;
+pub mod job_memory;
 mod job_scope;
 pub mod json_number;
 mod log;

@@ -13,6 +13,8 @@ use std::{
     },
 };
 
+use crate::job_memory::{add_mapping, remove_mapping};
+
 /// Random reads are twice as fast from huge pages. Only a range that is aligned to this size can
 /// have them.
 const HUGE_PAGE_BYTES: usize = 2 << 20;
@@ -88,11 +90,13 @@ pub(crate) fn with_retry(ask: impl Fn() -> Option<NonNull<u8>>) -> Option<NonNul
 /// Returns `bytes` bytes that start on a page, or nothing if the system refuses. They may hold old
 /// contents unless `zeroed` is set.
 pub(crate) fn allocate(bytes: usize, zeroed: bool) -> Option<NonNull<u8>> {
-    let Some(start) = reuse(bytes) else { return with_retry(|| map(whole_pages(bytes))) };
-    if zeroed {
+    let reused = reuse(bytes);
+    if let Some(start) = reused.filter(|_| zeroed) {
         // SAFETY: the mapping has at least `bytes` writable bytes, and nothing else refers to it.
         unsafe { start.write_bytes(0, bytes) };
     }
+    let start = reused.or_else(|| with_retry(|| map(whole_pages(bytes))))?;
+    add_mapping(start.addr().get(), bytes);
     Some(start)
 }
 
@@ -101,6 +105,7 @@ pub(crate) fn allocate(bytes: usize, zeroed: bool) -> Option<NonNull<u8>> {
 /// `start` came from [`allocate`] or [`resize`] with this many `bytes`, and is not used again.
 pub(crate) unsafe fn free(start: NonNull<u8>, bytes: usize) {
     let (length, address) = (whole_pages(bytes), start.as_ptr().expose_provenance());
+    remove_mapping(address);
     let is_wanted = length <= LARGEST_KEPT_BYTES.min(LIMIT_BYTES.load(Ordering::Relaxed) / 4);
     let Some(mut freed) = is_wanted.then(FreedMappings::try_lock).flatten() else {
         return unmap((length, address));
@@ -126,13 +131,18 @@ pub(crate) unsafe fn resize(start: NonNull<u8>, old: usize, new: usize) -> Optio
             larger.copy_from_nonoverlapping(start, old);
             free(start, old);
         }
+        add_mapping(larger.addr().get(), new);
         return Some(larger);
     }
     // SAFETY: the range is one whole mapping, which the caller gives up.
     let remap = || unsafe {
         libc::mremap(start.as_ptr().cast(), old_length, new_length, libc::MREMAP_MAYMOVE)
     };
-    with_retry(|| mapped(remap())).inspect(|start| ask_for_huge_pages(*start, new_length))
+    remove_mapping(start.addr().get());
+    let moved = with_retry(|| mapped(remap()));
+    let (kept, bytes) = moved.map_or((start, old), |moved| (moved, new));
+    add_mapping(kept.addr().get(), bytes);
+    moved.inspect(|start| ask_for_huge_pages(*start, new_length))
 }
 
 /// Takes a freed mapping from the cache, if one fits, and trims it to the pages that `bytes` need.

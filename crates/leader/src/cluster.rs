@@ -6,6 +6,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use rotamax_base::Variant;
+use rotamax_planner::Metadata;
 use rotamax_wire::{
     Destination, Durability, Located, MakeCopy, NodeName, NormalizerShard, Object, StoredCopy,
     Task, Term, Timeouts, limits::MAX_STORAGE_NODES, record::Key,
@@ -30,6 +31,8 @@ pub(crate) struct Cluster {
     pub log: WriteLog,
     /// The actions that need not wait for etcd. Those that must wait go to `log` instead.
     pub actions: Vec<Action>,
+    /// The metadata that belongs to no job, as of the last review.
+    pub other_metadata: Metadata,
     pub term: Term,
     pub timeouts: Timeouts,
     /// The time of the event that is being handled. Change it only with [`Self::set_time`].
@@ -48,6 +51,7 @@ impl Cluster {
             tasks: Tasks::new(term),
             log: WriteLog::default(),
             actions: Vec::new(),
+            other_metadata: Metadata::default(),
             term,
             timeouts,
             now,

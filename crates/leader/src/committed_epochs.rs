@@ -3,17 +3,26 @@
 //! A lap is a pure function of the block before it and the normalizers before it. So a lost class
 //! block is rebuilt by running its laps again from the last epoch of which it has a copy, and lost
 //! normalizers by running their whole epoch again.
+//!
+//! A long list of class blocks is dropped once their weights have been collected, because such
+//! lists would otherwise be most of the records. A rebuild does not need them. It remembers the
+//! blocks that it makes on its way, and checks the last of them against a list that is kept.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use rotamax_wire::{EpochView, NormalizerShard, Object, SavedBlock};
+use rotamax_planner::SHORT_LIST_BLOCKS;
+use rotamax_wire::{
+    EpochView, JobId, NormalizerShard, Object, SavedBlock,
+    record::{BLOCKS_PER_PAGE, JobKey, Key},
+};
 
 use crate::{
     cluster::Cluster,
     repair::{DesiredObjects, DesiredReplicas},
+    write_log::WriteLog,
 };
 
 /// While nodes are down, whole epochs are run again only after this many repair delays, and only
@@ -32,10 +41,37 @@ pub(crate) struct Goal {
     pub merge: bool,
 }
 
-/// What an epoch starts from. Both lists are empty before the first epoch of a cold start.
+/// The class blocks that an epoch starts from.
+#[derive(Clone, Copy)]
+pub(crate) enum StartBlocks<'a> {
+    /// It is the first epoch of a cold start, whose laps make their own.
+    Initial,
+    /// Every class block, in order.
+    Listed(&'a [SavedBlock]),
+    /// Those that a rebuild has made so far of an epoch whose list has been dropped.
+    Rebuilt(&'a BTreeMap<u32, Object>),
+}
+
+impl StartBlocks<'_> {
+    /// The stored block that this class block's lap starts from, if one is known.
+    pub fn get(self, class_block: u32) -> Option<Object> {
+        match self {
+            Self::Initial => None,
+            Self::Listed(blocks) => Some(blocks[class_block as usize].object),
+            Self::Rebuilt(blocks) => blocks.get(&class_block).copied(),
+        }
+    }
+
+    /// Whether this class block's lap needs no stored block, or one that passes `is_there`.
+    pub fn is_ready(self, class_block: u32, is_there: impl FnOnce(&Object) -> bool) -> bool {
+        matches!(self, Self::Initial) || self.get(class_block).is_some_and(|it| is_there(&it))
+    }
+}
+
+/// What an epoch starts from. There are no normalizers before the first epoch.
 #[derive(Clone, Copy)]
 pub(crate) struct Inputs<'a> {
-    pub blocks: &'a [SavedBlock],
+    pub blocks: StartBlocks<'a>,
     pub normalizers: &'a [NormalizerShard],
     /// How many copies to make of the epoch's class blocks, and of its normalizers.
     pub disk_replicas: u8,
@@ -59,8 +95,39 @@ pub(crate) enum Rebuild {
 /// The record of one committed epoch.
 pub(crate) struct Committed {
     pub view: EpochView,
+    /// It is empty if the list has been dropped. That of an epoch which is kept never is.
     pub blocks: Vec<SavedBlock>,
     pub normalizers: Vec<NormalizerShard>,
+    /// If the list has been dropped, the blocks that a rebuild has made again and still needs.
+    pub rebuilt: BTreeMap<u32, Object>,
+}
+
+impl Committed {
+    pub fn new(
+        view: EpochView,
+        blocks: Vec<SavedBlock>,
+        normalizers: Vec<NormalizerShard>,
+    ) -> Self {
+        Self { view, blocks, normalizers, rebuilt: BTreeMap::new() }
+    }
+
+    /// Whether it still has its list of class blocks.
+    pub fn is_listed(&self) -> bool {
+        !self.blocks.is_empty()
+    }
+
+    /// The keys of the records that hold that list.
+    pub fn list_keys(&self) -> impl Iterator<Item = JobKey> {
+        let pages = self.blocks.len().div_ceil(BLOCKS_PER_PAGE) as u32;
+        (0..pages).map(|page| JobKey::Blocks(self.view.epoch, page))
+    }
+
+    fn known_blocks(&self) -> StartBlocks<'_> {
+        match self.is_listed() {
+            true => StartBlocks::Listed(&self.blocks),
+            false => StartBlocks::Rebuilt(&self.rebuilt),
+        }
+    }
 }
 
 /// Every epoch that a job has committed, and the rules for which of their objects are kept.
@@ -106,17 +173,29 @@ impl CommittedEpochs {
         blocks.chain(self.epochs.iter().flat_map(|it| &it.normalizers).map(|shard| &shard.object))
     }
 
-    /// The most that one copy of any epoch's class blocks takes.
-    pub fn largest_epoch_bytes(&self) -> u64 {
-        let bytes = |it: &Committed| it.blocks.iter().map(|block| block.object.bytes).sum();
-        self.epochs.iter().map(bytes).max().unwrap_or(0)
+    /// Drops the long lists of the epochs whose weights nobody keeps or reads. Do not call it during
+    /// a rebuild, which may be about to start from one of them.
+    pub fn drop_old_lists(&mut self, job: JobId, log: &mut WriteLog) {
+        for epoch in 1..self.last_epoch() {
+            let is_in_use = self.keeps(epoch) || self.read_pins.contains_key(&epoch);
+            let committed = &mut self.epochs[epoch as usize - 1];
+            if !is_in_use && committed.blocks.len() > SHORT_LIST_BLOCKS as usize {
+                // The first page goes first, and a new leader takes the others to be stale.
+                committed.list_keys().for_each(|key| log.delete(Key::Job(job, key)));
+                committed.blocks = Vec::new();
+            }
+        }
     }
 
     /// What this epoch's laps read, and how many copies they make of what they write.
     pub fn inputs_of(&self, epoch: u32) -> Inputs<'_> {
         let before = self.epoch(epoch - 1);
         Inputs {
-            blocks: before.map_or(&self.inherited, |before| &before.blocks),
+            blocks: match before {
+                Some(before) => before.known_blocks(),
+                None if self.inherited.is_empty() => StartBlocks::Initial,
+                None => StartBlocks::Listed(&self.inherited),
+            },
             normalizers: before.map_or(&[], |before| &before.normalizers),
             disk_replicas: self.copies_for(epoch),
             normalizer_replicas: self.disk_replicas,
@@ -141,14 +220,17 @@ impl CommittedEpochs {
         let is_lost = |object: &Object, delays: u32| {
             cluster.replicas.is_lost_for(object, if are_all_up { 1 } else { delays })
         };
-        for committed in self.epochs.iter().rev() {
-            let epoch = committed.view.epoch;
-            let block = |class_block: &u32| &committed.blocks[*class_block as usize].object;
-            let all = 0..committed.blocks.len() as u32;
+        let all = 0..self.epochs.last().map_or(0, |last| last.blocks.len() as u32);
+        for epoch in (1..=self.last_epoch()).rev() {
+            let rebuilt = &mut self.epochs[epoch as usize - 1].rebuilt;
+            rebuilt.retain(|at, block| needed.contains(at) && cluster.replicas.has(block));
+            let committed = &self.epochs[epoch as usize - 1];
+            let block = |class_block: &u32| committed.known_blocks().get(*class_block);
             let blocks = committed.blocks.iter().map(|block| &block.object);
             let normalizers = committed.normalizers.iter().map(|shard| &shard.object);
             desired.add(normalizers.clone(), DesiredReplicas::saved(self.disk_replicas));
-            old_blocks.extend(needed.iter().map(|class_block| (epoch, block(class_block))));
+            let copied = needed.iter().filter_map(block).filter(|it| cluster.replicas.has(it));
+            old_blocks.extend(copied.map(|block| (epoch, block)));
             if self.keeps(epoch) {
                 desired.add(blocks, DesiredReplicas::saved(self.disk_replicas));
             } else if self.read_pins.contains_key(&epoch) {
@@ -164,21 +246,21 @@ impl CommittedEpochs {
                 false => DELAYS_BEFORE_AN_UNHURRIED_REBUILD,
             };
             let merge = normalizers.clone().any(|object| is_lost(object, delays));
-            needed.retain(|class_block| !cluster.replicas.has(block(class_block)));
+            needed.retain(|at| block(at).is_none_or(|block| !cluster.replicas.has(&block)));
             if merge {
-                needed.extend(all);
+                needed.extend(all.clone());
             } else if self.keeps(epoch) {
                 let delays = if blocks_next_epoch { 1 } else { DELAYS_BEFORE_AN_UNHURRIED_REBUILD };
-                needed.extend(all.filter(|class_block| is_lost(block(class_block), delays)));
+                let is_lost = |at: &u32| block(at).is_some_and(|block| is_lost(&block, delays));
+                needed.extend(all.clone().filter(is_lost));
             }
             if !needed.is_empty() {
                 goal = Some(Goal { epoch, class_blocks: needed.clone(), merge });
             }
         }
         for (epoch, block) in old_blocks {
-            if cluster.replicas.has(block) && goal.as_ref().is_some_and(|goal| epoch <= goal.epoch)
-            {
-                desired.add([block], DesiredReplicas::saved(1));
+            if goal.as_ref().is_some_and(|goal| epoch <= goal.epoch) {
+                desired.add([&block], DesiredReplicas::saved(1));
             }
         }
         goal

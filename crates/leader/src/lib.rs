@@ -15,6 +15,7 @@
 //! | `repair` | `Repair` | The copies that are waiting to be made, and those that are being verified |
 //! | `accounts` | `Accounts` | The users, the policy and the audit events |
 //! | `queue` | `JobQueue` | The jobs, each of which drives its own `ingest` and `training` |
+//! | `own_memory` | `OwnMemory` | Whether this node has the memory to lead |
 //!
 //! The first four are bundled as a `Cluster`, which is what a job runs on. `requests` answers the
 //! clients, and `restore` reads an earlier leader's records.
@@ -32,6 +33,7 @@ mod events;
 mod ingest;
 mod job;
 mod membership;
+mod own_memory;
 mod queue;
 mod repair;
 mod replicas;
@@ -53,15 +55,19 @@ use rotamax_wire::{
     record::{ClusterRecord, Key},
 };
 
-pub use self::events::{Action, Event, RequestId, SessionId, Write};
 use self::{
     accounts::Accounts,
     cluster::Cluster,
     job::Job,
-    queue::JobQueue,
+    own_memory::OwnMemory,
+    queue::{JobQueue, MetadataTotals},
     repair::Repair,
     requests::{RequestHandler, Waiters},
     restore::{Restored, restore},
+};
+pub use self::{
+    events::{Action, Event, RequestId, SessionId, Write},
+    own_memory::Resignation,
 };
 
 /// Reviews are spaced at least this far apart for each desired object, which bounds their share of
@@ -91,10 +97,13 @@ pub struct Leader {
     repair: Repair,
     /// The cluster's identity and the next job's number, as they are stored in etcd.
     record: ClusterRecord,
+    memory: OwnMemory,
     waiters: Waiters,
     /// Whether something that concerns the jobs has happened since they were last advanced.
     dirty: bool,
     next_review: Duration,
+    /// The next review comes as early as this, if the nodes have more objects than this by then.
+    early_review: (Duration, usize),
     /// How many reports the nodes have sent to this leader.
     reports: u64,
 }
@@ -113,7 +122,7 @@ impl Leader {
         random: u64,
     ) -> Result<Self> {
         let mut cluster = Cluster::new(name, term, timeouts, now);
-        let Restored { record, jobs, accounts } = restore(&mut cluster, records, random)?;
+        let Restored { record, jobs, accounts, memory } = restore(&mut cluster, records, random)?;
         let waiters = Waiters::default();
         Ok(Self {
             cluster,
@@ -121,9 +130,11 @@ impl Leader {
             accounts,
             repair: Repair::default(),
             record,
+            memory,
             waiters,
             dirty: true,
             next_review: now,
+            early_review: (now, 0),
             reports: 0,
         })
     }
@@ -137,6 +148,22 @@ impl Leader {
     /// and runs jobs in fewer and longer stages.
     pub fn set_machine_cores(&mut self, cores: u32) {
         self.cluster.members.set_leader_cores(cores);
+    }
+
+    /// Tells a new leader the `--memory` of its node.
+    pub fn set_memory(&mut self, bytes: u64) {
+        let totals = self.set_overhead();
+        self.memory.set_bytes(bytes, &self.cluster, totals);
+    }
+
+    /// The memory that the leader takes from its own node's tasks. It changes as the leader advances.
+    pub fn overhead_bytes(&self) -> u64 {
+        self.cluster.members.overhead().leader_bytes
+    }
+
+    /// Why this term should end now for the sake of memory, if it should.
+    pub fn resignation(&self) -> Option<Resignation> {
+        self.memory.resignation(self.cluster.now)
     }
 
     /// Whether the nodes have had time to find this leader since its election. Until then, a node
@@ -190,12 +217,16 @@ impl Leader {
         cluster.set_time(now);
         cluster.members.settle_if_due();
         self.dirty |= cluster.members.find_suspected_nodes(&mut cluster.actions);
-        if cluster.members.is_settled() {
+        if self.memory.is_overfull() {
+            self.review_overfull();
+        } else if cluster.members.is_settled() {
             // No event marks the end of a job's backoff, so the jobs are advanced until it is past.
             let heartbeat = cluster.timeouts.heartbeat();
             let is_backing_off =
                 self.jobs.trainings().any(|it| it.backoff_until() + heartbeat > now);
-            let review_is_due = now >= self.next_review;
+            let (earliest, objects) = self.early_review;
+            let review_is_due = now >= self.next_review
+                || (now >= earliest && cluster.replicas.object_count() > objects);
             if std::mem::take(&mut self.dirty) || review_is_due || is_backing_off {
                 self.advance_jobs(review_is_due);
             }
@@ -213,8 +244,13 @@ impl Leader {
 
     fn advance_jobs(&mut self, review_is_due: bool) {
         self.repair.advance(&mut self.cluster);
+        if review_is_due {
+            let totals = self.set_overhead();
+            self.memory.review(&mut self.cluster, totals);
+        }
         self.jobs.collect(&mut self.cluster);
-        self.jobs.admit(&mut self.cluster, review_is_due, |user| self.accounts.quota_bytes(user));
+        let quota_bytes = |user: &str| self.accounts.quota_bytes(user);
+        self.dirty = self.jobs.admit(&mut self.cluster, review_is_due, quota_bytes);
         if review_is_due {
             self.review();
         }
@@ -235,12 +271,30 @@ impl Leader {
         let least_interval = self.cluster.timeouts.heartbeat() / 2;
         self.next_review =
             self.cluster.now + least_interval.max(REVIEW_INTERVAL_PER_OBJECT * objects as u32);
+        // Garbage takes memory too, so it may not grow to much more than an eighth of the objects.
+        let stored = self.cluster.replicas.object_count();
+        self.early_review = (self.cluster.now + least_interval, stored + stored / 8);
         self.request_handler().forget_long_gone_nodes();
     }
 
+    /// All that a leader does by itself while it has no memory for the lists of copies.
+    fn review_overfull(&mut self) {
+        if std::mem::take(&mut self.dirty) || self.cluster.now >= self.next_review {
+            let totals = self.set_overhead();
+            self.memory.review(&mut self.cluster, totals);
+            self.jobs.hold_up_all("a leader with more memory, or for old jobs to be deleted");
+            self.next_review = self.cluster.now + self.cluster.timeouts.heartbeat();
+        }
+    }
+
+    fn set_overhead(&mut self) -> MetadataTotals {
+        self.cluster.other_metadata = self.accounts.metadata();
+        self.jobs.set_overhead(&mut self.cluster)
+    }
+
     fn request_handler(&mut self) -> RequestHandler<'_> {
-        let Self { cluster, jobs, accounts, repair, record, reports, .. } = self;
-        RequestHandler { cluster, jobs, accounts, repair, record, reports: *reports }
+        let Self { cluster, jobs, accounts, repair, record, memory, reports, .. } = self;
+        RequestHandler { cluster, jobs, accounts, repair, record, memory, reports: *reports }
     }
 
     fn take_request(&mut self, id: RequestId, caller: &Caller, request: ClientRequest) {
@@ -327,6 +381,7 @@ impl Leader {
                 self.dirty |= cluster.members.heartbeat(&node, metrics);
                 cluster.tasks.release_postponed(session, &node, &mut cluster.actions);
             }
+            Report::Stored(_) if self.memory.is_overfull() => {}
             Report::Stored(copies) => cluster.add_copies(&node, copies),
             Report::InventoryDone => {
                 cluster.replicas.mark_up(&node, &cluster.members[&node].spec.host);

@@ -7,7 +7,7 @@ use rotamax_base::{Error, Result};
 use rotamax_wire::{
     AuditEvent, JobId, Policy, SavedBlock, Source, Users,
     pages::Pages,
-    record::{ClusterRecord, JobKey, Key},
+    record::{ClusterRecord, JobKey, Key, Progress},
 };
 use serde::de::DeserializeOwned;
 
@@ -16,6 +16,7 @@ use crate::{
     cluster::Cluster,
     committed_epochs::Committed,
     job::{Job, JobRecords},
+    own_memory::OwnMemory,
     queue::JobQueue,
 };
 
@@ -99,7 +100,7 @@ impl StoredJob {
             }
             let view = self.require(JobKey::Epoch(epoch))?;
             let normalizers = self.require(JobKey::Normalizers(epoch))?;
-            job.epochs.push(Committed { view, blocks, normalizers });
+            job.epochs.push(Committed::new(view, blocks, normalizers));
         }
         self.check(&job).map(|()| job)
     }
@@ -109,10 +110,13 @@ impl StoredJob {
     fn check(&self, job: &JobRecords) -> Result<()> {
         let (key, epoch) = (|key| Key::Job(self.id, key), job.progress.committed_epoch);
         let has_borrowed_data = matches!(job.submission.source, Source::SameAs(_));
+        // A job that has ended without being admitted gives up its data and its parent.
+        let Progress { shape, cancelled, failure, .. } = &job.progress;
+        let keeps_inputs = shape.is_some() || (!cancelled && failure.is_none());
         for (needed, is_needed) in [
             (JobKey::Schedule, epoch > 0),
-            (JobKey::Data, job.schedule.is_some() || has_borrowed_data),
-            (JobKey::Parent, job.submission.config.parent.is_some()),
+            (JobKey::Data, job.schedule.is_some() || (has_borrowed_data && keeps_inputs)),
+            (JobKey::Parent, job.submission.config.parent.is_some() && keeps_inputs),
         ] {
             if is_needed && !self.values.contains_key(&needed) {
                 return Err(missing(key(needed)));
@@ -128,7 +132,14 @@ impl StoredJob {
             let problem = "its fingerprint is not that of the recorded catalogue and class blocks";
             return Err(Error::damaged(problem).at(key(JobKey::Epoch(epoch))));
         }
-        Ok(())
+        let may_be_dropped = |it: &Committed| !it.is_listed() && !job.submission.keep_epochs;
+        let is_short = |it: &&Committed| it.blocks.len() < last.blocks.len() && !may_be_dropped(it);
+        match job.epochs.iter().find(is_short) {
+            Some(it) => {
+                Err(missing(key(JobKey::Blocks(it.view.epoch, it.list_keys().count() as u32))))
+            }
+            None => Ok(()),
+        }
     }
 }
 
@@ -137,6 +148,7 @@ pub(crate) struct Restored {
     pub record: ClusterRecord,
     pub jobs: JobQueue,
     pub accounts: Accounts,
+    pub memory: OwnMemory,
 }
 
 /// Reads the records, and adds the members that they list to `cluster`. If there is no record of the
@@ -161,6 +173,7 @@ pub(crate) fn restore(
         record
     });
     cluster.members.set_absent(records.take_if_readable(Key::Absent).unwrap_or_default());
+    let memory = OwnMemory::new(records.take_if_readable(Key::LeaderMemory).unwrap_or_default());
     let policy: Policy = records.take(Key::Policy)?.unwrap_or_default();
     let (mut jobs, mut users, mut events) = (JobQueue::default(), Users::default(), Vec::new());
     let mut job_ids = Vec::new();
@@ -184,5 +197,5 @@ pub(crate) fn restore(
     }
     // The stale records include the last term's placements, which the election has fenced off.
     records.0.into_keys().for_each(|key| cluster.log.delete(key));
-    Ok(Restored { record, jobs, accounts: Accounts::restored(users, policy, events) })
+    Ok(Restored { record, jobs, memory, accounts: Accounts::restored(users, policy, events) })
 }

@@ -7,14 +7,14 @@ use std::{collections::BTreeMap, time::Duration};
 use rotamax_algorithm::{Config, Layout, Shape};
 use rotamax_base::{Caller, Error, ErrorKind, Result, Variant};
 use rotamax_data::Part;
-use rotamax_leader::{Action, Event, Leader};
+use rotamax_leader::{Action, Event, Leader, Resignation};
 use rotamax_wire::{
     AuditAction, AuditEvent, CancelJob, ClientRequest, ClientResponse, Command, DeleteJob,
     Durability, EpochTime, EpochView, FencingToken, ForgetNode, GetCluster, GetJob, GetModel,
     Hello, Ingest, IngestStep, KeepJob, ListEvents, ListJobs, ListParts, NodeSpec, NormalizerShard,
     Object, Outcome, Peer, Pin, PlaceUpload, ReadSchedule, Report, SavedBlock, Scheduled, Source,
     StoredCopy, Submission, SubmitJob, Submitted, Task, Timeouts, VerifyCopies,
-    record::{ClusterRecord, DataRecord, JobKey, Key, Progress},
+    record::{ClusterRecord, DataRecord, JobKey, Key, LeaderMemory, Progress},
 };
 use serde::Serialize;
 
@@ -336,6 +336,118 @@ fn a_job_whose_records_no_leader_could_read_back_is_refused() {
     assert!(submit(2, 80_000).unwrap().contains("in etcd"));
     assert_eq!(submit(3, 10), None);
     assert!(submit(4, 100_000).unwrap().contains("a message may have"));
+}
+
+/// Job 1, which has committed this many epochs of 4,000 class blocks and is done.
+fn records_of_a_wide_model(epochs: u32, keep_epochs: bool) -> BTreeMap<Key, Vec<u8>> {
+    let mut records = records(epochs, 4);
+    let page = [SavedBlock { object: object(), writer: FencingToken { term: 0, serial: 1 } }; 1024];
+    for (epoch, number) in (1..=epochs).flat_map(|epoch| (0..4).map(move |page| (epoch, page))) {
+        let blocks = &page[..if number < 3 { 1024 } else { 928 }];
+        records.extend([record(JobKey::Blocks(epoch, number), &blocks)]);
+    }
+    let last = serde_json::from_slice(&records[&Key::Job(1, JobKey::Epoch(epochs))]).unwrap();
+    let fingerprint =
+        rotamax_algorithm::fingerprint(Some(object().digest), &[object().digest; 4000]);
+    records.extend([record(JobKey::Epoch(epochs), &EpochView { fingerprint, ..last })]);
+    records.extend([record(JobKey::Submission, &Submission { keep_epochs, ..submission(epochs) })]);
+    records
+}
+
+/// Lets this many seconds pass, in which both nodes send their heartbeats and etcd accepts all.
+fn run_for(leader: &mut Leader, seconds: std::ops::Range<u64>, etcd: &mut BTreeMap<Key, Vec<u8>>) {
+    for now in (10 * seconds.start..10 * seconds.end).map(|it| Duration::from_millis(100 * it)) {
+        for node in [0, 1] {
+            leader.handle(now, Event::Reported(node, Report::Heartbeat(Default::default())));
+        }
+        for action in leader.advance(now) {
+            let Action::Transact { writes, .. } = action else { continue };
+            for (key, value) in writes {
+                etcd.remove(&key);
+                etcd.extend(value.map(|value| (key, value)));
+            }
+            leader.handle(now, Event::Confirmed);
+        }
+    }
+}
+
+#[test]
+fn the_lists_of_collected_epochs_leave_etcd_once_nobody_can_be_reading_them() {
+    for (keep_epochs, pages_left) in [(false, 4), (true, 40)] {
+        let mut etcd = records_of_a_wide_model(10, keep_epochs);
+        let pages = |etcd: &BTreeMap<Key, _>| {
+            etcd.keys().filter(|key| matches!(key, Key::Job(_, JobKey::Blocks(..)))).count()
+        };
+        let mut leader = leader_of_two(etcd.clone());
+        run_for(&mut leader, 0..5, &mut etcd);
+        assert_eq!(pages(&etcd), 40);
+        run_for(&mut leader, 5..60, &mut etcd);
+        assert_eq!(pages(&etcd), pages_left);
+
+        let mut successor = leader_of_two(etcd);
+        let mut blocks = |epoch| {
+            ask(&mut successor, GetModel { job: 1, epoch }).map(|model| model.blocks.len()).ok()
+        };
+        assert_eq!([blocks(None), blocks(Some(9))], [Some(4000), keep_epochs.then_some(4000)]);
+    }
+}
+
+#[test]
+fn a_new_leader_accepts_a_refused_job_that_has_given_up_its_data() {
+    let mut etcd = records(0, 4);
+    let cluster = ClusterRecord { id: 0, next_job: 2, deleted: Default::default() };
+    etcd.insert(Key::Cluster, serde_json::to_vec(&cluster).unwrap());
+    let mut leader = leader_of_two(etcd.clone());
+    let second = Submission { key: 1, source: Source::SameAs(1), ..submission(100_000) };
+    tell_and_record(&mut leader, [submit(second)], &mut etcd);
+    assert!(!etcd.contains_key(&Key::Job(2, JobKey::Data)));
+    let mut successor = leader_of_two(etcd);
+    let error = ask(&mut successor, GetJob { job: 2 }).unwrap().error.unwrap();
+    assert_eq!(error.kind, ErrorKind::NoCapacity, "{error}");
+    let third = Submission { key: 2, source: Source::SameAs(2), ..submission(1) };
+    let error = tell(&mut successor, [submit(third)]).unwrap().unwrap_err();
+    assert!(error.message.contains("has no data"), "{error}");
+}
+
+/// A leader with this much memory, whose two members have 1 GiB each unless `are_small`.
+fn leader_with_memory(etcd: &BTreeMap<Key, Vec<u8>>, bytes: u64, are_small: bool) -> Leader {
+    let (name, timeouts) = ("node-0".into(), Timeouts::default());
+    let mut leader = Leader::new(name, 1, etcd.clone(), timeouts, Duration::ZERO, 0).unwrap();
+    leader.set_memory(bytes);
+    for mut event in [0, 1].into_iter().flat_map(joining) {
+        if let (Event::Joined(_, hello), true) = (&mut event, are_small) {
+            hello.spec.memory_bytes = bytes;
+        }
+        leader.handle(Duration::ZERO, event);
+    }
+    leader
+}
+
+#[test]
+fn a_leader_that_is_too_small_says_so_in_etcd_and_gives_way_to_a_larger_node() {
+    for (memory_bytes, resignation) in
+        [(1 << 30, None), (96 << 20, Some(Resignation::ToALargerNode))]
+    {
+        let mut etcd = records_of_a_wide_model(25, true);
+        let mut leader = leader_with_memory(&etcd, memory_bytes, false);
+        run_for(&mut leader, 0..5, &mut etcd);
+        assert_eq!(leader.resignation(), resignation);
+        let needed: LeaderMemory = serde_json::from_slice(&etcd[&Key::LeaderMemory]).unwrap();
+        assert!(needed.leading_bytes > 96 << 20 && leader.overhead_bytes() > 64 << 20);
+    }
+}
+
+#[test]
+fn an_overfull_leader_lists_no_copies_but_deletes_jobs_and_then_starts_again() {
+    let mut etcd = records_of_a_wide_model(25, true);
+    let mut leader = leader_with_memory(&etcd, 96 << 20, true);
+    let error = ask(&mut leader, GetModel { job: 1, epoch: None }).unwrap_err();
+    assert!(error.message.contains("delete some jobs"), "{error}");
+    assert_eq!(ask(&mut leader, GetCluster).unwrap().nodes[0].stored_bytes, 0);
+    assert_eq!(ask(&mut leader, ListJobs).unwrap()[0].error, None);
+    ask(&mut leader, DeleteJob { job: 1 }).unwrap();
+    run_for(&mut leader, 0..5, &mut etcd);
+    assert_eq!(leader.resignation(), Some(Resignation::ToStartAgain));
 }
 
 #[test]

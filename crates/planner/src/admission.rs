@@ -5,15 +5,16 @@
 
 use std::collections::BTreeSet;
 
-use rotamax_base::{ByteSize, Error};
+use rotamax_base::{ByteSize, Error, Result};
 use rotamax_wire::NodeSpec;
 
 use crate::{
-    Needs, Reservation, capacity_bytes, estimated_workload, footprint::memory_for_slice_budget,
+    Metadata, Needs, Overhead, Reservation, capacity_bytes, estimated_workload,
+    footprint::{memory_for_slice_budget, rounded_up},
     slice_budget_bytes, task_budget_bytes,
 };
 
-/// The disk that the other jobs take.
+/// The disk that the other jobs take, and their metadata.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Taken {
     /// What has been promised to them. It is the most that they can come to need.
@@ -24,6 +25,13 @@ pub struct Taken {
     /// What they may be using at this moment. Each job that has started counts with a working
     /// space of its own, and each queued job only with what it has on disk.
     pub now_bytes: u64,
+    /// The most metadata that they can come to keep.
+    pub reserved_metadata: Metadata,
+    /// The most that any one of them has on top of that while it works.
+    pub working_metadata: Metadata,
+    /// What they may come to have before another job starts. Every job that has started counts with
+    /// its working metadata.
+    pub metadata_now: Metadata,
 }
 
 /// What admission has decided about a job. Each text follows the words "waiting for".
@@ -41,29 +49,65 @@ pub enum Verdict {
 }
 
 impl Needs {
+    /// Refuses the job unless the nodes can hold its data and run each of its steps, in the memory
+    /// that the metadata leaves them.
+    pub fn check_memory(&self, nodes: &[&NodeSpec], overhead: Overhead) -> Result<()> {
+        if let Some(why) = self.memory_shortage(nodes, overhead) {
+            return Err(refusal(why));
+        }
+        let largest = overhead.memories(nodes).first().copied().unwrap_or(0);
+        self.steps.check(task_budget_bytes(largest), overhead.leader_bytes)
+    }
+
+    /// Refuses the job if the nodes cannot have its metadata beside `others`, or could then not run
+    /// it. `working` is the others' working metadata, whose place the job's own shares.
+    fn check_metadata(
+        &self,
+        nodes: &[&NodeSpec],
+        others: Metadata,
+        working: Metadata,
+    ) -> Result<()> {
+        let own = self.final_metadata(nodes.len()) + self.working_metadata().max(working);
+        if let Some(why) = own.excess(others, nodes) {
+            return Err(refusal(why));
+        }
+        let overhead = (own + others).overhead(nodes.len());
+        self.check_memory(nodes, overhead).map_err(|error| match overhead.leader_bytes {
+            0 => error,
+            bytes => Error::no_capacity(format!(
+                "{error}. That leaves out {} on the leader, which are for its sessions and for all \
+                 the jobs' records and lists of copies",
+                ByteSize(bytes)
+            )),
+        })
+    }
+
     /// Explains why the nodes cannot hold the data in memory, if they cannot.
-    fn memory_shortage(&self, nodes: &[&NodeSpec]) -> Option<String> {
+    fn memory_shortage(&self, nodes: &[&NodeSpec], overhead: Overhead) -> Option<String> {
         let footprint = &self.footprint;
         let replicas_per_slice = self.replicas_per_slice.unwrap_or(1) as usize;
-        let mut memories: Vec<u64> = nodes.iter().map(|node| node.memory_bytes).collect();
-        memories.sort_unstable_by(|a, b| b.cmp(a));
+        let memories = overhead.memories(nodes);
         // The replicas of a slice are nodes of like size, and the smallest of them limits it.
         let smallest_replicas =
             memories.iter().copied().skip(replicas_per_slice - 1).step_by(replicas_per_slice);
         if footprint.slice_count(smallest_replicas).is_some() {
             return None;
         }
-        let largest = memories.first().copied().unwrap_or(0);
+        let largest = nodes.iter().map(|node| node.memory_bytes).max().unwrap_or(0);
         let buffers = ByteSize(footprint.least_overhead_bytes());
         let data = ByteSize(footprint.all_slices_bytes());
         let usable = ByteSize(memories.iter().copied().map(slice_budget_bytes).sum());
         let each = footprint.least_slice_budget_bytes()
             + footprint.all_slices_bytes() / (nodes.len() / replicas_per_slice).max(1) as u64;
-        let each = memory_for_slice_budget(each);
-        let enough = std::iter::repeat_n(largest, footprint.example_blocks() as usize);
+        let each = rounded_up(memory_for_slice_budget(each).0 + overhead.leader_bytes);
+        let enough = std::iter::repeat_n(
+            largest.saturating_sub(overhead.node_bytes),
+            footprint.example_blocks() as usize,
+        );
         let remedy = match footprint.slice_count(enough) {
             Some(length) => {
-                format!("{} nodes of {}", length * replicas_per_slice, ByteSize(largest))
+                let leader = usize::from(overhead.leader_bytes > 0);
+                format!("{} nodes of {}", length * replicas_per_slice + leader, ByteSize(largest))
             }
             None => "larger nodes".to_owned(),
         };
@@ -97,25 +141,43 @@ impl Needs {
     }
 }
 
-/// Judges whether a job fits on `nodes`, beside the disk that other jobs have `taken`.
+fn refusal(why: String) -> Error {
+    Error::no_capacity(format!("the job cannot fit: {why}"))
+}
+
+/// Judges whether a job fits on `nodes`, beside what other jobs have `taken`.
 pub fn admit(needs: &Needs, nodes: &[&NodeSpec], taken: Taken) -> Verdict {
-    let refuse =
-        |why: String| Verdict::Never(Error::no_capacity(format!("the job cannot fit: {why}")));
+    const WAIT: &str = "other jobs to finish, because their lists of copies take the memory";
     let hosts = nodes.iter().map(|node| &node.host).collect::<BTreeSet<_>>().len();
     let replicas = usize::from(needs.replicas);
     if hosts < replicas {
-        return refuse(format!(
+        return Verdict::Never(refusal(format!(
             "{replicas} copies need {replicas} machines, and there are {hosts}. Add a node on \
              another machine"
-        ));
+        )));
     }
-    if let Some(why) = needs.memory_shortage(nodes) {
-        return refuse(why);
+    // The others' working metadata goes when they end, but the rest stays.
+    let check = |working| needs.check_metadata(nodes, taken.reserved_metadata, working);
+    if let Err(error) = check(Metadata::default()) {
+        return Verdict::Never(error);
     }
-    let largest = nodes.iter().map(|node| node.memory_bytes).max().unwrap_or(0);
-    if let Err(refusal) = needs.steps.check(task_budget_bytes(largest)) {
-        return Verdict::Never(refusal);
+    let admitted = taken.metadata_now + needs.final_metadata(nodes.len());
+    let must_wait = check(taken.working_metadata).is_err() || !admitted.fits(nodes);
+    let now = admitted + needs.working_metadata();
+    match admit_to_disks(needs, nodes, taken) {
+        Verdict::Fits | Verdict::Later(_) if must_wait => Verdict::Undecided(WAIT.to_owned()),
+        Verdict::Fits
+            if !now.fits(nodes)
+                || needs.check_memory(nodes, now.overhead(nodes.len())).is_err() =>
+        {
+            Verdict::Later(WAIT.to_owned())
+        }
+        verdict => verdict,
     }
+}
+
+fn admit_to_disks(needs: &Needs, nodes: &[&NodeSpec], taken: Taken) -> Verdict {
+    let replicas = needs.replicas;
     let (capacity, reservation) = (capacity_bytes(nodes, needs.replicas), needs.reservation(nodes));
     let (need, need_of_all) = (reservation.bytes(), reservation.and(taken.reserved).bytes());
     let figures = |taken: u64| {
@@ -142,9 +204,9 @@ pub fn admit(needs: &Needs, nodes: &[&NodeSpec], taken: Taken) -> Verdict {
             "other jobs to finish, which will show whether it fits: {figures} until they do"
         ));
     }
-    refuse(format!(
+    Verdict::Never(refusal(format!(
         "{figures}. It would fit with {short} more: add disk or nodes, or delete jobs{}{}",
         if may_fit_later { ". It may also fit once the running jobs have finished" } else { "" },
         needs.model_size_advice().unwrap_or_default()
-    ))
+    )))
 }

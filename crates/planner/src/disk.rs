@@ -99,8 +99,9 @@ impl Needs {
         let training = self
             .on_disk(second_epoch.saturating_add(self.per_row_bytes::<Normalizer>()))
             .saturating_add((parts as f64 * DISK_SLACK) as u64);
+        let block_bytes = self.largest_block_bytes();
         let margins = capacity_bytes(nodes, self.replicas)
-            - usable_bytes(nodes, self.replicas, |node| self.margin(node));
+            - usable_bytes(nodes, self.replicas, |node| self.margin(node, block_bytes));
         training.max(self.ingest_bytes(nodes.len() as u64)).saturating_add(margins)
     }
 
@@ -131,21 +132,28 @@ impl Needs {
     /// The part of a node's disk that cannot hold its share of the copies. Every node keeps the
     /// catalogue's header and the schedule. A copy is never split, so up to one object's worth of
     /// each disk is wasted, and as much again is needed to move a copy from a fuller disk.
-    fn margin(&self, node: &NodeSpec) -> u64 {
+    fn margin(&self, node: &NodeSpec, largest_block_bytes: u64) -> u64 {
         self.measured.header_bytes
             + self.schedule_bytes()
-            + 2 * self.largest_object_bytes(node.memory_bytes)
+            + 2 * largest_block_bytes.max(self.largest_shard_bytes(node.memory_bytes))
     }
 
     /// The size of the largest object that a node with this much memory may save for the job.
     pub fn largest_object_bytes(&self, memory_bytes: u64) -> u64 {
+        self.largest_block_bytes().max(self.largest_shard_bytes(memory_bytes))
+    }
+
+    fn largest_block_bytes(&self) -> u64 {
         let layout = self.footprint.layout();
         let example_block = layout.shape.data_bytes() / u64::from(layout.shape.example_blocks);
         let class_block = layout.blocks().iter().map(|block| block.max_stored_bytes).max();
+        class_block.unwrap_or(0).max(example_block)
+    }
+
+    fn largest_shard_bytes(&self, memory_bytes: u64) -> u64 {
         let share =
             slice_budget_bytes(memory_bytes) as f64 / self.footprint.all_slices_bytes() as f64;
-        let normalizers = (self.per_row_bytes::<Normalizer>() as f64 * share.min(1.0)) as u64;
-        class_block.unwrap_or(0).max(example_block).max(normalizers)
+        (self.per_row_bytes::<Normalizer>() as f64 * share.min(1.0)) as u64
     }
 
     fn schedule_bytes(&self) -> u64 {

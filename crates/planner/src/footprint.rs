@@ -16,7 +16,7 @@ const STATE_ROW_BYTES: u64 =
     (2 * (size_of::<Normalizer>() + 2 + size_of::<PartialSum>()) + size_of::<Normalizer>()) as u64;
 
 /// The program, its threads' stacks, its connections, the pieces that they are moving, and a
-/// leader's state. A larger node is given larger jobs, which leave more in its heap.
+/// little [`Metadata`](crate::Metadata). A larger node is given larger jobs, which leave more in its heap.
 pub fn process_bytes(memory_bytes: u64) -> u64 {
     (memory_bytes / 8 * 3).clamp(24 << 20, PROCESS_BYTES).max(memory_bytes / 24)
 }
@@ -40,7 +40,7 @@ pub fn memory_for_task(task_bytes: u64) -> ByteSize {
 }
 
 /// Advice is printed to a tenth of its unit, and must not be rounded to less than is needed.
-fn rounded_up(bytes: u64) -> ByteSize {
+pub(crate) fn rounded_up(bytes: u64) -> ByteSize {
     let unit = 1_u64 << (bytes.max(1).ilog2() / 10 * 10);
     ByteSize(bytes.saturating_mul(10).div_ceil(unit).saturating_mul(unit).div_ceil(10))
 }

@@ -8,6 +8,7 @@ mod cost;
 mod disk;
 mod footprint;
 mod messages;
+mod metadata;
 mod needs;
 mod placement;
 mod problem;
@@ -24,6 +25,10 @@ pub use footprint::{
     side_bytes, slice_budget_bytes, task_budget_bytes,
 };
 pub use messages::check_messages;
+pub use metadata::{
+    MAX_MERGES_PER_REPLICA, Metadata, Overhead, SHORT_LIST_BLOCKS, list_bytes, overhead_bytes,
+    room_bytes,
+};
 pub use needs::Needs;
 pub use placement::Placement;
 pub use problem::{Candidate, Problem, Throughput};

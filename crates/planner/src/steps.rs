@@ -136,7 +136,8 @@ impl StepMemory {
     }
 
     /// Refuses a job if the largest node, which has this much for its tasks, cannot run every step.
-    pub(crate) fn check(&self, largest_task_bytes: u64) -> Result<()> {
+    /// Metadata takes up to `overhead_bytes` more of its memory.
+    pub(crate) fn check(&self, largest_task_bytes: u64, overhead_bytes: u64) -> Result<()> {
         let steps = [
             ("making its schedule", self.scheduling_bytes),
             ("reading its parent model", self.inheriting_bytes),
@@ -144,7 +145,7 @@ impl StepMemory {
         ];
         // The largest is named, so that the memory which the refusal advises is enough for them all.
         let (step, bytes) = steps.into_iter().max_by_key(|step| step.1).expect("there are steps");
-        check_step_fits(step, bytes, largest_task_bytes)
+        check_step_fits_beside(step, bytes, largest_task_bytes, overhead_bytes)
     }
 }
 
@@ -161,6 +162,15 @@ fn schedule_bytes(shape: Shape, class_blocks: u64) -> u64 {
 
 /// Refuses a job if one of its steps needs more `bytes` than the largest node has for its tasks.
 pub fn check_step_fits(step: &str, bytes: u64, largest_task_bytes: u64) -> Result<()> {
+    check_step_fits_beside(step, bytes, largest_task_bytes, 0)
+}
+
+fn check_step_fits_beside(
+    step: &str,
+    bytes: u64,
+    largest_task_bytes: u64,
+    overhead_bytes: u64,
+) -> Result<()> {
     if bytes <= largest_task_bytes {
         return Ok(());
     }
@@ -169,6 +179,6 @@ pub fn check_step_fits(step: &str, bytes: u64, largest_task_bytes: u64) -> Resul
          its work. It would fit with --memory {} on one node",
         ByteSize(bytes),
         ByteSize(largest_task_bytes),
-        memory_for_task(bytes),
+        memory_for_task(bytes + overhead_bytes),
     )))
 }

@@ -3,7 +3,7 @@
 use std::{future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Duration};
 
 use futures::future::{AbortHandle, BoxFuture, FutureExt, abortable};
-use rotamax_base::{Error, Failpoint, JobScope, Panic, Result};
+use rotamax_base::{Error, ErrorKind, Failpoint, JobScope, Panic, Result};
 use tokio::sync::oneshot;
 
 /// The source of time, concurrency and randomness.
@@ -66,11 +66,15 @@ impl dyn Runtime {
     }
 
     /// Runs `work` for `job`, and turns a panic in it into an error of the kind `Internal`. That
-    /// includes panics in the work that it passes to other threads with `blocking`.
+    /// includes panics in the work that it passes to other threads with `blocking`. Memory that
+    /// others have used up is a fault of the node, and gives an error of the kind `Io`.
     pub async fn isolate<T>(&self, job: Option<u64>, work: impl Future<Output = T>) -> Result<T> {
         let mut work = pin!(work);
         poll_fn(|context| match JobScope::catch(job, || work.as_mut().poll(context)) {
             Ok(progress) => progress.map(Ok),
+            Err(panic) if panic.is_lack_of_memory() => {
+                Poll::Ready(Err(Error::new(ErrorKind::Io, panic.message())))
+            }
             Err(panic) => {
                 self.note_panic(&panic);
                 Poll::Ready(Err(Error::internal(format!(

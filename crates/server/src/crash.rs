@@ -4,6 +4,8 @@
 //! - Any other panic, an abort (which is how running out of memory ends) or a memory fault ends the
 //!   process. If the thread was working for a job, the process replaces itself with a new node,
 //!   which names that job to the leader. The leader stops a job that keeps doing this.
+//! - After running out of memory, it names the job that had taken more than its permits, whichever
+//!   thread was refused. If no job had, it names none.
 //!
 //! A signal from another process, a power loss and a pause never pass through here, so no job is
 //! blamed for them. See journal/faulty-jobs.md.
@@ -19,7 +21,7 @@ use std::{
     },
 };
 
-use rotamax_base::{Error, JobScope, Result};
+use rotamax_base::{Error, JobScope, Result, job_memory};
 use rotamax_wire::JobId;
 
 /// The environment variable in which a process tells its replacement which job crashed it.
@@ -90,11 +92,13 @@ extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, _: *mut c_voi
     }
 }
 
-/// Replaces this process with a new node. It returns only if the thread works for no job, or the
+/// Replaces this process with a new node. It returns only if no job is involved, or if the
 /// program cannot be started again. It takes no lock and allocates nothing, so a signal handler can
 /// call it.
 fn restart_if_working_for_a_job() {
-    let (Some(job), Some(restart)) = (JobScope::current().job(), RESTART.get()) else { return };
+    let job = JobScope::current().job();
+    let culprit = job_memory::last_refusal().map_or(job, |refusal| refusal.culprit);
+    let (Some(_), Some(restart)) = (job.or(culprit), RESTART.get()) else { return };
     if RESTARTING.swap(true, Ordering::SeqCst) {
         // Another thread has crashed too, and is about to replace the process.
         // SAFETY: `sleep` takes no pointer.
@@ -102,8 +106,14 @@ fn restart_if_working_for_a_job() {
         return;
     }
     let (mut line, mut setting) = ([0; 96], [0; 64]);
-    let _ = writeln!(&mut line[..], "the work of job {job} crashed this node, which is restarting");
-    let _ = write!(&mut setting[..], "{CRASHED_BY}={job}");
+    let _ = match culprit {
+        Some(job) => {
+            writeln!(&mut line[..], "the work of job {job} crashed this node, which is restarting")
+                .and(write!(&mut setting[..], "{CRASHED_BY}={job}"))
+        }
+        None => writeln!(&mut line[..], "this node has run out of memory, and is restarting")
+            .and(write!(&mut setting[..], "{CRASHED_BY}=")),
+    };
     let length = line.iter().take_while(|&&byte| byte != 0).count();
     // SAFETY: the lists end with a null pointer and their texts with a zero, as does `setting`.
     unsafe {

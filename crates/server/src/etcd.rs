@@ -210,14 +210,16 @@ impl Etcd for EtcdCluster {
             }
             error = self.until_unanswerable(&contact) => return Err(error),
         };
-        let mut read = Vec::new();
-        for response in reply.op_responses() {
+        let revision = reply.header().map_or(0, |header| header.revision() as u64);
+        let (applied, responses, mut read) = (reply.succeeded(), reply.op_responses(), Vec::new());
+        // The responses are a copy, and may have all the records.
+        drop(reply);
+        for response in responses {
             if let TxnOpResponse::Get(found) = response {
                 read.extend(key_values(found));
             }
         }
-        let revision = reply.header().map_or(0, |header| header.revision() as u64);
-        Ok(Verdict { applied: reply.succeeded(), revision, read })
+        Ok(Verdict { applied, revision, read })
     }
 
     async fn peek(&self, prefix: &str) -> Result<Vec<KeyValue>> {

@@ -3,7 +3,7 @@
 use std::{fs, io, time::Duration};
 
 use rotamax_base::Result;
-use rotamax_planner::allocator_slack_bytes;
+use rotamax_planner::{allocator_slack_bytes, process_bytes};
 use tokio::runtime::{Builder, Runtime};
 
 /// Threads get small stacks, because a stack counts in full against `RLIMIT_DATA` even if it is
@@ -21,6 +21,8 @@ const THREADS_PER_NETWORK_THREAD: usize = 6;
 pub fn prepare(threads: usize, memory_bytes: u64) -> Result<Runtime> {
     crate::crash::install()?;
     rotamax_base::limit_allocator_slack(allocator_slack_bytes(memory_bytes));
+    let stack_bytes = ((threads + DISK_THREADS) * STACK_BYTES) as u64;
+    rotamax_base::job_memory::keep_accounts(process_bytes(memory_bytes) + stack_bytes);
     allow_many_sockets();
     let mut builder = match threads.div_ceil(THREADS_PER_NETWORK_THREAD) {
         0 | 1 => Builder::new_current_thread(),

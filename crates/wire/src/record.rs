@@ -34,6 +34,8 @@ pub enum Key {
     /// The [`NodeName`]s of the nodes that were forgotten for being down too long, and that may have
     /// copies which are missing.
     Absent,
+    /// A [`LeaderMemory`], once there are more than a few records.
+    LeaderMemory,
 }
 
 /// Which of a job's records a key names. Each variant says what the value is.
@@ -52,7 +54,7 @@ pub enum JobKey {
     /// The [`EpochView`](crate::EpochView) of this epoch, which its commit writes.
     Epoch(u32),
     /// For an epoch and a page number, a list of up to [`BLOCKS_PER_PAGE`]
-    /// [`SavedBlock`](crate::SavedBlock)s.
+    /// [`SavedBlock`](crate::SavedBlock)s. A long list is deleted once its weights are collected.
     Blocks(u32, u32),
     /// An epoch's normalizers: a list of [`NormalizerShard`](crate::NormalizerShard).
     Normalizers(u32),
@@ -76,12 +78,25 @@ pub struct ClusterRecord {
     pub deleted: VecDeque<u64>,
 }
 
+/// How much memory a node needs to become the leader. A node looks at this before it stands for
+/// election, because reading all the other records might be too much for it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct LeaderMemory {
+    /// The least `--memory` with which a node can lead.
+    pub leading_bytes: u64,
+    /// The memory that reading the records takes.
+    pub reading_bytes: u64,
+}
+
 /// How far a job has got. It is the part of a job's records that changes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Progress {
     /// How many epochs are saved. It is raised only when every object of an epoch is fsynced on two
     /// machines, and it never goes back.
     pub committed_epoch: u32,
+    /// The most that one copy of any committed epoch's class blocks takes.
+    #[serde(default)]
+    pub largest_epoch_bytes: u64,
     /// The job's place in the queue, in which users take turns.
     pub turn: u64,
     /// The size of the job's data. It is set when the job is admitted.
@@ -193,6 +208,7 @@ impl fmt::Display for Key {
             Self::Cluster => return write!(f, "cluster"),
             Self::Node(name) => return write!(f, "nodes/{name}"),
             Self::User(name) => return write!(f, "users/{name}"),
+            Self::LeaderMemory => return write!(f, "leader-memory"),
             Self::Policy => return write!(f, "policy"),
             Self::Absent => return write!(f, "absent"),
             Self::Event(number) => return write!(f, "events/{number}"),
@@ -231,6 +247,7 @@ fn parse_key(text: &str) -> Option<Key> {
     let key = match parts[..] {
         ["cluster"] => return Some(Key::Cluster),
         ["users", name] => return Some(Key::User(name.to_owned())),
+        ["leader-memory"] => return Some(Key::LeaderMemory),
         ["policy"] => return Some(Key::Policy),
         ["absent"] => return Some(Key::Absent),
         ["events", number] => return Some(Key::Event(number.parse().ok()?)),

@@ -20,6 +20,7 @@ use crate::{
     etcd::Revision,
     host::{Machine, Shared},
     leader_driver::LeaderDriver,
+    memory::Memory,
     metrics::Counters,
     peer_client::PeerClient,
     records::RecordReplica,
@@ -36,6 +37,7 @@ pub(crate) struct Follower {
     timeouts: Timeouts,
     runtime: Arc<dyn Runtime>,
     machine: Arc<dyn Machine>,
+    memory: Arc<Memory>,
     counters: Arc<Counters>,
     store: Arc<ObjectStore>,
     peers: Arc<PeerClient>,
@@ -77,6 +79,7 @@ impl Follower {
             timeouts: shared.timeouts,
             runtime: shared.runtime.clone(),
             machine: shared.machine.clone(),
+            memory: shared.memory.clone(),
             counters: shared.counters.clone(),
             store: store.clone(),
             peers: peers.clone(),
@@ -283,7 +286,7 @@ impl Follower {
             return Ok(None);
         }
         self.state().obstacle = None;
-        match self.driver.try_to_lead().await? {
+        match self.driver.try_to_lead(|| self.tasks.release_all()).await? {
             Some(term) => Ok(Some((self.spec.peer.clone(), term))),
             None => self.driver.find_leader().await,
         }
@@ -353,6 +356,7 @@ impl Follower {
     async fn send_heartbeats(&self, reports: &Reports) -> Result<Infallible> {
         loop {
             self.store.watchdog().check()?;
+            self.memory.set_copies(self.store.copy_count());
             let (memory_bytes, peak_memory_bytes) = self.machine.memory_bytes();
             reports.send(Report::Heartbeat(NodeMetrics {
                 sent_bytes: self.machine.sent_bytes(),

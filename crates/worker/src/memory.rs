@@ -6,9 +6,11 @@ use std::{
 };
 
 use rotamax_algorithm::Examples;
-use rotamax_base::{ByteSize, Digest, Error, Result};
+use rotamax_base::{ByteSize, Digest, Error, JobScope, Result, job_memory};
 use rotamax_data::{Holding, MemoryLimit};
-use rotamax_planner::{memory_for_task, slice_budget_bytes, task_budget_bytes};
+use rotamax_planner::{
+    list_bytes, memory_for_task, overhead_bytes, side_bytes, slice_budget_bytes, task_budget_bytes,
+};
 use rotamax_wire::Failure;
 use tokio::sync::Notify;
 
@@ -32,55 +34,110 @@ pub(crate) struct CachedBlockKey {
 /// Hands out memory permits within the node's budget. It also keeps the cached blocks, because it
 /// evicts those that no slice is using when a permit needs their memory.
 pub(crate) struct Memory {
-    budget_bytes: u64,
-    /// Unused cached blocks are evicted above this much, so that a node is seldom quite full.
-    comfortable_bytes: u64,
-    reserved_bytes: Mutex<u64>,
+    memory_bytes: u64,
+    used: Mutex<Used>,
     freed: Notify,
     cached_blocks: Mutex<BTreeMap<CachedBlockKey, Arc<CachedBlock>>>,
+}
+
+#[derive(Default)]
+struct Used {
+    permit_bytes: u64,
+    /// What the metadata takes from the tasks while this node leads.
+    leader_bytes: u64,
+    /// What the list of this node's own copies takes from them.
+    list_bytes: u64,
 }
 
 /// A share of the memory budget, which is given back when this is dropped.
 pub(crate) struct MemoryPermit {
     memory: Arc<Memory>,
     bytes: u64,
+    /// The job that it was taken for, which may be blamed if it takes more.
+    job: Option<u64>,
 }
 
 impl Memory {
     pub fn new(memory_bytes: u64) -> Self {
-        Self {
-            budget_bytes: task_budget_bytes(memory_bytes),
-            comfortable_bytes: slice_budget_bytes(memory_bytes),
-            reserved_bytes: Mutex::new(0),
-            freed: Notify::new(),
-            cached_blocks: Mutex::default(),
+        let (used, freed, cached_blocks) = Default::default();
+        Self { memory_bytes, used, freed, cached_blocks }
+    }
+
+    /// The most that the permits may have, if metadata takes `overhead_bytes`. Some memory is always
+    /// left for queries.
+    fn budget_beside(&self, overhead_bytes: u64) -> u64 {
+        let least = side_bytes(self.memory_bytes).min(task_budget_bytes(self.memory_bytes));
+        task_budget_bytes(self.memory_bytes.saturating_sub(overhead_bytes)).max(least)
+    }
+
+    /// The budget for the work that the leader has planned. It has allowed for the list of copies.
+    fn budget_bytes(&self) -> u64 {
+        self.budget_beside(self.used.lock().unwrap().leader_bytes)
+    }
+
+    /// Sets what the leader on this node takes from its tasks, and evicts cached blocks to make room.
+    /// Returns whether the permits have left that room.
+    pub fn set_leader_bytes(&self, bytes: u64) -> bool {
+        if std::mem::replace(&mut self.used.lock().unwrap().leader_bytes, bytes) != bytes {
+            job_memory::set_metadata_bytes(self.overhead_bytes());
+            self.freed.notify_waiters();
+        }
+        if bytes > 0 {
+            self.evict_for(0);
+        }
+        let budget_bytes = self.budget_bytes();
+        self.used.lock().unwrap().permit_bytes <= budget_bytes
+    }
+
+    /// Sets how many copies this node has, and evicts cached blocks to make room for their list.
+    pub fn set_copies(&self, count: usize) {
+        let bytes = overhead_bytes(list_bytes(count));
+        self.used.lock().unwrap().list_bytes = bytes;
+        job_memory::set_metadata_bytes(self.overhead_bytes());
+        if bytes > 0 {
+            self.evict_for(0);
         }
     }
 
     /// Waits until this much memory is free, and fails if it never can be. A small permit may be
     /// given before a large one that has waited longer, so that queries are not held up.
     pub async fn permit(self: &Arc<Self>, bytes: u64) -> Result<MemoryPermit, Failure> {
-        if bytes > self.budget_bytes {
-            return Err(self.shortage(bytes));
-        }
         loop {
             let freed = self.freed.notified();
-            if self.take(bytes) {
-                return Ok(MemoryPermit { memory: self.clone(), bytes });
+            if !self.can_hold(bytes) {
+                return Err(self.shortage(bytes));
+            }
+            if self.take(bytes, self.budget_bytes()) {
+                let job = JobScope::current().job();
+                let mut permit = MemoryPermit { memory: self.clone(), bytes: 0, job };
+                permit.set_bytes(bytes);
+                return Ok(permit);
             }
             freed.await;
         }
     }
 
-    fn take(&self, bytes: u64) -> bool {
-        let is_crowded = || *self.reserved_bytes.lock().unwrap() + bytes > self.comfortable_bytes;
-        while is_crowded() && self.evict_one() {}
-        let mut reserved = self.reserved_bytes.lock().unwrap();
-        let fits = *reserved + bytes <= self.budget_bytes;
+    fn take(&self, bytes: u64, budget_bytes: u64) -> bool {
+        self.evict_for(bytes);
+        let mut used = self.used.lock().unwrap();
+        let fits = used.permit_bytes + bytes <= budget_bytes;
         if fits {
-            *reserved += bytes;
+            used.permit_bytes += bytes;
         }
         fits
+    }
+
+    fn overhead_bytes(&self) -> u64 {
+        let used = self.used.lock().unwrap();
+        used.leader_bytes.max(used.list_bytes)
+    }
+
+    /// Evicts unused cached blocks until `bytes` more leave the node short of quite full.
+    fn evict_for(&self, bytes: u64) {
+        let comfortable =
+            slice_budget_bytes(self.memory_bytes.saturating_sub(self.overhead_bytes()));
+        let is_crowded = || self.used.lock().unwrap().permit_bytes + bytes > comfortable;
+        while is_crowded() && self.evict_one() {}
     }
 
     fn evict_one(&self) -> bool {
@@ -93,17 +150,17 @@ impl Memory {
 
     /// Returns whether a step that needs this much can ever run on this node.
     pub fn can_hold(&self, bytes: u64) -> bool {
-        bytes <= self.budget_bytes
+        bytes <= self.budget_bytes()
     }
 
     /// Returns the failure of a step that needs this much. It says how much memory a node must
     /// have.
     pub fn shortage(&self, bytes: u64) -> Failure {
-        let (need, budget) = (ByteSize(bytes), ByteSize(self.budget_bytes));
+        let (need, budget) = (ByteSize(bytes), ByteSize(self.budget_bytes()));
         let error = Error::no_capacity(format!(
             "one step needs {need} of memory, and a node has {budget} for all its work. That step \
              would fit with --memory {}",
-            memory_for_task(bytes)
+            memory_for_task(bytes + self.overhead_bytes())
         ));
         Failure { memory_bytes: Some(bytes), ..error.into() }
     }
@@ -130,18 +187,25 @@ impl MemoryPermit {
     /// free now, because two tasks that waited could each be waiting for the other's memory.
     pub fn grow_to(&mut self, bytes: u64) -> Result<(), Failure> {
         if bytes > self.bytes {
-            if !self.memory.take(bytes - self.bytes) {
+            let budget_bytes = self.memory.budget_beside(self.memory.overhead_bytes());
+            if !self.memory.take(bytes - self.bytes, budget_bytes) {
                 return Err(self.memory.shortage(bytes));
             }
-            self.bytes = bytes;
+            self.set_bytes(bytes);
         }
         Ok(())
+    }
+
+    fn set_bytes(&mut self, bytes: u64) {
+        let old_bytes = std::mem::replace(&mut self.bytes, bytes);
+        self.job.into_iter().for_each(|job| job_memory::resize_permit(job, old_bytes, bytes));
     }
 }
 
 impl Drop for MemoryPermit {
     fn drop(&mut self) {
-        *self.memory.reserved_bytes.lock().unwrap() -= self.bytes;
+        self.memory.used.lock().unwrap().permit_bytes -= self.bytes;
+        self.set_bytes(0);
         self.memory.freed.notify_waiters();
     }
 }
@@ -222,7 +286,7 @@ mod tests {
     #[test]
     fn a_permit_evicts_only_the_cached_blocks_that_no_slice_is_using() {
         let (memory, (schedule, block)) = (Arc::new(Memory::new(256 << 20)), tiny_job());
-        let third = memory.budget_bytes / 3;
+        let third = memory.budget_bytes() / 3;
         let permit = |bytes| memory.permit(bytes).now_or_never().map(Result::unwrap);
         let key = |number| CachedBlockKey {
             schedule: Digest::of(&[]),
@@ -238,5 +302,30 @@ mod tests {
         assert!(permit(third).is_none());
         drop(taken);
         assert!(permit(third).is_some());
+    }
+
+    #[test]
+    fn a_node_that_leads_evicts_its_slice_and_gives_its_tasks_less() {
+        let (memory, (schedule, block)) = (Arc::new(Memory::new(64 << 20)), tiny_job());
+        let permit = |bytes| memory.permit(bytes).now_or_never().unwrap();
+        let digest = Digest::of(&[]);
+        let key = CachedBlockKey { schedule: digest, number: 0, example_block: digest };
+        let slice = memory.keep(key, schedule.index(0, &block).unwrap(), permit(30 << 20).unwrap());
+        assert!(!memory.set_leader_bytes(20 << 20), "the slice is in use");
+        drop(slice);
+        assert!(memory.set_leader_bytes(20 << 20) && memory.cached_block(key).is_none());
+        assert!(permit(30 << 20).is_err());
+        memory.set_leader_bytes(0);
+        assert!(permit(30 << 20).is_ok());
+    }
+
+    #[test]
+    fn a_long_list_of_copies_keeps_a_permit_from_growing() {
+        let memory = Arc::new(Memory::new(64 << 20));
+        let mut permit = memory.permit(0).now_or_never().unwrap().unwrap();
+        memory.set_copies(50_000);
+        permit.grow_to(30 << 20).unwrap_err();
+        memory.set_copies(0);
+        permit.grow_to(30 << 20).unwrap();
     }
 }

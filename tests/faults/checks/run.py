@@ -49,6 +49,12 @@ class Job:
     validated_revision: int | None = None
     stopped_revision: int | None = None  # It was cancelled, or it failed.
     deleted_revision: int | None = None
+    was_admitted: bool = False
+
+    @property
+    def inputs_released(self) -> int | None:
+        """When it stopped needing its data and its parent. A job that never ran keeps neither."""
+        return (None if self.was_admitted else self.stopped_revision) or self.deleted_revision
 
     @property
     def spec(self) -> Spec | None:
@@ -160,6 +166,8 @@ class Run:
                 if kind == "progress" and value and isinstance(value.get("validation"), dict):
                     job = jobs[number]
                     job.validated_revision = job.validated_revision or revision.number
+                if kind == "progress" and value and value["shape"]:
+                    jobs[number].was_admitted = True
                 if kind == "data" and value and not jobs[number].data:
                     jobs[number].data, jobs[number].data_revision = value, revision.number
                 elif kind == "schedule" and value and not jobs[number].schedule:

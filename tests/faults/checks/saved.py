@@ -51,19 +51,20 @@ def _inputs(run: Run, job: Job):
     for piece, upload in job.submission.get("validation", []):
         what = f"validation rows in {piece['name']}"
         yield Need(job, what, upload["digest"], since, validated, False)
+    released = job.inputs_released
     if job.starts_from_a_folder:
         for each in [*job.parent["catalogue"], job.parent["schedule"], *job.parent["blocks"]]:
-            yield Need(job, "uploaded parent", each["digest"], since, deleted, False)
+            yield Need(job, "uploaded parent", each["digest"], since, released, False)
     elif parent := job.option("--warm-start"):
         commits = run.jobs[int(parent)].commits
         for block in commits[max(commits)].blocks:
-            yield Need(job, "parent", block["object"]["digest"], since, deleted, False)
+            yield Need(job, "parent", block["object"]["digest"], since, released, False)
         yield Need(
             job,
             "parent's schedule",
             run.jobs[int(parent)].schedule[0]["digest"],
             since,
-            deleted,
+            released,
             False,
         )
 
@@ -110,7 +111,9 @@ def _objects_of_jobs(run: Run):
         if job.data:
             tables = [*job.data["catalogue"], job.data["stats"], job.data["order"]]
             for each in [*tables, *job.data["example_blocks"]]:
-                yield Need(job, "data", each["digest"], job.data_revision, deleted, False)
+                yield Need(
+                    job, "data", each["digest"], job.data_revision, job.inputs_released, False
+                )
 
 
 def _copies(run: Run) -> dict[str, list[Copy]]:

@@ -153,7 +153,11 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         let workload = Workload { model_bytes: size.0 as f64, ..problem.workload() };
         problem = problem.with_workload(workload);
     }
-    let candidates = vec![args.cluster.candidate()?; nodes.len()];
+    let metadata = needs.final_metadata(nodes.len()) + needs.working_metadata();
+    let (candidate, memories) =
+        (args.cluster.candidate()?, metadata.overhead(nodes.len()).memories(&nodes));
+    let with_memory = |memory_bytes| Candidate { memory_bytes, ..candidate };
+    let candidates = Vec::from_iter(memories.into_iter().map(with_memory));
     let place = |problem: &Problem| {
         let placement = problem.place(&candidates);
         placement.ok_or_else(|| Error::no_capacity("the cluster is large enough for the job, but its slices cannot be placed on these nodes"))

@@ -47,6 +47,18 @@ fn jobs_that_panic_or_crash_nodes_fail_and_the_next_job_trains() {
 
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "failpoints exist only in debug builds")]
+fn a_job_that_is_refused_memory_within_its_permits_tries_again() {
+    let cluster = Cluster::start(MEDIUM, 3, "--memory 96MiB");
+    cluster.restart_with_failpoint("refused-buffer");
+    let job = "data/train --epochs 2";
+    let done = cluster.json(&format!("submit {job} --wait"));
+    assert_eq!(done["fingerprint"], cluster.reference(job, "reference"));
+    let log = log_of_every_node(&cluster);
+    assert!(log.contains("the node has run out of memory") && !log.contains("crashed"), "{log}");
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "failpoints exist only in debug builds")]
 fn a_query_that_panics_harms_neither_the_nodes_nor_the_job() {
     let cluster = Cluster::start(TINY, 2, "--memory 64MiB");
     cluster.restart_with_failpoint("faulty-queries");

@@ -7,6 +7,7 @@ mod guide;
 mod harness;
 mod jobs;
 mod least_capacity;
+mod metadata;
 mod operations;
 mod queries;
 mod recovery;

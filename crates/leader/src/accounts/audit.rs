@@ -39,6 +39,11 @@ impl AuditLog {
         events
     }
 
+    /// How many events are kept.
+    pub fn len(&self) -> usize {
+        self.count
+    }
+
     /// The number that the next event must have.
     pub fn next_number(&self) -> u64 {
         self.last_number + 1

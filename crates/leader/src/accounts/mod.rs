@@ -7,6 +7,7 @@ mod tests;
 use std::sync::Arc;
 
 use rotamax_base::{Caller, Error, Result, UserCertificate};
+use rotamax_planner::Metadata;
 use rotamax_wire::{
     AdminChange, AuditAction, AuditEvent, Command, Policy, UserRecord, UserView, Users, record::Key,
 };
@@ -20,6 +21,8 @@ use crate::{
 
 /// The number of users is limited because every node is sent the whole list at each change.
 const MAX_USERS: usize = 4000;
+/// The usual size of a user's or an event's record, with its key.
+const RECORD_BYTES: u64 = 250;
 
 /// The users, the policy and the audit events. Every change to them is also written to etcd.
 ///
@@ -62,6 +65,12 @@ impl Accounts {
             );
         }
         Ok(self.users.get(&certificate.name).is_some_and(|user| user.admin))
+    }
+
+    /// What the users' records and the audit events take.
+    pub fn metadata(&self) -> Metadata {
+        let records = (self.users.iter().count() + self.audit.len()) as u64;
+        Metadata::of_records(records * RECORD_BYTES, records * RECORD_BYTES / 2)
     }
 
     pub fn policy(&self) -> Policy {

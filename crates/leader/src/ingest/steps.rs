@@ -168,7 +168,7 @@ impl StepScheduler {
         }
         let bytes = self.grant_bytes(cluster, memory_bytes);
         let nodes =
-            Vec::from_iter(members.filter(|it| task_budget_bytes(it.spec.memory_bytes) >= bytes));
+            Vec::from_iter(members.filter(|it| task_budget_bytes(it.memory_bytes) >= bytes));
         let any_sound = nodes.iter().any(|member| !is_spared(cluster, member));
         let free = nodes.into_iter().filter(|member| {
             cluster.tasks.ingest_steps(member) <= member.spec.threads
@@ -201,7 +201,7 @@ impl StepScheduler {
 
     /// Whether the node could not run such a step even if it were idle.
     pub fn outgrows(&self, cluster: &Cluster, node: &NodeName, memory_bytes: u64) -> bool {
-        task_budget_bytes(cluster.members[node].spec.memory_bytes)
+        task_budget_bytes(cluster.members[node].memory_bytes)
             < self.grant_bytes(cluster, memory_bytes)
     }
 

@@ -55,7 +55,7 @@ impl Job {
     /// The most that any one epoch's class blocks have taken so far, for one copy.
     fn written_bytes(&self) -> u64 {
         let next = self.training().into_iter().flat_map(|training| training.next_blocks());
-        self.committed_epochs.largest_epoch_bytes().max(next.map(|block| block.object.bytes).sum())
+        self.progress.largest_epoch_bytes.max(next.map(|block| block.object.bytes).sum())
     }
 
     /// How it uses disk that was not reserved for it, if it does. Such a job may be failed to make

@@ -12,6 +12,7 @@ use rotamax_wire::{
 use super::{
     Job,
     loss::Loss,
+    metadata,
     phase::{Laps, Phase, Rebuilding, Replay},
     recovery::Rebuilds,
 };
@@ -129,6 +130,7 @@ impl Job {
         cluster.log.put(self.key(JobKey::Data), &data);
         cluster.log.announce(format!("job {} has stored data set {}", self.id, data.hash.short()));
         (self.data, self.waiting_for) = (Some(data), None);
+        self.sizes.take();
         self.work.phase = self.next_phase();
         Ok(())
     }
@@ -146,6 +148,7 @@ impl Job {
             cluster.log.put(self.key(JobKey::Schedule), &schedule);
         }
         (self.layout, self.parent_blocks, self.waiting_for) = (Some(layout), parent_blocks, None);
+        self.sizes.take();
         if self.work.rebuilding.schedule.take().is_none() {
             self.work.phase = self.next_phase();
         }
@@ -248,7 +251,21 @@ impl Job {
     }
 
     /// Does what follows the end of training: records the time, and scores the held-out rows.
+    ///
+    /// A job that has ended without being admitted gives up its data and its parent. No disk was
+    /// ever promised for them, and it has no model that they could rebuild.
     pub fn finish(&mut self, cluster: &mut Cluster) {
+        if !self.is_active() && !self.is_admitted() {
+            let data = self.data.take().map(|_| JobKey::Data);
+            let parent = self.parent.take().map(|_| JobKey::Parent);
+            let files = self.files.take().map(|_| JobKey::Files);
+            if files.is_some() {
+                self.submission_metadata = metadata::of_texts(&self.submission);
+            }
+            for key in [data, parent, files].into_iter().flatten() {
+                cluster.log.delete(self.key(key));
+            }
+        }
         if !self.is_active() && self.progress.ended_at.is_none() && !self.is_damaged() {
             self.progress.ended_at = Some(cluster.unix_seconds());
             self.save_progress(cluster);
@@ -313,6 +330,14 @@ impl Job {
         (is_due && self.shape().is_none()).then(|| ingest.parsed_rows())
     }
 
+    fn drop_old_lists(&mut self, cluster: &mut Cluster) {
+        let is_replaying = !matches!(self.work.rebuilding.epochs, Replay::NotNeeded)
+            || self.training().is_some_and(Training::is_replaying);
+        if !is_replaying {
+            self.committed_epochs.drop_old_lists(self.id, &mut cluster.log);
+        }
+    }
+
     /// Adds the objects that it needs to `desired`, and starts to rebuild those that are lost.
     pub fn review(
         &mut self,
@@ -332,9 +357,10 @@ impl Job {
         if self.is_halted() || self.is_preempted() {
             self.loss = Loss::None;
             self.committed_epochs.review(cluster, desired, Rebuild::Never);
-            return;
+            return self.drop_old_lists(cluster);
         }
         self.recover(cluster, desired, rebuilds);
+        self.drop_old_lists(cluster);
         if let Some(Laps { training, inheriting }) = self.work.laps_mut() {
             training.review(cluster, desired, &self.committed_epochs);
             if let Some(inheriting) = inheriting {

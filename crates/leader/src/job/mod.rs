@@ -1,27 +1,29 @@
 //! One job, from its submission until it is deleted.
 //!
 //! This module has the job's records and the facts that follow from them. `phase` lists what a job
-//! can be doing, and `drive` moves it from one phase to the next. `disk` works out its reservation,
-//! and `view` describes it to clients. `recovery` makes lost objects again, and `loss` says how
-//! their absence affects the job meanwhile. `damage` sets aside a job whose records cannot be read.
+//! can be doing, and `drive` moves it from one phase to the next. `disk` and `metadata` work out its
+//! reservations, and `view` describes it to clients. `recovery` makes lost objects again, and `loss`
+//! says how their absence affects the job meanwhile. `damage` sets aside a job whose records cannot
+//! be read.
 
 mod damage;
 mod disk;
 mod drive;
 mod loss;
+mod metadata;
 mod phase;
 mod recovery;
 mod view;
 
-use std::{sync::Arc, time::Duration};
+use std::{cell::OnceCell, sync::Arc, time::Duration};
 
 use rotamax_algorithm::{Layout, Shape};
 use rotamax_base::{Digest, Error, Result};
-use rotamax_planner::{Footprint, Needs, StepMemory};
+use rotamax_planner::{Footprint, Metadata, Needs, StepMemory};
 use rotamax_wire::{
     JobId, Measured, NodeSpec, Object, READ_PIN_TIME, Source, Submission, Validation,
     limits::printable,
-    record::{BLOCKS_PER_PAGE, DataRecord, JobKey, Key, ParentRecord, Progress},
+    record::{DataRecord, JobKey, Key, ParentRecord, Progress},
 };
 
 use self::{
@@ -82,6 +84,8 @@ pub(crate) struct Job {
     submission: Submission,
     /// The size of the submission's record. It is kept because measuring it is slow.
     submission_bytes: usize,
+    /// What `submission` and `files` take. It is kept for the same reason.
+    submission_metadata: Metadata,
     progress: Progress,
     /// The data set, once all of it is saved. It never changes after that.
     data: Option<DataRecord>,
@@ -95,6 +99,8 @@ pub(crate) struct Job {
     layout: Option<Arc<Layout>>,
     /// See [`rotamax_wire::Scheduled::parent_blocks`]. It is fetched with the layout.
     parent_blocks: Vec<u32>,
+    /// The parts of [`Self::needs`] that are slow to work out. Clear it when `data` or `layout` is set.
+    sizes: OnceCell<(Footprint, StepMemory)>,
     committed_epochs: CommittedEpochs,
     /// Present if its records cannot be used. The fields above then only stand in for them.
     damage: Option<Box<Damage>>,
@@ -119,10 +125,11 @@ impl Job {
     pub fn restored(id: JobId, records: JobRecords, cluster: &Cluster) -> Self {
         let pinned_until = cluster.now + cluster.timeouts.stretch(READ_PIN_TIME);
         let JobRecords { submission, progress, data, files, parent, schedule, epochs } = records;
+        let listed = epochs.iter().filter(|committed| committed.is_listed());
         let committed_epochs = CommittedEpochs {
             inherited: Vec::new(),
-            // Read pins are not recorded, so a client might be reading any epoch.
-            read_pins: epochs.iter().map(|it| (it.view.epoch, pinned_until)).collect(),
+            // Read pins are not recorded, so a client might be reading any of these.
+            read_pins: listed.map(|it| (it.view.epoch, pinned_until)).collect(),
             epochs,
             disk_replicas: submission.replicas,
             keep_epochs: submission.keep_epochs,
@@ -130,6 +137,7 @@ impl Job {
         Self {
             id,
             submission_bytes: submission.stored_bytes(),
+            submission_metadata: metadata::of_texts(&(&submission, &files)),
             submission,
             progress,
             data,
@@ -137,6 +145,7 @@ impl Job {
             parent,
             schedule,
             layout: None,
+            sizes: OnceCell::new(),
             parent_blocks: Vec::new(),
             committed_epochs,
             damage: None,
@@ -283,6 +292,28 @@ impl Job {
         let Submission { replicas, keep_epochs, replicas_per_slice, ref config, .. } =
             self.submission;
         let measured = self.measured();
+        // Only an admitted job keeps them, because only its metadata has room for a layout.
+        let (footprint, steps) = match self.progress.shape == Some(shape) {
+            true => self.sizes.get_or_init(|| self.work_out_sizes(shape, measured)).clone(),
+            false => self.work_out_sizes(shape, measured),
+        };
+        Needs {
+            warm_start: config.parent.is_some(),
+            footprint,
+            epochs: self.planned_epochs(),
+            replicas,
+            keep_epochs,
+            max_model_bytes: self.submission.max_model_bytes,
+            replicas_per_slice,
+            upload_bytes: self.uploads().map(|object| object.bytes).sum(),
+            reads_files: self.data.is_none() || self.files().is_some(),
+            measured,
+            steps,
+        }
+    }
+
+    fn work_out_sizes(&self, shape: Shape, measured: Measured) -> (Footprint, StepMemory) {
+        let config = &self.submission.config;
         let layout = self.layout.clone().unwrap_or_else(|| {
             let parent = self.parent.iter().flat_map(|parent| &parent.blocks);
             let parent = Vec::from_iter(parent.map(|block| block.bytes));
@@ -300,19 +331,13 @@ impl Job {
             }
             None => Footprint::estimated(layout),
         };
-        Needs {
-            warm_start: config.parent.is_some(),
-            footprint,
-            epochs: self.planned_epochs(),
-            replicas,
-            keep_epochs,
-            max_model_bytes: self.submission.max_model_bytes,
-            replicas_per_slice,
-            upload_bytes: self.uploads().map(|object| object.bytes).sum(),
-            reads_files: self.data.is_none() || self.files().is_some(),
-            measured,
-            steps,
-        }
+        (footprint, steps)
+    }
+
+    /// How many blocks [`Self::needs`] goes through, which is a measure of the time that it takes.
+    pub fn blocks(&self) -> u64 {
+        let example_blocks = self.shape().map_or(0, |shape| shape.example_blocks);
+        u64::from(self.class_blocks()) + u64::from(example_blocks)
     }
 
     /// How many class blocks it has. This is 0 until the shape of its data is known, and then an
@@ -354,7 +379,8 @@ impl Job {
         self.check_undamaged()?;
         let is_stored = |model: &&Committed| {
             self.committed_epochs.keeps(model.view.epoch)
-                || model.blocks.iter().all(|block| cluster.replicas.has(&block.object))
+                || (model.is_listed()
+                    && model.blocks.iter().all(|it| cluster.replicas.has(&it.object)))
         };
         let named =
             self.committed_epochs.epochs.iter().filter(|it| it.view.fingerprint == fingerprint);
@@ -502,10 +528,9 @@ impl Job {
             JobKey::Schedule,
         ];
         for committed in &self.committed_epochs.epochs {
-            let (epoch, pages) =
-                (committed.view.epoch, committed.blocks.len().div_ceil(BLOCKS_PER_PAGE));
+            let epoch = committed.view.epoch;
             keys.extend([JobKey::Epoch(epoch), JobKey::Normalizers(epoch)]);
-            keys.extend((0..pages as u32).map(|page| JobKey::Blocks(epoch, page)));
+            keys.extend(committed.list_keys());
         }
         let keys = self.damage.take().map_or(keys, |damage| damage.keys);
         keys.into_iter().for_each(|key| cluster.log.delete(self.key(key)));

@@ -14,6 +14,8 @@ use crate::{SessionId, throughput::MovingAverage};
 pub(crate) struct Member {
     /// The node's name, address and resources, as it gave them when it last joined.
     pub spec: NodeSpec,
+    /// Its memory, without what the metadata takes. Use this to decide what it can be given to do.
+    pub memory_bytes: u64,
     /// The node's connection to this leader, if it has one.
     pub session: Option<SessionId>,
     /// Whether the node is in a session and has reported every copy on its disk.
@@ -53,6 +55,7 @@ impl Member {
     /// Returns a member that has no session, and counts as down from `now`.
     pub(super) fn new(spec: NodeSpec, now: Duration) -> Self {
         Self {
+            memory_bytes: spec.memory_bytes,
             spec,
             session: None,
             up: false,

@@ -25,7 +25,7 @@ use std::{
 };
 
 use rotamax_base::{Digest, Error, ErrorKind, Result};
-use rotamax_planner::{ASSUMED_LEADER_CORES, task_budget_bytes};
+use rotamax_planner::{ASSUMED_LEADER_CORES, Overhead, task_budget_bytes};
 use rotamax_wire::{BlockRun, Command, Failure, NodeMetrics, NodeName, NodeSpec, Object, Timeouts};
 
 pub(crate) use self::member::Member;
@@ -68,6 +68,7 @@ pub(crate) struct Membership {
     elected_at: Duration,
     last_join: Duration,
     is_settled: bool,
+    overhead: Overhead,
     /// This is kept up to date, because computing it would visit every member.
     largest_task_bytes: u64,
     largest_object_bytes: u64,
@@ -101,6 +102,7 @@ impl Membership {
             elected_at: now,
             last_join: now,
             is_settled: false,
+            overhead: Overhead::default(),
             largest_task_bytes: 0,
             largest_object_bytes: 0,
         }
@@ -242,7 +244,7 @@ impl Membership {
         if let Err(place) = self.place_in_hash_ring(node) {
             self.hash_ring.insert(place, node.clone());
         }
-        self.update_largest_task_bytes();
+        self.update_memories();
     }
 
     /// Ends a session, and returns its node, which is now down. Returns `None` if the session had
@@ -256,7 +258,7 @@ impl Membership {
         let now = self.now;
         let member = self.get_mut(&node);
         *member = Member { metrics: member.metrics, ..Member::new(member.spec.clone(), now) };
-        self.update_largest_task_bytes();
+        self.update_memories();
         Some(node)
     }
 
@@ -457,14 +459,30 @@ impl Membership {
         self.largest_task_bytes
     }
 
-    fn update_largest_task_bytes(&mut self) {
-        let largest = self.up().map(|member| member.spec.memory_bytes).max();
+    /// Sets how much of the nodes' memory the metadata takes.
+    pub fn set_overhead(&mut self, overhead: Overhead) {
+        if std::mem::replace(&mut self.overhead, overhead) != overhead {
+            self.update_memories();
+        }
+    }
+
+    pub fn overhead(&self) -> Overhead {
+        self.overhead
+    }
+
+    fn update_memories(&mut self) {
+        let Overhead { node_bytes, leader_bytes } = self.overhead;
+        for (name, member) in &mut self.members {
+            let bytes = if *name == self.leader { leader_bytes } else { node_bytes };
+            member.memory_bytes = member.spec.memory_bytes.saturating_sub(bytes);
+        }
+        let largest = self.up().map(|member| member.memory_bytes).max();
         self.largest_task_bytes = task_budget_bytes(largest.unwrap_or(0));
     }
 
     /// The most memory that any member can give one task, counting those that are down.
     pub fn largest_known_task_bytes(&self) -> u64 {
-        task_budget_bytes(self.iter().map(|it| it.spec.memory_bytes).max().unwrap_or(0))
+        task_budget_bytes(self.iter().map(|it| it.memory_bytes).max().unwrap_or(0))
     }
 
     /// Records which example blocks a node has in memory, for the job with this schedule.

@@ -3,91 +3,145 @@
 //! A job gets its verdict when its data has been parsed and its size is known. A job that is
 //! plainly too large is refused earlier, by a size that it is known to reach.
 
+use std::cell::OnceCell;
+
 use rotamax_base::{ByteSize, Error};
 use rotamax_data::LeastSize;
 use rotamax_planner::{Needs, Verdict, admit};
-use rotamax_wire::{JobId, NodeSpec};
+use rotamax_wire::NodeSpec;
 
-use super::{Jobs, capacity, limits};
+use super::{
+    Jobs,
+    capacity::{self, Ledger},
+    limits,
+};
 use crate::{cluster::Cluster, job::Job, membership::Member};
 
 /// A node that has been down for fewer repair delays than this may only be restarting.
 const REPAIR_DELAYS_FOR_A_RESTART: u32 = 3;
 
-/// Judges a job whose size is known. Returns `None` if the answer depends on whether a node that
-/// has just gone down comes back.
-pub(super) fn verdict(
-    jobs: &Jobs,
-    cluster: &Cluster,
-    job: &Job,
-    quota_bytes: Option<u64>,
-) -> Option<Verdict> {
-    let shape = job.shape()?;
-    if !job.is_admitted()
-        && let Err(error) = limits::check_shape(cluster, job, shape)
-    {
-        return Some(Verdict::Never(error));
-    }
-    let needs = job.needs(shape);
-    if !job.is_admitted() {
-        let over_quota = || excess_of_quota(jobs, cluster, job, &needs, quota_bytes?);
-        if let Some(error) = limits::excess_of_records(jobs, cluster, job).or_else(over_quota) {
+/// Judges jobs. It remembers what the other jobs take, so make a new one whenever that has changed.
+#[derive(Default)]
+pub(super) struct Judge {
+    /// The ledgers for the nodes that are up, and for those with the nodes that may be restarting.
+    ledgers: [OnceCell<Ledger>; 2],
+}
+
+impl Judge {
+    /// Judges a job whose size is known. Returns `None` if the answer depends on whether a node
+    /// that has just gone down comes back.
+    pub fn verdict(
+        &self,
+        jobs: &Jobs,
+        cluster: &Cluster,
+        job: &Job,
+        quota_bytes: Option<u64>,
+    ) -> Option<Verdict> {
+        let shape = job.shape()?;
+        if !job.is_admitted()
+            && let Err(error) = limits::check_shape(cluster, job, shape)
+        {
             return Some(Verdict::Never(error));
         }
+        let needs = job.needs(shape);
+        let verdict = self.verdict_for_needs(jobs, cluster, job, needs.clone());
+        // Adding up a user's disk is slow, so it is not repeated for a job that goes on waiting.
+        let goes_on_waiting = job.is_deferred() && matches!(verdict, Some(Verdict::Undecided(_)));
+        let quota_bytes = quota_bytes.filter(|_| !job.is_admitted() && !goes_on_waiting);
+        let over_quota = quota_bytes.and_then(|it| excess_of_quota(jobs, cluster, job, &needs, it));
+        over_quota.map(Verdict::Never).or(verdict)
     }
-    verdict_for_needs(jobs, cluster, job.id(), needs)
+
+    /// Returns a refusal if even a job of `size` cannot fit. `source` says where that size came
+    /// from: the declared bounds, the client's sample of the files, or the rows that have been parsed
+    /// so far. If a job of that size can fit, nothing is decided yet.
+    pub fn early_refusal(
+        &self,
+        (jobs, cluster): (&Jobs, &Cluster),
+        job: &Job,
+        size: LeastSize,
+        upload_bytes: u64,
+        source: &str,
+    ) -> Option<Error> {
+        let shape = size.shape(&job.submission().bounds);
+        let error = limits::check_shape(cluster, job, shape).err().or_else(|| {
+            let needs = Needs { upload_bytes, measured: Default::default(), ..job.needs(shape) };
+            match self.verdict_for_needs(jobs, cluster, job, needs)? {
+                Verdict::Never(error) => Some(error),
+                _ => None,
+            }
+        })?;
+        Some(Error::no_capacity(format!(
+            "{error}. These figures are the least that it could need, going by {source}: {} rows, \
+             {} non-zeros, {} features and {} classes",
+            shape.rows, shape.nonzeros, shape.features, shape.classes
+        )))
+    }
+
+    /// The verdict on a job if these were its needs. A job is not refused while it would fit with
+    /// the nodes that may be restarting. There is then no verdict.
+    fn verdict_for_needs(
+        &self,
+        jobs: &Jobs,
+        cluster: &Cluster,
+        job: &Job,
+        mut needs: Needs,
+    ) -> Option<Verdict> {
+        // Data that is stored already is judged as it would be if it were sent again.
+        needs.footprint = needs.footprint.evened().unwrap_or(needs.footprint);
+        let restart_time = REPAIR_DELAYS_FOR_A_RESTART * cluster.timeouts.repair_delay();
+        let is_restarting =
+            |member: &Member| !member.up && cluster.now < member.down_since + restart_time;
+        let judge = |with_restarting: bool| {
+            let include =
+                |member: &&Member| member.up || (with_restarting && is_restarting(member));
+            let nodes = Vec::from_iter(cluster.members.iter().filter(include).map(|it| &it.spec));
+            let ledger = self.ledgers[usize::from(with_restarting)]
+                .get_or_init(|| Ledger::new(jobs, cluster, &nodes));
+            verdict_on(jobs, &nodes, ledger, job, &needs)
+        };
+        match judge(false) {
+            Verdict::Never(_) if cluster.members.iter().any(is_restarting) => {
+                Some(judge(true)).filter(|with_them| matches!(with_them, Verdict::Never(_)))
+            }
+            verdict => Some(verdict),
+        }
+    }
 }
 
-/// Returns a refusal if even a job of `size` cannot fit. `source` says where that size came from:
-/// the declared bounds, the client's sample of the files, or the rows that have been parsed so far.
-/// If a job of that size can fit, nothing is decided yet.
-pub(super) fn early_refusal(
+/// The planner's verdict, unless the job's metadata would take memory that was promised to another.
+fn verdict_on(
     jobs: &Jobs,
-    cluster: &Cluster,
+    nodes: &[&NodeSpec],
+    ledger: &Ledger,
     job: &Job,
-    size: LeastSize,
-    upload_bytes: u64,
-    source: &str,
-) -> Option<Error> {
-    let shape = size.shape(&job.submission().bounds);
-    let error = limits::check_shape(cluster, job, shape).err().or_else(|| {
-        let needs = Needs { upload_bytes, measured: Default::default(), ..job.needs(shape) };
-        match verdict_for_needs(jobs, cluster, job.id(), needs)? {
-            Verdict::Never(error) => Some(error),
-            _ => None,
-        }
-    })?;
-    Some(Error::no_capacity(format!(
-        "{error}. These figures are the least that it could need, going by {source}: {} rows, \
-         {} non-zeros, {} features and {} classes",
-        shape.rows, shape.nonzeros, shape.features, shape.classes
-    )))
-}
-
-/// The verdict on job `id` if these were its needs. A job is not refused while it would fit with
-/// the nodes that may be restarting. There is then no verdict.
-fn verdict_for_needs(
-    jobs: &Jobs,
-    cluster: &Cluster,
-    id: JobId,
-    mut needs: Needs,
-) -> Option<Verdict> {
-    // Data that is stored already is judged as it would be if it were sent again.
-    needs.footprint = needs.footprint.evened().unwrap_or(needs.footprint);
-    let judge_on = |include: &dyn Fn(&Member) -> bool| {
-        let members = cluster.members.iter().filter(|member| include(member));
-        let nodes: Vec<&NodeSpec> = members.map(|member| &member.spec).collect();
-        admit(&needs, &nodes, capacity::taken(jobs, Some(id), &nodes))
+    needs: &Needs,
+) -> Verdict {
+    let (taken, all) = (ledger.taken_beside(job, nodes.len()), ledger.metadata());
+    let verdict = admit(needs, nodes, taken);
+    let (own, working) = (needs.final_metadata(nodes.len()), needs.working_metadata());
+    let waiting_for = |other: &Job| {
+        format!("job {} to finish, which needs the memory that its records would take", other.id())
     };
-    let restart_time = REPAIR_DELAYS_FOR_A_RESTART * cluster.timeouts.repair_delay();
-    let is_restarting =
-        |member: &Member| !member.up && cluster.now < member.down_since + restart_time;
-    match judge_on(&|member| member.up) {
-        Verdict::Never(_) if cluster.members.iter().any(is_restarting) => {
-            let with_them = judge_on(&|member| member.up || is_restarting(member));
-            matches!(with_them, Verdict::Never(_)).then_some(with_them)
-        }
-        verdict => Some(verdict),
+    let reserved = taken.reserved_metadata + own + working.max(all.working);
+    if matches!(verdict, Verdict::Fits | Verdict::Later(_))
+        && !job.is_admitted()
+        && let Some(other) =
+            limits::crowded_out(jobs, nodes, [all.reserved + all.working, reserved], |_| true)
+    {
+        return Verdict::Undecided(waiting_for(other));
+    }
+    // A job that is queued keeps its records' room, and one that starts adds its working metadata.
+    let (admitted, has_started) = (taken.metadata_now + own, |it: &Job| it.progress().started);
+    let crowded_out = |after| limits::crowded_out(jobs, nodes, [all.now, after], has_started);
+    match verdict {
+        Verdict::Fits | Verdict::Later(_) => match crowded_out(admitted) {
+            Some(other) => Verdict::Undecided(waiting_for(other)),
+            None => {
+                crowded_out(admitted + working).map(waiting_for).map_or(verdict, Verdict::Later)
+            }
+        },
+        verdict => verdict,
     }
 }
 
@@ -100,9 +154,9 @@ fn excess_of_quota(
     quota: u64,
 ) -> Option<Error> {
     let owner = &job.submission().user;
-    let need = needs.reservation(&capacity::nodes_up(cluster)).retained_bytes;
-    let used = capacity::bytes_of_user(jobs, cluster, owner, Some(job.id()))
-        .saturating_add(cluster.replicas.uploads().bytes_of(owner));
+    let (used, parent_bytes) = capacity::bytes_of_user(jobs, cluster, owner, Some(job));
+    let used = used.saturating_add(cluster.replicas.uploads().bytes_of(owner));
+    let need = needs.reservation(&capacity::nodes_up(cluster)).retained_bytes + parent_bytes;
     (need.saturating_add(used) > quota).then(|| {
         let [need, used, quota] = [need, used, quota].map(ByteSize);
         Error::over_quota(format!(

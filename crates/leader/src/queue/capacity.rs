@@ -1,57 +1,107 @@
-//! Adds up the jobs' disk reservations, and compares them with the disks.
+//! Adds up the jobs' reservations, and compares them with the disks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rotamax_base::{ByteSize, Error};
 use rotamax_planner::{Taken, capacity_bytes};
 use rotamax_wire::{JobId, NodeSpec, Pin, StoredCopy};
 
-use super::Jobs;
+use super::{Jobs, limits::MetadataTotals};
 use crate::{cluster::Cluster, job::Job};
 
 pub(super) fn nodes_up(cluster: &Cluster) -> Vec<&NodeSpec> {
     cluster.members.up().map(|member| &member.spec).collect()
 }
 
-/// The disk that all the jobs but `except` take. Every parent model is included, even its own.
-pub(super) fn taken(jobs: &Jobs, except: Option<JobId>, nodes: &[&NodeSpec]) -> Taken {
-    let mut taken = Taken::default();
-    let (mut counted, mut counted_as_stored) = (BTreeSet::new(), BTreeSet::new());
-    for job in jobs.values().filter(|job| Some(job.id()) != except) {
-        let stored = job.stored(nodes, &mut counted_as_stored);
-        taken.stored = taken.stored.and(stored);
-        let reservation = job.reservation(nodes, &mut counted);
-        taken.reserved = taken.reserved.and(reservation);
-        taken.now_bytes += match (job.is_active(), job.progress().started) {
-            (true, true) => reservation.bytes(),
-            (true, false) if job.is_admitted() && job.data().is_none() => {
-                job.upload_bytes(&mut counted).min(reservation.retained_bytes)
-            }
-            _ => reservation.retained_bytes,
-        };
-    }
-    let parent_bytes: u64 = jobs.values().map(|job| job.parent_bytes(&mut counted)).sum();
-    taken.reserved.retained_bytes += parent_bytes;
-    taken.stored.retained_bytes += parent_bytes;
-    taken.now_bytes += parent_bytes;
-    taken
+/// What all the jobs take on some nodes. Adding that up visits every object, so one ledger serves
+/// for all the waiting jobs, until a verdict changes what one of them takes.
+pub(super) struct Ledger {
+    /// It has the figures for the disks only.
+    all: Taken,
+    /// For each job that has not started, its part of the disk that is stored, reserved and in use.
+    waiting: BTreeMap<JobId, [u64; 3]>,
+    metadata: MetadataTotals,
 }
 
-/// The disk that a user's jobs, other than `except`, keep or have reserved. A job that has not been
-/// admitted yet counts for its uploaded files.
+impl Ledger {
+    pub fn new(jobs: &Jobs, cluster: &Cluster, nodes: &[&NodeSpec]) -> Self {
+        let (mut all, mut waiting) = (Taken::default(), BTreeMap::new());
+        let (mut counted, mut counted_as_stored) = (BTreeSet::new(), BTreeSet::new());
+        let is_waiting = |job: &&Job| job.is_active() && !job.progress().started;
+        // The waiting jobs come last, so that what they share with another is counted for that one.
+        for job in
+            jobs.values().filter(|it| !is_waiting(it)).chain(jobs.values().filter(is_waiting))
+        {
+            let stored = job.stored(nodes, &mut counted_as_stored);
+            let reservation = job.reservation(nodes, &mut counted);
+            let now_bytes = match (job.is_active(), job.progress().started) {
+                (true, true) => reservation.bytes(),
+                (true, false) if job.is_admitted() && job.data().is_none() => {
+                    job.upload_bytes(&mut counted).min(reservation.retained_bytes)
+                }
+                _ => reservation.retained_bytes,
+            };
+            (all.stored, all.reserved) = (all.stored.and(stored), all.reserved.and(reservation));
+            all.now_bytes += now_bytes;
+            if is_waiting(&job) {
+                let part = [stored.retained_bytes, reservation.retained_bytes, now_bytes];
+                waiting.insert(job.id(), part);
+            }
+        }
+        let parent_bytes: u64 = jobs.values().map(|job| job.parent_bytes(&mut counted)).sum();
+        all.reserved.retained_bytes += parent_bytes;
+        all.stored.retained_bytes += parent_bytes;
+        all.now_bytes += parent_bytes;
+        Self { all, waiting, metadata: MetadataTotals::new(jobs, cluster, nodes.len()) }
+    }
+
+    /// What is taken beside a job that is waiting, or is yet to be submitted. That includes every
+    /// parent model, even its own.
+    pub fn taken_beside(&self, job: &Job, nodes: usize) -> Taken {
+        let (mut taken, part) = (self.all, self.waiting.get(&job.id()));
+        let [stored, reserved, now] = part.copied().unwrap_or_default();
+        taken.stored.retained_bytes -= stored;
+        taken.reserved.retained_bytes = taken.reserved.retained_bytes.saturating_sub(reserved);
+        taken.now_bytes -= now;
+        let own_reserved = part.map(|_| job.reserved_metadata(nodes).0).unwrap_or_default();
+        taken.metadata_now = self.metadata.now.without(own_reserved);
+        // An admitted job has been promised its metadata, whatever has been added to it since.
+        if !job.is_admitted() {
+            taken.reserved_metadata = self.metadata.reserved.without(own_reserved);
+            taken.working_metadata = self.metadata.working;
+        }
+        taken
+    }
+
+    pub fn metadata(&self) -> &MetadataTotals {
+        &self.metadata
+    }
+}
+
+/// The disk that a user's jobs keep or have reserved, with their parents. An object that several of
+/// them share counts once. The second figure is the parent of the job `except`, which is all that
+/// is counted of that job.
 pub(super) fn bytes_of_user(
     jobs: &Jobs,
     cluster: &Cluster,
     user: &str,
-    except: Option<JobId>,
-) -> u64 {
-    let (nodes, mut counted) = (nodes_up(cluster), BTreeSet::new());
-    let owned = jobs.values().filter(|job| job.submission().user == user);
-    let bytes = |job: &Job| match job.is_admitted() {
-        true => job.reservation(&nodes, &mut counted).retained_bytes,
-        false => job.upload_bytes(&mut counted),
-    };
-    owned.filter(|job| Some(job.id()) != except).map(bytes).sum()
+    except: Option<&Job>,
+) -> (u64, u64) {
+    let (nodes, counted) = (nodes_up(cluster), &mut BTreeSet::new());
+    let is_other = |job: &&Job| except.is_none_or(|except| except.id() != job.id());
+    let others = jobs.values().filter(|job| job.submission().user == user).filter(is_other);
+    let has_reservation = |job: &&Job| job.is_admitted() && job.is_active();
+    let mut bytes = 0;
+    for job in others.clone().filter(has_reservation) {
+        bytes += job.reservation(&nodes, counted).retained_bytes;
+        // Its reservation covers what it has stored, so no other job is charged for that.
+        job.stored(&nodes, counted);
+    }
+    for job in others.clone().filter(|job| !has_reservation(job)) {
+        bytes += job.stored(&nodes, counted).retained_bytes + job.upload_bytes(counted);
+    }
+    bytes += others.map(|job| job.parent_bytes(counted)).sum::<u64>();
+    (bytes, except.map_or(0, |job| job.parent_bytes(counted)))
 }
 
 /// The size of the largest object that any job may be about to save. A disk with less than this
@@ -86,7 +136,7 @@ pub(super) fn lacking_bytes(jobs: &Jobs, cluster: &Cluster, id: JobId) -> u64 {
     let (nodes, mut counted) = (nodes_up(cluster), BTreeSet::new());
     let unadmitted = jobs.values().filter(|job| !job.is_admitted() && !job.is_deferred());
     let files: u64 = unadmitted.map(|job| job.upload_bytes(&mut counted)).sum();
-    let retained = taken(jobs, None, &nodes).reserved.retained_bytes + files;
+    let retained = Ledger::new(jobs, cluster, &nodes).all.reserved.retained_bytes + files;
     let working = job.reservation(&nodes, &mut counted).working_bytes;
     (retained + working).saturating_sub(capacity_bytes(&nodes, job.submission().replicas))
 }
@@ -114,7 +164,7 @@ pub(super) fn lack_of_capacity_for_upload(
     replicas: u8,
 ) -> Error {
     let nodes = nodes_up(cluster);
-    let reserved = taken(jobs, None, &nodes).reserved;
+    let reserved = Ledger::new(jobs, cluster, &nodes).all.reserved;
     let is_upload = |copy: &&StoredCopy| match copy.pin {
         Pin::Upload(key) => cluster.replicas.uploads().is_pinned(key, cluster.now),
         _ => false,

@@ -1,26 +1,100 @@
-//! Bounds what the jobs keep in etcd. Every new leader must read all of it before it can lead,
-//! and only a leader can delete any, so too much would stop the cluster for good.
+//! Bounds the jobs' metadata. Every new leader must hold all of it before it can lead, and only a
+//! leader can delete any, so too much would stop the cluster for good.
 
 use rotamax_algorithm::Shape;
 use rotamax_base::{ByteSize, Error, Result};
-use rotamax_planner::check_messages;
-use rotamax_wire::Submission;
+use rotamax_planner::{Metadata, Overhead, check_messages};
+use rotamax_wire::{NodeSpec, Submission};
 
 use super::Jobs;
-use crate::{cluster::Cluster, job::Job, training::MAX_MERGES_PER_REPLICA};
+use crate::{cluster::Cluster, job::Job};
 
-const MAX_RECORD_BYTES: u64 = 128 << 20;
 /// With these limits, the list of all jobs fits in one message, and their submissions in a leader's
 /// memory. One user may have a quarter of each, so that nobody can keep the others from submitting.
 const MAX_JOBS: usize = 4000;
 const MAX_SUBMISSIONS_BYTES: usize = 64 << 20;
 const USERS_TO_FILL: usize = 4;
 
-/// Upper bounds on the sizes of the parts of a record, as JSON.
-const EPOCH_BYTES: u64 = 500;
-const SAVED_BLOCK_BYTES: u64 = 160;
-const SHARD_BYTES: u64 = 140;
-const OBJECT_BYTES: u64 = 100;
+/// The metadata of all the jobs together, with the cluster's other records.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct MetadataTotals {
+    /// What there would be if every job ended now.
+    pub stored: Metadata,
+    /// What there can be when every admitted job is done.
+    pub reserved: Metadata,
+    /// The most that any one job has on top of that while it works.
+    pub working: Metadata,
+    /// What the leader must be ready to hold: `reserved`, and the working metadata of every job that
+    /// has started.
+    pub now: Metadata,
+    /// The old epochs that clients are reading.
+    pub pinned: Metadata,
+}
+
+impl MetadataTotals {
+    pub(super) fn new(jobs: &Jobs, cluster: &Cluster, nodes: usize) -> Self {
+        let other = cluster.other_metadata;
+        let mut all = Self { stored: other, reserved: other, now: other, ..Self::default() };
+        for job in jobs.values() {
+            let (fixed, (reserved, working)) = (job.fixed_metadata(), job.reserved_metadata(nodes));
+            all.stored = all.stored + fixed + job.stored_metadata();
+            all.reserved = all.reserved + fixed + reserved;
+            all.working = all.working.max(working);
+            let working = if job.progress().started { working } else { Metadata::default() };
+            all.now = all.now + fixed + reserved + working;
+            all.pinned = all.pinned + job.pinned_metadata();
+        }
+        all
+    }
+}
+
+/// Returns an admitted job that passes `include`, and that would no longer fit in the nodes' memory
+/// if the metadata grew from `before` to `after`.
+pub(super) fn crowded_out<'a>(
+    jobs: &'a Jobs,
+    nodes: &[&NodeSpec],
+    [before, after]: [Metadata; 2],
+    include: impl Fn(&Job) -> bool,
+) -> Option<&'a Job> {
+    let [before, after] = [before, after].map(|metadata| metadata.overhead(nodes.len()));
+    let is_crowded_out = |job: &&Job| {
+        let Some(needs) = job.progress().shape.map(|shape| job.needs(shape)) else { return false };
+        let fits = |overhead: Overhead| needs.check_memory(nodes, overhead).is_ok();
+        !fits(after) && fits(before)
+    };
+    let mut active = jobs.values().filter(|job| before != after && job.is_active() && include(job));
+    active.find(is_crowded_out)
+}
+
+/// Refuses a job if there is no room for the records with which it would be submitted. The jobs of
+/// one user that have not been admitted may take only a share of the room.
+pub(super) fn check_first_records(jobs: &Jobs, cluster: &Cluster, job: &Job) -> Result<()> {
+    let nodes = Vec::from_iter(cluster.members.iter().map(|member| &member.spec));
+    let metadata = |job: &Job| job.fixed_metadata() + job.stored_metadata();
+    let user = &job.submission().user;
+    let unadmitted = jobs.values().filter(|it| it.submission().user == *user && !it.is_admitted());
+    if unadmitted.clone().map(metadata).sum::<Metadata>().share_of_limit(&nodes)
+        > 1.0 / USERS_TO_FILL as f64
+    {
+        return Err(Error::no_capacity(format!(
+            "{user} has {} jobs that were refused or are still to be admitted, and their records \
+             take a quarter of what the nodes have memory for. Delete some, or wait for them",
+            unadmitted.count()
+        )));
+    }
+    let totals = MetadataTotals::new(jobs, cluster, nodes.len());
+    let (own, taken) = (metadata(job), totals.reserved + totals.working);
+    let growths = [[taken, taken + own], [totals.now, totals.now + own]];
+    let crowded = || growths.into_iter().find_map(|it| crowded_out(jobs, &nodes, it, |_| true));
+    let excess = own.excess(taken, &nodes).or_else(|| {
+        let other = crowded()?.id();
+        Some(format!(
+            "its records would take memory that job {other} needs. It would fit once that job \
+             has ended, or with old jobs deleted"
+        ))
+    });
+    excess.map_or(Ok(()), |why| Err(Error::no_capacity(format!("the job cannot fit: {why}"))))
+}
 
 /// Refuses a submission if the cluster, or its user, has as many jobs as it may keep.
 pub(super) fn check_number_of_jobs(jobs: &Jobs, submission: &Submission) -> Result<()> {
@@ -43,42 +117,10 @@ pub(super) fn check_number_of_jobs(jobs: &Jobs, submission: &Submission) -> Resu
     Ok(())
 }
 
-/// Returns a refusal if a new job's records would be too large.
-pub(super) fn excess_of_records(jobs: &Jobs, cluster: &Cluster, job: &Job) -> Option<Error> {
-    let nodes = cluster.members.len() as u64;
-    let admitted = jobs.values().filter(|other| other.is_admitted());
-    let taken: u64 = admitted.map(|other| record_bytes(other, nodes)).sum();
-    let need = record_bytes(job, nodes);
-    (need + taken > MAX_RECORD_BYTES).then(|| {
-        let [need, most, taken] = [need, MAX_RECORD_BYTES, taken].map(ByteSize);
-        Error::no_capacity(format!(
-            "the job cannot fit: its records need {need} in etcd; there is {most}, of which \
-             other jobs take {taken}. It would fit with fewer epochs, a larger block_width, \
-             or old jobs deleted"
-        ))
-    })
-}
-
 /// Refuses a job if its messages would be too long with data of this shape. Call it before
 /// [`Job::needs`], which takes memory in proportion to the shape.
 pub(super) fn check_shape(cluster: &Cluster, job: &Job, shape: Shape) -> Result<()> {
     let parent_blocks = job.parent().map_or(0, |parent| parent.blocks.len());
     let nodes = cluster.members.iter().map(|member| &member.spec);
     check_messages(&job.submission().config, shape, parent_blocks, job.submission_bytes(), nodes)
-}
-
-/// The size that a job's records will have when it has ended.
-fn record_bytes(job: &Job, nodes: u64) -> u64 {
-    let Some(shape) = job.shape() else { return 0 };
-    let class_blocks = u64::from(job.class_blocks());
-    let example_blocks = u64::from(shape.example_blocks);
-    let epochs =
-        if job.is_active() { job.planned_epochs() } else { job.progress().committed_epoch };
-    // Each node merges one shard of an epoch's normalizers, or a few if it has millions of rows.
-    let shards = (shape.rows >> 19).clamp(nodes, nodes * MAX_MERGES_PER_REPLICA);
-    let each =
-        EPOCH_BYTES + class_blocks * SAVED_BLOCK_BYTES + example_blocks.min(shards) * SHARD_BYTES;
-    let bad_rows = job.progress().bad_rows.first.iter();
-    let bad_rows = bad_rows.map(|row| (row.file.len() + row.reason.len()) as u64 + OBJECT_BYTES);
-    u64::from(epochs) * each + example_blocks * OBJECT_BYTES + bad_rows.sum::<u64>()
 }

@@ -4,7 +4,7 @@
 //! decides which job starts first, which gets nodes first, and which goes first on full disks.
 //!
 //! [`JobQueue`] holds the state and acts on the jobs. The modules below it only make decisions:
-//! `admission` judges a job, `limits` bounds the records, `capacity` adds up the reservations,
+//! `admission` judges a job, `limits` bounds the metadata, `capacity` adds up the reservations,
 //! `shortage` says what to do about full disks, and `shares` divides the nodes.
 
 mod admission;
@@ -22,7 +22,9 @@ use rotamax_data::LeastSize;
 use rotamax_planner::Verdict;
 use rotamax_wire::{Failure, FencingToken, JobId, JobView, NodeName, Submission, record::Progress};
 
+pub(crate) use self::limits::MetadataTotals;
 use self::{
+    admission::Judge,
     shares::{Share, share_out},
     shortage::{Remedy, Shortage},
 };
@@ -35,6 +37,9 @@ use crate::{
 
 /// Data that is parsed sooner than this is judged by its exact size, which makes a better refusal.
 const JUDGE_PARSED_ROWS_AFTER: Duration = Duration::from_millis(1500);
+/// Judging a job takes time for each of its blocks and each node. One call to [`JobQueue::admit`]
+/// goes through about this many, so that no queue is long enough to cost the leader its lease.
+const MAX_BLOCKS_JUDGED: u64 = 500_000;
 /// The most epochs in the list of all jobs, which has to fit in one message.
 const MAX_LISTED_EPOCHS: usize = 16_000;
 /// For the same reason, only this many of the newest jobs are listed with their longer texts.
@@ -143,6 +148,16 @@ impl JobQueue {
         limits::check_number_of_jobs(&self.jobs, submission)
     }
 
+    /// Refuses a new job if the nodes have no memory for the records with which it is submitted.
+    pub fn check_first_records(&self, cluster: &Cluster, job: &Job) -> Result<()> {
+        limits::check_first_records(&self.jobs, cluster, job)
+    }
+
+    /// Adds up all the metadata that the cluster has, and has promised room for.
+    pub fn metadata(&self, cluster: &Cluster) -> MetadataTotals {
+        MetadataTotals::new(&self.jobs, cluster, cluster.members.len())
+    }
+
     /// Fails if a job that has not been submitted yet is certain to be refused. `sampled` is what
     /// its client has found in the files, and `upload_bytes` is the least that it would send.
     pub fn check_size(
@@ -168,14 +183,20 @@ impl JobQueue {
         // The numbers are the client's, and there is no job yet to charge a crash to. Nothing is
         // changed here, so it is safe to carry on after a panic.
         let refusal = JobScope::catch(None, || {
-            admission::early_refusal(&self.jobs, cluster, &job, sampled, upload_bytes, source)
+            Judge::default().early_refusal(
+                (&self.jobs, cluster),
+                &job,
+                sampled,
+                upload_bytes,
+                source,
+            )
         });
         refusal.map_err(|panic| Error::internal(panic.message()))?.map_or(Ok(()), Err)
     }
 
     /// The disk that a user's jobs keep or have reserved. Every copy counts.
     pub fn bytes_of(&self, cluster: &Cluster, user: &str) -> u64 {
-        capacity::bytes_of_user(&self.jobs, cluster, user, None)
+        capacity::bytes_of_user(&self.jobs, cluster, user, None).0
     }
 
     /// The error for a client whose next piece of `bytes` fits on fewer than `replicas` machines.
@@ -210,25 +231,46 @@ impl JobQueue {
     /// `quota_bytes` gives a user's quota, if they have one.
     ///
     /// Judging is slow, so the queued jobs are judged again only if `review_is_due`, or if there is
-    /// a new job to place among them.
+    /// a new job to place among them. In a very long queue, those near the end are not judged again
+    /// until they have moved up. Returns whether it has stopped early, and must be called again soon.
     pub fn admit(
         &mut self,
         cluster: &mut Cluster,
         review_is_due: bool,
         quota_bytes: impl Fn(&str) -> Option<u64>,
-    ) {
+    ) -> bool {
         let awaits_start = |job: &Job| job.is_active() && !job.progress().started;
         let ids = self.in_order(|job| awaits_start(job) && job.shape().is_some());
         if !review_is_due && ids.iter().all(|id| self.jobs[id].is_queued()) {
-            return;
+            return false;
         }
-        let mut is_blocked = false;
+        let nodes = cluster.members.len() as u64;
+        let all_blocks: u64 = self.iter().map(|job| job.blocks() + nodes).sum();
+        let (mut judge, mut is_blocked) = (Judge::default(), false);
+        // The blocks that have been gone through for verdicts, and for new ledgers after changes.
+        let (mut judged, mut added_up) = (0, 0);
         for id in ids {
             let job = &self.jobs[&id];
+            let stays_queued = job.is_deferred() || (job.is_admitted() && is_blocked);
+            if judged > MAX_BLOCKS_JUDGED && stays_queued {
+                continue;
+            }
+            if added_up > MAX_BLOCKS_JUDGED {
+                return true;
+            }
+            judged += job.blocks() + nodes;
             let quota_bytes = quota_bytes(&job.submission().user);
-            let verdict = JobScope::enter(Some(id), || {
-                admission::verdict(&self.jobs, cluster, job, quota_bytes)
-            });
+            let verdict =
+                JobScope::enter(Some(id), || judge.verdict(&self.jobs, cluster, job, quota_bytes));
+            let is_change = match &verdict {
+                None => false,
+                Some(Verdict::Undecided(_)) => !job.is_queued(),
+                Some(Verdict::Fits) if !is_blocked => true,
+                Some(_) => !job.is_admitted(),
+            };
+            if is_change {
+                (judge, added_up) = (Judge::default(), added_up + all_blocks);
+            }
             let job = self.job_mut(id);
             let waiting_for = match verdict {
                 None => continue,
@@ -253,9 +295,20 @@ impl JobQueue {
             job.admit(cluster, waiting_for);
             if job.progress().started {
                 // No task of the job is running, so no report would come to set it going.
-                JobScope::enter(Some(id), || collect_if_recorded(job, cluster));
+                // Its metadata takes memory from the nodes before any of that is given to its tasks.
+                self.set_overhead(cluster);
+                JobScope::enter(Some(id), || collect_if_recorded(self.job_mut(id), cluster));
             }
         }
+        false
+    }
+
+    /// Takes the memory for the metadata out of what the nodes can give to tasks, and returns the
+    /// totals. Call it when they may have grown.
+    pub fn set_overhead(&self, cluster: &mut Cluster) -> MetadataTotals {
+        let totals = self.metadata(cluster);
+        cluster.members.set_overhead((totals.now + totals.pinned).overhead(cluster.members.len()));
+        totals
     }
 
     /// Returns the objects that the jobs need, and starts to rebuild those that are lost. Jobs are
@@ -275,11 +328,12 @@ impl JobQueue {
 
     /// Fails each job whose files are being parsed, if the rows that it has already cannot fit.
     fn refuse_partly_parsed_jobs(&mut self, cluster: &mut Cluster) {
+        let judge = Judge::default();
         let refusal = |job: &Job| {
             let rows = job.rows_parsed_after(JUDGE_PARSED_ROWS_AFTER, cluster.now);
             let size = LeastSize::of_rows(rows.filter(|&rows| rows > 0)?);
             let source = "the part that has been read";
-            Some((job.id(), admission::early_refusal(&self.jobs, cluster, job, size, 0, source)?))
+            Some((job.id(), judge.early_refusal((&self.jobs, cluster), job, size, 0, source)?))
         };
         for (id, error) in Vec::from_iter(self.iter().filter_map(refusal)) {
             self.job_mut(id).fail(cluster, error);
@@ -409,7 +463,7 @@ impl JobQueue {
         let (free, last_resort) = self.free_nodes(cluster);
         let nodes = training.nodes().chain(&free).chain(&last_resort);
         let members = nodes.filter_map(|node| cluster.members.get(node));
-        let mut memories = Vec::from_iter(members.map(|member| member.spec.memory_bytes));
+        let mut memories = Vec::from_iter(members.map(|member| member.memory_bytes));
         memories.sort_unstable();
         training.footprint().slice_count(memories.into_iter().rev()).is_none()
     }
@@ -418,7 +472,7 @@ impl JobQueue {
     /// that gets none is told why.
     fn shares(&mut self, cluster: &Cluster) -> Vec<Share> {
         let mut memories: Vec<u64> =
-            cluster.members.up().map(|member| member.spec.memory_bytes).collect();
+            cluster.members.up().map(|member| member.memory_bytes).collect();
         memories.sort_unstable();
         let running = self.in_order(|job| job.training().is_some());
         let is_alone = running.len() == 1;
@@ -461,6 +515,12 @@ impl JobQueue {
             !cluster.members.is_full_time_leader(it)
                 && !cluster.members.is_quarantined(&cluster.members[it])
         })
+    }
+
+    /// Has every active job say that it is waiting for this.
+    pub fn hold_up_all(&mut self, reason: &str) {
+        let active = self.jobs.values_mut().filter(|job| job.is_active());
+        active.for_each(|job| job.set_waiting_for(Some(reason.to_owned())));
     }
 
     /// Updates which jobs are shown as stalled.

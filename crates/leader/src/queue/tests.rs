@@ -2,13 +2,15 @@
 //! their size is known at once, and no task has to run.
 
 use rotamax_algorithm::Shape;
+use rotamax_planner::slice_budget_bytes;
 use rotamax_wire::{
     JobState::{self, Cancelled, Failed, Loading, Queued},
-    NodeSpec, Priority,
+    NodeSpec, Object, Priority,
+    record::ParentRecord,
 };
 
 use super::*;
-use crate::testing::{cluster_of, data, spec, submission};
+use crate::testing::{cluster_of, confirm_all, data, object, spec, submission};
 
 fn records(user: &str, priority: Priority, turn: u64) -> JobRecords {
     let submission = Submission { user: user.into(), priority, ..submission() };
@@ -33,16 +35,38 @@ impl Bench {
         Self { queue: JobQueue::default(), cluster, quota_bytes: None }
     }
 
+    /// Nodes with this many mebibytes of memory each, and ample disks.
+    fn with_memories(memories: &[u64]) -> Self {
+        let spec = |(node, &memory): (u64, &u64)| NodeSpec {
+            memory_bytes: memory << 20,
+            disk_bytes: 1 << 40,
+            ..spec(node)
+        };
+        let cluster = cluster_of((0..).zip(memories).map(spec));
+        Self { queue: JobQueue::default(), cluster, quota_bytes: None }
+    }
+
+    /// Submits a job, judges it, and returns its status.
+    fn add(&mut self, records: JobRecords) -> Result<JobView> {
+        let id = self.queue.iter().count() as JobId + 1;
+        let job = Job::submitted(id, records, &self.cluster);
+        self.queue.check_first_records(&self.cluster, &job)?;
+        self.queue.insert(job);
+        while self.queue.admit(&mut self.cluster, false, |_| self.quota_bytes) {}
+        self.queue.for_each(|job| job.finish(&mut self.cluster));
+        Ok(self.queue.jobs[&id].view())
+    }
+
     fn submit(&mut self, user: &str, priority: Priority) {
         let id = self.queue.iter().count() as JobId + 1;
         let records = records(user, priority, self.queue.next_turn(user));
         self.queue.insert(Job::submitted(id, records, &self.cluster));
-        self.queue.admit(&mut self.cluster, false, |_| self.quota_bytes);
+        while self.queue.admit(&mut self.cluster, false, |_| self.quota_bytes) {}
     }
 
     fn cancel(&mut self, id: JobId) {
         self.queue.job_mut(id).cancel(&mut self.cluster);
-        self.queue.admit(&mut self.cluster, true, |_| self.quota_bytes);
+        while self.queue.admit(&mut self.cluster, true, |_| self.quota_bytes) {}
     }
 
     fn states(&self) -> Vec<JobState> {
@@ -109,4 +133,139 @@ fn a_quota_counts_the_reservations_of_its_own_user_only() {
     assert_eq!(bench.states(), [Loading, Failed, Loading]);
     let error = bench.queue.get(2).unwrap().view().error.unwrap();
     assert_eq!(error.kind, ErrorKind::OverQuota);
+}
+
+/// A job with little data and this many class blocks, which keeps this many epochs.
+fn wide_job(class_blocks: u32, epochs: u32) -> JobRecords {
+    let mut records = records("ada", Priority::default(), 0);
+    records.data = Some(data(Shape::new(8000, 80_000, 2000, class_blocks)));
+    let Submission { config, keep_epochs, .. } = &mut records.submission;
+    (config.block_width, config.epochs, *keep_epochs) = (Some(1), epochs, epochs > 1);
+    records
+}
+
+fn warm_start(parent_blocks: u32, seed: u32) -> JobRecords {
+    let block =
+        |block: u32| Object { bytes: 1000, ..Object::of(format!("{seed} {block}").as_bytes()) };
+    let parent = ParentRecord {
+        catalogue: vec![object()],
+        catalogue_digest: None,
+        schedule: object(),
+        blocks: (0..parent_blocks).map(block).collect(),
+        shape: Shape::new(8000, 80_000, 2000, parent_blocks),
+        most_block_rows: 100,
+    };
+    JobRecords { parent: Some(parent), ..wide_job(100, 1) }
+}
+
+#[test]
+fn a_job_is_refused_if_its_metadata_would_not_fit_a_leader_or_a_storage_node() {
+    let refusal = |memories: &[u64], epochs| {
+        let error = Bench::with_memories(memories).add(wide_job(4000, epochs)).unwrap().error;
+        error.map(|error| error.message).unwrap_or_default()
+    };
+    assert_eq!(refusal(&[128; 3], 15), "");
+    let message = refusal(&[128; 3], 150);
+    assert!(message.contains("any node that may lead"), "{message}");
+    let advice = message.split("--memory ").nth(1).unwrap().split(" MiB").next().unwrap();
+    assert_eq!(refusal(&[advice.parse::<f64>().unwrap().ceil() as u64; 3], 150), "");
+
+    // The small node leaves the lead to the others, but has to list its own copies.
+    assert_eq!(refusal(&[2048, 2048, 48], 10), "");
+    assert!(refusal(&[2048, 2048, 48], 80).contains("on every node"));
+    assert!(refusal(&[2048, 48, 48], 10).contains("any node that may lead"));
+}
+
+#[test]
+fn the_metadata_of_all_jobs_is_added_up_and_taken_from_the_memory_for_tasks() {
+    let mut bench = Bench::with_memories(&[128; 4]);
+    let mut add = |epochs| bench.add(wide_job(2500, epochs)).unwrap();
+    assert!([add(12), add(12)].iter().all(|job| job.admitted));
+    assert!(add(12).error.unwrap().message.contains("other jobs take"));
+    // A job that would fit once the others have stopped working waits for that.
+    let waiting = (0..10).map(|_| add(1)).find(|job| job.state == Queued).unwrap();
+    assert!(waiting.waiting_for.unwrap().contains("lists of copies"));
+    let totals = bench.queue.set_overhead(&mut bench.cluster);
+    assert!(totals.now.fits_leader(128 << 20, 4));
+    let left = Vec::from_iter(bench.cluster.members.iter().map(|it| it.memory_bytes >> 20));
+    assert!(left[0] < 55 && (90..120).contains(&left[1]), "the first node leads: {left:?}");
+}
+
+#[test]
+fn a_job_waits_if_its_metadata_would_take_the_memory_of_another_jobs_slices() {
+    let mut bench = Bench::with_memories(&[256; 2]);
+    let with_rows = |rows| {
+        let data = Some(data(Shape::new(rows, 40 * rows, 1000, 10)));
+        JobRecords { data, ..records("bo", Priority::default(), 0) }
+    };
+    let fills_the_nodes = |&rows: &u64| {
+        let job = Job::submitted(0, with_rows(rows), &bench.cluster);
+        let bytes = job.needs(job.shape().unwrap()).footprint.all_slices_bytes();
+        bytes > 2 * slice_budget_bytes(256 << 20) * 9 / 10
+    };
+    let rows = (100_000..).step_by(10_000).find(fills_the_nodes).unwrap();
+    assert!(bench.add(with_rows(rows)).unwrap().admitted);
+    let second = bench.add(wide_job(4000, 20)).unwrap();
+    assert!(!second.admitted && second.waiting_for.unwrap().contains("job 1"));
+    bench.cancel(1);
+    assert_eq!(bench.admitted(), [true, true]);
+}
+
+#[test]
+fn a_refused_job_keeps_neither_its_data_nor_its_parent() {
+    let mut bench = Bench { quota_bytes: Some(1000), ..Bench::with_memories(&[1024; 2]) };
+    assert_eq!(bench.add(warm_start(100, 0)).unwrap().state, Failed);
+    let job = bench.queue.get(1).unwrap();
+    assert!(job.data().is_none() && job.parent().is_none());
+    let deleted = confirm_all(&mut bench.cluster.log).0.concat();
+    let deleted = deleted.iter().filter(|(_, value)| value.is_none());
+    assert!(deleted.map(|(key, _)| key.to_string()).eq(["jobs/1/data", "jobs/1/parent"]));
+    assert_eq!(bench.queue.bytes_of(&bench.cluster, "ada"), 0);
+}
+
+#[test]
+fn a_quota_counts_each_parent_once() {
+    let mut bench = Bench::with_memories(&[1024; 2]);
+    let used_after = |bench: &mut Bench, seed| {
+        let job = bench.add(warm_start(20_000, seed)).unwrap();
+        bench.cancel(job.job);
+        (job.admitted, bench.queue.bytes_of(&bench.cluster, "ada") / 1_000_000)
+    };
+    let used = [1, 1, 2].map(|seed| used_after(&mut bench, seed));
+    assert_eq!(used, [(true, 40), (true, 40), (true, 80)]);
+    bench.quota_bytes = Some(110_000_000);
+    assert_eq!([2, 3].map(|seed| used_after(&mut bench, seed).0), [true, false]);
+}
+
+#[test]
+fn the_jobs_of_one_user_that_wait_for_admission_have_a_share_of_the_memory() {
+    let mut bench = Bench::with_memories(&[512; 2]);
+    let mut submit = |user: &str| {
+        let mut records = JobRecords { data: None, ..warm_start(20_000, 0) };
+        records.submission.user = user.into();
+        bench.add(records).map_err(|error| error.kind)
+    };
+    let accepted = (0..100).take_while(|_| submit("mallory").is_ok()).count();
+    assert!((2..10).contains(&accepted), "{accepted}");
+    submit("ann").unwrap();
+    ["bo", "cy", "di"].repeat(accepted).into_iter().for_each(|user| drop(submit(user)));
+    assert_eq!(submit("ed").map(drop), Err(ErrorKind::NoCapacity));
+}
+
+/// The leader renews its lease only between two calls, and the lease lasts a few seconds.
+#[test]
+fn a_long_queue_is_judged_in_short_steps() {
+    let mut bench = Bench::with_memories(&[]);
+    for id in 1..=300 {
+        bench.queue.insert(Job::submitted(id, wide_job(2500, 1), &bench.cluster));
+    }
+    let first = &bench.queue.jobs[&1];
+    let one = first.needs(first.shape().unwrap()).reservation(&[&spec(0), &spec(1)]);
+    let disk_bytes = (300 * one.retained_bytes + one.working_bytes) / 2 + 1000;
+    let spec = |node| NodeSpec { memory_bytes: 16 << 30, disk_bytes, ..spec(node) };
+    bench.cluster = cluster_of([0, 1].map(spec));
+    assert!(bench.queue.admit(&mut bench.cluster, true, |_| None), "it stops early");
+    assert!(bench.admitted()[0] && !bench.admitted()[1]);
+    while bench.queue.admit(&mut bench.cluster, true, |_| None) {}
+    assert!(bench.admitted().iter().all(|&is_admitted| is_admitted));
 }

@@ -195,6 +195,11 @@ impl Replicas {
         &self.set_aside
     }
 
+    /// How many objects have a copy.
+    pub fn object_count(&self) -> usize {
+        self.by_object.len()
+    }
+
     /// Every copy of every object.
     pub fn copies(&self) -> impl Iterator<Item = &StoredCopy> {
         self.by_object.values().flatten().map(|replica| &replica.copy)

@@ -20,8 +20,8 @@ use rotamax_wire::{
 use self::submission::Checked;
 pub(crate) use self::waiters::Waiters;
 use crate::{
-    Action, RequestId, accounts::Accounts, cluster::Cluster, job::Job, queue::JobQueue,
-    repair::Repair, write_log::put,
+    Action, RequestId, accounts::Accounts, cluster::Cluster, job::Job, own_memory::OwnMemory,
+    queue::JobQueue, repair::Repair, write_log::put,
 };
 
 /// The leader remembers the submissions of this many deleted jobs. A paused node may deliver a
@@ -47,6 +47,7 @@ pub(crate) struct RequestHandler<'a> {
     pub accounts: &'a mut Accounts,
     pub repair: &'a Repair,
     pub record: &'a mut ClusterRecord,
+    pub memory: &'a OwnMemory,
     /// How many reports the leader has received, which the cluster's status shows.
     pub reports: u64,
 }
@@ -78,6 +79,9 @@ impl RequestHandler<'_> {
                 | R::GetModel(_)
                 | R::GetNormalizers(_)
         );
+        if let Some(error) = self.memory.refusal().filter(|_| depends_on_copies) {
+            return Err(error);
+        }
         if depends_on_copies && !self.cluster.members.is_settled() {
             return Err(Error::unavailable(
                 "a new leader is waiting for the nodes to report their copies; try again shortly",
@@ -114,6 +118,9 @@ impl RequestHandler<'_> {
                 Ok(())
             }),
             R::GetModel(it) => it.answer(|GetModel { job: id, epoch }| {
+                if self.jobs.get(id).is_some_and(|job| job.would_pin_another_epoch(epoch)) {
+                    self.memory.check_room_to_pin(self.cluster, self.jobs)?;
+                }
                 let job = self.jobs.get_mut(id).ok_or_else(|| no_such_job(id))?;
                 job.read_model(self.cluster, epoch)
             }),
@@ -168,6 +175,7 @@ impl RequestHandler<'_> {
             Checked::UploadsMissing(digests) => return Ok(Submitted::UploadsMissing(digests)),
         };
         let job = Job::submitted(self.record.next_job, records, self.cluster);
+        self.jobs.check_first_records(self.cluster, &job)?;
         self.record.next_job += 1;
         let mut writes = vec![put(Key::Cluster, self.record)];
         writes.extend(job.first_writes());

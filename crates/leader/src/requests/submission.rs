@@ -75,6 +75,12 @@ fn job_with_data<'a>(jobs: &'a JobQueue, id: JobId, submission: &Submission) -> 
     }
     let job = jobs.get(id).ok_or_else(|| no_such_job(id))?;
     job.check_undamaged()?;
+    if !job.is_active() && (job.data().is_none() || !job.is_admitted()) {
+        return Err(Error::bad_input(format!(
+            "job {id} has no data, because it was refused or ended before it had stored any. Submit \
+             the files again"
+        )));
+    }
     if job.data().is_none() {
         return Err(Error::bad_input(format!(
             "job {id} has not stored its data; wait until it has, or submit the files again"

@@ -313,13 +313,13 @@ impl Tasks {
     /// The memory that the member can give to new tasks.
     pub fn free_memory_bytes(&self, member: &Member) -> u64 {
         let held = self.load(member).map_or(0, |load| load.memory_bytes);
-        task_budget_bytes(member.spec.memory_bytes).saturating_sub(held)
+        task_budget_bytes(member.memory_bytes).saturating_sub(held)
     }
 
     /// The memory that the member could give to steps of ingest if none were running there.
     pub fn ingest_memory_bytes(&self, member: &Member) -> u64 {
         let held = self.load(member).map_or(0, |load| load.memory_bytes - load.ingest_bytes);
-        task_budget_bytes(member.spec.memory_bytes).saturating_sub(held)
+        task_budget_bytes(member.memory_bytes).saturating_sub(held)
     }
 
     /// The number of steps of ingest that the member has been given.

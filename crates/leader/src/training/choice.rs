@@ -150,7 +150,7 @@ impl Training {
         let least_bytes = self.footprint.least_slice_budget_bytes();
         nodes.sort_by_cached_key(|node| {
             let member = &cluster.members[node];
-            let memory_bytes = member.spec.memory_bytes;
+            let memory_bytes = member.memory_bytes;
             let has_none = member.slice_of(self.schedule).is_none();
             (
                 slice_budget_bytes(memory_bytes) < least_bytes,
@@ -246,7 +246,7 @@ impl Training {
         let moving_averages =
             Vec::from_iter(members.iter().map(|it| (&it.moving_average, it.spec.threads)));
         let candidate = |(member, (throughput, straggler)): (&&Member, _)| Candidate {
-            memory_bytes: member.spec.memory_bytes,
+            memory_bytes: member.memory_bytes,
             threads: member.spec.threads,
             throughput,
             straggler,

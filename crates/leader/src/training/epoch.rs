@@ -17,7 +17,7 @@ use std::{
 
 use rotamax_algorithm::{Layout, LossSum, Normalizer};
 use rotamax_base::{Failpoint, Result};
-use rotamax_planner::{SliceBudget, hop_seconds_workload};
+use rotamax_planner::{MAX_MERGES_PER_REPLICA, SliceBudget, hop_seconds_workload};
 use rotamax_wire::{
     BlockRun, Combine, Durability, FencingToken, JobId, Merge, NodeName, NormalizerShard, Object,
     Open, Peer, Save, SavedBlock, Stage, StageEnd, StageInput, Workload,
@@ -35,7 +35,7 @@ use super::{
 };
 use crate::{
     cluster::Cluster,
-    committed_epochs::{Goal, Inputs},
+    committed_epochs::{Goal, Inputs, StartBlocks},
     repair::{DesiredObjects, DesiredReplicas},
     tasks::{Fault, TaskHandle},
 };
@@ -47,8 +47,6 @@ const BATCHES_PER_BUFFER: u64 = 4;
 /// A replica with many rows merges them in several tasks, so that its threads, its link and its
 /// disk all work at once. Each task makes a shard of at least this size.
 const LEAST_MERGED_BYTES: u64 = 4 << 20;
-/// The most tasks among which one replica divides its share of merging a slice.
-pub(crate) const MAX_MERGES_PER_REPLICA: u64 = 8;
 
 /// One replica's normalizers and mass for this epoch. Dropping `handle` frees them.
 struct Accumulator {
@@ -224,11 +222,13 @@ impl EpochDriver {
     /// Whether it can do no more until some of last epoch's objects can be reached again.
     pub fn is_blocked(&self, cluster: &Cluster, inputs: Inputs) -> bool {
         let lacks = |object: &Object| !cluster.replicas.has(object);
-        let objects = inputs.blocks.iter().map(|block| &block.object);
-        let mut objects = objects.chain(inputs.normalizers.iter().map(|shard| &shard.object));
+        let lacks_block = |&at: &u32| !inputs.blocks.is_ready(at, |block| !lacks(block));
         let is_done =
             self.blocks().len() == self.goal.class_blocks.len() && self.merges.result().is_some();
-        self.is_idle() && !is_done && objects.any(lacks)
+        self.is_idle()
+            && !is_done
+            && (self.goal.class_blocks.iter().any(lacks_block)
+                || inputs.normalizers.iter().any(|shard| lacks(&shard.object)))
     }
 
     /// Frees the buffers of an idle epoch, so that another epoch can use them. Its mass and its
@@ -475,11 +475,11 @@ impl EpochDriver {
     }
 
     fn start_stages(&mut self, cluster: &mut Cluster, inputs: Inputs) {
-        let start_block =
-            |lap: &Lap| Some(inputs.blocks.get(lap.tiles.class_block as usize)?.object);
+        let start_block = |lap: &Lap| inputs.blocks.get(lap.tiles.class_block);
         let (accumulators, cut) = (&self.accumulators, &self.cut);
         let can_begin = |cluster: &Cluster, batch: &LapBatch| {
-            batch.laps().iter().filter_map(start_block).all(|object| cluster.can_read(&object))
+            let can_read = |object: &Object| cluster.can_read(object);
+            batch.laps().iter().all(|lap| inputs.blocks.is_ready(lap.tiles.class_block, can_read))
         };
         let start = |cluster: &mut Cluster, assignment: Assignment<TaskHandle<Stage>>| {
             let Assignment { batch, steps, replica, counts, capacity_bytes, priority, input } =
@@ -489,7 +489,7 @@ impl EpochDriver {
                     from: accumulators[&output.replica].peer.clone(),
                     stage: output.task.token,
                 },
-                None if inputs.blocks.is_empty() => StageInput::Initial,
+                None if matches!(inputs.blocks, StartBlocks::Initial) => StageInput::Initial,
                 None => {
                     let objects = batch.laps().iter().filter_map(start_block);
                     StageInput::Stored(cluster.locate_together(objects))
@@ -525,10 +525,11 @@ impl EpochDriver {
     fn start_combining(&mut self, cluster: &mut Cluster, inputs: Inputs) {
         for (class_block, parts) in self.results.parts() {
             let layout = self.layout.block(class_block);
-            let start = inputs.blocks.get(class_block as usize).map(|block| block.object);
+            let start = inputs.blocks.get(class_block);
             if parts.len() < layout.parts as usize
                 || self.combining.contains_key(&class_block)
-                || !start.iter().chain(parts.values()).all(|object| cluster.can_read(object))
+                || !inputs.blocks.is_ready(class_block, |start| cluster.can_read(start))
+                || !parts.values().all(|part| cluster.can_read(part))
             {
                 continue;
             }

@@ -31,14 +31,14 @@ mod stopwatch;
 use std::{collections::BTreeSet, time::Duration};
 
 use rotamax_algorithm::{Config, fingerprint};
-use rotamax_base::{Error, Result};
+use rotamax_base::{Digest, Error, Result};
 use rotamax_planner::{Footprint, estimated_workload};
 use rotamax_wire::{
     EpochView, JobId, NodeName, Object, SavedBlock, SliceView, Submission,
     record::{BLOCKS_PER_PAGE, DataRecord, JobKey, Key, Progress},
 };
 
-pub(super) use self::{choice::Offer, epoch::MAX_MERGES_PER_REPLICA};
+pub(super) use self::choice::Offer;
 use self::{
     costs::LapCosts,
     cut_backoff::CutBackoff,
@@ -192,6 +192,11 @@ impl Training {
         self.pass().is_some()
     }
 
+    /// Whether it is running laps of a committed epoch again.
+    pub fn is_replaying(&self) -> bool {
+        self.replay.is_some()
+    }
+
     pub fn laps_in_flight(&self) -> usize {
         self.drivers().map(EpochDriver::laps_in_flight).sum()
     }
@@ -283,6 +288,7 @@ impl Training {
         committed_epochs: &mut CommittedEpochs,
     ) -> Result<()> {
         let mut faults = self.placement.poll(cluster, self.schedule);
+        self.placement.remove_crowded_replicas(cluster);
         self.placement.remove_suspected_replicas(cluster, |node, waited| {
             let mut drivers = self.forward.iter().chain(&self.replay).flat_map(|it| &it.driver);
             drivers.any(|driver| driver.is_worth_waiting_for(node, waited))
@@ -320,8 +326,10 @@ impl Training {
         self.last_fault = Some(why);
     }
 
-    /// Checks that rebuilt class blocks are the ones that were committed. Rebuilt normalizers are
-    /// the same numbers too, but they may be cut into other shards, so their record is replaced.
+    /// Checks that rebuilt class blocks are the ones that were committed. Those of an epoch whose list
+    /// has been dropped are remembered, and the laps that start from them are checked. Rebuilt
+    /// normalizers are the same numbers too, but they may be cut into other shards, so their record
+    /// is replaced.
     fn check_replay(
         &self,
         cluster: &mut Cluster,
@@ -332,24 +340,39 @@ impl Training {
         };
         let epoch = driver.epoch();
         let committed = &mut committed_epochs.epochs[epoch as usize - 1];
-        let differs =
-            |(at, it): &(u32, &SavedBlock)| committed.blocks[*at as usize].object != it.object;
+        if !committed.is_listed() {
+            committed.rebuilt.extend(driver.blocks().map(|(at, it)| (at, it.object)));
+        }
+        let differs = |(at, it): &(u32, &SavedBlock)| {
+            committed.blocks.get(*at as usize).is_some_and(|listed| listed.object != it.object)
+        };
         if let Some((wrong, _)) = driver.blocks().find(differs) {
             return Err(Error::damaged(format!(
                 "class block {wrong} of epoch {epoch} was lost, and came out different when it was \
                  rebuilt"
             )));
         }
-        if let Some(EpochResult { normalizers, .. }) = driver.result()
-            && normalizers.iter().all(|shard| {
-                cluster.replicas.is_saved(&shard.object, committed_epochs.disk_replicas)
-            })
+        let Some(EpochResult { blocks, normalizers, .. }) = driver.result() else { return Ok(()) };
+        if !committed.is_listed() && self.fingerprint(&blocks) != committed.view.fingerprint {
+            return Err(Error::damaged(format!(
+                "the normalizers of epoch {epoch} were lost, and its weights came out different \
+                 when it was run again"
+            )));
+        }
+        if normalizers
+            .iter()
+            .all(|shard| cluster.replicas.is_saved(&shard.object, committed_epochs.disk_replicas))
             && committed.normalizers != normalizers
         {
             cluster.log.put(Key::Job(self.job, JobKey::Normalizers(epoch)), &normalizers);
             committed.normalizers = normalizers;
         }
         Ok(())
+    }
+
+    fn fingerprint(&self, blocks: &[SavedBlock]) -> Digest {
+        let digests = Vec::from_iter(blocks.iter().map(|it| it.object.digest));
+        fingerprint(Some(self.data.catalogue_digest), &digests)
     }
 
     /// Commits the next epoch if it is ready, and returns whether it was.
@@ -381,8 +404,7 @@ impl Training {
         let (seconds, time) = self.stopwatch.finish_epoch(cluster.now, driver.totals(), threads);
         self.costs = driver.costs();
         let work = driver.totals().workload(self.footprint.layout(), &self.costs);
-        let digests = Vec::from_iter(blocks.iter().map(|it| it.object.digest));
-        let fingerprint = fingerprint(Some(self.data.catalogue_digest), &digests);
+        let fingerprint = self.fingerprint(&blocks);
         let view = EpochView {
             epoch,
             seconds,
@@ -392,8 +414,10 @@ impl Training {
             work,
         };
         progress.committed_epoch = epoch;
+        let bytes = blocks.iter().map(|block| block.object.bytes).sum();
+        progress.largest_epoch_bytes = progress.largest_epoch_bytes.max(bytes);
 
-        let committed = Committed { view, blocks, normalizers };
+        let committed = Committed::new(view, blocks, normalizers);
         self.record(cluster, &committed, progress);
         committed_epochs.epochs.push(committed);
         self.retries.reset();
@@ -404,7 +428,7 @@ impl Training {
     /// Writes an epoch's records. The lists of class blocks may not fit in one transaction, so they
     /// go first. A leader ignores them unless the transaction that commits the epoch has followed.
     fn record(&self, cluster: &mut Cluster, committed: &Committed, progress: &Progress) {
-        let Committed { view, blocks, normalizers } = committed;
+        let Committed { view, blocks, normalizers, .. } = committed;
         let (job, epoch) = (self.job, view.epoch);
         for (page, blocks) in blocks.chunks(BLOCKS_PER_PAGE).enumerate() {
             cluster.log.put(Key::Job(job, JobKey::Blocks(epoch, page as u32)), &blocks.to_vec());

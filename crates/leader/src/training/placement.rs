@@ -6,7 +6,9 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use rotamax_planner::{ASSUMED_LEADER_CORES, Footprint, SliceBudget, Throughput, batch_count};
+use rotamax_planner::{
+    ASSUMED_LEADER_CORES, Footprint, SliceBudget, Throughput, batch_count, slice_budget_bytes,
+};
 use rotamax_wire::{
     BlockRun, FencingToken, Hold, JobId, NodeName, Object, Peer, SliceView,
     record::{JobKey, Key, PlacementRecord},
@@ -262,8 +264,8 @@ impl SlicePlacement {
         }
         // A replica's budget is out of date if the footprint has changed since it was placed.
         let is_as_planned = |node: &NodeName, run: BlockRun| {
-            let spec = &cluster.members[node].spec;
-            let budget = footprint.slice_budget(run, spec.memory_bytes, spec.threads);
+            let member = &cluster.members[node];
+            let budget = footprint.slice_budget(run, member.memory_bytes, member.spec.threads);
             self.replicas
                 .get(node)
                 .is_some_and(|it| it.run == run && Some(it.slice_budget) == budget)
@@ -314,7 +316,7 @@ impl SlicePlacement {
     ) {
         let footprint = slice_data.footprint;
         let fits = |member: &Member, run| {
-            footprint.slice_budget(run, member.spec.memory_bytes, member.spec.threads).is_some()
+            footprint.slice_budget(run, member.memory_bytes, member.spec.threads).is_some()
         };
         for member in free.iter().take(most).map(|node| &cluster.members[node]) {
             let counts = self.replica_counts(self.replicas.values());
@@ -354,7 +356,7 @@ impl SlicePlacement {
 
     fn add(&mut self, member: &Member, footprint: &Footprint, run: BlockRun) {
         let spec = &member.spec;
-        let slice_budget = footprint.slice_budget(run, spec.memory_bytes, spec.threads);
+        let slice_budget = footprint.slice_budget(run, member.memory_bytes, spec.threads);
         let replica = SliceReplica {
             peer: spec.peer.clone(),
             session: member.session.expect("only nodes that are up are given slices"),
@@ -425,6 +427,17 @@ impl SlicePlacement {
         }
         faults.iter().for_each(|it| self.remove(&it.node, &it.failure.error.to_string()));
         faults
+    }
+
+    /// Removes the replicas whose nodes have lost some of the memory that they were given, because
+    /// the metadata has grown.
+    pub fn remove_crowded_replicas(&mut self, cluster: &Cluster) {
+        let crowded = self.replicas.iter().filter(|(node, it)| {
+            it.slice_budget.memory_bytes > slice_budget_bytes(cluster.members[*node].memory_bytes)
+        });
+        for node in Vec::from_iter(crowded.map(|(node, _)| node.clone())) {
+            self.remove(&node, "its memory is needed for the records and the lists of copies");
+        }
     }
 
     /// Removes the replicas that have missed their heartbeats, except those that are still worth

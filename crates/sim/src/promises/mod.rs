@@ -78,6 +78,11 @@ impl JobRecords {
         !cancelled && failure.is_none() && *committed_epoch < self.job.epochs()
     }
 
+    /// Returns whether the job was refused, failed or was cancelled before it could be admitted.
+    pub(crate) fn has_ended_unadmitted(&self) -> bool {
+        !self.is_active() && self.progress.shape.is_none()
+    }
+
     /// Returns the saved class blocks of an epoch, in order.
     pub fn blocks(&self, epoch: u32) -> impl Iterator<Item = &SavedBlock> {
         self.pages.range((epoch, 0)..=(epoch, u32::MAX)).flat_map(|(_, page)| page)
@@ -85,6 +90,9 @@ impl JobRecords {
 
     /// Returns the objects that the job is trained from, which it cannot compute again.
     pub fn inputs(&self) -> Vec<Object> {
+        if self.has_ended_unadmitted() {
+            return Vec::new();
+        }
         let mut inputs = self.parent.clone();
         match &self.data {
             Some(data) => inputs.extend(data.objects()),

@@ -100,6 +100,16 @@ impl Step {
             match key {
                 JobKey::Placement => records.slices.clear(),
                 JobKey::Blocks(epoch, _) if *epoch > records.progress.committed_epoch => {}
+                JobKey::Blocks(epoch, page)
+                    if *epoch < records.progress.committed_epoch
+                        && !records.job.plan.keep_epochs =>
+                {
+                    records.pages.remove(&(*epoch, *page));
+                    trace::count("lists of old epochs dropped");
+                }
+                JobKey::Data if records.has_ended_unadmitted() => records.data = None,
+                JobKey::Files if records.has_ended_unadmitted() => {}
+                JobKey::Parent if records.has_ended_unadmitted() => records.parent.clear(),
                 _ => require!(given_up, "{} was deleted unasked", Key::Job(id, *key)),
             }
         }

@@ -29,6 +29,46 @@ fn a_lost_block_is_not_guessed_at_and_is_rebuilt_to_the_same_hash() {
     });
 }
 
+/// Trains a job whose lists of class blocks are long enough to be dropped.
+async fn finished_job_without_old_lists(exact: bool) -> (Cluster, JobId) {
+    let plan = JobPlan { block_width: 1, epochs: 4, exact, ..JobPlan::default() };
+    let plan = JobPlan { part_rows: (!exact).then_some(2), ..plan };
+    let (cluster, job) = start_job(NodePlan::large(4), plan).await;
+    cluster.settle().await;
+    let listed = || [1, 2, 3, 4].map(|epoch| records(job).unwrap().blocks(epoch).count());
+    eventually("only the last list is left", async || listed() == [0, 0, 0, 12]).await;
+    (cluster, job)
+}
+
+#[test]
+fn a_block_and_normalizers_are_rebuilt_without_the_lists_of_old_epochs() {
+    on_many_seeds(|| async {
+        let (cluster, job) = finished_job_without_old_lists(true).await;
+        for lost in [a_block_of(job), records(job).unwrap().normalizers[&2][0].object.digest] {
+            damage_every_copy(lost);
+            cluster.settle().await;
+        }
+        assert_eq!(count_of("recovered: rebuilds begun"), 4 + 2);
+        assert_eq!(query(&cluster, job).await.unwrap(), 4);
+    });
+}
+
+#[test]
+fn a_rebuild_of_split_laps_without_old_lists_survives_a_change_of_leader() {
+    on_many_seeds(|| async {
+        let (cluster, job) = finished_job_without_old_lists(false).await;
+        let block = a_block_of(job);
+        damage_every_copy(block);
+        query(&cluster, job).await.unwrap_err();
+        let leader = cluster.leader().await;
+        as_soon_as("epoch 3 is run", async || count_of("recovered: rebuilds begun") >= 3).await;
+        cluster.crash(leader);
+        cluster.boot(leader);
+        cluster.settle().await;
+        assert_eq!(disk::saved_copies(block).len(), 2);
+    });
+}
+
 #[test]
 fn lost_normalizers_are_rebuilt() {
     on_many_seeds(|| async {

@@ -10,11 +10,17 @@ use std::{convert::Infallible, sync::Mutex};
 use rotamax_base::{Error, Result};
 use rotamax_leader::MembershipSummary;
 use rotamax_runtime::{Compare, LeaseId, Operation, Transaction};
-use rotamax_wire::Peer;
+use rotamax_wire::{
+    Peer,
+    record::{Key, LeaderMemory},
+};
 
 use super::LeaderDriver;
 use crate::{
-    etcd::{ALARM_KEY, Fence, LEADER_KEY, Revision, UNREACHED_PREFIX, number, put, read_records},
+    etcd::{
+        ALARM_KEY, Fence, LEADER_KEY, Revision, STATE_PREFIX, UNREACHED_PREFIX, number, put,
+        read_records,
+    },
     records::Records,
 };
 
@@ -39,9 +45,23 @@ impl LeaderDriver {
         Ok(Some((serde_json::from_slice(&found.value).map_err(Error::damaged)?, found.created_at)))
     }
 
+    /// Returns what the last leader said that the next one needs. A record that cannot be read is
+    /// ignored here, and is reported by the node that wins.
+    pub(super) async fn needed_memory(&self) -> Result<LeaderMemory> {
+        let found = self.etcd.peek(&format!("{STATE_PREFIX}{}", Key::LeaderMemory)).await?.pop();
+        Ok(found.and_then(|it| serde_json::from_slice(&it.value).ok()).unwrap_or_default())
+    }
+
     /// Tries to create the leader key, and returns `None` if there is a leader or an alarm. The
     /// winning transaction also reads the records, so they cannot be out of date.
-    pub(super) async fn campaign(&self) -> Result<Option<ElectionResult>> {
+    ///
+    /// If reading them takes `overhead_bytes` from this node's tasks, the winner first frees that
+    /// memory. It then reads them in a transaction that checks its term, which is as good.
+    pub(super) async fn campaign(
+        &self,
+        overhead_bytes: u64,
+        release_tasks: impl FnOnce(),
+    ) -> Result<Option<ElectionResult>> {
         let lease = self.etcd.grant(self.timeouts.etcd_lease.as_secs_f64().ceil() as u64).await?;
         let value = serde_json::to_vec(&self.this_node).expect("a peer is plain data");
         let owner = self.runtime.random();
@@ -50,23 +70,42 @@ impl LeaderDriver {
             Operation::Put { key: LEADER_KEY.to_owned(), value, lease: Some(lease) },
             Fence::first_sequence(owner),
         ];
-        then.extend(read_records());
+        then.extend(read_records().into_iter().filter(|_| overhead_bytes == 0));
+        let win = async {
+            let mut verdict = self.etcd.transact(Transaction { when, then }).await?;
+            let fence = Fence::new(LEADER_KEY, verdict.revision, owner);
+            if verdict.applied && overhead_bytes > 0 {
+                release_tasks();
+                self.make_room(overhead_bytes).await;
+                let read = Transaction {
+                    when: fence.is_held(),
+                    then: read_records().into_iter().collect(),
+                };
+                verdict = self.etcd.transact(read).await?;
+            }
+            let records = verdict.applied.then(|| Records::from_etcd(verdict.read));
+            Ok(records.map(|records| ElectionResult { fence, lease, records }))
+        };
         // Reading many records can take longer than the lease lasts, so the lease is renewed
         // meanwhile. A node that loses has its answer before the first renewal.
         let renewals = async {
             self.runtime.sleep(self.timeouts.etcd_lease / 3).await;
             self.keep_lease(lease).await
         };
-        let verdict = tokio::select! {
+        tokio::select! {
             biased;
-            verdict = self.etcd.transact(Transaction { when, then }) => verdict?,
+            won = win => won,
             ended = renewals => match ended? {},
-        };
-        if !verdict.applied {
-            return Ok(None);
         }
-        let fence = Fence::new(LEADER_KEY, verdict.revision, owner);
-        Ok(Some(ElectionResult { fence, lease, records: Records::from_etcd(verdict.read) }))
+    }
+
+    /// Takes this much memory from the node's tasks, and gives those that have been released a
+    /// moment to stop.
+    async fn make_room(&self, bytes: u64) {
+        let deadline = self.runtime.now() + self.timeouts.failure_timeout;
+        while !self.memory.set_leader_bytes(bytes) && self.runtime.now() < deadline {
+            self.runtime.sleep(self.timeouts.heartbeat() / 16).await;
+        }
     }
 
     /// Ends a term without waiting for its etcd lease to expire. It is safe for any node to do this

@@ -17,12 +17,15 @@ use std::{
     time::Duration,
 };
 
-use rotamax_base::{Error, ErrorKind, Result};
+use rotamax_base::{ByteSize, Error, ErrorKind, Result};
+use rotamax_planner::{memory_for_task, overhead_bytes, room_bytes};
 use rotamax_runtime::{Etcd, Runtime};
-use rotamax_wire::{Peer, Timeouts};
+use rotamax_wire::{Peer, Timeouts, record::LeaderMemory};
 
 use self::{election::ElectionResult, session::LeaderHandle};
-use crate::{etcd::Revision, host::Shared, metrics::Counters, records::RecordReplica};
+use crate::{
+    etcd::Revision, host::Shared, memory::Memory, metrics::Counters, records::RecordReplica,
+};
 
 /// A node that could not lead stays out of elections for this many failure timeouts, which is long
 /// enough for another node to win one.
@@ -36,6 +39,8 @@ const ABSTAINING_TIMEOUTS: u32 = 4;
 pub(crate) struct LeaderDriver {
     this_node: Peer,
     machine_cores: u32,
+    memory_bytes: u64,
+    memory: Arc<Memory>,
     timeouts: Timeouts,
     runtime: Arc<dyn Runtime>,
     counters: Arc<Counters>,
@@ -44,6 +49,8 @@ pub(crate) struct LeaderDriver {
     /// It is present while this node leads.
     handle: Mutex<Option<LeaderHandle>>,
     abstain_until: Mutex<Duration>,
+    /// Since when this node has left an election to nodes with more memory, and when it last did.
+    deferring: Mutex<Option<(Duration, Duration)>>,
 }
 
 impl LeaderDriver {
@@ -51,6 +58,8 @@ impl LeaderDriver {
         Arc::new(Self {
             this_node: shared.spec.peer.clone(),
             machine_cores: shared.machine.cores(),
+            memory_bytes: shared.spec.memory_bytes,
+            memory: shared.memory.clone(),
             timeouts: shared.timeouts,
             runtime: shared.runtime.clone(),
             counters: shared.counters.clone(),
@@ -58,6 +67,7 @@ impl LeaderDriver {
             records: records.clone(),
             handle: Mutex::default(),
             abstain_until: Mutex::default(),
+            deferring: Mutex::default(),
         })
     }
 
@@ -79,8 +89,56 @@ impl LeaderDriver {
     /// Stands for election, and starts leading if this node wins. Returns the revision at which it
     /// won. If it wins but cannot lead with etcd's records, it gives up the leader key. It then
     /// fails, unless the records were damaged and it has mended them for the next election.
-    pub async fn try_to_lead(self: &Arc<Self>) -> Result<Option<Revision>> {
-        let Some(won) = self.campaign().await? else { return Ok(None) };
+    ///
+    /// It calls `release_tasks` if it has won, and the records need memory that tasks may be holding.
+    pub async fn try_to_lead(
+        self: &Arc<Self>,
+        release_tasks: impl FnOnce(),
+    ) -> Result<Option<Revision>> {
+        let needed = self.needed_memory().await?;
+        if !self.may_stand(needed)? {
+            return Ok(None);
+        }
+        let started = match self.campaign(overhead_bytes(needed.reading_bytes), release_tasks).await
+        {
+            Ok(Some(won)) => self.take_lead(won).await,
+            lost => lost.map(|_| None),
+        };
+        if !self.is_leading() {
+            self.memory.set_leader_bytes(0);
+        }
+        started
+    }
+
+    /// Returns whether this node should stand for election. One that is too small to lead first
+    /// gives the others time to win. It fails if it could not even read the records.
+    fn may_stand(&self, needed: LeaderMemory) -> Result<bool> {
+        let (now, mut deferring) = (self.runtime.now(), self.deferring.lock().unwrap());
+        if needed.leading_bytes <= self.memory_bytes {
+            return Ok(true);
+        }
+        // After a longer pause there must have been a leader, so this is another election.
+        let timeout = self.timeouts.failure_timeout;
+        let since = deferring.filter(|&(_, last)| now < last + timeout).map_or(now, |it| it.0);
+        *deferring = Some((since, now));
+        if now < since + timeout {
+            return Ok(false);
+        }
+        if needed.reading_bytes > room_bytes(self.memory_bytes, 0) {
+            // No digest has been checked yet, so this member's record may be a damaged one.
+            self.etcd.use_next_member();
+            self.abstain();
+            return Err(Error::bad_input(format!(
+                "the jobs' records are too large for a node with {} of memory to read. Start one \
+                 node with --memory {} or more, and then delete some jobs",
+                ByteSize(self.memory_bytes),
+                memory_for_task(needed.reading_bytes)
+            )));
+        }
+        Ok(true)
+    }
+
+    async fn take_lead(self: &Arc<Self>, won: ElectionResult) -> Result<Option<Revision>> {
         let (lease, revision) = (won.lease, won.fence.revision());
         let started = match won.records.lineage() {
             Ok(lineage) => self.start_term(won, lineage).await.map(|()| Some(revision)),

@@ -8,7 +8,7 @@ use std::{
 
 use futures::{FutureExt, StreamExt, future::Fuse, stream::FuturesUnordered};
 use rotamax_base::{ByteSize, Error, Failpoint, Result};
-use rotamax_leader::{Action, Event, Leader, MembershipSummary};
+use rotamax_leader::{Action, Event, Leader, MembershipSummary, Resignation};
 use rotamax_runtime::MAX_FRAME_BYTES;
 use rotamax_wire::{RecordChange, RecordLineage, limits::MAX_MESSAGE_BYTES};
 use tokio::sync::mpsc;
@@ -63,6 +63,7 @@ impl LeaderDriver {
             .inspect_err(|_| self.abstain())?;
         leader.set_unix_time(self.runtime.unix_time());
         leader.set_machine_cores(self.machine_cores);
+        leader.set_memory(self.memory_bytes);
         tracing::info!("leading in term {term}");
         let (messages, inbox) = mpsc::channel(MAX_EVENTS);
         let replicator = Replicator::new(records, lineage, term, fence.owner(), self.timeouts);
@@ -79,6 +80,7 @@ impl LeaderDriver {
                 ended = this.lead(fence, leader, dispatcher, inbox, &membership_summary) => ended,
             };
             tracing::warn!("this node no longer leads term {term}: {why}");
+            this.memory.set_leader_bytes(0);
             *this.handle.lock().unwrap() = None;
             let _ = this.etcd.revoke(lease).await;
         }));
@@ -99,7 +101,12 @@ impl LeaderDriver {
         let mut updates = FuturesUnordered::new();
         let mut messages = Vec::new();
         loop {
-            for action in leader.advance(self.runtime.now()) {
+            let actions = leader.advance(self.runtime.now());
+            self.memory.set_leader_bytes(leader.overhead_bytes());
+            if let Some(resignation) = leader.resignation() {
+                return Err(self.resign(resignation));
+            }
+            for action in actions {
                 match action {
                     Action::Transact { sequence, writes } => {
                         let changes = dispatcher.replicator().begin(writes);
@@ -139,6 +146,19 @@ impl LeaderDriver {
                 }
             }
         }
+    }
+
+    fn resign(&self, resignation: Resignation) -> Error {
+        Error::unavailable(match resignation {
+            Resignation::ToALargerNode => {
+                self.abstain();
+                "the leader resigns in favour of a node with more memory for the jobs' records"
+            }
+            Resignation::ToStartAgain => {
+                "the leader starts a new term, because the jobs' records and lists of copies have \
+                 outgrown its memory, or fit in it again"
+            }
+        })
     }
 
     /// Makes one of the leader's transactions. After an error the node must stop leading.

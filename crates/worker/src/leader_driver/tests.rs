@@ -2,7 +2,9 @@ use futures::FutureExt;
 use rotamax_base::{Caller, ErrorKind, Variant};
 use rotamax_leader::Action;
 use rotamax_runtime::{Responder, Transaction};
-use rotamax_wire::{Command, Join, ListJobs, RecordLineage, Report, Request, Term, record::Key};
+use rotamax_wire::{
+    Command, Join, ListJobs, RecordLineage, RecordSum, Report, Request, Term, record::Key,
+};
 use tokio::sync::{mpsc, oneshot};
 
 use super::{
@@ -10,7 +12,7 @@ use super::{
     *,
 };
 use crate::{
-    etcd::{LINEAGE_KEY, put},
+    etcd::{LINEAGE_KEY, STATE_PREFIX, put},
     records::{Records, Replicator},
     testing::{TIMEOUT, World, hello, peer, token},
 };
@@ -41,11 +43,34 @@ async fn list_jobs(handle: &LeaderHandle) -> Result<(), ErrorKind> {
 }
 
 #[test]
+fn a_node_that_is_too_small_to_lead_gives_the_others_time_and_reads_no_more_than_it_can_hold() {
+    for (reading_bytes, can_read) in [(32 << 20, true), (1 << 40, false)] {
+        World::run(async |world| {
+            let needed = LeaderMemory { leading_bytes: 1 << 41, reading_bytes };
+            let key = format!("{STATE_PREFIX}{}", Key::LeaderMemory);
+            let (value, mut sum) = (serde_json::to_vec(&needed).unwrap(), RecordSum::default());
+            sum.toggle(&key, &value);
+            let then = vec![put(key, value), put(LINEAGE_KEY, RecordLineage::new(7).to_json(sum))];
+            world.etcd.transact(Transaction { when: Vec::new(), then }).await.unwrap();
+            let (driver, mut has_released) = (driver(world, "a"), false);
+            for _ in 0..2 {
+                assert_eq!(driver.try_to_lead(|| unreachable!()).await, Ok(None));
+                world.runtime.sleep(TIMEOUT * 2 / 3).await;
+            }
+            match driver.try_to_lead(|| has_released = true).await {
+                Ok(term) => assert!(can_read && term.is_some() && has_released),
+                Err(error) => assert!(!can_read && error.message.contains("--memory"), "{error}"),
+            }
+        });
+    }
+}
+
+#[test]
 fn one_node_wins_an_election_and_answers_nothing_once_its_term_has_ended() {
     World::run(async |world| {
         let [first, second] = ["a", "b"].map(|name| driver(world, name));
-        let term = first.try_to_lead().await.unwrap().unwrap();
-        assert_eq!(second.try_to_lead().await, Ok(None));
+        let term = first.try_to_lead(|| ()).await.unwrap().unwrap();
+        assert_eq!(second.try_to_lead(|| ()).await, Ok(None));
         assert_eq!(second.find_leader().await, Ok(Some((peer("a"), term))));
         assert_eq!(visit(world, &first).await, Ok(term));
         let handle = first.handle().unwrap();
@@ -53,7 +78,7 @@ fn one_node_wins_an_election_and_answers_nothing_once_its_term_has_ended() {
 
         // The first node's etcd lease is still alive, so only its fence can stop it.
         second.end_term(term).await.unwrap();
-        assert!(second.try_to_lead().await.unwrap() > Some(term));
+        assert!(second.try_to_lead(|| ()).await.unwrap() > Some(term));
         assert_eq!(list_jobs(&handle).await, Err(ErrorKind::Unavailable));
         assert_eq!(visit(world, &first).await.unwrap_err().kind, ErrorKind::Unavailable);
         first.end_term(term).await.unwrap();
@@ -65,7 +90,7 @@ fn one_node_wins_an_election_and_answers_nothing_once_its_term_has_ended() {
 fn a_leader_steps_down_when_its_lease_is_lost() {
     World::run(async |world| {
         let driver = driver(world, "a");
-        driver.try_to_lead().await.unwrap();
+        driver.try_to_lead(|| ()).await.unwrap();
         world.runtime.sleep(10 * TIMEOUT).await;
         assert!(driver.is_leading());
         world.etcd.revoke(0).await.unwrap();
@@ -78,7 +103,7 @@ fn a_leader_steps_down_when_its_lease_is_lost() {
 fn a_leader_that_nodes_cannot_reach_resigns_and_abstains_for_a_while() {
     World::run(async |world| {
         let [leader, other] = ["a", "b"].map(|name| driver(world, name));
-        let term = leader.try_to_lead().await.unwrap().unwrap();
+        let term = leader.try_to_lead(|| ()).await.unwrap().unwrap();
         other.report_unreachable(term).await.unwrap();
         world.runtime.sleep(2 * TIMEOUT).await;
         assert_eq!((other.find_leader().await, leader.is_abstaining()), (Ok(None), true));
@@ -93,7 +118,7 @@ fn a_winner_that_cannot_use_the_records_gives_up_the_leader_key() {
         let driver = driver(world, "a");
         let then = vec![put(LINEAGE_KEY, br#"{"version": 77}"#.to_vec())];
         world.etcd.transact(Transaction { when: Vec::new(), then }).await.unwrap();
-        assert!(driver.try_to_lead().await.is_err());
+        assert!(driver.try_to_lead(|| ()).await.is_err());
         assert_eq!((driver.find_leader().await, driver.is_abstaining()), (Ok(None), true));
     });
 }
@@ -103,8 +128,8 @@ fn a_winner_whose_disk_knows_more_than_etcd_raises_the_alarm_and_stops_elections
     World::run(async |world| {
         let [returning, other] = ["a", "b"].map(|name| driver(world, name));
         returning.records.join_cluster(7).await.unwrap();
-        assert_eq!(returning.try_to_lead().await.unwrap_err().kind, ErrorKind::NeedsRecovery);
-        assert_eq!(other.try_to_lead().await, Ok(None));
+        assert_eq!(returning.try_to_lead(|| ()).await.unwrap_err().kind, ErrorKind::NeedsRecovery);
+        assert_eq!(other.try_to_lead(|| ()).await, Ok(None));
     });
 }
 

@@ -24,8 +24,9 @@ pub(super) struct Inventory {
     capacity_bytes: u64,
     used_bytes: u64,
     next_number: u64,
-    /// The copies that can be read, by number. The map is never iterated over.
-    files: HashMap<u64, CopyFile>,
+    /// The copies that can be read, by number. The map is never iterated over. They are boxed
+    /// because the map has up to three places for each while it grows.
+    files: HashMap<u64, Box<CopyFile>>,
     /// The same copies, by object.
     numbers: BTreeSet<(Digest, u64)>,
     /// The copies that could not be read, by number. Their files are kept.
@@ -82,10 +83,11 @@ impl Inventory {
 
     /// Reports every copy to a new session, and then every change as it happens.
     pub fn report_to(&mut self, reports: Reports) {
-        let copies = Vec::from_iter(self.files().map(|file| file.copy));
-        for copies in copies.chunks(COPIES_PER_REPORT) {
-            reports.send(Report::Stored(copies.to_vec()));
+        let mut copies = self.files().map(|file| file.copy).peekable();
+        while copies.peek().is_some() {
+            reports.send(Report::Stored(copies.by_ref().take(COPIES_PER_REPORT).collect()));
         }
+        drop(copies);
         for SetAside { file, defect, .. } in self.set_aside.values() {
             reports.send(Report::Stored(vec![file.copy]));
             reports.send(Report::SetAside(file.copy, *defect));
@@ -95,11 +97,15 @@ impl Inventory {
     }
 
     pub fn files(&self) -> impl Iterator<Item = CopyFile> {
-        self.numbers.iter().map(|(_, number)| self.files[number])
+        self.numbers.iter().map(|(_, number)| *self.files[number])
+    }
+
+    pub fn len(&self) -> usize {
+        self.files.len()
     }
 
     pub fn get(&self, number: u64) -> Option<CopyFile> {
-        self.files.get(&number).copied()
+        self.files.get(&number).map(|file| **file)
     }
 
     /// Returns the newest copy of an object, which is the one that the leader keeps if there are
@@ -150,12 +156,12 @@ impl Inventory {
     }
 
     fn make_readable(&mut self, file: CopyFile) {
-        self.files.insert(file.copy.number, file);
+        self.files.insert(file.copy.number, Box::new(file));
         self.numbers.insert((file.copy.object.digest, file.copy.number));
     }
 
     fn take_readable(&mut self, number: u64) -> Option<CopyFile> {
-        let file = self.files.remove(&number)?;
+        let file = *self.files.remove(&number)?;
         self.numbers.remove(&(file.copy.object.digest, number));
         Some(file)
     }

@@ -88,7 +88,7 @@ impl ObjectStore {
         let disk = watchdog.watch(disk);
         let names = disk.list()?;
         check_folder_format(&Vec::from_iter(names.iter().map(|(name, _)| name)))?;
-        let (mut cluster, mut found) = (None, Vec::new());
+        let (mut cluster, mut found) = (None, Vec::with_capacity(names.len()));
         for (name, bytes) in names {
             if let Some(number) = name.strip_prefix(CLUSTER_FILE_PREFIX) {
                 cluster = u64::from_str_radix(number, 16).ok();
@@ -157,6 +157,11 @@ impl ObjectStore {
     /// Reports every copy to a new session, and then every change as it happens.
     pub fn report_to(&self, reports: Reports) {
         self.inventory().report_to(reports);
+    }
+
+    /// Returns how many copies there are.
+    pub fn copy_count(&self) -> usize {
+        self.inventory().len()
     }
 
     /// Returns the newest copy of an object.

@@ -1,0 +1,78 @@
+//! How much metadata a job has, and how much is reserved for it. The planner's [`Metadata`] says
+//! what that takes of the nodes' memory.
+
+use rotamax_planner::Metadata;
+use rotamax_wire::Submission;
+use serde::Serialize;
+
+use super::Job;
+
+/// What every job takes in etcd and in the leader, besides its submission and its texts.
+const PROGRESS_BYTES: u64 = 1500;
+const JOB_BYTES: u64 = 3000;
+/// What a text takes once it is parsed, besides its characters.
+const TEXT_BYTES: u64 = 64;
+
+/// The metadata of records that are mostly texts. Short ones take many times their size as JSON.
+pub(super) fn of_texts(records: &impl Serialize) -> Metadata {
+    let json = serde_json::to_vec(records).expect("records are plain data");
+    let texts = json.iter().filter(|&&byte| byte == b'"').count() as u64 / 2;
+    Metadata::of_records(json.len() as u64, json.len() as u64 / 2 + texts * TEXT_BYTES / 2)
+}
+
+impl Job {
+    /// The metadata that does not follow from the size of its data: its submission, its uploads,
+    /// its parent and what it has to say about its rows.
+    pub fn fixed_metadata(&self) -> Metadata {
+        let progress = &self.progress;
+        let bad_rows = progress.bad_rows.first.iter().flat_map(|row| [&row.file, &row.reason]);
+        let texts = bad_rows.chain(&progress.warnings);
+        let texts = texts.chain(progress.failure.iter().map(|error| &error.message));
+        let text_bytes: u64 = texts.map(|text| text.len() as u64 + TEXT_BYTES).sum();
+        let parent = self.parent.iter().map(|it| it.catalogue.len() + it.blocks.len() + 1);
+        let objects = self.uploads().count() + parent.sum::<usize>();
+        self.submission_metadata
+            + Metadata::of_records(PROGRESS_BYTES + text_bytes, JOB_BYTES + text_bytes / 2)
+            + Metadata::of_objects(objects as u64, self.submission.replicas)
+    }
+
+    /// The metadata of the data set and the epochs that it has now.
+    pub fn stored_metadata(&self) -> Metadata {
+        let Submission { keep_epochs, replicas, .. } = self.submission;
+        let data = self.data.iter().map(|it| it.catalogue.len() + it.example_blocks.len() + 3);
+        let epochs = &self.committed_epochs.epochs;
+        let blocks = epochs.last().map_or(0, |last| last.blocks.len() as u32);
+        let shards = epochs.iter().map(|committed| committed.normalizers.len() as u64).sum();
+        Metadata::of_objects(data.sum::<usize>() as u64, replicas)
+            + Metadata::of_epochs(epochs.len() as u32, blocks, shards, keep_epochs, replicas)
+    }
+
+    /// Like [`Self::stored_metadata`], but an admitted job has the most that it can come to have on
+    /// this many nodes, until it ends. The second figure is what it has on top of that while it
+    /// works.
+    pub fn reserved_metadata(&self, nodes: usize) -> (Metadata, Metadata) {
+        let stored = self.stored_metadata();
+        let Some(shape) = self.progress.shape.filter(|_| self.is_active()) else {
+            return (stored, Metadata::default());
+        };
+        let needs = self.needs(shape);
+        (needs.final_metadata(nodes).max(stored), needs.working_metadata())
+    }
+
+    /// The metadata of the old epochs that are kept only because clients are reading them.
+    pub fn pinned_metadata(&self) -> Metadata {
+        let epochs = &self.committed_epochs;
+        let pinned = epochs.read_pins.keys().filter(|&&epoch| !epochs.keeps(epoch));
+        let blocks = pinned.filter_map(|&epoch| epochs.epoch(epoch)).map(|it| it.blocks.len());
+        Metadata::of_class_blocks(blocks.sum::<usize>() as u64, self.submission.replicas)
+    }
+
+    /// Whether a read of this epoch, or of the last, would pin one more beside those that are pinned.
+    pub fn would_pin_another_epoch(&self, epoch: Option<u32>) -> bool {
+        let epochs = &self.committed_epochs;
+        self.is_active()
+            && !epochs.keep_epochs
+            && !epochs.read_pins.is_empty()
+            && !epochs.read_pins.contains_key(&epoch.unwrap_or(epochs.last_epoch()))
+    }
+}

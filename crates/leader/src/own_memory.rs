@@ -1,0 +1,126 @@
+//! Compares the metadata with the memory of the node that this leader runs on.
+//!
+//! Admission keeps the metadata within what most nodes can hold. But a smaller node may be elected,
+//! and a cluster may be started again with less memory. So the leader records how much memory the
+//! next one will need, and resigns if it has too little itself while a larger node is up.
+//!
+//! If there is no larger node, it leads **overfull**. It then keeps no list of copies, which is most
+//! of the metadata, and so runs no job and removes no file. It still lists and deletes jobs, and
+//! resigns when the rest fits.
+
+use std::time::Duration;
+
+use rotamax_base::{ByteSize, Error, Result};
+use rotamax_wire::record::{Key, LeaderMemory};
+
+use crate::{
+    cluster::Cluster,
+    queue::{JobQueue, MetadataTotals},
+};
+
+/// The record is written again when one of its figures has changed by one part in this many.
+const RECORDED_PRECISION: u64 = 16;
+/// A leader resigns only after this many heartbeats, so that its last writes and answers get out.
+const HEARTBEATS_BEFORE_RESIGNING: u32 = 2;
+
+/// Why a leader should end its term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Resignation {
+    /// Another node has the memory that this one lacks, and should win the next election.
+    ToALargerNode,
+    /// It must start to lead overfull, or can stop doing so. Either takes a new term.
+    ToStartAgain,
+}
+
+/// Call [`Self::set_bytes`] before the first event, and [`Self::review`] a few times a second.
+pub(crate) struct OwnMemory {
+    bytes: u64,
+    recorded: LeaderMemory,
+    /// If it leads overfull, the memory that it would need not to.
+    needed_bytes: Option<u64>,
+    resignation: Option<(Resignation, Duration)>,
+}
+
+impl OwnMemory {
+    /// `recorded` is what etcd has. The node is taken to be large enough for anything.
+    pub fn new(recorded: LeaderMemory) -> Self {
+        Self { bytes: u64::MAX / 2, recorded, needed_bytes: None, resignation: None }
+    }
+
+    /// Sets the node's memory, which decides whether this term is led overfull.
+    pub fn set_bytes(&mut self, bytes: u64, cluster: &Cluster, totals: MetadataTotals) {
+        self.bytes = bytes;
+        self.needed_bytes = self.lack(cluster, totals);
+        if let Some(error) = self.refusal() {
+            tracing::error!("{error}");
+        }
+    }
+
+    /// The memory for the metadata that there is already, if this node has less.
+    fn lack(&self, cluster: &Cluster, totals: MetadataTotals) -> Option<u64> {
+        let held = totals.stored + totals.working;
+        Some(held.least_leader_memory_bytes(cluster.members.len())).filter(|&it| it > self.bytes)
+    }
+
+    pub fn is_overfull(&self) -> bool {
+        self.needed_bytes.is_some()
+    }
+
+    /// If it leads overfull, the error for whatever it cannot do.
+    pub fn refusal(&self) -> Option<Error> {
+        // Enough jobs have been deleted, and the next term is about to begin.
+        if self.is_overfull() && self.resignation.is_some() {
+            return Some(Error::unavailable("the leader is about to resign; try again shortly"));
+        }
+        let [needed, bytes] = [self.needed_bytes?, self.bytes].map(ByteSize);
+        Some(Error::no_capacity(format!(
+            "the jobs' records and lists of copies need a leader with {needed} of memory, and this \
+             one has {bytes}. No job can run or be read until you delete some jobs, or give the \
+             nodes more --memory"
+        )))
+    }
+
+    /// Fails if the old epochs that clients are reading have taken all the spare memory.
+    pub fn check_room_to_pin(&self, cluster: &Cluster, jobs: &JobQueue) -> Result<()> {
+        let totals = jobs.metadata(cluster);
+        match (totals.now + totals.pinned).fits_leader(self.bytes, cluster.members.len()) {
+            true => Ok(()),
+            false => Err(Error::unavailable(
+                "clients are reading as many old epochs as the leader has memory for; try again \
+                 shortly",
+            )),
+        }
+    }
+
+    /// Keeps the record for the next leader up to date, and decides whether to resign.
+    pub fn review(&mut self, cluster: &mut Cluster, totals: MetadataTotals) {
+        let leading_bytes = totals.now.least_leader_memory_bytes(cluster.members.len());
+        let reading_bytes = if leading_bytes > 0 { totals.stored.reading_bytes() } else { 0 };
+        let differs = |old: u64, new: u64| old.abs_diff(new) > old / RECORDED_PRECISION;
+        let is_too_small = leading_bytes > self.bytes;
+        if differs(self.recorded.leading_bytes, leading_bytes)
+            || differs(self.recorded.reading_bytes, reading_bytes)
+            || is_too_small != (self.recorded.leading_bytes > self.bytes)
+        {
+            self.recorded = LeaderMemory { leading_bytes, reading_bytes };
+            cluster.log.put(Key::LeaderMemory, &self.recorded);
+        }
+        let lack = self.lack(cluster, totals);
+        let wanted_bytes = lack.unwrap_or(leading_bytes);
+        let mut sound = cluster.members.up().filter(|member| !member.is_suspected());
+        let resignation = if is_too_small && sound.any(|it| it.spec.memory_bytes >= wanted_bytes) {
+            Some(Resignation::ToALargerNode)
+        } else {
+            (lack.is_some() != self.is_overfull()).then_some(Resignation::ToStartAgain)
+        };
+        self.needed_bytes = self.needed_bytes.map(|old| lack.unwrap_or(old));
+        let due = cluster.now + HEARTBEATS_BEFORE_RESIGNING * cluster.timeouts.heartbeat();
+        let due = self.resignation.map_or(due, |(_, due)| due);
+        self.resignation = resignation.map(|resignation| (resignation, due));
+    }
+
+    /// Why the leader should end its term now, if it should.
+    pub fn resignation(&self, now: Duration) -> Option<Resignation> {
+        self.resignation.filter(|&(_, due)| now >= due).map(|(resignation, _)| resignation)
+    }
+}
