@@ -52,9 +52,9 @@ test-python: install-package
 	.venv/bin/python -m mypy.stubtest rotamax._native --mypy-config-file pyproject.toml
 	.venv/bin/pytest
 
-# Each open bug must still show (docs/known-issues.md).
+# Each open bug must still show (docs/known-issues.md). The tests mostly wait, so several run at once.
 test-known-issues: build .venv/ready
-	.venv/bin/pytest -rxfE tests/known_issues
+	.venv/bin/pytest -rxfE --numprocesses 6 --dist worksteal tests/known_issues
 
 # Only a debug build has the failpoints.
 build-failpoints: build

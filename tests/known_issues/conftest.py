@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from .clusters import LocalCluster, PlainCluster, run
+from .clusters import LocalCluster, PlainCluster, synth
 
 _serials = itertools.count()
 
@@ -32,8 +32,7 @@ def clean_up(folder):
 @pytest.fixture
 def rows(folder) -> Path:
     """A small data set. Its held-out rows are beside it, in test.svm."""
-    run("synth", "--rows", 500, "--features", 100, "--classes", 10, "--out", folder / "data")
-    return folder / "data/train"
+    return synth("data", rows=500, features=100, classes=10)
 
 
 @pytest.fixture

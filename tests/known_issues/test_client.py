@@ -7,9 +7,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from . import known_issue, symptom
-from .clusters import attempt, write_connection
-
-MIB = 1 << 20
+from .clusters import MIB, attempt, synth, write_connection
 
 
 @known_issue("export-passes-its-memory-bound")
@@ -90,3 +88,12 @@ def test_command_by_name_waits_twice(plain_cluster, rows, clean_up):
     outcome = attempt("status", name, "--cluster", connection)
     assert relay.has_answered and outcome.status in (0, 1), outcome
     symptom(outcome.seconds > 30, f"`status NAME` gave up after {outcome.seconds:.0f} s")
+
+
+@known_issue("slow-link-fails-upload")
+def test_slow_link_fails_upload(local_cluster):
+    # The nodes' limit stands in for the client's link. The upload should take about a minute.
+    data = synth("data", rows=60_000, features=20_000, classes=100)
+    cluster = local_cluster(memory="512MiB", options=["--link-rate", "2Mbit"])
+    outcome = cluster.attempt("submit", data, "--epochs", 1)
+    symptom(outcome.status == 1, f"all nodes are healthy, but: {outcome.error}")
