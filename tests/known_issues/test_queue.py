@@ -120,8 +120,18 @@ def test_jobs_wait_for_disks_that_are_empty_again(local_cluster, rows):
         return sum(node["stored_bytes"] or 0 for node in cluster.ask("cluster", "status")["nodes"])
 
     eventually("the upload is removed", lambda: stored_bytes() < 8 * MIB)
-    job = cluster.follow(cluster.begin_job(rows, "--shared", "--epochs", 1), seconds=WAIT_SECONDS)
-    symptom("on the disks" in (job["waiting_for"] or ""), f"the disks are empty: {describe(job)}")
+
+    def waits_for_disk(job):
+        return "goes first" in (job["waiting_for"] or "")
+
+    # The leader holds jobs back only when it next reviews them, so a very short job may slip by.
+    for _ in range(5):
+        job = cluster.begin_job(rows, "--shared", "--epochs", 200)
+        job = cluster.follow(job, until=waits_for_disk)
+        if waits_for_disk(job):
+            job = cluster.follow(job["job"], until=lambda it: not waits_for_disk(it), seconds=10)
+        symptom(waits_for_disk(job), f"the disks are nearly empty, but {describe(job)}")
+        cluster.run("delete", job["job"])
 
 
 @known_issue("rereading-files-waits-for-own-slices")
