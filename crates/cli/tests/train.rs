@@ -89,24 +89,56 @@ fn it_keeps_to_its_memory_when_laps_are_split_and_the_data_does_not_fit() {
     train_within(96, "");
 }
 
-#[expect(clippy::zombie_processes, reason = "wait4 reaps it")]
 fn train_within(mebibytes: i64, recipe: &str) {
     // 102 MB of example blocks, and 30 million weights.
     let folder = Folder::with_data("--rows 400000 --features 60000 --classes 500");
     let job = format!("train data/train --epochs 2 --threads 4 {recipe}");
-    let mut capped = folder.command(&format!("{job} --out model --memory {mebibytes}MiB"));
+    let capped = run_within(&folder, &format!("{job} --out model"), mebibytes);
+    assert_eq!(capped, Ok(folder.json(&format!("{job} --no-save"))["fingerprint"].take()));
+}
+
+/// Runs a command with this `--memory`, and checks its peak. Returns its fingerprint, or its exit
+/// status if it fails.
+#[expect(clippy::zombie_processes, reason = "wait4 reaps it")]
+fn run_within(folder: &Folder, words: &str, mebibytes: i64) -> Result<Value, i32> {
+    let mut capped = folder.command(&format!("{words} --memory {mebibytes}MiB"));
     let mut child = capped.stdout(Stdio::piped()).spawn().unwrap();
     let mut printed = String::new();
     child.stdout.take().unwrap().read_to_string(&mut printed).unwrap();
     // SAFETY: zeros are a valid `rusage`, and both pointers outlive the call.
-    let usage = unsafe {
+    let (status, usage) = unsafe {
         let (mut status, mut usage) = (0, std::mem::zeroed::<libc::rusage>());
         assert!(libc::wait4(child.id() as i32, &mut status, 0, &mut usage) > 0);
-        usage
+        (libc::WEXITSTATUS(status), usage)
     };
-    assert!(usage.ru_maxrss <= mebibytes << 10, "its peak was {} KiB", usage.ru_maxrss);
-    let capped: Value = serde_json::from_str(&printed).unwrap();
-    assert_eq!(capped["fingerprint"], folder.json(&format!("{job} --no-save"))["fingerprint"]);
+    assert!(usage.ru_maxrss <= mebibytes << 10, "{words} took {} KiB", usage.ru_maxrss);
+    if status != 0 {
+        return Err(status);
+    }
+    Ok(serde_json::from_str::<Value>(&printed).unwrap()["fingerprint"].take())
+}
+
+#[test]
+fn it_keeps_to_its_memory_whatever_its_files_hold() {
+    let folder = Folder(TempDir::new().unwrap());
+    let write = |name: &str, text: String| fs::write(folder.0.path().join(name), text).unwrap();
+    let short = "cup\tred cup\npan\tblue pan\n".repeat(50);
+    let with_text = |words: usize| format!("{short}cup\t{}\n", "a b c d ".repeat(words / 4));
+    write("short.tsv", short.clone());
+    write("long.tsv", with_text(500_000).repeat(8));
+    write("huge.tsv", with_text(4_000_000));
+    write("many.tsv", short.repeat(10_000));
+    let job = |files| format!("train {files} --ngrams 2 --epochs 1 --threads 4 --no-save");
+
+    // One of the long texts fits at a time.
+    for files in ["long.tsv", "short.tsv --validation long.tsv"] {
+        let expected = folder.json(&job(files))["fingerprint"].take();
+        assert_eq!(run_within(&folder, &job(files), 128), Ok(expected));
+    }
+    for files in ["huge.tsv", "short.tsv --validation huge.tsv", "short.tsv --validation many.tsv"]
+    {
+        assert_eq!(run_within(&folder, &job(files), 128), Err(3), "{files}");
+    }
 }
 
 #[test]

@@ -85,7 +85,7 @@ pub use read::{
 pub use row::{
     EncodedRow, RawRow, RowId,
     cell::standard_label,
-    memory_limit::{Holding, MemoryLimit, StoredBytes},
+    memory_limit::{Holding, LocalLimit, MemoryLimit, StoredBytes},
     value_counts::ValueCounts,
 };
 pub use support::file_name::compare_names;

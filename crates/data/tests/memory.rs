@@ -5,6 +5,7 @@ use std::{
     cell::Cell,
     collections::BTreeMap,
     io::Write,
+    process::Command,
     sync::{Arc, Mutex},
 };
 
@@ -236,5 +237,26 @@ fn the_window_of_every_zstd_frame_is_asked_for() {
         let skippable = [&[0x50, 0x2a, 0x4d, 0x18], &skipped.to_le_bytes()[..]].concat();
         let file = [skippable, vec![0; skipped as usize], frame(20), frame(25), frame(20)].concat();
         assert_eq!(Case::new("rows.svm.zst", file).check() / MIB, 32);
+    }
+}
+
+#[test]
+fn what_a_parquet_page_is_decoded_to_is_asked_for() {
+    let folder = tempfile::tempdir().unwrap();
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/write_parquet.py");
+    let status = Command::new("python3").arg(script).arg(folder.path()).status().unwrap();
+    assert!(status.success(), "python3 needs pyarrow; `make test` installs it");
+    for name in ["long-list.parquet", "long-list-v2.parquet", "long-prefixes.parquet"] {
+        Case::new(name, std::fs::read(folder.path().join(name)).unwrap()).check();
+    }
+}
+
+#[test]
+fn a_quote_that_is_never_closed_is_not_taken_for_a_lack_of_memory() {
+    let lines = "some more words\n".repeat(300_000);
+    for (end, kind) in [("", ErrorKind::BadInput), ("\"\n", ErrorKind::NoCapacity)] {
+        let case = Case::new("a.csv", format!("label,text\na,\"first\n{lines}{end}"));
+        let case = Case { options: ReadOptions::default(), ..case };
+        assert_eq!(case.parse(&Limit::of(2 * MIB)).unwrap_err().kind, kind);
     }
 }

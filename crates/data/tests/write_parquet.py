@@ -99,3 +99,15 @@ write("bad-type", {"label": labels, "indices": values})
 # One page of 8 MB in each of two columns, which pack to almost nothing.
 long = {"label": labels[:1000], "indices": [list(range(1000))] * 1000, "values": [[1.0] * 1000] * 1000}
 write("large-pages", long, use_dictionary=False, data_page_size=1 << 30, compression="zstd")
+
+# Small files whose values take much memory once they are decoded.
+offsets, ones = [*range(0, 301, 3), 600_000], pa.repeat(1.0, 600_000)
+one_list = {"label": labels[:101], "values": pa.ListArray.from_arrays(offsets, ones)}
+write("long-list", one_list)
+write("long-list-v2", one_list, data_page_version="2.0")
+same = {"label": labels[:100], "text": ["-" * 400_000] * 100}
+for name, encoding in ("prefixes", "DELTA_BYTE_ARRAY"), ("lengths", "DELTA_LENGTH_BYTE_ARRAY"):
+    texts = {"label": labels[:40], "text": [f"text {row}" for row in range(40)]}
+    options = {"use_dictionary": False, "compression": "none"}
+    write(f"delta-{name}", texts, column_encoding={"text": encoding}, **options)
+write("long-prefixes", same, use_dictionary=False, column_encoding={"text": "DELTA_BYTE_ARRAY"})

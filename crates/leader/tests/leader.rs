@@ -247,16 +247,16 @@ fn chunks_are_large_on_idle_nodes_and_are_made_smaller_if_another_job_takes_the_
         let mut steps = started_steps(&mut leader, vec![report]);
         steps.extend(started_steps(&mut leader, vec![Event::Left(u64::MAX)]));
         Vec::from_iter(steps.into_iter().filter_map(|(.., step)| match step {
-            IngestStep::Parse(parse) => Some((parse.chunk_bytes, parse.longest_line_bytes)),
+            IngestStep::Parse(parse) => Some(parse.chunk_bytes),
             _ => None,
         }))
     };
     let part = Part { name: "/data/a.svm.gz".into(), bytes: 1 << 30, ..Part::default() };
-    assert_eq!(chunk_sizes_after(listing, ListParts::wrap(vec![part])), [(32 << 20, 16 << 20)]);
+    assert_eq!(chunk_sizes_after(listing, ListParts::wrap(vec![part])), [32 << 20]);
     let layout = Layout::estimate(&submission(1).config, shape).into();
     let scheduled =
         ReadSchedule::wrap(Scheduled { schedule: object(), layout, parent_blocks: Vec::new() });
-    assert_eq!(chunk_sizes_after(scheduling, scheduled), [(16 << 20, 16 << 20)]);
+    assert_eq!(chunk_sizes_after(scheduling, scheduled), [16 << 20]);
 }
 
 /// How many of eight nodes a job takes, while another job of this shape is loading.

@@ -73,6 +73,11 @@ impl Budget {
         Spill { folder: folder.to_owned(), memory_bytes, resident_bytes: memory_bytes / 4 }
     }
 
+    /// Returns the memory that is free once ingest has ended.
+    pub fn room_beside(&self, data: &Dataset) -> u64 {
+        self.bytes.saturating_sub(Self::base_bytes(data))
+    }
+
     /// Divides the memory that is left after ingest. `held_bytes` is whatever else the caller keeps
     /// in memory during training.
     pub fn plan(

@@ -43,19 +43,22 @@ pub(crate) struct Outputs<'a> {
 
 impl<'a> Outputs<'a> {
     /// Reads the held-out rows and opens the checkpoint. If an earlier run of this job saved some
-    /// epochs, they count as finished.
+    /// epochs, they count as finished. `room_bytes` is the memory that the rows may take.
     pub fn open(
         schedule: &'a Schedule,
         config: &'a Config,
         data: &'a Dataset,
         options: &'a Options,
+        room_bytes: u64,
     ) -> Result<Self> {
         if let (Some(all), Some(parent)) = (&options.keep_epochs, &options.warm_start) {
             // A job that had replaced its parent could be neither resumed nor audited.
             let check = |epoch| guard::check_not_input(&kept_path(all, epoch), &[parent]);
             (1..=schedule.epochs()).try_for_each(check).map_err(|it| it.at("--keep-epochs"))?;
         }
-        let read = || Validation::read(&options.validation, options.read.format, data.catalogue());
+        let read = || {
+            Validation::read(&options.validation, options.read.format, data.catalogue(), room_bytes)
+        };
         let validation = (!options.validation.is_empty()).then(read).transpose()?;
         let held_out = validation.as_ref().map(Validation::digest);
         let keep_epochs = options.keep_epochs.as_ref().map(|path| path.display().to_string());

@@ -4,7 +4,7 @@ use std::{path::PathBuf, sync::Arc};
 
 use rotamax_algorithm::Schedule;
 use rotamax_base::{Digest, Result};
-use rotamax_data::{Catalogue, Format, RowReader};
+use rotamax_data::{Catalogue, Format, Holding, LocalLimit, MemoryLimit, RowReader};
 use rotamax_model::{Evaluation, LabelledRows, Metrics, ScoringPass};
 
 use crate::checkpoint::EpochState;
@@ -21,8 +21,19 @@ pub(crate) struct Validation {
 }
 
 impl Validation {
-    pub fn read(paths: &[PathBuf], format: Format, catalogue: &Catalogue) -> Result<Self> {
-        let rows = LabelledRows::read(RowReader::open(paths, catalogue)?.with_options(format))?;
+    /// Reads the rows, and fails as soon as they need more than `room_bytes`.
+    pub fn read(
+        paths: &[PathBuf],
+        format: Format,
+        catalogue: &Catalogue,
+        room_bytes: u64,
+    ) -> Result<Self> {
+        let limit = LocalLimit::new(room_bytes.saturating_sub(catalogue.query_memory_bytes()));
+        let reader = RowReader::open(paths, catalogue)?.with_options(format).within(limit.clone());
+        let check = |bytes| {
+            limit.grow_to(Holding::Chunk, bytes + TABLE_BYTES).map_err(|it| it.at("--validation"))
+        };
+        let rows = LabelledRows::read_within(reader, check)?;
         let memory_bytes =
             rows.memory_bytes() as u64 + catalogue.query_memory_bytes() + TABLE_BYTES;
         Ok(Self { rows: Arc::new(rows), memory_bytes })

@@ -26,8 +26,18 @@ pub struct LabelledRows {
 impl LabelledRows {
     /// Reads all the rows. It fails if none of them has a label that the model knows.
     pub fn read(reader: RowReader) -> Result<Self> {
+        Self::read_within(reader, |_| Ok(()))
+    }
+
+    /// Like [`read`](Self::read), but stops if `check` refuses the
+    /// [`memory_bytes`](Self::memory_bytes) of the rows so far.
+    pub fn read_within(reader: RowReader, check: impl Fn(u64) -> Result<()>) -> Result<Self> {
+        let mut bytes = 0;
         let (mut batches, mut rows) = (crate::Batches::new(reader).labelled(), Self::default());
         while let Some(batch) = batches.next_batch(READ_BYTES, EVALUATED_TOP)? {
+            let sizes = batch.queries.iter().map(|it| row_bytes(it.nonzeros.len(), EVALUATED_TOP));
+            bytes += sizes.sum::<usize>() as u64;
+            check(bytes)?;
             rows.labels.extend(batch.labels);
             rows.queries.extend(batch.queries);
         }

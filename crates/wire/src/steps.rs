@@ -79,12 +79,12 @@ pub struct Parse {
     pub piece: Piece,
     /// The piece's bytes, on this node, if a client sent them. Otherwise the piece names a path.
     pub upload: Option<Object>,
+    /// Where to copy the upload from first, if the nodes that have it are too small to parse it.
+    pub copy_from: Option<Located>,
     /// How to read its rows.
     pub options: ReadOptions,
     /// A chunk is ended when it takes this much memory.
     pub chunk_bytes: u64,
-    /// The length of the longest line that is allowed. A longer one is an error.
-    pub longest_line_bytes: u64,
     /// How many buckets the terms are hashed into. See [`rotamax_data::bucket_count`].
     pub buckets: u32,
     /// Whether to save the chunks' rows. If not, they are only hashed and measured, and just their

@@ -287,3 +287,54 @@ fn the_memory_that_the_refusal_of_a_long_text_advises_is_enough() {
     cluster.restart_empty(&format!("--nodes 2 --memory {advice}"));
     cluster.json("submit long.csv --epochs 1 --wait");
 }
+
+/// Writes a table of short rows and one that has this text and these notes, which are not read.
+fn write_long_row(cluster: &Cluster, name: &str, text: &str, notes: &str) {
+    let path = cluster.path(name);
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    let short = format!("cup,red cup {name},\npan,blue pan,\n").repeat(20);
+    fs::write(path, format!("label,text,notes\n{short}cup,{text},{notes}\n")).unwrap();
+}
+
+/// Cutting this takes more memory than a node of 64 MiB has.
+fn text_for_a_large_node() -> String {
+    "a b c d ".repeat(200_000)
+}
+
+#[test]
+fn an_upload_on_small_nodes_is_parsed_by_a_large_one_and_so_is_a_long_line() {
+    let cluster = Cluster::start(TINY, 5, "--memory 64MiB --set node-0:memory=1GiB");
+    for part in 0..10 {
+        write_long_row(&cluster, &format!("texts/{part}.csv"), &text_for_a_large_node(), "");
+    }
+    write_long_row(&cluster, "lines/a.csv", "mug", &"n".repeat(24 << 20));
+    for data in ["texts", "lines"] {
+        let job = format!("{data} --ngrams 2 --epochs 1");
+        let expected = cluster.json(&format!("train {job} --no-save"));
+        let done = cluster.json(&format!("submit {job} --wait"));
+        assert_eq!(done["fingerprint"], expected["fingerprint"]);
+    }
+}
+
+#[test]
+fn local_parts_are_refused_only_if_their_own_machine_is_too_small_for_them() {
+    let cluster = Cluster::start(TINY, 1, "--memory 1GiB");
+    // The small node is started in another folder, so one path shows each node different files.
+    let disks = [".", "disk-1"];
+    fs::create_dir(cluster.path(disks[1])).unwrap();
+    let mut up = cluster.command("cluster up --nodes 2 --set node-1:memory=64MiB");
+    assert!(up.current_dir(cluster.path(disks[1])).output().unwrap().status.success());
+    let write = |node: usize, folder: &str, text: &str| {
+        write_long_row(&cluster, &format!("{}/{folder}/{node}.csv", disks[node]), text, "");
+    };
+    let submit = |folder| {
+        format!("submit /proc/self/cwd/{folder} --local-parts 2 --ngrams 2 --epochs 1 --wait")
+    };
+    write(0, "fits", &text_for_a_large_node());
+    write(1, "fits", "mug");
+    cluster.json(&submit("fits"));
+    write(0, "stuck", "mug");
+    write(1, "stuck", &text_for_a_large_node());
+    let refusal = cluster.error(3, &submit("stuck"));
+    assert!(refusal.contains("cannot fit on node-1") && refusal.contains("--memory"), "{refusal}");
+}

@@ -24,14 +24,14 @@ use std::{
     io::Seek,
     path::{Path, PathBuf},
     sync::{
-        Arc, Mutex,
+        Arc, Mutex, OnceLock,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
 };
 
 use rayon::prelude::*;
 use rotamax_algorithm::{ClassOrder, DataStats, Sampler};
-use rotamax_base::{ByteSize, Digest, Error, Result};
+use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Result};
 
 use self::{
     dataset::{Block, Dataset, Location},
@@ -39,10 +39,10 @@ use self::{
 };
 use crate::{
     Bounds, Catalogue, CatalogueHeader, Counts, CsrRows, ExcessSearch, FeatureChoice, Format,
-    Numbered, Numbering, Pages, Parser, Piece, ReadOptions, ReadReport, Run, Scatterer, Summary,
-    assemble, assemble_page, bucket_count, count_terms, counting_memory_bytes, cut_pieces,
-    data_hash, list_parts,
-    read::{PieceReader, store},
+    LocalLimit, MemoryLimit, Numbered, Numbering, Pages, Parser, Piece, ReadOptions, ReadReport,
+    Run, Scatterer, Summary, assemble, assemble_page, bucket_count, count_terms,
+    counting_memory_bytes, cut_pieces, data_hash, list_parts,
+    read::{Origin, PieceReader, store},
 };
 
 /// The most memory for one chunk. A larger chunk lists fewer terms for each row, but its dictionary
@@ -102,21 +102,28 @@ pub fn ingest(paths: &[impl AsRef<Path>], options: &IngestOptions) -> Result<Dat
     let tasks = (TASKS_OF_A_THREAD * job.threads) as u64;
     let pieces = cut_pieces(&parts, (total_bytes / tasks).clamp(1 << 20, 256 << 20));
     let copies: Vec<_> = pieces.iter().map(|it| job.copy_if_pipe(it)).collect::<Result<_>>()?;
-    let open = |piece: usize, read: &ReadOptions| match &copies[piece] {
-        None => Parser::open(&pieces[piece], read),
+    let open = |piece: usize, read: &ReadOptions, limit| match &copies[piece] {
+        None => Parser::of_piece(&pieces[piece], Origin::Path, read, limit),
         Some(copy) => {
             let mut copy = copy.try_clone()?;
             copy.rewind()?;
-            Parser::from_reader(&pieces[piece], copy, read)
+            Parser::of_piece(&pieces[piece], Origin::Stream(Box::new(copy)), read, limit)
         }
     };
     // A pipe has no size, so assume that it is large.
     let has_pipe = pieces.iter().any(|piece| store::is_pipe(&piece.name));
     let input_bytes = total_bytes + if has_pipe { 256 << 20 } else { 0 };
+    let can_reopen = !has_pipe || copies.iter().any(Option::is_some);
     let names: Vec<_> = paths.iter().take(3).map(|p| p.as_ref().display().to_string()).collect();
     let name = names.join(", ") + if paths.len() > names.len() { ", ..." } else { "" };
     job.run(
-        &Input { name: Some(name), bytes: input_bytes, pieces: pieces.len(), open: &open },
+        &Input {
+            name: Some(name),
+            bytes: input_bytes,
+            pieces: pieces.len(),
+            can_reopen,
+            open: &open,
+        },
         &options.read,
     )
 }
@@ -130,13 +137,15 @@ pub fn ingest_rows(rows: CsrRows, options: &IngestOptions) -> Result<Dataset> {
     }
     let job = Ingest::new(options);
     let share = rows.rows().div_ceil(job.threads).max(4096);
-    let open = |piece: usize, read: &ReadOptions| {
+    let open = |piece: usize, read: &ReadOptions, limit| {
         let range = piece * share..rows.rows().min((piece + 1) * share);
-        Ok(Parser::new(PieceReader::of_matrix(rows, range, read, None), read))
+        Ok(Parser::new(PieceReader::of_matrix(rows, range, read, limit), read))
     };
     let (bytes, pieces) = (8 * rows.indices.len() as u64, rows.rows().div_ceil(share));
-    job.run(&Input { name: None, bytes, pieces, open: &open }, &options.read)
+    job.run(&Input { name: None, bytes, pieces, can_reopen: true, open: &open }, &options.read)
 }
+
+type Limit = Option<Arc<dyn MemoryLimit>>;
 
 /// Where the rows come from.
 struct Input<'a> {
@@ -145,8 +154,10 @@ struct Input<'a> {
     /// The approximate size of the input.
     bytes: u64,
     pieces: usize,
+    /// Whether every piece can be read again. A pipe cannot, unless it has been copied.
+    can_reopen: bool,
     /// Opens the piece with this number.
-    open: &'a (dyn Fn(usize, &ReadOptions) -> Result<Parser<'a>> + Sync),
+    open: &'a (dyn Fn(usize, &ReadOptions, Limit) -> Result<Parser<'a>> + Sync),
 }
 
 /// One ingest, with its memory shared out.
@@ -280,21 +291,66 @@ impl<'a> Ingest<'a> {
     }
 
     /// Parses every piece into chunks, and merges the pieces' summaries.
+    ///
+    /// The parsers have equal shares of the memory. If one needs more, the pieces that are left are
+    /// parsed on half as many threads. Before the job is refused, a lone parser also gets the memory
+    /// that the store has not used.
     fn parse(&self, input: &Input, read: &ReadOptions) -> Result<(Parsed, Summary)> {
         let (store, buckets, merged) = (self.store(), bucket_count(input.bytes), Mutex::new(None));
-        let pieces = self.each(Some(Step::Parse), THREAD_BYTES, 0..input.pieces, |piece| {
-            let (mut parser, mut chunks) = ((input.open)(piece, read)?, Vec::new());
+        let done = Vec::from_iter((0..input.pieces).map(|_| OnceLock::new()));
+        let parse_piece = |piece, limit: &Arc<LocalLimit>| {
+            let (mut parser, mut chunks) =
+                ((input.open)(piece, read, Some(limit.clone()))?, vec![]);
             while let Some(chunk) = parser.next_chunk(self.chunk_bytes, buckets)? {
                 let (bytes, term_list) = (store.put(chunk.bytes)?, store.put(chunk.term_list)?);
                 chunks.push(StoredChunk { rows: chunk.rows, bytes, term_list });
             }
             let summary = parser.finish();
             let stored = (!self.options.bounds.is_empty()).then(|| store.put(summary.to_bytes()));
-            merge_into(&merged, summary);
+            // Numbering the features takes four times the summary, so it would refuse this too.
+            self.check_room(2 * merge_into(&merged, summary), "numbering the features")?;
             Ok(ParsedPiece { chunks, summary: stored.transpose()? })
-        })?;
+        };
+        let mut threads = if input.can_reopen { self.threads.min(input.pieces).max(1) } else { 1 };
+        let mut borrowed_bytes = 0;
+        loop {
+            let is_short = AtomicBool::new(false);
+            let result = self.each_on(threads, Some(Step::Parse), 0..input.pieces, |piece| {
+                if done[piece].get().is_some() {
+                    return Ok(());
+                }
+                let limit = LocalLimit::new(self.parser_bytes(threads, &merged) + borrowed_bytes);
+                let parsed: Result<_> = parse_piece(piece, &limit);
+                is_short.fetch_or(limit.is_exceeded(), Relaxed);
+                parsed.map(|parsed| drop(done[piece].set(parsed)))
+            });
+            let Err(error) = result else { break };
+            if !(error.kind == ErrorKind::NoCapacity && is_short.into_inner() && input.can_reopen) {
+                return Err(error);
+            }
+            if threads > 1 {
+                threads /= 2;
+            } else if let unused_bytes @ 1.. = store.take_all_memory() {
+                borrowed_bytes = unused_bytes;
+            } else {
+                return Err(error);
+            }
+        }
         let summary = merged.into_inner().expect("no thread panicked").unwrap_or_default();
+        let pieces = done.into_iter().filter_map(OnceLock::into_inner).collect();
         Ok((Parsed { store, buckets, pieces }, summary))
+    }
+
+    /// The memory for each parser, if `threads` of them run at once. A lone parser gets all that the
+    /// store and the `merged` summary leave.
+    fn parser_bytes(&self, threads: usize, merged: &Mutex<Option<Summary>>) -> u64 {
+        let Some(Spill { memory_bytes, .. }) = self.options.spill else { return u64::MAX };
+        if threads > 1 {
+            return self.working_bytes / threads as u64;
+        }
+        let merged = merged.lock().expect("no thread panicked");
+        let merged_bytes = merged.as_ref().map_or(0, Summary::memory_bytes) as u64;
+        (memory_bytes / 4 * 3).saturating_sub(merged_bytes).max(THREAD_BYTES)
     }
 
     /// Counts the terms, and returns each shard's result, which is kept in the same store as the
@@ -323,7 +379,7 @@ impl<'a> Ingest<'a> {
             let lists: Vec<_> = lists.collect::<Result<_>>()?;
             let lists = Vec::from_iter(lists.iter().map(|list| &list[..]));
             if !search.skip_piece(&Summary::from_bytes(&summary)?, &lists, parsed.buckets)? {
-                return Ok(search.find_row(&mut (input.open)(number, read)?));
+                return Ok(search.find_row(&mut (input.open)(number, read, None)?));
             }
         }
         Err(Error::damaged("the scratch files have fewer rows than were parsed; check their disk"))
@@ -344,7 +400,10 @@ impl<'a> Ingest<'a> {
             let ranks = Vec::from_iter(ranks.iter().map(|section| section.get(0)));
             store.put(scatterer.scatter(&parsed.store.get_all(&chunk)?, first_row, &ranks)?.bytes)
         };
-        let runs = self.each(Some(Step::Scatter), THREAD_BYTES, chunks.into_iter(), scatter)?;
+        // One long row can make a chunk of any size.
+        let largest = chunks.iter().map(|(.., chunk)| chunk.len() as u64).max().unwrap_or(0);
+        let task_bytes = Scatterer::memory_bytes(0, largest).max(THREAD_BYTES);
+        let runs = self.each(Some(Step::Scatter), task_bytes, chunks.into_iter(), scatter)?;
         Ok(Runs { store, runs })
     }
 
@@ -442,9 +501,19 @@ impl<'a> Ingest<'a> {
         tasks: impl ExactSizeIterator<Item = T> + Send,
         work: impl Fn(T) -> Result<R> + Sync,
     ) -> Result<Vec<R>> {
+        let threads = (self.working_bytes / task_bytes.max(1)).clamp(1, self.threads as u64);
+        self.each_on(threads as usize, step, tasks, work)
+    }
+
+    /// Like [`each`](Self::each), on this many threads.
+    fn each_on<T: Send, R: Send>(
+        &self,
+        threads: usize,
+        step: Option<Step>,
+        tasks: impl ExactSizeIterator<Item = T> + Send,
+        work: impl Fn(T) -> Result<R> + Sync,
+    ) -> Result<Vec<R>> {
         let total = tasks.len();
-        let threads =
-            (self.working_bytes / task_bytes.max(1)).clamp(1, self.threads as u64) as usize;
         let queue = Mutex::new(tasks.enumerate());
         let next = || queue.lock().expect("no thread panicked").next();
         let (done, has_failed) = (AtomicUsize::new(0), AtomicBool::new(false));
@@ -479,12 +548,12 @@ impl<'a> Ingest<'a> {
     }
 }
 
-/// Merges a summary into the shared one. The merging happens outside the lock, so that threads
-/// which finish together do not queue.
-fn merge_into(merged: &Mutex<Option<Summary>>, mut summary: Summary) {
+/// Merges a summary into the shared one, and returns the memory that this then takes. The merging
+/// happens outside the lock, so that threads which finish together do not queue.
+fn merge_into(merged: &Mutex<Option<Summary>>, mut summary: Summary) -> u64 {
     loop {
         let mut slot = merged.lock().expect("no thread panicked");
-        let Some(other) = slot.take() else { return *slot = Some(summary) };
+        let Some(other) = slot.take() else { return slot.insert(summary).memory_bytes() as u64 };
         drop(slot);
         summary.merge(other);
     }

@@ -63,6 +63,11 @@ impl SpillStore {
         self.memory_left_bytes.fetch_update(Relaxed, Relaxed, take).is_ok()
     }
 
+    /// Takes all that is left of the budget, and returns how much that was.
+    pub(crate) fn take_all_memory(&self) -> u64 {
+        self.memory_left_bytes.swap(0, Relaxed)
+    }
+
     /// Undoes [`take_memory`](Self::take_memory).
     pub fn return_memory(&self, bytes: usize) {
         self.memory_left_bytes.fetch_add(bytes as u64, Relaxed);

@@ -197,6 +197,9 @@ impl<'a> Lines<'a> {
         let grown = |bytes: usize| bytes + bytes / 4;
         let bytes = grown(self.buffer.len());
         if let Err(shortage) = ask_for(bytes) {
+            if self.mark.is_some() {
+                return Err(shortage);
+            }
             // The refusal should say what the whole line needs, so the rest of it is measured.
             let whole_bytes = self.buffer.len() + self.skip_rest_of_line(longest)?;
             if whole_bytes - self.start > longest {

@@ -43,7 +43,7 @@ use crate::{
     support::{message::name_list, names::Names},
 };
 
-/// No reader accepts a longer line. A node sets a lower limit, which its memory can hold.
+/// No reader accepts a longer line, however much memory it has.
 const LONGEST_LINE_BYTES: usize = 256 << 20;
 
 /// What the rows are read for.

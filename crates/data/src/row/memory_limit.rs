@@ -1,8 +1,12 @@
 //! The traits through which a reader's memory is limited, and a node gives it uploaded bytes.
 
-use std::{io, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{Arc, Mutex},
+};
 
-use rotamax_base::Result;
+use rotamax_base::{ByteSize, Error, Result};
 
 /// The things that a reader or a parser holds, whose size depends on a file's contents.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,6 +37,50 @@ pub trait MemoryLimit: Send + Sync {
     /// name of its file means something on this disk.
     fn is_local(&self) -> bool {
         false
+    }
+}
+
+/// A fixed amount of memory for one reader on the user's own machine.
+pub struct LocalLimit {
+    room_bytes: u64,
+    holdings: Mutex<BTreeMap<Holding, u64>>,
+}
+
+impl LocalLimit {
+    /// Makes a limit that grants `room_bytes` in all.
+    pub fn new(room_bytes: u64) -> Arc<Self> {
+        Arc::new(Self { room_bytes, holdings: Mutex::default() })
+    }
+
+    /// Whether the reader has been refused.
+    pub(crate) fn is_exceeded(&self) -> bool {
+        self.asked_bytes() > self.room_bytes
+    }
+
+    fn asked_bytes(&self) -> u64 {
+        let holdings = self.holdings.lock().expect("no thread panicked");
+        holdings.values().copied().fold(0, u64::saturating_add)
+    }
+}
+
+impl MemoryLimit for LocalLimit {
+    fn grow_to(&self, holding: Holding, bytes: u64) -> Result<()> {
+        let mut holdings = self.holdings.lock().expect("no thread panicked");
+        let held_bytes = holdings.entry(holding).or_default();
+        *held_bytes = bytes.max(*held_bytes);
+        drop(holdings);
+        if !self.is_exceeded() {
+            return Ok(());
+        }
+        Err(Error::no_capacity(format!(
+            "reading the rows needs at least {} of memory, and there is {} to spare; raise --memory",
+            ByteSize(self.asked_bytes()),
+            ByteSize(self.room_bytes)
+        )))
+    }
+
+    fn is_local(&self) -> bool {
+        true
     }
 }
 

@@ -196,3 +196,47 @@ fn pages_are_asked_for_before_they_are_unpacked() {
     assert_eq!(rows_within(15_000_000).unwrap_err().kind, rotamax_base::ErrorKind::NoCapacity);
     assert_eq!(rows_within(17_000_000), Ok(1000));
 }
+
+#[test]
+fn a_page_of_strings_cannot_claim_more_of_them_than_it_has_values() {
+    let folder = files();
+    // A list of lengths starts with 128 values in a block, 4 parts of a block, and 40 values in all.
+    let (start, huge) = (b"\x80\x01\x04\x28", b"\x80\x80\x80\x80\x80\x20");
+    for (name, lists) in [("delta-lengths.parquet", 1), ("delta-prefixes.parquet", 2)] {
+        let sound = fs::read(folder.path().join(name)).unwrap();
+        assert_eq!(load(folder.path().join(name)).unwrap().catalogue().shape().rows, 40);
+        let places = Vec::from_iter((0..sound.len()).filter(|&at| sound[at..].starts_with(start)));
+        assert_eq!(places.len(), lists);
+        for at in places {
+            let damaged = [&sound[..at + 3], huge, &sound[at + 9..]].concat();
+            let message = folder.refusal(load(folder.write("a.parquet", damaged)));
+            assert!(message.contains("a page is damaged"), "{message}");
+        }
+    }
+}
+
+#[test]
+fn a_schema_that_nests_too_deep_is_refused_by_a_parser_and_by_a_client() {
+    let folder = Folder::new();
+    // The footer lists a root, `depth` groups and an integer. `children` starts the field of a group
+    // that counts its children.
+    let nested = |depth: usize, children: u8| {
+        let count = depth + 2;
+        let count = [count as u8 | 0x80, (count >> 7) as u8 | 0x80, (count >> 14) as u8];
+        let groups = [0x35, 0, 0x18, 1, b'g', children, 2, 0].repeat(depth);
+        let (root, leaf) = (b"\x48\x01r\x15\x02\x00", b"\x15\x02\x25\x00\x18\x01x\x00");
+        let footer =
+            [b"\x15\x02\x19\xfc", &count[..], root, &groups, leaf, b"\x16\x00\x19\x0c\x00"]
+                .concat();
+        let length = (footer.len() as u32).to_le_bytes();
+        folder.write("a.parquet", [b"PAR1", &footer[..], &length, b"PAR1"].concat())
+    };
+    assert!(folder.refusal(load(nested(64, 0x15))).contains("`label`"));
+    for depth in [65, 50_000] {
+        assert!(folder.refusal(load(nested(depth, 0x15))).contains("nests more than 64 groups"));
+    }
+    let piece = cut_pieces(&list_parts(&[nested(50_000, 0x15)]).unwrap(), 1000).remove(0);
+    assert!(folder.refusal(piece.open()).contains("nests more than 64 groups"));
+    // The `parquet` crate would read the count as an integer, although it claims to be a byte.
+    assert!(folder.refusal(load(nested(50_000, 0x13))).contains("damaged"));
+}

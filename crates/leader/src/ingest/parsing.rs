@@ -68,9 +68,6 @@ pub(super) struct Parsing {
     pieces: Vec<PieceState>,
     options: ReadOptions,
     chunk_bytes: u64,
-    /// The longest line that is accepted. A longer one fails the job, so this limit must not depend
-    /// on what else the cluster is doing.
-    longest_line_bytes: u64,
     buckets: u32,
     /// A tree over the pieces' summaries, lowest level first.
     merges: Vec<Vec<Slot<MergeSummaries>>>,
@@ -96,7 +93,6 @@ impl Parsing {
             pieces: pieces.into_iter().map(state).collect(),
             options,
             chunk_bytes: chunk_bytes(cluster),
-            longest_line_bytes: small_chunk_bytes(cluster),
             first_bad_piece: None,
         }
     }
@@ -219,12 +215,15 @@ impl Parsing {
         }
         let memory_bytes = 3 * state.most_chunk_bytes(self.chunk_bytes) + (2 << 20);
         let Some(on) = state.pick_reader(cx, memory_bytes)? else { return Ok(()) };
+        let upload = if let Origin::Upload(object) = state.origin { Some(object) } else { None };
+        let is_elsewhere =
+            |it: &Object| !cx.cluster.replicas.storage_nodes(it).any(|it| *it == on.node);
         let step = Parse {
             piece: state.piece_to_parse(),
-            upload: if let Origin::Upload(object) = state.origin { Some(object) } else { None },
+            upload,
+            copy_from: upload.filter(is_elsewhere).map(|object| cx.cluster.locate(object)),
             options: self.options.clone(),
             chunk_bytes: self.chunk_bytes,
-            longest_line_bytes: self.longest_line_bytes,
             buckets: self.buckets,
             keep_rows: cx.steps.keeps_rows(),
             excess,
@@ -298,21 +297,22 @@ impl PieceState {
         chunk_bytes.min(self.piece.bytes.saturating_mul(20))
     }
 
-    /// Picks a node that can read the piece and is free. Fails if the piece is gone for good.
+    /// Picks a node that can read the piece and is free. Fails if the piece is gone for good, or
+    /// cannot be moved from a machine that is too small for it.
     fn pick_reader(&self, cx: &mut Context, memory_bytes: u64) -> Result<Option<Picked>> {
         let (cluster, name) = (&*cx.cluster, &self.piece.name);
         let awaited = match &self.origin {
             Origin::Anywhere => return Ok(cx.steps.pick_any(cluster, memory_bytes)),
             Origin::Machine(nodes) if nodes.iter().any(|node| cluster.members.is_up(node)) => {
-                let up = nodes.iter().filter(|node| cluster.members.is_up(node));
-                return Ok(cx.steps.pick(cluster, up, memory_bytes));
+                return cx.steps.pick_on_machine(cluster, nodes, &self.slot, memory_bytes);
             }
             Origin::Upload(object) if cluster.replicas.has(object) => {
-                return Ok(cx.steps.pick(
-                    cluster,
-                    cluster.replicas.storage_nodes(object),
-                    memory_bytes,
-                ));
+                let nodes = || cluster.replicas.storage_nodes(object);
+                let are_too_small = nodes().all(|it| cx.steps.outgrows(cluster, it, memory_bytes));
+                return Ok(match are_too_small {
+                    true => cx.steps.pick_any(cluster, memory_bytes),
+                    false => cx.steps.pick(cluster, nodes(), memory_bytes),
+                });
             }
             Origin::Machine(nodes) if nodes.iter().any(|it| cluster.members.may_return(it)) => {
                 format!("{}, which has {name} and is down", nodes[0])

@@ -25,11 +25,13 @@ const REPAIR_DELAYS_FOR_A_DISK: u32 = 20;
 pub(super) struct Slot<S: Variant<Of = IngestStep>> {
     task: Option<TaskHandle<Ingest>>,
     output: Option<S::Reply>,
+    /// The memory that the step wanted, and its error, if it last failed for lack of memory.
+    shortage: Option<Box<(u64, Error)>>,
 }
 
 impl<S: Variant<Of = IngestStep>> Default for Slot<S> {
     fn default() -> Self {
-        Self { task: None, output: None }
+        Self { task: None, output: None, shortage: None }
     }
 }
 
@@ -154,19 +156,46 @@ impl StepScheduler {
         nodes: impl IntoIterator<Item = &'a NodeName>,
         memory_bytes: u64,
     ) -> Option<Picked> {
-        self.pick_among(cluster, nodes.into_iter().map(|node| &cluster.members[node]), memory_bytes)
+        let members = nodes.into_iter().map(|node| &cluster.members[node]);
+        self.pick_among(cluster, members, self.grant_bytes(cluster, memory_bytes))
+    }
+
+    /// Like [`pick`](Self::pick), for a step that only the nodes of one machine can run. It gets no
+    /// more memory than they have, whatever other steps have needed. If it has needed more itself,
+    /// the job cannot fit.
+    pub fn pick_on_machine<S: Variant<Of = IngestStep>>(
+        &self,
+        cluster: &Cluster,
+        nodes: &[NodeName],
+        slot: &Slot<S>,
+        memory_bytes: u64,
+    ) -> Result<Option<Picked>> {
+        let members = || cluster.members.iter().filter(|it| nodes.contains(it.name()));
+        let task_bytes = |member: &Member| task_budget_bytes(member.spec.memory_bytes);
+        let wanted_bytes = slot.shortage.as_ref().map_or(0, |shortage| shortage.0);
+        if let Some((_, error)) = slot.shortage.as_deref()
+            && !self.is_admitted
+            && members().all(|member| task_bytes(member) < wanted_bytes)
+        {
+            return Err(error
+                .clone()
+                .at(format!("the job cannot fit on {}, which has its files", nodes[0])));
+        }
+        let up = || members().filter(|it| cluster.members.is_up(it.name()));
+        let most_bytes = up().map(task_bytes).max().unwrap_or(0);
+        let bytes = self.grant_bytes(cluster, memory_bytes).min(most_bytes).max(wanted_bytes);
+        Ok(self.pick_among(cluster, up(), bytes))
     }
 
     fn pick_among<'a>(
         &self,
         cluster: &Cluster,
         members: impl Iterator<Item = &'a Member>,
-        memory_bytes: u64,
+        bytes: u64,
     ) -> Option<Picked> {
         if cluster.now < self.backoff_until {
             return None;
         }
-        let bytes = self.grant_bytes(cluster, memory_bytes);
         let nodes =
             Vec::from_iter(members.filter(|it| task_budget_bytes(it.memory_bytes) >= bytes));
         let any_sound = nodes.iter().any(|member| !is_spared(cluster, member));
@@ -187,7 +216,7 @@ impl StepScheduler {
 
     /// Like [`pick`](Self::pick), among all the nodes that are up.
     pub fn pick_any(&self, cluster: &Cluster, memory_bytes: u64) -> Option<Picked> {
-        self.pick_among(cluster, cluster.members.up(), memory_bytes)
+        self.pick_among(cluster, cluster.members.up(), self.grant_bytes(cluster, memory_bytes))
     }
 
     /// Like [`pick_any`](Self::pick_any), but prefers a sound node that has this object.
@@ -213,7 +242,8 @@ impl StepScheduler {
         on: Picked,
         step: S,
     ) {
-        let memory_bytes = self.grant_bytes(cluster, on.memory_bytes);
+        let node_bytes = task_budget_bytes(cluster.members[&on.node].spec.memory_bytes);
+        let memory_bytes = self.grant_bytes(cluster, on.memory_bytes).min(node_bytes);
         cluster.next_turn();
         if let Some(job) = JobScope::current().job() {
             // The fault tests aim at this line. `docs/records.md` describes it.
@@ -234,6 +264,8 @@ impl StepScheduler {
         let Some(result) = cluster.tasks.poll(task).transpose() else { return Ok(false) };
         slot.task = None;
         cluster.release_retired();
+        let failure = result.as_ref().err().map(|fault| &fault.failure);
+        slot.shortage = failure.and_then(|it| Some(Box::new((it.memory_bytes?, it.error.clone()))));
         match result {
             Ok(output) => slot.output = Some(S::unwrap(output)?),
             Err(fault) => return self.record_fault(cluster, &fault).map(|()| false),

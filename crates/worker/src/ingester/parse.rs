@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_data::{Chunk, ExcessSearch, Holding, Parser, Part, StoredBytes, list_parts_through};
-use rotamax_wire::{Failure, ListParts, Object, Parse, Parsed, StoredChunk, StoredCopy};
+use rotamax_wire::{
+    Durability, Failure, ListParts, Object, Parse, Parsed, StoredChunk, StoredCopy,
+};
 
 use super::StepContext;
 use crate::{
@@ -55,6 +57,11 @@ pub(super) async fn list(cx: &StepContext<'_>, step: &ListParts) -> Result<Vec<P
 /// Parses one piece, and saves its chunks and its summary. If the step has an `excess`, it only
 /// looks for the row at which the data passes its declared bounds, and fails with that row's place.
 pub(super) async fn parse(cx: &StepContext<'_>, step: &Parse) -> Result<Parsed, Failure> {
+    if let Some(from) = &step.copy_from
+        && cx.ingester.store.find(from.object.digest).is_none()
+    {
+        cx.ingester.peers.copy_here(from, Durability::Scratch, cx.token).await?;
+    }
     let copy = step.upload.map(|upload| {
         let gone = || Error::not_found(format!("there is no copy of {:?}", upload.digest));
         cx.ingester.store.find(upload.digest).ok_or_else(gone)
@@ -119,7 +126,7 @@ impl Parsing {
     fn open(&self) -> Result<Parser<'static>> {
         let (Parse { piece, options, .. }, store) = (&self.step, &self.store);
         self.permit.set(Need::Fixed, READER_BYTES)?;
-        let parser = match self.copy {
+        match self.copy {
             Some(copy) => {
                 let upload: Arc<dyn StoredBytes> = Arc::new(store.reader_of(copy)?);
                 Parser::within(self.permit.clone(), piece, Some(upload), options)
@@ -129,8 +136,7 @@ impl Parsing {
                 let file = file.map_err(unreadable)?;
                 Parser::of_file(self.permit.clone(), piece, file, options).map_err(unreadable)
             }
-        };
-        Ok(parser?.with_longest_line(self.step.longest_line_bytes as usize))
+        }
     }
 
     /// Like [`explain`](Self::explain), but with better advice if the piece can never fit on this
@@ -159,7 +165,9 @@ impl Parsing {
 
     /// Finds the real cause of a parser's error, which may be a lack of memory or a damaged copy.
     fn explain(&self, error: Error) -> Failure {
-        if let Some(shortage) = self.permit.take_shortage() {
+        if error.kind != ErrorKind::BadInput
+            && let Some(shortage) = self.permit.take_shortage()
+        {
             return Failure { error: shortage.error.at(&self.step.piece.name), ..shortage };
         }
         match self.copy {

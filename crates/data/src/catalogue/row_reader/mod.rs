@@ -8,7 +8,7 @@ use rotamax_base::{Error, Result};
 
 use super::matching::Renumbering;
 use crate::{
-    Catalogue, EncodedRow, Format, Piece, RawRow, ReadOptions, cut_pieces, list_parts,
+    Catalogue, EncodedRow, Format, MemoryLimit, Piece, RawRow, ReadOptions, cut_pieces, list_parts,
     read::{
         Origin, PieceReader, Purpose,
         bad_rows::{BadRowLog, MOST_LISTED, ReadError},
@@ -48,6 +48,7 @@ pub struct RowReader<'a> {
     bad_rows: BadRowLog,
     format_warning: Option<String>,
     warns: bool,
+    memory_limit: Option<Arc<dyn MemoryLimit>>,
 }
 
 impl<'a> RowReader<'a> {
@@ -73,6 +74,7 @@ impl<'a> RowReader<'a> {
             bad_rows: BadRowLog::default(),
             format_warning: None,
             warns: true,
+            memory_limit: None,
         }
     }
 
@@ -98,6 +100,12 @@ impl<'a> RowReader<'a> {
     #[must_use]
     pub fn after_bad_rows(self, count: u64) -> Self {
         Self { bad_rows: BadRowLog::after(count), ..self }
+    }
+
+    /// Makes the reader of each file ask this limit for its memory.
+    #[must_use]
+    pub fn within(self, memory_limit: Arc<dyn MemoryLimit>) -> Self {
+        Self { memory_limit: Some(memory_limit), ..self }
     }
 
     /// Turns off warnings, for use when another reader of the same files logs them.
@@ -146,8 +154,13 @@ impl<'a> RowReader<'a> {
                 Ok(false) => {
                     let Some(piece) = self.waiting.next() else { return Ok(false) };
                     let purpose = Purpose::Query { text: self.catalogue.is_text() };
-                    let mut reader =
-                        PieceReader::open(&piece, Origin::Path, &self.options, purpose, None)?;
+                    let mut reader = PieceReader::open(
+                        &piece,
+                        Origin::Path,
+                        &self.options,
+                        purpose,
+                        self.memory_limit.clone(),
+                    )?;
                     if !self.needs_labels {
                         reader.keep_blank_lines();
                     }

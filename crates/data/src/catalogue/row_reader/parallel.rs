@@ -15,6 +15,9 @@ use crate::{EncodedRow, RawRow, features::Featuriser};
 /// One turn at the file ends after this many rows, or once they hold this many bytes.
 const ROWS_PER_TURN: usize = 64;
 const BYTES_PER_TURN: usize = 16 << 10;
+/// A turn that holds more than this has a long row. A memory limit allows for one such row, so no
+/// other turn begins until it is done, and its buffers are not kept.
+const LONG_TURN_BYTES: usize = 64 << 10;
 
 /// The state that the threads share.
 struct Turns<'r, 'a> {
@@ -37,10 +40,13 @@ impl RowReader<'_> {
         let (catalogue, featuriser) = (self.catalogue.clone(), Featuriser::new(&self.options));
         let turns = Mutex::new(Turns { reader: self, taken: 0, bytes_left: bytes.max(1) });
         let work = |_| -> Result<Vec<(usize, Vec<T>)>> {
-            let (mut featuriser, mut done, mut used) = (featuriser.clone(), Vec::new(), 0);
-            let mut rows = vec![RawRow::default(); ROWS_PER_TURN];
+            let buffers = || (featuriser.clone(), vec![RawRow::default(); ROWS_PER_TURN]);
+            let ((mut featuriser, mut rows), mut done, mut used) = (buffers(), Vec::new(), 0);
             loop {
-                let (turn, count) = turns.lock().unwrap().take(mem::take(&mut used), &mut rows)?;
+                let mut lock = turns.lock().unwrap();
+                let (turn, count, bytes) = lock.take(mem::take(&mut used), &mut rows)?;
+                let is_alone = bytes > LONG_TURN_BYTES && lock.reader.memory_limit.is_some();
+                let _lock = is_alone.then_some(lock);
                 if count == 0 {
                     return Ok(done);
                 }
@@ -52,6 +58,9 @@ impl RowReader<'_> {
                     Ok(value)
                 });
                 done.push((turn, made.collect::<Result<_>>()?));
+                if bytes > LONG_TURN_BYTES {
+                    (featuriser, rows) = buffers();
+                }
             }
         };
         // Use threads only if the caller is in a rayon pool. A node has none, and has no memory for
@@ -71,8 +80,8 @@ impl RowReader<'_> {
 
 impl Turns<'_, '_> {
     /// Records that the caller's last rows took `used` bytes, and overwrites the first few of
-    /// `rows` with its next ones. Returns the turn's number, and how many rows it has.
-    fn take(&mut self, used: usize, rows: &mut [RawRow]) -> Result<(usize, usize)> {
+    /// `rows` with its next ones. Returns the turn's number, its count of rows, and their size.
+    fn take(&mut self, used: usize, rows: &mut [RawRow]) -> Result<(usize, usize, usize)> {
         self.bytes_left = self.bytes_left.saturating_sub(used);
         let (mut count, mut bytes) = (0, 0);
         while count < rows.len() && bytes < BYTES_PER_TURN.min(self.bytes_left) {
@@ -91,6 +100,6 @@ impl Turns<'_, '_> {
         }
         self.reader.row.deferred_texts = None;
         self.taken += 1;
-        Ok((self.taken, count))
+        Ok((self.taken, count, bytes))
     }
 }

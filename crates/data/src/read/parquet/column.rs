@@ -197,7 +197,7 @@ impl Column {
             .min(rows_in(BATCH_STORED_BYTES, chunk.uncompressed_size()))
             .clamp(1, BATCH_ROWS) as usize;
         let pages = group.get_column_page_reader(index).map_err(failure)?;
-        let pages = CheckedPages::new(pages, tracker.clone(), Kind::of(&about) == Some(Kind::Text));
+        let pages = CheckedPages::new(pages, tracker.clone(), about.clone(), batch_rows);
         let batch = match get_column_reader(about.clone(), Box::new(pages)) {
             ColumnReader::BoolColumnReader(reader) => AnyBatch::Boolean(Batch::new(reader)),
             ColumnReader::Int32ColumnReader(reader) => AnyBatch::Int32(Batch::new(reader)),

@@ -3,7 +3,10 @@
 
 mod choice;
 mod column;
+mod cursor;
+mod decoded;
 mod durations;
+mod footer;
 mod pages;
 mod source;
 
@@ -30,8 +33,8 @@ use self::{
 };
 use super::{Decoder, Position, Purpose, ReadError, read_error, weight_of};
 use crate::{
-    Format, OpenFile, Piece, RawRow, ReadOptions, RowId, features::Featuriser, read::store::Stream,
-    row::cell::Cell,
+    Format, Holding, OpenFile, Piece, RawRow, ReadOptions, RowId, features::Featuriser,
+    read::store::Stream, row::cell::Cell,
 };
 pub use source::Source;
 
@@ -74,8 +77,7 @@ pub(super) fn decoder(
         options.check_applies_to(Format::Parquet)?;
     }
     guarded(|| {
-        source.tracker.hold(0, FOOTER_GROWTH * footer_bytes(&source).unwrap_or(0))?;
-        let file = SerializedFileReader::new(source.clone()).map_err(failure)?;
+        let file = read_footer(&source)?;
         let metadata = file.metadata();
         let (schema, featuriser) =
             (metadata.file_metadata().schema_descr(), Featuriser::new(options));
@@ -105,12 +107,23 @@ pub(super) fn decoder(
 pub fn extract(file: &OpenFile, range: Range<u64>) -> Result<Stream<'static>> {
     let source = Source::open(file, None)?;
     guarded(|| {
-        let file = SerializedFileReader::new(source.clone()).map_err(failure)?;
+        let file = read_footer(&source)?;
         let groups = file.metadata().row_groups();
         let spans = groups[groups_in(groups, range)].iter().filter_map(span);
         let rows = spans.reduce(hull).unwrap_or(0..0);
         Ok(source.excerpts([rows, source.len() - footer_bytes(&source)?..source.len()]))
     })
+}
+
+/// Parses the footer, once it has been checked and its memory has been granted.
+fn read_footer(source: &Source) -> Result<SerializedFileReader<Source>> {
+    let stored_bytes = footer_bytes(source)?;
+    let usual_bytes = FOOTER_GROWTH * stored_bytes;
+    source.tracker.hold(0, usual_bytes)?;
+    let footer = source.read(source.len() - stored_bytes..source.len())?;
+    let listed_bytes = stored_bytes + footer::check(&footer)?;
+    source.tracker.hold(usual_bytes, usual_bytes.max(listed_bytes))?;
+    SerializedFileReader::new(source.clone()).map_err(failure)
 }
 
 /// Returns the length of the footer, including the [`TAIL_BYTES`] after it.
@@ -211,13 +224,17 @@ fn read_lists(columns: &mut Columns<Column>, row: &mut RawRow) -> Result<(), Rea
     row.text = None;
     if let Some(column) = &mut columns.values {
         let number = |cell: Cell| cell.number().ok().flatten().unwrap_or(f32::NAN);
-        row.values.extend(column.next_row()?.into_iter().flatten().map(number));
+        if let Some(values) = column.next_row()? {
+            row.make_room(Holding::Terms, values.len())?;
+            row.values.extend(values.map(number));
+        }
     }
     let Some(indices) = columns.indices.as_mut().map(Column::next_row).transpose()?.flatten()
     else {
         row.keys.extend(0..row.values.len() as u64);
         return Ok(());
     };
+    row.make_room(Holding::Terms, indices.len())?;
     for index in indices {
         match index {
             Cell::Integer(index @ 0..) => row.keys.push(index as u64),

@@ -7,17 +7,21 @@
 use std::sync::{Arc, Mutex};
 
 use parquet::{
+    basic::Type,
     column::page::{Page, PageMetadata, PageReader},
     errors::{ParquetError, Result},
+    schema::types::ColumnDescPtr,
 };
 
 use rotamax_base::{ByteSize, Error};
 
+use super::{
+    cursor::Cursor,
+    decoded::{Batches, value_bytes},
+};
 use crate::{Holding, MemoryLimit};
 
 const LARGEST_PAGE_BYTES: u64 = 256 << 20;
-/// A decoded dictionary has a handle for each string.
-const DICTIONARY_ENTRY_BYTES: u64 = 32;
 
 pub fn external(error: Error) -> ParquetError {
     ParquetError::External(Box::new(error))
@@ -83,25 +87,47 @@ impl MemoryTracker {
 /// fields, which are the type and that size.
 pub fn claimed_bytes(header: &[u8]) -> Option<u64> {
     let [0x15, _, 0x15, varint @ ..] = header else { return None };
-    let last = varint.iter().take(9).position(|byte| byte & 0x80 == 0)?;
-    let zigzag = varint[..=last].iter().rfold(0, |sum, byte| sum << 7 | u64::from(byte & 0x7f));
-    Some(zigzag / 2)
+    Cursor(varint).varint().map(|zigzag| zigzag / 2)
 }
 
-/// Counts a column's pages while it holds them, and refuses a dictionary with more entries than
-/// bytes.
+/// Counts a column's pages and its decoded values while it holds them, and refuses a page that
+/// claims more than it can have.
 pub struct CheckedPages {
     pages: Box<dyn PageReader>,
     tracker: Arc<MemoryTracker>,
-    is_text: bool,
+    column: ColumnDescPtr,
+    batches: Batches,
     dictionary_bytes: u64,
     page_bytes: u64,
+    /// The earlier pages that the present batch may point into.
+    kept_bytes: u64,
+    /// The most that the decoded values have taken. Their buffers keep that size.
+    decoded_bytes: u64,
     held_bytes: u64,
 }
 
 impl CheckedPages {
-    pub fn new(pages: Box<dyn PageReader>, tracker: Arc<MemoryTracker>, is_text: bool) -> Self {
-        Self { pages, tracker, is_text, dictionary_bytes: 0, page_bytes: 0, held_bytes: 0 }
+    /// The column is to be decoded `batch_rows` rows at a time.
+    pub fn new(
+        pages: Box<dyn PageReader>,
+        tracker: Arc<MemoryTracker>,
+        column: ColumnDescPtr,
+        batch_rows: usize,
+    ) -> Self {
+        let batches = Batches::new(column.clone(), batch_rows);
+        let (dictionary_bytes, page_bytes, kept_bytes, decoded_bytes, held_bytes) =
+            Default::default();
+        Self {
+            pages,
+            tracker,
+            column,
+            batches,
+            dictionary_bytes,
+            page_bytes,
+            kept_bytes,
+            decoded_bytes,
+            held_bytes,
+        }
     }
 }
 
@@ -115,21 +141,29 @@ impl PageReader for CheckedPages {
     fn get_next_page(&mut self) -> Result<Option<Page>> {
         let Some(page) = self.pages.get_next_page()? else { return Ok(None) };
         let (bytes, values) = (page.buffer().len() as u64, u64::from(page.num_values()));
-        // Strings point into their page, so a batch of them may keep the previous page alive.
-        let kept_bytes = if self.is_text { self.page_bytes } else { 0 };
-        match page {
-            Page::DictionaryPage { .. } if values > bytes => {
+        // Strings point into their page, and keep it alive.
+        let is_string =
+            matches!(self.column.physical_type(), Type::BYTE_ARRAY | Type::FIXED_LEN_BYTE_ARRAY);
+        if let Page::DictionaryPage { .. } = page {
+            if values > bytes {
                 return Err(ParquetError::General("a dictionary is damaged".into()));
             }
-            Page::DictionaryPage { .. } if self.is_text => {
-                self.dictionary_bytes = bytes + values * DICTIONARY_ENTRY_BYTES;
+            let entry_bytes = values * value_bytes(&self.column);
+            match is_string {
+                true => self.dictionary_bytes = entry_bytes + bytes,
+                false => (self.dictionary_bytes, self.page_bytes) = (entry_bytes, bytes),
             }
-            Page::DictionaryPage { .. } => {
-                (self.dictionary_bytes, self.page_bytes) = (bytes, bytes)
+        } else {
+            if is_string {
+                let earlier_bytes = if self.batches.began_in_page() { 0 } else { self.kept_bytes };
+                self.kept_bytes = earlier_bytes + self.page_bytes;
             }
-            _ => self.page_bytes = bytes,
+            let damaged = || ParquetError::General("a page is damaged".into());
+            let decoded_bytes = self.batches.add_page(&page).ok_or_else(damaged)?;
+            (self.page_bytes, self.decoded_bytes) = (bytes, decoded_bytes.max(self.decoded_bytes));
         }
-        let held_bytes = self.dictionary_bytes + self.page_bytes + kept_bytes;
+        let held_bytes =
+            self.dictionary_bytes + self.page_bytes + self.kept_bytes + self.decoded_bytes;
         let before = std::mem::replace(&mut self.held_bytes, held_bytes);
         self.tracker.hold(before, held_bytes).map_err(external)?;
         Ok(Some(page))

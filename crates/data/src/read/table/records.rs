@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, ErrorKind, Result};
 
-use super::record::{Record, RowLikeLines, WINDOW_BYTES};
+use super::record::{Closing, Record, RowLikeLines, WINDOW_BYTES, closing_quote};
 use crate::{
     MemoryLimit,
     read::{
@@ -100,6 +100,11 @@ impl<'a> Records<'a> {
                 ReadError::BadRow(_) if self.rules.skips_bad_rows => {
                     ReadError::BadRow(not_closed(""))
                 }
+                ReadError::Fatal(error)
+                    if error.kind == ErrorKind::NoCapacity && !self.rules.skips_bad_rows =>
+                {
+                    self.blame_quote(error, longest_line)
+                }
                 other => other,
             })?;
             self.further_bytes = self.lines.bytes_since_mark();
@@ -139,6 +144,25 @@ impl<'a> Records<'a> {
         }
         self.may_hide_rows = row_like.may_be_rows();
         Ok(())
+    }
+
+    /// A quote that is never closed takes in rows until the memory runs out. This reads on from the
+    /// record's second line without keeping anything, and returns `shortage` only if it is closed.
+    fn blame_quote(&mut self, shortage: Error, longest_line: usize) -> ReadError {
+        let mut bytes = 0;
+        while bytes <= longest_line {
+            let line = match self.lines.next(longest_line) {
+                Ok(Some(line)) => line,
+                Ok(None) => break,
+                Err(error) => return error,
+            };
+            match closing_quote(line, self.record.separator()) {
+                Closing::Absent => bytes += line.len() + 1,
+                Closing::Proper => return shortage.into(),
+                Closing::Misplaced => break,
+            }
+        }
+        ReadError::BadRow(not_closed(""))
     }
 
     /// Fails unless the last record has as many fields as the header.

@@ -1,0 +1,211 @@
+//! Looks through a footer before the `parquet` crate parses it. That crate recurses as deep as the
+//! schema nests, and allocates for as many items as a list claims.
+//!
+//! A footer is in Thrift's compact encoding. The crate reads a field that it knows by its number,
+//! whatever type the field claims. So up to the end of the schema those types are checked, or the
+//! crate could see another schema than this module does.
+
+use rotamax_base::{Error, Result};
+
+use super::{cursor::Cursor, source::cut_short};
+
+/// A schema may nest this many groups. Spark's vectors take three.
+const DEEPEST_SCHEMA: usize = 64;
+/// Thrift's own values may nest this deep.
+const DEEPEST_VALUE: u32 = 32;
+/// The memory for one item of a footer's lists, and for the description of one column.
+const ITEM_BYTES: u64 = 128;
+const COLUMN_BYTES: u64 = 256;
+
+// Thrift's types. A boolean field has its value in its type.
+const TRUE: u8 = 1;
+const FALSE: u8 = 2;
+const BYTE: u8 = 3;
+const I16: u8 = 4;
+const I32: u8 = 5;
+const I64: u8 = 6;
+const DOUBLE: u8 = 7;
+const BINARY: u8 = 8;
+const LIST: u8 = 9;
+const SET: u8 = 10;
+const MAP: u8 = 11;
+const STRUCT: u8 = 12;
+const UUID: u8 = 13;
+
+/// The structures that come before the end of the schema.
+#[derive(Clone, Copy)]
+enum Known {
+    Footer,
+    KeyValue,
+    Element,
+    LogicalType,
+    Decimal,
+    Time,
+    TimeUnit,
+    Integer,
+    Variant,
+    Geography,
+    /// The crate knows none of its fields.
+    Other,
+}
+
+impl Known {
+    /// The type that a field must have, if the crate knows the field, and the structure in it.
+    fn field(self, number: i64) -> (Option<u8>, Self) {
+        let plain = |kind| (Some(kind), Self::Other);
+        let nested = |inner| (Some(STRUCT), inner);
+        match (self, number) {
+            (Self::Footer, 1) | (Self::Element, 1..=3 | 5..=9) => plain(I32),
+            (Self::Decimal, 1 | 2) | (Self::Geography, 2) => plain(I32),
+            (Self::Footer, 3) => plain(I64),
+            (Self::Footer, 2 | 4 | 7) => plain(LIST),
+            (Self::Footer, 5) => (Some(LIST), Self::KeyValue),
+            (Self::Footer, 6) | (Self::KeyValue, 1 | 2) => plain(BINARY),
+            (Self::Element, 4) | (Self::Geography, 1) => plain(BINARY),
+            (Self::Time, 1) | (Self::Integer, 2) => plain(TRUE),
+            (Self::Integer | Self::Variant, 1) => plain(BYTE),
+            (Self::Element, 10) => nested(Self::LogicalType),
+            (Self::LogicalType, 5) => nested(Self::Decimal),
+            (Self::LogicalType, 7 | 8) => nested(Self::Time),
+            (Self::LogicalType, 10) => nested(Self::Integer),
+            (Self::LogicalType, 16) => nested(Self::Variant),
+            (Self::LogicalType, 17 | 18) => nested(Self::Geography),
+            (Self::Time, 2) => nested(Self::TimeUnit),
+            (Self::LogicalType | Self::TimeUnit, _) => nested(Self::Other),
+            _ => (None, Self::Other),
+        }
+    }
+}
+
+/// Refuses a footer that is damaged or nests too deep. Returns the memory that its schema and its
+/// lists will take.
+pub fn check(footer: &[u8]) -> Result<u64> {
+    let mut walk = Walk { bytes: Cursor(footer), memory_bytes: 0, is_too_deep: false };
+    match walk.footer() {
+        Some(()) => Ok(walk.memory_bytes),
+        None if walk.is_too_deep => Err(Error::bad_input(format!(
+            "the Parquet schema nests more than {DEEPEST_SCHEMA} groups; flatten the columns"
+        ))),
+        None => Err(cut_short()),
+    }
+}
+
+/// A pass over a footer. Its methods return `None` if the footer is refused.
+struct Walk<'a> {
+    bytes: Cursor<'a>,
+    memory_bytes: u64,
+    is_too_deep: bool,
+}
+
+impl Walk<'_> {
+    fn footer(&mut self) -> Option<()> {
+        let mut has_schema = false;
+        self.fields(Known::Footer, |walk, number, kind, inner| match number {
+            2 if !std::mem::replace(&mut has_schema, true) => walk.schema(),
+            4 | 7 if !has_schema => None,
+            4 | 5 | 7 => {
+                let items = list_header(&mut walk.bytes.clone())?.0;
+                walk.skip(kind, inner, DEEPEST_VALUE)?;
+                walk.memory_bytes += ITEM_BYTES * items;
+                Some(())
+            }
+            _ => walk.skip(kind, inner, DEEPEST_VALUE),
+        })
+    }
+
+    /// Passes over the schema, which lists a tree from the top down.
+    fn schema(&mut self) -> Option<()> {
+        let (elements, STRUCT) = list_header(&mut self.bytes)? else { return None };
+        // For each open group, the number of children that are still to come, and the memory for
+        // its path. Every column has a copy of its path.
+        let mut open: Vec<(u64, u64)> = Vec::new();
+        for following in (0..elements).rev() {
+            let (mut name_bytes, mut children) = (0, 0);
+            self.fields(Known::Element, |walk, number, kind, inner| {
+                let mut value = walk.bytes;
+                match number {
+                    4 => name_bytes = value.varint()?,
+                    5 => children = u64::try_from(value.zigzag()?).ok()?,
+                    _ => {}
+                }
+                walk.skip(kind, inner, DEEPEST_VALUE)
+            })?;
+            while open.pop_if(|(left, _)| *left == 0).is_some() {}
+            let mut path_bytes = name_bytes + 2 * size_of::<String>() as u64;
+            if let Some((left, parent_bytes)) = open.last_mut() {
+                *left -= 1;
+                path_bytes += *parent_bytes;
+            }
+            self.memory_bytes +=
+                ITEM_BYTES + COLUMN_BYTES + path_bytes + 8 * children.min(following);
+            open.push((children, path_bytes));
+            self.is_too_deep = open.len() > DEEPEST_SCHEMA + 2;
+            if self.is_too_deep || children > following {
+                return None;
+            }
+        }
+        Some(())
+    }
+
+    /// Has `read` pass over the value of each field of a structure. It is given the field's number,
+    /// its type, and the structure that the value may hold.
+    fn fields(
+        &mut self,
+        of: Known,
+        mut read: impl FnMut(&mut Self, i64, u8, Known) -> Option<()>,
+    ) -> Option<()> {
+        let mut number = 0;
+        loop {
+            let header = self.bytes.byte()?;
+            let kind = match header & 15 {
+                0 => return Some(()),
+                FALSE => TRUE,
+                other => other,
+            };
+            number = match header >> 4 {
+                0 => i16::try_from(self.bytes.zigzag()?).ok()?.into(),
+                step => number + i64::from(step),
+            };
+            let (expected, inner) = of.field(number);
+            // Integers of all widths are written alike.
+            let widened = |kind| if matches!(kind, I16 | I32) { I64 } else { kind };
+            if expected.is_some_and(|expected| widened(expected) != widened(kind)) {
+                return None;
+            }
+            read(self, number, kind, inner)?;
+        }
+    }
+
+    /// Passes over a field's value, within which others may nest `depth` deep.
+    fn skip(&mut self, kind: u8, inner: Known, depth: u32) -> Option<()> {
+        let depth = depth.checked_sub(1)?;
+        // A boolean that is not a field takes a byte.
+        let as_item = |kind| if matches!(kind, TRUE | FALSE) { BYTE } else { kind };
+        match kind {
+            TRUE => Some(()),
+            BYTE => self.bytes.byte().map(drop),
+            I16 | I32 | I64 => self.bytes.varint().map(drop),
+            DOUBLE => self.bytes.take(8).map(drop),
+            UUID => self.bytes.take(16).map(drop),
+            BINARY => self.bytes.varint().and_then(|length| self.bytes.take(length)).map(drop),
+            STRUCT => self.fields(inner, |walk, _, kind, inner| walk.skip(kind, inner, depth)),
+            LIST | SET => {
+                let (items, kind) = list_header(&mut self.bytes)?;
+                (0..items).try_for_each(|_| self.skip(as_item(kind), inner, depth))
+            }
+            MAP => {
+                let entries = self.bytes.varint()?;
+                let kinds = if entries > 0 { self.bytes.byte()? } else { 0 };
+                let mut kinds = (0..entries).flat_map(|_| [kinds >> 4, kinds & 15]);
+                kinds.try_for_each(|kind| self.skip(as_item(kind), Known::Other, depth))
+            }
+            _ => None,
+        }
+    }
+}
+
+/// Reads the number of a list's items, and their type.
+fn list_header(bytes: &mut Cursor) -> Option<(u64, u8)> {
+    let header = bytes.byte()?;
+    Some((if header >> 4 == 15 { bytes.varint()? } else { (header >> 4).into() }, header & 15))
+}
