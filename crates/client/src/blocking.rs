@@ -1,6 +1,14 @@
 //! The client on real sockets, for callers that have no asynchronous runtime of their own.
 
-use std::{ops::Deref, path::Path, sync::Arc, time::Duration};
+use std::{
+    ops::Deref,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::{Duration, Instant},
+};
 
 use rotamax_base::{Error, Result};
 use rotamax_data::Catalogue;
@@ -10,6 +18,7 @@ use tokio::runtime::{Builder, Runtime};
 
 use crate::{Client, Model, ModelName};
 
+const READERS_LAST_WORD: Duration = Duration::from_millis(300);
 const INTERRUPT_CHECK: Duration = Duration::from_millis(100);
 
 /// A [`Client`] and the threads that it runs on. Call it as in `cluster.run(cluster.jobs())`.
@@ -35,10 +44,12 @@ impl Blocking {
         let tokio =
             Builder::new_multi_thread().worker_threads(cores.min(4)).enable_all().build()?;
         let runtime = TokioRuntime::on(tokio.handle().clone());
+        let client = Client::new(&file.nodes, file.network()?, runtime);
+        let open_readers = client.open_readers.clone();
         Ok(Self {
-            client: Client::new(&file.nodes, file.network()?, runtime),
+            client,
             user: file.user_name()?.into(),
-            threads: Arc::new(Threads(Some(tokio))),
+            threads: Arc::new(Threads { tokio: Some(tokio), open_readers }),
             interrupt: Arc::new(|| Ok(())),
         })
     }
@@ -58,7 +69,7 @@ impl Blocking {
 
     /// Runs one of the client's asynchronous methods, and blocks until it has ended.
     pub fn run<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
-        let tokio = self.threads.0.as_ref().expect("it is taken only when dropped");
+        let tokio = self.threads.tokio.as_ref().expect("it is taken only when dropped");
         tokio.block_on(async {
             tokio::select! {
                 biased;
@@ -130,12 +141,20 @@ impl Scorer for ClusterModel {
     }
 }
 
-struct Threads(Option<Runtime>);
+struct Threads {
+    tokio: Option<Runtime>,
+    open_readers: Arc<AtomicUsize>,
+}
 
 impl Drop for Threads {
-    /// Abandoned work, such as the hashing of a huge file, must not delay an exit.
+    /// Abandoned work, such as the hashing of a huge file, must not delay an exit. Only readers get a
+    /// moment to say that they have finished, or the cluster would keep their epochs for minutes.
     fn drop(&mut self) {
-        if let Some(tokio) = self.0.take() {
+        let deadline = Instant::now() + READERS_LAST_WORD;
+        while self.open_readers.load(Ordering::Relaxed) > 0 && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        if let Some(tokio) = self.tokio.take() {
             tokio.shutdown_background();
         }
     }

@@ -15,8 +15,8 @@ use std::{
 use rotamax_base::{Error, ErrorKind, Result, Variant};
 use rotamax_runtime::{Dialer, Network, Runtime};
 use rotamax_wire::{
-    Ask, AskReply, ClientRequest, ClientResponse, ListJobs, Recover, RecoverOptions, Recovery,
-    Timeouts, versions::PROTOCOL,
+    Ask, AskReply, Change, ClientRequest, ClientResponse, Guarded, GuardedReply, ListJobs, Recover,
+    RecoverOptions, Recovery, Timeouts, versions::PROTOCOL,
 };
 
 use crate::hedge::{Backoff, first_response, is_transient};
@@ -46,6 +46,8 @@ pub struct Client {
     timeouts: Arc<Mutex<Timeouts>>,
     /// The position in `nodes` of the node that answered last, which is asked first next time.
     preferred: Arc<AtomicUsize>,
+    /// How many readers have yet to tell the leader that they have finished.
+    pub(crate) open_readers: Arc<AtomicUsize>,
     /// When each storage node's address last failed or was slow.
     suspects: Arc<Mutex<BTreeMap<Arc<str>, Duration>>>,
 }
@@ -61,6 +63,7 @@ impl Client {
             ),
             nodes: nodes.into(),
             preferred: Arc::new((runtime.random() as usize % nodes.len()).into()),
+            open_readers: Arc::default(),
             suspects: Arc::default(),
             timeouts: Arc::default(),
             runtime,
@@ -68,7 +71,8 @@ impl Client {
     }
 
     /// Sends a request to the leader, through whichever node answers. It retries while the cluster
-    /// is unavailable, so the request may arrive several times.
+    /// is unavailable, so the request may arrive several times. One that a later request could
+    /// undo is [`Guarded`], so that it takes effect only once, and never after such a request.
     pub async fn ask<R: Variant<Of = ClientRequest>>(&self, request: R) -> Result<R::Reply> {
         self.ask_within(ASK_LIMIT, request).await
     }
@@ -92,7 +96,11 @@ impl Client {
             ClientRequest::WaitForJob(wait) => ASK_HEDGE + wait.within,
             _ => ASK_HEDGE,
         };
-        let request = Ask { client_request, passed_on_for: None };
+        let client_request = match Change::of(&client_request) {
+            Some(change) => Guarded { nonce: self.runtime.random(), revision: None, change }.into(),
+            None => client_request,
+        };
+        let mut request = Ask { client_request, passed_on_for: None };
         let mut last_failure = None;
         let rounds = async {
             let mut backoff = Backoff::new();
@@ -100,6 +108,17 @@ impl Client {
             loop {
                 match self.ask_some_nodes(first, &request, hedge).await {
                     Err(error) if is_transient(&error) => last_failure = Some(error),
+                    Ok(ClientResponse::Guarded(reply)) => {
+                        match (*reply, &mut request.client_request) {
+                            (GuardedReply::RevisionIs(number), ClientRequest::Guarded(guarded)) => {
+                                guarded.revision = Some(number);
+                                first = self.preferred.load(Ordering::Relaxed);
+                                continue;
+                            }
+                            (GuardedReply::Done(response), _) => return Ok(response),
+                            (reply, _) => return Ok(ClientResponse::Guarded(reply.into())),
+                        }
+                    }
                     response => return response,
                 }
                 first += NODES_PER_ROUND;

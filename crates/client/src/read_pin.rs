@@ -2,13 +2,16 @@
 //! them now.
 
 use std::{
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, atomic::Ordering},
     time::Duration,
 };
 
+use futures::channel::oneshot;
 use rotamax_base::{Buffer, Digest, Error, Result};
 use rotamax_runtime::{PIECE_BYTES, Spawned};
-use rotamax_wire::{GetModel, Located, ModelView, Object, Peer, READ_PIN_TIME, ReadRanges};
+use rotamax_wire::{
+    GetModel, JobId, Located, ModelView, NoteReader, Object, Peer, READ_PIN_TIME, ReadRanges,
+};
 
 use crate::{
     Client, ModelName,
@@ -28,6 +31,8 @@ const SLOW_BYTES_PER_MS: u64 = 2_000;
 pub struct ReadPin {
     held: Arc<Held>,
     _renewal: Spawned,
+    /// Dropping this has the leader told that the reader has finished.
+    _reader: Option<oneshot::Sender<()>>,
 }
 
 struct Held {
@@ -65,6 +70,9 @@ impl ReadPin {
     pub async fn take(client: &Client, name: ModelName) -> Result<Self> {
         let request = GetModel { job: name.job, epoch: name.epoch };
         let view = client.ask(request).await?;
+        // A job's last epoch is never replaced by a later one.
+        let may_be_replaced = view.epoch < view.config.last_epoch();
+        let reader = may_be_replaced.then(|| announce_reader(client, view.job, view.epoch));
         let held = Arc::new(Held { client: client.clone(), view: Mutex::new(view.into()) });
         let renewed = held.clone();
         let renewal = client.runtime.spawn(async move {
@@ -74,7 +82,7 @@ impl ReadPin {
                 let _ = renewed.refresh(READ_PIN_TIME).await;
             }
         });
-        Ok(Self { held, _renewal: renewal })
+        Ok(Self { held, _renewal: renewal, _reader: reader })
     }
 
     pub fn client(&self) -> &Client {
@@ -129,6 +137,29 @@ impl ReadPin {
         };
         self.retry(FETCH_LIMIT, attempt).await
     }
+}
+
+/// Keeps telling the leader that this epoch is being read, so that it outlasts a pause of this
+/// process. When the result is dropped, it tells the leader that the reader has finished. No failure
+/// matters here: the leader forgets a silent reader in the end.
+fn announce_reader(client: &Client, job: JobId, epoch: u32) -> oneshot::Sender<()> {
+    let (finish, mut finished) = oneshot::channel();
+    let (own, reader) = (client.clone(), client.runtime.random());
+    client.open_readers.fetch_add(1, Ordering::Relaxed);
+    client.runtime.spawn_boxed(Box::pin(async move {
+        let note = |epoch| own.ask_within(READ_PIN_TIME, NoteReader { job, reader, epoch });
+        loop {
+            let _ = note(Some(epoch)).await;
+            tokio::select! {
+                biased;
+                _ = &mut finished => break,
+                () = own.runtime.sleep(READ_PIN_TIME / 2) => {}
+            }
+        }
+        let _ = note(None).await;
+        own.open_readers.fetch_sub(1, Ordering::Relaxed);
+    }));
+    finish
 }
 
 /// Turns any error of one storage node into a transient one, because another node may succeed.

@@ -17,9 +17,12 @@ use crate::{
     membership::{Member, Membership},
     replicas::Replicas,
     tasks::{TaskHandle, Tasks},
+    wall_clock::WallClock,
     write_log::WriteLog,
 };
 
+/// A disk may give wrong bytes for this many repair delays before its copy is given up.
+const DELAYS_FOR_WRONG_BYTES: u32 = 40;
 /// While an object is being spread, each of its copies serves at most this many receivers at once.
 const FAN_OUT: usize = 6;
 
@@ -37,8 +40,7 @@ pub(crate) struct Cluster {
     pub timeouts: Timeouts,
     /// The time of the event that is being handled. Change it only with [`Self::set_time`].
     pub now: Duration,
-    /// The time since 1970 at which `now` was zero.
-    unix_time_at_zero: Duration,
+    wall_clock: WallClock,
     turn: usize,
 }
 
@@ -55,7 +57,7 @@ impl Cluster {
             term,
             timeouts,
             now,
-            unix_time_at_zero: Duration::ZERO,
+            wall_clock: WallClock::default(),
             turn: 0,
         }
     }
@@ -68,12 +70,22 @@ impl Cluster {
 
     /// Sets the time since 1970 that corresponds to `now`.
     pub fn set_unix_time(&mut self, unix_time: Duration) {
-        self.unix_time_at_zero = unix_time.saturating_sub(self.now);
+        self.wall_clock.set(self.now, unix_time);
     }
 
     /// Whole seconds since 1970, by this leader's clock.
     pub fn unix_seconds(&self) -> u64 {
-        (self.unix_time_at_zero + self.now).as_secs()
+        (self.wall_clock.origin() + self.now).as_secs()
+    }
+
+    /// The earliest and the latest that the time may be, in whole seconds since 1970, given that
+    /// some clocks may be wrong. Only these may decide whether a job is old enough to be deleted.
+    pub fn unix_seconds_bounds(&self) -> [u64; 2] {
+        // A member that is down cannot vouch for a late date.
+        let unknown =
+            |member: &Member| if member.up { self.wall_clock.origin() } else { Duration::ZERO };
+        let origins = self.members.iter().map(|it| it.clock_origin.unwrap_or_else(|| unknown(it)));
+        self.wall_clock.bounds(origins.collect()).map(|it| it.saturating_add(self.now).as_secs())
     }
 
     /// Advances the turn, and returns it. The turn is a counter that breaks ties between equally
@@ -136,9 +148,11 @@ impl Cluster {
     }
 
     /// Whether the object has no copy, and none can still turn up, not even on a node that has been
-    /// down for so long that it is no longer a member.
+    /// down for so long that it is no longer a member. A copy with wrong bytes gets time to recover.
     pub fn is_gone_for_good(&self, object: &Object) -> bool {
-        self.is_missing(object) && self.members.absent().is_empty()
+        let may_recover = !self.replicas.set_aside().of(&object.digest).is_empty()
+            && !self.replicas.is_lost_for(object, DELAYS_FOR_WRONG_BYTES);
+        self.is_missing(object) && self.members.absent().is_empty() && !may_recover
     }
 
     /// Whether it is certain that no member has a copy of the object. One could if it is down, if

@@ -45,6 +45,7 @@ mod tasks;
 mod testing;
 mod throughput;
 mod training;
+mod wall_clock;
 mod write_log;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -139,8 +140,10 @@ impl Leader {
         })
     }
 
-    /// Tells a new leader the time since 1970, so that it can date its records.
-    pub fn set_unix_time(&mut self, unix_time: Duration) {
+    /// Tells the leader the time since 1970 by its machine's clock, so that it can date its records.
+    /// That clock may be stepped, so call this before each batch of events.
+    pub fn set_unix_time(&mut self, now: Duration, unix_time: Duration) {
+        self.cluster.set_time(now);
         self.cluster.set_unix_time(unix_time);
     }
 
@@ -191,7 +194,7 @@ impl Leader {
         use ClientRequest::{CancelJob, DeleteJob, SubmitJob};
         self.cluster.set_time(now);
         self.dirty |= match &event {
-            Event::Reported(_, Report::Heartbeat(_)) => false,
+            Event::Reported(_, Report::Heartbeat(_) | Report::Clock(_)) => false,
             Event::Confirmed => !self.cluster.log.unrecorded_jobs().is_empty(),
             Event::Requested(.., request) => {
                 matches!(request, SubmitJob(_) | CancelJob(_) | DeleteJob(_))
@@ -381,6 +384,7 @@ impl Leader {
                 self.dirty |= cluster.members.heartbeat(&node, metrics);
                 cluster.tasks.release_postponed(session, &node, &mut cluster.actions);
             }
+            Report::Clock(unix_time) => cluster.members.note_clock(&node, unix_time),
             Report::Stored(_) if self.memory.is_overfull() => {}
             Report::Stored(copies) => cluster.add_copies(&node, copies),
             Report::InventoryDone => {

@@ -395,7 +395,12 @@ fn the_lists_of_collected_epochs_leave_etcd_once_nobody_can_be_reading_them() {
 #[test]
 fn a_new_leader_accepts_a_refused_job_that_has_given_up_its_data() {
     let mut etcd = records(0, 4);
-    let cluster = ClusterRecord { id: 0, next_job: 2, deleted: Default::default() };
+    let cluster = ClusterRecord {
+        id: 0,
+        next_job: 2,
+        deleted: Default::default(),
+        revision: Default::default(),
+    };
     etcd.insert(Key::Cluster, serde_json::to_vec(&cluster).unwrap());
     let mut leader = leader_of_two(etcd.clone());
     let second = Submission { key: 1, source: Source::SameAs(1), ..submission(100_000) };
@@ -495,7 +500,12 @@ fn of_two_copies_on_one_node_the_newer_is_kept() {
 #[test]
 fn one_user_can_neither_overflow_the_list_of_jobs_nor_keep_others_from_submitting() {
     let mut records = records(20_000, 4);
-    let cluster = ClusterRecord { id: 0, next_job: 2, deleted: Default::default() };
+    let cluster = ClusterRecord {
+        id: 0,
+        next_job: 2,
+        deleted: Default::default(),
+        revision: Default::default(),
+    };
     records.insert(Key::Cluster, serde_json::to_vec(&cluster).unwrap());
     let mut leader = leader_of_two(records);
     let mut submit = |user: &str, key: u64| {
@@ -524,7 +534,12 @@ fn submit(submission: Submission) -> Event {
 #[test]
 fn a_long_record_is_written_within_the_limits_of_etcd_and_is_read_back_and_deleted() {
     let mut etcd = records(0, 20_000);
-    let cluster = ClusterRecord { id: 0, next_job: 2, deleted: Default::default() };
+    let cluster = ClusterRecord {
+        id: 0,
+        next_job: 2,
+        deleted: Default::default(),
+        revision: Default::default(),
+    };
     etcd.insert(Key::Cluster, serde_json::to_vec(&cluster).unwrap());
     let mut leader = leader_of_two(etcd.clone());
     let second = Submission { key: 1, source: Source::SameAs(1), ..submission(1) };
@@ -624,4 +639,26 @@ fn figures_that_are_not_finite_are_read_back_by_the_next_leader() {
     assert_eq!((view.error, view.epochs[0].loss), (None, f64::INFINITY));
     let Some(rotamax_wire::Validation::Done(metrics)) = view.validation else { panic!() };
     assert_eq!(metrics.objective, f64::INFINITY);
+}
+
+#[test]
+fn a_guarded_change_is_made_once_and_never_after_a_later_one_even_by_another_leader() {
+    use rotamax_wire::{Change, Guarded, GuardedReply};
+    let keep = |nonce, revision, kept| Guarded {
+        nonce,
+        revision: Some(revision),
+        change: Change::Keep(KeepJob { job: 1, kept }),
+    };
+    let mut etcd = records(1, 4);
+    let mut leader = leader_of_two(etcd.clone());
+    // The first changes nothing, and must be counted all the same.
+    for request in [keep(10, 0, false), keep(11, 1, true)] {
+        tell_and_record(&mut leader, [asked(request)], &mut etcd).unwrap().unwrap();
+    }
+    let mut successor = leader_of_two(etcd);
+    let repeat = ask(&mut successor, keep(10, 2, false)).unwrap();
+    assert!(matches!(repeat, GuardedReply::Done(_)));
+    let never_seen = ask(&mut successor, keep(12, 1, false)).unwrap();
+    assert!(matches!(never_seen, GuardedReply::RevisionIs(2)));
+    assert!(ask(&mut successor, GetJob { job: 1 }).unwrap().kept);
 }

@@ -16,8 +16,7 @@ pub trait Runtime: Send + Sync + 'static {
     fn now(&self) -> Duration;
 
     /// The time since 1970 by this machine's clock. It dates records, and decides when
-    /// certificates and old jobs expire. A simulated machine has no calendar, so by default it
-    /// is [`Self::now`].
+    /// certificates and old jobs expire. By default it is [`Self::now`], which suits tests.
     fn unix_time(&self) -> Duration {
         self.now()
     }

@@ -245,6 +245,11 @@ impl Cluster {
         disk::lose_power(node);
     }
 
+    /// Steps a running node's wall clock, so that it is this many seconds ahead of the true time.
+    pub fn set_clock_error(&self, node: usize, seconds: i64) {
+        self.process(node).into_iter().for_each(|process| process.set_clock_error(seconds));
+    }
+
     /// Stops all of a node's tasks, as `SIGSTOP` does, while `until` runs.
     pub async fn pause(&self, node: usize, until: impl Future<Output = ()>) {
         let process = self.process(node);

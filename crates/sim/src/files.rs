@@ -18,6 +18,8 @@ pub enum Files {
     Relabelled,
     /// The same rows are in another order. So the data has the same shape, and other example blocks.
     Reordered,
+    /// Each row is there 400 times.
+    Grown,
 }
 
 impl Files {
@@ -28,6 +30,9 @@ impl Files {
             let (header, mut rows): (Vec<&str>, Vec<&str>) = text.lines().partition(is_header);
             if self == Self::Reordered {
                 rows.reverse();
+            }
+            if self == Self::Grown {
+                rows = rows.repeat(400);
             }
             let prefix = if self == Self::Relabelled { "9" } else { "" };
             let rows = rows.iter().map(|row| format!("{prefix}{row}\n"));

@@ -29,7 +29,7 @@ mod world;
 pub use cluster::{Cluster, NodePlan};
 pub use files::Files;
 pub use job::{JobPlan, TinyJob, Values};
-pub use promises::{JobRecords, note_damaged, records};
+pub use promises::{JobRecords, give_up, note_damaged, records};
 pub use scenario::{Data, Recipe, Scenario};
 pub use simulation::simulate;
 pub use sweep::{Sweep, sweep};

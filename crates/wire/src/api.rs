@@ -68,6 +68,8 @@ request_enum! {
         AdminChange -> (Vec<UserView>, Policy),
         ListUsers -> (Vec<UserView>, Policy),
         ListEvents -> Vec<AuditEvent>,
+        Guarded -> GuardedReply,
+        NoteReader -> (),
     }
 }
 
@@ -205,6 +207,72 @@ pub struct KeepJob {
     pub job: JobId,
     /// True to keep the job however old it gets, and false to let it expire again.
     pub kept: bool,
+}
+
+/// A request that a later one may undo. A client sends it inside a [`Guarded`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    /// It is guarded by the revision of its job.
+    Keep(KeepJob),
+    /// It is guarded by the revision of the cluster.
+    Admin(AdminChange),
+    /// It is guarded by the revision of the cluster.
+    Forget(ForgetNode),
+}
+
+impl Change {
+    /// The change that a request makes, if it is of a kind that must be guarded.
+    pub fn of(request: &ClientRequest) -> Option<Self> {
+        match request {
+            ClientRequest::KeepJob(it) => Some(Self::Keep(it.clone())),
+            ClientRequest::AdminChange(it) => Some(Self::Admin(it.clone())),
+            ClientRequest::ForgetNode(it) => Some(Self::Forget(it.clone())),
+            _ => None,
+        }
+    }
+}
+
+impl From<Change> for ClientRequest {
+    fn from(change: Change) -> Self {
+        match change {
+            Change::Keep(it) => it.into(),
+            Change::Admin(it) => it.into(),
+            Change::Forget(it) => it.into(),
+        }
+    }
+}
+
+/// Makes a change only if no other has been made since the client learnt the
+/// [`Revision`](crate::record::Revision). So a copy that has been held up cannot undo a later change.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Guarded {
+    /// A random number that is the same in every copy, so that the change is made only once.
+    pub nonce: u64,
+    /// The revision that the leader last gave the client, or `None` to ask for it.
+    pub revision: Option<u64>,
+    /// What to do.
+    pub change: Change,
+}
+
+/// The reply to [`Guarded`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum GuardedReply {
+    /// The change has been made, now or by an earlier copy, and this is the reply to it.
+    Done(ClientResponse),
+    /// Nothing was done. A client that still wants the change sends it again with this revision.
+    RevisionIs(u64),
+}
+
+/// Says that a client is reading an epoch of a job, or has finished. If it falls silent in between,
+/// the leader keeps that epoch for up to [`LONGEST_READER_PAUSE`](crate::LONGEST_READER_PAUSE).
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct NoteReader {
+    /// The job's number.
+    pub job: JobId,
+    /// A random number that identifies the reader.
+    pub reader: u64,
+    /// The epoch that it is reading, or `None` if it has finished.
+    pub epoch: Option<u32>,
 }
 
 /// Asks for every user, and for the policy.

@@ -98,6 +98,7 @@ impl ClientRequest {
                 | AdminChange::RevokeUser(name)
                 | AdminChange::SetQuota(name, _),
             ) => UserCertificate::check_name(name),
+            Self::Guarded(guarded) => Self::from(guarded.change.clone()).check(),
             // The others hold only numbers that are looked up.
             _ => Ok(()),
         }

@@ -76,6 +76,42 @@ pub struct ClusterRecord {
     /// The [nonces](crate::Submission::nonce) of the jobs that were deleted most recently, oldest
     /// first.
     pub deleted: VecDeque<u64>,
+    /// Guards the changes that only an admin may make.
+    #[serde(default)]
+    pub revision: Revision,
+}
+
+/// Counts the [`Guarded`](crate::Guarded) requests that have been carried out on one thing.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Revision {
+    number: u64,
+    /// The nonces of the latest that succeeded, oldest first.
+    nonces: VecDeque<u64>,
+}
+
+impl Revision {
+    /// A client whose reply was lost asks again within seconds, so a few nonces are enough. Older
+    /// copies are stopped by the number.
+    const NONCES_KEPT: usize = 16;
+
+    /// How many requests have been carried out.
+    pub fn number(&self) -> u64 {
+        self.number
+    }
+
+    /// Whether a request with this nonce has succeeded lately.
+    pub fn was_made_by(&self, nonce: u64) -> bool {
+        self.nonces.contains(&nonce)
+    }
+
+    /// Counts one more request. It has a nonce if it succeeded.
+    pub fn advance(&mut self, nonce: Option<u64>) {
+        self.number += 1;
+        self.nonces.extend(nonce);
+        if self.nonces.len() > Self::NONCES_KEPT {
+            self.nonces.pop_front();
+        }
+    }
 }
 
 /// How much memory a node needs to become the leader. A node looks at this before it stands for
@@ -116,6 +152,9 @@ pub struct Progress {
     /// Whether the job is exempt from expiry.
     #[serde(default)]
     pub kept: bool,
+    /// Guards the changes to `kept`.
+    #[serde(default)]
+    pub revision: Revision,
     /// The crashes that the job's work has caused. Each has a node, and the incarnation of that
     /// node that reported the crash.
     #[serde(default)]

@@ -87,6 +87,8 @@ pub enum Report {
     /// The task with this fencing token has succeeded or failed. Whatever it keeps in memory stays
     /// there until it is released.
     Finished(FencingToken, Result<Outcome, Failure>),
+    /// The time since 1970 by the node's clock. It is sent first, and again every few seconds.
+    Clock(Duration),
     /// This copy, which has been reported as stored, must no longer count. The node keeps its file,
     /// and tries it again now and then, until the leader has it removed.
     SetAside(StoredCopy, Defect),

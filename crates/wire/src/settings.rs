@@ -8,6 +8,10 @@ use serde::{Deserialize, Serialize};
 /// [stretched](Timeouts::stretch).
 pub const READ_PIN_TIME: Duration = Duration::from_secs(10);
 
+/// How long they are kept for a client that has fallen silent without saying that it has finished,
+/// if the disks have room.
+pub const LONGEST_READER_PAUSE: Duration = Duration::from_secs(4 * 60);
+
 /// The timeouts that the operator gives to every node. Clients learn them from the nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Timeouts {

@@ -30,6 +30,9 @@ use crate::{
     task_runner::TaskRunner,
 };
 
+/// How often the leader is told what this machine's clock shows.
+const CLOCK_REPORT_INTERVAL: std::time::Duration = std::time::Duration::from_secs(10);
+
 /// This node's link to the leader. Spawn [`run`](Self::run) once. The other methods answer from
 /// what the latest leader has said, or pass a request on to it.
 pub(crate) struct Follower {
@@ -318,6 +321,7 @@ impl Follower {
         self.tasks.release_all();
         self.peers.begin_session();
         let (reports, unsent) = Reports::channel();
+        reports.send(Report::Clock(self.runtime.unix_time()));
         self.store.report_to(reports.clone());
         self.state().leader_address = Some(leader.address.clone());
         let ended = tokio::select! {
@@ -354,9 +358,14 @@ impl Follower {
 
     /// Fails if the disk hangs or cannot be read, so that the leader takes this node to be down.
     async fn send_heartbeats(&self, reports: &Reports) -> Result<Infallible> {
+        let mut clock_sent_at = self.runtime.now();
         loop {
             self.store.watchdog().check()?;
             self.memory.set_copies(self.store.copy_count());
+            if self.runtime.now() >= clock_sent_at + CLOCK_REPORT_INTERVAL {
+                clock_sent_at = self.runtime.now();
+                reports.send(Report::Clock(self.runtime.unix_time()));
+            }
             let (memory_bytes, peak_memory_bytes) = self.machine.memory_bytes();
             reports.send(Report::Heartbeat(NodeMetrics {
                 sent_bytes: self.machine.sent_bytes(),

@@ -114,6 +114,15 @@ impl Ingest {
         self.pipeline().map_or(0, |it| it.parsing.outputs().map(|parsed| parsed.rows).sum())
     }
 
+    /// Whether it has parsed more than a reading that gave this shape and these sizes can have.
+    pub fn has_outgrown(&self, shape: Shape, measured: Measured) -> bool {
+        // The same rows take somewhat more or less, depending on how the files are cut.
+        const SLACK_FACTOR: u64 = 4;
+        let chunks = self.pipeline().into_iter().flat_map(|it| it.parsing.chunks());
+        let bytes: u64 = chunks.map(|chunk| chunk.rows.bytes).sum();
+        self.parsed_rows() > shape.rows || bytes > SLACK_FACTOR * measured.parsed_bytes
+    }
+
     /// What the user should be told about the data. It is known once the [`shape`](Self::shape) is.
     pub fn report(&self) -> Option<&ReadReport> {
         self.pipeline()?.numbered().map(|(_, report)| report)

@@ -27,9 +27,11 @@ pub(crate) struct DurableProgress {
 }
 
 impl Job {
-    /// Whether it is writing to the disks, or is trying to.
+    /// Whether it is writing to the disks, or is trying to. A job that only reads its files again
+    /// does not count, so that it takes no disk from the jobs that have laps to run.
     pub fn is_writing(&self) -> bool {
-        (self.has_laps_to_run() && !self.is_preempted()) || self.work.ingest().is_some()
+        (self.has_laps_to_run() && !self.is_preempted())
+            || (self.is_active() && self.work.ingest().is_some())
     }
 
     pub fn durable_progress(&self) -> DurableProgress {

@@ -203,7 +203,7 @@ impl Job {
     /// The data and the parent that it has taken from other jobs, until its first commit. Those jobs
     /// may keep fewer copies, so that commit waits until they have as many as this job asks for.
     /// Later ones do not, because training goes on from memory while copies are out of reach.
-    fn borrowed_objects(&self) -> impl Iterator<Item = &Object> {
+    pub(super) fn borrowed_objects(&self) -> impl Iterator<Item = &Object> {
         let is_before_commit = self.is_active() && self.progress.started;
         let is_before_commit = is_before_commit && self.progress.committed_epoch == 0;
         let has_borrowed_data = matches!(self.submission.source, Source::SameAs(_));
@@ -267,7 +267,8 @@ impl Job {
             }
         }
         if !self.is_active() && self.progress.ended_at.is_none() && !self.is_damaged() {
-            self.progress.ended_at = Some(cluster.unix_seconds());
+            let [_, latest] = cluster.unix_seconds_bounds();
+            self.progress.ended_at = Some(latest);
             self.save_progress(cluster);
         }
         let loss = match &self.loss {
@@ -346,6 +347,7 @@ impl Job {
         rebuilds: &mut Rebuilds,
     ) {
         self.resume();
+        self.hold_readers_pins(cluster);
         // A node that restarts reports its uploads as pinned again, but the job has taken them over.
         cluster.replicas.uploads_mut().hand_over(self.submission.key);
         let replicas = self.submission.replicas;

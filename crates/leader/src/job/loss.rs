@@ -21,8 +21,9 @@ pub(super) enum Loss {
     Awaited(String),
     /// A job that has ended has all that it needs to rebuild its model, but the last attempt failed.
     NotRebuilt(Error),
-    /// The job needs an object that cannot be made again, and that only a forgotten node can have.
-    OnForgottenNodes(Error),
+    /// The job needs an object that cannot be made again, and of which no member has a good copy.
+    /// A forgotten node may have one, or a disk may be giving wrong bytes only for a while.
+    MayReturn(Error),
     /// The job needs an object that cannot be made again, and that no node has.
     Gone(Error),
 }
@@ -31,9 +32,7 @@ impl Loss {
     /// What the job's status shows as its error.
     pub fn error(&self) -> Option<&Error> {
         match self {
-            Self::NotRebuilt(error) | Self::OnForgottenNodes(error) | Self::Gone(error) => {
-                Some(error)
-            }
+            Self::NotRebuilt(error) | Self::MayReturn(error) | Self::Gone(error) => Some(error),
             _ => None,
         }
     }
@@ -45,7 +44,7 @@ impl Loss {
 
     /// Whether there is no use in running laps.
     pub fn lacks_an_input(&self) -> bool {
-        matches!(self, Self::OnForgottenNodes(_) | Self::Gone(_))
+        matches!(self, Self::MayReturn(_) | Self::Gone(_))
     }
 }
 
@@ -59,6 +58,8 @@ pub(super) struct Attempts {
     failures: u32,
     last_error: Option<Error>,
     next_at: Duration,
+    /// Whether the objects can come back in no other way.
+    is_last_resort: bool,
 }
 
 impl Attempts {
@@ -78,12 +79,31 @@ impl Attempts {
 
     /// Ends the attempt, and starts a pause of at least `least_pause`.
     pub fn fail(&mut self, now: Duration, least_pause: Duration, error: &Error) {
-        let took = self.began.take().map_or(Duration::ZERO, |began| now - began);
+        let began = self.began.take();
+        if began.is_none() && self.is_last_resort {
+            return;
+        }
+        let took = began.map_or(Duration::ZERO, |began| now - began);
         let factor = |doublings: u32| 1 << self.failures.min(doublings);
         let least = least_pause * factor(DOUBLINGS_OF_THE_LEAST_PAUSE);
         self.next_at = now + least.max(took * factor(DOUBLINGS_FOR_LONG_ATTEMPTS));
         self.failures = self.failures.saturating_add(1);
         self.last_error = Some(error.clone());
+    }
+
+    /// Notes that no copy can return any more, and returns whether that is news. If so, it forgets
+    /// the failures so far, and will not count that of an attempt which has begun already.
+    pub fn note_last_resort(&mut self) -> bool {
+        let is_news = !self.is_last_resort;
+        if is_news {
+            *self = Self { is_last_resort: true, ..Self::default() };
+        }
+        is_news
+    }
+
+    /// Notes that a node is away, which may have a copy.
+    pub fn note_copies_may_return(&mut self) {
+        self.is_last_resort = false;
     }
 
     /// Takes the outcome of another job's attempts at the same thing for its own.

@@ -4,7 +4,7 @@
 //! can be doing, and `drive` moves it from one phase to the next. `disk` and `metadata` work out its
 //! reservations, and `view` describes it to clients. `recovery` makes lost objects again, and `loss`
 //! says how their absence affects the job meanwhile. `damage` sets aside a job whose records cannot
-//! be read.
+//! be read. `readers` keeps old epochs for clients that are paused.
 
 mod damage;
 mod disk;
@@ -12,6 +12,7 @@ mod drive;
 mod loss;
 mod metadata;
 mod phase;
+mod readers;
 mod recovery;
 mod view;
 
@@ -23,13 +24,14 @@ use rotamax_planner::{Footprint, Metadata, Needs, StepMemory};
 use rotamax_wire::{
     JobId, Measured, NodeSpec, Object, READ_PIN_TIME, Source, Submission, Validation,
     limits::printable,
-    record::{DataRecord, JobKey, Key, ParentRecord, Progress},
+    record::{DataRecord, JobKey, Key, ParentRecord, Progress, Revision},
 };
 
 use self::{
     damage::Damage,
     loss::{Attempts, Loss},
     phase::{Phase, Work},
+    readers::Readers,
     view::StallState,
 };
 pub(crate) use self::{
@@ -104,6 +106,7 @@ pub(crate) struct Job {
     committed_epochs: CommittedEpochs,
     /// Present if its records cannot be used. The fields above then only stand in for them.
     damage: Option<Box<Damage>>,
+    readers: Readers,
     work: Work,
     loss: Loss,
     /// The attempts to read lost data again, and to compute lost parts of the model again.
@@ -149,6 +152,7 @@ impl Job {
             parent_blocks: Vec::new(),
             committed_epochs,
             damage: None,
+            readers: Readers::new(),
             work: Work::default(),
             loss: Loss::None,
             reading_attempts: Attempts::default(),
@@ -480,6 +484,11 @@ impl Job {
             self.save_progress(cluster);
         }
         is_change
+    }
+
+    pub fn set_revision(&mut self, cluster: &mut Cluster, revision: Revision) {
+        self.progress.revision = revision;
+        self.save_progress(cluster);
     }
 
     /// Records that the job's work crashed a node. The node says so to every leader that it joins,

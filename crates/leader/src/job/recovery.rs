@@ -87,9 +87,12 @@ struct Lost {
 impl Job {
     /// Adds the objects that it has lost and will make again to `rebuilds`. Call it for every job
     /// before any is reviewed.
-    pub fn promise_rebuilds(&self, cluster: &Cluster, rebuilds: &mut Rebuilds) {
-        if cluster.replicas.shortages().len() == 0 || self.is_halted() || self.loss.is_beyond_help()
-        {
+    pub fn promise_rebuilds(&mut self, cluster: &Cluster, rebuilds: &mut Rebuilds) {
+        if cluster.replicas.shortages().len() == 0 || self.is_halted() {
+            return;
+        }
+        self.give_files_a_last_chance(cluster);
+        if matches!(self.loss, Loss::Gone(_) | Loss::NotRebuilt(_)) {
             return;
         }
         let can_read = self.files().is_some() && self.reading_attempts.error().is_none();
@@ -102,6 +105,20 @@ impl Job {
             {
                 rebuilds.promised.insert(object.digest);
             }
+        }
+    }
+
+    /// When some data turns out to be gone for good, the files are tried again at once. They may have
+    /// been put back since the last attempt, and no job may fail on the word of that one.
+    fn give_files_a_last_chance(&mut self, cluster: &Cluster) {
+        let mut objects = self.data.iter().flat_map(|data| data.objects());
+        if !cluster.members.are_all_up() || !cluster.members.absent().is_empty() {
+            self.reading_attempts.note_copies_may_return();
+        } else if self.files().is_some()
+            && objects.any(|object| cluster.is_gone_for_good(object))
+            && self.reading_attempts.note_last_resort()
+        {
+            self.loss = Loss::None;
         }
     }
 
@@ -196,14 +213,22 @@ impl Job {
             self.schedule.map_or(self.is_active(), |it| cluster.replicas.is_lost(&it));
         let lacks_first_weights =
             first_epoch == Some(1) && self.committed_epochs.inherited.is_empty();
-        let is_needed = |part| match part {
+        // The first commit waits for what is borrowed, unless no member has it.
+        let has_borrowed = self.borrowed_objects().next().is_some();
+        let is_needed = |part, object| match part {
+            _ if has_borrowed && !cluster.is_missing(object) => true,
             Part::Catalogue | Part::Schedule | Part::ClassBlock { .. } => true,
             Part::Statistics => lacks_schedule,
             Part::ExampleBlock(_) => first_epoch.is_some(),
             Part::Parent => lacks_schedule || lacks_first_weights,
         };
         let lost = self.parts().filter(|(_, object)| cluster.replicas.is_lost(object));
-        lost.map(|(part, &object)| Lost { part, object, is_needed: is_needed(part) }).collect()
+        lost.map(|(part, object)| Lost {
+            part,
+            object: *object,
+            is_needed: is_needed(part, object),
+        })
+        .collect()
     }
 
     /// Starts or stops getting the schedule outside [`Phase::Scheduling`]. That is needed if it is
@@ -284,12 +309,17 @@ impl Job {
         let read = reading.ingest.advance(cluster, &reading.submission, &self.progress);
         self.waiting_for = reading.ingest.waiting_for();
         let is_whole = |data: &DataRecord| data.objects().all(|it| cluster.replicas.has(it));
+        // Files that have grown could fill the disks, where only the first reading's room is reserved.
+        let has_grown = self
+            .data
+            .iter()
+            .any(|data| reading.ingest.has_outgrown(data.shape, self.progress.measured));
         match read {
-            Ok(None) => {}
+            Ok(None) if !has_grown => {}
             Ok(Some(read)) if self.data.iter().all(|data| *data == read || is_whole(data)) => {
                 self.stop_reading()
             }
-            Ok(Some(_)) => self.give_up_reading(cluster, &Error::bad_input("they have changed")),
+            Ok(_) => self.give_up_reading(cluster, &Error::bad_input("they have changed")),
             Err(error) => self.give_up_reading(cluster, &error),
         }
     }
@@ -335,18 +365,10 @@ impl Job {
                 match (lost.part.is_computed(), cluster.is_gone_for_good(&lost.object)) {
                     (true, _) => Loss::NotRebuilt(error),
                     (false, true) => Loss::Gone(error),
-                    (false, false) => Loss::OnForgottenNodes(error),
+                    (false, false) => Loss::MayReturn(error),
                 }
             }
-            (_, Some(Lost { part, object, .. })) => {
-                Loss::Awaited(match cluster.is_missing(object) {
-                    true => format!("{part} to be made again, because its copies were lost"),
-                    false if cluster.replicas.set_aside().may_return(&object.digest) => {
-                        format!("{part}, whose copies cannot be read from their disks")
-                    }
-                    false => format!("{part}, of which every copy is on a node that is down"),
-                })
-            }
+            (_, Some(lost)) => Loss::Awaited(whereabouts(cluster, lost)),
             (Some((lost, why)), None) => Loss::NotNeededYet(printable(&format!(
                 "the model could not be rebuilt if part of it were lost, because {}",
                 describe(cluster, lost, &why)
@@ -361,13 +383,27 @@ fn pause(cluster: &Cluster) -> Duration {
     cluster.timeouts.repair_delay()
 }
 
+/// Says where an object may be, in words that follow "waiting for".
+fn whereabouts(cluster: &Cluster, Lost { part, object, .. }: &Lost) -> String {
+    let unreadable = cluster.replicas.set_aside().of(&object.digest).iter();
+    let nodes = Vec::from_iter(unreadable.map(|it| &*it.node));
+    if cluster.is_missing(object) {
+        format!("{part} to be made again, because its copies were lost")
+    } else if nodes.is_empty() {
+        format!("{part}, of which every copy is on a node that is down")
+    } else {
+        printable(&format!("{part}, which cannot be read on {}", nodes.join(" and ")))
+    }
+}
+
 /// Says that no member has an object, that it cannot be made again and `why`, and what to do.
 fn describe(cluster: &Cluster, Lost { part, object, .. }: &Lost, why: &str) -> String {
     let digest = object.digest;
     let mut absent = cluster.members.absent().iter();
     let Some(node) = absent.next() else {
+        let fate = if cluster.is_gone_for_good(object) { "gone" } else { "damaged" };
         return format!(
-            "every copy of {part} ({digest}) is gone, and it cannot be made again{why}. Submit \
+            "every copy of {part} ({digest}) is {fate}, and it cannot be made again{why}. Submit \
              the job again with its files"
         );
     };

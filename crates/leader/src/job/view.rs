@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use rotamax_base::{Error, Result};
 use rotamax_wire::{
-    JobState, JobView, Located, ModelView, NormalizerShard, READ_PIN_TIME, Until, Validation,
-    limits::printable, record::Progress,
+    JobState, JobView, LONGEST_READER_PAUSE, Located, ModelView, NormalizerShard, READ_PIN_TIME,
+    Until, Validation, limits::printable, record::Progress,
 };
 
 use super::{DiskWait, Job, loss::Loss};
@@ -70,6 +70,9 @@ impl Job {
             _ => match &self.loss {
                 // A job that is training from memory is not held up by what it cannot reach.
                 Loss::Awaited(what) if !self.is_active() => Some(what.clone()),
+                Loss::Awaited(what) if self.borrowed_objects().next().is_some() => {
+                    Some(what.clone())
+                }
                 loss if loss.is_beyond_help() && !self.is_active() => None,
                 _ => self.waiting_for.as_deref().map(printable),
             },
@@ -167,8 +170,10 @@ impl Job {
         let is_being_read = committed_epochs.read_pins.contains_key(&epoch);
         if !(committed_epochs.keeps(epoch) || (is_being_read && whole())) {
             return Err(Error::not_found(format!(
-                "the weights of job {id} at epoch {epoch} have been collected; submit with \
-                 --keep-epochs to keep them"
+                "the weights of job {id} at epoch {epoch} have been collected. An earlier epoch \
+                 is kept only while it is read, and for a reader that is paused for at most {} s; \
+                 submit with --keep-epochs to keep them all",
+                LONGEST_READER_PAUSE.as_secs()
             )));
         }
         let past = &committed_epochs.epochs[..epoch as usize];

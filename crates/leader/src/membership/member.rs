@@ -22,6 +22,8 @@ pub(crate) struct Member {
     pub up: bool,
     /// When the node's last session ended. It is meaningful only while the node is not up.
     pub down_since: Duration,
+    /// The time since 1970 at which the leader's `now` was zero, by the clock of this node.
+    pub clock_origin: Option<Duration>,
     /// When the leader noticed that the node had missed several heartbeats. The next heartbeat
     /// clears it.
     pub suspected_since: Option<Duration>,
@@ -60,6 +62,7 @@ impl Member {
             session: None,
             up: false,
             down_since: now,
+            clock_origin: None,
             suspected_since: None,
             cleared_at: None,
             quarantined_until: Duration::ZERO,

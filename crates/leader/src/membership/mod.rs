@@ -307,6 +307,11 @@ impl Membership {
 
     // Heartbeats and suspicion.
 
+    /// Records what a node's clock shows now.
+    pub fn note_clock(&mut self, node: &NodeName, unix_time: Duration) {
+        self.get_mut(node).clock_origin = Some(unix_time.saturating_sub(self.now));
+    }
+
     /// Records a heartbeat, and returns whether it has cleared a suspicion.
     pub fn heartbeat(&mut self, node: &NodeName, metrics: NodeMetrics) -> bool {
         let now = self.now;

@@ -320,7 +320,7 @@ impl JobQueue {
             .set_largest_object_bytes(capacity::largest_object_bytes(&self.jobs, cluster));
         self.handle_shortage(cluster);
         let (mut desired, mut rebuilds) = (DesiredObjects::default(), Rebuilds::default());
-        self.iter().for_each(|job| job.promise_rebuilds(cluster, &mut rebuilds));
+        self.for_each(|job| job.promise_rebuilds(cluster, &mut rebuilds));
         self.for_each(|job| job.review(cluster, &mut desired, &mut rebuilds));
         self.for_each(|job| job.keep_objects_if_damaged(cluster, &mut desired));
         desired

@@ -164,6 +164,9 @@ fn copies_that_are_set_aside_are_kept_until_they_are_replaced_or_unwanted() {
         (0..2).for_each(|it| bench.cluster.replicas.put_aside(&node(it), copy(1), defect));
         assert_eq!(bench.settle(), []);
         assert_eq!(bench.cluster.replicas.set_aside().iter().count(), 2);
+        assert_eq!(bench.cluster.is_missing(&object()), defect == Defect::Damaged);
+        assert!(!bench.cluster.is_gone_for_good(&object()), "the bytes may come right again");
+        bench.cluster.set_time(bench.cluster.now + 40 * bench.cluster.timeouts.repair_delay());
         assert_eq!(bench.cluster.is_gone_for_good(&object()), defect == Defect::Damaged);
 
         bench.cluster.replicas.put_back(&node(1), copy(1));

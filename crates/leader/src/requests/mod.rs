@@ -3,6 +3,7 @@
 //! Every response goes through the write log. So a client is told of a change only once etcd has it,
 //! and a leader that has been replaced tells clients nothing.
 
+mod guarded;
 mod permissions;
 mod submission;
 mod uploads;
@@ -144,6 +145,12 @@ impl RequestHandler<'_> {
             R::AdminChange(it) => it.answer(|change| {
                 self.accounts.change(self.cluster, caller, change).map(|()| self.list_users())
             }),
+            R::Guarded(it) => it.answer(|it| self.change_once(caller, it)),
+            R::NoteReader(it) => it.answer(|it| {
+                let job = self.jobs.get_mut(it.job).ok_or_else(|| no_such_job(it.job))?;
+                job.note_reader(self.cluster.now, it);
+                Ok(())
+            }),
             R::ListUsers(it) => it.answer(|_| Ok(self.list_users())),
             R::ListEvents(it) => it.answer(|_| Ok(self.accounts.events())),
         }
@@ -251,7 +258,7 @@ impl RequestHandler<'_> {
     /// Deletes the jobs that ended longer ago than the policy allows, unless they are kept.
     pub fn expire_jobs(&mut self) {
         let Some(age) = self.accounts.policy().expire_after_seconds else { return };
-        let now = self.cluster.unix_seconds();
+        let [now, _] = self.cluster.unix_seconds_bounds();
         let is_old =
             |job: &Job| job.progress().ended_at.is_some_and(|at| now > at.saturating_add(age));
         let expired = self.jobs.iter().filter(|job| is_old(job) && !job.progress().kept);

@@ -28,6 +28,7 @@ pub(super) fn check(
         | ClientRequest::CheckSize(CheckSize { submission, .. }) => {
             forbidden_in(submission, user, members)
         }
+        ClientRequest::Guarded(it) => return check(user, &it.change.clone().into(), jobs, members),
         ClientRequest::AdminChange(_) => Some("change users or the policy".to_owned()),
         ClientRequest::ForgetNode(_) => Some("forget a node".to_owned()),
         ClientRequest::PlaceUpload(_)
@@ -37,6 +38,7 @@ pub(super) fn check(
         | ClientRequest::WaitForJob(_)
         | ClientRequest::ListJobs(_)
         | ClientRequest::GetModel(_)
+        | ClientRequest::NoteReader(_)
         | ClientRequest::GetNormalizers(_)
         | ClientRequest::GetCluster(_)
         | ClientRequest::ListUsers(_)

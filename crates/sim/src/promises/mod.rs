@@ -170,8 +170,8 @@ impl JobPlan {
     }
 }
 
-/// Tells the checker that a user has asked to cancel or delete the job.
-pub(crate) fn give_up(job: JobId) {
+/// Tells the checker that a user has asked to cancel or delete the job, or that it is to expire.
+pub fn give_up(job: JobId) {
     CHECKER.with_borrow_mut(|checker| checker.given_up.insert(job));
 }
 

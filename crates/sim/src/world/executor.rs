@@ -38,6 +38,8 @@ struct ProcessState {
     /// How fast its clock runs, and what it read at time zero.
     clock_rate: f64,
     clock_origin: Duration,
+    /// How many seconds its wall clock is ahead.
+    clock_error: i64,
     longest_work: Duration,
     /// The total time for which it has had some blocking work, and when the last of that ends.
     busy: Duration,
@@ -246,6 +248,10 @@ impl Drop for Sleep {
 }
 
 impl Process {
+    pub fn set_clock_error(self, seconds: i64) {
+        with(|executor| executor.processes[self.0].clock_error = seconds);
+    }
+
     /// The process that runs etcd, the users and the faults. It never fails.
     pub const WORLD: Self = Self(0);
 
@@ -255,6 +261,7 @@ impl Process {
             let state = ProcessState {
                 name,
                 clock_rate,
+                clock_error: 0,
                 clock_origin,
                 longest_work,
                 ..ProcessState::default()
@@ -318,6 +325,12 @@ impl Runtime for Process {
             let nanos = time.unwrap_or(executor.now).as_nanos() as u64 as f64 * state.clock_rate;
             state.clock_origin + Duration::from_nanos(nanos as u64)
         })
+    }
+
+    fn unix_time(&self) -> Duration {
+        const BEGINNING: u64 = 1_000_000_000;
+        let error = with(|executor| executor.processes[self.0].clock_error);
+        Duration::from_secs(BEGINNING.saturating_add_signed(error)) + now()
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {

@@ -101,6 +101,24 @@ fn a_running_job_waits_for_its_own_data_and_does_not_take_that_of_changed_files(
     });
 }
 
+#[test]
+fn a_running_job_tries_its_files_once_more_when_its_data_turns_out_to_be_gone() {
+    on_many_seeds(|| async {
+        let cluster = Cluster::start(NodePlan::large(6)).await;
+        let job = submit_shared(&cluster, JobPlan { epochs: 8, ..JobPlan::default() }).await;
+        as_soon_as("an epoch is committed", async || counter(job) > 0).await;
+        cluster.change_files(job, Files::Gone);
+        let late = restart_without_holders(&cluster, &[example_block(job)]);
+        sleep(seconds(70)).await;
+        cluster.change_files(job, Files::Unchanged);
+        for node in late {
+            disk::replace(node, disk::Image::default());
+            cluster.boot(node);
+        }
+        assert_whole(&cluster, job).await;
+    });
+}
+
 /// Returns a done job and a running one, whose uploaded data is on nodes that have been forgotten.
 async fn jobs_on_forgotten_nodes() -> (Cluster, [JobId; 2], Vec<usize>) {
     let timeouts = Timeouts { forget: seconds(10), ..Timeouts::default() };
@@ -259,5 +277,58 @@ fn borrowed_data_and_a_parent_get_their_third_copies_before_the_first_commit() {
         let source = Some(Source::SameAs(parent));
         let child = cluster.submit_with(&plan, source, Some(parent)).await.unwrap();
         assert_finishes(&cluster, child).await;
+    });
+}
+
+#[test]
+fn a_done_job_whose_files_have_outgrown_the_disks_holds_up_no_other_job() {
+    let regression_test = || async {
+        let small = |plan| NodePlan { disk_bytes: 400 << 10, ..plan };
+        let cluster = Cluster::start(NodePlan::large(3).into_iter().map(small).collect()).await;
+        let plan = JobPlan { rows: 200, parts: 20, ..JobPlan::default() };
+        let job = submit_shared(&cluster, plan).await;
+        cluster.settle().await;
+        cluster.change_files(job, Files::Grown);
+        destroy(&cluster, &[example_block(job), class_block(job)]);
+        let view = status_when(&cluster, job, |view| view.error.is_some()).await;
+        assert!(view.error.unwrap().message.contains("they have changed"));
+        let plan = JobPlan { data_seed: 1, ..JobPlan::default() };
+        assert_finishes(&cluster, cluster.submit(&plan.prepare()).await.unwrap()).await;
+    };
+    (0..3).for_each(|seed| simulate(seed, regression_test()).assert_clean());
+}
+
+#[test]
+fn a_running_job_outlasts_disks_that_give_wrong_bytes_for_a_while() {
+    on_many_seeds(|| async {
+        let plan = JobPlan { epochs: 8, ..JobPlan::default() };
+        let (cluster, job) = start_job(NodePlan::large(3), plan).await;
+        as_soon_as("an epoch is committed", async || counter(job) > 0).await;
+        let set =
+            |fault| cluster.nodes().into_iter().for_each(|node| disk::fail_reads(node, fault));
+        set(Some(disk::ReadFault::WrongBytes));
+        query(&cluster, job).await.unwrap_err();
+        status_when(&cluster, job, |view| view.error.is_some()).await;
+        sleep(seconds(60)).await;
+        set(None);
+        assert_whole(&cluster, job).await;
+    });
+}
+
+#[test]
+fn jobs_name_the_nodes_that_cannot_read_what_they_wait_for() {
+    on_many_seeds(|| async {
+        let (cluster, first) = finished_job(3).await;
+        for (node, copy) in disk::all_copies() {
+            disk::set_unreadable(node, copy, copy.object == catalogue(first));
+        }
+        query(&cluster, first).await.unwrap_err();
+        let plan = JobPlan { seed: 1, ..JobPlan::default() }.prepare();
+        let second = cluster.submit_with(&plan, Some(Source::SameAs(first)), None).await.unwrap();
+        let names_them = |it: &str| it.starts_with("the catalogue, which cannot be read on node");
+        for job in [first, second] {
+            status_when(&cluster, job, |it| it.waiting_for.as_deref().is_some_and(names_them))
+                .await;
+        }
     });
 }

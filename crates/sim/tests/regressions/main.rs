@@ -7,6 +7,7 @@
 mod absences;
 mod capacity;
 mod churn;
+mod clocks;
 mod connections;
 mod damaged_records;
 mod full_disks;

@@ -1,8 +1,8 @@
 //! Requests at the edge of what is allowed.
 
 use rotamax_model::Query;
-use rotamax_sim::Values;
-use rotamax_wire::{IngestPhase, Until};
+use rotamax_sim::{Values, network};
+use rotamax_wire::{AdminChange, IngestPhase, Until};
 
 use crate::*;
 
@@ -80,4 +80,56 @@ fn a_submission_that_is_too_long_for_one_etcd_value_outlasts_its_leader() {
         cluster.settle().await;
     };
     simulate(0, regression_test).assert_clean();
+}
+
+/// The client asks a node that is paused, and then another. The first passes its copy on when it wakes.
+#[test]
+fn a_request_that_a_paused_node_delivers_late_does_not_undo_a_later_one() {
+    for (seed, is_keep) in (0..20).zip([true, false].into_iter().cycle()) {
+        let regression_test = async move {
+            let (cluster, job) = finished_job(3).await;
+            let set = async |on: bool| match is_keep {
+                true => drop(cluster.client.keep(job, on).await.unwrap()),
+                false => {
+                    let change = AdminChange::SetDefaultQuota(on.then_some(1 << 40));
+                    drop(cluster.client.change(change).await.unwrap())
+                }
+            };
+            let followers = cluster.others(&[cluster.leader().await]);
+            let both = async {
+                set(false).await;
+                set(true).await;
+            };
+            cluster.pause(followers[0], cluster.pause(followers[1], both)).await;
+            sleep(seconds(5)).await;
+            let (_, policy) = cluster.client.users().await.unwrap();
+            assert!(
+                cluster.status(job).await.unwrap().kept || policy.default_quota_bytes.is_some()
+            );
+        };
+        simulate(seed, regression_test).assert_clean();
+    }
+}
+
+#[test]
+fn a_silent_reader_keeps_its_epoch_for_minutes_and_one_that_has_finished_does_not() {
+    for (silence, finishes, is_kept) in [(200, false, true), (300, false, false), (20, true, false)]
+    {
+        let regression_test = async move {
+            let plan = JobPlan { epochs: 8, ..JobPlan::default() };
+            let (cluster, job) = start_job(NodePlan::large(3), plan).await;
+            as_soon_as("an epoch is committed", async || counter(job) > 0).await;
+            let model = cluster.client.model(ModelName { job, epoch: None }).await.unwrap();
+            let epoch = model.provenance().epoch;
+            assert!(epoch < 8);
+            let _model = (!finishes).then_some(model);
+            sleep(seconds(1)).await;
+            let cut = network::cut(&[network::CLIENTS], &cluster.nodes());
+            sleep(seconds(silence)).await;
+            drop(cut);
+            let answer = cluster.query(ModelName { job, epoch: Some(epoch) }, Duration::ZERO).await;
+            assert_eq!(answer.is_ok(), is_kept, "after {silence} s: {answer:?}");
+        };
+        simulate(0, regression_test).assert_clean();
+    }
 }

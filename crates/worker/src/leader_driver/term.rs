@@ -61,7 +61,7 @@ impl LeaderDriver {
             .and_then(|state| Leader::new(name, term, state, self.timeouts, now, cluster))
             .map_err(|error| Error::bad_input(error).at("cannot read etcd's records"))
             .inspect_err(|_| self.abstain())?;
-        leader.set_unix_time(self.runtime.unix_time());
+        leader.set_unix_time(now, self.runtime.unix_time());
         leader.set_machine_cores(self.machine_cores);
         leader.set_memory(self.memory_bytes);
         tracing::info!("leading in term {term}");
@@ -138,6 +138,7 @@ impl LeaderDriver {
                 _ = inbox.recv_many(&mut messages, MAX_EVENTS) => {}
                 () = self.runtime.sleep(self.timeouts.heartbeat() / 4) => {}
             }
+            leader.set_unix_time(self.runtime.now(), self.runtime.unix_time());
             messages.extend(dispatcher.take_unsent_tasks());
             for message in messages.drain(..) {
                 match dispatcher.accept(message) {

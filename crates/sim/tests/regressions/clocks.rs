@@ -1,0 +1,74 @@
+//! Wall clocks that are stepped, in a cluster whose jobs expire after a day.
+
+use rotamax_sim::etcd;
+use rotamax_wire::AdminChange;
+
+use crate::*;
+
+const TWO_DAYS: i64 = 2 * 86_400;
+
+async fn cluster_with_expiry() -> Cluster {
+    let cluster = Cluster::start(NodePlan::large(3)).await;
+    cluster.client.change(AdminChange::SetExpiry(Some(86_400))).await.unwrap();
+    cluster
+}
+
+fn set_every_clock(cluster: &Cluster, error: i64) {
+    cluster.nodes().into_iter().for_each(|node| cluster.set_clock_error(node, error));
+}
+
+async fn run_job(cluster: &Cluster) -> JobId {
+    let job = cluster.submit(&JobPlan::default().prepare()).await.unwrap();
+    assert_finishes(cluster, job).await;
+    job
+}
+
+/// The checker fails a test if a job is deleted unasked, and so does this.
+async fn assert_outlasts_an_election(job: JobId) {
+    etcd::expire_leases();
+    sleep(seconds(400)).await;
+    assert!(records(job).is_some());
+}
+
+#[test]
+fn a_job_that_ends_after_every_clock_was_stepped_is_dated_by_the_new_time() {
+    let regression_test = async {
+        let cluster = cluster_with_expiry().await;
+        set_every_clock(&cluster, TWO_DAYS);
+        assert_outlasts_an_election(run_job(&cluster).await).await;
+    };
+    simulate(0, regression_test).assert_clean();
+}
+
+#[test]
+fn a_leader_whose_clock_is_ahead_or_behind_costs_no_job() {
+    for error in [TWO_DAYS, -TWO_DAYS] {
+        let regression_test = async move {
+            let cluster = cluster_with_expiry().await;
+            let (before, leader) = (run_job(&cluster).await, cluster.leader().await);
+            cluster.set_clock_error(leader, error);
+            sleep(seconds(400)).await;
+            let after = run_job(&cluster).await;
+            cluster.crash(leader);
+            assert_outlasts_an_election(after).await;
+            assert!(records(before).is_some());
+        };
+        simulate(0, regression_test).assert_clean();
+    }
+}
+
+#[test]
+fn a_step_of_every_clock_expires_a_job_only_if_it_lasts() {
+    let regression_test = async {
+        let cluster = cluster_with_expiry().await;
+        let job = run_job(&cluster).await;
+        for error in [TWO_DAYS, 0, TWO_DAYS] {
+            set_every_clock(&cluster, error);
+            sleep(seconds(200)).await;
+            assert!(records(job).is_some());
+        }
+        rotamax_sim::give_up(job);
+        eventually("it expires", async || records(job).is_none()).await;
+    };
+    simulate(0, regression_test).assert_clean();
+}

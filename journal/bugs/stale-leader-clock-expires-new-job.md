@@ -1,0 +1,15 @@
+# A stale clock expired a new job
+
+**How it showed.** After every machine's clock was stepped forward by two days, a new job was dated two days back, and
+the next leader deleted it.
+
+**Cause.** The leader read the wall clock once in its term, and trusted only that reading.
+
+**Fix.** It now reads the clock before each batch of events, and the nodes report theirs. A job's end gets the latest
+plausible date, and expiry uses the earliest. Those take in the leader's clock, the median of the members' clocks, and
+for five minutes what the leader's clock showed before a large step.
+
+**Test.** `crates/sim/tests/regressions/clocks.rs`.
+
+**Cost.** One new report. Expiry waits for five minutes after a large step, and while half of the members have not
+joined the leader.
