@@ -6,7 +6,8 @@
 returned.
 
 **Fix.** The sessions share one list of the new suspects. Returns are collected into one list too, which is sent at most
-once in 100 µs for each session, and always before the next list of suspects.
+once in 100 µs for each session, and always before the next list of suspects. Three such pauses now raise the
+leader's peak from 39 to 40 MiB.
 
 **Test.** `hundreds_of_nodes_that_pause_together_cost_each_session_a_few_messages`, in
 `crates/leader/src/membership/tests.rs`.

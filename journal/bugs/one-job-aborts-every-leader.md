@@ -8,7 +8,7 @@ leader in turn. With a large leader, it aborted the small storage nodes.
 **Fix.** `planner/src/metadata.rs` works out what they take. Admission adds that up over all jobs, and compares it with
 the nodes that may lead and with the smallest node. It also takes it out of the memory for slices and steps, and makes a
 job wait if that would leave a running job too little. A node's list has smaller peaks, and garbage brings the next
-review forward. Old epochs that clients read count too.
+review forward. Old epochs that clients read count too, and so do the pieces of unfinished uploads.
 
 A node that is too small leaves the election to others. If all are too small, the leader lists no copies and only serves
 to delete jobs (`leader/src/own_memory.rs`).

@@ -39,12 +39,14 @@ pub(crate) struct OwnMemory {
     /// If it leads overfull, the memory that it would need not to.
     needed_bytes: Option<u64>,
     resignation: Option<(Resignation, Duration)>,
+    spare_copies: u64,
 }
 
 impl OwnMemory {
     /// `recorded` is what etcd has. The node is taken to be large enough for anything.
     pub fn new(recorded: LeaderMemory) -> Self {
-        Self { bytes: u64::MAX / 2, recorded, needed_bytes: None, resignation: None }
+        let (bytes, spare_copies) = (u64::MAX / 2, u64::MAX);
+        Self { bytes, recorded, needed_bytes: None, resignation: None, spare_copies }
     }
 
     /// Sets the node's memory, which decides whether this term is led overfull.
@@ -80,6 +82,11 @@ impl OwnMemory {
         )))
     }
 
+    /// How many copies the unfinished uploads may have, as of the last review.
+    pub fn spare_copies(&self) -> u64 {
+        self.spare_copies
+    }
+
     /// Fails if the old epochs that clients are reading have taken all the spare memory.
     pub fn check_room_to_pin(&self, cluster: &Cluster, jobs: &JobQueue) -> Result<()> {
         let totals = jobs.metadata(cluster);
@@ -94,6 +101,8 @@ impl OwnMemory {
 
     /// Keeps the record for the next leader up to date, and decides whether to resign.
     pub fn review(&mut self, cluster: &mut Cluster, totals: MetadataTotals) {
+        let nodes = Vec::from_iter(cluster.members.iter().map(|member| &member.spec));
+        self.spare_copies = totals.now.spare_copies(&nodes);
         let leading_bytes = totals.now.least_leader_memory_bytes(cluster.members.len());
         let reading_bytes = if leading_bytes > 0 { totals.stored.reading_bytes() } else { 0 };
         let differs = |old: u64, new: u64| old.abs_diff(new) > old / RECORDED_PRECISION;

@@ -9,11 +9,11 @@ use rotamax_base::{Caller, Error, ErrorKind, Result, Variant};
 use rotamax_data::Part;
 use rotamax_leader::{Action, Event, Leader, Resignation};
 use rotamax_wire::{
-    AuditAction, AuditEvent, CancelJob, ClientRequest, ClientResponse, Command, DeleteJob,
-    Durability, EpochTime, EpochView, FencingToken, ForgetNode, GetCluster, GetJob, GetModel,
-    Hello, Ingest, IngestStep, KeepJob, ListEvents, ListJobs, ListParts, NodeSpec, NormalizerShard,
-    Object, Outcome, Peer, Pin, PlaceUpload, ReadSchedule, Report, SavedBlock, Scheduled, Source,
-    StoredCopy, Submission, SubmitJob, Submitted, Task, Timeouts, VerifyCopies,
+    AuditAction, AuditEvent, CancelJob, ChargeUpload, ClientRequest, ClientResponse, Command,
+    DeleteJob, Durability, EpochTime, EpochView, FencingToken, ForgetNode, GetCluster, GetJob,
+    GetModel, Hello, Ingest, IngestStep, KeepJob, ListEvents, ListJobs, ListParts, NodeSpec,
+    NormalizerShard, Object, Outcome, Peer, Pin, PlaceUpload, ReadSchedule, Report, SavedBlock,
+    Scheduled, Source, StoredCopy, Submission, SubmitJob, Submitted, Task, Timeouts, VerifyCopies,
     record::{ClusterRecord, DataRecord, JobKey, Key, LeaderMemory, Progress},
 };
 use serde::Serialize;
@@ -453,6 +453,15 @@ fn an_overfull_leader_lists_no_copies_but_deletes_jobs_and_then_starts_again() {
     ask(&mut leader, DeleteJob { job: 1 }).unwrap();
     run_for(&mut leader, 0..5, &mut etcd);
     assert_eq!(leader.resignation(), Some(Resignation::ToStartAgain));
+}
+
+#[test]
+fn an_upload_of_endless_tiny_pieces_is_stopped_before_their_list_fills_a_node() {
+    let mut leader = leader_with_memory(&BTreeMap::new(), 64 << 20, true);
+    tell(&mut leader, []);
+    let mut is_allowed = |_: &u32| ask(&mut leader, ChargeUpload { upload: 1, bytes: 1 }).is_ok();
+    let allowed = (0..100_000).take_while(&mut is_allowed).count();
+    assert!((20_000..50_000).contains(&allowed), "{allowed}");
 }
 
 #[test]

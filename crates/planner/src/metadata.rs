@@ -160,6 +160,16 @@ impl Metadata {
         self.leader_bytes(nodes.len()) <= admitted(room_bytes).midpoint(room_bytes)
     }
 
+    /// For how many more copies of uploaded files these nodes have room beside it, even if they are
+    /// all sent to the smallest node.
+    pub fn spare_copies(self, nodes: &[&NodeSpec]) -> u64 {
+        let (count, each) = (nodes.len(), Self::of_objects(1, 1).leader_bytes(1));
+        let leader = room_bytes(leaders_memory_bytes(nodes), count);
+        let smallest = nodes.iter().map(|node| room_bytes(node.memory_bytes, 0)).min();
+        let on_smallest = smallest.unwrap_or(0).saturating_sub(self.node_bytes(count));
+        (leader.saturating_sub(self.leader_bytes(count)) / each).min(on_smallest / NODE_COPY_BYTES)
+    }
+
     /// The share of the most that admission allows on these nodes.
     pub fn share_of_limit(self, nodes: &[&NodeSpec]) -> f64 {
         let limit = admitted(room_bytes(leaders_memory_bytes(nodes), nodes.len()));

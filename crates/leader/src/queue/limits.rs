@@ -27,14 +27,16 @@ pub(crate) struct MetadataTotals {
     /// What the leader must be ready to hold: `reserved`, and the working metadata of every job that
     /// has started.
     pub now: Metadata,
-    /// The old epochs that clients are reading.
+    /// The old epochs that clients are reading, and the uploads that are not yet part of a job.
     pub pinned: Metadata,
 }
 
 impl MetadataTotals {
     pub(super) fn new(jobs: &Jobs, cluster: &Cluster, nodes: usize) -> Self {
         let other = cluster.other_metadata;
-        let mut all = Self { stored: other, reserved: other, now: other, ..Self::default() };
+        let pinned = Metadata::of_objects(cluster.replicas.uploads().copies(), 1);
+        let mut all =
+            Self { stored: other, reserved: other, now: other, pinned, ..Self::default() };
         for job in jobs.values() {
             let (fixed, (reserved, working)) = (job.fixed_metadata(), job.reserved_metadata(nodes));
             all.stored = all.stored + fixed + job.stored_metadata();

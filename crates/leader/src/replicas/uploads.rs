@@ -18,6 +18,8 @@ struct Upload {
     pinned_until: Duration,
     /// The disk that nodes have been allowed to use for it, or that they do use if that is more.
     bytes: u64,
+    /// How many copies nodes have been allowed to store for it, or have reported if that is more.
+    copies: u64,
 }
 
 /// The uploads in progress, by their keys. Their copies are kept although no job wants them yet.
@@ -45,6 +47,27 @@ impl Uploads {
         upload.pinned_until = now + TIMEOUT;
         upload.bytes = upload.bytes.saturating_add(more_bytes);
         Ok(())
+    }
+
+    /// Counts one more copy of an upload that has just been renewed, unless the unfinished uploads
+    /// would then have more than `most`. One user may have three quarters of that.
+    pub fn add_copy(&mut self, key: u64, user: &str, most: u64, now: Duration) -> Result<()> {
+        let own: u64 = self.owned_by(user).map(|upload| upload.copies).sum();
+        let all = self.copies();
+        if all >= most || own >= most - most / 4 {
+            return Err(Error::no_capacity(format!(
+                "the unfinished uploads have {all} copies of files, {own} of them {user}'s, and the \
+                 nodes have no memory to list more. Join small files, delete old jobs, or wait for \
+                 other uploads to end"
+            )));
+        }
+        self.entry(key, now).copies += 1;
+        Ok(())
+    }
+
+    /// How many copies all the unfinished uploads have.
+    pub fn copies(&self) -> u64 {
+        self.0.values().map(|upload| upload.copies).sum()
     }
 
     /// Pins the upload that a reported copy belongs to, if this leader had not heard of that upload.
@@ -90,16 +113,19 @@ impl Uploads {
         if self.0.is_empty() {
             return Vec::new();
         }
-        let mut stored: BTreeMap<u64, u64> = BTreeMap::new();
+        let mut stored: BTreeMap<u64, (u64, u64)> = BTreeMap::new();
         for copy in copies {
             if let Pin::Upload(key) = copy.pin {
-                *stored.entry(key).or_default() += copy.object.file_bytes();
+                let (bytes, count) = stored.entry(key).or_default();
+                (*bytes, *count) = (*bytes + copy.object.file_bytes(), *count + 1);
             }
         }
         let mut ended = Vec::new();
         for (key, upload) in &mut self.0 {
-            upload.bytes = upload.bytes.max(stored.get(key).copied().unwrap_or(0));
+            let (bytes, count) = stored.get(key).copied().unwrap_or_default();
+            (upload.bytes, upload.copies) = (upload.bytes.max(bytes), upload.copies.max(count));
             if upload.pinned_until <= now {
+                upload.copies = 0;
                 let (owner, bytes) = (upload.owner.take(), std::mem::take(&mut upload.bytes));
                 ended.extend(owner.filter(|_| bytes > 0).map(|owner| (owner, bytes)));
             }
@@ -108,7 +134,12 @@ impl Uploads {
     }
 
     fn entry(&mut self, key: u64, now: Duration) -> &mut Upload {
-        self.0.entry(key).or_insert(Upload { owner: None, pinned_until: now + TIMEOUT, bytes: 0 })
+        self.0.entry(key).or_insert(Upload {
+            owner: None,
+            pinned_until: now + TIMEOUT,
+            bytes: 0,
+            copies: 0,
+        })
     }
 
     fn owned_by(&self, user: &str) -> impl Iterator<Item = &Upload> {

@@ -92,7 +92,8 @@ impl RequestHandler<'_> {
         match request {
             R::PlaceUpload(it) => it.answer(|it| uploads::place(self.cluster, self.jobs, user, it)),
             R::ChargeUpload(it) => it.answer(|it| {
-                uploads::charge(self.cluster, self.jobs, user, self.accounts.quota_bytes(user), it)
+                let (quota, copies) = (self.accounts.quota_bytes(user), self.memory.spare_copies());
+                uploads::charge(self.cluster, self.jobs, user, quota, copies, it)
             }),
             R::AbandonUpload(it) => it.answer(|AbandonUpload { upload }| {
                 // The event is recorded before the response, so that it survives a change of leader.

@@ -36,12 +36,14 @@ pub(super) fn place(
     (0..count.min(MAX_PLACES) as usize).map(place).collect()
 }
 
-/// Allows a node to store more of an upload, unless that would take its owner over their quota.
+/// Allows a node to store more of an upload, unless that would take its owner over their quota,
+/// or the unfinished uploads over `most_copies`.
 pub(super) fn charge(
     cluster: &mut Cluster,
     jobs: &JobQueue,
     owner: &str,
     quota_bytes: Option<u64>,
+    most_copies: u64,
     ChargeUpload { upload, bytes }: ChargeUpload,
 ) -> Result<()> {
     // The upload is renewed first. That checks its owner, and keeps it alive even if this piece is refused.
@@ -58,5 +60,6 @@ pub(super) fn charge(
             )));
         }
     }
+    cluster.replicas.uploads_mut().add_copy(upload, owner, most_copies, cluster.now)?;
     cluster.replicas.uploads_mut().renew(upload, owner, bytes, cluster.now)
 }
