@@ -7,7 +7,7 @@
 **Fix.** `sniff` recognises the file from its start, and gives every reader a stream with line feeds, whatever the
 format and the compression. A file that has line feeds may have carriage returns in its texts, so it is left alone. If
 those divide a line into parts that all look like rows, the whole file is refused, because `--max-bad-rows` would hide
-many rows as one.
+many rows as one. That takes three parts, or 32 if `--format tsv` is given.
 
 **Test.** `lines_may_end_in_a_carriage_return_alone` and
 `rows_behind_the_other_kind_of_line_end_are_not_skipped_as_one`.

@@ -4,11 +4,15 @@
 
 **Cause.** The record is valid by RFC 4180, and had the right number of fields.
 
-**Fix.** The reader counts the further lines of a record that have a field for each column, leaving out prose, in which
-a space follows each comma. If most do, the summary carries a warning. If eight or more do, the first line is a bad row,
-so `--max-bad-rows` keeps the others.
+**A failed attempt.** Any record with eight further lines that had a field for each column was made a bad row. That
+refused valid lists of prices, coordinates and code. With `--max-bad-rows` it made rows and classes of their lines.
 
-**Test.** `a_quote_that_a_later_inch_mark_closes_does_not_swallow_the_rows_between`.
+**Fix.** The reader counts the further lines of a record that have a field for each column. If there are eight, and one
+has the record's own label in the label's field, the file is refused. Otherwise the summary carries a warning if most of
+the lines look like rows and not like prose, in which a space follows each comma.
 
-**Cost.** A true value that holds eight rows of a table as wide as its own is refused, and needs Parquet. Up to seven
-swallowed rows give only the warning, because real values look like that too.
+**Test.** `a_quote_that_a_later_inch_mark_closes_does_not_swallow_the_rows_between` and
+`a_quoted_value_whose_lines_have_commas_is_one_value`.
+
+**Cost.** A true value that holds eight rows of its own table is refused, and needs Parquet. Up to seven swallowed rows,
+or rows that all have other labels, give at most the warning, because valid files look just like that.

@@ -9,7 +9,11 @@ one line late.
 tabs too. In training, a first line of three or more names with a usual one among them is refused, and so is one line of
 names that starts several files and whose label no other row has. `--format tsv` still insists on lines.
 
-**Test.** `a_header_that_names_the_default_columns_makes_a_table_of_any_file` and
+**A failed attempt.** At first any line of names with `text` among them was a query's header. That dropped a first row
+whose label or text was that word. For a model of plain lines, a second name must now look like a column's.
+
+**Test.** `a_first_row_whose_label_or_text_is_the_word_text_is_no_header`,
+`a_header_that_names_the_default_columns_makes_a_table_of_any_file` and
 `the_headers_of_several_files_do_not_become_a_class`.
 
 **Cost.** A single file with a header of unusual names still gets only a warning, because it cannot be told from a row.

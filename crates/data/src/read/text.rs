@@ -18,6 +18,8 @@ const MOST_WORDS_IN_COLUMN_NAME: usize = 4;
 /// A text may hold carriage returns and tabs, so a line must have this many parts that look like
 /// rows to be taken for several.
 const FEWEST_ROWS_IN_A_LINE: usize = 3;
+/// The same, if the user has stated the format.
+const FEWEST_ROWS_IN_A_STATED_LINE: usize = 32;
 /// A first line that has two of these as fields is taken for a header.
 const USUAL_COLUMN_NAMES: [&str; 14] = [
     "brand",
@@ -83,10 +85,13 @@ impl Decoder for Text<'_> {
                 check_line_ends(line, 2, |part| {
                     memchr::memmem::find(part, LABEL_PREFIX).is_some()
                 })?;
-            } else if self.is_guessed {
-                check_line_ends(line, FEWEST_ROWS_IN_A_LINE, |it| {
-                    it.trim_ascii().contains(&b'\t')
-                })?;
+            } else {
+                let fewest = if self.is_guessed {
+                    FEWEST_ROWS_IN_A_LINE
+                } else {
+                    FEWEST_ROWS_IN_A_STATED_LINE
+                };
+                check_line_ends(line, fewest, |it| it.trim_ascii().contains(&b'\t'))?;
             }
             if is_usual_header(line) {
                 if number == Some(1) {

@@ -153,9 +153,10 @@ fn a_quote_that_a_later_inch_mark_closes_does_not_swallow_the_rows_between() {
         message.starts_with("a.csv:3: a quote opens in this row and takes in the next 21"),
         "{message}"
     );
-    let skipped = load_with(&path, &skipping(1, &read)).unwrap();
-    assert_eq!(skipped.catalogue().shape().rows, 22);
-    assert_eq!(upload(&path, 40, 99, &skipping(1, &read)), Ok(skipped.hash()));
+    assert_eq!(folder.refusal(load_with(&path, &skipping(1, &read))), message);
+    assert!(folder.refusal(upload(&path, 40, 99, &skipping(1, &read))).contains("the next 21"));
+    let spaced = folder.write("a.csv", table(&"a, red cup\n".repeat(20)));
+    assert_eq!(folder.refusal(load_with(spaced, &read)), message);
 
     // A few such lines may well be one value.
     let path = folder.write("a.csv", table("a,red cup\n"));
@@ -166,6 +167,20 @@ fn a_quote_that_a_later_inch_mark_closes_does_not_swallow_the_rows_between() {
     let verse =
         load_with(folder.write("a.csv", table(&"red, so red\nand blue,\n".repeat(20))), &read);
     assert_eq!(verse.unwrap().report().warnings, [""; 0]);
+}
+
+#[test]
+fn a_quoted_value_whose_lines_have_commas_is_one_value() {
+    let (folder, read) = (Folder::new(), options(json!({"ngrams": 1})));
+    for line in ["red costs $1,300\n", "move(1,2)\n", "52.1,13.4\n"] {
+        let table = format!("label,text\nb,red\na,\"red\n{}\"\nb,red\n", line.repeat(12));
+        let path = folder.write("a.csv", table);
+        for read in [&read, &skipping(2, &read)] {
+            let data = load_with(&path, read).unwrap();
+            assert_eq!(data.catalogue().shape().rows, 3, "{line}");
+            assert_eq!(upload(&path, 40, 99, read), Ok(data.hash()));
+        }
+    }
 }
 
 proptest! {

@@ -69,6 +69,11 @@ fn rows_behind_the_other_kind_of_line_end_are_not_skipped_as_one() {
         let message = folder.refusal(load_with(path, &options(json!({"max_bad_rows": 9}))));
         assert!(message.starts_with(&format!("{name}:2: some lines end in a carr")), "{message}");
     }
+    let (stated, lines) = (options(json!({"format": "tsv"})), |rows| {
+        folder.write("a.tsv", format!("{LINES}{}\n", "a\tred cup\r".repeat(rows)))
+    });
+    assert!(load_with(lines(5), &stated).is_ok());
+    assert!(folder.refusal(load_with(lines(300), &stated)).contains("some lines end in a carr"));
 }
 
 #[test]
@@ -118,6 +123,15 @@ fn a_header_that_names_the_default_columns_makes_a_table_of_any_file() {
         for lines in ["a\tred\tcup\n", "label\ttext\na\tred\tcup\n"] {
             assert_eq!(asked(model, &folder.write("q.tsv", lines)).unwrap(), ["a"], "{lines}");
         }
+    }
+}
+
+#[test]
+fn a_first_row_whose_label_or_text_is_the_word_text_is_no_header() {
+    let (folder, model) = (Folder::new(), load_bytes("a.tsv", LINES));
+    for (first, label) in [("text\tdict-de", "text"), ("b\ttext", "b")] {
+        let path = folder.write("q.tsv", format!("{first}\na\tred\n"));
+        assert_eq!(asked(&model, &path).unwrap(), [label, "a"]);
     }
 }
 

@@ -19,9 +19,7 @@ use std::{
 
 use rotamax_base::Result;
 
-use super::record::{
-    Closing, Quoting, RowLikeLines, WINDOW_BYTES, closing_quote, read_header, separator_of,
-};
+use super::record::{Closing, Quoting, WINDOW_BYTES, closing_quote, read_header, separator_of};
 use crate::read::{
     lines::{BYTE_ORDER_MARK, without_ending},
     read_error,
@@ -136,7 +134,7 @@ impl<'a> Cutter<'a> {
     /// The length of the further lines of a record whose first line ends inside quotes, in its
     /// `fields`th field. It is `None` if the reader takes that first line for a bad row.
     fn rest_of_record(&self, ahead: &[u8], mut fields: usize, columns: usize) -> Option<usize> {
-        let (mut length, mut row_like) = (0, RowLikeLines::new(self.separator, columns));
+        let mut length = 0;
         for line in ahead.split_inclusive(|&byte| byte == b'\n') {
             length += line.len();
             let line = without_ending(line);
@@ -147,9 +145,8 @@ impl<'a> Cutter<'a> {
             {
                 return None;
             }
-            row_like.add(line);
             if scan(Quoting::Quoted, line, self.separator, &mut fields) != Quoting::Quoted {
-                return (fields == columns && !row_like.are_surely_rows()).then_some(length);
+                return (fields == columns).then_some(length);
             }
         }
         None

@@ -174,6 +174,9 @@ impl Decoder for Table<'_> {
         if !self.records.next(longest_line)? {
             return Ok(false);
         }
+        if let Some(label) = self.label {
+            self.records.check_hides_no_rows(label)?;
+        }
         self.decode(row).map(|()| true).map_err(ReadError::BadRow)
     }
 
@@ -229,7 +232,12 @@ fn has_header(file_name: &str, first_line: &[u8], options: &ReadOptions) -> bool
         && names.iter().all(is_name)
         && !first_line.windows(2).any(|pair| matches!(pair, [b',' | b';', b' ']));
     let is_all_usual = names.iter().all(|name| text::is_usual_column_name(name));
-    let names_the_text = names.iter().any(|name| name == known[1].as_bytes());
+    // A label or a short text may be the word `text`, so another name must look like a column's.
+    let (of_text, others): (Vec<_>, Vec<_>) =
+        names.iter().partition(|it| *it == known[1].as_bytes());
+    let is_column =
+        |it: &[u8]| it.is_empty() || it.ends_with(b"_id") || text::is_usual_column_name(it);
+    let names_the_text = !of_text.is_empty() && others.iter().any(|it| is_column(it));
     let is_plain_to_see = match (is_table_model, tabs) {
         (true, 0) => is_list || is_all_usual || (has_usual && names.len() == 1),
         (false, 0) => names.len() > 1 && (is_all_usual || (is_list && has_usual)),

@@ -11,8 +11,8 @@ use crate::{Holding, MemoryLimit, row::memory_limit::ask, support::file_name::ex
 const UNCOUNTED_FIELDS: usize = 32 << 10;
 /// With `--max-bad-rows`, a record must end within this many bytes after its first line.
 pub(super) const WINDOW_BYTES: usize = 256 << 10;
-/// A quoted value that has this many lines which look like rows is taken for a mistake.
-const SURE_ROW_LIKE_LINES: usize = 8;
+/// A quoted value with fewer lines than this is never refused for holding rows.
+const FEWEST_LINES_OF_A_TABLE: usize = 8;
 
 /// The names in a header line, and a record that is set up to read the lines after it.
 pub(in crate::read) fn read_header(file_name: &str, line: &[u8]) -> Result<(Record, Vec<Vec<u8>>)> {
@@ -89,12 +89,14 @@ pub(super) struct RowLikeLines {
     separator: u8,
     columns: usize,
     lines: usize,
+    /// The lines that have a field for each column, and those of them that do not read as prose.
+    full: usize,
     row_like: usize,
 }
 
 impl RowLikeLines {
     pub fn new(separator: u8, columns: usize) -> Self {
-        Self { separator, columns, lines: 0, row_like: 0 }
+        Self { separator, columns, lines: 0, full: 0, row_like: 0 }
     }
 
     /// A line is like a row if it has a field for each column. Prose and verse have commas too, but
@@ -102,7 +104,9 @@ impl RowLikeLines {
     pub fn add(&mut self, line: &[u8]) {
         let separators = || memchr::memchr_iter(self.separator, line);
         let is_prose = separators().all(|at| line.get(at + 1).is_none_or(|&next| next == b' '));
-        self.row_like += usize::from(!is_prose && separators().count() + 1 == self.columns);
+        let is_full = separators().count() + 1 == self.columns;
+        self.full += usize::from(is_full);
+        self.row_like += usize::from(is_full && !is_prose);
         self.lines += usize::from(!line.is_empty());
     }
 
@@ -111,9 +115,9 @@ impl RowLikeLines {
         2 * self.row_like > self.lines
     }
 
-    /// Whether so many are that the record must not be believed.
-    pub fn are_surely_rows(&self) -> bool {
-        self.row_like >= SURE_ROW_LIKE_LINES && self.may_be_rows()
+    /// Whether there are many lines, and most have a field for each column.
+    pub fn make_a_table(&self) -> bool {
+        self.full >= FEWEST_LINES_OF_A_TABLE && 2 * self.full > self.lines
     }
 }
 

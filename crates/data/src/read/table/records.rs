@@ -21,7 +21,8 @@ pub(super) struct Records<'a> {
     rules: Rules,
     first_line: u64,
     further_bytes: usize,
-    may_hide_rows: bool,
+    /// What the last record's further lines look like, if it has any.
+    row_like: Option<RowLikeLines>,
     memory_limit: Option<Arc<dyn MemoryLimit>>,
 }
 
@@ -41,15 +42,7 @@ impl<'a> Records<'a> {
     /// `record` is the one that has read the header.
     pub fn new(lines: Lines<'a>, record: Record, rules: Rules) -> Self {
         let memory_limit = lines.memory_limit().cloned();
-        Self {
-            lines,
-            record,
-            rules,
-            first_line: 1,
-            further_bytes: 0,
-            may_hide_rows: false,
-            memory_limit,
-        }
+        Self { lines, record, rules, first_line: 1, further_bytes: 0, row_like: None, memory_limit }
     }
 
     /// The record that was read last.
@@ -69,13 +62,40 @@ impl<'a> Records<'a> {
 
     /// Whether that record has a quoted value whose lines could be rows of their own.
     pub fn may_hide_rows(&self) -> bool {
-        self.may_hide_rows
+        self.row_like.as_ref().is_some_and(RowLikeLines::may_be_rows)
+    }
+
+    /// Fails if that record has a quoted value whose lines make a table, and one of them has the
+    /// record's own label in the field `label`. Lists of prices and pieces of code have the right
+    /// number of commas too, but not the label.
+    ///
+    /// This is no bad row, because skipping the first line would make rows of a true value's others.
+    pub fn check_hides_no_rows(&self, label: usize) -> Result<()> {
+        if !self.row_like.as_ref().is_some_and(RowLikeLines::make_a_table) {
+            return Ok(());
+        }
+        let record = &self.record;
+        let own_label = record.field(label).trim_ascii();
+        let has_own_label = |line: &[u8]| {
+            let mut fields = line.split(|&byte| byte == record.separator());
+            fields.nth(label).is_some_and(|field| field.trim_ascii() == own_label)
+        };
+        let mut quoted_lines = (0..record.len())
+            .flat_map(|field| record.field(field).split(|&byte| byte == b'\n').skip(1));
+        if own_label.is_empty() || !quoted_lines.any(has_own_label) {
+            return Ok(());
+        }
+        Err(Error::bad_input(format!(
+            "a quote opens in this row and takes in the next {} lines, which look like rows; \
+             inside quotes, write a quote as \"\", or use Parquet if they really are one value",
+            self.lines.number() - self.first_line
+        )))
     }
 
     /// Reads lines until they make a whole record. Returns false at the end of the data.
     pub fn next(&mut self, longest_line: usize) -> Result<bool, ReadError> {
         self.record.clear();
-        (self.further_bytes, self.may_hide_rows) = (0, false);
+        (self.further_bytes, self.row_like) = (0, None);
         loop {
             self.first_line = self.lines.next_number();
             let Some(line) = self.lines.next(longest_line)? else { return Ok(false) };
@@ -135,14 +155,7 @@ impl<'a> Records<'a> {
             }
         }
         self.check_field_count().map_err(ReadError::BadRow)?;
-        if row_like.are_surely_rows() {
-            return Err(ReadError::BadRow(Error::bad_input(format!(
-                "a quote opens in this row and takes in the next {} lines, which look like rows; \
-                 inside quotes, write a quote as \"\", or use Parquet if they really are one value",
-                self.lines.number() - self.first_line
-            ))));
-        }
-        self.may_hide_rows = row_like.may_be_rows();
+        self.row_like = Some(row_like);
         Ok(())
     }
 
