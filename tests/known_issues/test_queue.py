@@ -141,11 +141,11 @@ def test_rereading_files_waits_for_own_slices(local_cluster):
     with open("texts.csv", "w") as file:
         print("label,text", file=file)
         for row in range(60_000):
-            text = " ".join(chance.choices(words, k=260_000 if row == 25 else 40))
+            text = " ".join(chance.choices(words, k=1_200_000 if row == 25 else 40))
             print(row % 4000, text, sep=",", file=file)
     options = ["--shared", "--ngrams", 1, "--exact", "--replicas-per-slice", 1, "--epochs", 30]
     # The nodes get little more than the least memory with which the long text can be read.
-    too_little, enough = 48 * MIB, 304 * MIB
+    too_little, enough = 64 * MIB, 576 * MIB
     cluster = local_cluster(nodes=3, options=PATIENT)
     while enough - too_little > 8 * MIB:
         memory = (too_little + enough) // 2
@@ -153,6 +153,7 @@ def test_rereading_files_waits_for_own_slices(local_cluster):
         outcome = cluster.attempt("submit", "texts.csv", *options, "--name", "trial")
         too_little, enough = (too_little, memory) if outcome.status == 0 else (memory, enough)
         cluster.attempt("delete", "trial")
+    assert enough > 80 * MIB, "the text is too short to need a large node"
     cluster.restart("--memory", enough + 4 * MIB)
     leader = cluster.ask("cluster", "status")["leader"]
     others = [node for node in cluster.nodes if node != leader]
@@ -167,6 +168,7 @@ def test_rereading_files_waits_for_own_slices(local_cluster):
         )
 
     # The copies lie where chance puts them, so it may take a few jobs to lose an example block.
+    has_lost = False
     for _ in range(10):
         job = cluster.run("submit", "texts.csv", *options)["job"]
         cluster.follow(job, until=lambda job: job["laps_done"] > 0)
@@ -177,13 +179,14 @@ def test_rereading_files_waits_for_own_slices(local_cluster):
         if is_lost(before) and any(leader in it["replicas"] for it in before["slices"]):
             for node in others:
                 shutil.rmtree(cluster.disk(node))
-            cluster.up(*(f"--set={node}:memory=48MiB" for node in others))
+            cluster.up(*(f"--set={node}:memory=56MiB" for node in others))
             after = cluster.follow(job, until=lambda job: not is_lost(job), seconds=40)
             symptom(is_lost(after), f"all nodes are up, but {describe(after)}")
-            return
-        cluster.up()
+            has_lost = True
+            cluster.kill(*others)
+        cluster.up(*(f"--set={node}:memory=" for node in others))
         cluster.run("delete", job)
-    raise AssertionError("no example block was lost")
+    assert has_lost, "no example block was lost"
 
 
 @known_issue("many-shared-files-never-finish-ingest")
