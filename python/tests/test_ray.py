@@ -22,8 +22,10 @@ SMALL = {"object_store_memory": 80 << 20, "memory": 1 << 30}
 
 @pytest.fixture(scope="module")
 def raylets():
-    # Ray puts sockets in this folder, so its name must be short.
-    with pytest.MonkeyPatch.context() as patch, tempfile.TemporaryDirectory(dir="/tmp") as folder:
+    # Ray puts sockets in this folder, so its name must be short. `shutdown` does not wait for Ray's
+    # agents, so one may still write a log there while the folder is being removed.
+    temporary = tempfile.TemporaryDirectory(dir="/tmp", ignore_cleanup_errors=True)
+    with pytest.MonkeyPatch.context() as patch, temporary as folder:
         patch.setenv("RAY_USAGE_STATS_ENABLED", "0")
         patch.setenv("RAY_TMPDIR", folder)
         cluster = Cluster()
