@@ -11,8 +11,8 @@ weight further from its optimum than it began. Each part also dropped its small 
 small weights. Other features keep the old rule, and parts drop nothing. `RECIPE` rose to 5. A cluster used to refuse a
 parent of another recipe, which would have ended every chain of warm starts, so it now takes one.
 
-**The tests.** `a_million_sparse_rows_of_two_classes`, `a_million_dense_rows_of_two_classes` and
-`split_laps_of_more_classes`, in `crates/local/tests/local/known_truth.rs`. `a_job_starts_from_a_model_of_an_earlier_recipe`
+**The tests.** `a_million_sparse_rows_of_two_classes` and `a_million_dense_rows_of_two_classes`, in
+`crates/local/tests/local/known_truth.rs`. `a_job_starts_from_a_model_of_an_earlier_recipe`
 checks the parents.
 
 **The cost.** Jobs with split laps give other bits, and keep more weights. Their parts are larger, within the same bounds

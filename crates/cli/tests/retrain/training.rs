@@ -165,6 +165,25 @@ fn a_warm_start_outlives_its_parents_job_a_restart_and_the_loss_of_its_own_weigh
     assert_same_files(&cluster.path("rebuilt"), &cluster.path("reference"));
 }
 
+/// The long rows' length is not in the stored catalogue, so it must reach the schedule another way.
+#[test]
+fn tiny_values_in_rows_of_uneven_length() {
+    let cluster = Cluster::start(TINY, 2, "--memory 96MiB");
+    let row = |row: u32| {
+        let unit = if row.is_multiple_of(7) { 1e-18 } else { 1e-20 };
+        let value = |index: u32| unit * f64::from((row * index * 7919) % 101) - 50.0 * unit;
+        let pairs = (1..=6).map(|index| format!(" {index}:{:e}", value(index)));
+        format!("{}{}\n", u32::from(value(1) > value(2)) + row % 2, String::from_iter(pairs))
+    };
+    fs::write(cluster.path("rows.svm"), String::from_iter((0..5000).map(row))).unwrap();
+    for job in
+        ["rows.svm --epochs 3 --part-rows 1000", "rows.svm --epochs 3 --exact --block-width 1"]
+    {
+        let done = cluster.json(&format!("submit {job} --wait"));
+        assert_eq!(done["fingerprint"], cluster.reference(job, "reference"));
+    }
+}
+
 #[test]
 fn columns_that_are_out_of_scale() {
     // More rows than the summary's sample holds, in parts that different nodes parse.

@@ -4,11 +4,11 @@ use std::{collections::BTreeMap, path::Path};
 
 use rotamax_algorithm::Config;
 use rotamax_local::Options;
-use rotamax_model::{LocalModel, Metrics, evaluate};
+use rotamax_model::{Folder, LocalModel, Metrics, evaluate};
 
 use crate::{
     known_truth::{Truth, dense},
-    rows::{Fixture, epochs, exact, weights},
+    rows::{Fixture, class_block, epochs, exact, weights},
 };
 
 fn evaluated(model: &Path, fixture: &Fixture) -> Metrics {
@@ -61,15 +61,15 @@ fn a_long_chain_of_warm_starts_keeps_its_scores_in_range() {
     let row = dense(20);
     let week = |week: u64| Truth::new(5, 1.0, &row).draw(week * 5000..(week + 1) * 5000).fixture;
     let weeks = [0, 1, 2].map(week);
-    // Narrow blocks make the sum of the blocks' masses matter. The default recipe's loss leaves out
-    // the calibration, so it is less close.
+    // The default recipe's loss leaves out the calibration, so it is less close.
     for (config, to) in [(exact(3), 0.02), (epochs(3), 0.3)] {
-        let config = Config { block_width: Some(1), ..config };
         let model = |link: usize| weeks[0].path(&link.to_string());
         weeks[0].train(&config, &weeks[0].saving("0")).unwrap();
         for link in 1..30 {
             assert_measures_parent(&weeks[link % 3], &config, &model(link - 1), &model(link), to);
         }
+        let intercepts = class_block(&Folder::open(&model(29)).unwrap(), 0).intercepts().to_vec();
+        assert!(intercepts.iter().all(|intercept| intercept.abs() < 8.0), "{intercepts:?}");
     }
 }
 
