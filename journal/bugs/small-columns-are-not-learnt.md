@@ -8,6 +8,11 @@
 or a given `C` the penalty stays on the user's weights, and the job lowers the factor if that penalty would be too
 strong for the step. Otherwise the column is penalised as if the user had scaled it.
 
+The first version measured a column without its outliers. A column of 1e-6 that was 0.5 in a few rows was then scaled up a
+million times, and those rows got sure, wrong answers. The factor is now also limited by the furthest value in the sample,
+which `a_small_column_with_rare_ordinary_values_does_no_harm` checks. Large values that the sample misses, or that come
+only after training, still meet a large weight, as they would after any standardisation.
+
 **The tests.** `columns_that_are_far_smaller_than_the_rest`, in `crates/local/tests/local/known_truth.rs`.
 
 **The cost.** Data with such columns gets another hash and other bits, so a saved model of it has a data hash that this

@@ -39,6 +39,9 @@ const LEAST_FACTOR: f64 = f32::MIN_POSITIVE as f64;
 /// least this many of them. Fewer could be small by chance.
 const SMALL_SHARE: f64 = 1.0 / 8.0;
 const LEAST_SMALL_VALUES: usize = 16;
+/// Scaling a column up may take its furthest value to at most this many times the usual one. A rare
+/// large value would otherwise multiply the noise in the column's weights.
+const LARGEST_RAISED_VALUE: f64 = 8.0;
 /// At most this many columns that the sample missed are rescaled. Each rescaled column costs every
 /// tile about as much as a few non-zeros do.
 const MOST_GUESSES: usize = 1 << 15;
@@ -275,6 +278,8 @@ struct Profile {
     centre: f32,
     /// The column's size once it is centred.
     spread: f64,
+    /// How far from its centre the furthest sampled value lies, even if that is an outlier.
+    reach: f64,
     /// The number of its values that the sample has.
     sampled: usize,
 }
@@ -284,8 +289,19 @@ impl Profile {
     fn new(feature: u32, rows: u64, all_rows: u64, values: &[f64]) -> Self {
         let (density, size) = (rows as f64 / all_rows as f64, mean_square(values, 0.0).sqrt());
         let sampled = values.len();
+        let reach_from = |centre: f64| (centre - values[0]).max(values[sampled - 1] - centre);
         if density < DENSE_SHARE {
-            return Self { feature, rows, density, size, centre: 0.0, spread: size, sampled };
+            let reach = reach_from(0.0);
+            return Self {
+                feature,
+                rows,
+                density,
+                size,
+                centre: 0.0,
+                spread: size,
+                reach,
+                sampled,
+            };
         }
         let outliers = (values.len() as f64 * OUTLIER_SHARE) as usize;
         let (low, high) = (values[outliers], values[values.len() - 1 - outliers]);
@@ -293,7 +309,16 @@ impl Profile {
         let centre = density * sum / values.len() as f64;
         let variance = density * mean_square(values, centre) + (1.0 - density) * centre * centre;
         let spread = variance.sqrt().max(size * LEAST_SPREAD);
-        Self { feature, rows, density, size, centre: centre as f32, spread, sampled }
+        Self {
+            feature,
+            rows,
+            density,
+            size,
+            centre: centre as f32,
+            spread,
+            reach: reach_from(centre),
+            sampled,
+        }
     }
 
     fn exceeds(&self, usual_size: f64) -> bool {
@@ -305,6 +330,7 @@ impl Profile {
     fn is_small(&self, usual_value: f64) -> bool {
         let variation = if self.density < 1.0 { self.size } else { self.spread };
         variation < usual_value * SMALL_SHARE
+            && self.reach < usual_value
             && self.spread > self.size * LEAST_SPREAD
             && self.sampled >= LEAST_SMALL_VALUES
     }
@@ -367,7 +393,8 @@ impl Scale {
         let wanted = if profile.exceeds(self.usual_size) {
             to_reach(self.usual_size).clamp(LEAST_FACTOR, 1.0)
         } else if profile.is_small(self.usual_value) {
-            to_reach(self.usual_value).clamp(1.0, 1.0 / LEAST_FACTOR)
+            let most = LARGEST_RAISED_VALUE * self.usual_value / profile.reach;
+            to_reach(self.usual_value).min(most).clamp(1.0, 1.0 / LEAST_FACTOR)
         } else {
             1.0
         };

@@ -203,6 +203,17 @@ fn columns_that_are_far_smaller_than_the_rest() {
     Truth { unit: &unit, ..Truth::new(5, 0.8, &sparse) }.assert_is_learnt(20_000, &configs);
 }
 
+/// The last column says nothing. It is tiny, except in fewer rows than are clamped as outliers.
+#[test]
+fn a_small_column_with_rare_ordinary_values_does_no_harm() {
+    let row = |row: u64| {
+        let size = if row.is_multiple_of(1500) { 0.5 } else { 1e-6 };
+        [dense(5)(row), vec![(6, 1e-9 * size * (1.0 + uniform(&[5, row])))]].concat()
+    };
+    let unit = |index| if index == 6 { 1e9 } else { 1.0 };
+    Truth { unit: &unit, ..Truth::new(5, 0.8, &row) }.assert_is_learnt(20_000, &[epochs(10)]);
+}
+
 #[test]
 fn values_that_are_huge_or_tiny() {
     let configs = [epochs(10), parts_of(5000), exact(10)];
