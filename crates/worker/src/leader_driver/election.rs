@@ -151,6 +151,26 @@ impl LeaderDriver {
         Err(Error::fenced("the leader's etcd lease has expired"))
     }
 
+    /// Fails once another node has ended this term, which leaves the etcd lease alive. An idle
+    /// leader makes no transaction that would tell it so, and its nodes would follow it for ever.
+    pub(super) async fn watch_term(&self, term: Revision) -> Result<Infallible> {
+        loop {
+            self.runtime.sleep(self.timeouts.failure_timeout / 3).await;
+            let Ok(found) = self.find_leader().await else { continue };
+            if found.is_some_and(|(_, now)| now == term) {
+                continue;
+            }
+            // That answer may be out of date, but a transaction that reads a key is not.
+            let then = vec![Operation::Read { prefix: LEADER_KEY.to_owned() }];
+            let verdict = self.etcd.transact(Transaction { when: vec![leads(term)], then }).await;
+            if verdict.is_ok_and(|verdict| !verdict.applied) {
+                // As when the lease is lost, a transaction in flight may still get its response.
+                self.runtime.sleep(self.timeouts.heartbeat()).await;
+                return Err(Error::fenced("another node has ended this term"));
+            }
+        }
+    }
+
     /// Fails when this leader should resign because other nodes report that they cannot reach it.
     ///
     /// It resigns if more nodes report this than are in session with it. If exactly half of the

@@ -76,6 +76,7 @@ impl LeaderDriver {
             let Err(why) = tokio::select! {
                 biased;
                 ended = this.keep_lease(lease) => ended,
+                ended = this.watch_term(fence.revision()) => ended,
                 ended = this.stay_reachable(fence.revision(), &membership_summary) => ended,
                 ended = this.lead(fence, leader, dispatcher, inbox, &membership_summary) => ended,
             };

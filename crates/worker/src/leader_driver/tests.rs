@@ -100,6 +100,19 @@ fn a_leader_steps_down_when_its_lease_is_lost() {
 }
 
 #[test]
+fn an_idle_leader_steps_down_when_another_node_has_ended_its_term() {
+    World::run(async |world| {
+        let [leader, other] = ["a", "b"].map(|name| driver(world, name));
+        let term = leader.try_to_lead(|| ()).await.unwrap().unwrap();
+        world.runtime.sleep(10 * TIMEOUT).await;
+        assert!(leader.is_leading());
+        other.end_term(term).await.unwrap();
+        world.runtime.sleep(TIMEOUT).await;
+        assert!(!leader.is_leading());
+    });
+}
+
+#[test]
 fn a_leader_that_nodes_cannot_reach_resigns_and_abstains_for_a_while() {
     World::run(async |world| {
         let [leader, other] = ["a", "b"].map(|name| driver(world, name));
