@@ -5,11 +5,24 @@ use std::{
     collections::{BTreeMap, VecDeque},
 };
 
-use rotamax_wire::{AuditAction, AuditEvent};
+use rotamax_wire::{AuditAction, AuditEvent, limits::MAX_MESSAGE_BYTES};
 
-/// At most this many events are kept, because every new leader reads them all, and they must fit in
-/// one response.
+/// At most this many events are kept, because every new leader reads them all.
 const MAX_EVENTS: usize = 20_000;
+/// They must also fit in one response, however long the names in them are.
+const MAX_BYTES: usize = MAX_MESSAGE_BYTES / 8 * 7;
+
+/// Returns a bound on what an event takes in a message.
+fn message_bytes(event: &AuditEvent) -> usize {
+    48 + event.user.as_ref().map_or(0, String::len) + event.detail.len()
+}
+
+/// One user's events of one kind, oldest first.
+#[derive(Default)]
+struct Group {
+    events: VecDeque<AuditEvent>,
+    bytes: usize,
+}
 
 /// The events that are kept.
 ///
@@ -18,9 +31,10 @@ const MAX_EVENTS: usize = 20_000;
 /// erase other users' events, or their own events of another kind.
 #[derive(Default)]
 pub(super) struct AuditLog {
-    /// No group is empty, and each has its oldest event first.
-    groups: BTreeMap<(Option<String>, AuditAction), VecDeque<AuditEvent>>,
+    /// No group is empty.
+    groups: BTreeMap<(Option<String>, AuditAction), Group>,
     count: usize,
+    bytes: usize,
     last_number: u64,
 }
 
@@ -29,12 +43,15 @@ impl AuditLog {
     pub fn add(&mut self, event: AuditEvent) {
         self.count += 1;
         self.last_number = event.number;
-        self.groups.entry((event.user.clone(), event.action)).or_default().push_back(event);
+        let group = self.groups.entry((event.user.clone(), event.action)).or_default();
+        self.bytes += message_bytes(&event);
+        group.bytes += message_bytes(&event);
+        group.events.push_back(event);
     }
 
     /// Every event that is kept, oldest first.
     pub fn events(&self) -> Vec<AuditEvent> {
-        let mut events: Vec<_> = self.groups.values().flatten().cloned().collect();
+        let mut events: Vec<_> = self.groups.values().flat_map(|it| &it.events).cloned().collect();
         events.sort_by_key(|event| event.number);
         events
     }
@@ -49,17 +66,42 @@ impl AuditLog {
         self.last_number + 1
     }
 
-    /// If there are too many events, removes one and returns it. It never removes the newest event,
+    /// If the log is too long, removes one and returns it. It never removes the newest event,
     /// from which the next leader continues the numbering.
     pub fn drop_one_if_over_limit(&mut self) -> Option<AuditEvent> {
-        if self.count <= MAX_EVENTS {
+        let has_too_many_bytes = self.bytes > MAX_BYTES;
+        if self.count <= MAX_EVENTS && !has_too_many_bytes {
             return None;
         }
-        let groups = self.groups.values_mut();
-        let largest = groups.max_by_key(|group| (group.len(), Reverse(group[0].number)))?;
-        let dropped = largest.pop_front();
-        self.groups.retain(|_, group| !group.is_empty());
+        let size = |it: &Group| if has_too_many_bytes { it.bytes } else { it.events.len() };
+        let groups = self.groups.values_mut().filter(|it| it.events[0].number != self.last_number);
+        let largest = groups.max_by_key(|it| (size(it), Reverse(it.events[0].number)))?;
+        let dropped = largest.events.pop_front()?;
+        largest.bytes -= message_bytes(&dropped);
+        self.bytes -= message_bytes(&dropped);
         self.count -= 1;
-        dropped
+        self.groups.retain(|_, group| !group.events.is_empty());
+        Some(dropped)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_of_long_events_fits_in_a_message_and_pushes_out_nobody_elses() {
+        let mut log = AuditLog::default();
+        for (user, detail, count) in [("ann", 10, 9000), ("bob", 1000, 20_000)] {
+            for _ in 0..count {
+                let (user, detail) = (Some(user.to_owned()), "x".repeat(detail));
+                let (number, action) = (log.next_number(), AuditAction::Keep);
+                log.add(AuditEvent { number, time: 0, user, action, job: Some(1), detail });
+                while log.drop_one_if_over_limit().is_some() {}
+            }
+        }
+        let events = log.events();
+        assert!(events.iter().map(|it| it.detail.len() + 20).sum::<usize>() < MAX_MESSAGE_BYTES);
+        assert_eq!(events.iter().filter(|it| it.user.as_deref() == Some("ann")).count(), 9000);
     }
 }
