@@ -72,8 +72,17 @@ pub struct ServerTls {
 impl ServerTls {
     /// Reads the node's certificate and key, and the certificates of both authorities.
     pub fn new(credentials: &Credentials) -> Result<Self> {
+        Self::accepting(credentials, &credentials.client_authority()?)
+    }
+
+    /// Like [`Self::new`], but a client's certificate fails the handshake.
+    pub fn without_clients(credentials: &Credentials) -> Result<Self> {
+        Self::accepting(credentials, "")
+    }
+
+    fn accepting(credentials: &Credentials, client_authority: &str) -> Result<Self> {
         let node = credentials.identity(Role::Node)?;
-        let everyone = verifier(&[&node.authority, &credentials.client_authority()?])?;
+        let everyone = verifier(&[&node.authority, client_authority])?;
         let mut config = ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .map_err(unusable)?

@@ -1,11 +1,11 @@
 //! Several people on one cluster: their certificates, what they may do, quotas and expiry.
 
-use std::{fs, time::Duration};
+use std::{fs, sync::Arc, time::Duration};
 
-use rotamax_base::{Caller, Digest, ErrorKind, Result};
+use rotamax_base::{Caller, Digest, ErrorKind, FormatVersion, Result};
 use rotamax_client::Blocking;
 use rotamax_runtime::Dialer;
-use rotamax_transport::{ConnectionFile, Credentials, TokioRuntime};
+use rotamax_transport::{ConnectionFile, Credentials, Link, Role, TcpNetwork, TokioRuntime};
 use rotamax_wire::{
     AbandonUpload, Ask, DeleteJob, Durability, Object, Pin, ReadRanges, WriteObject,
     versions::PROTOCOL,
@@ -244,4 +244,26 @@ fn a_job_of_higher_priority_goes_ahead_of_earlier_jobs() {
         let status = cluster.json(&format!("status {job}"));
         assert!(status["priority"] == "low" && status["state"] != "done", "{status}");
     }
+}
+
+#[test]
+fn an_etcd_members_third_port_answers_members_and_no_client() {
+    let cluster = Cluster::start(TINY, 2, "--memory 64MiB");
+    let layout = fs::read(cluster.path("cluster/cluster.json")).unwrap();
+    let port = serde_json::from_slice::<Value>(&layout).unwrap()["etcd_ports"][0].as_u64().unwrap();
+    let credentials = Credentials::at(cluster.path("cluster/credentials"));
+    let file = ConnectionFile::load(&cluster.path("cluster/connection.toml")).unwrap();
+    let threads = Blocking::connect_with(&file).unwrap();
+    let probe = |role| {
+        threads.run(async {
+            let network = TcpNetwork::new(Some(&credentials.identity(role)?), Link::new(None))?;
+            let (version, timeout) = (FormatVersion::new("the probe", 2), Duration::from_secs(5));
+            let dialer = Dialer::new(Arc::new(network), TokioRuntime::current(), version, timeout);
+            let mut connection = dialer.connect(&format!("127.0.0.1:{}", port + 2)).await?;
+            connection.sender.send(&()).await?;
+            connection.await_reply::<()>().await?
+        })
+    };
+    probe(Role::Etcd).unwrap();
+    probe(Role::Client).unwrap_err();
 }

@@ -177,14 +177,17 @@ impl Launcher {
     fn answer_bootstrap_probes(&self) -> Result<()> {
         let Settings { listen, advertise, credentials, .. } = &self.settings;
         let address = SocketAddr::new(*listen, advertise.port + BOOTSTRAP_PROBE_PORT_OFFSET);
-        let tls = credentials.as_ref().map(ServerTls::new).transpose()?;
+        let tls = credentials.as_ref().map(ServerTls::without_clients).transpose()?;
         let (store, running) = (self.store.clone(), self.running.clone());
         let answer = move |stream, _| {
-            let status = MemberStatus { running: running.load(Relaxed), disk: store.inspect() };
+            let (store, running) = (store.clone(), running.clone());
+            let inspect =
+                move || MemberStatus { running: running.load(Relaxed), disk: store.inspect() };
             let mut connection = Connection::new(stream, TokioRuntime::current(), CALL_TIME);
             async move {
                 if connection.accept_version(BOOTSTRAP_PROBE, CALL_TIME).await.is_ok()
                     && connection.receiver.receive::<()>().await.is_ok()
+                    && let Ok(status) = tokio::task::spawn_blocking(inspect).await
                 {
                     let _ = connection.reply(Ok(status)).await;
                 }
