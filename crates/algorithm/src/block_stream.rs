@@ -1,11 +1,10 @@
 //! Reads a stored class block front to back, in little memory however large the block is.
 
-use rotamax_base::{Buffer, Error, Result};
+use rotamax_base::{Buffer, Result};
 use rotamax_kernel::LANES;
 
 use crate::{
     ClassBlock, FeatureWeights,
-    class_block::{HEADER_BYTES, Header, ScaledColumn},
     encoding::{RowReader, max_row_bytes},
 };
 
@@ -30,20 +29,28 @@ pub const STREAM_PIECE_BYTES: usize = 128 << 10;
 impl<R: FnMut(u64, &mut [u8]) -> Result<()>> BlockStream<R> {
     /// Reads the header of a block that has this many bytes.
     pub fn open(bytes: u64, read_at: R) -> Result<Self> {
+        Self::open_within(bytes, read_at, |_| Ok(()))
+    }
+
+    /// Like [`Self::open`], for bytes that are not trusted. Once the header has been checked,
+    /// `reserve` is told how much memory the [front](Self::front) will take, and may refuse it.
+    pub fn open_within(
+        bytes: u64,
+        read_at: R,
+        reserve: impl FnOnce(usize) -> Result<()>,
+    ) -> Result<Self> {
         let mut source = Source { read_at, unread: 0..bytes, held: Vec::new() };
         source.read_piece()?;
-        let header = source.held.get(..HEADER_BYTES).map(bytemuck::pod_read_unaligned::<Header>);
-        let columns = header.map_or(0, |header| header.columns as usize);
-        let front_bytes = HEADER_BYTES + columns * size_of::<ScaledColumn>();
-        if front_bytes as u64 > bytes {
-            return Err(Error::damaged("these bytes are not a class block"));
+        let front_bytes = ClassBlock::front_bytes(&source.held, bytes)?;
+        reserve(front_bytes)?;
+        let (mut front, held) = (Buffer::zeroed(front_bytes), source.held.len().min(front_bytes));
+        front[..held].copy_from_slice(&source.held[..held]);
+        source.held.drain(..held);
+        if held < front_bytes {
+            (source.read_at)(held as u64, &mut front[held..])?;
+            source.unread.start = front_bytes as u64;
         }
-        while source.held.len() < front_bytes {
-            source.read_piece()?;
-        }
-        let front = ClassBlock::from_buffer(Buffer::copy_of(&source.held[..front_bytes]))?;
-        source.held.drain(..front_bytes);
-        Ok(Self { source, front })
+        Ok(Self { source, front: ClassBlock::from_buffer(front)? })
     }
 
     /// The block without its rows of weights.

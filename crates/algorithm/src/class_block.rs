@@ -130,16 +130,25 @@ impl ClassBlock {
     /// Takes the bytes of a stored block, and checks its header. The rows of weights are checked
     /// whenever they are read.
     pub fn from_buffer(bytes: Buffer) -> Result<Self> {
+        Self::front_bytes(&bytes, bytes.len() as u64)?;
+        Ok(Self { bytes })
+    }
+
+    /// Checks the header in `bytes`, which are the start of a block of `block_bytes`. Returns the
+    /// size of the header and the columns together.
+    pub(crate) fn front_bytes(bytes: &[u8], block_bytes: u64) -> Result<usize> {
         let damaged = || Error::damaged("these bytes are not a class block");
         VERSION.check_magic(&MAGIC[..7], bytes.get(..MAGIC.len()).ok_or_else(damaged)?)?;
-        let header: &Header = bytemuck::from_bytes(bytes.get(..HEADER_BYTES).ok_or_else(damaged)?);
+        let header: Header =
+            bytemuck::pod_read_unaligned(bytes.get(..HEADER_BYTES).ok_or_else(damaged)?);
+        let front_bytes = HEADER_BYTES + header.columns as usize * size_of::<ScaledColumn>();
         let is_sound = header.magic == MAGIC
             && (1..=LANES).contains(&(header.class_count as usize))
             && header.unit.is_normal()
             && header.temperature.is_normal()
             && (0.0..f32::INFINITY).contains(&header.odds_compression)
-            && HEADER_BYTES + header.columns as usize * size_of::<ScaledColumn>() <= bytes.len();
-        if is_sound { Ok(Self { bytes }) } else { Err(damaged()) }
+            && front_bytes as u64 <= block_bytes;
+        if is_sound { Ok(front_bytes) } else { Err(damaged()) }
     }
 
     /// The block's bytes.

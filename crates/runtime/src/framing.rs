@@ -27,6 +27,7 @@ pub const WRITE_BYTES: usize = PIECE_BYTES + CHECKSUM_BYTES;
 
 /// The handshake is these bytes and then the version.
 const HANDSHAKE_MAGIC: [u8; 7] = *b"rotamax";
+const MAX_HANDSHAKE_BYTES: usize = 64;
 /// The protocol version that is assumed for a caller that sends no handshake.
 const UNNUMBERED_VERSION: u32 = 1;
 /// The longest that a caller waits for a reply while the peer keeps saying that it is still
@@ -157,6 +158,27 @@ fn append_frame(mut frames: Vec<u8>, message: &impl Serialize) -> Result<Vec<u8>
     Ok(frames)
 }
 
+/// A message of which only the start has been read, so that the receiver can decide whether it has
+/// memory for the rest. Give it back to the [`Receiver`] to receive or to skip that.
+#[must_use = "the rest of the message is still in the stream"]
+pub struct Frame {
+    bytes: usize,
+    checksum: u32,
+    first_byte: Option<u8>,
+}
+
+impl Frame {
+    /// Returns the length of the encoded message.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Returns the first byte, which for an enum says which variant it is.
+    pub fn first_byte(&self) -> Option<u8> {
+        self.first_byte
+    }
+}
+
 /// The reading half of a [`Connection`]. After an error the connection must be dropped.
 pub struct Receiver {
     stream: ReadHalf<Stream>,
@@ -174,11 +196,20 @@ impl Receiver {
         &mut self,
         failure_timeout: Duration,
     ) -> Result<T> {
-        let body = self.receive_frame(failure_timeout).await?;
-        postcard::from_bytes(&body).map_err(|error| Error::damaged(error).at("a frame"))
+        let frame = self.receive_header(failure_timeout).await?;
+        self.receive_rest(frame).await
     }
 
-    async fn receive_frame(&mut self, failure_timeout: Duration) -> Result<Vec<u8>> {
+    /// Waits up to `failure_timeout` for a message to begin, and reads only its start.
+    pub async fn receive_start(&mut self, failure_timeout: Duration) -> Result<Frame> {
+        let mut frame = self.receive_header(failure_timeout).await?;
+        if frame.bytes > 0 {
+            frame.first_byte = Some(self.timeout.allow(self.stream.read_u8()).await?);
+        }
+        Ok(frame)
+    }
+
+    async fn receive_header(&mut self, failure_timeout: Duration) -> Result<Frame> {
         let first = Timeout { limit: failure_timeout, ..self.timeout.clone() };
         let mut header = [[0; 4]; 2];
         first.allow(self.stream.read_exact(header.as_flattened_mut())).await?;
@@ -189,15 +220,37 @@ impl Receiver {
                 "a frame claims to have {length} bytes, but the limit is {MAX_FRAME_BYTES}"
             )));
         }
+        Ok(Frame { bytes: length, checksum, first_byte: None })
+    }
+
+    /// Receives and decodes the rest of a message.
+    pub async fn receive_rest<T: DeserializeOwned>(&mut self, frame: Frame) -> Result<T> {
+        let body = self.receive_body(frame).await?;
+        postcard::from_bytes(&body).map_err(|error| Error::damaged(error).at("a frame"))
+    }
+
+    /// Receives the rest of a message, and returns all of it undecoded.
+    pub async fn receive_body(&mut self, frame: Frame) -> Result<Vec<u8>> {
         // The buffer grows as bytes arrive, so that a false length takes no memory.
-        let mut body = Vec::new();
-        while body.len() < length {
+        let mut body = Vec::from_iter(frame.first_byte);
+        while body.len() < frame.bytes {
             let filled = body.len();
-            body.resize(length.min(filled + PIECE_BYTES), 0);
+            body.resize(frame.bytes.min(filled + PIECE_BYTES), 0);
             self.timeout.allow(self.stream.read_exact(&mut body[filled..])).await?;
         }
-        verify(&body, checksum)?;
+        verify(&body, frame.checksum)?;
         Ok(body)
+    }
+
+    /// Reads the rest of a message without keeping it.
+    pub async fn skip_rest(&mut self, frame: Frame) -> Result<()> {
+        let mut left = frame.bytes - usize::from(frame.first_byte.is_some());
+        let mut scrap = vec![0; left.min(4096)];
+        while left > 0 {
+            let count = left.min(scrap.len());
+            left -= self.timeout.allow(self.stream.read_exact(&mut scrap[..count])).await?;
+        }
+        Ok(())
     }
 
     /// Fills `into` with bulk bytes that the peer sent by [`Sender::send_bytes`].
@@ -261,15 +314,21 @@ impl Connection {
         protocol: FormatVersion,
         failure_timeout: Duration,
     ) -> Result<()> {
-        let version =
-            match postcard::from_bytes(&self.receiver.receive_frame(failure_timeout).await?) {
-                Ok((HANDSHAKE_MAGIC, version)) => version,
-                _ => UNNUMBERED_VERSION,
-            };
+        let frame = self.receiver.receive_header(failure_timeout).await?;
+        let body = match frame.bytes {
+            ..=MAX_HANDSHAKE_BYTES => self.receiver.receive_body(frame).await?,
+            _ => self.receiver.skip_rest(frame).await.map(|()| Vec::new())?,
+        };
+        let version = match postcard::from_bytes(&body) {
+            Ok((HANDSHAKE_MAGIC, version)) => version,
+            _ => UNNUMBERED_VERSION,
+        };
         let Err(refusal) = protocol.check(version) else { return Ok(()) };
         self.reply::<()>(Err(refusal.clone().at("the node refuses this program"))).await?;
         // Closing a socket that has unread bytes resets it, and the caller could lose the refusal.
-        let _ = self.receiver.receive::<()>().await;
+        if let Ok(request) = self.receiver.receive_header(self.receiver.timeout.limit).await {
+            let _ = self.receiver.skip_rest(request).await;
+        }
         Err(refusal)
     }
 

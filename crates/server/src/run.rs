@@ -2,9 +2,9 @@
 
 use std::{convert::Infallible, net::SocketAddr, path::PathBuf, sync::Arc};
 
-use rotamax_base::Result;
+use rotamax_base::{Caller, Result};
 use rotamax_transport::{
-    BitRate, Credentials, Link, Listener, Role, ServerTls, TcpNetwork, TokioRuntime,
+    BitRate, Credentials, Link, Listener, Role, ServerTls, Standing, TcpNetwork, TokioRuntime,
 };
 use rotamax_wire::{NodeSpec, Peer, Timeouts};
 use rotamax_worker::{Host, Node};
@@ -15,6 +15,10 @@ use crate::{
     machine::{DataRoots, ThisMachine},
     process, usable_bytes, web,
 };
+
+/// A node takes one client's connection for each so many bytes of its memory. That is about four
+/// times what the connection's buffers can hold.
+const MEMORY_PER_CLIENT_CONNECTION: u64 = 256 << 10;
 
 /// The options of `rotamax node`, with the defaults filled in.
 pub struct Settings {
@@ -107,6 +111,14 @@ async fn serve(mut settings: Settings) -> Result<Infallible> {
     if let Some(web) = web {
         tokio::spawn(web::serve(web, node.clone()));
     }
+    let judge = node.clone();
+    let standing = move |caller: &Caller| match caller {
+        Caller::Node => Standing::Node,
+        Caller::User(_) if judge.admit(caller).is_ok() => Standing::User,
+        Caller::User(_) => Standing::Stranger,
+    };
+    let places = settings.memory_bytes / MEMORY_PER_CLIENT_CONNECTION;
+    let listener = listener.limiting_clients(places as usize, standing);
     let serve = move |stream, caller| {
         let node = node.clone();
         async move { node.serve(stream, caller).await }

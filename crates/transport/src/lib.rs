@@ -4,12 +4,14 @@
 
 #![warn(missing_docs)]
 
+mod arrivals;
 mod connection_file;
 mod credentials;
 mod link;
 mod listener;
 mod network;
 mod pem;
+mod places;
 mod runtime;
 mod socket;
 mod tls;
@@ -17,7 +19,7 @@ mod tls;
 pub use connection_file::ConnectionFile;
 pub use credentials::{Credentials, Identity, Role, check_absent, login_name, write_private};
 pub use link::{BitRate, Link};
-pub use listener::Listener;
+pub use listener::{Listener, Standing};
 pub use network::TcpNetwork;
 pub use runtime::TokioRuntime;
 pub use tls::ServerTls;

@@ -2,14 +2,10 @@
 //! amount of memory for a bounded time, and they cannot keep anyone else out.
 
 use std::{
-    collections::VecDeque,
     convert::Infallible,
     io,
     net::SocketAddr,
-    sync::{
-        Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
-    },
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
@@ -18,36 +14,50 @@ use rotamax_runtime::{Stream, WRITE_BYTES};
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
     sync::Semaphore,
-    task::JoinHandle,
-    time::{Instant, sleep, timeout},
+    time::{sleep, timeout},
 };
 
-use crate::{Link, ServerTls, socket::Socket};
+use crate::{
+    Link, ServerTls,
+    arrivals::{Arrivals, HANDSHAKE_TIME},
+    places::Places,
+    socket::Socket,
+};
 
 /// The queue of connections is long, because a whole cluster calls a new leader at the same moment.
 const BACKLOG: u32 = 4096;
-const MAX_HANDSHAKES: usize = 256;
-const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
-/// If [`MAX_HANDSHAKES`] are under way and none has succeeded for this many pauses, the oldest are
-/// aborted to make room.
-const STALL_PAUSES: u32 = 100;
-const PAUSE: Duration = Duration::from_millis(2);
+/// After this many connections, the tasks that were started or aborted for them get their turn.
+const ACCEPTS_PER_TURN: u64 = 16;
 /// Nodes and clients have separate limits, so that clients cannot crowd nodes out.
 const MAX_NODE_CONNECTIONS: usize = 8192;
 const MAX_CLIENT_CONNECTIONS: usize = 512;
+/// A client's connection has smaller buffers than a node's, because a client can keep them full.
+const CLIENT_READ_AHEAD_BYTES: usize = 16 << 10;
+const CLIENT_WRITE_BYTES: usize = 32 << 10;
+
+/// Decides which of a listener's places a caller may have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// One of those for nodes.
+    Node,
+    /// One of those for clients, which are shared between users by their names.
+    User,
+    /// One of a few, which is taken away as soon as anyone else needs it.
+    Stranger,
+}
 
 /// A listening socket that authenticates its callers and limits their number.
 pub struct Listener {
     socket: TcpListener,
-    acceptor: Arc<Acceptor>,
+    acceptor: Acceptor,
 }
 
 struct Acceptor {
     tls: Option<ServerTls>,
     link: Arc<Link>,
+    standing: Box<dyn Fn(&Caller) -> Standing + Send + Sync>,
     nodes: Arc<Semaphore>,
-    clients: Arc<Semaphore>,
-    pauses_since_admission: AtomicU32,
+    clients: Mutex<Places>,
 }
 
 impl Listener {
@@ -62,12 +72,25 @@ impl Listener {
         let socket =
             listen().map_err(|e| Error::from(e).at(format!("cannot listen on {address}")))?;
         let nodes = Arc::new(Semaphore::new(MAX_NODE_CONNECTIONS));
-        let clients = Arc::new(Semaphore::new(MAX_CLIENT_CONNECTIONS));
-        let pauses_since_admission = AtomicU32::new(0);
-        Ok(Self {
-            socket,
-            acceptor: Arc::new(Acceptor { tls, link, nodes, clients, pauses_since_admission }),
-        })
+        let clients = Mutex::new(Places::new(MAX_CLIENT_CONNECTIONS));
+        let standing = Box::new(|caller: &Caller| match caller {
+            Caller::Node => Standing::Node,
+            Caller::User(_) => Standing::User,
+        });
+        Ok(Self { socket, acceptor: Acceptor { tls, link, standing, nodes, clients } })
+    }
+
+    /// Lowers the number of places for clients, and has `standing` judge each caller. Without this,
+    /// every holder of a client's certificate counts as a user.
+    #[must_use]
+    pub fn limiting_clients(
+        mut self,
+        places: usize,
+        standing: impl Fn(&Caller) -> Standing + Send + Sync + 'static,
+    ) -> Self {
+        self.acceptor.clients = Mutex::new(Places::new(places.min(MAX_CLIENT_CONNECTIONS)));
+        self.acceptor.standing = Box::new(standing);
+        self
     }
 
     /// Returns the address, with the port that the system chose if port 0 was asked for.
@@ -81,13 +104,24 @@ impl Listener {
         S: Fn(Stream, Caller) -> F + Clone + Send + 'static,
         F: Future<Output = ()> + Send + 'static,
     {
-        let mut handshakes = VecDeque::new();
+        let (acceptor, mut arrivals, mut count) = (Arc::new(self.acceptor), Arrivals::new(), 0);
         loop {
-            match self.socket.accept().await {
+            let (admitting, serving) = (acceptor.clone(), serve.clone());
+            let admit = move |stream| admitting.clone().admit(stream, serving.clone());
+            let accepted = tokio::select! {
+                accepted = self.socket.accept() => accepted,
+                () = arrivals.advance(admit) => continue,
+            };
+            match accepted {
                 Ok((stream, _)) => {
-                    self.acceptor.make_room(&mut handshakes).await;
-                    let task = tokio::spawn(self.acceptor.clone().admit(stream, serve.clone()));
-                    handshakes.push_back((Instant::now(), task));
+                    match acceptor.tls {
+                        Some(_) => arrivals.add(stream),
+                        None => drop(acceptor.clone().admit(stream, serve.clone()).await),
+                    }
+                    count += 1;
+                    if count % ACCEPTS_PER_TURN == 0 {
+                        tokio::task::yield_now().await;
+                    }
                 }
                 // The process is most likely out of file descriptors, and some will be closed soon.
                 Err(error) => {
@@ -100,50 +134,42 @@ impl Listener {
 }
 
 impl Acceptor {
-    /// Waits until another handshake may begin, and aborts old ones if all have stalled.
-    ///
-    /// A handshake is not aborted only for being old. When a thousand nodes call at once, honest
-    /// handshakes are slow because this thread is busy, and aborting them only makes more work. So
-    /// a stall is counted in pauses, each of which lasts until every handshake that can go on has
-    /// had its turn.
-    async fn make_room(&self, handshakes: &mut VecDeque<(Instant, JoinHandle<()>)>) {
-        loop {
-            handshakes.retain(|(_, task)| !task.is_finished());
-            if handshakes.len() < MAX_HANDSHAKES {
-                return;
-            }
-            let (started, oldest) = &handshakes[0];
-            let is_stalled = self.pauses_since_admission.load(Relaxed) >= STALL_PAUSES;
-            if is_stalled && started.elapsed() >= STALL_PAUSES * PAUSE {
-                oldest.abort();
-                handshakes.pop_front();
-            } else {
-                sleep(PAUSE).await;
-                self.pauses_since_admission.fetch_add(1, Relaxed);
-            }
-        }
-    }
-
-    async fn admit<F>(self: Arc<Self>, stream: TcpStream, serve: impl Fn(Stream, Caller) -> F)
+    /// Authenticates a caller, and serves them if they can have a place. Returns whether the
+    /// handshake succeeded.
+    async fn admit<F>(
+        self: Arc<Self>,
+        stream: TcpStream,
+        serve: impl Fn(Stream, Caller) -> F,
+    ) -> bool
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        let (stream, caller) = match timeout(HANDSHAKE_TIME, self.handshake(stream)).await {
-            Ok(Ok(caller)) => caller,
-            // This is not logged as a warning, or an attacker could fill the disk with warnings.
-            Ok(Err(error)) => return tracing::debug!("refused a connection: {error}"),
-            Err(_) => return tracing::debug!("refused a connection whose handshake timed out"),
+        let handshake = timeout(HANDSHAKE_TIME, self.handshake(stream)).await;
+        let (stream, caller) = match handshake.unwrap_or_else(|late| Err(late.into())) {
+            Ok(caller) => caller,
+            Err(error) => {
+                // This is not logged as a warning, or an attacker could fill the disk with warnings.
+                tracing::debug!("refused a connection: {error}");
+                return false;
+            }
         };
-        self.pauses_since_admission.store(0, Relaxed);
-        let places = if caller == Caller::Node { &self.nodes } else { &self.clients };
-        let Ok(place) = places.clone().try_acquire_owned() else {
-            return tracing::debug!("refused {}: too many connections are open", caller.name());
-        };
+        let (standing, name) = ((self.standing)(&caller), caller.name().to_owned());
         let calls = Box::pin(serve(stream, caller));
-        tokio::spawn(async move {
-            calls.await;
-            drop(place);
-        });
+        let has_place = match standing {
+            Standing::Node => {
+                let keep = |place| async move {
+                    calls.await;
+                    drop(place);
+                };
+                self.nodes.clone().try_acquire_owned().map(keep).map(tokio::spawn).is_ok()
+            }
+            Standing::User => self.clients.lock().unwrap().spawn(Some(name.clone()), calls),
+            Standing::Stranger => self.clients.lock().unwrap().spawn(None, calls),
+        };
+        if !has_place {
+            tracing::debug!("refused {name}: too many connections are open");
+        }
+        true
     }
 
     async fn handshake(&self, stream: TcpStream) -> io::Result<(Stream, Caller)> {
@@ -151,9 +177,14 @@ impl Acceptor {
         let Some(tls) = &self.tls else { return Ok((Box::new(socket.trusted()), Caller::Node)) };
         let mut stream = tls.acceptor.accept(socket).await?;
         let (socket, session) = stream.get_mut();
+        let caller = tls.caller(session.peer_certificates().unwrap_or_default());
+        let caller = caller.map_err(io::Error::other)?;
         socket.trust();
         session.set_buffer_limit(Some(WRITE_BYTES));
-        let caller = tls.caller(session.peer_certificates().unwrap_or_default());
-        Ok((Box::new(stream), caller.map_err(io::Error::other)?))
+        if caller != Caller::Node {
+            socket.limit_read_ahead(CLIENT_READ_AHEAD_BYTES);
+            session.set_buffer_limit(Some(CLIENT_WRITE_BYTES));
+        }
+        Ok((Box::new(stream), caller))
     }
 }

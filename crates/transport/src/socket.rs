@@ -50,6 +50,7 @@ pub(crate) struct Socket {
     /// leader's thousand quiet sockets take little memory.
     ahead: Vec<u8>,
     consumed: usize,
+    read_ahead_bytes: usize,
     /// How many more bytes the peer may send before it is authenticated, or `None` once it is.
     allowance: Option<usize>,
 }
@@ -65,6 +66,7 @@ impl Socket {
             writing: ThrottleWait::default(),
             ahead: Vec::new(),
             consumed: 0,
+            read_ahead_bytes: READ_AHEAD_BYTES,
             allowance: Some(HANDSHAKE_BYTES),
         })
     }
@@ -72,6 +74,11 @@ impl Socket {
     /// Lifts the limit on what the peer may send, because it has been authenticated.
     pub fn trust(&mut self) {
         self.allowance = None;
+    }
+
+    /// Lowers how much is read at once.
+    pub fn limit_read_ahead(&mut self, bytes: usize) {
+        self.read_ahead_bytes = bytes;
     }
 
     pub fn trusted(mut self) -> Self {
@@ -88,7 +95,7 @@ impl Socket {
         }
         ready!(self.reading.poll(cx));
         ready!(self.stream.poll_read_ready(cx))?;
-        let most = self.allowance.map_or(READ_AHEAD_BYTES, |left| left.min(2048));
+        let most = self.allowance.map_or(self.read_ahead_bytes, |left| left.min(2048));
         let mut ahead = Vec::with_capacity(most.min(self.link.incoming.quantum_bytes()));
         let read = tokio::io::AsyncReadExt::read_buf(&mut self.stream, &mut ahead);
         let bytes = ready!(std::pin::pin!(read).poll(cx))?;

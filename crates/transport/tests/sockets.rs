@@ -85,7 +85,8 @@ async fn garbage_and_a_crowd_of_silent_callers_keep_nobody_out() {
     let mut crowd = Vec::new();
     for _ in 0..400 {
         let mut caller = TcpStream::connect(&address).await.unwrap();
-        caller.write_all(&[0x16, 3, 1]).await.unwrap();
+        // This whole record has only the first byte of a greeting, so a handshake begins and stalls.
+        caller.write_all(&[0x16, 3, 1, 0, 1, 1]).await.unwrap();
         crowd.push(caller);
     }
     let client = ours.identity(Role::Client).unwrap();
@@ -178,4 +179,49 @@ async fn byte_strings_that_are_sent_together_are_received_one_by_one() {
         Ok(())
     };
     tokio::try_join!(near.sender.send_byte_strings(&slices), receive).unwrap();
+}
+
+/// Keeps a connection open that has sent `bytes`, and opens another whenever it is closed.
+async fn squat(address: String, bytes: &'static [u8]) {
+    loop {
+        let Ok(mut stream) = TcpStream::connect(&address).await else { continue };
+        let _ = stream.write_all(bytes).await;
+        let _ = stream.read_u8().await;
+    }
+}
+
+/// If they did, the listener could accept only as fast as it aborts them, and an honest caller would
+/// wait in the kernel's queue behind thousands.
+#[tokio::test]
+async fn idle_sockets_take_no_place_among_the_handshakes() {
+    let (_folder, ours) = credentials();
+    let address = serve(&ours, Link::new(None));
+    let client = ours.identity(Role::Client).unwrap();
+    let mut early = TcpStream::connect(&address).await.unwrap();
+    for bytes in [&[][..], &[0x16], &[0x16, 3, 1, 0, 200, 1]].repeat(100) {
+        tokio::spawn(squat(address.clone(), bytes));
+    }
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert!(call(&client, Link::new(None), &address).await.is_some());
+    let waiting = timeout(Duration::from_millis(100), early.read_u8()).await;
+    assert!(waiting.is_err(), "a connection was closed to make room");
+}
+
+#[tokio::test]
+async fn a_user_who_holds_every_place_gives_one_up_to_another() {
+    let (_folder, ours) = credentials();
+    let tls = ServerTls::new(&ours).unwrap();
+    let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), Some(tls), Link::new(None));
+    let listener = listener.unwrap().limiting_clients(8, |_| rotamax_transport::Standing::User);
+    let address = listener.address().to_string();
+    tokio::spawn(listener.run(|mut stream, _| async move {
+        stream.write_u8(0).await.unwrap();
+        stream.flush().await.unwrap();
+        std::future::pending::<()>().await;
+    }));
+    let [ann, bob] =
+        ["ann", "bob"].map(|it| ours.issue_user(it, Duration::from_secs(600)).unwrap());
+    let held = join_all((0..20).map(|_| call(&bob, Link::new(None), &address))).await;
+    assert_eq!(held.iter().flatten().count(), 8);
+    assert!(call(&ann, Link::new(None), &address).await.is_some());
 }

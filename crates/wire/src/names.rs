@@ -130,8 +130,15 @@ pub enum Pin {
     /// A task has made it. It is kept until that task's fencing token is retired.
     FencingToken(FencingToken),
     /// A client has uploaded it. It is kept until the submission with this key is made or
-    /// abandoned.
+    /// abandoned. A client sends its own key, and a stored copy has the [`upload_key`].
     Upload(u64),
+}
+
+/// Returns the key under which the cluster files what `user` uploads under `key`. The name comes
+/// from the user's certificate, so nobody can take or release another user's key.
+pub fn upload_key(user: &str, key: u64) -> u64 {
+    let hash = Digest::of(format!("{key} {user}").as_bytes()).0;
+    u64::from_le_bytes(*hash.first_chunk().expect("a digest has 32 bytes"))
 }
 
 /// One copy of an object, on one node's disk.

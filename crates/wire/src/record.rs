@@ -171,6 +171,9 @@ pub struct Progress {
     /// When the job was submitted, in seconds since 1970 by the leader's clock.
     #[serde(default)]
     pub submitted_at: Option<u64>,
+    /// Who submitted it, if that was not its owner. Its uploads are filed under that name.
+    #[serde(default)]
+    pub submitted_by: Option<String>,
     /// When it was done, failed or was cancelled, on the same clock.
     #[serde(default)]
     pub ended_at: Option<u64>,

@@ -46,6 +46,13 @@ impl Users {
         Err(Error::denied(format!("the certificate of {} {problem}", certificate.name)))
     }
 
+    /// Whether this very certificate has been revoked. Even an old copy of the list is right about
+    /// that, while it may lack a new user.
+    pub fn has_revoked(&self, certificate: &UserCertificate) -> bool {
+        let user = self.0.get(&certificate.name);
+        user.is_some_and(|user| user.revoked && user.certificate.matches(certificate))
+    }
+
     /// Whether this is the first admin's certificate, and nobody has been registered under its name
     /// since the present credentials were made.
     pub fn lacks_first_admin(&self, certificate: &UserCertificate) -> bool {

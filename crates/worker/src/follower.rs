@@ -118,6 +118,12 @@ impl Follower {
         }
     }
 
+    /// Returns whether a leader has said that the caller's certificate is revoked.
+    pub fn is_revoked(&self, caller: &Caller) -> bool {
+        let Caller::User(certificate) = caller else { return false };
+        self.state().users.as_ref().is_some_and(|users| users.has_revoked(certificate))
+    }
+
     /// Fails if the task that wants to write here was started by an earlier leader.
     pub fn check_writer(&self, token: FencingToken) -> Result<()> {
         let term = self.state().term;

@@ -117,6 +117,12 @@ impl Memory {
         }
     }
 
+    /// Takes this much memory if it is free now, for work that belongs to no job.
+    pub fn try_permit(self: &Arc<Self>, bytes: u64) -> Option<MemoryPermit> {
+        let mut permit = MemoryPermit { memory: self.clone(), bytes: 0, job: None };
+        permit.grow_to(bytes).ok().map(|()| permit)
+    }
+
     fn take(&self, bytes: u64, budget_bytes: u64) -> bool {
         self.evict_for(bytes);
         let mut used = self.used.lock().unwrap();
@@ -196,6 +202,14 @@ impl MemoryPermit {
         Ok(())
     }
 
+    /// Gives back all but this much.
+    pub fn shrink_to(&mut self, bytes: u64) {
+        let bytes = bytes.min(self.bytes);
+        self.memory.used.lock().unwrap().permit_bytes -= self.bytes - bytes;
+        self.set_bytes(bytes);
+        self.memory.freed.notify_waiters();
+    }
+
     fn set_bytes(&mut self, bytes: u64) {
         let old_bytes = std::mem::replace(&mut self.bytes, bytes);
         self.job.into_iter().for_each(|job| job_memory::resize_permit(job, old_bytes, bytes));
@@ -204,9 +218,7 @@ impl MemoryPermit {
 
 impl Drop for MemoryPermit {
     fn drop(&mut self) {
-        self.memory.used.lock().unwrap().permit_bytes -= self.bytes;
-        self.set_bytes(0);
-        self.memory.freed.notify_waiters();
+        self.shrink_to(0);
     }
 }
 

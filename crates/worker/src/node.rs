@@ -3,10 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use rotamax_base::{Caller, Error, Result, Variant};
-use rotamax_runtime::{Connection, Responder, Runtime, Stream};
+use rotamax_runtime::{Connection, Frame, Responder, Runtime, Stream};
 use rotamax_wire::{
     Ask, AskReply, ClientRequest, ListJobs, NodeName, NodeSpec, Pin, Request, Timeouts, WriteBatch,
-    WriteObject, versions::PROTOCOL,
+    WriteObject, upload_key, versions::PROTOCOL,
 };
 
 use crate::{
@@ -14,12 +14,15 @@ use crate::{
     follower::Follower,
     host::{Host, Shared},
     ingester::Ingester,
+    intake::{Intake, Room, STRANGER_BYTES},
     leader_driver::LeaderDriver,
+    memory::Memory,
     peer_client::PeerClient,
     query_server::QueryServer,
     records::{RecordFiles, RecordReplica},
+    shares::Shares,
     slice_executor::SliceExecutor,
-    store::{ObjectStore, Traffic},
+    store::{ObjectStore, TRANSFERRING_USERS, TRANSFERS_PER_USER, Traffic},
     task_runner::TaskRunner,
 };
 
@@ -33,6 +36,10 @@ pub struct Node {
     name: NodeName,
     timeouts: Timeouts,
     runtime: Arc<dyn Runtime>,
+    memory: Arc<Memory>,
+    intake: Intake,
+    uploads: Shares,
+    downloads: Shares,
     store: Arc<ObjectStore>,
     peers: Arc<PeerClient>,
     queries: QueryServer,
@@ -71,6 +78,10 @@ impl Node {
             name,
             timeouts,
             runtime,
+            memory: shared.memory.clone(),
+            intake: Intake::new(shared),
+            uploads: Shares::new(TRANSFERS_PER_USER as u64, TRANSFERRING_USERS),
+            downloads: Shares::new(TRANSFERS_PER_USER as u64, TRANSFERRING_USERS),
             store,
             peers,
             queries,
@@ -82,20 +93,27 @@ impl Node {
         Ok(Arc::new(node))
     }
 
-    /// Serves calls on one connection until it is closed, falls idle or breaks the protocol.
+    /// Serves calls on one connection until it is closed, falls idle or breaks the protocol. A
+    /// caller who is not a valid user gets one reply, which says so.
     pub async fn serve(&self, stream: Stream, caller: Caller) {
-        let mut connection =
-            Connection::new(stream, self.runtime.clone(), self.timeouts.failure_timeout);
-        if let Err(error) = connection.accept_version(PROTOCOL, IDLE_LIMIT).await {
+        let timeout = self.timeouts.failure_timeout;
+        let mut connection = Connection::new(stream, self.runtime.clone(), timeout);
+        let idle_limit = if self.admit(&caller).is_ok() { IDLE_LIMIT } else { timeout };
+        if let Err(error) = connection.accept_version(PROTOCOL, idle_limit).await {
             return tracing::debug!("a handshake failed: {error}");
         }
-        while let Ok(request) = connection.receiver.receive_within(IDLE_LIMIT).await {
-            // A session is part of the leader, which must not carry on after a panic.
-            let is_session = matches!(request, Request::Join(_));
-            let call = self.route(&mut connection, request, caller.clone());
-            let served = match is_session {
-                true => Ok(call.await),
-                false => self.runtime.isolate(None, call).await,
+        while let Ok(frame) = connection.receiver.receive_start(idle_limit).await {
+            let admitted = self.admit(&caller);
+            let served = match self.receive(&mut connection, frame, &caller, &admitted).await {
+                // A session is part of the leader, which must not carry on after a panic.
+                Ok((request @ Request::Join(_), _room)) => {
+                    Ok(self.route(&mut connection, request, caller.clone()).await)
+                }
+                Ok((request, _room)) => {
+                    let call = self.route(&mut connection, request, caller.clone());
+                    self.runtime.isolate(None, call).await
+                }
+                Err(error) => Ok(Err(error)),
             };
             let ended = match served {
                 Ok(Ok(())) => Ok(()),
@@ -106,10 +124,36 @@ impl Node {
                     Err(panic)
                 }
             };
-            if let Err(error) = ended {
+            if let Err(error) = ended.and(admitted) {
                 return tracing::debug!("a call ended early: {error}");
             }
         }
+    }
+
+    /// Receives the rest of a request. A caller who was not `admitted` takes nobody's share, and is
+    /// heard only if the request is short. They may be a user whom only the leader knows so far.
+    async fn receive(
+        &self,
+        connection: &mut Connection,
+        frame: Frame,
+        caller: &Caller,
+        admitted: &Result<()>,
+    ) -> Served<(Request, Room)> {
+        let Err(denial) = admitted else {
+            return self.intake.receive(connection, frame, caller).await;
+        };
+        if frame.bytes() <= STRANGER_BYTES && !self.follower.is_revoked(caller) {
+            return Ok((connection.receiver.receive_rest(frame).await?, Room::default()));
+        }
+        // Closing a socket that has unread bytes resets it, and the caller could lose the denial.
+        let skip = connection.receiver.skip_rest(frame);
+        self.runtime.within(self.timeouts.failure_timeout, skip).await?;
+        Err(CallError::Refused(denial.clone()))
+    }
+
+    /// Takes memory from the node's budget for as long as the result is kept, if it is free now.
+    pub fn reserve_memory(&self, bytes: u64) -> Option<impl Send + Sync + use<>> {
+        self.memory.try_permit(bytes)
     }
 
     /// Passes a request to the leader on behalf of this node itself, which may ask anything.
@@ -154,8 +198,13 @@ impl Node {
             Request::Join(it) => {
                 Box::pin(leader.serve_session(Responder::new(connection, &it), it.hello)).await
             }
-            Request::Ask(it) => {
+            Request::Ask(mut it) => {
                 let mut connection = Responder::new(connection, &it);
+                // Callers that are not known have one share between them, whatever they are called.
+                let user = it.passed_on_for.clone().unwrap_or_else(|| caller.clone());
+                let user = if self.admit(&user).is_ok() { user.name() } else { "" };
+                let turn = self.intake.await_turn(user, &mut it);
+                let _place = Box::pin(connection.keep_waiting(turn)).await?;
                 let reply = async {
                     let response = match it.passed_on_for {
                         Some(caller) => follower.ask_own_leader(caller, it.client_request).await,
@@ -166,17 +215,29 @@ impl Node {
                 Box::pin(reply_with(&mut connection, reply)).await
             }
             Request::ReadRanges(it) => {
-                let traffic =
-                    if caller == Caller::Node { Traffic::PeerRead } else { Traffic::Download };
+                let (traffic, _place) = match caller {
+                    Caller::Node => (Traffic::PeerRead, None),
+                    Caller::User(user) => {
+                        let place = connection.keep_waiting(self.downloads.take(&user.name, 1));
+                        (Traffic::Download, Some(Box::pin(place).await?))
+                    }
+                };
                 let read = store.serve_read(Responder::new(connection, &it), it.ranges, traffic);
                 Box::pin(watchdog.guard(read)).await
             }
             Request::WriteObject(it) => {
                 let mut connection = Responder::new(connection, &it);
-                let WriteObject { object, durability, pin, sender } = it;
+                let WriteObject { object, durability, mut pin, sender } = it;
+                let mut _place = None;
                 if let Pin::Upload(upload) = pin {
-                    let charge = follower.charge_upload(caller, upload, object.file_bytes());
-                    Box::pin(wait_for(&mut connection, charge)).await?;
+                    let charge = async {
+                        let turn = self.intake.await_short_turn(caller.name()).await;
+                        follower.charge_upload(caller.clone(), upload, object.file_bytes()).await?;
+                        drop(turn);
+                        Ok(self.uploads.take(caller.name(), 1).await)
+                    };
+                    _place = Some(Box::pin(wait_for(&mut connection, charge)).await?);
+                    pin = Pin::Upload(upload_key(caller.name(), upload));
                 }
                 let write = Box::pin(watchdog.guard(async {
                     if let Pin::FencingToken(token) = pin {
@@ -203,7 +264,8 @@ impl Node {
                 Box::pin(slices.serve_pull(Responder::new(connection, &it), it)).await
             }
             Request::Score(it) => {
-                Box::pin(watchdog.guard(queries.serve(Responder::new(connection, &it), it))).await
+                let query = queries.serve(Responder::new(connection, &it), it, caller.name());
+                Box::pin(watchdog.guard(query)).await
             }
             Request::SaveRecords(it) => {
                 let save = records.serve_update(Responder::new(connection, &it), it);
@@ -241,3 +303,6 @@ fn is_for_nodes_only(request: &Request) -> bool {
         | Request::Recover(_) => true,
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -3,21 +3,25 @@
 //! Queries have threads of their own, half as many as training has, so they never queue behind a
 //! lap and never take more than half the processor. A large batch gives up its thread after a few
 //! class blocks, so a single row does not queue behind that either.
+//!
+//! A client decides how slowly its rows arrive. So until they have, a query holds little more than
+//! the memory that is set aside for queries, and each user has only a share of that.
 
-use std::sync::Arc;
+use std::{cell::RefCell, sync::Arc};
 
-use rotamax_algorithm::BlockStream;
-use rotamax_base::{Buffer, Error, Failpoint, Result};
+use rotamax_algorithm::{BlockStream, LANES, STREAM_PIECE_BYTES};
+use rotamax_base::{Buffer, ByteSize, Error, Failpoint, Result};
 use rotamax_model::{Partial, Query, ReadAt, Selection, row_bytes, streamed_squared_norm};
 use rotamax_planner::side_bytes;
 use rotamax_runtime::{Responder, Runtime};
-use rotamax_wire::{Object, Score, ScoreWork, Scores};
+use rotamax_wire::{BATCH_BYTES, Object, Score, ScoreWork, Scores};
 use tokio::sync::Semaphore;
 
 use crate::{
     call::{Served, wait_for},
     host::Shared,
     memory::{Memory, MemoryPermit},
+    shares::{Share, Shares},
     store::ObjectStore,
 };
 
@@ -27,6 +31,12 @@ const BLOCKS_PER_TURN: usize = 32;
 const BYTES_PER_TURN: u64 = 1 << 20;
 /// A non-zero takes at least this much on the wire, and at most 2.5 times as much once it is read.
 const NONZERO_WIRE_BYTES: u64 = 5;
+/// The most that the rows and answers of a batch may take. A row is a little longer on the wire than
+/// a client counts it.
+const MAX_BATCH_BYTES: u64 = BATCH_BYTES as u64 / 4 * 5;
+/// Queries that need at most this much memory have shares of their own, so that a single row does
+/// not wait for a batch.
+const SMALL_QUERY_BYTES: u64 = 1 << 20;
 
 /// One request's state. It moves to whichever thread is doing the work, and so does its memory.
 struct Scoring {
@@ -36,6 +46,8 @@ struct Scoring {
     selections: Vec<Selection>,
     scores: Scores,
     permit: MemoryPermit,
+    _share: Share,
+    memory: Arc<Memory>,
     rows_bytes: u64,
     table_bytes: u64,
 }
@@ -48,52 +60,101 @@ pub(crate) struct QueryServer {
     store: Arc<ObjectStore>,
     /// The memory that the node has beside its slice.
     side_bytes: u64,
+    small_queries: Shares,
+    large_queries: Shares,
     /// Has one permit for each thread that may be scoring.
     scorers: Arc<Semaphore>,
 }
 
 impl QueryServer {
     pub fn new(shared: &Shared, store: &Arc<ObjectStore>) -> Self {
+        let side_bytes = side_bytes(shared.spec.memory_bytes);
         Self {
             runtime: shared.runtime.clone(),
             memory: shared.memory.clone(),
             store: store.clone(),
-            side_bytes: side_bytes(shared.spec.memory_bytes),
+            side_bytes,
+            small_queries: Shares::new(side_bytes / 2, 3),
+            large_queries: Shares::new(side_bytes / 2, 3),
             scorers: Arc::new(Semaphore::new(shared.spec.threads.div_ceil(2) as usize)),
         }
     }
 
     /// Serves [`Score`]. The rows are received only once there is memory for them.
-    pub async fn serve(&self, mut connection: Responder<'_, Score>, request: Score) -> Served {
+    pub async fn serve(
+        &self,
+        mut connection: Responder<'_, Score>,
+        request: Score,
+        user: &str,
+    ) -> Served {
         assert!(!Failpoint::FaultyQueries.is_on(), "the failpoint of queries");
         let Score { blocks, work } = request;
-        let mut scoring = wait_for(&mut connection, self.reserve_memory(work)).await?;
+        let reserve = self.reserve_memory(work, blocks.len(), user);
+        let mut scoring = wait_for(&mut connection, reserve).await?;
         connection.go_ahead().await?;
         if let ScoreWork::Queries { bytes, .. } = work {
             let sent = scoring.sent.insert(Buffer::zeroed(bytes as usize));
             connection.receiver.receive_bytes(sent).await?;
         }
         let mut scoring = wait_for(&mut connection, self.score_blocks(scoring, &blocks)).await?;
+        // A very long row's table is given back first, because the reply may be read slowly.
+        scoring.selections.clear();
+        scoring.permit.shrink_to(scoring.rows_bytes);
         Ok(connection.reply(Ok(std::mem::take(&mut scoring.scores))).await?)
     }
 
     /// Takes all of a request's memory at once, so that two requests cannot wait for each other's.
-    async fn reserve_memory(&self, work: ScoreWork) -> Result<Scoring> {
+    /// Only a very long row needs more later.
+    async fn reserve_memory(&self, work: ScoreWork, blocks: usize, user: &str) -> Result<Scoring> {
         let (rows_bytes, nonzeros) = match work {
             ScoreWork::SquaredNorms => (0, 0),
             ScoreWork::Queries { rows, top, bytes } => {
+                let top = top.min(u32::try_from(blocks * LANES).unwrap_or(u32::MAX));
                 let answers = u64::from(rows).saturating_mul(row_bytes(0, top) as u64);
-                (answers.saturating_add(bytes.saturating_mul(3)), bytes / NONZERO_WIRE_BYTES)
+                self.check_size(rows, answers, bytes)?;
+                (answers + 3 * bytes, bytes / NONZERO_WIRE_BYTES)
             }
         };
         let side_bytes = self.side_bytes;
         let every_feature = Selection::memory_bytes(nonzeros.min(side_bytes) as usize) as u64;
         // A table of twice the least size that will do can be shared by several blocks.
         let table_bytes = (2 * every_feature).min(side_bytes / 3);
-        let permit = self.memory.permit(rows_bytes.saturating_add(table_bytes)).await;
-        let permit = permit.map_err(|failure| failure.error)?;
+        let bytes = rows_bytes + table_bytes;
+        let shares =
+            if bytes <= SMALL_QUERY_BYTES { &self.small_queries } else { &self.large_queries };
+        let _share = shares.take(user, bytes).await;
+        let permit = self.memory.permit(bytes.min(side_bytes.max(5 * MAX_BATCH_BYTES))).await;
+        let (permit, memory) = (permit.map_err(|failure| failure.error)?, self.memory.clone());
         let (sent, selections, scores) = Default::default();
-        Ok(Scoring { work, sent, selections, scores, permit, rows_bytes, table_bytes })
+        Ok(Scoring {
+            work,
+            sent,
+            selections,
+            scores,
+            permit,
+            _share,
+            memory,
+            rows_bytes,
+            table_bytes,
+        })
+    }
+
+    /// Refuses a batch that the client should have cut, and a row that could never be scored. A
+    /// row's table takes over 16 times its bytes, so one that fills the side memory fills the node.
+    fn check_size(&self, rows: u32, answers_bytes: u64, sent_bytes: u64) -> Result<()> {
+        let (bytes, most) = match rows {
+            1 => (sent_bytes, self.side_bytes),
+            _ => (answers_bytes.saturating_add(sent_bytes), MAX_BATCH_BYTES),
+        };
+        if bytes <= most {
+            return Ok(());
+        }
+        Err(Error::no_capacity(format!(
+            "a query of {rows} rows takes {}, and this node takes at most {} at once; send fewer or \
+             shorter rows, or give the nodes more --memory",
+            ByteSize(bytes),
+            ByteSize(most)
+        )))
     }
 
     async fn score_blocks(&self, mut scoring: Scoring, mut blocks: &[Object]) -> Result<Scoring> {
@@ -121,9 +182,11 @@ fn next_turn<'a>(blocks: &mut &'a [Object]) -> &'a [Object] {
     blocks.split_off(..taken.count()).expect("they were counted in this list")
 }
 
+/// Opens a class block. `reserve` is given the size of its front, before that is read.
 fn open_block(
     store: &Arc<ObjectStore>,
     block: &Object,
+    reserve: &dyn Fn(usize) -> Result<()>,
 ) -> Result<BlockStream<impl ReadAt + use<>>> {
     let reader = store.reader(block.digest)?;
     // The length comes from the client, and one that is too short would silently leave out weights.
@@ -135,12 +198,26 @@ fn open_block(
             reader.object().bytes
         )));
     }
-    BlockStream::open(block.bytes, move |offset, into: &mut [u8]| reader.read_at(offset, into))
+    let read_at = move |offset, into: &mut [u8]| reader.read_at(offset, into);
+    BlockStream::open_within(block.bytes, read_at, reserve)
 }
 
 impl Scoring {
     fn add(&mut self, store: &Arc<ObjectStore>, blocks: &[Object]) -> Result<()> {
-        let streams = || blocks.iter().map(|block| open_block(store, block));
+        // Any uploaded object can be named as a block, and may claim any number of columns. The
+        // table's memory allows for a front of one piece.
+        let (memory, fronts) = (self.memory.clone(), RefCell::new(Vec::new()));
+        let reserve = |bytes: usize| {
+            if bytes > STREAM_PIECE_BYTES {
+                let shortage = || memory.shortage(bytes as u64).error.at("a class block's columns");
+                fronts.borrow_mut().push(memory.try_permit(bytes as u64).ok_or_else(shortage)?);
+            }
+            Ok(())
+        };
+        let streams = || {
+            fronts.borrow_mut().clear();
+            blocks.iter().map(|block| open_block(store, block, &reserve))
+        };
         let ScoreWork::Queries { rows, top, .. } = self.work else {
             for block in streams() {
                 self.scores.squared_norms.push(streamed_squared_norm(block?)?);
@@ -148,6 +225,8 @@ impl Scoring {
             return Ok(());
         };
         if let Some(sent) = self.sent.take() {
+            let grown = self.permit.grow_to(self.rows_bytes + self.table_bytes);
+            grown.map_err(|failure| failure.error)?;
             self.select(decode(sent, rows)?)?;
             self.scores.partials = vec![Partial::new(top); rows as usize];
         }
@@ -198,7 +277,7 @@ mod tests {
         let server = Arc::new(QueryServer::new(&node.shared, &node.store));
         world.listen("a", move |connection, request| {
             let (Request::Score(it), server) = (request, server.clone()) else { unreachable!() };
-            async move { server.serve(Responder::new(connection, &it), it).await }.boxed()
+            async move { server.serve(Responder::new(connection, &it), it, "ann").await }.boxed()
         });
         (node, blocks)
     }
@@ -247,5 +326,26 @@ mod tests {
             .concat();
         let mut rest = &all[..];
         assert_eq!([(); 3].map(|()| next_turn(&mut rest).len()), [2, BLOCKS_PER_TURN, 1]);
+    }
+
+    #[test]
+    fn the_columns_that_a_block_claims_take_a_permit_after_its_header_is_checked() {
+        const COLUMNS: u32 = 1 << 19;
+        World::run(async |world| {
+            let (node, _) = start(world).await;
+            let mut crafted = tiny_job().0.initial_block(0).as_bytes().to_vec();
+            crafted[36..40].copy_from_slice(&COLUMNS.to_le_bytes());
+            crafted.resize(crafted.len() + 8 * COLUMNS as usize, 0);
+            let sound = node.put(&crafted).await.object;
+            crafted[..8].fill(0);
+            let damaged = node.put(&crafted).await.object;
+            ask(&node, &[sound], 2).await.unwrap();
+
+            let memory = &node.shared.memory;
+            let mut taken = Vec::from_iter(std::iter::from_fn(|| memory.try_permit(1 << 20)));
+            taken.truncate(taken.len() - 2);
+            assert_eq!(ask(&node, &[sound], 2).await.unwrap_err().kind, ErrorKind::NoCapacity);
+            assert_ne!(ask(&node, &[damaged], 2).await.unwrap_err().kind, ErrorKind::NoCapacity);
+        });
     }
 }

@@ -7,6 +7,7 @@ use rotamax_wire::{
     Object, Scheduled, Source, Validation,
     limits::{printable, printable_rows},
     record::{JobKey, Key, ParentRecord},
+    upload_key,
 };
 
 use super::{
@@ -349,7 +350,8 @@ impl Job {
         self.resume();
         self.hold_readers_pins(cluster);
         // A node that restarts reports its uploads as pinned again, but the job has taken them over.
-        cluster.replicas.uploads_mut().hand_over(self.submission.key);
+        let uploader = self.progress.submitted_by.as_ref().unwrap_or(&self.submission.user);
+        cluster.replicas.uploads_mut().hand_over(upload_key(uploader, self.submission.key));
         let replicas = self.submission.replicas;
         let stored = (self.schedule.iter().chain(self.uploads()))
             .chain(self.data.iter().flat_map(|data| data.objects()))

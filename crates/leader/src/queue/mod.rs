@@ -168,7 +168,8 @@ impl JobQueue {
         upload_bytes: u64,
     ) -> Result<()> {
         // A submission that is repeated must not be refused for the capacity that its own job takes.
-        if self.iter().any(|job| job.submission().key == submission.key) {
+        let is_same = |it: &Submission| it.key == submission.key && it.user == submission.user;
+        if self.iter().any(|job| is_same(job.submission())) {
             return Ok(());
         }
         let source = match (submission.bounds.is_empty(), sampled == LeastSize::default()) {

@@ -16,6 +16,7 @@ use rotamax_wire::{
     ForgetNode, GetModel, GetNormalizers, JobId, JobView, KeepJob, NodeName, Policy, Submission,
     Submitted, UserView,
     record::{ClusterRecord, JobKey, Key},
+    upload_key,
 };
 
 use self::submission::Checked;
@@ -96,6 +97,7 @@ impl RequestHandler<'_> {
                 uploads::charge(self.cluster, self.jobs, user, quota, copies, it)
             }),
             R::AbandonUpload(it) => it.answer(|AbandonUpload { upload }| {
+                let upload = upload_key(user, upload);
                 // The event is recorded before the response, so that it survives a change of leader.
                 if self.cluster.replicas.uploads_mut().abandon(upload, user, self.cluster.now) {
                     self.end_unfinished_uploads();
@@ -178,10 +180,11 @@ impl RequestHandler<'_> {
         if self.record.deleted.contains(&submission.nonce) {
             return Err(Error::not_found("the job was submitted, and has been deleted since"));
         }
-        let records = match submission::check(self.cluster, self.jobs, submission)? {
+        let mut records = match submission::check(self.cluster, self.jobs, submission)? {
             Checked::Ready(records) => *records,
             Checked::UploadsMissing(digests) => return Ok(Submitted::UploadsMissing(digests)),
         };
+        records.progress.submitted_by = (records.submission.user != user).then(|| user.to_owned());
         let job = Job::submitted(self.record.next_job, records, self.cluster);
         self.jobs.check_first_records(self.cluster, &job)?;
         self.record.next_job += 1;
@@ -189,7 +192,7 @@ impl RequestHandler<'_> {
         writes.extend(job.first_writes());
         self.cluster.log.atomically(writes);
         self.cluster.log.note_submitted(job.id());
-        self.cluster.replicas.uploads_mut().hand_over(job.submission().key);
+        self.cluster.replicas.uploads_mut().hand_over(upload_key(user, job.submission().key));
         let (key, detail) = (job.key(JobKey::Submission), job.description());
         self.accounts.record(self.cluster, key, Some(user), AuditAction::Submit, detail);
         let view = job.view();

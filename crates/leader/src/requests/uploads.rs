@@ -1,7 +1,7 @@
 //! The requests that a client makes while it uploads files, before it submits their job.
 
 use rotamax_base::{ByteSize, Error, Result};
-use rotamax_wire::{ChargeUpload, Destination, Durability, PlaceUpload};
+use rotamax_wire::{ChargeUpload, Destination, Durability, PlaceUpload, upload_key};
 
 use crate::{cluster::Cluster, queue::JobQueue};
 
@@ -16,7 +16,7 @@ pub(super) fn place(
     request: PlaceUpload,
 ) -> Result<Vec<Destination>> {
     let PlaceUpload { upload, count, bytes, replicas } = request;
-    cluster.replicas.uploads_mut().renew(upload, user, 0, cluster.now)?;
+    cluster.replicas.uploads_mut().renew(upload_key(user, upload), user, 0, cluster.now)?;
     let first = cluster.next_hashed_turn() as u32 as usize;
     let place = |piece: usize| {
         let ring = cluster.members.hash_ring();
@@ -46,6 +46,7 @@ pub(super) fn charge(
     most_copies: u64,
     ChargeUpload { upload, bytes }: ChargeUpload,
 ) -> Result<()> {
+    let upload = upload_key(owner, upload);
     // The upload is renewed first. That checks its owner, and keeps it alive even if this piece is refused.
     cluster.replicas.uploads_mut().renew(upload, owner, 0, cluster.now)?;
     if let Some(quota) = quota_bytes {

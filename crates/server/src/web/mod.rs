@@ -1,9 +1,10 @@
 //! Serves the read-only web page and the Prometheus metrics. Any node can serve them, because it
 //! asks the leader for what they show.
 
+mod copies;
 mod metrics;
 
-use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};
+use std::{cell::OnceCell, convert::Infallible, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use http_body_util::Full;
 use hyper::{
@@ -16,22 +17,23 @@ use hyper::{
 use hyper_util::rt::TokioIo;
 use rotamax_base::{Caller, Error, Result};
 use rotamax_runtime::Stream;
-use rotamax_transport::{Link, Listener, ServerTls};
+use rotamax_transport::{Link, Listener, ServerTls, Standing};
 use rotamax_wire::{ClusterView, GetCluster, JobView, ListJobs};
 use rotamax_worker::Node;
 use serde::Serialize;
 use tokio::{
-    sync::{Mutex, Semaphore},
+    sync::Mutex,
     time::{Instant, timeout},
 };
 
+use self::copies::Copies;
 use crate::Address;
 
 /// However many people watch, the leader is asked at most this often.
 const FRESH_FOR: Duration = Duration::from_secs(1);
 const ASK_TIME: Duration = Duration::from_secs(3);
-/// A connection carries one request, so this limit and the next two bound what the page can cost a
-/// node.
+/// A connection carries one request, so this limit and the next two bound what the requests can cost
+/// a node. [`Copies`] bounds what the answers can.
 const MAX_CONNECTIONS: usize = 32;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const CONNECTION_TIME: Duration = Duration::from_secs(10);
@@ -58,28 +60,35 @@ pub fn bind(address: SocketAddr, tls: Option<ServerTls>, link: Arc<Link>) -> Res
 
 /// Serves the page for ever.
 pub async fn serve(Port { listener, is_loopback }: Port, node: Arc<Node>) -> Infallible {
-    let places = Semaphore::new(MAX_CONNECTIONS);
-    let site = Arc::new(Site { node, is_loopback, places, latest: Mutex::new(None) });
+    let (latest, overviews, metrics) = Default::default();
+    let site = Arc::new(Site { node: node.clone(), is_loopback, latest, overviews, metrics });
+    let standing = move |caller: &Caller| match !is_loopback && node.admit(caller).is_ok() {
+        true => Standing::User,
+        false => Standing::Stranger,
+    };
+    let listener = listener.limiting_clients(MAX_CONNECTIONS, standing);
     listener.run(move |stream, caller| site.clone().serve_connection(stream, caller)).await
 }
 
 struct Site {
     node: Arc<Node>,
     is_loopback: bool,
-    places: Semaphore,
     latest: Mutex<Option<(Instant, Result<Arc<Overview>>)>>,
+    overviews: Copies,
+    metrics: Copies,
 }
 
 type Page = Response<Full<Bytes>>;
 
 impl Site {
     async fn serve_connection(self: Arc<Self>, stream: Stream, caller: Caller) {
-        let Ok(_place) = self.places.try_acquire() else { return };
         let service = service_fn(|request| async {
             Ok::<_, Infallible>(self.response(request, &caller).await)
         });
         let connection = http1::Builder::new()
             .keep_alive(false)
+            // Otherwise the answer may be copied into the connection's own buffer.
+            .writev(true)
             .max_buf_size(MAX_REQUEST_BYTES)
             .serve_connection(TokioIo::new(stream), service);
         let _ = timeout(CONNECTION_TIME, connection).await;
@@ -99,20 +108,25 @@ impl Site {
         if ![Method::GET, Method::HEAD].contains(request.method()) {
             return refusal(StatusCode::METHOD_NOT_ALLOWED, "this page is read-only");
         }
-        match request.uri().path() {
-            "/" => page("text/html", include_str!("page.html")),
-            "/page.css" => page("text/css", include_str!("page.css")),
-            "/page.js" => page("text/javascript", include_str!("page.js")),
-            "/overview.json" => match self.overview().await {
-                Ok(all) => page("application/json", serde_json::to_vec(&all).expect("it is JSON")),
-                Err(error) => refusal(StatusCode::SERVICE_UNAVAILABLE, error.message),
-            },
+        let reserve = |bytes| self.node.reserve_memory(bytes);
+        let answer = match request.uri().path() {
+            "/" => Ok(page("text/html", include_str!("page.html"))),
+            "/page.css" => Ok(page("text/css", include_str!("page.css"))),
+            "/page.js" => Ok(page("text/javascript", include_str!("page.js"))),
+            "/overview.json" => self.overview().await.and_then(|all| {
+                let write = |to: &mut dyn io::Write| Ok(serde_json::to_writer(to, &all)?);
+                Ok(page("application/json", self.overviews.share(write, reserve)?))
+            }),
             "/metrics" => {
-                let text = metrics::render(self.overview().await.as_deref());
-                page("text/plain; version=0.0.4", text)
+                let (all, text) = (self.overview().await, OnceCell::new());
+                let render = || metrics::render(all.as_deref());
+                let write =
+                    |to: &mut dyn io::Write| to.write_all(text.get_or_init(render).as_ref());
+                self.metrics.share(write, reserve).map(|it| page("text/plain; version=0.0.4", it))
             }
-            _ => refusal(StatusCode::NOT_FOUND, "there is no such page"),
-        }
+            _ => Ok(refusal(StatusCode::NOT_FOUND, "there is no such page")),
+        };
+        answer.unwrap_or_else(|error| refusal(StatusCode::SERVICE_UNAVAILABLE, error.message))
     }
 
     async fn overview(&self) -> Result<Arc<Overview>> {

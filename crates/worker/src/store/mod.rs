@@ -57,7 +57,12 @@ pub(crate) enum Traffic {
 }
 
 /// How many transfers of each kind of [`Traffic`] run at once. Each holds a piece or two in memory.
-const TRANSFERS_AT_ONCE: [usize; 4] = [12, 8, 8, 8];
+const TRANSFERS_AT_ONCE: [usize; 4] = [12, 8, CLIENT_TRANSFERS, CLIENT_TRANSFERS];
+const CLIENT_TRANSFERS: usize = TRANSFERS_PER_USER * TRANSFERRING_USERS;
+/// One user may run this many uploads at once, and as many downloads.
+pub(crate) const TRANSFERS_PER_USER: usize = 8;
+/// So many users may do that before any has to wait for another.
+pub(crate) const TRANSFERRING_USERS: usize = 3;
 
 /// Stores, reads, checks and removes copies, keeps them within the disk budget, and tells the
 /// leader of every change. The methods that are not `async` may block, unless they only look a copy

@@ -1,0 +1,241 @@
+//! Receives requests, and bounds the memory that clients' requests and their replies take.
+//!
+//! A request's length and kind are read first. The rest is read only once its sender's share of the
+//! memory for messages has room for it. Those shares are part of what a node keeps for its process,
+//! so that a busy node can still be reached. The rare request that needs more takes a memory permit
+//! for the excess.
+
+use std::{sync::Arc, time::Duration};
+
+use postcard::de_flavors::{Flavor, Slice};
+use rotamax_base::{ByteSize, Caller, Error, Result};
+use rotamax_planner::side_bytes;
+use rotamax_runtime::{Connection, Frame, LONGEST_WAIT as LONGEST_CALL, Runtime};
+use rotamax_wire::{Ask, ClientRequest, LONGEST_WAIT, Request};
+use serde::Deserialize;
+
+use crate::{
+    call::{CallError, Served},
+    host::Shared,
+    memory::{Memory, MemoryPermit},
+    shares::{Share, Shares},
+};
+
+/// The first byte of a [`Request::Ask`].
+const ASK: u8 = 1;
+/// A request of at most this length takes no share, so that an admin can always revoke the users
+/// who hold them all.
+const SHORT_BYTES: usize = 512;
+/// The longest request that is read from a caller who is not a known user.
+pub(crate) const STRANGER_BYTES: usize = 2 << 10;
+/// No valid request for the leader is longer, because a submission's JSON has at most 1 MiB.
+const MAX_ASK_BYTES: usize = 2 << 20;
+/// The memory for one user's requests.
+const SHARE_BYTES: u64 = 4 << 20;
+/// A request is held as it arrived, as it is decoded, and as it is passed on.
+const COPIES: u64 = 3;
+/// A text or a fraction may take one byte on the wire, and this much while it is decoded and
+/// checked.
+const ITEM_BYTES: u64 = 128;
+/// Every request may have this many of them. One with more takes a permit.
+const FEW_ITEMS: u64 = 1 << 14;
+/// Each takes at least 4 bytes of a submission's JSON.
+const MAX_ITEMS: u64 = 1 << 18;
+/// How many of one user's requests for a short reply may be with the leader at once.
+const SHORT_REPLIES: u64 = 32;
+
+/// The memory of one request, which must be kept until the request has been answered.
+#[derive(Default)]
+pub(crate) struct Room {
+    _share: Option<Share>,
+    permit: Option<MemoryPermit>,
+}
+
+/// Call [`receive`](Self::receive) for every request, and [`await_turn`](Self::await_turn) before
+/// one is given to the leader.
+pub(crate) struct Intake {
+    runtime: Arc<dyn Runtime>,
+    memory: Arc<Memory>,
+    side_bytes: u64,
+    /// How long a request that a node has passed on waits for its share. Two nodes that each take
+    /// the other for the leader could otherwise wait for each other.
+    share_timeout: Duration,
+    messages: Shares,
+    direct: ReplyPlaces,
+    /// A request keeps its place while it is passed on. If it then needed one of the same kind, two
+    /// nodes that had each passed requests to the other would wait for each other.
+    passed_on: ReplyPlaces,
+}
+
+struct ReplyPlaces {
+    /// For replies that grow with the cluster, with its history or with a model.
+    long: Shares,
+    short: Shares,
+    /// For replies that the leader holds back until a job has got further.
+    held: Shares,
+}
+
+impl Intake {
+    pub fn new(shared: &Shared) -> Self {
+        let memory_bytes = shared.spec.memory_bytes;
+        let places = || ReplyPlaces {
+            long: Shares::new((memory_bytes / (128 << 20)).clamp(2, SHORT_REPLIES), 3),
+            short: Shares::new(SHORT_REPLIES, 3),
+            held: Shares::new(SHORT_REPLIES, 2),
+        };
+        Self {
+            runtime: shared.runtime.clone(),
+            memory: shared.memory.clone(),
+            side_bytes: side_bytes(memory_bytes),
+            share_timeout: 3 * shared.timeouts.failure_timeout,
+            messages: Shares::new(SHARE_BYTES, 2),
+            direct: places(),
+            passed_on: places(),
+        }
+    }
+
+    /// Receives the rest of a request. One that is refused is read to its end and dropped.
+    pub async fn receive(
+        &self,
+        connection: &mut Connection,
+        frame: Frame,
+        caller: &Caller,
+    ) -> Served<(Request, Room)> {
+        let (bytes, is_ask) = (frame.bytes(), frame.first_byte() == Some(ASK));
+        // What nodes ask of each other is bounded by their tasks. But they also pass on what clients
+        // ask, and all nodes may do so at once.
+        if bytes <= SHORT_BYTES || (*caller == Caller::Node && !is_ask) {
+            return Ok((connection.receiver.receive_rest(frame).await?, Room::default()));
+        }
+        let mut room = match connection.keep_waiting(self.reserve(bytes, is_ask, caller)).await? {
+            Ok(room) => room,
+            Err(refusal) => {
+                connection.receiver.skip_rest(frame).await?;
+                return Err(CallError::Refused(refusal));
+            }
+        };
+        let body = connection.receiver.receive_body(frame).await?;
+        let mut items = FEW_ITEMS;
+        while items <= MAX_ITEMS {
+            let needed = COPIES * bytes as u64 + ITEM_BYTES * items.min(bytes as u64);
+            if items > FEW_ITEMS {
+                room.permit = None;
+                room.permit = self.permit_for_excess(needed).map_err(CallError::Refused)?;
+            }
+            if let Some(request) = decode(&body, items)? {
+                return Ok((request, room));
+            }
+            items *= 2;
+        }
+        Err(CallError::Refused(too_long()))
+    }
+
+    async fn reserve(&self, bytes: usize, is_ask: bool, caller: &Caller) -> Result<Room> {
+        let copies_bytes = COPIES * bytes as u64;
+        if is_ask && bytes > MAX_ASK_BYTES {
+            return Err(too_long());
+        }
+        if copies_bytes > SHARE_BYTES + self.side_bytes {
+            return Err(Error::no_capacity(format!(
+                "a request of {} is too long for a node with this --memory",
+                ByteSize(bytes as u64)
+            )));
+        }
+        // Only a request for the leader has lists of texts.
+        let items = if is_ask { FEW_ITEMS.min(bytes as u64) } else { 0 };
+        let needed = copies_bytes + ITEM_BYTES * items;
+        let share = async { Ok(self.messages.take(caller.name(), needed).await) };
+        let limit = if *caller == Caller::Node { self.share_timeout } else { LONGEST_CALL };
+        let share = self.runtime.within(limit, share).await.map_err(|_| busy())?;
+        Ok(Room { _share: Some(share), permit: self.permit_for_excess(needed)? })
+    }
+
+    fn permit_for_excess(&self, needed: u64) -> Result<Option<MemoryPermit>> {
+        match needed.saturating_sub(SHARE_BYTES) {
+            0 => Ok(None),
+            excess if self.memory.can_hold(excess) => {
+                self.memory.try_permit(excess).map(Some).ok_or_else(busy)
+            }
+            excess => Err(self.memory.shortage(excess).error.at("the request is too long")),
+        }
+    }
+
+    /// Waits until the node may ask the leader something short on this user's behalf.
+    pub async fn await_short_turn(&self, user: &str) -> Share {
+        self.direct.short.take(user, 1).await
+    }
+
+    /// Waits until the reply to this user's request may be made. Keep the place until the reply has
+    /// been sent, because a caller who does not read it would otherwise pile up copies.
+    pub async fn await_turn(&self, user: &str, ask: &mut Ask) -> Option<Share> {
+        let all = if ask.passed_on_for.is_some() { &self.passed_on } else { &self.direct };
+        let places = match &mut ask.client_request {
+            // These are limited by the memory that they take themselves.
+            ClientRequest::SubmitJob(_) | ClientRequest::CheckSize(_) => return None,
+            ClientRequest::WaitForJob(wait) => {
+                if let Some(place) = all.held.try_take_one(user) {
+                    return Some(place);
+                }
+                // The wait is spent here, where it takes no place.
+                self.runtime.sleep(std::mem::take(&mut wait.within).min(LONGEST_WAIT)).await;
+                &all.short
+            }
+            ClientRequest::ListJobs(_)
+            | ClientRequest::ListEvents(_)
+            | ClientRequest::GetCluster(_)
+            | ClientRequest::GetModel(_)
+            | ClientRequest::GetNormalizers(_) => &all.long,
+            _ => &all.short,
+        };
+        Some(places.take(user, 1).await)
+    }
+}
+
+fn too_long() -> Error {
+    Error::bad_input("the request names too many files or labels; join the files, or name a folder")
+}
+
+fn busy() -> Error {
+    Error::unavailable("the node has no memory for a long request at the moment")
+}
+
+/// Decodes a request, or returns `None` as soon as it has more than `items` texts and fractions.
+fn decode(body: &[u8], items: u64) -> Result<Option<Request>> {
+    let source = Counted { bytes: Slice::new(body), items_left: items };
+    match Request::deserialize(&mut postcard::Deserializer::from_flavor(source)) {
+        Ok(request) => Ok(Some(request)),
+        Err(postcard::Error::SerializeBufferFull) => Ok(None),
+        Err(error) => Err(Error::damaged(error).at("a frame")),
+    }
+}
+
+/// A source of bytes that counts the runs that are taken from it. Postcard takes one for each text
+/// and each fraction.
+struct Counted<'a> {
+    bytes: Slice<'a>,
+    items_left: u64,
+}
+
+impl<'a> Flavor<'a> for Counted<'a> {
+    type Remainder = &'a [u8];
+    type Source = &'a [u8];
+
+    fn pop(&mut self) -> postcard::Result<u8> {
+        self.bytes.pop()
+    }
+
+    fn size_hint(&self) -> Option<usize> {
+        self.bytes.size_hint()
+    }
+
+    fn try_take_n(&mut self, count: usize) -> postcard::Result<&'a [u8]> {
+        // Decoding has no other use for this error.
+        let full = postcard::Error::SerializeBufferFull;
+        self.items_left = self.items_left.checked_sub(1).ok_or(full)?;
+        self.bytes.try_take_n(count)
+    }
+
+    fn finalize(self) -> postcard::Result<&'a [u8]> {
+        self.bytes.finalize()
+    }
+}

@@ -1,0 +1,225 @@
+//! What hostile callers can and cannot take from a whole node.
+
+use std::sync::OnceLock;
+
+use futures::{FutureExt, future::join_all};
+use rotamax_base::{Digest, ErrorKind, UserCertificate};
+use rotamax_runtime::{Network, PIECE_BYTES, async_trait};
+use rotamax_wire::{
+    AdminChange, Durability, ListUsers, Object, PlaceUpload, ReadRanges, Score, ScoreWork, Source,
+    Submission, SubmitJob,
+};
+use tokio::io::{AsyncWriteExt, DuplexStream};
+
+use super::*;
+use crate::testing::{MemoryDisk, TIMEOUT, World, spec};
+
+/// A cluster of one node, with the users `ann` and `bob`, and `eve`, who has been revoked.
+struct Alone {
+    runtime: Arc<dyn Runtime>,
+    node: OnceLock<Arc<Node>>,
+}
+
+fn certificate(name: &str) -> UserCertificate {
+    let digest = Digest::of(name.as_bytes());
+    UserCertificate { name: name.into(), expires_at: u64::MAX, digest, ..Default::default() }
+}
+
+#[async_trait]
+impl Network for Alone {
+    async fn connect(&self, _: &str) -> Result<Stream> {
+        Ok(Box::new(self.open(Caller::Node, 1 << 16)))
+    }
+
+    async fn is_refused(&self, _: &str) -> bool {
+        false
+    }
+}
+
+impl Alone {
+    async fn start(world: &Arc<World>) -> Arc<Self> {
+        let this = Arc::new(Self { runtime: world.runtime.clone(), node: OnceLock::new() });
+        let host = Host {
+            runtime: world.runtime.clone(),
+            network: this.clone(),
+            disk: Arc::new(MemoryDisk::default()),
+            records_disk: Arc::new(MemoryDisk::default()),
+            etcd: world.etcd.clone(),
+            machine: world.clone(),
+        };
+        let timeouts = Timeouts { failure_timeout: TIMEOUT, ..Timeouts::default() };
+        let node = Node::start(spec("a"), timeouts, host).await.unwrap();
+        let node = this.node.get_or_init(|| node);
+        world.runtime.sleep(2 * TIMEOUT).await;
+        for certificate in ["ann", "bob", "eve"].map(certificate) {
+            node.ask(AdminChange::AddUser { certificate, admin: false }).await.unwrap();
+        }
+        node.ask(AdminChange::RevokeUser("eve".into())).await.unwrap();
+        world.runtime.sleep(TIMEOUT).await;
+        this
+    }
+
+    /// Returns a stream that holds at most `buffer_bytes` that the other end has not read.
+    fn open(&self, caller: Caller, buffer_bytes: usize) -> DuplexStream {
+        let (node, (near, far)) =
+            (self.node.get().unwrap().clone(), tokio::io::duplex(buffer_bytes));
+        self.runtime.spawn_boxed(async move { node.serve(Box::new(far), caller).await }.boxed());
+        near
+    }
+
+    fn wrap(&self, stream: DuplexStream) -> Connection {
+        let mut connection = Connection::new(Box::new(stream), self.runtime.clone(), TIMEOUT);
+        connection.offer_version(PROTOCOL);
+        connection
+    }
+
+    fn dial(&self, user: &str) -> Connection {
+        self.wrap(self.open(Caller::User(certificate(user)), 1 << 16))
+    }
+
+    /// Sends a request, and returns the connection if the first reply comes within a second and is
+    /// no error.
+    async fn begin(&self, user: &str, request: impl Into<Request>) -> Result<Connection> {
+        let mut connection = self.dial(user);
+        connection.sender.send(&request.into()).await?;
+        let reply = async { connection.await_reply::<()>().await? };
+        self.runtime.within(Duration::from_secs(1), reply).await.map(|()| connection)
+    }
+}
+
+fn ask(request: impl Into<ClientRequest>) -> Ask {
+    Ask { client_request: request.into(), passed_on_for: None }
+}
+
+fn submit(paths: Vec<String>) -> Ask {
+    let submission = serde_json::json!({
+        "key": 1, "nonce": 1, "user": "ann", "config": rotamax_algorithm::Config::default(),
+        "source": Source::Shared(paths), "options": rotamax_data::ReadOptions::default(),
+        "replicas": 2, "keep_epochs": false,
+    });
+    let submission: Box<Submission> = serde_json::from_value(submission).unwrap();
+    ask(SubmitJob { submission })
+}
+
+fn upload(key: u64) -> WriteObject {
+    let object = Object { digest: Digest::default(), bytes: 4 * PIECE_BYTES as u64 };
+    WriteObject { object, durability: Durability::Fsynced, pin: Pin::Upload(key), sender: None }
+}
+
+#[test]
+fn a_caller_who_is_not_a_valid_user_is_told_why_and_loses_the_connection() {
+    World::run(async |world| {
+        let alone = Alone::start(world).await;
+        for (user, why) in [("eve", "revoked"), ("nobody", "not registered")] {
+            for request in [ask(ListJobs), submit(vec!["/data".into(); 100_000])] {
+                let mut connection = alone.dial(user);
+                let reply = connection.ask(request).await.unwrap().and_then(|it| it.response);
+                assert!(reply.unwrap_err().message.contains(why));
+                connection.ask(ask(ListJobs)).await.unwrap_err();
+            }
+        }
+    });
+}
+
+#[test]
+fn a_node_takes_only_a_share_of_one_users_unfinished_messages() {
+    const BYTES: usize = 1 << 20;
+    World::run(async |world| {
+        let alone = Alone::start(world).await;
+        let send_most = async |_| {
+            let mut stream = alone.open(Caller::User(certificate("bob")), 1 << 10);
+            let handshake = [&b"rotamax"[..], &[PROTOCOL.number() as u8]].concat();
+            let header = [8, crc32fast::hash(&handshake)].map(u32::to_le_bytes).concat();
+            let message = [(BYTES as u64).to_le_bytes().into(), vec![2; BYTES - 1]].concat();
+            let bytes = [header, handshake, message].concat();
+            let write = async { Ok(stream.write_all(&bytes).await?) };
+            (world.runtime.within(TIMEOUT / 3, write).await.is_ok(), stream)
+        };
+        let streams = join_all((0..64).map(send_most)).await;
+        assert_eq!(streams.iter().filter(|(was_taken, _)| *was_taken).count(), 1);
+        alone.begin("ann", submit(vec!["/data".into(); 10_000])).await.unwrap();
+    });
+}
+
+#[test]
+fn a_list_that_is_short_on_the_wire_is_not_decoded_without_memory_for_it() {
+    World::run(async |world| {
+        let alone = Alone::start(world).await;
+        let send = async |paths| alone.begin("ann", submit(paths)).await.map(drop);
+        for count in [2_000_000, 8_000_000] {
+            let refusal = send(vec![String::new(); count]).await.unwrap_err();
+            assert!(refusal.message.contains("the request names too many"), "{refusal}");
+        }
+        let long = || vec!["/a".into(); 100_000];
+        send(long()).await.unwrap();
+        let node = alone.node.get().unwrap();
+        let _all = Vec::from_iter(std::iter::from_fn(|| node.reserve_memory(1 << 20)));
+        assert_eq!(send(long()).await.unwrap_err().kind, ErrorKind::Unavailable);
+        send(vec!["/data".into(); 10_000]).await.unwrap();
+    });
+}
+
+#[test]
+fn replies_that_one_user_does_not_read_do_not_pile_up() {
+    World::run(async |world| {
+        let alone = Alone::start(world).await;
+        let send = async |_| {
+            let mut connection = alone.wrap(alone.open(Caller::User(certificate("bob")), 16));
+            connection.sender.send(&Request::from(ask(rotamax_wire::GetCluster))).await.unwrap();
+            connection
+        };
+        let mut unread = join_all((0..40).map(send)).await;
+        world.runtime.sleep(TIMEOUT / 2).await;
+        alone.begin("ann", ask(ListJobs)).await.unwrap();
+        alone.begin("bob", ask(ListUsers)).await.unwrap();
+        // What another node passes on for the same user must not wait for them either.
+        let passed_on =
+            Ask { passed_on_for: Some(Caller::User(certificate("bob"))), ..ask(ListJobs) };
+        let mut peer = alone.wrap(alone.open(Caller::Node, 1 << 16));
+        world.runtime.within(TIMEOUT / 6, peer.ask(passed_on)).await.unwrap().unwrap();
+        let mut made = 0;
+        for connection in &mut unread {
+            // A message that only says to wait has one byte.
+            made +=
+                usize::from(connection.receiver.receive_start(TIMEOUT).await.unwrap().bytes() > 1);
+        }
+        assert_eq!(made, 2);
+    });
+}
+
+#[test]
+fn one_users_slow_transfers_and_queries_leave_room_for_others() {
+    World::run(async |world| {
+        let alone = Alone::start(world).await;
+        let node = alone.node.get().unwrap();
+        let object = Object::of(&[0; 2 * PIECE_BYTES]);
+        let mut writer =
+            node.store.begin_write(object, Durability::Fsynced, Pin::Upload(1)).await.unwrap();
+        writer.append(&[0; 2 * PIECE_BYTES]).unwrap();
+        writer.finish().unwrap();
+        let query = |bytes| Score {
+            blocks: Vec::new(),
+            work: ScoreWork::Queries { rows: 1, top: 1, bytes },
+        };
+        let download = ReadRanges { ranges: vec![(object.digest, 0..object.bytes)] };
+        for request in [upload(7).into(), download.into(), Request::from(query(16 << 20))] {
+            let slow = join_all((0..40).map(|_| alone.begin("bob", request.clone()))).await;
+            assert!(slow.iter().any(Result::is_ok));
+            alone.begin("ann", request.clone()).await.unwrap();
+            assert!(node.reserve_memory(180 << 20).is_some());
+        }
+        let refusal = alone.begin("bob", query(70 << 20)).await.map(drop).unwrap_err();
+        assert_eq!(refusal.kind, ErrorKind::NoCapacity);
+    });
+}
+
+#[test]
+fn two_users_can_upload_under_the_same_key() {
+    World::run(async |world| {
+        let alone = Alone::start(world).await;
+        let _bobs = alone.begin("bob", upload(12)).await.unwrap();
+        alone.begin("ann", upload(12)).await.unwrap();
+        let place = PlaceUpload { upload: 12, count: 0, bytes: 1, replicas: 2 };
+        alone.dial("ann").ask(ask(place)).await.unwrap().unwrap().response.unwrap();
+    });
+}

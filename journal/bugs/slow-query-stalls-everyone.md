@@ -1,0 +1,15 @@
+# One user's slow query or uploads stalled everyone
+
+**How it showed.** A query of 72 MiB that was sent slowly held nearly all of a node's memory, and 8 slow uploads held
+all its places. Another user's job waited for as long as they lasted.
+
+**Cause.** A node reserved whatever a query announced, and its places for transfers went to whoever came first.
+
+**Fix.** Queries, uploads and downloads are shared between users. A very long row holds only the memory for its bytes
+until they have arrived. A batch that is larger than any client makes, and a row that could never be scored, are refused
+by arithmetic.
+
+**Test.** `one_users_slow_transfers_and_queries_leave_room_for_others`.
+
+**Cost.** On a small node one user's full batches are scored one at a time. Three users at once can run 24 uploads and
+24 downloads, where all had 8 between them. Three hostile users together can still take every place.
