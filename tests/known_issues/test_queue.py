@@ -161,32 +161,31 @@ def test_rereading_files_waits_for_own_slices(local_cluster):
     def is_lost(job):
         return "example blocks" in (job["waiting_for"] or "")
 
-    def is_on_two_nodes(job):
+    def has_gone_on(job):
         holders = {node for it in job["slices"] for node in it["replicas"]}
-        return (
-            holders == {leader, others[1]} and job["laps_in_flight"] > 0 and not job["waiting_for"]
-        )
+        return others[0] not in holders and job["laps_in_flight"] > 0 and not job["waiting_for"]
 
-    # The copies lie where chance puts them, so it may take a few jobs to lose an example block.
-    has_lost = False
-    for _ in range(10):
+    # Chance decides where copies and slices go, so it may take a few jobs to lose a block.
+    losses = 0
+    for _ in range(30):
         job = cluster.run("submit", "texts.csv", *options)["job"]
         cluster.follow(job, until=lambda job: job["laps_done"] > 0)
         cluster.kill(others[0])
-        cluster.follow(job, until=is_on_two_nodes)
+        cluster.follow(job, until=has_gone_on)
         cluster.kill(others[1])
-        before = cluster.follow(job, until=is_lost, seconds=5)
+        before = cluster.follow(job, until=is_lost, seconds=3)
         if is_lost(before) and any(leader in it["replicas"] for it in before["slices"]):
             for node in others:
                 shutil.rmtree(cluster.disk(node))
             cluster.up(*(f"--set={node}:memory=56MiB" for node in others))
             after = cluster.follow(job, until=lambda job: not is_lost(job), seconds=40)
             symptom(is_lost(after), f"all nodes are up, but {describe(after)}")
-            has_lost = True
+            if (losses := losses + 1) == 3:
+                return
             cluster.kill(*others)
         cluster.up(*(f"--set={node}:memory=" for node in others))
         cluster.run("delete", job)
-    assert has_lost, "no example block was lost"
+    assert losses, "no example block was lost"
 
 
 @known_issue("many-shared-files-never-finish-ingest")
