@@ -75,14 +75,26 @@ def _is_borrowed(need: Need) -> bool:
     return need.what in ("parent", "parent's schedule")
 
 
+def _had_its_copies(need: Need, owned: list[Need]) -> bool:
+    """Whether another job already had to keep as many copies when this object was borrowed."""
+    return any(
+        it.replicas >= need.replicas and it.revision < need.revision < (it.released or math.inf)
+        for it in owned
+    )
+
+
 def _needs(run: Run):
     """Yields what the jobs need.
 
-    What a job borrows from another may have only two copies when it is submitted. It must have all
-    of the job's `--replicas` by the first commit.
+    What a job borrows from another may have only two copies when it is submitted, unless the other
+    had to keep more. It must have all of the job's `--replicas` by the first commit.
     """
-    for need in _objects_of_jobs(run):
-        if need.replicas > 2 and _is_borrowed(need):
+    needs, owned = list(_objects_of_jobs(run)), defaultdict(list)
+    for need in itertools.filterfalse(_is_borrowed, needs):
+        owned[need.digest].append(need)
+    for need in needs:
+        may_be_short = need.replicas > 2 and _is_borrowed(need)
+        if may_be_short and not _had_its_copies(need, owned[need.digest]):
             yield replace(need, copies=2)
             if first := need.job.commits.get(1):
                 yield replace(need, revision=first.revision)
