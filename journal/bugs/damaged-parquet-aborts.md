@@ -7,12 +7,17 @@ node's stack. Each aborted `train`, and crashed nodes three times.
 recursion. Only its panics were caught.
 
 **The fix.** `read/parquet/decoded.rs` checks both counts of a delta-encoded page against the page's number of values,
-and asks for their memory. `read/parquet/footer.rs` walks the footer in a loop before the crate sees it, in a parser and
+and asks for their memory. `read/parquet/thrift.rs` walks the footer in a loop before the crate sees it, in a parser and
 in a client. It refuses more than 64 nested groups, and measures the lists and the columns' paths. The crate ignores the
 type that a field claims, so the walk checks those types up to the end of the schema. Otherwise a footer could show the
 two of them different schemas.
 
-**The tests.** `a_page_of_strings_cannot_claim_more_of_them_than_it_has_values` and
+A page could also hide its size from the old check, by stating it twice, or hold far more gzip than it stated. Headers
+are now walked in the same way, and `read/parquet/unpacking.rs` unpacks gzip within the stated size.
+
+**The tests.** `a_page_header_cannot_hide_its_size_and_gzip_pages_of_both_versions_are_read`,
+`a_page_of_strings_cannot_claim_more_of_them_than_it_has_values` and
 `a_schema_that_nests_too_deep_is_refused_by_a_parser_and_by_a_client`, in `crates/data/tests/readers/parquet.rs`.
 
-**The cost.** The footer is read twice, and so are the lengths of delta-encoded strings.
+**The cost.** The footer is read twice, and so are the lengths of delta-encoded strings. A page of LZ4 frames, which
+only old writers made, asks for the most that it could unpack to.

@@ -249,6 +249,16 @@ fn what_a_parquet_page_is_decoded_to_is_asked_for() {
     for name in ["long-list.parquet", "long-list-v2.parquet", "long-prefixes.parquet"] {
         Case::new(name, std::fs::read(folder.path().join(name)).unwrap()).check();
     }
+
+    // The header of a page of 40 MB has its type, and then its size in four bytes. That is set to 64.
+    let mut file = std::fs::read(folder.path().join("gzip-page.parquet")).unwrap();
+    let is_header = |it: &[u8]| {
+        matches!(it, [0x15, 0 | 6, 0x15, 128..=255, 128..=255, 128..=255, 0..=127, 0x15])
+    };
+    let at = file.windows(8).position(is_header).unwrap();
+    file[at + 3..at + 7].copy_from_slice(&[0x80, 0x81, 0x80, 0]);
+    let error = Case::new("a.parquet", file).parse(&Limit::of(u64::MAX)).unwrap_err();
+    assert_eq!(error.kind, ErrorKind::BadInput, "{error}");
 }
 
 #[test]

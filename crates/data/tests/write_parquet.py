@@ -111,3 +111,6 @@ for name, encoding in ("prefixes", "DELTA_BYTE_ARRAY"), ("lengths", "DELTA_LENGT
     options = {"use_dictionary": False, "compression": "none"}
     write(f"delta-{name}", texts, column_encoding={"text": encoding}, **options)
 write("long-prefixes", same, use_dictionary=False, column_encoding={"text": "DELTA_BYTE_ARRAY"})
+write("gzip-page", same, use_dictionary=False, compression="gzip", data_page_size=1 << 30)
+write("gzip-v2", good, compression="gzip", data_page_version="2.0")
+write("good", good)

@@ -240,3 +240,15 @@ fn a_schema_that_nests_too_deep_is_refused_by_a_parser_and_by_a_client() {
     // The `parquet` crate would read the count as an integer, although it claims to be a byte.
     assert!(folder.refusal(load(nested(50_000, 0x13))).contains("damaged"));
 }
+
+#[test]
+fn a_page_header_cannot_hide_its_size_and_gzip_pages_of_both_versions_are_read() {
+    let folder = files();
+    let hash = |name: &str| load(folder.path().join(name)).unwrap().hash();
+    assert_eq!(hash("gzip-v2.parquet"), hash("good.parquet"));
+    // After the size comes a second one of 1 GiB, with the field's number written out.
+    let tiny = fs::read(folder.path().join("tiny.parquet")).unwrap();
+    let hidden = [&tiny[..8], &[0x05, 0x04, 0xfe, 0xff, 0xff, 0xff, 0x07], &tiny[8..]].concat();
+    let message = folder.refusal(load(folder.write("a.parquet", hidden)));
+    assert!(message.contains("over 256.0 MiB"), "{message}");
+}

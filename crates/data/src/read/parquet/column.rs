@@ -1,6 +1,6 @@
 //! Reads one column of a row group, a row at a time.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range};
 
 use half::f16;
 use parquet::{
@@ -11,15 +11,12 @@ use parquet::{
         Int64Type, Int96Type,
     },
     errors::Result as ParquetResult,
-    file::reader::RowGroupReader,
+    file::metadata::RowGroupMetaData,
     schema::types::{ColumnDescPtr, ColumnDescriptor},
 };
 use rotamax_base::{Error, Result};
 
-use super::{
-    failure,
-    pages::{CheckedPages, MemoryTracker},
-};
+use super::{failure, pages::CheckedPages, source::Source, unpacking::Unpacker};
 use crate::{
     read::bad_rows::ReadError,
     row::cell::{Cell, MICROSECONDS_IN_A_DAY},
@@ -185,19 +182,19 @@ pub struct Column {
 impl Column {
     /// Opens the column with this index.
     pub fn open(
-        group: &dyn RowGroupReader,
+        group: &RowGroupMetaData,
         index: usize,
-        tracker: &Arc<MemoryTracker>,
+        source: &Source,
         meanings: &Meanings,
     ) -> Result<Self> {
-        let (rows, chunk) = (group.metadata().num_rows(), group.metadata().column(index));
+        let (rows, chunk) = (group.num_rows(), group.column(index));
         let about = chunk.column_descr_ptr();
         let rows_in = |most: i64, all: i64| most.saturating_mul(rows) / all.max(1);
         let batch_rows = rows_in(BATCH_VALUES, chunk.num_values())
             .min(rows_in(BATCH_STORED_BYTES, chunk.uncompressed_size()))
             .clamp(1, BATCH_ROWS) as usize;
-        let pages = group.get_column_page_reader(index).map_err(failure)?;
-        let pages = CheckedPages::new(pages, tracker.clone(), about.clone(), batch_rows);
+        let pages = Unpacker::open(source, chunk, rows).map_err(failure)?;
+        let pages = CheckedPages::new(pages, source.tracker.clone(), about.clone(), batch_rows);
         let batch = match get_column_reader(about.clone(), Box::new(pages)) {
             ColumnReader::BoolColumnReader(reader) => AnyBatch::Boolean(Batch::new(reader)),
             ColumnReader::Int32ColumnReader(reader) => AnyBatch::Int32(Batch::new(reader)),

@@ -6,16 +6,12 @@ mod column;
 mod cursor;
 mod decoded;
 mod durations;
-mod footer;
 mod pages;
 mod source;
+mod thrift;
+mod unpacking;
 
-use std::{
-    cell, io,
-    ops::Range,
-    panic,
-    sync::{Arc, Once},
-};
+use std::{cell, io, ops::Range, panic, sync::Once};
 
 use parquet::{
     errors::ParquetError,
@@ -29,7 +25,6 @@ use rotamax_base::{Error, Result};
 use self::{
     choice::Columns,
     column::{Column, Meanings},
-    pages::MemoryTracker,
 };
 use super::{Decoder, Position, Purpose, ReadError, read_error, weight_of};
 use crate::{
@@ -45,7 +40,7 @@ const FOOTER_GROWTH: u64 = 8;
 
 /// The decoder of one piece of a Parquet file.
 struct Parquet {
-    tracker: Arc<MemoryTracker>,
+    source: Source,
     file: SerializedFileReader<Source>,
     chosen: Columns<usize>,
     featuriser: Featuriser,
@@ -90,7 +85,7 @@ pub(super) fn decoder(
                 duration_units: durations::duration_units(metadata.file_metadata()),
                 untyped_cells: options.untyped_cells,
             },
-            tracker: source.tracker.clone(),
+            source: source.clone(),
             file,
             chosen,
             featuriser,
@@ -121,7 +116,7 @@ fn read_footer(source: &Source) -> Result<SerializedFileReader<Source>> {
     let usual_bytes = FOOTER_GROWTH * stored_bytes;
     source.tracker.hold(0, usual_bytes)?;
     let footer = source.read(source.len() - stored_bytes..source.len())?;
-    let listed_bytes = stored_bytes + footer::check(&footer)?;
+    let listed_bytes = stored_bytes + thrift::check_footer(&footer)?;
     source.tracker.hold(usual_bytes, usual_bytes.max(listed_bytes))?;
     SerializedFileReader::new(source.clone()).map_err(failure)
 }
@@ -162,10 +157,10 @@ impl Decoder for Parquet {
             while self.row == self.group_end {
                 let Some(index) = self.groups.next() else { return Ok(false) };
 
-                let group = self.file.get_row_group(index).map_err(failure)?;
+                let group = self.file.metadata().row_group(index);
                 self.group_start = self.row;
-                self.group_end += rows(group.metadata());
-                let open = |index| Column::open(&*group, index, &self.tracker, &self.meanings);
+                self.group_end += rows(group);
+                let open = |index| Column::open(group, index, &self.source, &self.meanings);
                 self.columns = Some(self.chosen.open(open)?);
             }
             self.row += 1;

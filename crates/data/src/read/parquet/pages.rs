@@ -1,8 +1,4 @@
-//! Limits the memory of Parquet's pages.
-//!
-//! The `parquet` crate allocates whatever a page's header says. These checks run first, so that a
-//! few damaged bytes cannot take gigabytes, and a large page cannot take more memory than a node
-//! has.
+//! Counts the memory of Parquet's pages and of their decoded values, and asks for it first.
 
 use std::sync::{Arc, Mutex};
 
@@ -13,15 +9,13 @@ use parquet::{
     schema::types::ColumnDescPtr,
 };
 
-use rotamax_base::{ByteSize, Error};
+use rotamax_base::Error;
 
 use super::{
-    cursor::Cursor,
     decoded::{Batches, value_bytes},
+    unpacking::{Unpacker, damaged},
 };
 use crate::{Holding, MemoryLimit};
-
-const LARGEST_PAGE_BYTES: u64 = 256 << 20;
 
 pub fn external(error: Error) -> ParquetError {
     ParquetError::External(Box::new(error))
@@ -31,23 +25,16 @@ pub fn external(error: Error) -> ParquetError {
 /// allocated.
 pub struct MemoryTracker {
     memory_limit: Option<Arc<dyn MemoryLimit>>,
-    counts: Mutex<Counts>,
-}
-
-#[derive(Default)]
-struct Counts {
-    held_bytes: u64,
-    /// The unpacked size of the page that is about to be read.
-    coming_bytes: u64,
+    held_bytes: Mutex<u64>,
 }
 
 impl MemoryTracker {
     pub fn new(memory_limit: Option<Arc<dyn MemoryLimit>>) -> Self {
-        Self { memory_limit, counts: Mutex::default() }
+        Self { memory_limit, held_bytes: Mutex::default() }
     }
 
-    fn counts(&self) -> std::sync::MutexGuard<'_, Counts> {
-        self.counts.lock().expect("no thread panicked")
+    fn held_bytes(&self) -> std::sync::MutexGuard<'_, u64> {
+        self.held_bytes.lock().expect("no thread panicked")
     }
 
     fn ask(&self, bytes: u64) -> Result<(), Error> {
@@ -59,41 +46,21 @@ impl MemoryTracker {
     /// Records that something which held `before` bytes now holds `after`. It can fail only if that
     /// is more.
     pub fn hold(&self, before: u64, after: u64) -> Result<(), Error> {
-        let mut counts = self.counts();
-        counts.held_bytes = counts.held_bytes - before + after;
-        if after > before { self.ask(counts.held_bytes) } else { Ok(()) }
+        let mut held_bytes = self.held_bytes();
+        *held_bytes = *held_bytes - before + after;
+        if after > before { self.ask(*held_bytes) } else { Ok(()) }
     }
 
-    /// Records the unpacked size of the page that is about to be read, and refuses one that is too
-    /// large.
-    pub fn expect_page(&self, bytes: u64) -> Result<()> {
-        if bytes > LARGEST_PAGE_BYTES {
-            let problem = format!("a page is damaged, or over {}", ByteSize(LARGEST_PAGE_BYTES));
-            return Err(ParquetError::General(problem));
-        }
-        self.counts().coming_bytes = bytes;
-        Ok(())
+    /// Asks for `bytes` that are needed for a moment, in addition to all that is held.
+    pub fn ask_for_more(&self, bytes: u64) -> Result<()> {
+        self.ask(*self.held_bytes() + bytes).map_err(external)
     }
-
-    /// Asks for the memory to read a page of `bytes` stored bytes. The page is held packed and
-    /// unpacked at once, in addition to the page that it replaces.
-    pub fn expect_read(&self, bytes: u64) -> Result<()> {
-        let counts = self.counts();
-        self.ask(counts.held_bytes + counts.coming_bytes + bytes).map_err(external)
-    }
-}
-
-/// Returns the unpacked size that a page header states. The header starts with two 32-bit Thrift
-/// fields, which are the type and that size.
-pub fn claimed_bytes(header: &[u8]) -> Option<u64> {
-    let [0x15, _, 0x15, varint @ ..] = header else { return None };
-    Cursor(varint).varint().map(|zigzag| zigzag / 2)
 }
 
 /// Counts a column's pages and its decoded values while it holds them, and refuses a page that
 /// claims more than it can have.
 pub struct CheckedPages {
-    pages: Box<dyn PageReader>,
+    pages: Unpacker,
     tracker: Arc<MemoryTracker>,
     column: ColumnDescPtr,
     batches: Batches,
@@ -109,7 +76,7 @@ pub struct CheckedPages {
 impl CheckedPages {
     /// The column is to be decoded `batch_rows` rows at a time.
     pub fn new(
-        pages: Box<dyn PageReader>,
+        pages: Unpacker,
         tracker: Arc<MemoryTracker>,
         column: ColumnDescPtr,
         batch_rows: usize,
@@ -139,7 +106,7 @@ impl Drop for CheckedPages {
 
 impl PageReader for CheckedPages {
     fn get_next_page(&mut self) -> Result<Option<Page>> {
-        let Some(page) = self.pages.get_next_page()? else { return Ok(None) };
+        let Some(page) = self.pages.next_page()? else { return Ok(None) };
         let (bytes, values) = (page.buffer().len() as u64, u64::from(page.num_values()));
         // Strings point into their page, and keep it alive.
         let is_string =
@@ -158,7 +125,6 @@ impl PageReader for CheckedPages {
                 let earlier_bytes = if self.batches.began_in_page() { 0 } else { self.kept_bytes };
                 self.kept_bytes = earlier_bytes + self.page_bytes;
             }
-            let damaged = || ParquetError::General("a page is damaged".into());
             let decoded_bytes = self.batches.add_page(&page).ok_or_else(damaged)?;
             (self.page_bytes, self.decoded_bytes) = (bytes, decoded_bytes.max(self.decoded_bytes));
         }
@@ -170,11 +136,11 @@ impl PageReader for CheckedPages {
     }
 
     fn peek_next_page(&mut self) -> Result<Option<PageMetadata>> {
-        self.pages.peek_next_page()
+        self.pages.stored.peek_next_page()
     }
 
     fn skip_next_page(&mut self) -> Result<()> {
-        self.pages.skip_next_page()
+        self.pages.stored.skip_next_page()
     }
 }
 

@@ -4,7 +4,7 @@
 use std::{
     collections::VecDeque,
     fs::File,
-    io::{self, BufRead, BufReader, Cursor, Read},
+    io::{self, BufReader, Cursor, Read},
     ops::Range,
     os::unix::fs::FileExt,
     sync::{Arc, Mutex},
@@ -233,17 +233,13 @@ impl ChunkReader for Source {
     type T = BufReader<Reader>;
 
     fn get_read(&self, start: u64) -> Result<Self::T, ParquetError> {
-        let mut reader = BufReader::new(Reader { source: self.clone(), range: start..self.len });
-        if let Some(bytes) = pages::claimed_bytes(reader.fill_buf()?) {
-            self.tracker.expect_page(bytes)?;
-        }
-        Ok(reader)
+        Ok(BufReader::new(Reader { source: self.clone(), range: start..self.len }))
     }
 
     fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes, ParquetError> {
         let range = start..start.saturating_add(length as u64);
         if range.end <= self.len {
-            self.tracker.expect_read(length as u64)?;
+            self.tracker.ask_for_more(length as u64)?;
         }
         self.read(range).map_err(pages::external)
     }

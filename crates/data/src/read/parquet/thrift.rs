@@ -1,9 +1,9 @@
-//! Looks through a footer before the `parquet` crate parses it. That crate recurses as deep as the
-//! schema nests, and allocates for as many items as a list claims.
+//! Looks through a footer or a page's header before the `parquet` crate parses it. That crate
+//! recurses as deep as the schema nests, and allocates whatever a list or a header claims.
 //!
-//! A footer is in Thrift's compact encoding. The crate reads a field that it knows by its number,
-//! whatever type the field claims. So up to the end of the schema those types are checked, or the
-//! crate could see another schema than this module does.
+//! Both are in Thrift's compact encoding. The crate reads a field that it knows by its number,
+//! whatever type the field claims. So those types are checked, in a footer up to the end of the
+//! schema, or the crate could see other values than this module does.
 
 use rotamax_base::{Error, Result};
 
@@ -32,7 +32,7 @@ const MAP: u8 = 11;
 const STRUCT: u8 = 12;
 const UUID: u8 = 13;
 
-/// The structures that come before the end of the schema.
+/// The structures of a page's header, and those that come before the end of a footer's schema.
 #[derive(Clone, Copy)]
 enum Known {
     Footer,
@@ -45,6 +45,10 @@ enum Known {
     Integer,
     Variant,
     Geography,
+    PageHeader,
+    DataPage,
+    DictionaryPage,
+    DataPageV2,
     /// The crate knows none of its fields.
     Other,
 }
@@ -72,6 +76,13 @@ impl Known {
             (Self::LogicalType, 17 | 18) => nested(Self::Geography),
             (Self::Time, 2) => nested(Self::TimeUnit),
             (Self::LogicalType | Self::TimeUnit, _) => nested(Self::Other),
+            (Self::PageHeader | Self::DataPage, 1..=4) => plain(I32),
+            (Self::DictionaryPage, 1 | 2) | (Self::DataPageV2, 1..=6) => plain(I32),
+            (Self::DictionaryPage, 3) | (Self::DataPageV2, 7) => plain(TRUE),
+            (Self::PageHeader, 5) => nested(Self::DataPage),
+            (Self::PageHeader, 6) => nested(Self::Other),
+            (Self::PageHeader, 7) => nested(Self::DictionaryPage),
+            (Self::PageHeader, 8) => nested(Self::DataPageV2),
             _ => (None, Self::Other),
         }
     }
@@ -79,7 +90,7 @@ impl Known {
 
 /// Refuses a footer that is damaged or nests too deep. Returns the memory that its schema and its
 /// lists will take.
-pub fn check(footer: &[u8]) -> Result<u64> {
+pub fn check_footer(footer: &[u8]) -> Result<u64> {
     let mut walk = Walk { bytes: Cursor(footer), memory_bytes: 0, is_too_deep: false };
     match walk.footer() {
         Some(()) => Ok(walk.memory_bytes),
@@ -90,7 +101,20 @@ pub fn check(footer: &[u8]) -> Result<u64> {
     }
 }
 
-/// A pass over a footer. Its methods return `None` if the footer is refused.
+/// Returns the unpacked size that a page's header states, unless `bytes` start with no whole header.
+pub fn unpacked_page_bytes(bytes: &[u8]) -> Option<u64> {
+    let (mut walk, mut size) =
+        (Walk { bytes: Cursor(bytes), memory_bytes: 0, is_too_deep: false }, None);
+    walk.fields(Known::PageHeader, |walk, number, kind, inner| {
+        if number == 2 {
+            size = walk.bytes.clone().zigzag().map(i64::cast_unsigned);
+        }
+        walk.skip(kind, inner, DEEPEST_VALUE)
+    })?;
+    size
+}
+
+/// A pass over a footer or a header. Its methods return `None` if that is refused.
 struct Walk<'a> {
     bytes: Cursor<'a>,
     memory_bytes: u64,

@@ -1,0 +1,163 @@
+//! Reads and unpacks the pages of one column, each within the size that its header states.
+//!
+//! The `parquet` crate allocates whatever a header says, and unpacks gzip without any bound. These
+//! checks run first, so that a few damaged bytes cannot take gigabytes.
+
+use std::{
+    io::{self, Cursor, Read},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use bytes::Bytes;
+use parquet::{
+    basic::Compression,
+    column::page::{Page, PageReader},
+    errors::{ParquetError, Result},
+    file::{
+        metadata::ColumnChunkMetaData,
+        reader::{ChunkReader, Length},
+        serialized_reader::SerializedPageReader,
+    },
+};
+use rotamax_base::ByteSize;
+
+use super::{failure, source::Source, thrift};
+
+const LARGEST_PAGE_BYTES: u64 = 256 << 20;
+/// A header is looked for in this many bytes, in turn. It is long only if it quotes long strings.
+const HEADER_BYTES: [u64; 4] = [8 << 10, 128 << 10, 2 << 20, 32 << 20];
+/// Some old writers stored LZ4 as frames, which start like this. The crate unpacks those without a
+/// bound too, but they grow at most this many times.
+const LZ4_FRAME_MAGIC: &[u8] = b"\x04\x22\x4d\x18";
+const LZ4_GROWTH: u64 = 255;
+
+/// Gives out the unpacked pages of one column in one row group.
+pub struct Unpacker {
+    /// The crate's reader. It leaves gzip pages as they are stored.
+    pub stored: SerializedPageReader<ColumnBytes>,
+    bytes: Arc<ColumnBytes>,
+    is_gzip: bool,
+}
+
+impl Unpacker {
+    pub fn open(source: &Source, chunk: &ColumnChunkMetaData, rows: i64) -> Result<Self> {
+        let is_gzip = matches!(chunk.compression(), Compression::GZIP(_));
+        let is_lz4 = chunk.compression() == Compression::LZ4;
+        let compression = if is_gzip { Compression::UNCOMPRESSED } else { chunk.compression() };
+        let chunk = chunk.clone().into_builder().set_compression(compression).build()?;
+        let bytes =
+            Arc::new(ColumnBytes { source: source.clone(), is_lz4, page_bytes: Arc::default() });
+        let stored = SerializedPageReader::new(bytes.clone(), &chunk, rows.try_into()?, None)?;
+        Ok(Self { stored, bytes, is_gzip })
+    }
+
+    pub fn next_page(&mut self) -> Result<Option<Page>> {
+        let mut page = self.stored.get_next_page()?;
+        match page.as_mut().filter(|_| self.is_gzip) {
+            None | Some(Page::DataPageV2 { is_compressed: false, .. }) => {}
+            Some(Page::DataPageV2 { buf, rep_levels_byte_len, def_levels_byte_len, .. }) => {
+                *buf = self
+                    .gunzip(buf, *rep_levels_byte_len as usize + *def_levels_byte_len as usize)?;
+            }
+            Some(Page::DataPage { buf, .. } | Page::DictionaryPage { buf, .. }) => {
+                *buf = self.gunzip(buf, 0)?;
+            }
+        }
+        Ok(page)
+    }
+
+    /// Unpacks a page whose first `plain_bytes` are not compressed.
+    fn gunzip(&self, stored: &[u8], plain_bytes: usize) -> Result<Bytes> {
+        let size = self.bytes.page_bytes.load(Relaxed) as usize;
+        let (plain, packed) = stored.split_at_checked(plain_bytes).ok_or_else(damaged)?;
+        let mut page = Vec::with_capacity(size + 1);
+        page.extend_from_slice(plain);
+        if let left @ 1.. = size.saturating_sub(plain_bytes) {
+            flate2::bufread::MultiGzDecoder::new(packed)
+                .take(left as u64 + 1)
+                .read_to_end(&mut page)?;
+        }
+        if page.len() == size { Ok(page.into()) } else { Err(damaged()) }
+    }
+}
+
+pub fn damaged() -> ParquetError {
+    ParquetError::General("a page is damaged".into())
+}
+
+/// The file as the reader of one column sees it. That reads a header, and then the page after it.
+#[derive(Clone)]
+pub struct ColumnBytes {
+    source: Source,
+    is_lz4: bool,
+    /// The unpacked size that the last header has stated.
+    page_bytes: Arc<AtomicU64>,
+}
+
+impl Length for ColumnBytes {
+    fn len(&self) -> u64 {
+        self.source.len()
+    }
+}
+
+impl ColumnBytes {
+    /// Returns bytes that start with a whole header, and notes the size that it states.
+    fn read_header(&self, start: u64) -> Result<Bytes> {
+        for bytes in HEADER_BYTES {
+            let bytes = bytes.min(self.len().saturating_sub(start));
+            let head = self.source.get_bytes(start, bytes as usize)?;
+            match thrift::unpacked_page_bytes(&head) {
+                Some(size @ ..=LARGEST_PAGE_BYTES) => {
+                    self.page_bytes.store(size, Relaxed);
+                    return Ok(head);
+                }
+                Some(_) => {
+                    let problem =
+                        format!("a page is damaged, or over {}", ByteSize(LARGEST_PAGE_BYTES));
+                    return Err(ParquetError::General(problem));
+                }
+                None => {}
+            }
+        }
+        Err(damaged())
+    }
+}
+
+/// A page's header. It is fetched only when it is first read, because the crate also opens one at
+/// the start of a page whose header it has already.
+pub struct Header {
+    column: ColumnBytes,
+    start: u64,
+    bytes: Option<Cursor<Bytes>>,
+}
+
+impl Read for Header {
+    fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
+        if self.bytes.is_none() {
+            let bytes = self.column.read_header(self.start);
+            self.bytes = Some(Cursor::new(bytes.map_err(|it| io::Error::other(failure(it)))?));
+        }
+        self.bytes.as_mut().expect("it has been fetched").read(out)
+    }
+}
+
+impl ChunkReader for ColumnBytes {
+    type T = Header;
+
+    fn get_read(&self, start: u64) -> Result<Header> {
+        Ok(Header { column: self.clone(), start, bytes: None })
+    }
+
+    fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes> {
+        // The page is held packed and unpacked at once, in addition to the page that it replaces.
+        let (tracker, page_bytes) = (&self.source.tracker, self.page_bytes.load(Relaxed));
+        let stored = self.source.get_bytes(start, length)?;
+        let is_frame = self.is_lz4 && memchr::memmem::find(&stored, LZ4_FRAME_MAGIC).is_some();
+        let frame_bytes = if is_frame { 2 * LZ4_GROWTH * length as u64 } else { 0 };
+        tracker.ask_for_more(length as u64 + page_bytes.max(frame_bytes))?;
+        Ok(stored)
+    }
+}
