@@ -123,9 +123,8 @@ def test_interrupted_recovery_shuts_a_node_out(plain_cluster, rows, clean_up):
     symptom(is_out and "another cluster" in cluster.log("node-0"), cluster.log("node-0")[-300:])
 
 
-@known_issue("recover-loses-changes-made-on-full-disks")
-def test_recover_loses_changes_made_on_full_disks(plain_cluster, rows):
-    cluster = plain_cluster()
+def loses_a_change(cluster: PlainCluster, rows) -> bool:
+    """Keeps a job while no node can write, and says whether a recovery then forgets that."""
     job = cluster.run("submit", rows, "--epochs", 1, "--wait")["job"]
     # With this limit every write to a file fails, as it does on a full disk.
     for node in cluster.nodes:
@@ -137,5 +136,13 @@ def test_recover_loses_changes_made_on_full_disks(plain_cluster, rows):
         cluster.start(name)
     eventually("the alarm is raised", lambda: has_alarm(cluster))
     cluster.ask("cluster", "recover", "--force")
-    was_confirmed = keep.status == 0 and not keep.error
-    symptom(was_confirmed and not cluster.job(job)["kept"], "`keep` gave no warning, and was lost")
+    status = cluster.attempt("status", job, "--json")
+    is_kept = status.status != 0 or json.loads(status.output)["kept"]
+    return keep.status == 0 and not keep.error and not is_kept
+
+
+@known_issue("recover-loses-changes-made-on-full-disks")
+def test_recover_loses_changes_made_on_full_disks(plain_cluster, rows):
+    # Now and then the command fails or the change survives, so it tries several clusters.
+    for _ in range(6):
+        symptom(loses_a_change(plain_cluster(), rows), "`keep` gave no warning, and was lost")
