@@ -53,7 +53,7 @@ test-python: install-package
 	.venv/bin/pytest
 
 # Each open bug must still show (docs/known-issues.md). The tests mostly wait, so several run at once.
-test-known-issues: build .venv/ready
+test-known-issues: build install-package
 	.venv/bin/pytest -rxfE --numprocesses 6 --dist worksteal tests/known_issues
 
 # Only a debug build has the failpoints.
