@@ -8,8 +8,13 @@ job's catalogue were deleted, and the model never answered again.
 **Fix.** A node no longer deletes a saved copy by itself, whatever went wrong. It sets the copy aside, tells the leader,
 and tries it again with a growing pause (`worker/src/store/health.rs`). The leader stops counting the copy, has another
 made, and removes it once enough others are verified or no job wants it. An object with a copy that is only unreadable is
-not gone for good. Copies with the wrong bytes are kept too, because a disk can give wrong bytes for a while. The one
-exception is such a copy on a disk that has no room for its replacement, where keeping it would block the repair.
+not gone for good. Copies with the wrong bytes are kept too, because a disk can give wrong bytes for a while. Only after
+ten failure timeouts can such a copy fail a running job, or give way to its replacement on a full disk, and then only if
+another copy has been verified.
+
+The first version had three holes. It removed a damaged copy from a full disk at once, even the last one. It let a few
+seconds of wrong bytes fail a running job. And it forgot at a restart which copies were set aside, so a damaged one counted
+again. An empty file now marks each.
 
 Two neighbours were fixed with it. Listing the folder skipped a file whose size could not be read, so its part of a pack
 would have been punched out as garbage. And a removal that failed was never tried again.

@@ -35,6 +35,7 @@ pub enum Fault {
     UnreadableDisk,
     UnreadableDisks,
     UnreadableCopies,
+    WrongBytes,
     FlippedBit,
     ResetConnections,
     Isolation,
@@ -57,7 +58,7 @@ pub enum Fault {
 }
 
 /// Every fault, with the name under which a run counts it.
-pub const FAULTS: [(Fault, &str); 30] = [
+pub const FAULTS: [(Fault, &str); 31] = [
     (Fault::Crash, "fault: crash"),
     (Fault::PowerLoss, "fault: power loss"),
     (Fault::Blackout, "fault: power loss everywhere"),
@@ -69,6 +70,7 @@ pub const FAULTS: [(Fault, &str); 30] = [
     (Fault::UnreadableDisk, "fault: every read of a disk fails"),
     (Fault::UnreadableDisks, "fault: every read of every disk fails"),
     (Fault::UnreadableCopies, "fault: reads of some copies fail"),
+    (Fault::WrongBytes, "fault: disks give wrong bytes for a while"),
     (Fault::FlippedBit, "fault: flipped bit on disk"),
     (Fault::ResetConnections, "fault: all connections reset"),
     (Fault::Isolation, "fault: node cut off"),
@@ -171,6 +173,12 @@ impl Fault {
                 let fault = pick(&[ReadsFail, EverythingFails, FilesAreMissing]);
                 let nodes = if self == Self::UnreadableDisk { vec![node] } else { cluster.nodes() };
                 nodes.iter().for_each(|&node| disk::fail_reads(node, Some(fault)));
+                healed.await;
+                nodes.iter().for_each(|&node| disk::fail_reads(node, None));
+            }
+            Self::WrongBytes => {
+                let nodes = if chance(0.5) { vec![node] } else { cluster.nodes() };
+                nodes.iter().for_each(|&node| disk::fail_reads(node, Some(ReadFault::WrongBytes)));
                 healed.await;
                 nodes.iter().for_each(|&node| disk::fail_reads(node, None));
             }

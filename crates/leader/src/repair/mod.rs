@@ -13,7 +13,7 @@ mod verification;
 use std::collections::{BTreeMap, BTreeSet};
 
 use rotamax_base::Digest;
-use rotamax_wire::{Command, Defect, NodeName, Object, Pin, StoredCopy};
+use rotamax_wire::{Command, NodeName, Object, Pin, StoredCopy};
 
 use self::{copying::CopyQueues, verification::Verifications};
 use crate::{
@@ -183,7 +183,10 @@ fn compare(cluster: &Cluster, objects: &[(Object, DesiredReplicas)]) -> Differen
         let replicas = found.map_or(&[][..], |(_, replicas)| replicas);
         match desired.replicas {
             0 => {}
-            count if !are_enough(replicas, count) => short.push((object, desired)),
+            count if !are_enough(replicas, count) => {
+                short.push((object, desired));
+                excess.extend(copies_in_the_way(cluster, object.digest, replicas));
+            }
             _ => excess.extend(excess_of(cluster, object.digest, replicas, desired)),
         }
     }
@@ -191,7 +194,7 @@ fn compare(cluster: &Cluster, objects: &[(Object, DesiredReplicas)]) -> Differen
     for bad in cluster.replicas.set_aside().iter() {
         let is_wanted = is_pinned(cluster, &bad.copy)
             || objects.binary_search_by_key(&bad.copy.object.digest, |it| it.0.digest).is_ok();
-        if !is_wanted || is_in_the_way(cluster, bad) {
+        if !is_wanted {
             garbage.push((bad.node.clone(), bad.copy));
         }
     }
@@ -206,10 +209,18 @@ fn is_pinned(cluster: &Cluster, copy: &StoredCopy) -> bool {
     }
 }
 
-/// Whether a copy has the wrong bytes, and takes the space that its replacement may need.
-fn is_in_the_way(cluster: &Cluster, bad: &BadCopy) -> bool {
-    let spare_bytes = cluster.members.spare_disk_bytes(&cluster.members[&bad.node]);
-    bad.defect == Defect::Damaged && spare_bytes < bad.copy.object.file_bytes()
+/// Returns the copies of an object that is short of copies which are damaged beyond hope, and take
+/// the space that a replacement needs. They go only if there is a good copy to replace them from.
+fn copies_in_the_way(cluster: &Cluster, digest: Digest, copies: &[Replica]) -> Option<Excess> {
+    let is_in_the_way = |bad: &&BadCopy| {
+        let spare_bytes = cluster.members.spare_disk_bytes(&cluster.members[&bad.node]);
+        bad.is_beyond_hope(cluster.now, cluster.timeouts)
+            && spare_bytes < bad.copy.object.file_bytes()
+    };
+    let bad = cluster.replicas.set_aside().of(&digest).iter().filter(is_in_the_way);
+    let surplus = Vec::from_iter(bad.map(|it| (it.node.clone(), it.copy)));
+    let good = copies.iter().find(|it| it.is_fsynced()).filter(|_| !surplus.is_empty())?;
+    Some(Excess { digest, kept: vec![(good.node.clone(), good.copy)], surplus })
 }
 
 /// Returns which copies of an object should stay and which should go, if any should go. The object

@@ -1,7 +1,7 @@
 //! Tests repair on small clusters whose tasks end only when a test says so.
 
 use rotamax_base::Variant;
-use rotamax_wire::{FencingToken, MakeCopy, NodeSpec, Task, Timeouts, VerifyCopies};
+use rotamax_wire::{Defect, FencingToken, MakeCopy, NodeSpec, Task, Timeouts, VerifyCopies};
 
 use super::*;
 use crate::testing::{cluster_of, confirm_all, copy, node, object, spec, start_task};
@@ -162,6 +162,9 @@ fn copies_that_are_set_aside_are_kept_until_they_are_replaced_or_unwanted() {
     for defect in [Defect::Unreadable, Defect::Damaged] {
         let mut bench = Bench::new((0..3).map(spec), &[0, 1]);
         (0..2).for_each(|it| bench.cluster.replicas.put_aside(&node(it), copy(1), defect));
+        bench.review(TWO);
+        bench.cluster.set_time(2 * bench.cluster.timeouts.repair_delay());
+        assert!(!bench.cluster.is_gone_for_good(&object()));
         assert_eq!(bench.settle(), []);
         assert_eq!(bench.cluster.replicas.set_aside().iter().count(), 2);
         assert_eq!(bench.cluster.is_missing(&object()), defect == Defect::Damaged);
@@ -180,11 +183,27 @@ fn copies_that_are_set_aside_are_kept_until_they_are_replaced_or_unwanted() {
 }
 
 #[test]
-fn only_a_damaged_copy_gives_way_to_its_replacement_on_a_full_disk() {
-    for (defect, removers) in [(Defect::Unreadable, vec![]), (Defect::Damaged, vec![1])] {
+fn on_a_full_disk_only_a_copy_that_stays_damaged_gives_way_and_only_to_a_verified_one() {
+    let (damaged, unreadable) = (Some(Defect::Damaged), Some(Defect::Unreadable));
+    for (defects, removers) in [
+        ([None, damaged], vec![1]),
+        ([None, unreadable], vec![]),
+        ([damaged, damaged], vec![]),
+        ([unreadable, damaged], vec![]),
+    ] {
         let mut bench = Bench::new((0..2).map(spec), &[0, 1]);
-        bench.leave_spare(1, 0);
-        bench.cluster.replicas.put_aside(&node(1), copy(1), defect);
+        for (session, defect) in (0..).zip(defects) {
+            bench.cluster.members.add_stored_bytes(&node(session), spec(0).disk_bytes);
+            if let Some(defect) = defect {
+                bench.cluster.replicas.put_aside(&node(session), copy(1), defect);
+            }
+        }
+        for timeouts in [0, 9, 10] {
+            bench.finish_tasks();
+            bench.cluster.set_time(timeouts * bench.cluster.timeouts.failure_timeout);
+            assert_eq!(bench.review(TWO), NOTHING);
+        }
+        bench.finish_tasks();
         assert_eq!(bench.review(TWO)[1], removers);
     }
 }

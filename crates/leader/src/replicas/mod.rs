@@ -147,7 +147,7 @@ impl Replicas {
     pub fn put_aside(&mut self, node: &NodeName, copy: StoredCopy, defect: Defect) {
         self.losses += 1;
         if self.remove_one(node, &copy) {
-            self.set_aside.insert(BadCopy { node: node.clone(), copy, defect });
+            self.set_aside.insert(BadCopy { node: node.clone(), copy, defect, since: self.now });
         }
     }
 

@@ -1,16 +1,28 @@
 //! The copies that their nodes cannot read. They do not count, but they still take disk, and they may
 //! become readable again.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use rotamax_base::Digest;
-use rotamax_wire::{Defect, NodeName, StoredCopy};
+use rotamax_wire::{Defect, NodeName, StoredCopy, Timeouts};
 
 /// One copy that its node has set aside.
 pub(crate) struct BadCopy {
     pub node: NodeName,
     pub copy: StoredCopy,
     pub defect: Defect,
+    /// When this leader heard of the defect.
+    pub since: Duration,
+}
+
+impl BadCopy {
+    /// Whether the copy has been damaged for so long that it will surely stay so. A disk can give
+    /// wrong bytes, or none, for a while.
+    pub fn is_beyond_hope(&self, now: Duration, timeouts: Timeouts) -> bool {
+        const FAILURE_TIMEOUTS: u32 = 10;
+        self.defect == Defect::Damaged
+            && now >= self.since + FAILURE_TIMEOUTS * timeouts.failure_timeout
+    }
 }
 
 /// The copies that the nodes in session have set aside, by object.

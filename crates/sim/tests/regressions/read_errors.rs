@@ -59,6 +59,24 @@ fn a_job_waits_while_every_copy_of_some_of_its_data_is_unreadable() {
 }
 
 #[test]
+fn a_running_job_survives_a_while_in_which_every_disk_gives_wrong_bytes() {
+    on_many_seeds(|| async {
+        let plan = JobPlan { epochs: 12, ..JobPlan::default() };
+        let (cluster, job) = start_job(NodePlan::large(3), plan).await;
+        Trigger::AfterCommit.wait().await;
+        let set = |fault| cluster.nodes().into_iter().for_each(|it| disk::fail_reads(it, fault));
+        set(Some(ReadFault::WrongBytes));
+        let heal = async {
+            sleep(seconds(15)).await;
+            set(None);
+        };
+        let _ = futures::join!(query(&cluster, job), heal);
+        cluster.settle().await;
+        assert_finishes(&cluster, job).await;
+    });
+}
+
+#[test]
 fn the_copies_on_a_disk_that_stays_unreadable_are_made_again_elsewhere() {
     on_many_seeds(|| async {
         let (cluster, job) = finished_job(4).await;

@@ -3,6 +3,7 @@
 //! A saved copy that fails in any way is **set aside**. It is no longer served, and the leader stops
 //! counting it and has another made. But its file is kept, because the fault may pass, and the other
 //! copies may be failing too. It is tried again until it reads well or the leader has it removed.
+//! An empty file **marks** it meanwhile, so that it does not count again when the node restarts.
 //!
 //! If nothing on the disk can be read, the watchdog is told, and the node behaves as if it were down.
 
@@ -16,6 +17,7 @@ use rotamax_wire::{Defect, Durability};
 
 use super::{CopyFile, ObjectStore, Reader, Traffic, format_file_name, no_copy};
 
+const MARK_PREFIX: &str = "set-aside.";
 /// The scrubber reads no faster than this, and pauses between its rounds.
 const SCRUB_BYTES_PER_SECOND: f64 = 4e6;
 const SCRUB_PAUSE_IN_FAILURE_TIMEOUTS: u32 = 10;
@@ -24,7 +26,42 @@ const RETRY_PAUSE_IN_FAILURE_TIMEOUTS: u32 = 10;
 /// If the format file cannot be read, this many copies are tried before the whole disk is blamed.
 const COPIES_PROBED: usize = 3;
 
+fn mark_name(number: u64) -> String {
+    format!("{MARK_PREFIX}{number:x}")
+}
+
+/// Returns the number of the copy that a file of this name marks, or `None` for any other file.
+pub(super) fn marked_by(name: &str) -> Option<u64> {
+    u64::from_str_radix(name.strip_prefix(MARK_PREFIX)?, 16).ok()
+}
+
 impl ObjectStore {
+    /// Sets aside the copies that an earlier process marked, until they have been tried again.
+    pub(super) fn restore_marks(&self, numbers: Vec<u64>) {
+        for number in numbers {
+            self.marks.lock().unwrap().insert(number);
+            if !self.inventory().set_aside(number, Defect::Unreadable, self.runtime.now()) {
+                self.unmark(number);
+            }
+        }
+    }
+
+    /// Marks a copy that is set aside, unless it is marked. If that fails, the next retry tries again.
+    fn mark(&self, number: u64) {
+        if !self.marks.lock().unwrap().contains(&number)
+            && self.disk.create().and_then(|file| file.finish(&mark_name(number), true)).is_ok()
+        {
+            self.marks.lock().unwrap().insert(number);
+        }
+    }
+
+    /// Removes a copy's mark, if it has one. One that stays only has the copy checked at the next start.
+    pub(super) fn unmark(&self, number: u64) {
+        if self.marks.lock().unwrap().remove(&number) {
+            let _ = self.disk.remove(&mark_name(number));
+        }
+    }
+
     /// Checks the disk and its copies for as long as the node runs.
     pub async fn keep_checking(self: Arc<Self>) {
         futures::future::join(self.scrub(), self.probe_and_retry()).await;
@@ -97,8 +134,9 @@ impl ObjectStore {
             };
             tracing::warn!("setting aside {what} copy of {}: {why}", file.copy.object.digest);
             self.damaged_copies.fetch_add(1, Ordering::Relaxed);
-            if is_scratch {
-                self.unlink(&file);
+            match is_scratch {
+                true => self.unlink(&file),
+                false => self.mark(file.copy.number),
             }
         }
         was_in_use
@@ -157,8 +195,15 @@ impl ObjectStore {
     /// Serves a copy that was set aside again, if it now matches its hash.
     pub(super) fn retry(self: &Arc<Self>, file: CopyFile) {
         let result = self.check_hash(file).map_err(|why| self.defect_shown_by(&why));
-        if self.inventory().note_retry(file, result, self.runtime.now()) {
-            tracing::info!("the copy of {} can be read again", file.copy.object.digest);
+        // The mark goes first, because the copy may fail anew as soon as it is served.
+        if result.is_ok() {
+            self.unmark(file.copy.number);
+        }
+        let is_set_aside = self.inventory().note_retry(file, result, self.runtime.now());
+        match result {
+            _ if !is_set_aside => {}
+            Ok(()) => tracing::info!("the copy of {} can be read again", file.copy.object.digest),
+            Err(_) => self.mark(file.copy.number),
         }
     }
 

@@ -194,7 +194,7 @@ impl Inventory {
     }
 
     /// Records another try of a copy that is set aside, and tells the leader of any change. Returns
-    /// whether the copy is served again.
+    /// false if the copy has been withdrawn in the meantime.
     pub fn note_retry(
         &mut self,
         file: CopyFile,
@@ -215,7 +215,7 @@ impl Inventory {
                 self.report(Report::SetAside(file.copy, defect));
             }
         }
-        result.is_ok()
+        true
     }
 
     /// Records that the name of a withdrawn copy has been removed from the disk.

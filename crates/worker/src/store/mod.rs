@@ -22,9 +22,12 @@ mod tests;
 mod transfer;
 mod watchdog;
 
-use std::sync::{
-    Arc, Mutex, MutexGuard,
-    atomic::{AtomicU64, Ordering},
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 use rotamax_base::{Digest, Error, ErrorKind, Result};
@@ -79,6 +82,8 @@ pub(crate) struct ObjectStore {
     damaged_copies: AtomicU64,
     /// The withdrawn copies whose names could not be removed. The scrubber tries again.
     not_unlinked: Mutex<Vec<CopyFile>>,
+    /// The numbers of the copies that are marked on the disk as set aside.
+    marks: Mutex<BTreeSet<u64>>,
 }
 
 impl ObjectStore {
@@ -93,6 +98,7 @@ impl ObjectStore {
         let disk = watchdog.watch(disk);
         let names = disk.list()?;
         check_folder_format(&Vec::from_iter(names.iter().map(|(name, _)| name)))?;
+        let marked = names.iter().filter_map(|(name, _)| health::marked_by(name)).collect();
         let (mut cluster, mut found) = (None, Vec::with_capacity(names.len()));
         for (name, bytes) in names {
             if let Some(number) = name.strip_prefix(CLUSTER_FILE_PREFIX) {
@@ -113,11 +119,13 @@ impl ObjectStore {
             cluster: Mutex::new(cluster),
             damaged_copies: AtomicU64::new(0),
             not_unlinked: Mutex::default(),
+            marks: Mutex::default(),
             runtime,
             timeouts,
             disk,
             watchdog,
         };
+        store.restore_marks(marked);
         store.trim_packs();
         Ok(Arc::new(store))
     }
@@ -215,7 +223,10 @@ impl ObjectStore {
                 tracing::warn!("cannot remove a copy of {:?}: {error}", file.copy.object.digest);
                 self.not_unlinked.lock().unwrap().push(*file);
             }
-            _ => self.inventory().note_unlinked(file),
+            _ => {
+                self.inventory().note_unlinked(file);
+                self.unmark(file.copy.number);
+            }
         }
     }
 

@@ -208,6 +208,7 @@ fn a_copy_that_fails_in_any_way_keeps_its_file_and_is_served_again_once_it_reads
             |disk, _| {
                 let names = &mut *disk.names();
                 std::mem::swap(&mut names.present, &mut names.removed);
+                names.sync_fails ^= true;
             },
             Defect::Unreadable,
         ),
@@ -232,6 +233,29 @@ fn a_copy_that_fails_in_any_way_keeps_its_file_and_is_served_again_once_it_reads
         due.into_iter().for_each(|file| bench.store.retry(file));
         assert!(matches!(sent.try_recv(), Ok(Report::Readable(copy)) if copy == file.copy));
         assert_eq!(bench.ids(), [1, 3]);
+    }
+}
+
+#[test]
+fn a_copy_stays_set_aside_through_a_restart_and_leaves_nothing_behind() {
+    for heals in [false, true] {
+        let bench = Bench::new();
+        bench.write(&[1, 2]).unwrap();
+        let file = bench.file(1);
+        let flip = |disk: &MemoryDisk| disk.file(&file.name()).unwrap().lock().unwrap()[0] ^= 1;
+        flip(&bench.disk);
+        bench.store.reader(digest(1)).unwrap().verify().unwrap_err();
+        let bench = bench.lose_power();
+        assert_eq!(bench.ids(), [2]);
+        if heals {
+            flip(&bench.disk);
+            bench.store.retry(file);
+        } else {
+            bench.store.remove(&[file.copy.number]);
+            bench.runtime.run_threads();
+        }
+        assert_eq!(bench.disk.names().present.len(), 1 + usize::from(heals));
+        assert_eq!(bench.restart().ids().contains(&1), heals);
     }
 }
 
