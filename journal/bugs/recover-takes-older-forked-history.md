@@ -11,6 +11,9 @@ and lacked, and the nodes that did not answer. Those nodes can still join. Any o
 raises the alarm, and a recovery refuses. `--force` takes the history with the most changes, and the result counts more
 recoveries than either, so no term is used again.
 
+A first version let a later recovery rely on what had been given up. A rehearsal that was forced then still won in silence.
+So that record now only lets nodes join, and a recovery objects to every position that its source has not passed through.
+
 A position from before the last 64 leaders cannot be checked. A recovery now objects to one. A joining node is still let in
 with one, because otherwise any node that had been away for long would stop the cluster.
 

@@ -221,7 +221,9 @@ impl Cluster {
             let started = loop {
                 match Node::start(spec.clone(), timeouts, host()).await {
                     Ok(started) => break started,
-                    Err(error) => trace::note(format_args!("node{node} cannot start: {error}")),
+                    Err(error) => {
+                        assert!(disk::is_folder_error(&error), "it cannot start: {error}")
+                    }
                 }
                 executor::sleep(Duration::from_secs(1)).await;
             };

@@ -195,7 +195,7 @@ impl RecordLineage {
     }
 
     /// Whether an operator has chosen to go on without `other`, which `node` has seen.
-    pub fn has_given_up(&self, node: &NodeName, other: LogPosition) -> bool {
+    fn has_given_up(&self, node: &NodeName, other: LogPosition) -> bool {
         let was_absent =
             |(name, recovery): &(NodeName, u32)| name == node && other.recoveries < *recovery;
         self.may_follow(other)
@@ -203,7 +203,8 @@ impl RecordLineage {
                 || self.absent_nodes.iter().any(was_absent))
     }
 
-    /// Whether a node that has seen `other` knows of nothing that these records should have.
+    /// Whether a node that has seen `other` may join, because it knows of nothing that these records
+    /// should have.
     pub fn accounts_for(&self, node: &NodeName, other: LogPosition) -> bool {
         self.contains(other) || self.has_given_up(node, other)
     }

@@ -335,11 +335,21 @@ fn read_fault(node: usize) -> Option<ReadFault> {
 
 /// Fails if a fault keeps the node from using its folder.
 fn check_reachable(node: usize) -> Result<()> {
-    match read_fault(node) {
-        Some(ReadFault::EverythingFails) => Err(Error::new(ErrorKind::Io, "the disk is dead")),
-        Some(ReadFault::FilesAreMissing) => Err(Error::not_found("there is no such folder")),
-        _ => Ok(()),
+    read_fault(node).and_then(folder_error).map_or(Ok(()), Err)
+}
+
+fn folder_error(fault: ReadFault) -> Option<Error> {
+    match fault {
+        ReadFault::EverythingFails => Some(Error::new(ErrorKind::Io, "the disk is dead")),
+        ReadFault::FilesAreMissing => Some(Error::not_found("there is no such folder")),
+        ReadFault::ReadsFail | ReadFault::WrongBytes => None,
     }
+}
+
+/// Returns whether this is the error of a fault that keeps a node from using its folder.
+pub(crate) fn is_folder_error(error: &Error) -> bool {
+    let faults = [ReadFault::EverythingFails, ReadFault::FilesAreMissing];
+    faults.into_iter().any(|fault| folder_error(fault).as_ref() == Some(error))
 }
 
 /// The disk of the node with this number.

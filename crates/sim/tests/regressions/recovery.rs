@@ -2,6 +2,7 @@
 
 use futures::future::join;
 use rotamax_base::ErrorKind;
+use rotamax_runtime::KeyValue;
 use rotamax_sim::{FaultRates, Trigger, count_of, etcd, sleep};
 use rotamax_wire::{ListJobs, RecoverOptions, StoredCopy, record::Key};
 use rotamax_worker::{LINEAGE_KEY, STATE_PREFIX};
@@ -326,17 +327,20 @@ fn a_damaged_record_is_written_again_from_another_member_or_from_a_replica() {
 
 #[test]
 fn records_that_cannot_be_mended_stop_the_cluster_until_it_is_recovered() {
-    on_many_seeds(|| async {
-        let (cluster, _) = cluster_and_old_snapshot(3).await;
-        power_off(&cluster);
-        let before = saved_files();
-        etcd::damage(&[0, 1, 2], LINEAGE_KEY, |mut found| found.value.pop().map(|_| found));
-        power_on(&cluster);
-        assert_stops(&cluster, "etcd's records are damaged").await;
-        assert_eq!(saved_files(), before);
-        recover(&cluster).await;
-        assert_nothing_was_lost(&cluster).await;
-    });
+    on_many_seeds(|| lose_the_lineage(|mut found| found.value.pop().map(|_| found)));
+    on_many_seeds(|| lose_the_lineage(|_| None));
+}
+
+async fn lose_the_lineage(change: fn(KeyValue) -> Option<KeyValue>) {
+    let (cluster, _) = cluster_and_old_snapshot(3).await;
+    power_off(&cluster);
+    let before = saved_files();
+    etcd::damage(&[0, 1, 2], LINEAGE_KEY, change);
+    power_on(&cluster);
+    assert_stops(&cluster, "etcd's records are damaged").await;
+    assert_eq!(saved_files(), before);
+    recover(&cluster).await;
+    assert_nothing_was_lost(&cluster).await;
 }
 
 /// Slow disks keep the replicas well behind etcd, so an answer that did not wait for them is lost.

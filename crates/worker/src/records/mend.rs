@@ -37,6 +37,13 @@ impl RecordReplica {
     /// ones. If there are none it fails, and raises the alarm unless they are of another format.
     /// It uses up the fence, so the caller must end its term in any case.
     pub async fn mend(&self, fence: Fence, damaged: Records, why: Error) -> Result<()> {
+        // Records without a lineage are of version 1, unless this node has seen them with one.
+        let cluster = damaged.cluster_record().ok().flatten().map(|record| record.id);
+        let is_own = self.positions().latest.is_some_and(|own| Some(own.cluster()) == cluster);
+        let why = match is_own && !damaged.0.contains_key(LINEAGE_KEY) {
+            true => Error::damaged(format!("the key {LINEAGE_KEY} is missing")),
+            false => why,
+        };
         let (sound, source) = match self.read_other_members(fence).await? {
             Some(sound) => (sound, "another of etcd's members".to_owned()),
             None if why.kind != ErrorKind::Damaged => return Err(why),

@@ -93,10 +93,9 @@ fn objections(source: &Source, scan: &ReplicaScan, alarm: &Alarm) -> Result<Vec<
             "there was no answer from {silent}, which may have later records"
         )));
     }
-    // A position that is too old for the lineage to list may be of another history.
-    let ahead = scan.known(alarm).filter(|&(node, position)| {
-        !source.lineage.lists(position) && !source.lineage.has_given_up(node, position)
-    });
+    // A position that is too old to be listed may be of another history. So may one that an earlier
+    // recovery gave up, if that recovery was only a rehearsal.
+    let ahead = scan.known(alarm).filter(|&(_, position)| !source.lineage.lists(position));
     let ahead = list(ahead.map(|(name, _)| name));
     if !ahead.is_empty() {
         let source = source.node.as_deref().unwrap_or("etcd");
@@ -173,8 +172,7 @@ impl RecordReplica {
         if let Some(Source { node, mut records, lineage }) = source {
             // Each lost change may have given out one job number.
             let known = || scan.known(&alarm).map(|(_, position)| position);
-            let lost = scan.known(&alarm).filter(|&(node, it)| !lineage.accounts_for(node, it));
-            let lost = lost.map(|(_, position)| position.changes()).max();
+            let lost = known().filter(|&it| !lineage.contains(it)).map(LogPosition::changes).max();
             records
                 .skip_job_numbers(lost.unwrap_or(0).saturating_sub(lineage.position().changes()))?;
             let absent = scan.absent(&records)?;
@@ -228,7 +226,13 @@ impl RecordReplica {
             }
             let is_better = |&(position, node, _): &(LogPosition, &NodeName, &str)| match &source {
                 Some(source) if from.is_some() => source.node != from,
-                Some(source) if source.lineage.accounts_for(node, position) => false,
+                Some(source) if source.lineage.contains(position) => false,
+                // The node has since followed these records, and has only kept an old replica.
+                Some(source)
+                    if scan.answers[node].1.latest.is_some_and(|it| source.lineage.lists(it)) =>
+                {
+                    false
+                }
                 // etcd may have more changes and still lack some: a leader can write a few, unseen
                 // by anyone, before it meets a node that knows more.
                 Some(Source { node: None, .. }) | None => true,

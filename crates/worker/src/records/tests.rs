@@ -149,28 +149,32 @@ fn a_replica_ends_before_a_damaged_file_but_remembers_its_position() {
 /// A backup was restored and recovered as a rehearsal, and one node has kept that folder.
 #[test]
 fn a_history_does_not_win_in_silence_because_it_has_been_recovered() {
-    World::run(async |world| {
-        let [live, rehearsed] = ["a", "b"].map(|name| replica(world, name));
-        let mut replicator = replicator(&["a", "b"]);
-        write(&mut replicator, &live, "backup").await;
-        replicator.remove(1);
-        let backup = rehearsed.read_replica("b").await.unwrap();
-        let lineage = backup.lineage().unwrap().unwrap().recovered(std::iter::empty(), [], 2, None);
-        let mut rehearsal = Replicator::new(backup, lineage, 2, 3, Timeouts::default());
-        rehearsal.admit(0, &mut hello("b")).unwrap();
-        write(&mut rehearsal, &rehearsed, "rehearsal").await;
-        for _ in 0..3 {
-            write(&mut replicator, &live, "live").await;
-        }
-        raise_alarm(world, &rehearsed, rehearsal.position()).await;
+    // The rehearsal may have been forced to go on without the other node.
+    for absent in [None, Some("a".into())] {
+        World::run(async |world| {
+            let [live, rehearsed] = ["a", "b"].map(|name| replica(world, name));
+            let mut replicator = replicator(&["a", "b"]);
+            write(&mut replicator, &live, "backup").await;
+            replicator.remove(1);
+            let backup = rehearsed.read_replica("b").await.unwrap();
+            let lineage =
+                backup.lineage().unwrap().unwrap().recovered(std::iter::empty(), &absent, 2, None);
+            let mut rehearsal = Replicator::new(backup, lineage, 2, 3, Timeouts::default());
+            rehearsal.admit(0, &mut hello("b")).unwrap();
+            write(&mut rehearsal, &rehearsed, "rehearsal").await;
+            for _ in 0..3 {
+                write(&mut replicator, &live, "live").await;
+            }
+            raise_alarm(world, &rehearsed, rehearsal.position()).await;
 
-        assert!(recover(&live, false).await.unwrap_err().message.contains("--force"));
-        assert_eq!(recover(&live, true).await.unwrap().source.as_deref(), Some("a"));
-        assert_eq!(policy_in_etcd(world).await, b"live");
-        // The node whose history was given up can join, and no term is used again.
-        let records = Records::from_etcd(world.etcd.peek("").await.unwrap());
-        let lineage = records.lineage().unwrap().unwrap();
-        Alarm::check(&"b".into(), Some(rehearsal.position()), &records, &lineage).unwrap();
-        assert!(lineage.position().term_at(1) > rehearsal.position().term_at(1_000_000));
-    });
+            assert!(recover(&live, false).await.unwrap_err().message.contains("--force"));
+            assert_eq!(recover(&live, true).await.unwrap().source.as_deref(), Some("a"));
+            assert_eq!(policy_in_etcd(world).await, b"live");
+            // The node whose history was given up can join, and no term is used again.
+            let records = Records::from_etcd(world.etcd.peek("").await.unwrap());
+            let lineage = records.lineage().unwrap().unwrap();
+            Alarm::check(&"b".into(), Some(rehearsal.position()), &records, &lineage).unwrap();
+            assert!(lineage.position().term_at(1) > rehearsal.position().term_at(1_000_000));
+        });
+    }
 }
