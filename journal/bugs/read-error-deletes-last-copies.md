@@ -9,7 +9,7 @@ job's catalogue were deleted, and the model never answered again.
 and tries it again with a growing pause (`worker/src/store/health.rs`). The leader stops counting the copy, has another
 made, and removes it once enough others are verified or no job wants it. An object with a copy that is only unreadable is
 not gone for good. Copies with the wrong bytes are kept too, because a disk can give wrong bytes for a while. Only after
-ten failure timeouts can such a copy fail a running job, or give way to its replacement on a full disk, and then only if
+ten failure timeouts can such a copy give way to its replacement on a full disk, and then only if
 another copy has been verified.
 
 The first version had three holes. It removed a damaged copy from a full disk at once, even the last one. It let a few

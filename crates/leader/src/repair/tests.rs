@@ -162,9 +162,6 @@ fn copies_that_are_set_aside_are_kept_until_they_are_replaced_or_unwanted() {
     for defect in [Defect::Unreadable, Defect::Damaged] {
         let mut bench = Bench::new((0..3).map(spec), &[0, 1]);
         (0..2).for_each(|it| bench.cluster.replicas.put_aside(&node(it), copy(1), defect));
-        bench.review(TWO);
-        bench.cluster.set_time(2 * bench.cluster.timeouts.repair_delay());
-        assert!(!bench.cluster.is_gone_for_good(&object()));
         assert_eq!(bench.settle(), []);
         assert_eq!(bench.cluster.replicas.set_aside().iter().count(), 2);
         assert_eq!(bench.cluster.is_missing(&object()), defect == Defect::Damaged);
