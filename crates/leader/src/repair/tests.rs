@@ -145,6 +145,22 @@ fn a_copy_is_not_moved_to_a_disk_that_it_would_crowd() {
     assert_eq!(bench.settle(), [0, 1].map(node));
 }
 
+/// The second copy is so small that several like it would fit, but the first is far larger.
+#[test]
+fn moves_of_different_sizes_do_not_together_crowd_their_receiver() {
+    let large = Object { digest: Digest([1; 32]), bytes: 1000 };
+    let small = Object { digest: Digest([2; 32]), bytes: 10 };
+    let mut bench = Bench::new((0..3).map(spec), &[]);
+    let copies = [(1, large), (2, small)].map(|(it, object)| StoredCopy { object, ..copy(it) });
+    (0..2).for_each(|holder| bench.cluster.add_copies(&node(holder), copies.to_vec()));
+    bench.leave_spare(0, 0);
+    bench.leave_spare(2, large.file_bytes() + 1);
+    let mut desired = DesiredObjects::default();
+    desired.add([&large, &small], DesiredReplicas::saved(2));
+    bench.repair.reconcile(&mut bench.cluster, desired);
+    assert_eq!(bench.new_copiers(), [2]);
+}
+
 #[test]
 fn a_surplus_copy_is_removed_only_once_the_copies_that_stay_have_been_verified() {
     let mut bench = Bench::new((0..3).map(spec), &[0, 1, 2]);
