@@ -54,8 +54,7 @@ impl ReadingNeeds {
             (Format::Rows, _) => longest_row(RowsFile::new(stream, None)?)?,
             (_, Format::Libsvm | Format::Fasttext) => longest_line(stream).map_err(unreadable)?,
             _ => {
-                let skips_bad_rows = options.bad_row_limit() > 0;
-                let further = table::most_further_bytes(&piece.name, unpack()?.0, skips_bad_rows);
+                let further = table::most_further_bytes(&piece.name, unpack()?.0, options);
                 longest_line(stream).map_err(unreadable)? + further as u64
             }
         };

@@ -66,14 +66,19 @@ pub(super) fn decoder<'a>(
 
 /// The most bytes that any record has after its first line, if the stream is read as a table. It
 /// stops at the first fatal error, which the real reader will report.
-pub(super) fn most_further_bytes(name: &str, stream: Stream, skips_bad_rows: bool) -> usize {
+pub(super) fn most_further_bytes(name: &str, stream: Stream, options: &ReadOptions) -> usize {
     let mut lines = Lines::new(stream, true);
     let Ok(Some(line)) = lines.next(LONGEST_HEADER_BYTES) else { return 0 };
     let Ok((record, header)) = read_header(name, line) else { return 0 };
+    let label = header.iter().position(|name| name == options.label_name().as_bytes());
+    let skips_bad_rows = options.bad_row_limit() > 0;
     let rules =
         Rules { columns: header.len(), keeps_blank_lines: false, skips_bad_rows, is_cut: false };
     let (mut records, mut most) = (Records::new(lines, record, rules), 0);
     while let Ok(true) | Err(ReadError::BadRow(_)) = records.next(LONGEST_LINE_BYTES) {
+        if label.is_some_and(|label| records.check_hides_no_rows(label).is_err()) {
+            break;
+        }
         most = most.max(records.further_bytes());
     }
     most
