@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// A row takes many times its size while it is turned into features, so its size has a bound.
-const LONGEST_ROW_BYTES: usize = 256 << 10;
+pub(crate) const LONGEST_ROW_BYTES: usize = 256 << 10;
 /// The most rows in one request, which bounds the time that it can take.
 pub(crate) const MOST_ROWS: usize = 100_000;
 

@@ -12,6 +12,7 @@ use axum::{
 };
 use rotamax_base::{Digest, Error, Result};
 use serde_json::json;
+use tokio::task::block_in_place;
 
 use crate::{
     Options,
@@ -20,15 +21,17 @@ use crate::{
     listener::Authenticated,
     metrics::Metrics,
     pools::Pool,
-    predict::{self, Answer},
+    predict::{self, Answer, LONGEST_ROW_BYTES},
     refusal::{Refusal, json_response},
     served::{Model, Served, Source, Wanted},
 };
 
-/// A request is small if it is within all three of these. Any other is a batch.
-const SMALL_BODY_BYTES: usize = 16 << 10;
+/// A request is small if it is within both of these. Any other is a batch.
 const SMALL_ROWS: usize = 4;
-const SMALL_TOP: u32 = 100;
+const SMALL_BODY_BYTES: usize = 2 * SMALL_ROWS * LONGEST_ROW_BYTES;
+/// A small request is quick if it is within both of these, and asks for no ancestors.
+const QUICK_BODY_BYTES: usize = 16 << 10;
+const QUICK_TOP: u32 = 100;
 
 const SHORTEST_TOKEN_BYTES: usize = 16;
 
@@ -40,7 +43,9 @@ pub(crate) struct App {
     token: Option<Digest>,
     served: Arc<Served>,
     budget: Arc<Budget>,
-    small_requests: Pool,
+    quick_requests: Pool,
+    /// The other small requests, which must neither wait for batches nor delay the quick ones.
+    slow_requests: Pool,
     batches: Arc<Pool>,
     metrics: Arc<Metrics>,
 }
@@ -71,7 +76,8 @@ impl App {
             token,
             served: Served::new(source, batches.clone(), metrics.clone())?,
             budget,
-            small_requests: Pool::for_small_requests(options.threads)?,
+            quick_requests: Pool::for_small_requests(options.threads)?,
+            slow_requests: Pool::for_small_requests(options.threads)?,
             batches,
             metrics,
         })
@@ -116,6 +122,34 @@ impl App {
         Err(Refusal::new(StatusCode::NOT_FOUND, message))
     }
 
+    /// Chooses the threads that answer a request.
+    fn pool_for(&self, protocol: Protocol, body: &[u8]) -> Result<&Pool, Refusal> {
+        if body.len() > SMALL_BODY_BYTES {
+            return Ok(&self.batches);
+        }
+        let is_short = body.len() <= QUICK_BODY_BYTES;
+        let choose = |rows, Wanted { top, label_separator, .. }: Wanted| {
+            if rows > SMALL_ROWS {
+                &*self.batches
+            } else if is_short && top <= QUICK_TOP && label_separator.is_none() {
+                &self.quick_requests
+            } else {
+                // The search for an ancestor, for one, may have to rank every class.
+                &self.slow_requests
+            }
+        };
+        let parse = || match protocol {
+            Protocol::Predict => {
+                predict::Request::parse(body).map(|it| choose(it.rows(), it.wanted()))
+            }
+            Protocol::Inference { json_bytes } => {
+                inference::Request::parse(body, json_bytes).map(|it| choose(it.rows(), it.wanted()))
+            }
+        };
+        // Parsing a long body must not hold up this thread's other connections.
+        if is_short { parse() } else { block_in_place(parse) }
+    }
+
     /// Answers a request for predictions, and counts it. `model` is called once the body has
     /// arrived.
     async fn respond(
@@ -134,7 +168,7 @@ impl App {
                     "send the request uncompressed",
                 ));
             }
-            let pool = if protocol.is_small(&body)? { &self.small_requests } else { &self.batches };
+            let pool = self.pool_for(protocol, &body)?;
             let (app, model) = (self.clone(), model()?);
             pool.run(move || {
                 let answer = protocol.answer(&app.name, &body, &model, &mut memory)?;
@@ -150,24 +184,6 @@ impl App {
 }
 
 impl Protocol {
-    /// Returns whether a request is small enough for the threads that answer at once.
-    fn is_small(self, body: &[u8]) -> Result<bool, Refusal> {
-        if body.len() > SMALL_BODY_BYTES {
-            return Ok(false);
-        }
-        // The search for an ancestor may have to rank every class.
-        let is_small = |rows, Wanted { top, label_separator, .. }: Wanted| {
-            rows <= SMALL_ROWS && top <= SMALL_TOP && label_separator.is_none()
-        };
-        match self {
-            Self::Predict => {
-                predict::Request::parse(body).map(|it| is_small(it.rows(), it.wanted()))
-            }
-            Self::Inference { json_bytes } => inference::Request::parse(body, json_bytes)
-                .map(|it| is_small(it.rows(), it.wanted())),
-        }
-    }
-
     fn answer(
         self,
         name: &str,
@@ -275,4 +291,58 @@ async fn reload(State(app): Shared) -> Result<Response, Refusal> {
 async fn metrics(State(app): Shared) -> impl IntoResponse {
     let kind = "application/openmetrics-text; version=1.0.0; charset=utf-8";
     ([(header::CONTENT_TYPE, kind)], app.metrics.render(app.budget.reserved_bytes()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{sync::mpsc, time::Duration};
+
+    use rotamax_base::ByteSize;
+    use tokio::{sync::oneshot, time::timeout};
+
+    use super::*;
+
+    /// Keeps a pool of one thread busy until the result is dropped.
+    async fn occupy(app: &Arc<App>, pool: fn(&App) -> &Pool) -> mpsc::Sender<()> {
+        let ((release, released), (start, started)) = (mpsc::channel(), oneshot::channel());
+        let work = move || {
+            start.send(()).unwrap();
+            let _ = released.recv();
+            Ok(())
+        };
+        let app = app.clone();
+        tokio::spawn(async move { pool(&app).run(work).await });
+        started.await.unwrap();
+        release
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    async fn no_request_of_a_few_rows_waits_for_a_batch() {
+        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../model/tests/format-2/numbers.rmx");
+        let options = Options {
+            listen: ([127, 0, 0, 1], 0).into(),
+            name: "model".into(),
+            token_file: None,
+            tls: None,
+            threads: 1,
+            max_request: ByteSize(16 << 20),
+            request_memory: ByteSize(512 << 20),
+        };
+        let app = Arc::new(App::new(Source::Path(path.into()), &options).unwrap());
+        let is_answered = async |body: serde_json::Value| {
+            let response = predict(State(app.clone()), Request::new(body.to_string().into()));
+            let response = timeout(Duration::from_secs(30), response).await;
+            response.is_ok_and(|it| it.status() == StatusCode::OK)
+        };
+
+        let _batch = occupy(&app, |app| &app.batches).await;
+        assert!(is_answered(json!({ "rows": ["1:1"], "top": 101 })).await);
+        let ancestors = json!({ "rows": ["1:1"], "min_probability": 0.5, "label_separator": ">" });
+        assert!(is_answered(ancestors).await);
+        let longest_row = format!("1:1{}2:1", " ".repeat(LONGEST_ROW_BYTES - 8));
+        assert!(is_answered(json!({ "rows": vec![longest_row; SMALL_ROWS] })).await);
+
+        let _slow_request = occupy(&app, |app| &app.slow_requests).await;
+        assert!(is_answered(json!({ "rows": ["1:1"] })).await);
+    }
 }

@@ -175,6 +175,10 @@ impl Model {
     }
 }
 
+fn open_on(pool: &Pool, source: Arc<Source>) -> Result<Model> {
+    pool.install(move || Model::open(&source))
+}
+
 fn open_folder(path: &Path) -> Result<LocalModel> {
     let model = LocalModel::open(path, None)?;
     match model.streamed_bytes().map(ByteSize) {
@@ -229,7 +233,7 @@ impl LastRead {
 
 /// The current model, and its source.
 pub(crate) struct Served {
-    source: Source,
+    source: Arc<Source>,
     current: RwLock<Arc<Model>>,
     /// The lock is held while the source is being read.
     last_read: Mutex<LastRead>,
@@ -251,7 +255,8 @@ impl Served {
     /// Reads the first model. All models are read on the threads of `pool`.
     pub fn new(source: Source, pool: Arc<Pool>, metrics: Arc<Metrics>) -> Result<Arc<Self>> {
         let last_read = Mutex::new(LastRead { stamp: source.stamp(), failure: None });
-        let model = pool.install(|| Model::open(&source))?;
+        let source = Arc::new(source);
+        let model = open_on(&pool, source.clone())?;
         metrics.set_model(model.identity);
         Ok(Arc::new(Self { source, current: RwLock::new(model.into()), last_read, pool, metrics }))
     }
@@ -276,7 +281,7 @@ impl Served {
                 return Err(Error::unavailable("a model is being read already; try again"));
             };
             let stamp = self.source.stamp();
-            let open = AssertUnwindSafe(|| self.pool.install(|| Model::open(&self.source)));
+            let open = AssertUnwindSafe(|| open_on(&self.pool, self.source.clone()));
             let model = catch_unwind(open)
                 .unwrap_or_else(|_| Err(Error::internal("reading the model panicked")));
             last_read.record(stamp, model.as_ref().err(), Instant::now());
@@ -303,7 +308,7 @@ impl Served {
     /// Reloads the model when its files change, or checks that it still answers, for as long as the
     /// server runs.
     pub async fn watch(self: Arc<Self>) {
-        match self.source {
+        match *self.source {
             Source::Path(_) => self.reload_on_change().await,
             Source::Other(_) => self.keep_probing().await,
         }
