@@ -163,6 +163,10 @@ class Client:
         is_given = any(it is not None for it in (data, y, sample_weight, feature_names))
         if is_given == (data_of is not None):
             raise errors.BadInputError("give either the data or data_of")
+        if key is not None and (earlier := self._native.job_with_key(user, key)):
+            view = json.loads(earlier)
+            _inputs.Prepared(rows=[], options={}).warn(view)
+            return self.wait(view["job"], progress=progress) if wait else Job._of(view)
         parent, parent_folder, reading = None, None, None
         if isinstance(warm_start, Model):
             if warm_start._folder is None:

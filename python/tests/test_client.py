@@ -255,3 +255,16 @@ def test_a_job_keeps_its_options_times_and_validation(client, catalogue):
     assert job.submitted_at <= job.ended_at
     html = job._repr_html_()
     assert f"{job.validation['top1']:.2%}" in html and "&lt;b&gt;" in html
+
+
+def test_a_repeated_key_needs_neither_the_parent_nor_the_files(client, cluster, catalogue):
+    parent = client.submit(catalogue.train, epochs=1, wait=True).id
+    job = client.submit(catalogue.train, warm_start=parent, key="again", epochs=1, wait=True).id
+    client.delete(parent)
+    assert client.submit("gone.svm", warm_start=parent, key="again").id == job
+    assert client.submit(data_of=parent, key="again", wait=True).id == job
+    repeat = ["submit", "--cluster", cluster, "--key", "again"]
+    assert command(*repeat, "gone.svm", "--warm-start", parent)["job"] == job
+    with subprocess.Popen(["head", "-c", "1M", "/dev/zero"], stdout=subprocess.PIPE) as writer:
+        subprocess.run([COMMAND, *repeat, "-"], stdin=writer.stdout, check=True)
+    assert writer.returncode == 0

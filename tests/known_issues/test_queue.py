@@ -23,18 +23,6 @@ def follower_of(cluster) -> str:
     return next(node for node in cluster.nodes if node != leader)
 
 
-@known_issue("same-key-again-is-refused")
-def test_same_key_again_is_refused(local_cluster, rows):
-    cluster = local_cluster(options=PATIENT)
-    submit = ["submit", rows, "--epochs", 1, "--wait"]
-    parent = cluster.run(*submit)["job"]
-    submit += ["--warm-start", parent, "--key", "weekly"]
-    cluster.run(*submit)
-    cluster.run("delete", parent)
-    again = cluster.attempt(*submit)
-    symptom(again.status != 0, f"the job exists, but: {again.error}")
-
-
 @known_issue("absent-node-refuses-job-that-fits")
 def test_absent_node_refuses_job_that_fits(local_cluster, rows):
     cluster = local_cluster()

@@ -11,8 +11,9 @@ use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Result};
 use rotamax_data::{Bounds, LeastSize, Piece, ReadOptions, ReadingNeeds, number_lines};
 use rotamax_model::Folder;
 use rotamax_wire::{
-    AbandonUpload, CheckSize, Destination, JobView, Object, Peer, Pin, PlaceUpload, Priority,
-    Source, Submission, SubmitJob, Submitted, WriteObject, record::ParentRecord,
+    AbandonUpload, CheckSize, Destination, GetJobByKey, JobId, JobView, Object, Peer, Pin,
+    PlaceUpload, Priority, Source, Submission, SubmitJob, Submitted, WriteObject,
+    record::ParentRecord,
 };
 
 use crate::{
@@ -166,6 +167,13 @@ impl NewJob {
 }
 
 impl Client {
+    /// Returns the job that `user` has submitted with these words as its key. Call it before
+    /// anything is opened or looked up for a submission, since a repeat needs none of that.
+    pub async fn job_with_key(&self, user: &str, words: &str) -> Result<Option<JobId>> {
+        let request = GetJobByKey { user: user.to_owned(), key: NewJob::key_of(user, words) };
+        Ok(self.ask(request).await?.map(|view| view.job))
+    }
+
     /// Fails if the job's declared bounds cannot fit. [`Self::submit`] checks that too, but this
     /// can be called before any file is opened.
     pub async fn check_bounds(&self, job: &NewJob) -> Result<()> {

@@ -141,6 +141,15 @@ impl Cluster {
         })
     }
 
+    /// Returns the job that was submitted with this key, if there is one, once it is known to fit.
+    fn job_with_key(&self, py: Python, user: Option<&str>, key: &str) -> PyResult<Option<String>> {
+        Task::run(py, 1, None, |task| {
+            let cluster = self.0.get()?;
+            let job = cluster.run(cluster.job_with_key(user.unwrap_or(cluster.user()), key))?;
+            job.map(|job| Ok(to_json(&self.follow(task, job, Until::Admitted)?))).transpose()
+        })
+    }
+
     fn wait(&self, py: Python, job: JobId, on_progress: Option<Py<PyAny>>) -> PyResult<String> {
         Task::run(py, 1, on_progress.as_ref(), |task| {
             Ok(to_json(&self.follow(task, job, Until::Ended)?))

@@ -70,6 +70,7 @@ request_enum! {
         ListEvents -> Vec<AuditEvent>,
         Guarded -> GuardedReply,
         NoteReader -> (),
+        GetJobByKey -> Option<Box<JobView>>,
     }
 }
 
@@ -261,6 +262,15 @@ pub enum GuardedReply {
     Done(ClientResponse),
     /// Nothing was done. A client that still wants the change sends it again with this revision.
     RevisionIs(u64),
+}
+
+/// Asks for the job that a user has submitted with this key, if there is one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetJobByKey {
+    /// The job's owner.
+    pub user: String,
+    /// The key of its submission.
+    pub key: u64,
 }
 
 /// Says that a client is reading an epoch of a job, or has finished. If it falls silent in between,

@@ -8,8 +8,8 @@ use rotamax_data::{BadRow, BadRows};
 use serde_json::Value;
 
 use crate::{
-    AdminChange, Ask, ChargeUpload, CheckSize, ClientRequest, ForgetNode, PlaceUpload, ReadRanges,
-    Request, ScoreWork, Source, Submission, SubmitJob, WriteBatch, WriteObject,
+    AdminChange, Ask, ChargeUpload, CheckSize, ClientRequest, ForgetNode, GetJobByKey, PlaceUpload,
+    ReadRanges, Request, ScoreWork, Source, Submission, SubmitJob, WriteBatch, WriteObject,
 };
 
 /// The most bytes in one message, other than the objects that follow it.
@@ -90,6 +90,9 @@ impl ClientRequest {
             }
             Self::ChargeUpload(ChargeUpload { bytes, .. }) => check_size(*bytes),
             Self::SubmitJob(SubmitJob { submission }) => submission.check(),
+            Self::GetJobByKey(GetJobByKey { user, .. }) => {
+                check_name("the user's name", user, MAX_USER_NAME_CHARS)
+            }
             Self::ForgetNode(ForgetNode { node }) => {
                 check_text("the node's name", node, MAX_TEXT_CHARS)
             }

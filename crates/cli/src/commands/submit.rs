@@ -1,6 +1,9 @@
 //! `rotamax submit`.
 
 use std::{
+    fs::File,
+    io,
+    os::unix::fs::FileTypeExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -9,7 +12,7 @@ use indicatif::ProgressBar;
 use rotamax_base::{Error, Result};
 use rotamax_client::{Blocking, Data, Input, ModelName, NewJob, SharedName, Until, outcome};
 use rotamax_model::Folder;
-use rotamax_wire::{Priority, Source};
+use rotamax_wire::{JobId, Priority, Source};
 
 use crate::{
     Global,
@@ -93,6 +96,15 @@ pub struct PlacementArgs {
 }
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
+    let until = if args.wait { Until::Ended } else { Until::Admitted };
+    if let Some(key) = &args.key {
+        let cluster = global.connect()?;
+        let user = args.user.as_deref().unwrap_or(cluster.user());
+        if let Some(job) = cluster.run(cluster.job_with_key(user, key))? {
+            args.data.iter().chain(&args.validation).try_for_each(|path| drain_if_pipe(path))?;
+            return report(&cluster, job, until, global);
+        }
+    }
     let (config, read) = args.job.config()?;
     let cluster = global.connect()?;
     let source = args.source(&cluster)?;
@@ -127,9 +139,21 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     let bar = upload_bar(&data);
     let submitted = cluster.run(cluster.submit(&job, &data, &|bytes| bar.inc(bytes)));
     bar.finish_and_clear();
+    report(&cluster, submitted?.job, until, global)
+}
 
-    let until = if args.wait { Until::Ended } else { Until::Admitted };
-    let view = follow(&cluster, submitted?.job, until)?;
+/// Reads a pipe to its end, so that the program that writes to it neither fails nor hangs.
+fn drain_if_pipe(path: &Path) -> Result<()> {
+    if path == Path::new("-") {
+        io::copy(&mut io::stdin(), &mut io::sink())?;
+    } else if path.metadata().is_ok_and(|it| it.file_type().is_fifo()) {
+        io::copy(&mut File::open(path)?, &mut io::sink())?;
+    }
+    Ok(())
+}
+
+fn report(cluster: &Blocking, job: JobId, until: Until, global: &Global) -> Result<()> {
+    let view = follow(cluster, job, until)?;
     crate::job_view::warnings(&view).for_each(|warning| tracing::warn!("{warning}"));
     let printed =
         if global.json || outcome(&view).is_ok() { global.report_job(&view) } else { Ok(()) };

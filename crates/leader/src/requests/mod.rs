@@ -109,6 +109,7 @@ impl RequestHandler<'_> {
             }),
             R::SubmitJob(it) => it.answer(|it| self.submit(user, *it.submission)),
             R::GetJob(it) => it.answer(|it| self.job_view(it.job)),
+            R::GetJobByKey(it) => it.answer(|it| Ok(self.job_with_key(&it.user, it.key))),
             R::WaitForJob(it) => it.answer(|it| self.job_view(it.job)),
             R::ListJobs(it) => it.answer(|_| Ok(self.jobs.list())),
             R::CancelJob(it) => it.answer(|it| self.cancel(user, it)),
@@ -163,6 +164,11 @@ impl RequestHandler<'_> {
         self.jobs.get(id).map(Job::view).ok_or_else(|| no_such_job(id))
     }
 
+    fn job_with_key(&self, user: &str, key: u64) -> Option<Box<JobView>> {
+        let is_same = |it: &Submission| it.key == key && it.user == user;
+        self.jobs.iter().find(|job| is_same(job.submission())).map(|job| Box::new(job.view()))
+    }
+
     fn list_users(&self) -> (Vec<UserView>, Policy) {
         let used_bytes = |user: &str| {
             let upload_bytes = self.cluster.replicas.uploads().bytes_of(user);
@@ -173,9 +179,8 @@ impl RequestHandler<'_> {
 
     /// Creates a job. If the submission is a repeat, returns the job that it created before.
     fn submit(&mut self, user: &str, submission: Submission) -> Result<Submitted> {
-        let is_same = |it: &Submission| it.key == submission.key && it.user == submission.user;
-        if let Some(job) = self.jobs.iter().find(|job| is_same(job.submission())) {
-            return Ok(Submitted::Job(Box::new(job.view())));
+        if let Some(view) = self.job_with_key(&submission.user, submission.key) {
+            return Ok(Submitted::Job(view));
         }
         if self.record.deleted.contains(&submission.nonce) {
             return Err(Error::not_found("the job was submitted, and has been deleted since"));

@@ -28,6 +28,9 @@ pub(super) fn check(
         | ClientRequest::CheckSize(CheckSize { submission, .. }) => {
             forbidden_in(submission, user, members)
         }
+        ClientRequest::GetJobByKey(it) => {
+            (it.user != user).then(|| format!("submit a job for {}", it.user))
+        }
         ClientRequest::Guarded(it) => return check(user, &it.change.clone().into(), jobs, members),
         ClientRequest::AdminChange(_) => Some("change users or the policy".to_owned()),
         ClientRequest::ForgetNode(_) => Some("forget a node".to_owned()),
