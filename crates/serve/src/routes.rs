@@ -337,7 +337,8 @@ mod tests {
 
         let _batch = occupy(&app, |app| &app.batches).await;
         assert!(is_answered(json!({ "rows": ["1:1"], "top": 101 })).await);
-        let ancestors = json!({ "rows": ["1:1"], "min_probability": 0.5, "label_separator": ">" });
+        // A separator must divide some label, and these are numbers.
+        let ancestors = json!({ "rows": ["1:1"], "min_probability": 0.5, "label_separator": "6" });
         assert!(is_answered(ancestors).await);
         let longest_row = format!("1:1{}2:1", " ".repeat(LONGEST_ROW_BYTES - 8));
         assert!(is_answered(json!({ "rows": vec![longest_row; SMALL_ROWS] })).await);
