@@ -7,12 +7,13 @@
 **A failed attempt.** Any record with eight further lines that had a field for each column was made a bad row. That
 refused valid lists of prices, coordinates and code. With `--max-bad-rows` it made rows and classes of their lines.
 
-**Fix.** The reader counts the further lines of a record that have a field for each column. If there are eight, and one
-has the record's own label in the label's field, the file is refused. Otherwise the summary carries a warning if most of
+**Fix.** The reader counts the further lines of a record that have a field for each column. If eight of them
+have the record's own label in the label's field, the file is refused. One is enough only among over 64 lines: it refused a quoted chat with
+the line `yes, please` in a row labelled `yes`. Otherwise the summary carries a warning if most of
 the lines look like rows and not like prose, in which a space follows each comma.
 
 **Test.** `a_quote_that_a_later_inch_mark_closes_does_not_swallow_the_rows_between` and
 `a_quoted_value_whose_lines_have_commas_is_one_value`.
 
-**Cost.** A true value that holds eight rows of its own table is refused, and needs Parquet. Up to seven swallowed rows,
-or rows that all have other labels, give at most the warning, because valid files look just like that.
+**Cost.** A true value that holds eight rows of its own table is refused, and needs Parquet. Swallowed rows of which
+too few have that label give at most the warning, because valid files look just like that.

@@ -10,7 +10,8 @@ tabs too. In training, a first line of three or more names with a usual one amon
 names that starts several files and whose label no other row has. `--format tsv` still insists on lines.
 
 **A failed attempt.** At first any line of names with `text` among them was a query's header. That dropped a first row
-whose label or text was that word. For a model of plain lines, a second name must now look like a column's.
+whose label or text was that word. For a model of plain lines, a second name must now look like a column's. A
+model of a table refuses such a line, because `uid<TAB>text` could be either, and asks for `--format`.
 
 **Test.** `a_first_row_whose_label_or_text_is_the_word_text_is_no_header`,
 `a_header_that_names_the_default_columns_makes_a_table_of_any_file` and

@@ -164,6 +164,8 @@ fn a_quote_that_a_later_inch_mark_closes_does_not_swallow_the_rows_between() {
         let warnings = shared_report(&path, piece_bytes, &read).unwrap().warnings;
         assert!(warnings[0].contains("a.csv:3: a quote opens in this row"), "{warnings:?}");
     }
+    let others = load_with(folder.write("a.csv", table(&"c, red cup\n".repeat(99))), &read);
+    assert!(others.unwrap().report().warnings[0].contains("a quote opens in this row"));
     let verse =
         load_with(folder.write("a.csv", table(&"red, so red\nand blue,\n".repeat(20))), &read);
     assert_eq!(verse.unwrap().report().warnings, [""; 0]);
@@ -173,7 +175,7 @@ fn a_quote_that_a_later_inch_mark_closes_does_not_swallow_the_rows_between() {
 fn a_quoted_value_whose_lines_have_commas_is_one_value() {
     let (folder, read) = (Folder::new(), options(json!({"ngrams": 1})));
     for line in ["red costs $1,300\n", "move(1,2)\n", "52.1,13.4\n"] {
-        let table = format!("label,text\nb,red\na,\"red\n{}\"\nb,red\n", line.repeat(12));
+        let table = format!("label,text\nb,red\na,\"red\na,bit\n{}\"\nb,red\n", line.repeat(12));
         let path = folder.write("a.csv", table);
         for read in [&read, &skipping(2, &read)] {
             let data = load_with(&path, read).unwrap();

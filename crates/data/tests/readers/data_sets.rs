@@ -132,6 +132,9 @@ fn a_first_row_whose_label_or_text_is_the_word_text_is_no_header() {
     for (first, label) in [("text\tdict-de", "text"), ("b\ttext", "b")] {
         let path = folder.write("q.tsv", format!("{first}\na\tred\n"));
         assert_eq!(asked(&model, &path).unwrap(), [label, "a"]);
+        let of_table = load(folder.write("a.csv", format!("label\ttext\n{LINES}"))).unwrap();
+        let message = folder.refusal(asked(&of_table, &path));
+        assert!(message.contains("could be a header or a labelled text"), "{message}");
     }
 }
 

@@ -21,7 +21,7 @@ use crate::{
     Format, Holding, Piece, RawRow, ReadOptions, RowId,
     features::Featuriser,
     row::{cell::Cell, memory_limit::ask},
-    support::file_name::extension,
+    support::{file_name::extension, message::excerpt},
 };
 
 /// The memory that each name in a header takes, besides its text.
@@ -41,7 +41,7 @@ pub(super) fn is_table(
         ));
     }
     Ok(!lines.is_empty()?
-        && (!is_guessed(name, options, purpose) || has_header(name, lines.peek_first()?, options)))
+        && (!is_guessed(name, options, purpose) || has_header(name, lines.peek_first()?, options)?))
 }
 
 fn is_guessed(name: &str, options: &ReadOptions, purpose: Purpose) -> bool {
@@ -205,8 +205,9 @@ impl Decoder for Table<'_> {
 /// label and a tab.
 ///
 /// A header with the wrong names must be refused, or it would be answered as a row. So a line that
-/// is plainly a list of names counts as a header too, unless the user has given a format.
-fn has_header(file_name: &str, first_line: &[u8], options: &ReadOptions) -> bool {
+/// is plainly a list of names counts as a header too, unless the user has given a format. It fails
+/// if the line could just as well be either.
+fn has_header(file_name: &str, first_line: &[u8], options: &ReadOptions) -> Result<bool> {
     let featuriser = Featuriser::new(options);
     let is_table_model = options.expects_header();
     let tabs = memchr::memchr_iter(b'\t', first_line).count();
@@ -214,17 +215,30 @@ fn has_header(file_name: &str, first_line: &[u8], options: &ReadOptions) -> bool
         || options.id_column.is_some()
         || (options.has_feature_columns() && tabs > 1)
     {
-        return true;
+        return Ok(true);
     }
-    let Ok((_, names)) = read_header(file_name, first_line) else { return false };
+    let Ok((_, names)) = read_header(file_name, first_line) else { return Ok(false) };
     // Raw text may start with this line, and its texts may then hold tabs.
     if text::is_usual_header(first_line.trim_ascii_end()) && !options.has_feature_columns() {
-        return false;
+        return Ok(false);
     }
     let known = [options.label_name(), &featuriser.inputs()[0].name];
     let has_known = names.iter().any(|name| known.iter().any(|it| it.as_bytes() == name));
+    // A label or a short text may be the word `text`, so another name must look like a column's.
+    let (of_text, others): (Vec<_>, Vec<_>) =
+        names.iter().partition(|it| *it == known[1].as_bytes());
+    let is_column =
+        |it: &[u8]| it.is_empty() || it.ends_with(b"_id") || text::is_usual_column_name(it);
+    let names_the_text = !of_text.is_empty() && others.iter().any(|it| is_column(it));
     if has_known && is_table_model {
-        return true;
+        if tabs == 1 && !options.has_feature_columns() && !names_the_text {
+            return Err(Error::bad_input(format!(
+                "the first line, {}, could be a header or a labelled text; pass --format csv if it \
+                 is a header, or --format tsv if it is a row",
+                excerpt(first_line.trim_ascii_end())
+            )));
+        }
+        return Ok(true);
     }
     let has_usual = names.iter().any(|name| {
         text::is_usual_column_name(name)
@@ -237,12 +251,6 @@ fn has_header(file_name: &str, first_line: &[u8], options: &ReadOptions) -> bool
         && names.iter().all(is_name)
         && !first_line.windows(2).any(|pair| matches!(pair, [b',' | b';', b' ']));
     let is_all_usual = names.iter().all(|name| text::is_usual_column_name(name));
-    // A label or a short text may be the word `text`, so another name must look like a column's.
-    let (of_text, others): (Vec<_>, Vec<_>) =
-        names.iter().partition(|it| *it == known[1].as_bytes());
-    let is_column =
-        |it: &[u8]| it.is_empty() || it.ends_with(b"_id") || text::is_usual_column_name(it);
-    let names_the_text = !of_text.is_empty() && others.iter().any(|it| is_column(it));
     let is_plain_to_see = match (is_table_model, tabs) {
         (true, 0) => is_list || is_all_usual || (has_usual && names.len() == 1),
         (false, 0) => names.len() > 1 && (is_all_usual || (is_list && has_usual)),
@@ -250,5 +258,5 @@ fn has_header(file_name: &str, first_line: &[u8], options: &ReadOptions) -> bool
         (true, 2..) => is_list && has_usual,
         _ => is_list && names_the_text,
     };
-    options.format == Format::Auto && is_plain_to_see
+    Ok(options.format == Format::Auto && is_plain_to_see)
 }

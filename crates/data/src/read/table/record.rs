@@ -13,6 +13,8 @@ const UNCOUNTED_FIELDS: usize = 32 << 10;
 pub(super) const WINDOW_BYTES: usize = 256 << 10;
 /// A quoted value with fewer lines than this is never refused for holding rows.
 const FEWEST_LINES_OF_A_TABLE: usize = 8;
+/// Prose is unlikely to have this many lines that all have a field for each column.
+const MOST_FULL_LINES_OF_PROSE: usize = 64;
 
 /// The names in a header line, and a record that is set up to read the lines after it.
 pub(in crate::read) fn read_header(file_name: &str, line: &[u8]) -> Result<(Record, Vec<Vec<u8>>)> {
@@ -113,11 +115,15 @@ impl RowLikeLines {
     /// Whether most of the lines are like rows.
     pub fn may_be_rows(&self) -> bool {
         2 * self.row_like > self.lines
+            || (self.full > MOST_FULL_LINES_OF_PROSE && self.full == self.lines)
     }
 
-    /// Whether there are many lines, and most have a field for each column.
-    pub fn make_a_table(&self) -> bool {
-        self.full >= FEWEST_LINES_OF_A_TABLE && 2 * self.full > self.lines
+    /// How many of the lines must have the record's own label for it to be refused. It is `None`
+    /// unless there are many lines, and most have a field for each column.
+    pub fn labels_that_prove_rows(&self) -> Option<usize> {
+        let make_a_table = self.full >= FEWEST_LINES_OF_A_TABLE && 2 * self.full > self.lines;
+        let is_long = self.full > MOST_FULL_LINES_OF_PROSE;
+        make_a_table.then_some(if is_long { 1 } else { FEWEST_LINES_OF_A_TABLE })
     }
 }
 

@@ -65,24 +65,25 @@ impl<'a> Records<'a> {
         self.row_like.as_ref().is_some_and(RowLikeLines::may_be_rows)
     }
 
-    /// Fails if that record has a quoted value whose lines make a table, and one of them has the
+    /// Fails if that record has a quoted value whose lines make a table, and enough of them have the
     /// record's own label in the field `label`. Lists of prices and pieces of code have the right
     /// number of commas too, but not the label.
     ///
     /// This is no bad row, because skipping the first line would make rows of a true value's others.
     pub fn check_hides_no_rows(&self, label: usize) -> Result<()> {
-        if !self.row_like.as_ref().is_some_and(RowLikeLines::make_a_table) {
+        let Some(fewest) = self.row_like.as_ref().and_then(RowLikeLines::labels_that_prove_rows)
+        else {
             return Ok(());
-        }
+        };
         let record = &self.record;
         let own_label = record.field(label).trim_ascii();
         let has_own_label = |line: &[u8]| {
             let mut fields = line.split(|&byte| byte == record.separator());
             fields.nth(label).is_some_and(|field| field.trim_ascii() == own_label)
         };
-        let mut quoted_lines = (0..record.len())
+        let quoted_lines = (0..record.len())
             .flat_map(|field| record.field(field).split(|&byte| byte == b'\n').skip(1));
-        if own_label.is_empty() || !quoted_lines.any(has_own_label) {
+        if own_label.is_empty() || quoted_lines.filter(|it| has_own_label(it)).count() < fewest {
             return Ok(());
         }
         Err(Error::bad_input(format!(
