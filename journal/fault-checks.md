@@ -494,3 +494,29 @@ Only the run on real machines came after its fix.
 `kill_of_member` failed once at aaf30e6, because a copy seemed never to be cleaned up. The scan of the disk at the end of that run did not find it. The record had its removal, and
 0.1 ms later its arrival. A node opens a pack to trim it, and another thread can remove that name meanwhile. Linux then reports the closing of the file after its removal, and the
 watcher took that for a new copy. It now ignores the closing of a name that has been removed and not made again. No limit or expectation changed.
+
+## The review of the changes since 6c4962e
+
+Two people who had written none of these changes read every changed fault test and rule of a checker, and every assertion that was removed or changed in the other tests,
+up to 7ce548a. They planted no bugs. No limit or range of seeds changed.
+
+| The change | Is the new one as strict? |
+|---|---|
+| The simulator starts a node again if it cannot start | **No,** at first: it hid every error. Since b44ad94 it allows only the two errors of an injected fault |
+| With `--replicas 3`, a borrowed object may have two copies until the first commit | **No,** at first: it allowed that even if the lender had to keep three. Since c95de02 it does not. The profile `copies` passes on seed 2, where that tightens the rule for 16 of 83 borrowed objects |
+| The lists of old epochs' class blocks may be deleted | Looser, as the new behaviour needs. It is never allowed for the last epoch, or with `--keep-epochs` |
+| A job that ended before it was admitted needs no copies of its data or its parent | Looser, as the new behaviour needs. The simulator now counts such copies as leaks |
+| Copies on a dead disk, and damaged copies of a needed object that has no good one, are not leaks | Looser, because they cannot or must not be removed |
+| A job whose record was damaged on purpose need not show its epochs | Looser only for that job. Its counter is still checked |
+| Removals, a job's ending, its final records, its status and the wait for repair | Stricter. For example, the copies that stay after a removal must be known to be good |
+| Two tests of losses expect a done job to stay done | Yes. They used to demand the bug. Both check that the error names what is gone |
+| `the_half_that_has_etcd_commits_again_without_the_other` cuts just after a commit, and chooses a half that lacks a class block | Yes. It used to reach that case by luck. Its 20 s and its assertions are the same |
+| The tests of surplus and damaged copies expect a verification, or a copy that is set aside | Yes. The same copies remain in the end |
+| The crowd of silent callers sends a whole TLS record | Yes. Only that still fills the places for handshakes, and a new test has callers that send less |
+| Two property tests of cutting a CSV file allow no error | Stricter |
+| The property tests of awkward values leave out data that is refused as too small | Looser. They ask the program what it refuses, but other tests demand that 1e-30 is learnt and that 1e-38 is refused |
+| Four pinned fingerprints | Yes. They changed with recipe 5 |
+| The weekly example's test looks at the model that is served | Yes. Only the second week's has 50,000 rows |
+
+The random scenarios did change. They draw from 31 faults and not 22, so each old one is rarer. More jobs read shared files, and some clusters forget a node within seconds.
+So a seed from an earlier section no longer gives the run that is described there.
