@@ -502,7 +502,7 @@ up to 7ce548a. They planted no bugs. No limit or range of seeds changed.
 
 | The change | Is the new one as strict? |
 |---|---|
-| The simulator starts a node again if it cannot start | **No,** at first: it hid every error. Since b44ad94 it allows only the two errors of an injected fault |
+| The simulator starts a node again if it cannot start | **No,** at first: it hid every error. Since 8d04ecd it allows only the two errors of an injected fault |
 | With `--replicas 3`, a borrowed object may have two copies until the first commit | **No,** at first: it allowed that even if the lender had to keep three. Since c95de02 it does not. The profile `copies` passes on seed 2, where that tightens the rule for 16 of 83 borrowed objects |
 | The lists of old epochs' class blocks may be deleted | Looser, as the new behaviour needs. It is never allowed for the last epoch, or with `--keep-epochs` |
 | A job that ended before it was admitted needs no copies of its data or its parent | Looser, as the new behaviour needs. The simulator now counts such copies as leaks |
