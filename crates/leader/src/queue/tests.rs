@@ -177,6 +177,22 @@ fn a_job_is_refused_if_its_metadata_would_not_fit_a_leader_or_a_storage_node() {
 }
 
 #[test]
+fn an_admitted_jobs_metadata_fits_the_leader_however_many_nodes_are_lost() {
+    for nodes in [3, 8, 30] {
+        let admitted = |epochs| {
+            let mut bench = Bench::with_memories(&vec![72; nodes]);
+            bench.add(wide_job(1000, epochs)).unwrap().admitted.then_some(bench)
+        };
+        let mut fullest = (2..100).map_while(admitted).last().unwrap();
+        let totals = fullest.queue.set_overhead(&mut fullest.cluster);
+        for left in 1..=nodes {
+            let held = totals.reserved + totals.working;
+            assert!(held.fits_leader(72 << 20, left), "{left} of {nodes} nodes are left");
+        }
+    }
+}
+
+#[test]
 fn the_metadata_of_all_jobs_is_added_up_and_taken_from_the_memory_for_tasks() {
     let mut bench = Bench::with_memories(&[128; 4]);
     let mut add = |epochs| bench.add(wide_job(2500, epochs)).unwrap();
