@@ -3,6 +3,10 @@
 import fcntl
 import os
 import signal
+import socket
+import ssl
+import time
+from contextlib import suppress
 
 from . import known_issue, symptom
 from .clusters import PATIENT, within
@@ -41,3 +45,31 @@ def test_hung_source_file_freezes_nodes(local_cluster, rows, folder, clean_up):
         if number % 20 == 19:
             outcome = cluster.attempt(*other_job, limit_seconds=15)
             symptom(outcome.status != 0, f"a job that reads no such file gave {outcome}")
+
+
+@known_issue("replayed-greetings-keep-far-clients-out")
+def test_replayed_greetings_keep_far_clients_out(local_cluster, clean_up):
+    cluster = local_cluster(options=PATIENT)
+    address = cluster.run("cluster", "status")["nodes"][0]["address"]
+    host, port = address.rsplit(":", 1)
+    outgoing = ssl.MemoryBIO()
+    tls = ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), outgoing, server_hostname="node")
+    with suppress(ssl.SSLWantReadError):
+        tls.do_handshake()
+    greeting = outgoing.read()
+
+    def greet() -> socket.socket:
+        caller = clean_up.enter_context(socket.create_connection((host, int(port)), timeout=60))
+        caller.sendall(greeting)
+        return caller
+
+    # To the node, this is a caller whose answer is still on its way. It should have 10 s.
+    start, far = time.monotonic(), greet()
+    assert far.recv(1) == b"\x16", "the node has refused the greeting"
+    for _ in range(400):
+        greet()
+    with suppress(ConnectionResetError):
+        while far.recv(4096):
+            pass
+    seconds = time.monotonic() - start
+    symptom(seconds < 9.9, f"the handshake was aborted after {seconds:.1f} s")

@@ -4,7 +4,7 @@
 //! because an honest caller would otherwise wait in the kernel's queue behind every idle socket. A
 //! connection passes through three lists:
 //!
-//! 1. It is *silent* until its first TLS record has arrived in full. That takes almost no memory.
+//! 1. It is *silent* until its TLS greeting has arrived in full. That takes almost no memory.
 //! 2. It is *ready* until there is room for its handshake. The newest goes first, because a caller
 //!    that has waited long has either given up or never meant to finish.
 //! 3. Its handshake runs.
@@ -31,6 +31,8 @@ use tokio::{
 /// The most connections that are silent or ready. A whole cluster calls a new leader at once.
 const MAX_WAITING: usize = 4096;
 const MAX_HANDSHAKES: usize = 256;
+/// A handshake reads no more than this from a stranger.
+const MAX_GREETING_BYTES: usize = 8 << 10;
 /// The longest that a connection stays in each of the three lists.
 pub(crate) const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 /// If [`MAX_HANDSHAKES`] are under way and none has succeeded for this many pauses, the oldest are
@@ -82,7 +84,7 @@ impl Arrivals {
         let (number, spoken) = (self.next_number, self.spoken.0.clone());
         self.next_number += 1;
         let listen = async move {
-            let heard = timeout(HANDSHAKE_TIME, await_first_record(&stream)).await;
+            let heard = timeout(HANDSHAKE_TIME, await_greeting(&stream)).await;
             let _ = spoken.send((number, matches!(heard, Ok(Ok(()))).then_some(stream)));
         };
         self.silent.insert(number, tokio::spawn(listen));
@@ -140,22 +142,17 @@ impl Arrivals {
     }
 }
 
-/// Waits until the kernel holds the caller's first TLS record, or bytes that cannot begin one.
+/// Waits until the kernel holds the caller's first TLS record, and fails unless that has a whole
+/// greeting. With anything less, a handshake would keep its place while it waited for the rest.
 /// Nothing is read.
-async fn await_first_record(stream: &TcpStream) -> io::Result<()> {
-    const HANDSHAKE_RECORD: u8 = 22;
-    const HEADER_BYTES: usize = 5;
+async fn await_greeting(stream: &TcpStream) -> io::Result<()> {
     let peek = || {
-        let mut bytes = [0_u8; 2048];
+        let mut bytes = [0_u8; MAX_GREETING_BYTES];
         let (into, room) = (bytes.as_mut_ptr().cast(), bytes.len());
         // SAFETY: the descriptor is open, and `into` points to `room` bytes.
         let count = unsafe { libc::recv(stream.as_raw_fd(), into, room, libc::MSG_PEEK) };
         let count = usize::try_from(count).map_err(|_| io::Error::last_os_error())?;
-        let record_bytes = HEADER_BYTES + usize::from(u16::from_be_bytes([bytes[3], bytes[4]]));
-        match bytes[0] == HANDSHAKE_RECORD && count < record_bytes.min(room) {
-            true => Err(io::ErrorKind::WouldBlock.into()),
-            false => Ok(()),
-        }
+        check_greeting(&bytes[..count])
     };
     while !stream.ready(Interest::READABLE).await?.is_read_closed() {
         match stream.try_io(Interest::READABLE, peek) {
@@ -166,10 +163,68 @@ async fn await_first_record(stream: &TcpStream) -> io::Result<()> {
     Err(io::ErrorKind::UnexpectedEof.into())
 }
 
+/// Fails with `WouldBlock` if the first record is not all there yet, and with `InvalidData` if it
+/// cannot hold a whole greeting.
+fn check_greeting(bytes: &[u8]) -> io::Result<()> {
+    const HANDSHAKE_RECORD: u8 = 22;
+    const CLIENT_HELLO: u8 = 1;
+    const HEADER_BYTES: usize = 5;
+    let length = |high, low| usize::from(u16::from_be_bytes([high, low]));
+    let record = match *bytes {
+        [HANDSHAKE_RECORD, _, _, high, low, ref rest @ ..] => {
+            if HEADER_BYTES + length(high, low) > MAX_GREETING_BYTES {
+                return Err(io::ErrorKind::InvalidData.into());
+            }
+            rest.get(..length(high, low))
+        }
+        [HANDSHAKE_RECORD, ..] => None,
+        _ => return Err(io::ErrorKind::InvalidData.into()),
+    };
+    match *record.ok_or(io::ErrorKind::WouldBlock)? {
+        [CLIENT_HELLO, 0, high, low, ref body @ ..] if body.len() == length(high, low) => Ok(()),
+        _ => Err(io::ErrorKind::InvalidData.into()),
+    }
+}
+
 /// Returns how many files and sockets this process may have open.
 fn descriptor_limit() -> usize {
     let mut limit = libc::rlimit { rlim_cur: libc::RLIM_INFINITY, rlim_max: 0 };
     // SAFETY: the pointer is to a `rlimit`.
     unsafe { libc::getrlimit(libc::RLIMIT_NOFILE, &raw mut limit) };
     usize::try_from(limit.rlim_cur).unwrap_or(usize::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::{io::AsyncWriteExt, net::TcpListener};
+
+    use super::*;
+
+    async fn may_begin_a_handshake(bytes: &[u8]) -> bool {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        caller.write_all(bytes).await.unwrap();
+        await_greeting(&listener.accept().await.unwrap().0).await.is_ok()
+    }
+
+    #[tokio::test]
+    async fn only_a_whole_greeting_begins_a_handshake() {
+        let too_long = [&[22, 3, 1, 64, 0][..], &[1; 3000]].concat();
+        let parts: [&[u8]; 5] = [
+            &[22, 3, 1, 0, 1, 1],
+            &[22, 3, 1, 0, 5, 1, 0, 0, 200, 3],
+            &[22, 3, 1, 0, 0],
+            &[23],
+            &too_long,
+        ];
+        for part in parts {
+            assert!(!may_begin_a_handshake(part).await, "{part:?}");
+        }
+        let whole = [&[22, 3, 1, 12, 4, 1, 0, 12, 0][..], &[3; 12 << 8]].concat();
+        assert!(may_begin_a_handshake(&whole).await);
+        for count in 1..whole.len() {
+            let error = check_greeting(&whole[..count]).unwrap_err();
+            assert_eq!(error.kind(), io::ErrorKind::WouldBlock);
+        }
+    }
 }

@@ -48,6 +48,21 @@ async fn call(identity: &Identity, link: Arc<Link>, address: &str) -> Option<(St
     Some((stream, is_node))
 }
 
+/// Returns the first record that a real caller sends.
+async fn greeting(identity: &Identity) -> Vec<u8> {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let hear = async {
+        let (mut stream, _) = listener.accept().await.unwrap();
+        let mut record = vec![0; 5];
+        stream.read_exact(&mut record).await.unwrap();
+        record.resize(5 + usize::from(u16::from_be_bytes([record[3], record[4]])), 0);
+        stream.read_exact(&mut record[5..]).await.unwrap();
+        record
+    };
+    tokio::join!(hear, call(identity, Link::new(None), &address)).0
+}
+
 async fn send(stream: &mut Stream, length: u32) {
     stream.write_u32(length).await.unwrap();
     stream.write_all(&pattern(length)).await.unwrap();
@@ -82,18 +97,18 @@ async fn garbage_and_a_crowd_of_silent_callers_keep_nobody_out() {
     let hung_up = timeout(Duration::from_secs(5), garbage.read_to_end(&mut Vec::new())).await;
     assert!(hung_up.is_ok());
 
-    let mut crowd = Vec::new();
+    let client = ours.identity(Role::Client).unwrap();
+    let (greeting, mut crowd) = (greeting(&client).await, Vec::new());
     for _ in 0..400 {
         let mut caller = TcpStream::connect(&address).await.unwrap();
-        // This whole record has only the first byte of a greeting, so a handshake begins and stalls.
-        caller.write_all(&[0x16, 3, 1, 0, 1, 1]).await.unwrap();
+        // Nothing follows the greeting, so a handshake begins and stalls.
+        caller.write_all(&greeting).await.unwrap();
         crowd.push(caller);
     }
-    let client = ours.identity(Role::Client).unwrap();
     let admitted = timeout(Duration::from_secs(5), call(&client, Link::new(None), &address)).await;
     assert!(admitted.unwrap().is_some());
-    let oldest = timeout(Duration::from_secs(1), crowd[0].read_u8()).await;
-    assert!(oldest.expect("the oldest has given way").is_err());
+    let oldest = timeout(Duration::from_secs(1), crowd[0].read_to_end(&mut Vec::new())).await;
+    assert!(oldest.is_ok(), "the oldest has not given way");
 }
 
 #[tokio::test]
