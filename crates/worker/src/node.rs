@@ -140,7 +140,12 @@ impl Node {
         admitted: &Result<()>,
     ) -> Served<(Request, Room)> {
         let Err(denial) = admitted else {
-            return self.intake.receive(connection, frame, caller).await;
+            // A user who is revoked meanwhile loses their share, or their place in its queue.
+            return tokio::select! {
+                biased;
+                received = self.intake.receive(connection, frame, caller) => received,
+                denial = self.await_revocation(caller) => Err(CallError::Broken(denial)),
+            };
         };
         if frame.bytes() <= STRANGER_BYTES && !self.follower.is_revoked(caller) {
             return Ok((connection.receiver.receive_rest(frame).await?, Room::default()));
@@ -149,6 +154,17 @@ impl Node {
         let skip = connection.receiver.skip_rest(frame);
         self.runtime.within(self.timeouts.failure_timeout, skip).await?;
         Err(CallError::Refused(denial.clone()))
+    }
+
+    /// Returns the reason once the caller's certificate is revoked. A node's never is.
+    async fn await_revocation(&self, caller: &Caller) -> Error {
+        if *caller == Caller::Node {
+            return std::future::pending().await;
+        }
+        while !self.follower.is_revoked(caller) {
+            self.runtime.sleep(self.timeouts.heartbeat()).await;
+        }
+        Error::bad_input("the caller's certificate has been revoked")
     }
 
     /// Takes memory from the node's budget for as long as the result is kept, if it is free now.

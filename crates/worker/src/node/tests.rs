@@ -214,6 +214,32 @@ fn one_users_slow_transfers_and_queries_leave_room_for_others() {
 }
 
 #[test]
+fn a_revocation_ends_the_requests_that_are_still_arriving() {
+    World::run(async |world| {
+        let alone = Alone::start(world).await;
+        let trickle = async |user| -> std::io::Result<()> {
+            let mut stream = alone.open(Caller::User(certificate(user)), 1 << 10);
+            let handshake = [&b"rotamax"[..], &[PROTOCOL.number() as u8]].concat();
+            let header = [8, crc32fast::hash(&handshake)].map(u32::to_le_bytes).concat();
+            let length = (10 * PIECE_BYTES as u64).to_le_bytes().into();
+            stream.write_all(&[header, handshake, length].concat()).await?;
+            for _ in 0..9 {
+                stream.write_all(&vec![2; PIECE_BYTES]).await?;
+                world.runtime.sleep(TIMEOUT / 2).await;
+            }
+            Ok(())
+        };
+        let revoke = async {
+            world.runtime.sleep(TIMEOUT).await;
+            alone.node.get().unwrap().ask(AdminChange::RevokeUser("bob".into())).await.unwrap();
+        };
+        let (anns, bobs, _) = futures::join!(trickle("ann"), trickle("bob"), revoke);
+        anns.unwrap();
+        bobs.unwrap_err();
+    });
+}
+
+#[test]
 fn two_users_can_upload_under_the_same_key() {
     World::run(async |world| {
         let alone = Alone::start(world).await;
