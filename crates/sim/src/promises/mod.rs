@@ -207,7 +207,12 @@ fn check_removal(node: usize, digest: Digest, since: Duration) -> bool {
     let needs_it = |(_, records): &(&JobId, &JobRecords)| records.needed.contains(&digest);
     let job = CHECKER.with_borrow(|checker| Some(*checker.jobs.iter().find(needs_it)?.0));
     let Some(job) = job else { return false };
-    let hosts = disk::hosts_to_credit(digest, 0).min(disk::hosts_known_good(digest, since));
+    let mut hosts = disk::hosts_to_credit(digest, 0);
+    // If the node still has a good copy, no machine has lost one. That happens when the removal of an
+    // abandoned result arrives after the same bytes have been saved there again.
+    if !disk::saved_copies(digest).iter().any(|copy| copy.node == node && copy.is_good()) {
+        hosts = hosts.min(disk::hosts_known_good(digest, since));
+    }
     require!(
         hosts >= 2,
         "promise 1: node{node} removed {digest:?}, which job {job} needs, leaving good \
