@@ -518,5 +518,16 @@ up to 7ce548a. They planted no bugs. No limit or range of seeds changed.
 | Four pinned fingerprints | Yes. They changed with recipe 5 |
 | The weekly example's test looks at the model that is served | Yes. Only the second week's has 50,000 rows |
 
+The later changes, up to e374dea, were read in the same way, together with the tests of the last three fixes before them.
+
+| The change | Is the new one as strict? |
+|---|---|
+| The simulator allows a removal if that node still has a good copy of the same bytes (3adccb1) | Looser only in that case, in which no machine loses a good copy. Two machines must still have the object, and the removal of a node's last good copy is checked as before |
+| The crowd of silent callers sends a real greeting, and the oldest is read to its end (a7e95e8) | Yes, for callers that stall: the 400 callers, the 5 s and the 1 s are the same. The node now answers a greeting, so the test must read past that answer. Its client is near; a far one is `replayed-greetings-keep-far-clients-out` |
+| The two known issues of `serve` became unit tests (5d99b15, 7ce548a) | Stricter about the causes, which they force: no request runs inside another, and a small one is answered while the batches' thread is held. Narrower otherwise, since no test now counts overtaken batches on a real server |
+| The known issue of a repeated key became a Python test (f65e89a) | Stricter. It also demands the same job, and covers a missing file, `data_of` and a pipe |
+| The Python tests' cluster has nodes of 256 MiB, and not 128 (e374dea) | Yes. It is no fault test, and no assertion changed. But it shows a cost: nodes of 128 MiB used to take a job of 20,000 epochs, and now refuse it |
+| New tests of revocation and of a leader's memory (7939caa, bc42a4d) | They replace nothing |
+
 The random scenarios did change. They draw from 31 faults and not 22, so each old one is rarer. More jobs read shared files, and some clusters forget a node within seconds.
 So a seed from an earlier section no longer gives the run that is described there.

@@ -33,7 +33,7 @@ one failure timeout longer.
 **Left.** A node must still have the memory to list its own disk, and one node must be able to read the records. A leader
 is always allowed 4 MiB of metadata, even if its sessions alone are too much for it, as with 1,000 nodes of 32 MiB.
 A small node that is elected can pass its `--memory`, and the garbage of returning nodes can abort leaders. Neither has a
-test yet; `docs/known-issues.md` has the figures, under CV10.
+test yet; `docs/known-issues.md` has the figures.
 
 Admission counts every epoch that a job asks for, even if its owner means to cancel it. So a small job of 20,000 epochs,
 which three Python tests use as one that never ends, is refused on nodes of 128 MiB. Those tests' nodes now have 256 MiB.

@@ -125,6 +125,15 @@ def test_unusual_tsv_header_becomes_a_class():
     symptom(outcome.status == 0 and "aisle" in _classes("model"), "the header is a class")
 
 
+@known_issue("plain-lines-model-answers-a-header")
+def test_plain_lines_model_answers_a_header():
+    Path("rows.tsv").write_text("".join(f"c{row % 2}\tw{row % 2} item\n" for row in range(200)))
+    run("train", "rows.tsv", "--out", "model", "--threads", 1)
+    Path("query.tsv").write_text("uid\ttext\n1\tw0 item\n2\tw1 item\n3\tw0 item\n")
+    answers = len(run("predict", "model", "query.tsv")["predictions"])
+    symptom(answers != 3, f"3 rows got {answers} answers")
+
+
 def _bytes_read(pid: int) -> int:
     return int(re.findall(r"rchar: (\d+)", Path(f"/proc/{pid}/io").read_text())[0])
 
