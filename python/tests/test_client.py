@@ -162,7 +162,7 @@ def test_errors_keep_their_kinds_across_the_network(client, tmp_path):
     (tmp_path / "broken.svm").write_text("a 1:1\nb 2:oops\n")
     with pytest.raises(errors.BadInputError, match=r"broken\.svm:2"):
         client.submit(tmp_path / "broken.svm")
-    wide = sparse.csr_array((np.ones(600_000), np.arange(600_000), np.arange(601) * 1000))
+    wide = sparse.csr_array((np.ones(1_800_000), np.arange(1_800_000), np.arange(601) * 3000))
     with pytest.raises(errors.NoCapacityError):
         client.submit(wide, np.arange(600), exact=True)
 
