@@ -10,6 +10,9 @@ request that is carried out raises that revision, in etcd, so all older copies a
 client whose reply was lost that its change was made. Nonces alone would not do: their number is bounded, and they do
 not stop a request whose client has given up.
 
+The first version answered a repeat with the reply of another kind of request. So if the first reply was lost, the
+command reported damage although its change had been made. The second of these tests now checks the reply's kind.
+
 **Test.** `a_request_that_a_paused_node_delivers_late_does_not_undo_a_later_one` in
 `crates/sim/tests/regressions/requests.rs`, and
 `a_guarded_change_is_made_once_and_never_after_a_later_one_even_by_another_leader` in `crates/leader/tests/leader.rs`.

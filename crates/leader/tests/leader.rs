@@ -652,7 +652,7 @@ fn figures_that_are_not_finite_are_read_back_by_the_next_leader() {
 
 #[test]
 fn a_guarded_change_is_made_once_and_never_after_a_later_one_even_by_another_leader() {
-    use rotamax_wire::{Change, Guarded, GuardedReply};
+    use rotamax_wire::{AdminChange, Change, ClientResponse, Guarded, GuardedReply};
     let keep = |nonce, revision, kept| Guarded {
         nonce,
         revision: Some(revision),
@@ -666,8 +666,18 @@ fn a_guarded_change_is_made_once_and_never_after_a_later_one_even_by_another_lea
     }
     let mut successor = leader_of_two(etcd);
     let repeat = ask(&mut successor, keep(10, 2, false)).unwrap();
-    assert!(matches!(repeat, GuardedReply::Done(_)));
+    assert!(matches!(repeat, GuardedReply::Done(ClientResponse::KeepJob(_))));
     let never_seen = ask(&mut successor, keep(12, 1, false)).unwrap();
     assert!(matches!(never_seen, GuardedReply::RevisionIs(2)));
     assert!(ask(&mut successor, GetJob { job: 1 }).unwrap().kept);
+
+    let change = Change::Admin(AdminChange::AddUser {
+        certificate: rotamax_base::UserCertificate { name: "ann".into(), ..Default::default() },
+        admin: false,
+    });
+    for _ in 0..2 {
+        let request = Guarded { nonce: 13, revision: Some(0), change: change.clone() };
+        let reply = ask(&mut successor, request).unwrap();
+        assert!(matches!(reply, GuardedReply::Done(ClientResponse::AdminChange(_))));
+    }
 }

@@ -2,7 +2,7 @@
 
 use rotamax_base::{Caller, Result};
 use rotamax_wire::{
-    Change, ClientRequest, ClientResponse, GetJob, Guarded, GuardedReply, ListUsers,
+    Change, ClientRequest, ClientResponse, Guarded, GuardedReply,
     record::{Key, Revision},
 };
 
@@ -18,8 +18,10 @@ impl RequestHandler<'_> {
         let mut revision = self.revision(&change)?.clone();
         if revision.was_made_by(nonce) {
             let response = match change {
-                Change::Keep(keep) => self.response(caller, GetJob { job: keep.job }.into()),
-                Change::Admin(_) => self.response(caller, ListUsers.into()),
+                Change::Keep(keep) => {
+                    self.job_view(keep.job).map(|view| ClientResponse::KeepJob(Box::new(view)))
+                }
+                Change::Admin(_) => Ok(ClientResponse::AdminChange(Box::new(self.list_users()))),
                 Change::Forget(_) => Ok(ClientResponse::ForgetNode(Box::new(()))),
             };
             return response.map(GuardedReply::Done);
