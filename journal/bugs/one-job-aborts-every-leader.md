@@ -15,7 +15,9 @@ to delete jobs (`leader/src/own_memory.rs`).
 
 At first admission charged the leader only its share of the copies. That share grows as nodes are lost, so a cluster of
 eight nodes of 72 MiB that was full of metadata stopped its queries and its repair once four had been forgotten.
-Admission now charges the leader a copy of every object.
+Charging the leader a copy of every object mended that, but refused the job of
+`a_thousand_nodes_lose_their_leader_and_a_rack_in_mid_epoch` on nodes of 33 MiB. Admission now charges the leader what it
+would have if an eighth of the nodes were left.
 
 The figures come from 144,000 class blocks on three nodes, with 23 MB of records and 97,000 copies on each. An idle node
 took 17 MiB. Before its list was made smaller, a storage node peaked at 62 MiB, when it started again. The leader peaked

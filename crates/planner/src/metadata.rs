@@ -136,10 +136,11 @@ impl Metadata {
         leading.max(self.reading_bytes()) + self.node_bytes(nodes)
     }
 
-    /// The most that [`Self::leader_bytes`] can become as nodes are lost, when the leader has a copy
-    /// of every object. Admission charges this, or the loss of nodes could leave no node able to lead.
-    fn most_leader_bytes(self) -> u64 {
-        self.leader_bytes(1)
+    /// What [`Self::leader_bytes`] becomes if only an eighth of these nodes are left, and have taken
+    /// over the others' copies. Admission charges this, or the loss of nodes could leave no node able
+    /// to lead. In a cluster of a few dozen nodes it is a copy of every object.
+    fn most_leader_bytes(self, nodes: usize) -> u64 {
+        self.leader_bytes(nodes / 8)
     }
 
     /// The memory that it takes from tasks, in a cluster of this many nodes.
@@ -163,7 +164,7 @@ impl Metadata {
     /// Whether these nodes can hold it, if they use half of the room that admission leaves free.
     pub fn fits(self, nodes: &[&NodeSpec]) -> bool {
         let room_bytes = room_bytes(leaders_memory_bytes(nodes), nodes.len());
-        self.most_leader_bytes() <= admitted(room_bytes).midpoint(room_bytes)
+        self.most_leader_bytes(nodes.len()) <= admitted(room_bytes).midpoint(room_bytes)
     }
 
     /// For how many more copies of uploaded files these nodes have room beside it, even if they are
@@ -179,7 +180,7 @@ impl Metadata {
     /// The share of the most that admission allows on these nodes.
     pub fn share_of_limit(self, nodes: &[&NodeSpec]) -> f64 {
         let limit = admitted(room_bytes(leaders_memory_bytes(nodes), nodes.len()));
-        let of_memory = self.most_leader_bytes() as f64 / limit as f64;
+        let of_memory = self.most_leader_bytes(nodes.len()) as f64 / limit as f64;
         of_memory.max(self.record_bytes as f64 / MAX_RECORD_BYTES as f64)
     }
 
@@ -211,7 +212,7 @@ impl Metadata {
         };
         let smallest = nodes.iter().map(|node| node.memory_bytes).min().unwrap_or(0);
         let leaders = leaders_memory_bytes(nodes);
-        excess(&Self::most_leader_bytes, leaders, count, "any node that may lead")
+        excess(&|it| it.most_leader_bytes(count), leaders, count, "any node that may lead")
             .or_else(|| excess(&|it| it.node_bytes(count), smallest, 0, "every node"))
     }
 }
