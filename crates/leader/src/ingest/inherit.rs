@@ -12,7 +12,7 @@ use rotamax_wire::{
     record::{DataRecord, ParentRecord},
 };
 
-use super::steps::{Slot, StepScheduler};
+use super::steps::{BlockedStep, Slot, StepScheduler};
 use crate::{
     cluster::Cluster,
     repair::{DesiredObjects, DesiredReplicas},
@@ -149,6 +149,11 @@ impl Inheriting {
     /// Adds the blocks that have been made to the objects that must be saved.
     pub fn add_desired(&self, desired: &mut DesiredObjects, replicas: u8) {
         desired.add(self.made().map(|block| &block.object), DesiredReplicas::saved(replicas));
+    }
+
+    /// See [`StepScheduler::take_blocked`].
+    pub fn take_blocked(&self) -> Option<BlockedStep> {
+        self.steps.take_blocked()
     }
 
     /// What the job is waiting for while some blocks are missing.

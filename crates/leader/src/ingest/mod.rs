@@ -45,7 +45,9 @@ use self::{
     shuffle::{Shuffle, Shuffled},
     steps::StepScheduler,
 };
-pub(super) use self::{inherit::Inheriting, scheduling::Scheduling, validate::Validating};
+pub(super) use self::{
+    inherit::Inheriting, scheduling::Scheduling, steps::BlockedStep, validate::Validating,
+};
 use rotamax_wire::{
     IngestPhase, Measured, NumberedData, NumberingResult, Object, Submission,
     record::{DataRecord, Progress},
@@ -126,6 +128,11 @@ impl Ingest {
     /// What the user should be told about the data. It is known once the [`shape`](Self::shape) is.
     pub fn report(&self) -> Option<&ReadReport> {
         self.pipeline()?.numbered().map(|(_, report)| report)
+    }
+
+    /// See [`StepScheduler::take_blocked`].
+    pub fn take_blocked(&self) -> Option<BlockedStep> {
+        self.steps.take_blocked()
     }
 
     /// Why it cannot go on, if it cannot.

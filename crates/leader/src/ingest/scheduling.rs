@@ -13,7 +13,7 @@ use rotamax_wire::{
 
 use super::{
     inherit,
-    steps::{Slot, StepScheduler},
+    steps::{BlockedStep, Slot, StepScheduler},
 };
 use crate::{
     cluster::Cluster,
@@ -119,6 +119,11 @@ impl Scheduling {
             to: cluster.destination(&on.node, bytes, submission.replicas, Durability::Fsynced),
         };
         self.steps.start(cluster, &mut self.making, on, step);
+    }
+
+    /// See [`StepScheduler::take_blocked`].
+    pub fn take_blocked(&self) -> Option<BlockedStep> {
+        self.steps.take_blocked()
     }
 
     /// Asks for the schedule to be saved.

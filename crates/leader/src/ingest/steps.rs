@@ -1,7 +1,7 @@
 //! Starts steps on nodes that have a core and the memory for them, and decides what their failures
 //! mean for the job.
 
-use std::time::Duration;
+use std::{cell::RefCell, time::Duration};
 
 use rotamax_base::{Error, ErrorKind, JobScope, Result, Variant};
 use rotamax_planner::task_budget_bytes;
@@ -73,6 +73,12 @@ pub(super) struct Picked {
     pub memory_bytes: u64,
 }
 
+/// A step that cannot start, because slices hold the memory of every node that could run it.
+pub(crate) struct BlockedStep {
+    pub nodes: Vec<NodeName>,
+    pub memory_bytes: u64,
+}
+
 /// Where steps keep what they make. Each fault of a disk moves a job one further down the list.
 #[derive(Clone, Copy, PartialEq)]
 enum Scratch {
@@ -100,6 +106,8 @@ pub(super) struct StepScheduler {
     /// No step is started before this time.
     backoff_until: Duration,
     last_fault: Option<String>,
+    /// The first step for which picking a node has found that slices are in the way.
+    blocked: RefCell<Option<BlockedStep>>,
 }
 
 /// Whether this node gets a step only if no other node can run it.
@@ -118,6 +126,7 @@ impl StepScheduler {
             retries: RetryLimit::default(),
             backoff_until: Duration::ZERO,
             last_fault: None,
+            blocked: RefCell::default(),
         }
     }
 
@@ -129,6 +138,11 @@ impl StepScheduler {
     /// What the job is waiting for, if the last step to end has failed.
     pub fn last_fault(&self) -> Option<String> {
         self.last_fault.clone()
+    }
+
+    /// Returns a step that slices have kept from starting since the last call, if there is one.
+    pub fn take_blocked(&self) -> Option<BlockedStep> {
+        self.blocked.take()
     }
 
     /// Whether parsed rows are saved. They are not while the disks are full and the job may yet be
@@ -193,16 +207,23 @@ impl StepScheduler {
         members: impl Iterator<Item = &'a Member>,
         bytes: u64,
     ) -> Option<Picked> {
+        let mut nodes =
+            Vec::from_iter(members.filter(|it| task_budget_bytes(it.memory_bytes) >= bytes));
+        let any_sound = nodes.iter().any(|member| !is_spared(cluster, member));
+        nodes.retain(|member| !(any_sound && is_spared(cluster, member)));
+        if !nodes.is_empty() && nodes.iter().all(|it| cluster.tasks.ingest_memory_bytes(it) < bytes)
+        {
+            self.blocked.borrow_mut().get_or_insert_with(|| BlockedStep {
+                nodes: nodes.iter().map(|member| member.name().clone()).collect(),
+                memory_bytes: bytes,
+            });
+        }
         if cluster.now < self.backoff_until {
             return None;
         }
-        let nodes =
-            Vec::from_iter(members.filter(|it| task_budget_bytes(it.memory_bytes) >= bytes));
-        let any_sound = nodes.iter().any(|member| !is_spared(cluster, member));
         let free = nodes.into_iter().filter(|member| {
             cluster.tasks.ingest_steps(member) <= member.spec.threads
                 && cluster.tasks.free_memory_bytes(member) >= bytes
-                && !(any_sound && is_spared(cluster, member))
         });
         // The tie is broken differently each time, so that a retry goes elsewhere.
         let load = |member: &&Member| {
@@ -221,16 +242,15 @@ impl StepScheduler {
 
     /// Like [`pick_any`](Self::pick_any), but prefers a sound node that has this object.
     pub fn pick_near(&self, cluster: &Cluster, object: &Object, bytes: u64) -> Option<Picked> {
-        let near = cluster
-            .replicas
-            .storage_nodes(object)
-            .filter(|it| !is_spared(cluster, &cluster.members[*it]));
+        let near = cluster.replicas.storage_nodes(object).filter(|it| {
+            !is_spared(cluster, &cluster.members[*it]) && !self.outgrows(cluster, it, bytes)
+        });
         self.pick(cluster, near, bytes).or_else(|| self.pick_any(cluster, bytes))
     }
 
-    /// Whether the node could not run such a step even if it were idle.
+    /// Whether the node could not run such a step beside its slice, even if it ran no other.
     pub fn outgrows(&self, cluster: &Cluster, node: &NodeName, memory_bytes: u64) -> bool {
-        task_budget_bytes(cluster.members[node].memory_bytes)
+        cluster.tasks.ingest_memory_bytes(&cluster.members[node])
             < self.grant_bytes(cluster, memory_bytes)
     }
 
@@ -312,10 +332,11 @@ impl StepScheduler {
     }
 
     /// Whether this error may be temporary. A failing disk may recover, or a node that is down may
-    /// return with a sound one.
+    /// return with one that is sound and has room.
     fn may_pass(&self, cluster: &Cluster, error: &Error) -> bool {
         let timeout = REPAIR_DELAYS_FOR_A_DISK * cluster.timeouts.repair_delay();
-        error.kind == ErrorKind::Io
-            && (cluster.now < self.first_own_fault_at + timeout || !cluster.members.are_all_up())
+        (error.kind == ErrorKind::Io && cluster.now < self.first_own_fault_at + timeout)
+            || (matches!(error.kind, ErrorKind::Io | ErrorKind::NoCapacity)
+                && !cluster.members.are_all_up())
     }
 }

@@ -7,7 +7,7 @@ use rotamax_wire::{
     Object, Submission, Validate, Validation, limits::printable, record::DataRecord,
 };
 
-use super::steps::{Slot, StepScheduler};
+use super::steps::{BlockedStep, Slot, StepScheduler};
 use crate::{cluster::Cluster, committed_epochs::Committed};
 
 /// Drives the step that scores the held-out rows.
@@ -39,6 +39,11 @@ impl Validating {
                 Some(Validation::Failed(Error::new(error.kind, printable(&error.message))))
             }
         }
+    }
+
+    /// See [`StepScheduler::take_blocked`].
+    pub fn take_blocked(&self) -> Option<BlockedStep> {
+        self.steps.take_blocked()
     }
 
     fn run(

@@ -34,6 +34,14 @@ impl Job {
             || (self.is_active() && self.work.ingest().is_some())
     }
 
+    /// Whether it has no work under way that it could save, however much disk it had.
+    pub fn is_held_up(&self, cluster: &Cluster) -> bool {
+        let hosts = BTreeSet::from_iter(cluster.members.up().map(|member| &member.spec.host));
+        hosts.len() < self.submission.replicas.into()
+            || ((self.waiting_for.is_some() || self.training().is_none())
+                && !cluster.tasks.jobs_with_running_tasks().contains(&self.id))
+    }
+
     pub fn durable_progress(&self) -> DurableProgress {
         DurableProgress {
             admitted: self.is_admitted(),

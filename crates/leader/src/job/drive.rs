@@ -20,7 +20,7 @@ use super::{
 use crate::{
     cluster::Cluster,
     committed_epochs::{CommittedEpochs, Rebuild},
-    ingest::{Ingest, Inheriting, Scheduling, Validating},
+    ingest::{BlockedStep, Ingest, Inheriting, Scheduling, Validating},
     repair::{DesiredObjects, DesiredReplicas},
     training::Training,
 };
@@ -302,9 +302,40 @@ impl Job {
         let Laps { training, inheriting } = self.work.laps()?;
         let inheriting = inheriting.as_ref().filter(|_| self.committed_epochs.inherited.is_empty());
         inheriting.map(Inheriting::waiting_for).or_else(|| {
-            (!training.can_reach_data(cluster))
-                .then(|| "example blocks of which every copy is on a node that is down".to_owned())
+            let why = match &self.work.rebuilding.data {
+                Some(_) if cluster.members.are_all_up() => {
+                    "that were lost to be read again from its files"
+                }
+                _ => "of which every copy is on a node that is down",
+            };
+            (!training.can_reach_data(cluster)).then(|| format!("example blocks {why}"))
         })
+    }
+
+    /// Whether it has steps to run, besides any laps.
+    pub fn has_steps(&self) -> bool {
+        let is_inheriting = self.work.laps().is_some_and(|laps| laps.inheriting.is_some());
+        self.work.ingest().is_some()
+            || self.work.scheduling().is_some()
+            || (is_inheriting && self.committed_epochs.inherited.is_empty())
+            || matches!(self.work.phase, Phase::Validating(_))
+    }
+
+    /// Returns a step that slices have kept from starting since the last call, if there is one.
+    /// Until the next call, the job's status then says that it waits for that memory.
+    pub fn take_blocked_step(&mut self) -> Option<BlockedStep> {
+        let blocked = [
+            self.work.ingest().and_then(Ingest::take_blocked),
+            self.work.scheduling().and_then(Scheduling::take_blocked),
+            self.work.laps().and_then(|laps| laps.inheriting.as_ref()?.take_blocked()),
+            match &self.work.phase {
+                Phase::Validating(validating) => validating.take_blocked(),
+                _ => None,
+            },
+        ];
+        let step = blocked.into_iter().flatten().next();
+        self.awaited_memory_bytes = step.as_ref().map(|step| step.memory_bytes);
+        step
     }
 
     /// Sets what its laps are waiting for.
@@ -321,7 +352,9 @@ impl Job {
 
     /// Whether it has been admitted, and is storing its data with nothing holding it up.
     pub fn is_storing_data(&self) -> bool {
-        matches!(self.work.phase, Phase::Ingesting(_)) && self.waiting_for.is_none()
+        matches!(self.work.phase, Phase::Ingesting(_))
+            && self.waiting_for.is_none()
+            && self.awaited_memory_bytes.is_none()
     }
 
     /// How many rows have been parsed, if it has been reading its files for at least `delay` and

@@ -114,6 +114,8 @@ pub(crate) struct Job {
     computing_attempts: Attempts,
     /// What its work or its admission is waiting for, in words that follow "waiting for".
     waiting_for: Option<String>,
+    /// The memory that one of its steps needs, while slices leave that much on no node.
+    awaited_memory_bytes: Option<u64>,
     /// How a shortage of disk is holding it up, if one is.
     disk_wait: Option<DiskWait>,
     stall_state: StallState,
@@ -158,6 +160,7 @@ impl Job {
             reading_attempts: Attempts::default(),
             computing_attempts: Attempts::default(),
             waiting_for: None,
+            awaited_memory_bytes: None,
             disk_wait: None,
             stall_state: StallState::Unblocked,
             submitted_at: None,

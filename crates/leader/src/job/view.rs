@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{ByteSize, Error, Result};
 use rotamax_wire::{
     JobState, JobView, LONGEST_READER_PAUSE, Located, ModelView, NormalizerShard, READ_PIN_TIME,
     Until, Validation, limits::printable, record::Progress,
@@ -74,17 +74,33 @@ impl Job {
                     Some(what.clone())
                 }
                 loss if loss.is_beyond_help() && !self.is_active() => None,
-                _ => self.waiting_for.as_deref().map(printable),
+                _ => self.waiting_for_memory().or(self.waiting_for.as_deref().map(printable)),
             },
         }
     }
 
-    /// Updates whether the job counts as stalled. It is blocked if it is waiting for something, has
-    /// no task running, and will not be helped by other jobs finishing: either none of them is
-    /// running, or its own data is out of reach.
-    pub fn check_for_stall(&mut self, cluster: &mut Cluster, is_running: bool, any_running: bool) {
+    /// A job whose laps can run is not held up by a step that makes something lost again.
+    fn waiting_for_memory(&self) -> Option<String> {
+        let is_held_up = self.has_steps() && !self.training().is_some_and(Training::is_placed);
+        let bytes = ByteSize(self.awaited_memory_bytes.filter(|_| is_held_up)?);
+        let memory = format!("{bytes} of memory on one node, where jobs' slices leave less");
+        Some(match self.waiting_for.as_ref().filter(|_| self.training().is_some()) {
+            Some(input) => format!("{}, and for {memory}", printable(input)),
+            None => memory,
+        })
+    }
+
+    /// Updates whether the job counts as stalled. It is blocked if it is waiting for something and
+    /// will not be helped by other jobs finishing: either none of them is running, or its own data
+    /// is out of reach. A job that has a task running `is_unblocked`.
+    pub fn check_for_stall(
+        &mut self,
+        cluster: &mut Cluster,
+        is_unblocked: bool,
+        any_running: bool,
+    ) {
         let delay = TIMEOUTS_BEFORE_STALLED * cluster.timeouts.failure_timeout;
-        let may_be_blocked = self.is_active() && !self.is_queued() && !is_running;
+        let may_be_blocked = self.is_active() && !is_unblocked;
         let reason = self.reason_for_waiting().filter(|_| may_be_blocked);
         let reason = reason.filter(|_| !any_running || self.lacks_data(cluster));
         self.stall_state = match (reason, self.stall_state) {

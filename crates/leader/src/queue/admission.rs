@@ -7,7 +7,7 @@ use std::cell::OnceCell;
 
 use rotamax_base::{ByteSize, Error};
 use rotamax_data::LeastSize;
-use rotamax_planner::{Needs, Verdict, admit};
+use rotamax_planner::{Needs, Taken, Verdict, admit};
 use rotamax_wire::NodeSpec;
 
 use super::{
@@ -15,21 +15,20 @@ use super::{
     capacity::{self, Ledger},
     limits,
 };
-use crate::{cluster::Cluster, job::Job, membership::Member};
+use crate::{cluster::Cluster, job::Job};
 
-/// A node that has been down for fewer repair delays than this may only be restarting.
-const REPAIR_DELAYS_FOR_A_RESTART: u32 = 3;
+/// A job that waits for nodes which are down names at most this many of them.
+const MAX_NAMED_NODES: usize = 3;
 
 /// Judges jobs. It remembers what the other jobs take, so make a new one whenever that has changed.
 #[derive(Default)]
 pub(super) struct Judge {
-    /// The ledgers for the nodes that are up, and for those with the nodes that may be restarting.
+    /// The ledgers for the nodes that are up, and for all the members.
     ledgers: [OnceCell<Ledger>; 2],
 }
 
 impl Judge {
-    /// Judges a job whose size is known. Returns `None` if the answer depends on whether a node
-    /// that has just gone down comes back.
+    /// Judges a job whose size is known. Returns `None` for any other.
     pub fn verdict(
         &self,
         jobs: &Jobs,
@@ -46,10 +45,10 @@ impl Judge {
         let needs = job.needs(shape);
         let verdict = self.verdict_for_needs(jobs, cluster, job, needs.clone());
         // Adding up a user's disk is slow, so it is not repeated for a job that goes on waiting.
-        let goes_on_waiting = job.is_deferred() && matches!(verdict, Some(Verdict::Undecided(_)));
+        let goes_on_waiting = job.is_deferred() && matches!(verdict, Verdict::Undecided(_));
         let quota_bytes = quota_bytes.filter(|_| !job.is_admitted() && !goes_on_waiting);
         let over_quota = quota_bytes.and_then(|it| excess_of_quota(jobs, cluster, job, &needs, it));
-        over_quota.map(Verdict::Never).or(verdict)
+        Some(over_quota.map_or(verdict, Verdict::Never))
     }
 
     /// Returns a refusal if even a job of `size` cannot fit. `source` says where that size came
@@ -66,7 +65,7 @@ impl Judge {
         let shape = size.shape(&job.submission().bounds);
         let error = limits::check_shape(cluster, job, shape).err().or_else(|| {
             let needs = Needs { upload_bytes, measured: Default::default(), ..job.needs(shape) };
-            match self.verdict_for_needs(jobs, cluster, job, needs)? {
+            match self.verdict_for_needs(jobs, cluster, job, needs) {
                 Verdict::Never(error) => Some(error),
                 _ => None,
             }
@@ -79,34 +78,51 @@ impl Judge {
     }
 
     /// The verdict on a job if these were its needs. A job is not refused while it would fit with
-    /// the nodes that may be restarting. There is then no verdict.
+    /// the members that are down. It then waits until they return or are forgotten.
     fn verdict_for_needs(
         &self,
         jobs: &Jobs,
         cluster: &Cluster,
         job: &Job,
         mut needs: Needs,
-    ) -> Option<Verdict> {
+    ) -> Verdict {
         // Data that is stored already is judged as it would be if it were sent again.
         needs.footprint = needs.footprint.evened().unwrap_or(needs.footprint);
-        let restart_time = REPAIR_DELAYS_FOR_A_RESTART * cluster.timeouts.repair_delay();
-        let is_restarting =
-            |member: &Member| !member.up && cluster.now < member.down_since + restart_time;
-        let judge = |with_restarting: bool| {
-            let include =
-                |member: &&Member| member.up || (with_restarting && is_restarting(member));
-            let nodes = Vec::from_iter(cluster.members.iter().filter(include).map(|it| &it.spec));
-            let ledger = self.ledgers[usize::from(with_restarting)]
+        let judge = |with_all: bool, needs: &Needs| {
+            let members = cluster.members.iter().filter(|member| member.up || with_all);
+            let nodes = Vec::from_iter(members.map(|member| &member.spec));
+            let ledger = self.ledgers[usize::from(with_all)]
                 .get_or_init(|| Ledger::new(jobs, cluster, &nodes));
-            verdict_on(jobs, &nodes, ledger, job, &needs)
+            verdict_on(jobs, &nodes, ledger, job, needs)
         };
-        match judge(false) {
-            Verdict::Never(_) if cluster.members.iter().any(is_restarting) => {
-                Some(judge(true)).filter(|with_them| matches!(with_them, Verdict::Never(_)))
-            }
-            verdict => Some(verdict),
+        let on_those_up = judge(false, &needs);
+        if cluster.members.are_all_up() || !matches!(on_those_up, Verdict::Never(_)) {
+            return on_those_up;
+        }
+        if let refusal @ Verdict::Never(_) = judge(true, &needs) {
+            return refusal;
+        }
+        // Like a job that has lost a node, it may train with fewer slice replicas meanwhile.
+        match judge(false, &Needs { replicas_per_slice: None, ..needs }) {
+            Verdict::Never(_) => Verdict::Undecided(waiting_for_members(cluster)),
+            verdict => verdict,
         }
     }
+}
+
+/// Names the members that are down, in words that follow "waiting for".
+fn waiting_for_members(cluster: &Cluster) -> String {
+    let down = Vec::from_iter(cluster.members.iter().filter(|it| !it.up).map(|it| &**it.name()));
+    let (named, others) = down.split_at(down.len().min(MAX_NAMED_NODES));
+    let others = match others.len() {
+        0 => String::new(),
+        count => format!(" and {count} more"),
+    };
+    format!(
+        "nodes that are down ({}{others}), because it does not fit on the {} that are up",
+        named.join(", "),
+        cluster.members.up_count()
+    )
 }
 
 /// The planner's verdict, unless the job's metadata would take memory that was promised to another.
@@ -119,6 +135,14 @@ fn verdict_on(
 ) -> Verdict {
     let (taken, all) = (ledger.taken_beside(job, nodes.len()), ledger.metadata());
     let verdict = admit(needs, nodes, taken);
+    if job.is_admitted()
+        && !ledger.has_running_jobs()
+        && matches!(verdict, Verdict::Later(_) | Verdict::Undecided(_))
+    {
+        // Nothing would end its wait. The nodes have less memory than it was admitted to, and
+        // judging it as a new job says how much they lack.
+        return admit(needs, nodes, Taken { reserved_metadata: taken.metadata_now, ..taken });
+    }
     let (own, working) = (needs.final_metadata(nodes.len()), needs.working_metadata());
     let waiting_for = |other: &Job| {
         format!("job {} to finish, which needs the memory that its records would take", other.id())

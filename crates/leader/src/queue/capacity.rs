@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rotamax_base::{ByteSize, Error};
-use rotamax_planner::{Taken, capacity_bytes};
-use rotamax_wire::{JobId, NodeSpec, Pin, StoredCopy};
+use rotamax_planner::{Reservation, Taken, capacity_bytes};
+use rotamax_wire::{JobId, NodeSpec, Pin, Priority, StoredCopy};
 
 use super::{Jobs, limits::MetadataTotals};
 use crate::{cluster::Cluster, job::Job};
@@ -18,14 +18,20 @@ pub(super) fn nodes_up(cluster: &Cluster) -> Vec<&NodeSpec> {
 pub(super) struct Ledger {
     /// It has the figures for the disks only.
     all: Taken,
+    /// The same, if the jobs that have not started count only with what they have on the disks.
+    without_queue: Taken,
+    /// The working space of the jobs that have started, by their priority.
+    working: BTreeMap<Priority, u64>,
     /// For each job that has not started, its part of the disk that is stored, reserved and in use.
-    waiting: BTreeMap<JobId, [u64; 3]>,
+    /// The last figure is its part of `without_queue`.
+    waiting: BTreeMap<JobId, [u64; 4]>,
     metadata: MetadataTotals,
 }
 
 impl Ledger {
     pub fn new(jobs: &Jobs, cluster: &Cluster, nodes: &[&NodeSpec]) -> Self {
         let (mut all, mut waiting) = (Taken::default(), BTreeMap::new());
+        let (mut without_queue, mut working) = (Taken::default(), BTreeMap::new());
         let (mut counted, mut counted_as_stored) = (BTreeSet::new(), BTreeSet::new());
         let is_waiting = |job: &&Job| job.is_active() && !job.progress().started;
         // The waiting jobs come last, so that what they share with another is counted for that one.
@@ -41,28 +47,44 @@ impl Ledger {
                 }
                 _ => reservation.retained_bytes,
             };
-            (all.stored, all.reserved) = (all.stored.and(stored), all.reserved.and(reservation));
-            all.now_bytes += now_bytes;
+            take(&mut all, stored, reservation, now_bytes);
             if is_waiting(&job) {
-                let part = [stored.retained_bytes, reservation.retained_bytes, now_bytes];
+                let uploads = job.is_admitted().then(|| job.upload_bytes(&mut counted_as_stored));
+                let held = stored.retained_bytes + uploads.unwrap_or(0);
+                take_for_good(&mut without_queue, held);
+                let part = [stored.retained_bytes, reservation.retained_bytes, now_bytes, held];
                 waiting.insert(job.id(), part);
+            } else {
+                take(&mut without_queue, stored, reservation, now_bytes);
+            }
+            if job.is_active() && job.progress().started {
+                *working.entry(job.submission().priority).or_default() += reservation.working_bytes;
             }
         }
         let parent_bytes: u64 = jobs.values().map(|job| job.parent_bytes(&mut counted)).sum();
-        all.reserved.retained_bytes += parent_bytes;
-        all.stored.retained_bytes += parent_bytes;
-        all.now_bytes += parent_bytes;
-        Self { all, waiting, metadata: MetadataTotals::new(jobs, cluster, nodes.len()) }
+        take_for_good(&mut all, parent_bytes);
+        take_for_good(&mut without_queue, parent_bytes);
+        let metadata = MetadataTotals::new(jobs, cluster, nodes.len());
+        Self { all, without_queue, working, waiting, metadata }
     }
 
     /// What is taken beside a job that is waiting, or is yet to be submitted. That includes every
     /// parent model, even its own.
+    ///
+    /// A job that is admitted only has to start. It does not wait for the reservations of the other
+    /// queued jobs, because after the loss of a node each might wait for those of the rest.
     pub fn taken_beside(&self, job: &Job, nodes: usize) -> Taken {
-        let (mut taken, part) = (self.all, self.waiting.get(&job.id()));
-        let [stored, reserved, now] = part.copied().unwrap_or_default();
+        let part = self.waiting.get(&job.id());
+        let [stored, reserved, now, held] = part.copied().unwrap_or_default();
+        let (mut taken, [stored, reserved, now]) = match job.is_admitted() {
+            true => (self.without_queue, [held; 3]),
+            false => (self.all, [stored, reserved, now]),
+        };
         taken.stored.retained_bytes -= stored;
         taken.reserved.retained_bytes = taken.reserved.retained_bytes.saturating_sub(reserved);
-        taken.now_bytes -= now;
+        // If the disks fill, it pre-empts the jobs of lower priority and gets their working space.
+        let lower = self.working.iter().filter(|it| *it.0 > job.submission().priority);
+        taken.now_bytes -= now + lower.map(|(_, bytes)| bytes).sum::<u64>();
         let own_reserved = part.map(|_| job.reserved_metadata(nodes).0).unwrap_or_default();
         taken.metadata_now = self.metadata.now.without(own_reserved);
         // An admitted job has been promised its metadata, whatever has been added to it since.
@@ -76,6 +98,22 @@ impl Ledger {
     pub fn metadata(&self) -> &MetadataTotals {
         &self.metadata
     }
+
+    /// Whether any job has started and not ended.
+    pub fn has_running_jobs(&self) -> bool {
+        !self.working.is_empty()
+    }
+}
+
+fn take(taken: &mut Taken, stored: Reservation, reserved: Reservation, now_bytes: u64) {
+    (taken.stored, taken.reserved) = (taken.stored.and(stored), taken.reserved.and(reserved));
+    taken.now_bytes += now_bytes;
+}
+
+/// Adds disk that stays taken whichever jobs finish.
+fn take_for_good(taken: &mut Taken, bytes: u64) {
+    let kept = Reservation { retained_bytes: bytes, working_bytes: 0 };
+    take(taken, kept, kept, bytes);
 }
 
 /// The disk that a user's jobs keep or have reserved, with their parents. An object that several of
@@ -136,7 +174,7 @@ pub(super) fn lacking_bytes(jobs: &Jobs, cluster: &Cluster, id: JobId) -> u64 {
     let (nodes, mut counted) = (nodes_up(cluster), BTreeSet::new());
     let unadmitted = jobs.values().filter(|job| !job.is_admitted() && !job.is_deferred());
     let files: u64 = unadmitted.map(|job| job.upload_bytes(&mut counted)).sum();
-    let retained = Ledger::new(jobs, cluster, &nodes).all.reserved.retained_bytes + files;
+    let retained = Ledger::new(jobs, cluster, &nodes).without_queue.reserved.retained_bytes + files;
     let working = job.reservation(&nodes, &mut counted).working_bytes;
     (retained + working).saturating_sub(capacity_bytes(&nodes, job.submission().replicas))
 }

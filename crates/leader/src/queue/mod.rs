@@ -5,17 +5,23 @@
 //!
 //! [`JobQueue`] holds the state and acts on the jobs. The modules below it only make decisions:
 //! `admission` judges a job, `limits` bounds the metadata, `capacity` adds up the reservations,
-//! `shortage` says what to do about full disks, and `shares` divides the nodes.
+//! `shortage` says what to do about full disks, and `shares` divides the nodes. `loans` takes nodes
+//! away from slices, for steps that need their memory.
 
 mod admission;
 mod capacity;
 mod limits;
+mod loans;
 mod shares;
 mod shortage;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rotamax_base::{ByteSize, Error, ErrorKind, Failpoint, JobScope, Result};
 use rotamax_data::LeastSize;
@@ -25,12 +31,13 @@ use rotamax_wire::{Failure, FencingToken, JobId, JobView, NodeName, Submission, 
 pub(crate) use self::limits::MetadataTotals;
 use self::{
     admission::Judge,
+    loans::Loans,
     shares::{Share, share_out},
     shortage::{Remedy, Shortage},
 };
 use crate::{
     cluster::Cluster,
-    job::{DiskWait, Job, JobRecords, Rebuilds},
+    job::{DiskWait, DurableProgress, Job, JobRecords, Rebuilds},
     repair::DesiredObjects,
     training::{Offer, Training},
 };
@@ -46,7 +53,7 @@ const MAX_LISTED_EPOCHS: usize = 16_000;
 const MAX_JOBS_LISTED_IN_FULL: usize = 250;
 
 /// Every job that has been submitted and not deleted, by its number.
-type Jobs = std::collections::BTreeMap<JobId, Job>;
+type Jobs = BTreeMap<JobId, Job>;
 
 /// Decides which jobs run, and advances them.
 ///
@@ -59,6 +66,10 @@ pub(crate) struct JobQueue {
     jobs: Jobs,
     /// Present from when the disks are found full until the first job has made progress.
     shortage: Option<Shortage>,
+    /// The jobs that went first in a shortage and could not use their turn, each with when that was
+    /// and how far it had got. They go last in the next shortages, until they have got further.
+    passed_over: BTreeMap<JobId, (Duration, DurableProgress)>,
+    loans: Loans,
 }
 
 /// Jobs are served in ascending order of this.
@@ -224,7 +235,8 @@ impl JobQueue {
                 job.collect(cluster);
             }
         });
-        self.share_nodes(cluster);
+        let shares = self.shares(cluster);
+        self.share_nodes(cluster, &shares);
         self.for_each(|job| job.dispatch(cluster));
     }
 
@@ -279,7 +291,7 @@ impl JobQueue {
                     job.fail(cluster, error);
                     continue;
                 }
-                // It does not block the queue, since the jobs that it waits for may be behind it.
+                // It does not block the queue, since it may be waiting for jobs behind it, or for nodes.
                 Some(Verdict::Undecided(why)) if !job.is_admitted() => {
                     job.defer(why);
                     continue;
@@ -349,9 +361,22 @@ impl JobQueue {
             let job = jobs.get(&shortage.job());
             job.is_some_and(|job| job.is_writing() && !shortage.is_over(job.durable_progress()))
         };
-        let mut shortage = self.shortage.take().filter(lasts).or_else(|| {
+        let passed_over = &mut self.passed_over;
+        passed_over
+            .retain(|id, (_, then)| jobs.get(id).is_some_and(|it| it.durable_progress() == *then));
+        let mut shortage = self.shortage.take().filter(lasts);
+        let passed = shortage.take_if(|shortage| {
+            let job = &jobs[&shortage.job()];
+            let is_held_up = !is_full_for(job) && job.is_held_up(cluster);
+            shortage.must_pass_on(cluster.now, is_held_up, cluster.timeouts.repair_delay())
+        });
+        passed_over
+            .extend(passed.map(|it| (it.job(), (cluster.now, jobs[&it.job()].durable_progress()))));
+        let mut shortage = shortage.or_else(|| {
             let writing = jobs.values().filter(|job| job.is_writing());
-            let first = writing.min_by_key(|job| (!job.is_admitted(), place_in_queue(job)))?;
+            let passed_at = |job: &Job| passed_over.get(&job.id()).map(|(at, _)| *at);
+            let first = writing
+                .min_by_key(|job| (passed_at(job), !job.is_admitted(), place_in_queue(job)))?;
             is_full_for(first)
                 .then(|| Shortage::new(first.id(), first.durable_progress(), cluster.now))
         });
@@ -422,13 +447,26 @@ impl JobQueue {
     /// Starts the work that every job should have now, on its share of the nodes.
     pub fn dispatch(&mut self, cluster: &mut Cluster) {
         self.for_each(|job| job.finish(cluster));
-        self.share_nodes(cluster);
+        let shares = self.shares(cluster);
+        self.share_nodes(cluster, &shares);
+        self.lend_nodes(cluster, &shares);
         self.for_each(|job| job.dispatch(cluster));
     }
 
+    /// Frees memory for the steps that slices keep from starting.
+    fn lend_nodes(&mut self, cluster: &mut Cluster, shares: &[Share]) {
+        self.loans.expire(&self.jobs, cluster);
+        let blocked =
+            self.jobs.values_mut().filter_map(|job| Some((job.id(), job.take_blocked_step()?)));
+        let mut blocked = Vec::from_iter(blocked);
+        blocked.sort_by_key(|(id, _)| place_in_queue(&self.jobs[id]));
+        for (id, step) in blocked {
+            self.loans.lend(&mut self.jobs, cluster, shares, id, &step);
+        }
+    }
+
     /// Moves each job towards its share of the nodes.
-    fn share_nodes(&mut self, cluster: &mut Cluster) {
-        let shares = self.shares(cluster);
+    fn share_nodes(&mut self, cluster: &mut Cluster, shares: &[Share]) {
         let starved = Vec::from_iter(shares.iter().filter(|it| self.is_starved(cluster, it)));
         // Otherwise each of these jobs could wait for ever for the nodes that the others hold.
         for share in starved.iter().skip(1) {
@@ -441,16 +479,43 @@ impl JobQueue {
             |share: &Share| self.jobs[&share.job].training().map_or(0, |it| it.nodes().len());
         let wanted: usize = shares.iter().map(|share| share.nodes.max(held(share))).sum();
         let others_are_short = wanted > cluster.members.up_count() || !starved.is_empty();
-        for share in shares {
+        let is_at_rest = |job: &mut Job| {
+            let (training, epochs) = job.training_mut()?;
+            training.is_at_rest(cluster, epochs).then(|| training.job())
+        };
+        let at_rest = self.jobs.values_mut().filter(|_| !starved.is_empty()).filter_map(is_at_rest);
+        let at_rest = BTreeSet::from_iter(at_rest);
+        // The jobs behind a starved one must leave it the free nodes, while it waits for more.
+        let mut claimant: Option<usize> = None;
+        for (place, share) in shares.iter().enumerate() {
             let training = self.jobs[&share.job].training().expect("it has a share");
             if !training.wants_a_change(share.nodes, others_are_short) {
                 continue;
             }
-            let (free, last_resort) = self.free_nodes(cluster);
+            let (mut free, mut last_resort) = self.free_nodes(cluster, share.job);
+            if let Some(ahead) = claimant.and_then(|it| self.jobs[&shares[it].job].training()) {
+                free.retain(|node| !ahead.can_use(&cluster.members[node]));
+                last_resort.retain(|node| !ahead.can_use(&cluster.members[node]));
+            }
             let offer = Offer { free, last_resort, share: share.nodes, others_are_short };
             let (training, epochs) =
                 self.job_mut(share.job).training_mut().expect("it has a share");
             JobScope::enter(Some(share.job), || training.use_nodes(cluster, epochs, offer));
+            if self.is_starved(cluster, share) {
+                let reason = "nodes with enough memory, which other jobs are using";
+                self.job_mut(share.job).set_waiting_for(Some(reason.to_owned()));
+                if claimant.is_none() && !self.nodes_to_take(cluster, &shares[place..]).is_empty() {
+                    claimant = Some(place);
+                }
+            }
+        }
+        let Some(place) = claimant else { return };
+        let why = format!("job {} needs a node of its size", shares[place].job);
+        for (holder, node) in self.nodes_to_take(cluster, &shares[place..]) {
+            let (training, _) = self.job_mut(holder).training_mut().expect("it has a share");
+            if at_rest.contains(&holder) {
+                training.give_up(cluster, &node, &why);
+            }
         }
     }
 
@@ -458,15 +523,48 @@ impl JobQueue {
     /// That can be so even if many nodes are free, because they may be too small for it.
     fn is_starved(&self, cluster: &Cluster, share: &Share) -> bool {
         let training = self.jobs[&share.job].training().expect("it has a share");
-        if share.nodes == 0 || training.is_placed() {
-            return false;
-        }
-        let (free, last_resort) = self.free_nodes(cluster);
+        share.nodes > 0 && !training.is_placed() && !self.fits_with(cluster, share.job, &[])
+    }
+
+    /// Whether a job can hold its data on its own nodes, the free ones, and these of other jobs.
+    fn fits_with(&self, cluster: &Cluster, job: JobId, taken: &[(JobId, NodeName)]) -> bool {
+        let training = self.jobs[&job].training().expect("it has a share");
+        let (free, last_resort) = self.free_nodes(cluster, job);
         let nodes = training.nodes().chain(&free).chain(&last_resort);
+        let nodes = nodes.chain(taken.iter().map(|(_, node)| node));
         let members = nodes.filter_map(|node| cluster.members.get(node));
         let mut memories = Vec::from_iter(members.map(|member| member.memory_bytes));
         memories.sort_unstable();
-        training.footprint().slice_count(memories.into_iter().rev()).is_none()
+        training.footprint().slice_count(memories.into_iter().rev()).is_some()
+    }
+
+    /// The nodes that the first of these jobs must take from the others to hold its data, each with
+    /// the job that has it. Shares only count nodes, so a job within its share may have the only ones
+    /// that are large enough. There are none if even all of them would not do.
+    fn nodes_to_take(&self, cluster: &Cluster, shares: &[Share]) -> Vec<(JobId, NodeName)> {
+        let training_of = |share: &Share| self.jobs[&share.job].training().expect("it has a share");
+        let (first, mut held) = (&shares[0], Vec::new());
+        for (place, share) in shares.iter().enumerate().skip(1) {
+            let holder = training_of(share);
+            let is_within_share = holder.nodes().len() <= share.nodes;
+            let members = holder.nodes().filter_map(|node| cluster.members.get(node));
+            let members = members.filter(|it| {
+                training_of(first).can_use(it) && holder.can_give_up(cluster, it.name())
+            });
+            held.extend(
+                members.map(|it| (is_within_share, Reverse((it.memory_bytes, place)), it.name())),
+            );
+        }
+        held.sort_unstable();
+        let held = held
+            .into_iter()
+            .map(|(_, Reverse((_, place)), node)| (shares[place].job, node.clone()));
+        let mut held = Vec::from_iter(held);
+        let counts = Vec::from_iter(0..=held.len());
+        let least =
+            counts.partition_point(|&count| !self.fits_with(cluster, first.job, &held[..count]));
+        held.truncate(if least > held.len() { 0 } else { least });
+        held
     }
 
     /// Gives each job in order the fewest nodes that it needs, and then shares out the rest. A job
@@ -506,12 +604,13 @@ impl JobQueue {
         shares
     }
 
-    /// The nodes that hold no slice. The first list has the sound ones, and the second has those
-    /// that are to be used only as a last resort.
-    fn free_nodes(&self, cluster: &Cluster) -> (Vec<NodeName>, Vec<NodeName>) {
+    /// The nodes on which a job could put new slices. The first list has the sound ones, and the
+    /// second has those that are to be used only as a last resort.
+    fn free_nodes(&self, cluster: &Cluster, job: JobId) -> (Vec<NodeName>, Vec<NodeName>) {
         let busy: BTreeSet<&NodeName> = self.trainings().flat_map(Training::nodes).collect();
         let free =
             cluster.members.up().map(|member| member.name()).filter(|name| !busy.contains(name));
+        let free = free.filter(|node| !self.loans.excludes(&self.jobs, job, node));
         free.cloned().partition(|it| {
             !cluster.members.is_full_time_leader(it)
                 && !cluster.members.is_quarantined(&cluster.members[it])
@@ -527,8 +626,11 @@ impl JobQueue {
     /// Updates which jobs are shown as stalled.
     pub fn find_stalled(&mut self, cluster: &mut Cluster) {
         let running = cluster.tasks.jobs_with_running_tasks();
+        let any_started = self.iter().any(|job| job.is_active() && job.progress().started);
         for (id, job) in &mut self.jobs {
-            job.check_for_stall(cluster, running.contains(id), !running.is_empty());
+            // A queued job is not blocked while it has another's end to wait for.
+            let is_unblocked = running.contains(id) || (job.is_queued() && any_started);
+            job.check_for_stall(cluster, is_unblocked, !running.is_empty());
         }
     }
 

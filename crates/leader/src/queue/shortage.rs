@@ -28,7 +28,8 @@ pub(super) enum Remedy {
 }
 
 /// One period of full disks. It lasts until the first job in the queue has made progress that
-/// freeing its temporary files would not undo.
+/// freeing its temporary files would not undo, or until it is plain that the job is waiting for
+/// something other than disk.
 pub(super) struct Shortage {
     job: JobId,
     progress_at_start: DurableProgress,
@@ -36,6 +37,8 @@ pub(super) struct Shortage {
     /// How long the disks have been full since the last remedy. It is a total, because each write
     /// that fails frees a little disk for a moment.
     full_for: Duration,
+    /// How long the job has been unable to work although the disks had room.
+    held_up_for: Duration,
     next_remedy: Remedy,
     /// What the job lacked when the disks were last seen full after the pre-emption.
     reason: Option<String>,
@@ -48,6 +51,7 @@ impl Shortage {
             progress_at_start: progress,
             observed_at: now,
             full_for: Duration::ZERO,
+            held_up_for: Duration::ZERO,
             next_remedy: Remedy::Preempt,
             reason: None,
         }
@@ -61,6 +65,20 @@ impl Shortage {
     /// Whether the shortage has ended, now that the first job has made this much progress.
     pub fn is_over(&self, progress: DurableProgress) -> bool {
         progress != self.progress_at_start
+    }
+
+    /// Notes whether the first job is held up now by something other than disk, and returns whether
+    /// it has been for so long that it must give up its place. Call it before [`Self::observe`].
+    pub fn must_pass_on(
+        &mut self,
+        now: Duration,
+        is_held_up: bool,
+        repair_delay: Duration,
+    ) -> bool {
+        if is_held_up {
+            self.held_up_for += now - self.observed_at;
+        }
+        self.held_up_for >= repair_delay
     }
 
     /// Whether the other jobs have been pre-empted.
@@ -78,6 +96,7 @@ impl Shortage {
         let since = std::mem::replace(&mut self.observed_at, now);
         if is_full {
             self.full_for += now - since;
+            self.held_up_for = Duration::ZERO;
         }
         let delays = if self.preempts() { REPAIR_DELAYS_BETWEEN_REMEDIES } else { 1 };
         if self.full_for < delays * repair_delay {

@@ -2,15 +2,22 @@
 //! their size is known at once, and no task has to run.
 
 use rotamax_algorithm::Shape;
+use rotamax_base::Variant;
+use rotamax_data::Part;
 use rotamax_planner::slice_budget_bytes;
 use rotamax_wire::{
+    Command, Hold, Ingest, IngestStep,
     JobState::{self, Cancelled, Failed, Loading, Queued},
-    NodeSpec, Object, Priority,
+    ListParts, MakeSchedule, NodeSpec, Object, Priority, Scheduled, Source, StoredCopy, Task,
     record::ParentRecord,
 };
 
 use super::*;
-use crate::testing::{cluster_of, confirm_all, data, object, spec, submission};
+use crate::{
+    Action,
+    repair::Repair,
+    testing::{cluster_of, confirm_all, copy, data, node, object, spec, submission},
+};
 
 fn records(user: &str, priority: Priority, turn: u64) -> JobRecords {
     let submission = Submission { user: user.into(), priority, ..submission() };
@@ -284,4 +291,164 @@ fn a_long_queue_is_judged_in_short_steps() {
     assert!(bench.admitted()[0] && !bench.admitted()[1]);
     while bench.queue.admit(&mut bench.cluster, true, |_| None) {}
     assert!(bench.admitted().iter().all(|&is_admitted| is_admitted));
+}
+
+impl Bench {
+    fn waiting_for(&self, id: JobId) -> String {
+        self.queue.jobs[&id].view().waiting_for.unwrap_or_default()
+    }
+
+    /// Replaces the nodes by two that are like the first, after `change`.
+    fn restart_with(&mut self, change: impl Fn(&mut NodeSpec)) {
+        let NodeSpec { memory_bytes, disk_bytes, .. } = self.cluster.members[&node(0)].spec;
+        let mut specs = [0, 1].map(|node| NodeSpec { memory_bytes, disk_bytes, ..spec(node) });
+        specs.iter_mut().for_each(change);
+        self.cluster = cluster_of(specs);
+    }
+}
+
+#[test]
+fn queued_jobs_do_not_wait_for_each_others_reservations_when_disk_has_been_lost() {
+    let mut bench = Bench::with_disk_for(1, 1);
+    for id in 1..=3 {
+        let records = records("ada", Priority::default(), id);
+        bench.queue.insert(Job::submitted(id, records, &bench.cluster));
+        bench.queue.job_mut(id).admit(&mut bench.cluster, Some("its turn".into()));
+    }
+    bench.restart_with(|node| node.disk_bytes += 100_000);
+    bench.cancel(1);
+    assert_eq!(bench.states(), [Cancelled, Loading, Queued]);
+
+    // If the disks cannot hold the next job even alone, it says so, and is shown as stalled.
+    bench.restart_with(|node| node.disk_bytes /= 2);
+    bench.cancel(2);
+    assert!(bench.waiting_for(3).contains("It would fit with"), "{}", bench.waiting_for(3));
+    for seconds in [0, 60] {
+        bench.cluster.set_time(Duration::from_secs(seconds));
+        bench.queue.find_stalled(&mut bench.cluster);
+    }
+    assert_eq!(bench.states()[2], JobState::Stalled);
+}
+
+#[test]
+fn a_queued_job_says_what_memory_it_lacks_if_no_job_is_left_to_wait_for() {
+    let mut bench = Bench::with_memories(&[256; 2]);
+    for id in 1..=3 {
+        bench.queue.insert(Job::submitted(id, wide_job(2500, 12), &bench.cluster));
+        bench.queue.job_mut(id).admit(&mut bench.cluster, Some("its turn".into()));
+    }
+    bench.restart_with(|node| node.memory_bytes = 96 << 20);
+    bench.cancel(1);
+    assert!(bench.waiting_for(2).contains("--memory"), "{}", bench.waiting_for(2));
+}
+
+#[test]
+fn a_job_does_not_wait_for_the_working_space_of_one_of_lower_priority() {
+    let mut bench = Bench::with_disk_for(3, 1);
+    for priority in [Priority::Low, Priority::High, Priority::High] {
+        bench.submit("ada", priority);
+    }
+    assert_eq!(bench.states(), [Loading, Loading, Queued]);
+}
+
+/// Parsing takes this much in the tests below, which is more than a node of 256 MiB has beside a slice.
+const PARSING_BYTES: u64 = 200 << 20;
+
+impl Bench {
+    /// Adds a job that reads one shared file. With `stored_rows` it has done so, and each of its
+    /// example blocks is on the node that `home` gives for it.
+    fn add_reader(&mut self, priority: Priority, stored_rows: Option<u64>, home: fn(u32) -> u64) {
+        let mut records = records("ada", priority, 0);
+        records.submission.source = Source::Shared(vec!["/rows".into()]);
+        records.submission.replicas_per_slice = Some(1);
+        records.data = stored_rows.map(|rows| data(Shape::new(rows, 40 * rows, 1000, 10)));
+        for (index, block) in
+            (0..).zip(records.data.iter_mut().flat_map(|it| &mut it.example_blocks))
+        {
+            *block = Object::of(&u32::to_le_bytes(index));
+            let stored = StoredCopy { object: *block, ..copy(u64::from(index) + 1) };
+            self.cluster.add_copies(&node(home(index)), vec![stored]);
+        }
+        self.add(records).unwrap();
+    }
+
+    /// Runs the queue for ten seconds, on nodes that load slices, make schedules and list files.
+    /// Returns whether parsing has been given all the memory that it takes.
+    fn gets_to_parse(&mut self) -> bool {
+        let Self { queue, cluster, .. } = self;
+        for _ in 0..100 {
+            cluster.set_time(cluster.now + Duration::from_millis(100));
+            queue.collect(cluster);
+            let desired = queue.review(cluster);
+            Repair::default().reconcile(cluster, desired);
+            queue.dispatch(cluster);
+            for action in std::mem::take(&mut cluster.actions) {
+                let Action::Command(session, Command::Start(token, job, task)) = action else {
+                    continue;
+                };
+                let result = match *task {
+                    Task::Hold(_) => Ok(Hold::wrap(())),
+                    Task::Ingest(Ingest { step, memory_bytes }) => match *step {
+                        IngestStep::MakeSchedule(_) => {
+                            let job = &queue.jobs[&job.unwrap()];
+                            let layout = job.needs(job.shape().unwrap()).footprint.layout().clone();
+                            let made =
+                                Scheduled { schedule: object(), layout, parent_blocks: vec![] };
+                            Ok(Ingest::wrap(MakeSchedule::wrap(made)))
+                        }
+                        IngestStep::ListParts(_) => Ok(Ingest::wrap(ListParts::wrap(vec![Part {
+                            name: "/rows".into(),
+                            bytes: 100,
+                            ..Part::default()
+                        }]))),
+                        _ if memory_bytes >= PARSING_BYTES => return true,
+                        _ => Err(Failure {
+                            memory_bytes: Some(PARSING_BYTES),
+                            ..Error::no_capacity("").into()
+                        }),
+                    },
+                    _ => continue,
+                };
+                cluster.tasks.finish(session, &node(session), token, result);
+            }
+        }
+        false
+    }
+
+    /// Two nodes of 256 MiB hold the slices of a job, and a small node holds none.
+    fn with_slices_on_two_nodes(home: fn(u32) -> u64) -> Self {
+        let mut bench = Self::with_memories(&[256, 256, 33]);
+        [0, 2].into_iter().for_each(|it| bench.cluster.add_copies(&node(it), vec![copy(0)]));
+        bench.add_reader(Priority::Normal, Some(800_000), home);
+        assert!(!bench.gets_to_parse());
+        assert_eq!(bench.queue.trainings().flat_map(Training::nodes).count(), 2);
+        bench
+    }
+}
+
+#[test]
+fn a_step_takes_its_memory_from_the_slices_of_a_job_behind_it_but_not_of_one_ahead() {
+    let mut bench = Bench::with_slices_on_two_nodes(|_| 0);
+    bench.add_reader(Priority::Low, None, |_| 0);
+    assert!(!bench.gets_to_parse());
+    assert!(bench.waiting_for(2).contains("of memory on one node"), "{}", bench.waiting_for(2));
+    bench.cancel(2);
+    bench.add_reader(Priority::High, None, |_| 0);
+    assert!(bench.gets_to_parse());
+    assert!(bench.waiting_for(1).contains("nodes with enough memory"), "{}", bench.waiting_for(1));
+    bench.cancel(3);
+    assert!(!bench.gets_to_parse() && bench.queue.trainings().all(Training::is_placed));
+}
+
+#[test]
+fn a_job_that_must_read_its_files_again_gives_up_its_idle_slice_unless_a_node_may_return() {
+    let mut bench = Bench::with_slices_on_two_nodes(|block| u64::from(block % 2));
+    bench.cluster.members.leave(1);
+    bench.cluster.tasks.end_session(1);
+    bench.cluster.replicas.forget(&node(1));
+    assert!(!bench.gets_to_parse(), "its slice has the last copies of some blocks");
+    assert!(bench.waiting_for(1).contains("a node that is down"), "{}", bench.waiting_for(1));
+    bench.cluster.members.forget(&node(1)).unwrap();
+    assert!(bench.gets_to_parse());
+    assert!(bench.waiting_for(1).contains("read again"), "{}", bench.waiting_for(1));
 }

@@ -211,6 +211,11 @@ impl Tasks {
             .collect()
     }
 
+    /// Whether a job has a step of ingest on this node.
+    pub fn has_step_on(&self, job: JobId, node: &NodeName) -> bool {
+        self.live.values().any(|it| it.is_ingest && it.job == Some(job) && it.node == *node)
+    }
+
     // What the nodes report.
 
     /// Keeps the result that a node has reported, for [`poll`](Self::poll) to return.

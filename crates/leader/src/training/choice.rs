@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use rotamax_base::Digest;
 use rotamax_planner::{Candidate, Footprint, Problem, Throughput, slice_budget_bytes};
-use rotamax_wire::{NodeName, Object};
+use rotamax_wire::{BlockRun, NodeName, Object};
 
 use super::{SliceData, Training};
 use crate::{
@@ -86,6 +86,33 @@ impl Training {
         nodes.into_iter().zip(candidates).filter(|(_, it)| it.straggler).map(|it| it.0).collect()
     }
 
+    /// Whether this node is large enough to hold any of the job's example blocks.
+    pub fn can_use(&self, member: &Member) -> bool {
+        slice_budget_bytes(member.memory_bytes) >= self.footprint.least_slice_budget_bytes()
+    }
+
+    /// Whether it would lose little work if it gave up a node now.
+    pub fn is_at_rest(&self, cluster: &Cluster, committed_epochs: &CommittedEpochs) -> bool {
+        self.is_between_epochs
+            || !self.is_placed()
+            || (!self.is_replaying() && self.waiting_for(cluster, committed_epochs).is_some())
+    }
+
+    /// Whether the job loses no data that is of use to it, if this node drops its slice. The slice
+    /// may have the last copy of an example block. That is of no use only if the job must read its
+    /// files again anyway, because it lacks another block and no node can bring that back.
+    pub fn can_give_up(&self, cluster: &Cluster, node: &NodeName) -> bool {
+        let mut blocks = self.placement.run_of(node).into_iter().flat_map(BlockRun::blocks);
+        blocks.all(|block| cluster.replicas.has(&self.data.example_blocks[block as usize]))
+            || (cluster.members.are_all_up() && !self.can_reach_data(cluster))
+    }
+
+    /// Takes a node away from the job. It replaces the node as it would one that it had lost.
+    pub fn give_up(&mut self, cluster: &mut Cluster, node: &NodeName, why: &str) {
+        self.placement.remove(node, why);
+        cluster.members.set_slice(node, self.schedule, None);
+    }
+
     /// Whether [`Self::use_nodes`] could change anything.
     pub fn wants_a_change(&self, share: usize, others_are_short: bool) -> bool {
         let held = self.nodes().len();
@@ -147,16 +174,10 @@ impl Training {
     /// Puts first the nodes that are large enough, then those that have some of the job's data in
     /// memory, and then the largest.
     fn sort_best_first(&self, cluster: &Cluster, nodes: &mut [NodeName]) {
-        let least_bytes = self.footprint.least_slice_budget_bytes();
         nodes.sort_by_cached_key(|node| {
             let member = &cluster.members[node];
-            let memory_bytes = member.memory_bytes;
             let has_none = member.slice_of(self.schedule).is_none();
-            (
-                slice_budget_bytes(memory_bytes) < least_bytes,
-                has_none,
-                std::cmp::Reverse(memory_bytes),
-            )
+            (!self.can_use(member), has_none, std::cmp::Reverse(member.memory_bytes))
         });
     }
 

@@ -166,6 +166,10 @@ impl Training {
         self.placement.nodes()
     }
 
+    pub fn holds(&self, node: &NodeName) -> bool {
+        self.placement.run_of(node).is_some()
+    }
+
     pub fn slices(&self) -> Vec<SliceView> {
         self.placement.view()
     }

@@ -14,6 +14,7 @@ mod full_disks;
 mod losses;
 mod outages;
 mod ownership;
+mod queue;
 mod read_errors;
 mod recovery;
 mod reports;
