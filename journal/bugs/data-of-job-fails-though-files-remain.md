@@ -12,3 +12,9 @@ each review the jobs first list what they are going to rebuild, and no job gives
 `a_warm_start_waits_while_its_parent_is_rebuilt`, in `crates/sim/tests/regressions/absences.rs`.
 
 **Cost.** One new record. Such a job now has the same working space reserved for reading files as the first job has.
+
+**A parent that has been deleted.** A warm start keeps its parent's model, with as many copies as it asks for, but not
+the parent's data and normalizers. Deleting the parent removes those, as its owner has asked. A class block is a function
+of them, so if every copy of one is then destroyed, nothing is left from which to compute it. No fix is possible short of
+keeping the data of every ancestor, which would undo `delete`. This is the limit of two copies (CV23). The child's own
+model is affected only if it loses every copy of one of its own blocks too, and its status names what is gone.

@@ -21,6 +21,6 @@ error that names them, until an admin runs `cluster forget`.
 
 **Bugs in the first fix.** A done job that read files which had grown filled the disks and pre-empted every other job. A
 second reading now stops once it has more rows than the first, and a job that only reads pre-empts nobody. A disk that
-gave wrong bytes for 15 s still failed a running job, which now waits for two minutes. Copies that could not be read
+gave wrong bytes for 15 s still failed a running job, which now [waits](lasting-wrong-bytes-fail-job.md). Copies that could not be read
 were said to be on a node that is down. And a job failed on the error of an old attempt, although its files were back;
 it now tries them once more first. Each has a test in `absences.rs`.

@@ -6,11 +6,17 @@ collected.
 **Cause.** A read pin lapsed after 10 s, since the leader could not tell a paused client from one that had finished.
 
 **Fix.** A client that opens an epoch which may be replaced says so, and says when it has finished. If it falls silent
-in between, its epoch is kept for four minutes, unless a disk is over 90% full. Readers are in no record, so a change of
-leader during the pause still leaves it 10 s. The documents and the error give the limits.
+in between, its epoch is kept for four minutes, unless a disk is over 90% full. The documents and the error give the
+limits.
 
-**Test.** `a_silent_reader_keeps_its_epoch_for_minutes_and_one_that_has_finished_does_not`, in
+At first readers were in no record, so an election during the pause still left it 10 s. A job's progress now lists them.
+A new reader is recorded at the next review, and one that has finished at once. When that waited for a review too, a
+leader that fell in between left the epoch on the disks for four minutes, which the simulator found.
+
+**Test.** `a_silent_reader_keeps_its_epoch_for_minutes_and_one_that_has_finished_does_not` and
+`a_silent_reader_keeps_its_epoch_across_an_election_until_it_has_finished`, in
 `crates/sim/tests/regressions/requests.rs`.
 
 **Cost.** Two more requests for a query on a running job, and up to 0.3 s at its exit if the leader does not answer. A
 client that is killed leaves an epoch on the disks for four minutes.
+A query that lasts past a review causes two writes to etcd.

@@ -11,8 +11,8 @@ use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Result};
 use rotamax_data::{Bounds, LeastSize, Piece, ReadOptions, ReadingNeeds, number_lines};
 use rotamax_model::Folder;
 use rotamax_wire::{
-    AbandonUpload, CheckSize, Destination, GetJobByKey, JobId, JobView, Object, Peer, Pin,
-    PlaceUpload, Priority, Source, Submission, SubmitJob, Submitted, WriteObject,
+    AbandonUpload, CheckSize, Destination, GetJobByKey, GetNextJob, JobId, JobView, Object, Peer,
+    Pin, PlaceUpload, Priority, Source, Submission, SubmitJob, Submitted, WriteObject,
     record::ParentRecord,
 };
 
@@ -242,7 +242,8 @@ impl Client {
         match data {
             Data::InPlace(source) if job.validation.is_empty() && parent_inputs.is_empty() => {
                 let submission = job.submission(key, self.runtime.random(), source.clone());
-                return match self.ask(SubmitJob { submission }).await? {
+                let next_job = self.ask(GetNextJob).await?;
+                return match self.ask(SubmitJob { submission, next_job }).await? {
                     Submitted::Job(view) => Ok(*view),
                     Submitted::UploadsMissing(_) => Err(Error::damaged(
                         "the leader asks for the uploads of a job that has none",
@@ -318,7 +319,7 @@ impl Upload<'_> {
                 most_block_rows: rows.max().unwrap_or(0),
             });
         }
-        let request = SubmitJob { submission };
+        let request = SubmitJob { submission, next_job: self.client.ask(GetNextJob).await? };
         for round in 0..MOST_ROUNDS {
             let missing = match self.client.ask(request.clone()).await? {
                 Submitted::Job(view) => return Ok(*view),

@@ -21,8 +21,6 @@ use crate::{
     write_log::WriteLog,
 };
 
-/// A disk may give wrong bytes for this many repair delays before its copy is given up.
-const DELAYS_FOR_WRONG_BYTES: u32 = 40;
 /// While an object is being spread, each of its copies serves at most this many receivers at once.
 const FAN_OUT: usize = 6;
 
@@ -148,11 +146,12 @@ impl Cluster {
     }
 
     /// Whether the object has no copy, and none can still turn up, not even on a node that has been
-    /// down for so long that it is no longer a member. A copy with wrong bytes gets time to recover.
+    /// down for so long that it is no longer a member. A copy with wrong bytes can, because nothing
+    /// tells a rotten file from a disk that misreads it for a while.
     pub fn is_gone_for_good(&self, object: &Object) -> bool {
-        let may_recover = !self.replicas.set_aside().of(&object.digest).is_empty()
-            && !self.replicas.is_lost_for(object, DELAYS_FOR_WRONG_BYTES);
-        self.is_missing(object) && self.members.absent().is_empty() && !may_recover
+        self.is_missing(object)
+            && self.members.absent().is_empty()
+            && self.replicas.set_aside().of(&object.digest).is_empty()
     }
 
     /// Whether it is certain that no member has a copy of the object. One could if it is down, if

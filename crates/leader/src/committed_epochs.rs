@@ -75,7 +75,6 @@ pub(crate) struct Inputs<'a> {
     pub normalizers: &'a [NormalizerShard],
     /// How many copies to make of the epoch's class blocks, and of its normalizers.
     pub disk_replicas: u8,
-    pub normalizer_replicas: u8,
     /// How many further copies to make of each class block. A commit does not wait for them, and
     /// they are not repaired.
     pub spare_copies: u8,
@@ -160,8 +159,8 @@ impl CommittedEpochs {
         self.keep_epochs || epoch == self.last_epoch()
     }
 
-    /// How many copies to make of the class blocks that this epoch's laps give. A rebuild makes one,
-    /// which is all that it has reserved disk for. Repair adds the others if the epoch is kept.
+    /// How many copies to make of what this epoch's laps and merges give. A rebuild makes one, which
+    /// is all that it has reserved disk for. Repair adds the others to what is kept.
     pub fn copies_for(&self, epoch: u32) -> u8 {
         if epoch <= self.last_epoch() { 1 } else { self.disk_replicas }
     }
@@ -198,7 +197,6 @@ impl CommittedEpochs {
             },
             normalizers: before.map_or(&[], |before| &before.normalizers),
             disk_replicas: self.copies_for(epoch),
-            normalizer_replicas: self.disk_replicas,
             spare_copies: 0,
         }
     }

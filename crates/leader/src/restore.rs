@@ -168,12 +168,7 @@ pub(crate) fn restore(
     }
     let mut records = Records(records);
     let record = records.take(Key::Cluster)?.unwrap_or_else(|| {
-        let record = ClusterRecord {
-            id: new_id,
-            next_job: 1,
-            deleted: Default::default(),
-            revision: Default::default(),
-        };
+        let record = ClusterRecord::new(new_id);
         cluster.log.put(Key::Cluster, &record);
         record
     });

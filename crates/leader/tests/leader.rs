@@ -325,7 +325,8 @@ fn a_job_whose_records_no_leader_could_read_back_is_refused() {
     let mut submit = |key: u64, epochs| {
         let source = Source::SameAs(1);
         let submission = Submission { key, source, ..submission(epochs) };
-        let Ok(Submitted::Job(job)) = ask(&mut leader, SubmitJob { submission: submission.into() })
+        let Ok(Submitted::Job(job)) =
+            ask(&mut leader, SubmitJob { submission: submission.into(), next_job: 1 })
         else {
             panic!("it was not recorded")
         };
@@ -395,12 +396,7 @@ fn the_lists_of_collected_epochs_leave_etcd_once_nobody_can_be_reading_them() {
 #[test]
 fn a_new_leader_accepts_a_refused_job_that_has_given_up_its_data() {
     let mut etcd = records(0, 4);
-    let cluster = ClusterRecord {
-        id: 0,
-        next_job: 2,
-        deleted: Default::default(),
-        revision: Default::default(),
-    };
+    let cluster = ClusterRecord { next_job: 2, ..ClusterRecord::new(0) };
     etcd.insert(Key::Cluster, serde_json::to_vec(&cluster).unwrap());
     let mut leader = leader_of_two(etcd.clone());
     let second = Submission { key: 1, source: Source::SameAs(1), ..submission(100_000) };
@@ -475,7 +471,7 @@ fn no_task_is_started_for_a_job_that_is_not_yet_in_etcd() {
     assert!(!starts_a_task(Event::Requested(
         0,
         Caller::Node,
-        ClientRequest::from(SubmitJob { submission: submission(1).into() })
+        ClientRequest::from(SubmitJob { submission: submission(1).into(), next_job: 1 })
     )));
     assert!(starts_a_task(Event::Confirmed));
 }
@@ -509,19 +505,14 @@ fn of_two_copies_on_one_node_the_newer_is_kept() {
 #[test]
 fn one_user_can_neither_overflow_the_list_of_jobs_nor_keep_others_from_submitting() {
     let mut records = records(20_000, 4);
-    let cluster = ClusterRecord {
-        id: 0,
-        next_job: 2,
-        deleted: Default::default(),
-        revision: Default::default(),
-    };
+    let cluster = ClusterRecord { next_job: 2, ..ClusterRecord::new(0) };
     records.insert(Key::Cluster, serde_json::to_vec(&cluster).unwrap());
     let mut leader = leader_of_two(records);
     let mut submit = |user: &str, key: u64| {
         let source = Source::Shared(vec!["/".repeat(300); 5]);
         let name = Some("😀".repeat(100));
         let submission = Submission { key, user: user.into(), name, source, ..submission(1) };
-        let submit = asked(SubmitJob { submission: submission.into() });
+        let submit = asked(SubmitJob { submission: submission.into(), next_job: 1 });
         let cancel = asked(CancelJob { job: key.max(2) });
         tell(&mut leader, [cancel, submit]).expect("it is answered")
     };
@@ -536,19 +527,14 @@ fn one_user_can_neither_overflow_the_list_of_jobs_nor_keep_others_from_submittin
 }
 
 fn submit(submission: Submission) -> Event {
-    asked(SubmitJob { submission: submission.into() })
+    asked(SubmitJob { submission: submission.into(), next_job: 1 })
 }
 
 /// A billion rows make this many example blocks, whose list takes 2 MB.
 #[test]
 fn a_long_record_is_written_within_the_limits_of_etcd_and_is_read_back_and_deleted() {
     let mut etcd = records(0, 20_000);
-    let cluster = ClusterRecord {
-        id: 0,
-        next_job: 2,
-        deleted: Default::default(),
-        revision: Default::default(),
-    };
+    let cluster = ClusterRecord { next_job: 2, ..ClusterRecord::new(0) };
     etcd.insert(Key::Cluster, serde_json::to_vec(&cluster).unwrap());
     let mut leader = leader_of_two(etcd.clone());
     let second = Submission { key: 1, source: Source::SameAs(1), ..submission(1) };
@@ -680,4 +666,25 @@ fn a_guarded_change_is_made_once_and_never_after_a_later_one_even_by_another_lea
         let reply = ask(&mut successor, request).unwrap();
         assert!(matches!(reply, GuardedReply::Done(ClientResponse::AdminChange(_))));
     }
+}
+
+#[test]
+fn a_late_repeat_never_brings_a_job_back_however_many_others_were_deleted_after_it() {
+    let mut etcd = BTreeMap::new();
+    let mut leader = leader_of_two(etcd.clone());
+    let request = |nonce, next_job| {
+        let submission = Submission { key: nonce, nonce, ..submission(1) }.into();
+        SubmitJob { submission, next_job }
+    };
+    let mut carry_out = |request: ClientRequest| {
+        tell_and_record(&mut leader, [asked(request)], &mut etcd).unwrap().unwrap();
+    };
+    (1..=600).for_each(|job| carry_out(request(job, job).into()));
+    (1..=600).for_each(|job| carry_out(DeleteJob { job }.into()));
+    let mut successor = leader_of_two(etcd);
+    for job in [1, 344, 345, 600] {
+        assert_eq!(ask(&mut successor, request(job, job)).unwrap_err().kind, ErrorKind::NotFound);
+    }
+    // This one was sent before all those deletions, but after those jobs had been made.
+    assert!(matches!(ask(&mut successor, request(601, 601)), Ok(Submitted::Job(_))));
 }

@@ -88,6 +88,7 @@ impl Cluster {
         let overtime = RefCell::new(Overtime::new(self.plans()));
         let unfinished = async || {
             overtime.borrow_mut().poll();
+            self.cancel_jobs_with_rotten_inputs().await;
             promises::unfinished_job()
         };
         let mut limit = TIMEOUT;
@@ -106,6 +107,24 @@ impl Cluster {
         }
         if overtime.borrow().has_repeated_work() {
             trace::violate(format_args!("hang: the jobs ended late, and work was being repeated"));
+        }
+    }
+
+    /// A job whose input has only damaged copies waits for them to read well again. The user knows
+    /// that a flipped bit stays, and cancels the job once its status says what is wrong.
+    async fn cancel_jobs_with_rotten_inputs(&self) {
+        for job in promises::job_ids() {
+            if !records(job).is_some_and(|it| it.is_active() && it.has_rotten_input()) {
+                continue;
+            }
+            let Ok(view) = self.status(job).await else { continue };
+            let says_so = view.error.is_some_and(|it| it.message.contains("is damaged, on node"))
+                || view.waiting_for.is_some_and(|it| {
+                    it.starts_with("the upload of") && it.contains("cannot be read on node")
+                });
+            if says_so && self.cancel(job).await.is_ok() {
+                trace::count("jobs: cancelled, data damaged");
+            }
         }
     }
 

@@ -71,6 +71,7 @@ request_enum! {
         Guarded -> GuardedReply,
         NoteReader -> (),
         GetJobByKey -> Option<Box<JobView>>,
+        GetNextJob -> JobId,
     }
 }
 
@@ -122,7 +123,14 @@ pub struct CheckSize {
 pub struct SubmitJob {
     /// What to train, and on which data.
     pub submission: Box<Submission>,
+    /// The reply to a [`GetNextJob`] that was made before the first copy of this request. No job
+    /// with a lower number can have come from this request.
+    pub next_job: JobId,
 }
+
+/// Asks for the number that the next job will get.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetNextJob;
 
 /// The reply to [`SubmitJob`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -507,6 +515,8 @@ pub struct NodeView {
     pub straggler: bool,
     /// The disk that its copies take.
     pub stored_bytes: u64,
+    /// How many of its copies it has set aside, because they are damaged or cannot be read.
+    pub unreadable_copies: u64,
     /// The metrics of its latest heartbeat.
     pub metrics: NodeMetrics,
 }

@@ -89,7 +89,7 @@ impl ClientRequest {
                 check_size(*upload_bytes)
             }
             Self::ChargeUpload(ChargeUpload { bytes, .. }) => check_size(*bytes),
-            Self::SubmitJob(SubmitJob { submission }) => submission.check(),
+            Self::SubmitJob(SubmitJob { submission, .. }) => submission.check(),
             Self::GetJobByKey(GetJobByKey { user, .. }) => {
                 check_name("the user's name", user, MAX_USER_NAME_CHARS)
             }
@@ -323,7 +323,8 @@ mod tests {
         for (index, change) in changes.into_iter().enumerate() {
             let mut changed = submission();
             change(&mut changed);
-            let client_request = ClientRequest::from(SubmitJob { submission: Box::new(changed) });
+            let client_request =
+                ClientRequest::from(SubmitJob { submission: Box::new(changed), next_job: 1 });
             let error = client_request.check().expect_err(&format!("change {index} is refused"));
             assert_eq!(error.message, printable(&error.message));
         }

@@ -8,7 +8,7 @@ use rotamax_algorithm::Shape;
 use rotamax_base::{Digest, Error};
 use serde::{Deserialize, Serialize};
 
-use crate::{JobId, NodeName, Object, SliceView};
+use crate::{JobId, NodeName, Object, SliceView, SubmitJob};
 
 /// A model's class blocks are listed in records of this many, each of which is one etcd value.
 pub const BLOCKS_PER_PAGE: usize = 1024;
@@ -76,9 +76,55 @@ pub struct ClusterRecord {
     /// The [nonces](crate::Submission::nonce) of the jobs that were deleted most recently, oldest
     /// first.
     pub deleted: VecDeque<u64>,
+    /// The numbers of those jobs.
+    #[serde(default)]
+    pub deleted_numbers: VecDeque<JobId>,
+    /// The highest number of any deleted job that has dropped out of those lists.
+    #[serde(default)]
+    pub highest_forgotten: JobId,
     /// Guards the changes that only an admin may make.
     #[serde(default)]
     pub revision: Revision,
+}
+
+impl ClusterRecord {
+    /// The lists are bounded, because this record is written with every submission.
+    const DELETIONS_REMEMBERED: usize = 256;
+
+    /// The record of a cluster that has had no job yet.
+    pub fn new(id: u64) -> Self {
+        let (deleted, deleted_numbers, revision) = Default::default();
+        Self { id, next_job: 1, deleted, deleted_numbers, highest_forgotten: 0, revision }
+    }
+
+    /// Remembers a deleted job. A paused node may deliver a repeat of its submission much later, and
+    /// that must not bring the job back.
+    pub fn note_deleted(&mut self, job: JobId, nonce: u64) {
+        self.deleted.push_back(nonce);
+        self.deleted_numbers.push_back(job);
+        if self.deleted.len() > Self::DELETIONS_REMEMBERED {
+            self.deleted.pop_front();
+        }
+        if self.deleted_numbers.len() > Self::DELETIONS_REMEMBERED {
+            let forgotten = self.deleted_numbers.pop_front().expect("it is not empty");
+            self.highest_forgotten = self.highest_forgotten.max(forgotten);
+        }
+    }
+
+    /// Fails if this request has, or may have, made a job that has been deleted since.
+    pub fn check_not_deleted(&self, request: &SubmitJob) -> Result<(), Error> {
+        if self.deleted.contains(&request.submission.nonce) {
+            return Err(Error::not_found("the job was submitted, and has been deleted since"));
+        }
+        if self.highest_forgotten >= request.next_job {
+            return Err(Error::not_found(format!(
+                "over {} jobs have been deleted since this submission was first sent, and its own \
+                 job may be one of them. Submit it again if you still want it",
+                Self::DELETIONS_REMEMBERED
+            )));
+        }
+        Ok(())
+    }
 }
 
 /// Counts the [`Guarded`](crate::Guarded) requests that have been carried out on one thing.
@@ -183,6 +229,10 @@ pub struct Progress {
     /// When each step of ingest ended, in seconds from submission.
     #[serde(default)]
     pub ingest_steps: Vec<(crate::IngestPhase, f64)>,
+    /// Each client that is [reading](crate::NoteReader) an epoch which may be replaced, with that
+    /// epoch. A client that is paused cannot tell a new leader.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub readers: Vec<(u64, u32)>,
 }
 
 /// A data set that ingest has stored. Several jobs may share its objects.

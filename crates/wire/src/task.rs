@@ -28,6 +28,7 @@ request_enum! {
         Merge -> MergeEnd,
         MakeCopy -> (),
         VerifyCopies -> (),
+        RemakeShard -> (),
     }
 }
 
@@ -277,6 +278,16 @@ pub struct MakeCopy {
 pub struct VerifyCopies {
     /// The copies' [numbers](crate::StoredCopy::number).
     pub numbers: Vec<u64>,
+}
+
+/// Make a lost shard of normalizers again on the node's own disk, from shards that have the same
+/// numbers but are cut at other example blocks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RemakeShard {
+    /// The shard as its epoch's record has it. The task fails if the bytes come out otherwise.
+    pub lost: NormalizerShard,
+    /// The shards that have its example blocks, in order.
+    pub from: Vec<NormalizerShard<Located>>,
 }
 
 /// The normalizers of some consecutive example blocks, stored as one object.

@@ -11,8 +11,12 @@ use rotamax_runtime::{MAX_FRAME_BYTES, Runtime, Spawned, check_message_size};
 use rotamax_wire::{Failure, FencingToken, JobId, Object, Outcome, Report, Save, SourcesAt, Task};
 
 use crate::{
-    host::Shared, ingester::Ingester, peer_client::PeerClient, reports::Reports,
-    slice_executor::SliceExecutor, store::ObjectStore,
+    host::Shared,
+    ingester::Ingester,
+    peer_client::PeerClient,
+    reports::Reports,
+    slice_executor::{SliceExecutor, remake_shard},
+    store::ObjectStore,
 };
 
 /// Passes each task to the component that does its work, and reports its result to the leader.
@@ -125,6 +129,10 @@ impl TaskRunner {
                 let reply = replier(&it, token, reports);
                 Box::pin(peers.copy_here(&it.from, it.durability, token)).await?;
                 reply(());
+            }
+            Task::RemakeShard(it) => {
+                let reply = replier(&it, token, reports);
+                reply(Box::pin(remake_shard(store, peers, token, it)).await?);
             }
             Task::VerifyCopies(it) => {
                 let reply = replier(&it, token, reports);

@@ -43,11 +43,11 @@ def counter_rises_by_whole_commits(run: Run):
 
 
 def commits_are_final(run: Run):
-    """Nothing replaces a committed epoch's blocks or summary, and none follows a `cancel`."""
+    """Nothing replaces a committed epoch's records, and none follows a `cancel`."""
     for revision in run.revisions:
         for key, value in revision.changes.items():
             job, kind, rest = job_key(key)
-            if kind in ("blocks", "epochs") and value is not None:
+            if kind in ("blocks", "epochs", "normalizers") and value is not None:
                 commit = run.jobs[job].commits.get(int(rest[0]))
                 if commit and commit.revision < revision.number:
                     yield f"{key} was replaced at revision {revision.number}, after its commit"

@@ -318,7 +318,10 @@ impl PieceState {
                 format!("{}, which has {name} and is down", nodes[0])
             }
             Origin::Upload(object) if !cluster.is_gone_for_good(object) => {
-                format!("a node that has the upload of {name}")
+                match cluster.replicas.set_aside().nodes_with(&object.digest) {
+                    Some(nodes) => format!("the upload of {name}, which cannot be read on {nodes}"),
+                    None => format!("a node that has the upload of {name}"),
+                }
             }
             _ => {
                 return Err(

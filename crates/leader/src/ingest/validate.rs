@@ -15,13 +15,26 @@ pub(crate) struct Validating {
     steps: StepScheduler,
     memory: StepMemory,
     slot: Slot<Validate>,
+    /// The nodes that cannot read some of the held-out rows, while no other node has those.
+    unreadable_on: Option<String>,
 }
 
 impl Validating {
     pub fn new(memory: StepMemory) -> Self {
         // The model is saved already, so a step that cannot fit or keeps failing is given up, as it
         // is for a job that has not been admitted.
-        Self { steps: StepScheduler::new(false), memory, slot: Slot::default() }
+        Self {
+            steps: StepScheduler::new(false),
+            memory,
+            slot: Slot::default(),
+            unreadable_on: None,
+        }
+    }
+
+    /// What an operator must see to before it can go on, in words that follow "waiting for".
+    pub fn waiting_for(&self) -> Option<String> {
+        let nodes = self.unreadable_on.as_ref()?;
+        Some(printable(&format!("the held-out rows, which cannot be read on {nodes}")))
     }
 
     /// Starts the step, or starts it again after a fault. Returns its result once there is one.
@@ -63,6 +76,9 @@ impl Validating {
         if rows().any(|it| cluster.is_gone_for_good(it)) {
             return Err(Error::not_found("every copy of some of the held-out rows is gone"));
         }
+        let mut missing = rows().filter(|it| !cluster.replicas.has(it));
+        self.unreadable_on =
+            missing.find_map(|it| cluster.replicas.set_aside().nodes_with(&it.digest));
         if !inputs().chain(blocks()).all(|object| cluster.replicas.has(object)) {
             return loss.map_or(Ok(None), |error| Err(error.clone()));
         }

@@ -382,6 +382,7 @@ impl Job {
     ) {
         self.resume();
         self.hold_readers_pins(cluster);
+        self.record_readers(cluster);
         // A node that restarts reports its uploads as pinned again, but the job has taken them over.
         let uploader = self.progress.submitted_by.as_ref().unwrap_or(&self.submission.user);
         cluster.replicas.uploads_mut().hand_over(upload_key(uploader, self.submission.key));

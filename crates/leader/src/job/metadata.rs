@@ -29,6 +29,7 @@ impl Job {
         let texts = bad_rows.chain(&progress.warnings);
         let texts = texts.chain(progress.failure.iter().map(|error| &error.message));
         let text_bytes: u64 = texts.map(|text| text.len() as u64 + TEXT_BYTES).sum();
+        let text_bytes = text_bytes + progress.readers.len() as u64 * TEXT_BYTES;
         let parent = self.parent.iter().map(|it| it.catalogue.len() + it.blocks.len() + 1);
         let objects = self.uploads().count() + parent.sum::<usize>();
         self.submission_metadata

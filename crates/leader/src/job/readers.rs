@@ -2,7 +2,8 @@
 //!
 //! A read pin lapses within seconds, since a client that has been killed cannot say so. But a client
 //! that is only paused is just as silent. So while the disks have room, the epoch of a reader that
-//! has fallen silent stays pinned for some minutes.
+//! has fallen silent stays pinned for some minutes. The readers are recorded with the job's progress,
+//! so that this holds across an election.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -21,11 +22,25 @@ pub(super) type Readers = BTreeMap<u64, (u32, Duration)>;
 
 impl Job {
     /// Notes that a client is reading an epoch on which it has a read pin, or that it has finished.
-    pub fn note_reader(&mut self, now: Duration, NoteReader { reader, epoch, .. }: NoteReader) {
+    pub fn note_reader(&mut self, cluster: &mut Cluster, note: NoteReader) {
+        let NoteReader { reader, epoch, .. } = note;
         self.readers.remove(&reader);
         let epoch = epoch.filter(|epoch| self.committed_epochs.read_pins.contains_key(epoch));
         if let Some(epoch) = epoch.filter(|_| self.readers.len() < MAX_READERS) {
-            self.readers.insert(reader, (epoch, now));
+            self.readers.insert(reader, (epoch, cluster.now));
+        } else if self.progress.readers.iter().any(|it| it.0 == reader) {
+            // The client will not say it again, so the next leader must know before it is answered.
+            self.record_readers(cluster);
+        }
+    }
+
+    /// Records the readers if they have changed. A new reader waits for the next review, so that
+    /// short queries cause no write.
+    pub(super) fn record_readers(&mut self, cluster: &mut Cluster) {
+        let readers = self.readers.iter().map(|(&reader, &(epoch, _))| (reader, epoch));
+        if !readers.clone().eq(self.progress.readers.iter().copied()) {
+            self.progress.readers = readers.collect();
+            self.save_progress(cluster);
         }
     }
 

@@ -385,14 +385,12 @@ fn pause(cluster: &Cluster) -> Duration {
 
 /// Says where an object may be, in words that follow "waiting for".
 fn whereabouts(cluster: &Cluster, Lost { part, object, .. }: &Lost) -> String {
-    let unreadable = cluster.replicas.set_aside().of(&object.digest).iter();
-    let nodes = Vec::from_iter(unreadable.map(|it| &*it.node));
-    if cluster.is_missing(object) {
-        format!("{part} to be made again, because its copies were lost")
-    } else if nodes.is_empty() {
-        format!("{part}, of which every copy is on a node that is down")
-    } else {
-        printable(&format!("{part}, which cannot be read on {}", nodes.join(" and ")))
+    match cluster.replicas.set_aside().nodes_with(&object.digest) {
+        _ if cluster.is_missing(object) => {
+            format!("{part} to be made again, because its copies were lost")
+        }
+        Some(nodes) => printable(&format!("{part}, which cannot be read on {nodes}")),
+        None => format!("{part}, of which every copy is on a node that is down"),
     }
 }
 
@@ -401,11 +399,16 @@ fn describe(cluster: &Cluster, Lost { part, object, .. }: &Lost, why: &str) -> S
     let digest = object.digest;
     let mut absent = cluster.members.absent().iter();
     let Some(node) = absent.next() else {
-        let fate = if cluster.is_gone_for_good(object) { "gone" } else { "damaged" };
-        return format!(
-            "every copy of {part} ({digest}) is {fate}, and it cannot be made again{why}. Submit \
-             the job again with its files"
-        );
+        return match cluster.replicas.set_aside().nodes_with(&digest) {
+            Some(nodes) => format!(
+                "every copy of {part} ({digest}) is damaged, on {nodes}. Check those disks, or \
+                 cancel the job and submit it again. The object cannot be made again{why}"
+            ),
+            None => format!(
+                "every copy of {part} ({digest}) is gone, and it cannot be made again{why}. Submit \
+                 the job again with its files"
+            ),
+        };
     };
     let others = match absent.len() {
         0 => String::new(),

@@ -8,7 +8,7 @@ use rotamax_wire::{
     Until, Validation, limits::printable, record::Progress,
 };
 
-use super::{DiskWait, Job, loss::Loss};
+use super::{DiskWait, Job, loss::Loss, phase::Phase};
 use crate::{cluster::Cluster, training::Training};
 
 /// A job is shown as stalled once it has been blocked for this many failure timeouts, which is
@@ -74,7 +74,12 @@ impl Job {
                     Some(what.clone())
                 }
                 loss if loss.is_beyond_help() && !self.is_active() => None,
-                _ => self.waiting_for_memory().or(self.waiting_for.as_deref().map(printable)),
+                _ => (self.waiting_for_memory())
+                    .or(self.waiting_for.as_deref().map(printable))
+                    .or_else(|| match &self.work.phase {
+                        Phase::Validating(validating) => validating.waiting_for(),
+                        _ => None,
+                    }),
             },
         }
     }

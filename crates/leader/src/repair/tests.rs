@@ -181,9 +181,8 @@ fn copies_that_are_set_aside_are_kept_until_they_are_replaced_or_unwanted() {
         assert_eq!(bench.settle(), []);
         assert_eq!(bench.cluster.replicas.set_aside().iter().count(), 2);
         assert_eq!(bench.cluster.is_missing(&object()), defect == Defect::Damaged);
+        bench.cluster.set_time(bench.cluster.now + 100_000 * bench.cluster.timeouts.repair_delay());
         assert!(!bench.cluster.is_gone_for_good(&object()), "the bytes may come right again");
-        bench.cluster.set_time(bench.cluster.now + 40 * bench.cluster.timeouts.repair_delay());
-        assert_eq!(bench.cluster.is_gone_for_good(&object()), defect == Defect::Damaged);
 
         bench.cluster.replicas.put_back(&node(1), copy(1));
         assert_eq!(bench.settle(), [1, 2].map(node));

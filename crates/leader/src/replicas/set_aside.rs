@@ -1,7 +1,10 @@
 //! The copies that their nodes cannot read. They do not count, but they still take disk, and they may
 //! become readable again.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rotamax_base::Digest;
 use rotamax_wire::{Defect, NodeName, StoredCopy, Timeouts};
@@ -55,6 +58,12 @@ impl SetAside {
     /// The copies of one object that are set aside.
     pub fn of(&self, digest: &Digest) -> &[BadCopy] {
         self.0.get(digest).map_or(&[], Vec::as_slice)
+    }
+
+    /// Names the nodes that have set a copy of the object aside, as in "a and b", if there are any.
+    pub fn nodes_with(&self, digest: &Digest) -> Option<String> {
+        let nodes = BTreeSet::from_iter(self.of(digest).iter().map(|it| &*it.node));
+        (!nodes.is_empty()).then(|| Vec::from_iter(nodes).join(" and "))
     }
 
     /// Every copy that is set aside.

@@ -14,7 +14,7 @@ use rotamax_base::{ByteSize, Caller, Error, Result, Variant};
 use rotamax_wire::{
     AbandonUpload, AuditAction, CancelJob, CheckSize, ClientRequest, ClientResponse, DeleteJob,
     ForgetNode, GetModel, GetNormalizers, JobId, JobView, KeepJob, NodeName, Policy, Submission,
-    Submitted, UserView,
+    SubmitJob, Submitted, UserView,
     record::{ClusterRecord, JobKey, Key},
     upload_key,
 };
@@ -26,9 +26,6 @@ use crate::{
     queue::JobQueue, repair::Repair, write_log::put,
 };
 
-/// The leader remembers the submissions of this many deleted jobs. A paused node may deliver a
-/// repeat of a submission much later, and that must not bring a deleted job back.
-const DELETIONS_REMEMBERED: usize = 256;
 /// The leader remembers this many nodes that have been forgotten, and that may have lost objects.
 const MAX_ABSENT_NODES: usize = 4096;
 /// This limit keeps a new policy from flooding etcd with deletions.
@@ -107,7 +104,8 @@ impl RequestHandler<'_> {
             R::CheckSize(it) => it.answer(|CheckSize { submission, sampled, upload_bytes }| {
                 self.jobs.check_size(self.cluster, &submission, sampled, upload_bytes)
             }),
-            R::SubmitJob(it) => it.answer(|it| self.submit(user, *it.submission)),
+            R::SubmitJob(it) => it.answer(|it| self.submit(user, it)),
+            R::GetNextJob(it) => it.answer(|_| Ok(self.record.next_job)),
             R::GetJob(it) => it.answer(|it| self.job_view(it.job)),
             R::GetJobByKey(it) => it.answer(|it| Ok(self.job_with_key(&it.user, it.key))),
             R::WaitForJob(it) => it.answer(|it| self.job_view(it.job)),
@@ -152,7 +150,7 @@ impl RequestHandler<'_> {
             R::Guarded(it) => it.answer(|it| self.change_once(caller, it)),
             R::NoteReader(it) => it.answer(|it| {
                 let job = self.jobs.get_mut(it.job).ok_or_else(|| no_such_job(it.job))?;
-                job.note_reader(self.cluster.now, it);
+                job.note_reader(self.cluster, it);
                 Ok(())
             }),
             R::ListUsers(it) => it.answer(|_| Ok(self.list_users())),
@@ -178,13 +176,12 @@ impl RequestHandler<'_> {
     }
 
     /// Creates a job. If the submission is a repeat, returns the job that it created before.
-    fn submit(&mut self, user: &str, submission: Submission) -> Result<Submitted> {
-        if let Some(view) = self.job_with_key(&submission.user, submission.key) {
+    fn submit(&mut self, user: &str, request: SubmitJob) -> Result<Submitted> {
+        if let Some(view) = self.job_with_key(&request.submission.user, request.submission.key) {
             return Ok(Submitted::Job(view));
         }
-        if self.record.deleted.contains(&submission.nonce) {
-            return Err(Error::not_found("the job was submitted, and has been deleted since"));
-        }
+        self.record.check_not_deleted(&request)?;
+        let submission = *request.submission;
         let mut records = match submission::check(self.cluster, self.jobs, submission)? {
             Checked::Ready(records) => *records,
             Checked::UploadsMissing(digests) => return Ok(Submitted::UploadsMissing(digests)),
@@ -230,10 +227,7 @@ impl RequestHandler<'_> {
     fn delete(&mut self, id: JobId, user: Option<&str>, action: AuditAction) {
         let Some(job) = self.jobs.remove(id) else { return };
         let (key, detail) = (job.key(JobKey::Submission), job.description());
-        if self.record.deleted.len() == DELETIONS_REMEMBERED {
-            self.record.deleted.pop_front();
-        }
-        self.record.deleted.push_back(job.submission().nonce);
+        self.record.note_deleted(id, job.submission().nonce);
         self.cluster.log.put(Key::Cluster, self.record);
         job.delete(self.cluster);
         self.accounts.record(self.cluster, key, user, action, detail);

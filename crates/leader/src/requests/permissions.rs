@@ -24,7 +24,7 @@ pub(super) fn check(
             let other = owner.filter(|&owner| owner != user);
             other.map(|owner| format!("change job {id}, which belongs to {owner}"))
         }
-        ClientRequest::SubmitJob(SubmitJob { submission })
+        ClientRequest::SubmitJob(SubmitJob { submission, .. })
         | ClientRequest::CheckSize(CheckSize { submission, .. }) => {
             forbidden_in(submission, user, members)
         }
@@ -38,6 +38,7 @@ pub(super) fn check(
         | ClientRequest::ChargeUpload(_)
         | ClientRequest::AbandonUpload(_)
         | ClientRequest::GetJob(_)
+        | ClientRequest::GetNextJob(_)
         | ClientRequest::WaitForJob(_)
         | ClientRequest::ListJobs(_)
         | ClientRequest::GetModel(_)

@@ -18,12 +18,17 @@ pub(super) fn of_cluster(
         job_of_node.extend(training.nodes().map(|node| (node, training.job())));
         stragglers.extend(training.stragglers(cluster));
     }
+    let mut unreadable = BTreeMap::new();
+    for copy in cluster.replicas.set_aside().iter() {
+        *unreadable.entry(&copy.node).or_insert(0) += 1;
+    }
     let nodes = cluster.members.iter().map(|member| NodeView {
         spec: member.spec.clone(),
         up: member.up,
         job: job_of_node.get(member.name()).copied().filter(|_| member.up),
         straggler: stragglers.contains(member.name()),
         stored_bytes: member.stored_bytes,
+        unreadable_copies: unreadable.get(member.name()).copied().unwrap_or(0),
         metrics: member.metrics.map(|(metrics, _)| metrics).unwrap_or_default(),
     });
     ClusterView {

@@ -248,12 +248,10 @@ impl EpochDriver {
     }
 
     /// Says how many copies its results should have, so that they are repaired and not deleted.
-    pub fn add_desired(&self, desired: &mut DesiredObjects, block_copies: u8, disk_replicas: u8) {
-        desired.add(
-            self.blocks().map(|(_, block)| &block.object),
-            DesiredReplicas::urgently(block_copies),
-        );
-        desired.add(self.merges.objects(), DesiredReplicas::urgently(disk_replicas));
+    pub fn add_desired(&self, desired: &mut DesiredObjects, copies: u8) {
+        desired
+            .add(self.blocks().map(|(_, block)| &block.object), DesiredReplicas::urgently(copies));
+        desired.add(self.merges.objects(), DesiredReplicas::urgently(copies));
         desired.add(self.results.part_objects(), DesiredReplicas::KEPT);
     }
 
@@ -593,7 +591,7 @@ impl EpochDriver {
                 let near =
                     sources.iter().map(|(peer, _)| &peer.name).find(|&it| Some(it) == before);
                 let near = near.filter(|it| !placement.is_straggler(it)).unwrap_or(&peer.name);
-                let to = cluster.fixed_destination(near, bytes, inputs.normalizer_replicas);
+                let to = cluster.fixed_destination(near, bytes, inputs.disk_replicas);
                 let merge =
                     Merge { accumulator: *accumulator, blocks, sources: sources.clone(), to };
                 cluster.start(&peer.name, merge, 0)

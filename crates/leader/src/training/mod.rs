@@ -9,6 +9,7 @@
 //! | [`stages`] | Decides which node runs which stage. It shows why that counts all mass once and cannot deadlock |
 //! | [`results`] | Accepts one saved result for each lap |
 //! | [`merges`] | Tracks the making of the next normalizers |
+//! | [`remakes`] | Has lost normalizers cut into the shards that their epoch's record lists |
 //! | [`costs`], [`stopwatch`] | Measure the laps and the epoch, for the planner and the job's status |
 //! | [`decisions`] | Logs what the fault tests need to see |
 //!
@@ -24,6 +25,7 @@ mod decisions;
 mod epoch;
 mod merges;
 mod placement;
+mod remakes;
 mod results;
 mod stages;
 mod stopwatch;
@@ -44,6 +46,7 @@ use self::{
     cut_backoff::CutBackoff,
     epoch::{EpochDriver, EpochResult},
     placement::{SliceData, SlicePlacement},
+    remakes::Remakes,
     stopwatch::Stopwatch,
 };
 use super::{
@@ -80,6 +83,7 @@ pub(super) struct Training {
     /// Laps of a committed epoch, which are run again to rebuild what is lost of it. They go before
     /// the next epoch.
     replay: Option<Pass>,
+    remakes: Remakes,
     stopwatch: Stopwatch,
     costs: LapCosts,
     /// How many nodes are worth having, and how many were up when that was worked out.
@@ -121,6 +125,7 @@ impl Training {
             replicas_per_slice: submission.replicas_per_slice,
             forward: None,
             replay: None,
+            remakes: Remakes::default(),
             stopwatch: Stopwatch::default(),
             useful_nodes: None,
             is_between_epochs: false,
@@ -269,11 +274,7 @@ impl Training {
         self.placement.spread_schedule(cluster, self.schedule);
         desired.add([&self.schedule], DesiredReplicas::KEPT);
         for driver in self.drivers() {
-            driver.add_desired(
-                desired,
-                committed_epochs.copies_for(driver.epoch()),
-                committed_epochs.disk_replicas,
-            );
+            driver.add_desired(desired, committed_epochs.copies_for(driver.epoch()));
         }
     }
 
@@ -303,6 +304,7 @@ impl Training {
                 driver.collect(cluster, &self.placement, &mut faults)?;
             }
         }
+        self.remakes.poll(cluster, &mut faults);
         if self.laps_done() > done_before {
             self.last_fault = None;
         }
@@ -331,11 +333,10 @@ impl Training {
     }
 
     /// Checks that rebuilt class blocks are the ones that were committed. Those of an epoch whose list
-    /// has been dropped are remembered, and the laps that start from them are checked. Rebuilt
-    /// normalizers are the same numbers too, but they may be cut into other shards, so their record
-    /// is replaced.
+    /// has been dropped are remembered, and the laps that start from them are checked. Once the
+    /// whole epoch has been run, its lost shards of normalizers are made from the new ones.
     fn check_replay(
-        &self,
+        &mut self,
         cluster: &mut Cluster,
         committed_epochs: &mut CommittedEpochs,
     ) -> Result<()> {
@@ -363,13 +364,8 @@ impl Training {
                  when it was run again"
             )));
         }
-        if normalizers
-            .iter()
-            .all(|shard| cluster.replicas.is_saved(&shard.object, committed_epochs.disk_replicas))
-            && committed.normalizers != normalizers
-        {
-            cluster.log.put(Key::Job(self.job, JobKey::Normalizers(epoch)), &normalizers);
-            committed.normalizers = normalizers;
+        if cluster.now >= self.backoff_until {
+            self.remakes.start(cluster, &committed.normalizers, &normalizers);
         }
         Ok(())
     }

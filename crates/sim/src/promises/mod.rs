@@ -116,10 +116,20 @@ impl JobRecords {
     /// Returns whether faults have destroyed every copy of some input that its files cannot give
     /// again. If so, the job may fail while it is training, and its model may not answer.
     pub(crate) fn has_lost_input(&self) -> bool {
+        self.irreplaceable_inputs().iter().any(|object| disk::was_lost(object.digest))
+    }
+
+    /// Returns whether some such input has copies, all of which are damaged.
+    pub(crate) fn has_rotten_input(&self) -> bool {
+        let mut copies =
+            self.irreplaceable_inputs().into_iter().map(|it| disk::saved_copies(it.digest));
+        copies.any(|all| !all.is_empty() && all.iter().all(|copy| copy.damaged))
+    }
+
+    fn irreplaceable_inputs(&self) -> Vec<Object> {
         let can_read_again =
             self.folder.is_some() && !self.has_changed_files && self.progress.started;
-        let inputs = if can_read_again { self.parent.clone() } else { self.inputs() };
-        inputs.iter().any(|object| disk::was_lost(object.digest))
+        if can_read_again { self.parent.clone() } else { self.inputs() }
     }
 }
 

@@ -172,7 +172,9 @@ impl Step {
                 JobKey::Data => records.data.is_some(),
                 JobKey::Parent => !records.parent.is_empty(),
                 JobKey::Schedule => records.schedule.is_some(),
-                JobKey::Epoch(epoch) => epoch <= records.progress.committed_epoch,
+                JobKey::Epoch(epoch) | JobKey::Normalizers(epoch) => {
+                    epoch <= records.progress.committed_epoch
+                }
                 _ => false,
             };
             require!(!is_final, "promise 4: {} was replaced", Key::Job(self.id, *key));

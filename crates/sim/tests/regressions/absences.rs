@@ -316,6 +316,33 @@ fn a_running_job_outlasts_disks_that_give_wrong_bytes_for_a_while() {
 }
 
 #[test]
+fn a_job_outlasts_ten_minutes_of_wrong_bytes_at_any_point_of_its_life() {
+    for seed in 0..24 {
+        let regression_test = async move {
+            let plan = JobPlan { epochs: 8, ..JobPlan::default() };
+            let (cluster, job) = start_job(NodePlan::large(3), plan).await;
+            let has_got_there = async || match (seed % 4, records(job).unwrap()) {
+                (0, _) => true,
+                (1, records) => records.progress.started,
+                (2, records) => records.data.is_some(),
+                (_, records) => records.progress.committed_epoch > 0,
+            };
+            as_soon_as("the job has got there", has_got_there).await;
+            let set =
+                |fault| cluster.nodes().into_iter().for_each(|it| disk::fail_reads(it, fault));
+            set(Some(disk::ReadFault::WrongBytes));
+            sleep(seconds(600)).await;
+            let view = cluster.status(job).await.unwrap();
+            let said = view.error.map(|it| it.message).or(view.waiting_for).unwrap();
+            assert!(view.state != JobState::Failed && said.contains(" on node"), "{said}");
+            set(None);
+            assert_whole(&cluster, job).await;
+        };
+        simulate(seed, regression_test).assert_clean();
+    }
+}
+
+#[test]
 fn jobs_name_the_nodes_that_cannot_read_what_they_wait_for() {
     on_many_seeds(|| async {
         let (cluster, first) = finished_job(3).await;
@@ -329,6 +356,12 @@ fn jobs_name_the_nodes_that_cannot_read_what_they_wait_for() {
         for job in [first, second] {
             status_when(&cluster, job, |it| it.waiting_for.as_deref().is_some_and(names_them))
                 .await;
+        }
+        let nodes = cluster.client.cluster().await.unwrap().nodes;
+        let holders = disk::saved_copies(catalogue(first).digest);
+        for (index, node) in nodes.iter().enumerate() {
+            let expected = holders.iter().filter(|copy| copy.node == index).count();
+            assert_eq!(node.unreadable_copies, expected as u64);
         }
     });
 }

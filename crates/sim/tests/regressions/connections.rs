@@ -109,3 +109,17 @@ fn with_the_default_timeouts_a_query_to_silent_nodes_fails_within_five_seconds()
         assert!(!is_answered && took < seconds(5), "it ended after {took:?}");
     });
 }
+
+#[test]
+fn an_admitted_job_outlasts_ten_minutes_in_which_links_flip_bits() {
+    let regression_test = async {
+        let plan = JobPlan { classes: 100, block_width: 1, epochs: 3, ..JobPlan::default() };
+        let (cluster, job) = start_job(nodes_for_slices(4, &plan, 4), plan).await;
+        first_commit(job).await;
+        rotamax_sim::FaultRates { flipped_bit: 0.02, ..Default::default() }.begin();
+        sleep(seconds(600)).await;
+        rotamax_sim::FaultRates::default().begin();
+        assert_finishes(&cluster, job).await;
+    };
+    simulate(0, regression_test).assert_clean();
+}

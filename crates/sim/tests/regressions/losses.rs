@@ -79,6 +79,33 @@ fn lost_normalizers_are_rebuilt() {
     });
 }
 
+/// The checker fails any second write of an epoch's normalizers.
+#[test]
+fn lost_normalizers_come_back_in_their_recorded_shards_on_other_slices() {
+    on_many_seeds(|| async {
+        let plan = JobPlan::default();
+        let mut nodes = nodes_for_slices(4, &plan, 3);
+        let more = nodes_for_slices(7, &plan, 2).split_off(4);
+        nodes.extend(more);
+        let cluster = Cluster::start(nodes).await;
+        (4..7).for_each(|node| cluster.crash(node));
+        let job = cluster.submit(&plan.prepare()).await.unwrap();
+        cluster.settle().await;
+        let recorded = records(job).unwrap().normalizers;
+        assert!(recorded[&2].len() >= 3);
+        (4..7).for_each(|node| cluster.boot(node));
+        for node in 0..4 {
+            cluster.crash(node);
+            disk::replace(node, disk::Image::default());
+            sleep(seconds(20)).await;
+            cluster.client.ask(ForgetNode { node: format!("node{node}").into() }).await.unwrap();
+        }
+        recorded[&2].iter().for_each(|shard| damage_every_copy(shard.object.digest));
+        cluster.settle().await;
+        assert_eq!(records(job).unwrap().normalizers, recorded);
+    });
+}
+
 #[test]
 fn a_done_job_that_cannot_be_rebuilt_stays_done_and_names_what_is_gone() {
     on_many_seeds(|| async {

@@ -22,11 +22,14 @@ mod requests;
 mod slice_replicas;
 mod stalls;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, pin::pin, time::Duration};
 
+use futures::future::select;
 use rotamax_base::Digest;
 use rotamax_client::ModelName;
-use rotamax_sim::{Cluster, JobPlan, NodePlan, disk, eventually, now, records, simulate, sleep};
+use rotamax_sim::{
+    Cluster, JobPlan, NodePlan, Trigger, disk, eventually, now, records, simulate, sleep,
+};
 use rotamax_wire::{BlockRun, JobId};
 
 /// Runs a test on 20 seeds, because it must hold however its tasks happen to interleave.
@@ -95,6 +98,14 @@ async fn as_soon_as(what: &str, mut holds: impl AsyncFnMut() -> bool) {
         assert!(now() - began < seconds(100), "never: {what}");
         sleep(Duration::from_millis(1)).await;
     }
+}
+
+/// Waits for [`Trigger::AfterCommit`], and panics if the job is refused, fails or hangs before it.
+async fn first_commit(job: JobId) {
+    let failure = || records(job).unwrap().progress.failure;
+    let has_failed = pin!(eventually("the job commits an epoch", async || failure().is_some()));
+    select(pin!(Trigger::AfterCommit.wait()), has_failed).await;
+    assert_eq!(failure(), None);
 }
 
 fn counter(job: JobId) -> u32 {

@@ -192,7 +192,7 @@ fn a_thousand_nodes_lose_their_leader_and_a_rack_in_mid_epoch() {
         let nodes = nodes_for_slices(1000, &plan, 4).into_iter();
         let nodes = nodes.map(|plan| NodePlan { zone: Some(plan.host / 20), ..plan });
         let (cluster, job) = start_job(nodes.collect(), plan).await;
-        Trigger::AfterCommit.wait().await;
+        first_commit(job).await;
         assert!(replicas(job).len() > 500);
         let leader = Trigger::BeforeAccept.wait().await;
         (leader / 20 * 20..).take(20).for_each(|node| cluster.lose_power(node));

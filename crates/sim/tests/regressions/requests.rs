@@ -133,3 +133,26 @@ fn a_silent_reader_keeps_its_epoch_for_minutes_and_one_that_has_finished_does_no
         simulate(0, regression_test).assert_clean();
     }
 }
+
+#[test]
+fn a_silent_reader_keeps_its_epoch_across_an_election_until_it_has_finished() {
+    on_many_seeds(|| async {
+        let plan = JobPlan { epochs: 8, ..JobPlan::default() };
+        let (cluster, job) = start_job(NodePlan::large(3), plan).await;
+        as_soon_as("an epoch is committed", async || counter(job) > 0).await;
+        let model = cluster.client.model(ModelName { job, epoch: None }).await.unwrap();
+        let name = ModelName { job, epoch: Some(model.provenance().epoch) };
+        assert!(name.epoch < Some(8));
+        sleep(seconds(1)).await;
+        let cut = network::cut(&[network::CLIENTS], &cluster.nodes());
+        let leader = cluster.leader().await;
+        cluster.crash(leader);
+        cluster.boot(leader);
+        sleep(seconds(200)).await;
+        drop(cut);
+        cluster.query(name, Duration::ZERO).await.unwrap();
+        drop(model);
+        sleep(seconds(30)).await;
+        cluster.query(name, Duration::ZERO).await.unwrap_err();
+    });
+}

@@ -13,6 +13,7 @@ use super::StepContext;
 use crate::{
     host::Machine,
     memory::{GrowingPermit, Memory, Need},
+    peer_client::fault_of_a_machine,
     store::{ObjectStore, Reader},
 };
 
@@ -174,7 +175,7 @@ impl Parsing {
             // A damaged copy must not be taken for a fault in the user's file.
             Some(copy) => {
                 let verified = self.store.reader_of(copy).and_then(|reader| reader.verify());
-                verified.err().unwrap_or(error).into()
+                verified.err().map_or(error, fault_of_a_machine).into()
             }
             None => error.into(),
         }

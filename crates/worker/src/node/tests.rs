@@ -98,7 +98,7 @@ fn submit(paths: Vec<String>) -> Ask {
         "replicas": 2, "keep_epochs": false,
     });
     let submission: Box<Submission> = serde_json::from_value(submission).unwrap();
-    ask(SubmitJob { submission })
+    ask(SubmitJob { submission, next_job: 1 })
 }
 
 fn upload(key: u64) -> WriteObject {

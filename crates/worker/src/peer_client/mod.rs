@@ -118,7 +118,17 @@ impl PeerClient {
 /// Turns the error of a call into a task's failure, which names the peer if it did not answer.
 fn blame(peer: &Peer, error: Error) -> Failure {
     let is_unreachable = error.kind == ErrorKind::Unavailable;
+    let error = fault_of_a_machine(error);
     Failure { peer: is_unreachable.then(|| peer.name.clone()), ..error.at(&peer.name).into() }
+}
+
+/// Bytes that a disk or a link has changed say nothing about the job that was moving them. So this
+/// gives their error a kind that the leader waits out, and does not count against the job.
+pub(crate) fn fault_of_a_machine(error: Error) -> Error {
+    match error.kind {
+        ErrorKind::Damaged => Error::unavailable(error),
+        _ => error,
+    }
 }
 
 /// Rotates the items by an amount that differs widely between consecutive fencing tokens. Tasks

@@ -1,10 +1,13 @@
 use std::time::Duration;
 
-use rotamax_base::Buffer;
-use rotamax_wire::{Durability, Located};
+use rotamax_base::{Buffer, Digest};
+use rotamax_wire::{Durability, Located, Pull};
 
 use super::*;
-use crate::testing::{TIMEOUT, World, destination, peer, token};
+use crate::{
+    call::CallError,
+    testing::{TIMEOUT, World, destination, peer, token},
+};
 
 fn located_at(names: &[&str], object: &Located) -> Located {
     Located { storage_nodes: names.iter().map(|name| peer(name)).collect(), ..*object }
@@ -100,6 +103,25 @@ fn objects_of_any_size_can_be_saved_together_and_copied_to_another_node() {
             let from = Located { object, storage_nodes: vec![peer("a"), peer("b")] };
             copier.peers.copy_here(&from, Durability::Fsynced, token(2)).await.unwrap();
             assert_eq!(copier.peers.fetch(&located_at(&[], &from)).await.unwrap()[..], content[..]);
+        }
+    });
+}
+
+/// The leader fails a job whose tasks keep ending with the kind `Damaged`.
+#[test]
+fn bytes_that_a_link_or_a_disk_has_changed_are_not_the_fault_of_the_job() {
+    World::run(async |world| {
+        let refusal = || CallError::Refused(Error::damaged("bytes were changed on the wire"));
+        world.listen("noisy", move |_, _| Box::pin(std::future::ready(Err(refusal()))));
+        let (node, noisy, to) = (world.node("a"), peer("noisy"), destination(&["noisy"], 1));
+        let mass = Pull::Mass { accumulator: token(1), blocks: 0..1 };
+        let failures = [
+            node.peers.save(Arc::new(vec![7]), &to, token(1)).await.err(),
+            node.peers.pull_all(&noisy, mass).await.err(),
+            node.peers.read_ranges(&noisy, vec![(Digest::of(b""), 0..1)]).await.err(),
+        ];
+        for Failure { error, .. } in failures.map(Option::unwrap) {
+            assert!(error.kind == ErrorKind::Unavailable && error.message.contains("changed"));
         }
     });
 }

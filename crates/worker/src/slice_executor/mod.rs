@@ -24,6 +24,7 @@ use rotamax_base::{Digest, Error, Result};
 use rotamax_runtime::Runtime;
 use rotamax_wire::{BlockRun, FencingToken, JobId};
 
+pub(crate) use self::sections::remake_shard;
 use self::{accumulator::Accumulator, slice::HeldSlice, stage::Output};
 use crate::{
     cores::Cores, host::Shared, memory::Memory, metrics::Counters, peer_client::PeerClient,

@@ -92,6 +92,16 @@ impl ObjectStore {
         self.runtime.blocking(move || Writer::create(&store, object, durability, pin)).await
     }
 
+    /// Does [`Writer::append`] on a disk thread.
+    pub async fn append(&self, mut writer: Writer, piece: Vec<u8>) -> Result<Writer> {
+        self.runtime.blocking(move || writer.append(&piece).map(|()| writer)).await
+    }
+
+    /// Does [`Writer::finish`] on a disk thread.
+    pub async fn finish_write(&self, writer: Writer) -> Result<()> {
+        self.runtime.blocking(move || writer.finish()).await
+    }
+
     /// Receives the next piece of an object into the buffer `piece`, and appends it to `writer`.
     /// Both go to a disk thread, and are returned for the next call.
     pub async fn receive_piece(

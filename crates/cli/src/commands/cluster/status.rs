@@ -62,6 +62,8 @@ struct Node {
     arithmetic_seconds: f64,
     rejections: u64,
     damaged_copies: u64,
+    /// The copies that it cannot read at present.
+    unreadable_copies: u64,
 }
 
 #[derive(Serialize)]
@@ -159,7 +161,8 @@ impl From<ClusterView> for Status {
 }
 
 impl From<NodeView> for Node {
-    fn from(NodeView { spec, up, job, straggler, stored_bytes, metrics, .. }: NodeView) -> Self {
+    fn from(view: NodeView) -> Self {
+        let NodeView { spec, up, job, straggler, stored_bytes, unreadable_copies, metrics } = view;
         Self {
             name: spec.peer.name.to_string(),
             state: if up { "up" } else { "down" },
@@ -181,6 +184,7 @@ impl From<NodeView> for Node {
             arithmetic_seconds: metrics.arithmetic.seconds,
             rejections: metrics.rejections,
             damaged_copies: metrics.damaged_copies,
+            unreadable_copies,
         }
     }
 }
@@ -212,6 +216,11 @@ fn text(status: &Status) -> String {
     } else if status.leader.is_some() {
         text += "Copies:  not counted yet\n";
     }
+    for Node { name, unreadable_copies, .. } in &status.nodes {
+        if *unreadable_copies > 0 {
+            let _ = writeln!(text, "         {name} cannot read {unreadable_copies} of its copies");
+        }
+    }
     if let Some(replicas) = status.record_replicas {
         let _ = writeln!(text, "Records: in etcd, with {replicas} replicas on nodes");
     }
@@ -225,4 +234,21 @@ fn text(status: &Status) -> String {
         let _ = writeln!(text, "Web:     {web}");
     }
     text
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_node_that_cannot_read_some_copies_is_named_below_the_table() {
+        let node = |(name, unreadable_copies): (&str, _)| Node {
+            name: name.to_owned(),
+            unreadable_copies,
+            ..Node::default()
+        };
+        let nodes = [("sound", 0), ("failing", 3)].map(node).into();
+        let text = text(&Status { nodes, ..Status::default() });
+        assert!(text.contains("failing cannot read 3 of") && !text.contains("sound cannot"));
+    }
 }

@@ -1,0 +1,22 @@
+# Wrong bytes that lasted failed a job
+
+**How it showed.** Every disk gave wrong bytes for over two minutes, and then read well again. No file had changed, but
+the running job had failed for good. Links that changed bytes for a minute could do the same (limit CV8).
+
+**Cause.** A copy with wrong bytes was given up after 40 repair delays. And an error of the kind `Damaged` counted as the
+job's own failure unless it named an input, although a checksum that fails on a link or a disk says nothing about the
+job.
+
+**Fix.** No time can tell a rotten file from a disk that misreads it, so there is no limit now. An object is not gone
+while any node has set a copy of it aside. The job's status names those nodes, also for an upload and for held-out rows.
+A worker reports a failed checksum of any transfer, or of an upload that it parses, as `Unavailable`, which the leader
+waits out.
+
+**Tests.** `a_job_outlasts_ten_minutes_of_wrong_bytes_at_any_point_of_its_life` in the simulator's regressions, and
+`bytes_that_a_link_or_a_disk_has_changed_are_not_the_fault_of_the_job` in `worker`. The simulator used to demand that a
+job with rotten data fails. It now demands that its status names the damage, and then cancels it, as a user would.
+
+**Cost.** A job whose data has really rotted stays `stalled` and keeps its reservation until it is cancelled.
+
+**Left.** A task that keeps failing on inputs that have passed their checksums still fails its job after a minute. Tasks
+are deterministic, so only a bug does that.
