@@ -12,7 +12,7 @@ while any node has set a copy of it aside. The job's status names those nodes, a
 A worker reports a failed checksum of any transfer, or of an upload that it parses, as `Unavailable`, which the leader
 waits out.
 
-**Tests.** `a_job_outlasts_ten_minutes_of_wrong_bytes_at_any_point_of_its_life` in the simulator's regressions, and
+**Tests.** `a_job_outlasts_five_minutes_of_wrong_bytes_at_any_point_of_its_life` in the simulator's regressions, and
 `bytes_that_a_link_or_a_disk_has_changed_are_not_the_fault_of_the_job` in `worker`. The simulator used to demand that a
 job with rotten data fails. It now demands that its status names the damage, and then cancels it, as a user would.
 

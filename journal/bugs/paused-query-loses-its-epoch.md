@@ -10,8 +10,9 @@ in between, its epoch is kept for four minutes, unless a disk is over 90% full. 
 limits.
 
 At first readers were in no record, so an election during the pause still left it 10 s. A job's progress now lists them.
-A new reader is recorded at the next review, and one that has finished at once. When that waited for a review too, a
-leader that fell in between left the epoch on the disks for four minutes, which the simulator found.
+A new reader is recorded at the next review, and one that has finished at once. The simulator then found that a late
+copy of a reader's note opened it again after it had finished, which kept its epoch for four minutes. The leader now
+remembers the last few readers that have finished.
 
 **Test.** `a_silent_reader_keeps_its_epoch_for_minutes_and_one_that_has_finished_does_not` and
 `a_silent_reader_keeps_its_epoch_across_an_election_until_it_has_finished`, in

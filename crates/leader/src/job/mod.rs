@@ -130,8 +130,7 @@ impl Job {
     pub fn restored(id: JobId, records: JobRecords, cluster: &Cluster) -> Self {
         let pinned_until = cluster.now + cluster.timeouts.stretch(READ_PIN_TIME);
         let JobRecords { submission, progress, data, files, parent, schedule, epochs } = records;
-        let heard_now = |&(reader, epoch)| (reader, (epoch, cluster.now));
-        let readers = progress.readers.iter().map(heard_now).collect();
+        let readers = Readers::restored(&progress.readers, cluster.now);
         let listed = epochs.iter().filter(|committed| committed.is_listed());
         let committed_epochs = CommittedEpochs {
             inherited: Vec::new(),

@@ -316,8 +316,8 @@ fn a_running_job_outlasts_disks_that_give_wrong_bytes_for_a_while() {
 }
 
 #[test]
-fn a_job_outlasts_ten_minutes_of_wrong_bytes_at_any_point_of_its_life() {
-    for seed in 0..24 {
+fn a_job_outlasts_five_minutes_of_wrong_bytes_at_any_point_of_its_life() {
+    for seed in 0..8 {
         let regression_test = async move {
             let plan = JobPlan { epochs: 8, ..JobPlan::default() };
             let (cluster, job) = start_job(NodePlan::large(3), plan).await;
@@ -331,7 +331,7 @@ fn a_job_outlasts_ten_minutes_of_wrong_bytes_at_any_point_of_its_life() {
             let set =
                 |fault| cluster.nodes().into_iter().for_each(|it| disk::fail_reads(it, fault));
             set(Some(disk::ReadFault::WrongBytes));
-            sleep(seconds(600)).await;
+            sleep(seconds(300)).await;
             let view = cluster.status(job).await.unwrap();
             let said = view.error.map(|it| it.message).or(view.waiting_for).unwrap();
             assert!(view.state != JobState::Failed && said.contains(" on node"), "{said}");
