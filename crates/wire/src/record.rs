@@ -8,7 +8,7 @@ use rotamax_algorithm::Shape;
 use rotamax_base::{Digest, Error};
 use serde::{Deserialize, Serialize};
 
-use crate::{JobId, NodeName, Object, SliceView, SubmitJob};
+use crate::{JobId, NodeName, Object, SliceView};
 
 /// A model's class blocks are listed in records of this many, each of which is one etcd value.
 pub const BLOCKS_PER_PAGE: usize = 1024;
@@ -111,12 +111,13 @@ impl ClusterRecord {
         }
     }
 
-    /// Fails if this request has, or may have, made a job that has been deleted since.
-    pub fn check_not_deleted(&self, request: &SubmitJob) -> Result<(), Error> {
-        if self.deleted.contains(&request.submission.nonce) {
+    /// Fails if the submission with this nonce has, or may have, made a job that has been deleted since.
+    /// `next_job` is the number that was next before it was first sent.
+    pub fn check_not_deleted(&self, nonce: u64, next_job: JobId) -> Result<(), Error> {
+        if self.deleted.contains(&nonce) {
             return Err(Error::not_found("the job was submitted, and has been deleted since"));
         }
-        if self.highest_forgotten >= request.next_job {
+        if self.highest_forgotten >= next_job {
             return Err(Error::not_found(format!(
                 "over {} jobs have been deleted since this submission was first sent, and its own \
                  job may be one of them. Submit it again if you still want it",

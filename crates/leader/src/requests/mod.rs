@@ -180,7 +180,7 @@ impl RequestHandler<'_> {
         if let Some(view) = self.job_with_key(&request.submission.user, request.submission.key) {
             return Ok(Submitted::Job(view));
         }
-        self.record.check_not_deleted(&request)?;
+        self.record.check_not_deleted(request.submission.nonce, request.next_job)?;
         let submission = *request.submission;
         let mut records = match submission::check(self.cluster, self.jobs, submission)? {
             Checked::Ready(records) => *records,
