@@ -10,10 +10,8 @@ strong for the step. Otherwise the column is penalised as if the user had scaled
 
 The first version measured a column without its outliers. A column of 1e-6 that was 0.5 in a few rows was then scaled up a
 million times, and those rows got sure, wrong answers. The factor is now also limited by the furthest value in the sample,
-which `a_small_column_with_rare_ordinary_values_does_no_harm` checks. Large values that the sample misses, or that come
-only after training, still meet a large weight, as they would after any standardisation. That is the open
-bug `unsampled-spikes-give-extreme-scores`. Mending it needs each column's exact largest value, counted with its rows.
-The fix stays meanwhile, because small columns are far more common than such spikes.
+which `a_small_column_with_rare_ordinary_values_does_no_harm` checks. Large values that the sample missed still met a
+large weight, which was the bug [unsampled-spikes-give-extreme-scores](unsampled-spikes-give-extreme-scores.md).
 
 **The tests.** `columns_that_are_far_smaller_than_the_rest`, in `crates/local/tests/local/known_truth.rs`.
 

@@ -10,76 +10,11 @@ from pathlib import Path
 import numpy as np
 import pandas as pd
 import pytest
-from scipy.sparse import csr_matrix
-from sklearn.datasets import dump_svmlight_file
-from sklearn.linear_model import LogisticRegression
-from threadpoolctl import threadpool_limits
 
 import rotamax
 
 from . import known_issue, symptom
 from .clusters import LIMIT_SECONDS, PROGRAM, attempt, run, write_table
-
-TEST_ROWS = 4000
-
-
-def _labels(random, scores):
-    """Draws each row's class from the softmax of its scores."""
-    return (scores + random.gumbel(size=scores.shape)).argmax(axis=1)
-
-
-def _quality(x, y, test_x, test_y) -> dict:
-    """What `evaluate` says of a model that was trained with the default options."""
-    dump_svmlight_file(x, y, "train.svm")
-    dump_svmlight_file(test_x, test_y, "test.svm")
-    run("train", "train.svm", "--out", "model", "--threads", 2)
-    return run("evaluate", "model", "test.svm")
-
-
-def _check_against_scikit_learn(x, y):
-    """Holds out the first rows. The symptom is a top-1 that is ten points under scikit-learn's."""
-    train, test = (x[TEST_ROWS:], y[TEST_ROWS:]), (x[:TEST_ROWS], y[:TEST_ROWS])
-    with threadpool_limits(1):
-        theirs = LogisticRegression(max_iter=500).fit(*train).score(*test)
-    ours = _quality(*train, *test)["top1"]
-    symptom(ours < theirs - 0.1, f"top-1 is {ours:.3f}, and scikit-learn's is {theirs:.3f}")
-
-
-@pytest.mark.filterwarnings("ignore:lbfgs failed to converge")
-@known_issue("huge-rows-spoil-sparse-data")
-def test_huge_rows_spoil_sparse_data():
-    random = np.random.default_rng(1)
-    x = (random.random((TEST_ROWS + 20_000, 500)) < 0.04).astype(float)
-    y = _labels(random, x @ random.normal(size=(500, 20)) * 0.4)
-    x[TEST_ROWS::100] *= 1000
-    _check_against_scikit_learn(csr_matrix(x), y)
-
-
-@known_issue("many-tiny-columns-overfit")
-def test_many_tiny_columns_overfit():
-    random = np.random.default_rng(1)
-    signal_columns = random.normal(size=(TEST_ROWS + 300, 10))
-    noise_columns = random.normal(size=(TEST_ROWS + 300, 200)) * 1e-3
-    y = _labels(random, signal_columns @ random.normal(size=(10, 3)))
-    _check_against_scikit_learn(np.hstack([signal_columns, noise_columns]), y)
-
-
-@known_issue("unsampled-spikes-give-extreme-scores")
-def test_unsampled_spikes_give_extreme_scores():
-    random = np.random.default_rng(1)
-    rows = TEST_ROWS + 40_000
-    signal_columns = random.normal(size=(rows, 20))
-    y = _labels(random, signal_columns @ random.normal(size=(20, 5)) * 0.6)
-    # Ten columns say nothing about the class. Each is tiny, except in one row of 10,000.
-    tiny_columns = np.abs(random.normal(size=(rows, 10))) * 1e-6
-    tiny_columns[random.random(tiny_columns.shape) < 1e-4] = 0.5
-    assert (tiny_columns[:TEST_ROWS] == 0.5).any()
-
-    def loss(x):
-        return _quality(x[TEST_ROWS:], y[TEST_ROWS:], x[:TEST_ROWS], y[:TEST_ROWS])["log_loss"]
-
-    without, with_them = loss(signal_columns), loss(np.hstack([signal_columns, tiny_columns]))
-    symptom(with_them > 1.5 * without, f"log-loss rises from {without:.2f} to {with_them:.2f}")
 
 
 @known_issue("gate-passes-on-mostly-unknown-text")

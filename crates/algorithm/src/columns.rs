@@ -12,6 +12,8 @@
 use rotamax_kernel::{WeightTable, exp, mix};
 use serde::{Deserialize, Serialize};
 
+use crate::Config;
+
 /// A column of the data, which is to say a feature, that example blocks hold centred and rescaled.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Column {
@@ -39,6 +41,37 @@ impl Column {
     }
 }
 
+/// Tiny columns that would harm a model if they counted as much as the others, because they are
+/// noise or have rare large values.
+///
+/// A `C` of the user's own already says how much a tiny column counts. A job without one *mutes*
+/// these columns: it lowers their factors, so that it hardly learns from them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MutedColumns {
+    /// The columns, in order.
+    pub columns: Vec<MutedColumn>,
+    /// What [`crate::DataStats::typical_norm`] is then.
+    pub typical_norm: f64,
+    /// What [`crate::DataStats::long_norm`] is then.
+    pub long_norm: f64,
+}
+
+/// One of the [`MutedColumns`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MutedColumn {
+    /// The feature's number.
+    pub feature: u32,
+    /// The power of two by which its [`Column::factor`] is multiplied.
+    pub ratio: f32,
+    /// Whether a few of its values are so large that any weight which suits the rest would give
+    /// them extreme scores. A warm start therefore drops the parent's weights for it.
+    pub has_spikes: bool,
+}
+
+/// A warm start lowers the factor of a column whose weights it inherits by no more than this. That
+/// all but stops the column from learning, and still leaves room for those weights.
+const LEAST_INHERITED_RATIO: f32 = 1.0 / 256.0;
+
 /// Rows whose typical `‖x‖²` is beyond this, or under its inverse, are scaled as a whole. The
 /// kernel's 32-bit arithmetic needs room for the squares of far longer rows, and for far smaller
 /// steps.
@@ -55,6 +88,8 @@ pub(crate) struct Units {
     /// The features whose factor is not the one in the example blocks, in order, each with the ratio
     /// of the two.
     ratios: Vec<(u32, f32)>,
+    /// The features that have spikes, in order.
+    spiked: Vec<u32>,
     /// A power of two by which every value is multiplied. It is 1 for any ordinary data.
     pub scale: f64,
     /// Whether the penalty is on the user's weights even for a column that was scaled up. If not,
@@ -70,11 +105,18 @@ impl Units {
     /// cut, a column that was scaled down gets a larger factor, which gives its step back. And a
     /// column that was scaled up may need a smaller one.
     pub fn new(
+        config: &Config,
         columns: &[Column],
+        muted: &[MutedColumn],
         norm: f64,
         (wanted_step, largest_step): (f64, f64),
-        penalises_small_columns: bool,
     ) -> Self {
+        let penalises_small_columns = config.exact || config.c.is_some();
+        let ratio_of = |column: &MutedColumn| match config.parent {
+            _ if config.c.is_some() => 1.0,
+            Some(_) if !column.has_spikes => column.ratio.max(LEAST_INHERITED_RATIO),
+            _ => column.ratio,
+        };
         let is_plain = (1.0 / LARGEST_PLAIN_NORM..=LARGEST_PLAIN_NORM).contains(&norm);
         let scale = if is_plain { 1.0 } else { power_of_two_below(1.0 / norm.sqrt()) };
         let step = wanted_step.min(largest_step);
@@ -83,13 +125,21 @@ impl Units {
         let most =
             power_of_two_below(most.min(1.0 / LEAST_TYPICAL_VALUE / scale.max(1.0)).max(1.0));
         let adapt = |column: &Column| {
-            let factor = (f64::from(column.factor) * boost).min(most) as f32;
+            let place = muted.binary_search_by_key(&column.feature, |it| it.feature);
+            let ratio = place.map_or(1.0, |place| ratio_of(&muted[place]));
+            let factor = (f64::from(column.factor * ratio) * boost).min(most) as f32;
             Column { factor, ..*column }
         };
         let adapted = Vec::from_iter(columns.iter().map(adapt));
         let changed = columns.iter().zip(&adapted).filter(|(old, new)| old != new);
         let ratios = changed.map(|(old, new)| (old.feature, new.factor / old.factor)).collect();
-        Self { columns: adapted, ratios, scale, penalises_small_columns }
+        let spiked = muted.iter().filter(|it| it.has_spikes).map(|it| it.feature).collect();
+        Self { columns: adapted, ratios, spiked, scale, penalises_small_columns }
+    }
+
+    /// Whether the feature is a column that [has spikes](MutedColumn::has_spikes).
+    pub fn has_spikes(&self, feature: u32) -> bool {
+        self.spiked.binary_search(&feature).is_ok()
     }
 
     /// The most by which the job has raised any column's factor, or 1.
@@ -99,7 +149,7 @@ impl Units {
 
     /// The memory that the lists of columns take.
     pub fn memory_bytes(&self) -> usize {
-        size_of_val(&*self.columns) + size_of_val(&*self.ratios)
+        size_of_val(&*self.columns) + size_of_val(&*self.ratios) + size_of_val(&*self.spiked)
     }
 
     /// Turns the values of a row of an example block into those that tiles see.

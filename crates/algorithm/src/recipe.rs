@@ -134,7 +134,12 @@ impl Recipe {
         parent: Option<&ParentBlock>,
     ) -> Self {
         let shape = stats.shape;
-        let norm = if stats.typical_norm > 0.0 { stats.typical_norm } else { 1.0 };
+        let muted = stats.muted.as_ref().map_or(&[][..], |muted| &muted.columns);
+        let norms = match &stats.muted {
+            Some(muted) if config.c.is_none() => (muted.typical_norm, muted.long_norm),
+            _ => (stats.typical_norm, stats.long_norm),
+        };
+        let norm = if norms.0 > 0.0 { norms.0 } else { 1.0 };
         let norm = norm.max(LEAST_TYPICAL_VALUE * LEAST_TYPICAL_VALUE);
         let default_c = if config.exact { EXACT_C } else { DEFAULT_C };
         let c = config.c.unwrap_or(default_c / norm / weights.mean).clamp(1e-100, 1e100);
@@ -144,10 +149,10 @@ impl Recipe {
         let step = step_from(config.parent.is_some());
         let steps = ((step / norm).max(f64::MIN_POSITIVE), MAX_LAP_DECAY * c * weights.mean);
         let first_step = steps.0.min(steps.1);
-        let units = Units::new(&stats.columns, norm, steps, config.exact || config.c.is_some());
+        let units = Units::new(config, &stats.columns, muted, norm, steps);
         // The intercepts bear no penalty, so their step is given back with that of the columns.
         let (scale, boost) = (units.scale, units.largest_boost());
-        let long_row_fall = long_row_fall(stats, config.epochs, first_step, step);
+        let long_row_fall = long_row_fall(shape, norms, config.epochs, first_step, step);
         let intercept_share = if config.exact { 0.05 } else { 0.1 };
         let nonzeros = (shape.nonzeros as f64 / shape.rows as f64).max(1.0);
         // The most that one row can change the weight of one of its typical features.
@@ -444,11 +449,17 @@ fn abundance(stats: &DataStats) -> f64 {
 /// them. But it may fall only as far as the number of updates of each weight allows, or the weights
 /// of rare features would stop short. With few updates, the model fits the long rows anyway. With
 /// very many, the step starts low too, because a large one leaves the long rows' scores too large.
-fn long_row_fall(stats: &DataStats, epochs: u32, first_step: f64, step: f64) -> [f64; 2] {
-    let ratio = first_step * stats.long_norm / step;
+fn long_row_fall(
+    shape: Shape,
+    (typical_norm, long_norm): (f64, f64),
+    epochs: u32,
+    first_step: f64,
+    step: f64,
+) -> [f64; 2] {
+    let ratio = first_step * long_norm / step;
     let needed = ratio.min((ratio / HARMLESS_RATIO) * (ratio / HARMLESS_RATIO));
-    let rows_per_weight = rows_per_class(stats.shape) / f64::from(stats.shape.features.max(1));
-    let updates = first_step * stats.typical_norm * f64::from(epochs) * rows_per_weight;
+    let rows_per_weight = rows_per_class(shape) / f64::from(shape.features.max(1));
+    let updates = first_step * typical_norm * f64::from(epochs) * rows_per_weight;
     FALL_PER_UPDATE.map(|allowed| ln(needed.min(allowed * updates)).max(0.0))
 }
 
@@ -484,6 +495,7 @@ mod tests {
             has_bins: false,
             classes: Vec::new(),
             columns: Vec::new(),
+            muted: None,
             frequency_steps: Vec::new(),
         };
         let config = Config::default();

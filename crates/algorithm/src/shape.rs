@@ -5,7 +5,7 @@ use rotamax_kernel::{mix, scale_hash};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Column,
+    Column, MutedColumns,
     example_block::{HEADER_BYTES, ROW_BYTES, feature_bytes},
 };
 
@@ -103,6 +103,9 @@ pub struct DataStats {
     pub classes: Vec<ClassStats>,
     /// The features that the example blocks hold in other units, in order. Usually there are none.
     pub columns: Vec<Column>,
+    /// Those of the `columns` that a job with the default `C` mutes, if there are any. Only training
+    /// needs them, so a stored catalogue leaves them out.
+    pub muted: Option<MutedColumns>,
     /// Entry `k` is how many features are in at least `2^k` rows. Features are numbered from the
     /// commonest, so this tells any feature's count to within a factor of two.
     pub frequency_steps: Vec<u32>,

@@ -157,7 +157,7 @@ impl Needs {
     }
 
     fn schedule_bytes(&self) -> u64 {
-        self.footprint.schedule_bytes() + u64::from(self.measured.scaled_columns) * 16
+        self.footprint.schedule_bytes() + u64::from(self.measured.scaled_columns) * 24
     }
 
     fn catalogue_bytes(&self) -> u64 {

@@ -31,7 +31,7 @@ const VALIDATION_CLASS_BYTES: u64 = 128;
 /// tables that it is made from, the schedule itself and its stored form.
 const SCHEDULING_CLASS_BYTES: u64 = 192;
 const SCHEDULING_BLOCK_BYTES: u64 = 256;
-const SCHEDULING_COLUMN_BYTES: u64 = 64;
+const SCHEDULING_COLUMN_BYTES: u64 = 96;
 
 /// The most memory that each of a job's single-node steps takes. It is 0 for a step that the job
 /// does not have.

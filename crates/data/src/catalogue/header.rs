@@ -6,7 +6,9 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use foldhash::HashMap;
-use rotamax_algorithm::{ClassStats, Column, DataStats, MAX_EXAMPLE_BLOCKS, Shape, varint};
+use rotamax_algorithm::{
+    ClassStats, Column, DataStats, MAX_EXAMPLE_BLOCKS, MutedColumns, Shape, varint,
+};
 use rotamax_base::{Digest, Error, FormatVersion, Hasher, Result};
 use serde::{Deserialize, Serialize};
 
@@ -72,6 +74,8 @@ struct StoredStats {
     has_bins: bool,
     classes: Vec<ClassStats>,
     columns: Vec<Column>,
+    #[serde(skip)]
+    muted: Option<MutedColumns>,
     frequency_steps: Vec<u32>,
 }
 

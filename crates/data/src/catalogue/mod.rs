@@ -377,6 +377,7 @@ mod tests {
             shape,
             typical_norm: 1.0,
             long_norm: 1.0,
+            muted: None,
             row_length: 0.0,
             has_bins: false,
             classes: vec![ClassStats::new("a", 10_000, 10_000.0)],

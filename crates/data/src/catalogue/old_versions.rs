@@ -170,6 +170,7 @@ fn convert(
         shape,
         typical_norm,
         long_norm: 0.0,
+        muted: None,
         row_length,
         has_bins: false,
         classes,

@@ -4,7 +4,8 @@
 //! The chunk gives each of its distinct terms a *local number*, in the order in which they first
 //! occur, and its rows hold those numbers. So a term is looked up in a hash table once for each row
 //! that has it, and all later work is done only once for each chunk that has it. The chunk's *term
-//! list* says how many of its rows have each term. The bytes of a chunk are:
+//! list* says how many of its rows have each term, and how large a numbered feature's values get.
+//! The bytes of a chunk are:
 //!
 //! ```text
 //! records | local numbers, in the order of the term list | where each name ends | names | footer
@@ -13,6 +14,7 @@
 use bytemuck::{Pod, Zeroable, cast_slice};
 use rotamax_base::Result;
 use rotamax_kernel::{mix, prefetch, scale_hash};
+use serde::{Deserialize, Serialize};
 
 use super::sections::SectionWriter;
 use crate::{RawRow, catalogue::index_name, row::record};
@@ -65,6 +67,21 @@ fn range_of(key: u64, ranges: usize) -> usize {
     scale_hash(term_hash(key), ranges as u64) as usize
 }
 
+/// The size of a value, rounded down to a power of two, as the exponent of an `f32`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Magnitude(u8);
+
+impl Magnitude {
+    fn of(value: f32) -> Self {
+        Self((value.to_bits() >> 23) as u8)
+    }
+
+    /// The power of two.
+    pub fn get(self) -> f64 {
+        f32::from_bits(u32::from(self.0) << 23).into()
+    }
+}
+
 /// One entry of a term list.
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
 #[repr(C, packed)]
@@ -72,24 +89,34 @@ pub(crate) struct ListedTerm {
     key: u64,
     /// The term's group, above the number of rows that have it in the low [`ROW_COUNT_BITS`] bits.
     group_and_rows: u32,
-    /// The length of the term's name, if that is under [`LONG_NAME`]. Otherwise it is [`LONG_NAME`]
-    /// plus the number of bits in the length.
-    name_length: u8,
+    /// For a numbered feature, whose name follows from its key, this is the [`Magnitude`] of its
+    /// largest value. For any other term it is the length of its name, if that is under
+    /// [`LONG_NAME`], and otherwise [`LONG_NAME`] plus the number of bits in the length.
+    size: u8,
 }
 
 impl ListedTerm {
-    fn new(slot: &Slot, name_bytes: u32) -> Self {
-        let name_length = match name_bytes < LONG_NAME.into() {
-            true => name_bytes as u8,
-            false => LONG_NAME + (u32::BITS - name_bytes.leading_zeros()) as u8,
+    fn new(slot: &Slot, name_bytes: u32, largest: Magnitude) -> Self {
+        let term = Self { key: slot.key, group_and_rows: slot.group_and_rows, size: largest.0 };
+        let size = match name_bytes {
+            _ if term.group() == NUMBERED => return term,
+            short if short < LONG_NAME.into() => short as u8,
+            long => LONG_NAME + (u32::BITS - long.leading_zeros()) as u8,
         };
-        Self { key: slot.key, group_and_rows: slot.group_and_rows, name_length }
+        Self { size, ..term }
+    }
+
+    /// The size of a numbered feature's largest value in the chunk. It means nothing for other
+    /// terms.
+    pub fn largest(self) -> Magnitude {
+        Magnitude(self.size)
     }
 
     /// The most bytes that the term's name can take on a page of the catalogue.
     pub fn page_bytes(self) -> u64 {
-        match self.name_length.checked_sub(LONG_NAME) {
-            None => 1 + u64::from(self.name_length),
+        match self.size.checked_sub(LONG_NAME) {
+            _ if self.group() == NUMBERED => 1 + index_name(&self.key().to_le_bytes()).len() as u64,
+            None => 1 + u64::from(self.size),
             Some(bits) => 5 + (1 << bits.min(32)),
         }
     }
@@ -133,6 +160,8 @@ struct Dictionary {
     /// For each local number, where the term's name ends in `names`.
     name_ends: Vec<u32>,
     names: Vec<u8>,
+    /// For each local number, the size of the term's largest value. Terms of text have none.
+    largest: Vec<Magnitude>,
 }
 
 impl Dictionary {
@@ -143,7 +172,7 @@ impl Dictionary {
         least.next_power_of_two().max(self.slots.len()).max(64)
     }
 
-    /// Counts the row's terms, and appends their local numbers to `local_numbers`.
+    /// Counts the row's terms, and puts their local numbers in the empty `local_numbers`.
     fn add(&mut self, row: &RawRow, local_numbers: &mut Vec<u32>) {
         while self.slots.len() < self.slots_for(row.keys.len()) {
             self.grow();
@@ -155,6 +184,13 @@ impl Dictionary {
             }
             self.slots[place].group_and_rows += 1;
             local_numbers.push(self.slots[place].local_number);
+        }
+        if row.text.is_none() {
+            self.largest.resize(self.name_ends.len(), Magnitude::default());
+            for (&term, &value) in local_numbers.iter().zip(&row.values) {
+                let largest = &mut self.largest[term as usize];
+                *largest = Magnitude::of(value).max(*largest);
+            }
         }
     }
 
@@ -220,7 +256,8 @@ impl Dictionary {
             let term = slot.local_number as usize;
             let name_start = term.checked_sub(1).map_or(0, |before| self.name_ends[before]);
             let free = &mut next_free[range_of(slot.key, buckets as usize)];
-            entries[*free] = ListedTerm::new(slot, self.name_ends[term] - name_start);
+            let largest = self.largest.get(term).copied().unwrap_or_default();
+            entries[*free] = ListedTerm::new(slot, self.name_ends[term] - name_start, largest);
             local_numbers[*free] = slot.local_number;
             *free += 1;
         }
@@ -233,6 +270,7 @@ impl Dictionary {
         self.slots.fill(Slot::default());
         self.name_ends.clear();
         self.names.clear();
+        self.largest.clear();
     }
 }
 
@@ -272,8 +310,9 @@ impl ChunkBuilder {
     /// the builder then takes in all.
     #[inline]
     pub fn make_room(&mut self, row: &RawRow, ask: impl FnOnce(usize) -> Result<()>) -> Result<()> {
-        let Dictionary { slots, name_ends, names } = &self.dictionary;
+        let Dictionary { slots, name_ends, names, largest } = &self.dictionary;
         let terms = row.keys.len();
+        let numbered = if row.text.is_none() { terms } else { 0 };
         let record_bytes = record::HEADER_BYTES + size_of::<u64>() + 8 * terms + 8;
         let name_bytes = match &row.text {
             Some(text) => text.places.iter().map(|(_, span)| span.len()).sum(),
@@ -285,6 +324,7 @@ impl ChunkBuilder {
         let growth = growth_bytes(&self.records, record_bytes)
             + growth_bytes(names, name_bytes)
             + growth_bytes(name_ends, terms)
+            + growth_bytes(largest, numbered)
             + growth_bytes(&self.local_numbers, terms)
             + size_of::<Slot>() * table_growth;
         if growth > 0 {
@@ -292,6 +332,7 @@ impl ChunkBuilder {
             self.records.reserve(record_bytes);
             self.dictionary.names.reserve(name_bytes);
             self.dictionary.name_ends.reserve(terms);
+            self.dictionary.largest.reserve(numbered);
             self.local_numbers.reserve(terms);
         }
         Ok(())
@@ -316,9 +357,10 @@ impl ChunkBuilder {
 
     /// The approximate memory that the builder keeps between chunks.
     fn memory_bytes(&self) -> usize {
-        let Dictionary { slots, name_ends, names } = &self.dictionary;
+        let Dictionary { slots, name_ends, names, largest } = &self.dictionary;
         let numbers = name_ends.capacity() + self.local_numbers.capacity();
-        self.records.capacity() + names.capacity() + 4 * numbers + size_of_val(&slots[..])
+        let bytes = self.records.capacity() + names.capacity() + largest.capacity();
+        bytes + 4 * numbers + size_of_val(&slots[..])
     }
 
     /// The approximate memory that the builder and its chunk take together, if it is finished now.
@@ -406,12 +448,16 @@ mod tests {
             buckets in 1..20_u32,
         ) {
             let (mut builder, mut expected) = (ChunkBuilder::default(), BTreeMap::new());
-            builder.add(&RawRow::from_pairs("of an earlier chunk", [(7, 1.0)]).unwrap(), 0);
+            builder.add(&RawRow::from_pairs("of an earlier chunk", [(7, 100.0)]).unwrap(), 0);
             builder.finish(buckets);
-            for keys in rows.iter().map(BTreeSet::iter) {
-                let pairs = keys.clone().map(|&key| (key, 1.0));
+            for (keys, row) in rows.iter().map(BTreeSet::iter).zip(0..) {
+                let power = |key| 0.5_f32.powi((mix(key ^ row) % 40) as i32);
+                let pairs = keys.clone().map(|&key| (key, -1.5 * power(key)));
                 builder.add(&RawRow::from_pairs("a", pairs).unwrap(), 0);
-                keys.for_each(|&key| *expected.entry(key).or_insert(0) += 1);
+                for &key in keys {
+                    let (rows, largest) = expected.entry(key).or_insert((0, 0.0));
+                    (*rows, *largest) = (*rows + 1, f64::max(*largest, power(key).into()));
+                }
             }
             let chunk = builder.finish(buckets).unwrap();
             let reader = ChunkReader::new(&chunk.bytes).unwrap();
@@ -422,7 +468,8 @@ mod tests {
                     let name = reader.name(local_numbers.next().unwrap()).unwrap();
                     let key_bytes = term.key().to_le_bytes();
                     prop_assert_eq!(name, index_name(&key_bytes));
-                    prop_assert_eq!(listed.insert(term.key(), term.rows()), None);
+                    let counted = (term.rows(), term.largest().get());
+                    prop_assert_eq!(listed.insert(term.key(), counted), None);
                 }
             }
             prop_assert_eq!(listed, expected);

@@ -1,4 +1,5 @@
-//! Finds the columns that are out of scale with the rest, from the summary's sample of rows.
+//! Finds the columns that are out of scale with the rest, from the summary's sample of rows and
+//! from each column's largest value.
 //!
 //! Only exactly rounded arithmetic is used, in a fixed order. The constants are measured in
 //! journal/columns.md.
@@ -6,11 +7,18 @@
 use std::{f64::consts::SQRT_2, ops::Range};
 
 use foldhash::{HashMap, HashSet};
-use rotamax_algorithm::Column;
+use rotamax_algorithm::{Column, MutedColumn, MutedColumns};
 
 use crate::{
     Summary,
-    ingest::{rescaler::Rescaler, sample::SampledRow, summary::RowNorms},
+    ingest::{
+        chunk::Magnitude,
+        noise::{SampledLabels, Verdict},
+        rescaler::Rescaler,
+        sample::SampledRow,
+        sample_columns::{Cell, SampleColumns},
+        summary::RowNorms,
+    },
 };
 
 /// With fewer sampled rows than this, nothing is rescaled.
@@ -39,9 +47,14 @@ const LEAST_FACTOR: f64 = f32::MIN_POSITIVE as f64;
 /// least this many of them. Fewer could be small by chance.
 const SMALL_SHARE: f64 = 1.0 / 8.0;
 const LEAST_SMALL_VALUES: usize = 16;
-/// Scaling a column up may take its furthest value to at most this many times the usual one. A rare
-/// large value would otherwise multiply the noise in the column's weights.
+/// Scaling a column up may take its sampled values to at most this many times the usual one. Rare
+/// large values would otherwise multiply the noise in the column's weights.
 const LARGEST_RAISED_VALUE: f64 = 8.0;
+/// A value that is too rare for the sample may lie this many times as far out, or further: see
+/// [`rare_reach`].
+const LEAST_RARE_REACH: f64 = 64.0;
+/// Values are clamped to this many times their column's spread when they are compared with labels.
+const COMPARED_SPREADS: f64 = 4.0;
 /// At most this many columns that the sample missed are rescaled. Each rescaled column costs every
 /// tile about as much as a few non-zeros do.
 const MOST_GUESSES: usize = 1 << 15;
@@ -53,6 +66,7 @@ pub(crate) struct Rescaling {
     pub norms: RowNorms,
     /// The number of non-zeros that centring adds to the data set.
     pub filled_nonzeros: u64,
+    pub muted: Option<MutedColumns>,
 }
 
 /// A numbered feature that is kept.
@@ -62,6 +76,8 @@ pub(crate) struct KeptIndex {
     pub feature: u32,
     /// The number of rows of the whole data set that have the feature.
     pub rows: u64,
+    /// The size of its largest value in any of those rows.
+    pub largest: Magnitude,
 }
 
 /// Chooses the columns to rescale, in memory that does not grow with the number of features.
@@ -84,7 +100,7 @@ impl ColumnSearch {
         if summary.sample.rows.len() < LEAST_SAMPLE_ROWS {
             return Self::Done(None);
         }
-        let cells = summary.sample.rows.iter().flat_map(SampledRow::nonzeros);
+        let cells = summary.sample.rows.keys().flat_map(SampledRow::nonzeros);
         Self::Sampled { indices: cells.map(|(index, _)| index).collect(), found: Vec::new() }
     }
 
@@ -165,7 +181,7 @@ impl Guesser {
         Self { gaps, frequent_rows: FREQUENT_SHARE * rows as f64, guesses: Vec::new() }
     }
 
-    fn add(&mut self, KeptIndex { index, feature, rows }: KeptIndex) {
+    fn add(&mut self, KeptIndex { index, feature, rows, .. }: KeptIndex) {
         let gap = self.gaps.get(self.gaps.partition_point(|(gap, _)| gap.end <= index));
         let Some(&(_, factor)) = gap.filter(|(gap, _)| gap.contains(&index)) else { return };
         if (rows as f64) < self.frequent_rows {
@@ -186,7 +202,7 @@ impl Guesser {
 /// in order. Returns `None` if rescaling is not worthwhile.
 fn choose(summary: &Summary, sampled: &[KeptIndex]) -> Option<Rescaling> {
     let scan = ColumnScan::new(summary, sampled);
-    let scale = Scale::of(&scan.profiles)?;
+    let scale = Scale::of(&scan.profiles, summary.rows())?;
     let columns = |wanted: &dyn Fn(&Profile) -> bool| {
         let all = scan.profiles.iter().filter(|p| wanted(p)).map(|p| scale.column(p));
         Vec::from_iter(all.filter(|column| column.factor != 1.0 || column.centre != 0.0))
@@ -199,38 +215,97 @@ fn choose(summary: &Summary, sampled: &[KeptIndex]) -> Option<Rescaling> {
         return None;
     }
     // Once any column is rescaled, it costs nothing to centre every one that can be.
-    let columns = columns(&|_| true);
+    let mut columns = columns(&|_| true);
     let rescaler = Rescaler::new(&columns);
+    let muted = mute(&scan, &scale, &mut columns);
     let missing = |column: &Column| summary.rows().saturating_sub(scan.rows_with(column.feature));
     Some(Rescaling {
         norms: scan.row_norms(&columns),
         filled_nonzeros: rescaler.filled().iter().map(missing).fold(0, u64::saturating_add),
         columns,
+        muted,
     })
+}
+
+/// Chooses the tiny columns that are to be muted, and adds those of them that `columns` lacks.
+///
+/// Rescaling makes a tiny column as large as the usual ones. One that is only noise gets back the
+/// size that it had beside them in the user's units. One that has rare large values is lowered until
+/// those are harmless, even if most columns are as tiny as it is.
+fn mute(scan: &ColumnScan, scale: &Scale, columns: &mut Vec<Column>) -> Option<MutedColumns> {
+    let varied = Vec::from_iter(scan.profiles.iter().filter(|profile| profile.is_varied()));
+    let sizes = Vec::from_iter(varied.iter().map(|profile| profile.variation()));
+    let values_of = |place: usize| varied[place].clamped(scan.cells.of(varied[place].index));
+    let labels =
+        SampledLabels::new(scan.cells.labels(), scan.summary.rows(), scan.summary.labels.len())?;
+    let (ordinary_size, verdicts) = labels.judge(&sizes, values_of)?;
+    let judged = || varied.iter().copied().zip(verdicts.iter().copied());
+    let large = judged().filter(|&(_, verdict)| verdict == Verdict::NotTiny);
+    let rare_reach = rare_reach(large.map(|(profile, _)| profile), scan.summary.rows());
+    let least_factor = (scale.usual_value / ordinary_size).max(LEAST_FACTOR);
+
+    let mut muted = Vec::new();
+    for (profile, verdict) in judged().filter(|&(_, verdict)| verdict != Verdict::NotTiny) {
+        let (column, harmless) = (scale.column(profile), rare_reach / profile.full_reach);
+        let has_spikes = harmless * profile.spread < SMALL_SHARE;
+        let wanted = if verdict == Verdict::Noise { 0.0 } else { harmless * scale.usual_value };
+        let ratio = nearest_power_of_two(wanted.max(least_factor)) / column.factor;
+        if has_spikes || f64::from(ratio) <= SMALL_SHARE {
+            let ratio = ratio.clamp(f32::MIN_POSITIVE, 1.0);
+            muted.push(MutedColumn { feature: column.feature, ratio, has_spikes });
+            // A column that is neither centred nor scaled is not yet in the list.
+            columns.extend(Some(column).filter(|it| it.factor == 1.0 && it.centre == 0.0));
+        }
+    }
+    if muted.is_empty() {
+        return None;
+    }
+    columns.sort_unstable_by_key(|column| column.feature);
+    let mut lowered = columns.clone();
+    for MutedColumn { feature, ratio, .. } in &muted {
+        lowered[columns.partition_point(|column| column.feature < *feature)].factor *= ratio;
+    }
+    let RowNorms { typical, long } = scan.row_norms(&lowered);
+    Some(MutedColumns { columns: muted, typical_norm: typical, long_norm: long })
+}
+
+/// How many times the usual value a tiny column's furthest value may be, once it is rescaled.
+///
+/// One outlier among many rows does little harm, and must not keep its column from being learnt. So
+/// the limit grows with the `rows`. It is also at least what the `ordinary` columns reach, which is
+/// far if some whole rows are huge.
+fn rare_reach<'a>(ordinary: impl Iterator<Item = &'a Profile>, rows: u64) -> f64 {
+    let mut reaches = Vec::from_iter(ordinary.map(|profile| profile.full_reach / profile.spread));
+    reaches.sort_unstable_by(f64::total_cmp);
+    let usual = if reaches.is_empty() { 0.0 } else { quantile(&reaches, 0.5) };
+    usual.max(LEAST_RARE_REACH).max((rows as f64).sqrt() / 4.0)
+}
+
+fn nearest_power_of_two(x: f64) -> f32 {
+    f32::from_bits(((x * SQRT_2) as f32).to_bits() & 0x7f80_0000)
 }
 
 /// The sample, column by column.
 struct ColumnScan<'a> {
     summary: &'a Summary,
+    sampled: &'a [KeptIndex],
     /// The feature number of each sampled index that is kept.
     numbers: HashMap<u64, u32>,
-    /// The statistics of each of those features, in order.
+    cells: SampleColumns,
+    /// The statistics of each of those features that has some `cells`, in order.
     profiles: Vec<Profile>,
 }
 
 impl<'a> ColumnScan<'a> {
-    fn new(summary: &'a Summary, sampled: &[KeptIndex]) -> Self {
-        let mut cells = Vec::from_iter(summary.sample.rows.iter().flat_map(SampledRow::nonzeros));
-        cells.sort_unstable_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
-        let by_key: HashMap<_, _> =
-            cells.chunk_by(|a, b| a.0 == b.0).map(|cells| (cells[0].0, cells)).collect();
+    fn new(summary: &'a Summary, sampled: &'a [KeptIndex]) -> Self {
+        let cells = SampleColumns::new(&summary.sample);
         let profile = |kept: &KeptIndex| {
-            let values = Vec::from_iter(by_key[&kept.index].iter().map(|it| f64::from(it.1)));
-            Profile::new(kept.feature, kept.rows, summary.rows(), &values)
+            let values = Vec::from_iter(cells.of(kept.index).iter().map(|it| f64::from(it.value)));
+            (!values.is_empty()).then(|| Profile::new(kept, summary.rows(), &values))
         };
         let numbers = sampled.iter().map(|kept| (kept.index, kept.feature)).collect();
-        let profiles = sampled.iter().map(profile).collect();
-        Self { summary, numbers, profiles }
+        let profiles = sampled.iter().filter_map(profile).collect();
+        Self { summary, sampled, numbers, cells, profiles }
     }
 
     /// How many rows a sampled one stands for.
@@ -239,13 +314,13 @@ impl<'a> ColumnScan<'a> {
     }
 
     fn rows_with(&self, feature: u32) -> u64 {
-        self.profiles[self.profiles.partition_point(|profile| profile.feature < feature)].rows
+        self.sampled[self.sampled.partition_point(|kept| kept.feature < feature)].rows
     }
 
     /// The `‖x‖²` that each sampled row would have if these columns were rescaled.
     fn norms(&self, columns: &[Column]) -> impl Iterator<Item = f64> + use<'_, 'a> {
         let rescaler = Rescaler::new(columns);
-        self.summary.sample.rows.iter().map(move |row| {
+        self.summary.sample.rows.keys().map(move |row| {
             let known = row.nonzeros().filter_map(|(key, x)| Some((*self.numbers.get(&key)?, x)));
             let (mut features, mut values) = known.unzip();
             rescaler.apply(&mut features, &mut values);
@@ -267,10 +342,9 @@ impl<'a> ColumnScan<'a> {
 
 /// What the sample says of one column.
 struct Profile {
+    index: u64,
     feature: u32,
-    /// The number of rows of the whole data set that have the column.
-    rows: u64,
-    /// That number as a share of all rows.
+    /// The share of the whole data set's rows that have the column.
     density: f64,
     /// The root mean square of the column's non-zeros.
     size: f64,
@@ -278,45 +352,42 @@ struct Profile {
     centre: f32,
     /// The column's size once it is centred.
     spread: f64,
-    /// How far from its centre the furthest sampled value lies, even if that is an outlier.
+    /// How far from its centre the sampled values lie, even if they are outliers. The furthest does
+    /// not count, because it may be far rarer than the sample suggests.
     reach: f64,
+    /// How far any value of the whole data set lies, as far as the size of the largest shows.
+    full_reach: f64,
     /// The number of its values that the sample has.
     sampled: usize,
 }
 
 impl Profile {
     /// Measures a column from its sampled `values`, which must be in ascending order.
-    fn new(feature: u32, rows: u64, all_rows: u64, values: &[f64]) -> Self {
-        let (density, size) = (rows as f64 / all_rows as f64, mean_square(values, 0.0).sqrt());
+    fn new(kept: &KeptIndex, all_rows: u64, values: &[f64]) -> Self {
+        let (density, size) = (kept.rows as f64 / all_rows as f64, mean_square(values, 0.0).sqrt());
         let sampled = values.len();
-        let reach_from = |centre: f64| (centre - values[0]).max(values[sampled - 1] - centre);
-        if density < DENSE_SHARE {
-            let reach = reach_from(0.0);
-            return Self {
-                feature,
-                rows,
-                density,
-                size,
-                centre: 0.0,
-                spread: size,
-                reach,
-                sampled,
-            };
-        }
-        let outliers = (values.len() as f64 * OUTLIER_SHARE) as usize;
-        let (low, high) = (values[outliers], values[values.len() - 1 - outliers]);
-        let sum: f64 = values.iter().map(|value| value.clamp(low, high)).sum();
-        let centre = density * sum / values.len() as f64;
-        let variance = density * mean_square(values, centre) + (1.0 - density) * centre * centre;
-        let spread = variance.sqrt().max(size * LEAST_SPREAD);
+        let (centre, spread) = if density < DENSE_SHARE {
+            (0.0, size)
+        } else {
+            let outliers = (sampled as f64 * OUTLIER_SHARE) as usize;
+            let (low, high) = (values[outliers], values[sampled - 1 - outliers]);
+            let sum: f64 = values.iter().map(|value| value.clamp(low, high)).sum();
+            let centre = density * sum / sampled as f64;
+            let variance =
+                density * mean_square(values, centre) + (1.0 - density) * centre * centre;
+            (centre, variance.sqrt().max(size * LEAST_SPREAD))
+        };
+        let mut distances = Vec::from_iter(values.iter().map(|value| (value - centre).abs()));
+        distances.sort_unstable_by(f64::total_cmp);
         Self {
-            feature,
-            rows,
+            index: kept.index,
+            feature: kept.feature,
             density,
             size,
             centre: centre as f32,
             spread,
-            reach: reach_from(centre),
+            reach: distances[sampled.saturating_sub(2)],
+            full_reach: distances[sampled - 1].max(kept.largest.get() - centre.abs()),
             sampled,
         }
     }
@@ -325,13 +396,28 @@ impl Profile {
         self.size > usual_size * if self.density > FREQUENT_SHARE { 2.0 } else { 4.0 }
     }
 
-    /// Whether the column varies so little that it would hardly be learnt from. A flag that nearly
-    /// every row has is not small, because its zeros lie far from its centre.
+    fn is_varied(&self) -> bool {
+        self.spread > self.size * LEAST_SPREAD
+    }
+
+    /// How far apart its values lie. A flag that nearly every row has varies much, because its zeros
+    /// lie far from its centre.
+    fn variation(&self) -> f64 {
+        if self.density < 1.0 { self.size } else { self.spread }
+    }
+
+    /// The row and the value of each of the column's `cells`, with the outliers clamped.
+    fn clamped(&self, cells: &[Cell]) -> Vec<(u32, f64)> {
+        let (centre, reach) = (f64::from(self.centre), COMPARED_SPREADS * self.variation());
+        let clamp = |value: f32| f64::from(value).clamp(centre - reach, centre + reach);
+        cells.iter().map(|cell| (cell.row, clamp(cell.value))).collect()
+    }
+
+    /// Whether the column varies so little that it would hardly be learnt from.
     fn is_small(&self, usual_value: f64) -> bool {
-        let variation = if self.density < 1.0 { self.size } else { self.spread };
-        variation < usual_value * SMALL_SHARE
+        self.variation() < usual_value * SMALL_SHARE
             && self.reach < usual_value
-            && self.spread > self.size * LEAST_SPREAD
+            && self.is_varied()
             && self.sampled >= LEAST_SMALL_VALUES
     }
 
@@ -360,11 +446,13 @@ struct Scale {
     /// The most that a rescaled column may add to the mean `‖x‖²`. A column that most rows have is
     /// learnt from far more often than a word, so it is made smaller than a word.
     most_energy: f64,
+    /// The [`rare_reach`] of the columns that are scaled up.
+    rare_reach: f64,
 }
 
 impl Scale {
-    fn of(profiles: &[Profile]) -> Option<Self> {
-        let varied = profiles.iter().filter(|p| p.spread > p.size * LEAST_SPREAD);
+    fn of(profiles: &[Profile], rows: u64) -> Option<Self> {
+        let varied = profiles.iter().filter(|profile| profile.is_varied());
         let mut spreads = Vec::from_iter(varied.map(|profile| profile.spread));
         spreads.sort_unstable_by(f64::total_cmp);
         // If no factor could bring the largest column down so far, the others must come up.
@@ -379,9 +467,12 @@ impl Scale {
         let share_of_the_rest = (share * rest_energy).max(least_size * least_size);
         // Where all columns are dense, the large ones need only be made like the small ones.
         let small = profiles.iter().filter(|profile| profile.spread <= usual_size);
+        let usual_value = (rest_energy / rest_in_a_row).sqrt().max(least_size).min(usual_size);
+        let ordinary = profiles.iter().filter(|p| p.is_varied() && !p.is_small(usual_value));
         Some(Self {
             usual_size,
-            usual_value: (rest_energy / rest_in_a_row).sqrt().max(least_size).min(usual_size),
+            usual_value,
+            rare_reach: rare_reach(ordinary, rows),
             most_energy: small.map(Profile::energy).fold(share_of_the_rest, f64::max),
         })
     }
@@ -393,14 +484,13 @@ impl Scale {
         let wanted = if profile.exceeds(self.usual_size) {
             to_reach(self.usual_size).clamp(LEAST_FACTOR, 1.0)
         } else if profile.is_small(self.usual_value) {
-            let most = LARGEST_RAISED_VALUE * self.usual_value / profile.reach;
-            to_reach(self.usual_value).min(most).clamp(1.0, 1.0 / LEAST_FACTOR)
+            let most =
+                (LARGEST_RAISED_VALUE / profile.reach).min(self.rare_reach / profile.full_reach);
+            to_reach(self.usual_value).min(most * self.usual_value).clamp(1.0, 1.0 / LEAST_FACTOR)
         } else {
             1.0
         };
-        // Clearing the mantissa then gives the nearest power of two.
-        let raised = (wanted * SQRT_2) as f32;
-        let factor = f32::from_bits(raised.to_bits() & 0x7f80_0000);
+        let factor = nearest_power_of_two(wanted);
         Column { feature: profile.feature, centre: profile.centre, factor }
     }
 }

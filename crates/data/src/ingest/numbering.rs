@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     chunk::NUMBERED,
-    shard::{EqualTerms, ShardSummary},
+    shard::{EqualTerms, Indices, ShardSummary},
     summary::RowNorms,
 };
 use crate::{
@@ -42,6 +42,12 @@ struct KeptRanks {
     first_rank: u32,
     count: u32,
     first: Feature,
+}
+
+impl KeptRanks {
+    fn features(&self) -> Range<u32> {
+        self.first.number..self.first.number + self.count
+    }
 }
 
 /// The feature that a term has become.
@@ -187,7 +193,7 @@ impl Counts {
         let histograms: usize = self.shards.iter().map(|it| 96 * it.histogram.len()).sum();
         let terms = self.shards.iter().map(ShardSummary::kept_terms);
         let at_once = terms.clone().sum::<usize>().min(INDICES_AT_ONCE + terms.max().unwrap_or(0));
-        let indices = if self.summary.sample.rows.is_empty() { 0 } else { 20 * at_once };
+        let indices = if self.summary.sample.rows.is_empty() { 0 } else { 22 * at_once };
         (4 * self.summary.memory_bytes() + 256 * self.summary.labels.len() + histograms + indices)
             as u64
     }
@@ -405,15 +411,15 @@ impl NumberedFeatures {
     pub fn add_indices(&mut self, section: &[u8]) -> Result<()> {
         let (shard, kept) =
             (&self.counts.shards[self.next_shard], &self.chosen.shards[self.next_shard]);
-        let indices = postcard::from_bytes(section)
+        let (indices, largest) = postcard::from_bytes(section)
             .ok()
-            .filter(|it: &Vec<u64>| it.len() == shard.kept_terms());
-        let indices = indices.ok_or_else(|| Error::damaged("a shard's indices are damaged"))?;
+            .filter(|it: &Indices| [it.0.len(), it.1.len()] == [shard.kept_terms(); 2])
+            .ok_or_else(|| Error::damaged("a shard's indices are damaged"))?;
         // `--max-features` does not apply to numbered features, so the whole histogram is kept.
         for (ranks, terms) in kept.iter().zip(&shard.histogram) {
-            let indices = &indices[ranks.first_rank as usize..][..ranks.count as usize];
-            for (&index, feature) in indices.iter().zip(ranks.first.number..) {
-                self.search.add(KeptIndex { index, feature, rows: terms.rows });
+            for (rank, feature) in (ranks.first_rank as usize..).zip(ranks.features()) {
+                let (index, largest) = (indices[rank], largest[rank]);
+                self.search.add(KeptIndex { index, feature, rows: terms.rows, largest });
             }
         }
         self.next_shard = (self.next_shard + 1) % self.counts.shards.len();
@@ -444,7 +450,7 @@ impl NumberedFeatures {
         let classes = labels.iter().map(|(it, sum)| ClassStats::new(it, sum.rows, sum.weight()));
         let classes = Vec::from_iter(classes);
         check_label_keys(&classes)?;
-        let Rescaling { columns, norms, filled_nonzeros } =
+        let Rescaling { columns, norms, filled_nonzeros, muted } =
             search.finish().unwrap_or_else(|| Rescaling {
                 columns: Vec::new(),
                 // The rows of text and of tables are scaled to much the same length.
@@ -453,6 +459,7 @@ impl NumberedFeatures {
                     RowNorms { typical: norm, long: norm }
                 }),
                 filled_nonzeros: 0,
+                muted: None,
             });
         let nonzeros = chosen.nonzeros.saturating_add(filled_nonzeros);
         let is_characters = |group| groups.as_ref().is_some_and(|it| it.is_characters(group));
@@ -466,6 +473,7 @@ impl NumberedFeatures {
             has_bins: groups.as_ref().is_some_and(FeatureGroups::has_bins),
             classes,
             columns,
+            muted,
             frequency_steps: frequency_steps(&chosen.runs),
         };
 

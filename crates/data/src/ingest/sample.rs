@@ -2,9 +2,10 @@
 //! found. Rows are chosen by their hashes, so the sample does not depend on their order, or on how
 //! they were divided among parsers.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use bytemuck::cast_slice;
+use rotamax_kernel::mix;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -34,21 +35,19 @@ impl SampledRow {
 pub(crate) struct Sample {
     /// The number of rows from which the sample was drawn.
     pub offered: u64,
-    pub rows: BTreeSet<SampledRow>,
+    /// Each row, with 32 bits of its label's key.
+    pub rows: BTreeMap<SampledRow, u32>,
     bytes: usize,
 }
 
 impl Sample {
     /// Counts a row, and keeps it if its hash is among the smallest.
-    pub fn offer(&mut self, keys: &[u64], values: &[f32]) {
+    pub fn offer(&mut self, keys: &[u64], values: &[f32], label: u32) {
         self.offered += 1;
         let hash = xxh3_64_with_seed(cast_slice(values), xxh3_64(cast_slice(keys)));
-        if !self.is_full() || self.rows.last().is_some_and(|last| hash <= last.hash) {
-            self.insert(SampledRow {
-                hash,
-                keys: keys.into(),
-                value_bits: cast_slice(values).into(),
-            });
+        if !self.is_full() || self.last().is_some_and(|last| hash <= last.hash) {
+            let value_bits = cast_slice(values).into();
+            self.insert(SampledRow { hash, keys: keys.into(), value_bits }, label);
         }
     }
 
@@ -56,7 +55,7 @@ impl Sample {
     /// row that is left out of a partial sample would be left out of the whole sample too.
     pub fn merge(&mut self, other: Self) {
         self.offered = self.offered.saturating_add(other.offered);
-        other.rows.into_iter().for_each(|row| self.insert(row));
+        other.rows.into_iter().for_each(|(row, label)| self.insert(row, label));
     }
 
     fn is_full(&self) -> bool {
@@ -67,12 +66,19 @@ impl Sample {
         self.bytes
     }
 
-    fn insert(&mut self, row: SampledRow) {
-        let bytes = row.memory_bytes();
-        if self.rows.insert(row) {
+    fn last(&self) -> Option<&SampledRow> {
+        self.rows.last_key_value().map(|(row, _)| row)
+    }
+
+    /// A row that occurs with several labels keeps one of them, which is chosen by a hash.
+    fn insert(&mut self, row: SampledRow, label: u32) {
+        let (hash, bytes) = (row.hash, row.memory_bytes());
+        let kept = self.rows.entry(row).or_insert_with(|| {
             self.bytes += bytes;
-        }
-        while let Some(without_last) = self.rows.last().map(|row| self.bytes - row.memory_bytes())
+            label
+        });
+        *kept = std::cmp::min_by_key(*kept, label, |&label| mix(hash ^ u64::from(label)));
+        while let Some(without_last) = self.last().map(|row| self.bytes - row.memory_bytes())
             && without_last >= SAMPLE_BYTES
         {
             self.rows.pop_last();
@@ -86,7 +92,7 @@ impl Sample {
 #[derive(Serialize, Deserialize)]
 struct Stored {
     offered: u64,
-    rows: Vec<Vec<(u64, u32)>>,
+    rows: Vec<(Vec<(u64, u32)>, u32)>,
 }
 
 impl From<Sample> for Stored {
@@ -94,7 +100,8 @@ impl From<Sample> for Stored {
         let pairs = |row: SampledRow| {
             row.keys.into_iter().zip(row.value_bits.into_iter().map(u32::reverse_bits)).collect()
         };
-        Self { offered: sample.offered, rows: sample.rows.into_iter().map(pairs).collect() }
+        let rows = sample.rows.into_iter().map(|(row, label)| (pairs(row), label)).collect();
+        Self { offered: sample.offered, rows }
     }
 }
 
@@ -103,14 +110,14 @@ impl TryFrom<Stored> for Sample {
 
     fn try_from(stored: Stored) -> Result<Self, Self::Error> {
         let mut sample = Self::default();
-        for row in stored.rows {
+        for (row, label) in stored.rows {
             let pairs =
                 row.into_iter().map(|(key, bits)| (key, f32::from_bits(bits.reverse_bits())));
             let (keys, values): (Vec<_>, Vec<_>) = pairs.unzip();
             if !values.iter().all(|value| value.is_finite() && *value != 0.0) {
                 return Err("a value is zero or not finite");
             }
-            sample.offer(&keys, &values);
+            sample.offer(&keys, &values, label);
         }
         Ok(Self { offered: stored.offered, ..sample })
     }
@@ -118,18 +125,16 @@ impl TryFrom<Stored> for Sample {
 
 #[cfg(test)]
 mod tests {
-    use rotamax_kernel::mix;
-
     use super::*;
 
     #[test]
     fn neither_order_nor_cuts_change_it() {
-        // Many times what fits, with rows of very different lengths, each of them twice.
+        // Many times what fits, with rows of very different lengths, each with two labels.
         let sample_of = |rows: &mut dyn Iterator<Item = u64>| {
             let mut sample = Sample::default();
-            for row in rows.map(|row| row % 3000) {
+            for (row, label) in rows.map(|row| (row % 3000, row as u32)) {
                 let keys = Vec::from_iter(0..1 << (mix(row) % 12));
-                sample.offer(&keys, &vec![row as f32 + 1.0; keys.len()]);
+                sample.offer(&keys, &vec![row as f32 + 1.0; keys.len()], label);
             }
             sample
         };

@@ -3,7 +3,7 @@
 //! A *shard* is a range of buckets. It reads those sections of every chunk's term list, drops the
 //! rare terms, and ranks the others, commonest first. Its result has one section for each chunk,
 //! with the rank of each term that the chunk listed, then one with a [`ShardSummary`], and lastly
-//! one with the indices of its numbered features, by rank.
+//! one with the index and the largest value of each of its numbered features, by rank.
 //!
 //! The summary is a histogram, so it stays small however many terms there are. The summaries of
 //! all shards are enough to turn any shard's rank into a feature number: see [`crate::Numbering`].
@@ -18,7 +18,7 @@ use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    chunk::{ListedTerm, NUMBERED, term_hash},
+    chunk::{ListedTerm, Magnitude, NUMBERED, term_hash},
     sections::SectionWriter,
 };
 use crate::{ReadOptions, features::Featuriser};
@@ -83,12 +83,17 @@ impl ShardSummary {
     }
 }
 
+/// The last section of a shard's result. It has the index of each numbered feature, and the size of
+/// its largest value in the whole data set.
+pub(crate) type Indices = (Vec<u64>, Vec<Magnitude>);
+
 /// A term's total over all chunks.
 #[derive(Clone, Copy)]
 struct Total {
     /// The term's entry in the list of the first chunk that has it.
     term: ListedTerm,
     rows: u64,
+    largest: Magnitude,
     /// How many of the shard's distinct terms were met before it.
     serial: u32,
 }
@@ -130,11 +135,13 @@ pub fn count_terms(term_lists: &[Vec<&[u8]>], options: &ReadOptions) -> Result<V
                     Entry::Occupied(place) => (*place.get(), 0),
                     Entry::Vacant(place) => {
                         let serial = first_serial + totals.len() as u32;
-                        totals.push(Total { term, rows: 0, serial });
+                        totals.push(Total { term, rows: 0, largest: term.largest(), serial });
                         (*place.insert(serial - first_serial), Rank::IS_FIRST)
                     }
                 };
-                totals[place as usize].rows += term.rows();
+                let total = &mut totals[place as usize];
+                total.rows += term.rows();
+                total.largest = total.largest.max(term.largest());
                 reply.push((first_serial + place) | flag);
             }
         }
@@ -153,8 +160,8 @@ pub fn count_terms(term_lists: &[Vec<&[u8]>], options: &ReadOptions) -> Result<V
     }
 
     let ranks = rank(&mut kept, &mut summary);
-    let numbered = kept.iter().map(|total| total.term).filter(|term| term.group() == NUMBERED);
-    let indices = Vec::from_iter(numbered.map(ListedTerm::key));
+    let numbered = kept.iter().filter(|total| total.term.group() == NUMBERED);
+    let indices: Indices = numbered.map(|total| (total.term.key(), total.largest)).unzip();
     drop(kept);
     let indices = postcard::to_stdvec(&indices).expect("numbers are plain data");
     let reply_bytes: usize = replies.iter().map(|reply| size_of_val(&reply[..])).sum();

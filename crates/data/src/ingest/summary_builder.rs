@@ -100,7 +100,7 @@ impl SummaryBuilder {
             self.summary.text_sizes.add_row(terms);
             self.summary.by_class.offer(row);
         } else {
-            self.add_numbers(row);
+            self.add_numbers(row, key);
         }
         key
     }
@@ -120,14 +120,14 @@ impl SummaryBuilder {
         self.summary.has_tables |= is_table;
     }
 
-    fn add_numbers(&mut self, row: &RawRow) {
+    fn add_numbers(&mut self, row: &RawRow, label_key: u64) {
         self.summary.numeric_rows += 1;
         let Some(&highest_index) = row.keys.last() else { return };
         self.summary.highest_index = self.summary.highest_index.max(highest_index);
         let bucket = norm_bucket(&row.values);
         *self.norms.entry(bucket).or_default() += 1;
         if !is_unit_length(bucket) {
-            self.summary.sample.offer(&row.keys, &row.values);
+            self.summary.sample.offer(&row.keys, &row.values, label_key as u32);
         }
     }
 

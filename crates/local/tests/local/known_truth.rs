@@ -112,17 +112,26 @@ fn assert_nearly_true(train: &Drawn, test: &Drawn, config: &Config) {
 
 #[track_caller]
 fn assert_close(train: &Drawn, test: &Drawn, config: &Config, loss_factor: f64) {
-    let options = Options { validation: test.fixture.data.to_vec(), ..Options::default() };
-    let mut report = train.fixture.train(config, &options).unwrap();
-    let found = report.epochs.pop().unwrap().validation.unwrap();
+    let (top1, log_loss) = quality(train, test, config);
     assert!(
-        found.top1 > test.top1 - 0.02 && found.log_loss < loss_factor * test.log_loss,
-        "top-1 {:.3} and log-loss {:.3}, where the true model has {:.3} and {:.3}, with {config:?}",
-        found.top1,
-        found.log_loss,
+        top1 > test.top1 - 0.02 && log_loss < loss_factor * test.log_loss,
+        "top-1 {top1:.3} and log-loss {log_loss:.3}, where the true model has {:.3} and {:.3}, with \
+         {config:?}",
         test.top1,
         test.log_loss
     );
+}
+
+/// The top-1 and the log-loss on `test`, after training on `train`.
+fn quality(train: &Drawn, test: &Drawn, config: &Config) -> (f64, f64) {
+    quality_with(train, test, config, Options::default())
+}
+
+fn quality_with(train: &Drawn, test: &Drawn, config: &Config, options: Options) -> (f64, f64) {
+    let options = Options { validation: test.fixture.data.to_vec(), ..options };
+    let mut report = train.fixture.train(config, &options).unwrap();
+    let found = report.epochs.pop().unwrap().validation.unwrap();
+    (found.top1, found.log_loss)
 }
 
 /// The default recipe, with a lap split into one part for each `rows` rows of its own.
@@ -212,6 +221,146 @@ fn a_small_column_with_rare_ordinary_values_does_no_harm() {
     };
     let unit = |index| if index == 6 { 1e9 } else { 1.0 };
     Truth { unit: &unit, ..Truth::new(5, 0.8, &row) }.assert_is_learnt(20_000, &[epochs(10)]);
+}
+
+/// Adds `count` columns after the first hundred. `value` takes a column's index.
+fn with_columns(mut row: Row, count: u64, value: impl Fn(u64) -> f64) -> Row {
+    row.extend((101..=100 + count).map(|index| (index, value(index))));
+    row
+}
+
+/// Columns that are added by [`with_columns`] then say nothing, if their values are divided by this.
+const UNSEEN: f64 = 1e20;
+
+fn unseen_unit(index: u64) -> f64 {
+    if index > 100 { UNSEEN } else { 1.0 }
+}
+
+/// The spikes are too rare for the sample, or come only in the test rows. The tiny columns are fewer
+/// than the others, or more.
+#[test]
+fn spikes_in_tiny_columns_of_noise_do_no_harm() {
+    for (columns, spike_from) in [(5, 0), (5, 40_000), (15, 0), (15, 40_000)] {
+        let row = |row: u64| {
+            let is_spike = |index| row >= spike_from && row % 10_000 == index;
+            let value = |index| if is_spike(index) { 0.5 } else { 1e-6 * normal(&[5, row, index]) };
+            with_columns(dense(10)(row), columns, |index| value(index) / UNSEEN)
+        };
+        let truth = Truth { unit: &unseen_unit, ..Truth::new(5, 0.6, &row) };
+        truth.assert_is_learnt(40_000, &[epochs(10), exact(10)]);
+    }
+}
+
+/// Writes a value in the place of the last column's, in one row of 10,000.
+fn with_spikes(drawn: Drawn, spike: f64) -> Drawn {
+    let text = std::fs::read_to_string(&drawn.fixture.data[0]).unwrap();
+    let spiked = text.lines().zip(0..).map(|(line, number)| match line.rsplit_once(':') {
+        Some((start, _)) if number % 10_000 == 7 => format!("{start}:{spike}\n"),
+        _ => format!("{line}\n"),
+    });
+    Drawn { fixture: Fixture::of(&String::from_iter(spiked)), ..drawn }
+}
+
+/// No linear model can use such a column without giving extreme scores to its spikes, unless they
+/// are moderate.
+#[test]
+fn a_useful_tiny_column_is_scaled_up_only_as_far_as_its_spikes_allow() {
+    let row = |row| with_columns(dense(30)(row), 1, |index| 3.0 * normal(&[5, row, index]));
+    for (unit, spike, is_moderate) in [(1e-6, 0.5, false), (1e-6, -500.0, false), (3e-3, 1.0, true)]
+    {
+        let unit = |index| if index > 100 { unit } else { 1.0 };
+        let truth = Truth { unit: &unit, ..Truth::new(5, 0.4, &row) };
+        let [train, test] =
+            [0..40_000, 40_000..50_000].map(|rows| with_spikes(truth.draw(rows), spike));
+        for config in [epochs(10), Config { c: Some(1e12), ..epochs(10) }] {
+            let (top1, log_loss) = quality(&train, &test, &config);
+            assert!(log_loss < 1.5 * test.log_loss, "{log_loss} with spikes of {spike}");
+            assert!(!is_moderate || top1 > test.top1 - 0.02, "{top1} against {}", test.top1);
+        }
+    }
+}
+
+/// The parent's weights for the column are a million times the others'.
+#[test]
+fn a_warm_start_drops_the_weights_of_a_tiny_column_that_now_has_spikes() {
+    let row = |row| with_columns(dense(30)(row), 1, |index| 3.0 * normal(&[5, row, index]));
+    let unit = |index| if index > 100 { 1e-6 } else { 1.0 };
+    let truth = Truth { unit: &unit, ..Truth::new(5, 0.4, &row) };
+    let parent = truth.draw(50_000..55_000).fixture;
+    parent.train(&epochs(10), &parent.saving("model")).unwrap();
+    let [train, test] = [0..40_000, 40_000..50_000].map(|rows| with_spikes(truth.draw(rows), 0.5));
+    let warm = Options { warm_start: Some(parent.path("model")), ..Options::default() };
+    let (cold, warm) =
+        (quality(&train, &test, &epochs(10)), quality_with(&train, &test, &epochs(10), warm));
+    assert!(warm.0 > cold.0 - 0.01 && warm.1 < 1.02 * cold.1, "{warm:?} against {cold:?}");
+}
+
+/// The noise is the smaller or the larger part of the columns. In the second truth, two of the real
+/// columns are as tiny as the noise.
+#[test]
+fn few_rows_do_not_overfit_many_tiny_columns_of_noise() {
+    for (real, noise, tiny_real) in [(10, 200, 0), (10, 200, 2), (40, 30, 0)] {
+        let unit = |index| if index <= tiny_real { 1e-3 } else { unseen_unit(index) };
+        let noisy = |row| {
+            with_columns(dense(real)(row), noise, |index| 1e-3 * normal(&[5, row, index]) / UNSEEN)
+        };
+        let [without, with] = [&dense(real) as &dyn Fn(u64) -> Row, &noisy].map(|row| {
+            let truth = Truth { unit: &unit, ..Truth::new(3, 1.0, row) };
+            let (train, test) = (truth.draw(0..400), truth.draw(400..4400));
+            [epochs(10), exact(10)].map(|config| quality(&train, &test, &config).0)
+        });
+        let is_as_good = with.iter().zip(without).all(|(&with, without)| with > without - 0.02);
+        assert!(is_as_good, "{with:?} against {without:?}, with {noise} columns of noise");
+    }
+}
+
+/// Each of the 200 tiny columns says too little to stand out, but together they say the most.
+#[test]
+fn many_tiny_columns_that_are_weak_but_real_are_learnt() {
+    let row = |row| with_columns(dense(3)(row), 200, |index| 0.2 * normal(&[5, row, index]));
+    let unit = |index| if index > 100 { 1e-3 } else { 1.0 };
+    Truth { unit: &unit, ..Truth::new(3, 1.0, &row) }.assert_is_learnt(20_000, &[epochs(10)]);
+}
+
+/// The tiny column says nothing alone. It is the error with which the first column was measured.
+#[test]
+fn a_tiny_column_that_only_corrects_another_is_learnt() {
+    let row = dense(3);
+    let truth = Truth::new(4, 1.5, &row);
+    let [train, test] = [0..10_000, 10_000..20_000].map(|rows| {
+        let drawn = truth.draw(rows.clone());
+        let text = std::fs::read_to_string(&drawn.fixture.data[0]).unwrap();
+        let blurred = text.lines().zip(rows).map(|(line, number)| {
+            let (x, error) = (row(number), normal(&[5, number]));
+            let (label, first) = (&line[..1], x[0].1 + error);
+            format!("{label} 1:{first:e} 2:{:e} 3:{:e} 4:{:e}\n", x[1].1, x[2].1, 1e-3 * error)
+        });
+        Drawn { fixture: Fixture::of(&String::from_iter(blurred)), ..drawn }
+    });
+    assert_nearly_true(&train, &test, &epochs(10));
+}
+
+/// One row in a hundred is written in other units. Each column has only a few of those in the sample.
+#[test]
+fn a_few_huge_rows_do_not_spoil_sparse_data() {
+    let row = |row| {
+        let code = |column| (column * 40 + hash_words(&[6, row, column]) % 40, 1.0);
+        Row::from_iter((1..=12).map(code))
+    };
+    let truth = Truth::new(5, 0.5, &row);
+    let test = truth.draw(40_000..40_000 + TEST_ROWS);
+    for huge in [":100", ":1e6"] {
+        let train = truth.draw(0..40_000);
+        let text = std::fs::read_to_string(&train.fixture.data[0]).unwrap();
+        let lines = text.split_inclusive('\n').zip(0..).map(|(line, number)| match number % 100 {
+            0 => line.replace(":1.000e0", huge),
+            _ => line.to_owned(),
+        });
+        let train = Drawn { fixture: Fixture::of(&String::from_iter(lines)), ..train };
+        for config in [epochs(10), exact(10)] {
+            assert_nearly_true(&train, &test, &config);
+        }
+    }
 }
 
 #[test]

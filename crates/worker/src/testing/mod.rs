@@ -221,6 +221,7 @@ pub fn tiny_job() -> (Arc<Schedule>, ExampleBlock) {
         shape: Shape { example_blocks: 1, ..Shape::new(16, 16, 4, 4) },
         typical_norm: 1.0,
         long_norm: 1.0,
+        muted: None,
         row_length: 1.0,
         has_bins: false,
         classes: ["a", "b", "c", "d"].map(|label| ClassStats::new(label, 4, 4.0)).into(),
