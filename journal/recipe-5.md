@@ -95,8 +95,34 @@ On WordNet, taking back a quarter of the drift moved the objective from 0.7896 t
 ## What is still off
 
 - **A weak penalty on nearly separable data takes many epochs,** as [before](columns.md#what-is-still-off).
-- **Huge rows harm a model once they are over about one in a thousand,** as before. With 0.05%, 0.3% and 1% of the rows
-  multiplied by 1,000, top-1 went from 45.7 to 45.8, 42.3 and 28.5. We suspect the columns' sizes, whose measurement clamps
-  only one value in a thousand.
-- **If most columns are tiny, they count as the usual ones,** and the others are scaled down to them. With few rows and many
-  such columns of noise, the default `C` then overfits.
+- **Huge rows, and many tiny columns of noise,** were still off at 19b450f. The next section is about them.
+
+## Huge rows, tiny columns and spikes
+
+The bugs are [huge rows](bugs/huge-rows-spoil-sparse-data.md), [tiny noise](bugs/many-tiny-columns-overfit.md) and
+[spikes](bugs/unsampled-spikes-give-extreme-scores.md). Each cell has top-1 and log-loss on 4,000 held-out rows, with
+default options and one run. Before is 1be4038, and scikit-learn has `C` = 1.
+
+| Made-up data | Before | After | scikit-learn |
+|---|---|---|---|
+| 500 sparse flags, and 1% of the rows times 1,000 | 18.3, 2.66 | 33.0, 2.18 | 32.7, 2.18 |
+| … times 100 | 23.8, 2.49 | 33.4, 2.17 | 33.5, 2.21 |
+| … counts in place of flags | 28.7, 2.31 | 52.8, 1.41 | 52.4, 1.47 |
+| … with a price | 19.6, 2.65 | 33.0, 2.18 | 24.9, 2.50 |
+| 300 rows, 10 real columns, 200 of noise at 0.001 | 63.3, 0.82 | 81.0, 0.47 | 80.6, 0.46 |
+| … 2,000 of noise | 41.9, 1.15 | 81.1, 0.48 | 80.6, 0.46 |
+| … 3,000 rows | 76.3, 0.56 | 79.5, 0.48 | 79.8, 0.47 |
+| … 10,000 rows | 82.7, 0.42 | 82.7, 0.42 | 83.7, 0.39 |
+| … and 3 real columns at 0.001 | 63.0, 0.85 | 78.2, 0.53 | 71.2, 0.65 |
+| … the 200 are weak but real | 58.0, 1.01 | 58.0, 1.01 | 38.3, 1.10 |
+| 20 real columns, 10 of noise at 1e-6 with spikes of 0.5 | 71.0, 31.5 | 70.9, 0.74 | 71.3, 0.74 |
+| … spikes only in the test rows | 70.8, 44.2 | 71.0, 0.74 | 71.3, 0.74 |
+| … 30 of noise | 41.8, 2.62 | 72.1, 0.71 | 72.2, 0.70 |
+| … the 10 are real | 79.5, 887 | 61.8, 0.96 | 61.8, 0.95 |
+| … real, at 0.01, and one row has spikes of 1 | 79.5, 0.51 | 79.7, 0.51 | 67.0, 0.84 |
+
+Real text keeps its bits. The fingerprints are the same before and after on `countries`, `german`, `places`, `sections`,
+`wordnet` and `wordnet-topics` as raw text, on WordNet's counts, and on `wordnet`, `lopsided`, `uneven`, `overfit` and
+`digits` as numbered features. So are those of 11 of 13 cases of `benches/learner/columns.py`. The other two are
+`words+heavy`, which went from 81.08 and 0.829 to 81.22 and 0.827, and `wordnet+price`, where top-1 stayed at 57.59 and
+log-loss went from 2.083 to 2.080.

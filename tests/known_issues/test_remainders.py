@@ -10,11 +10,28 @@ from pathlib import Path
 import numpy as np
 import pandas as pd
 import pytest
+from sklearn.datasets import dump_svmlight_file
 
 import rotamax
 
 from . import known_issue, symptom
 from .clusters import LIMIT_SECONDS, PROGRAM, attempt, run, write_table
+
+
+@known_issue("first-loss-is-low-on-rows-of-another-scale")
+def test_first_loss_is_low_on_rows_of_another_scale():
+    random = np.random.default_rng(1)
+    weights = random.normal(size=(20, 70))
+    for name, strength, unit in [("old.svm", 8, 1), ("new.svm", 1, 0.1)]:
+        x = random.normal(size=(5000, 20))
+        y = (x @ weights * strength + random.gumbel(size=(5000, 70))).argmax(axis=1)
+        dump_svmlight_file(x * unit, y, name)
+    options = ["--exact", "--threads", 2]
+    run("train", "old.svm", *options, "-C", 1e4, "--epochs", 40, "--out", "parent")
+    true = run("evaluate", "parent", "new.svm")["log_loss"]
+    report = run("train", "new.svm", *options, "--warm-start", "parent", "--no-save")
+    first = report["epochs"][0]["loss"]
+    symptom(first < 0.9 * true, f"the first loss is {first:.2f}, and the parent's is {true:.2f}")
 
 
 @known_issue("gate-passes-on-mostly-unknown-text")

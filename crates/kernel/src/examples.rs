@@ -392,6 +392,12 @@ impl<'a> Rows<'a> {
         let starts = &self.block_starts[class_block as usize..];
         &self.rows_by_block[starts[0] as usize..starts[1] as usize]
     }
+
+    /// The number of class blocks that the job has.
+    #[inline(always)]
+    pub fn class_blocks(&self) -> usize {
+        self.block_starts.len() - 1
+    }
 }
 
 /// Makes an [`Examples`], one row at a time.

@@ -24,6 +24,14 @@ const MASS_ONE: f32 = (1 << 17) as f32;
 const OUT_OF_RANGE: u32 = u32::MAX << 20;
 const LOG_MASS_ONE: f32 = 256.0;
 
+/// The upper half of those codes stand for masses that are too small. They count the logarithm down
+/// from `u32::MAX`. A sum of nothing but such masses is the largest of them, and any other sum leaves
+/// them out.
+const TOO_SMALL: u32 = u32::MAX << 19;
+
+/// If a row's mass is under this in all class blocks together, the fixed point measures it poorly.
+pub(crate) const SMALL_TOTAL_MASS: f32 = 8.0 / MASS_ONE;
+
 /// The code at which a sum in fixed point saturates. It counts as 2^15.
 const SATURATED: u32 = OUT_OF_RANGE - 1;
 
@@ -280,9 +288,16 @@ impl Mass {
 
     /// Records the logarithm of a mass of [`MASS_LIMIT`] or more.
     #[inline(always)]
-    pub(crate) fn out_of_range(row: usize, log_mass: f32) -> Self {
+    pub(crate) fn too_large(row: usize, log_mass: f32) -> Self {
         let steps = log_mass.mul_add(LOG_MASS_ONE, 0.5) as u32;
-        Self { row: row as u32, bits: OUT_OF_RANGE.saturating_add(steps) }
+        Self { row: row as u32, bits: OUT_OF_RANGE.saturating_add(steps).min(TOO_SMALL - 1) }
+    }
+
+    /// Records the logarithm of a mass that is too small for the fixed point.
+    #[inline(always)]
+    pub(crate) fn too_small(row: usize, log_mass: f32) -> Self {
+        let steps = log_mass.mul_add(-LOG_MASS_ONE, 0.5) as u32;
+        Self { row: row as u32, bits: (u32::MAX - steps).max(TOO_SMALL) }
     }
 
     /// Records a block's part of a row's [`Drift`], where `sum` is `Σ w·x` over its `classes`
@@ -353,8 +368,10 @@ impl PartialSum {
         let units = if self.mass == SATURATED { u32::MAX } else { self.mass.max(1) };
         let mass = units as f32 / MASS_ONE;
         let in_range = fast_ln(mass + memory * (old_mass - mass));
-        let out_of_range = self.mass.saturating_sub(OUT_OF_RANGE) as f32 / LOG_MASS_ONE;
-        if self.mass < OUT_OF_RANGE { in_range } else { out_of_range }
+        let too_large = self.mass.saturating_sub(OUT_OF_RANGE) as f32;
+        let steps =
+            if self.mass < TOO_SMALL { too_large } else { -((u32::MAX - self.mass) as f32) };
+        if self.mass < OUT_OF_RANGE { in_range } else { steps / LOG_MASS_ONE }
     }
 
     /// Returns the sums of what [`Mass::of_drift`] recorded.
@@ -389,8 +406,9 @@ impl PartialSum {
 
     #[inline(always)]
     fn add(&mut self, other: Self) {
-        let sum = self.mass.saturating_add(other.mass).min(SATURATED);
-        self.mass = sum.max(self.mass).max(other.mass);
+        let [ours, theirs] = [self.mass, other.mass].map(|it| if it < TOO_SMALL { it } else { 0 });
+        let sum = ours.saturating_add(theirs).min(SATURATED).max(ours).max(theirs);
+        self.mass = if sum > 0 { sum } else { self.mass.max(other.mass) };
         self.scores = self.scores.wrapping_add(other.scores);
     }
 }

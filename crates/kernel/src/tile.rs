@@ -28,7 +28,7 @@ use crate::{
     examples::Rows,
     gradient::{RowLoss, TrueClass},
     hash::uniform_pair,
-    mass::MASS_LIMIT,
+    mass::{MASS_LIMIT, SMALL_TOTAL_MASS},
     mix, prefetch,
     screen::{Choice, Screen, held_out_boost},
     set_bits,
@@ -323,7 +323,10 @@ impl Tile<'_> {
             let is_other = target.class_block() != self.classes.index;
             let is_done = is_other & !(target.is_held_out() & !self.trains_held_out_rows());
             found[count] = Mass::of_wrong_classes(row, boosted(mass, boost), dither, coarse_bits);
-            let is_out_of_range = self.is_out_of_range(mass);
+            // Screening rounds these masses coarsely, so only the row's own block measures a small one.
+            let is_too_small =
+                self.screen_rule.is_none() & self.is_too_small(rows, found[count], mass);
+            let is_out_of_range = self.is_too_large(mass) | is_too_small;
             count += usize::from(is_done & !is_out_of_range & !found[count].is_zero());
             if let Some(drift) = self.drift {
                 let sum = (scored.drift, self.classes.count);
@@ -346,8 +349,15 @@ impl Tile<'_> {
     /// for `Z`, and the true one may be far larger. In training, a limit on how fast `Z` grows is
     /// useful.
     #[inline(always)]
-    fn is_out_of_range(&self, mass: f32) -> bool {
+    fn is_too_large(&self, mass: f32) -> bool {
         (self.step == 0.0) & (mass >= MASS_LIMIT)
+    }
+
+    /// The same for a `Z` that is far smaller than the guess. `rounded` is the mass in fixed point.
+    #[inline(always)]
+    fn is_too_small(&self, rows: &Rows, rounded: Mass, mass: f32) -> bool {
+        let is_small = mass * (rows.class_blocks() as f32) < SMALL_TOTAL_MASS;
+        (self.step == 0.0) & (is_small | rounded.is_zero())
     }
 
     #[inline(always)]
@@ -401,12 +411,13 @@ impl Tile<'_> {
             }
         } else {
             let mass = masses.sum();
-            if self.is_out_of_range(mass) {
-                let largest = scores.largest();
-                let rest = scores.add(S::splat(-largest)).exp().sum();
-                self.mass.push(Mass::out_of_range(row, largest + fast_ln(rest.max(1.0))));
+            let rounded = Mass::of_wrong_classes(row, mass, dither, 0);
+            if self.is_too_large(mass) {
+                self.mass.push(Mass::too_large(row, log_sum_exp(scores)));
+            } else if self.is_too_small(rows, rounded, mass) {
+                self.mass.push(Mass::too_small(row, log_sum_exp(scores)));
             } else if is_own {
-                self.mass.push(Mass::of_wrong_classes(row, mass, dither, 0));
+                self.mass.push(rounded);
             }
             if is_own {
                 let sum = (dot.sum() * unit, self.classes.count);
@@ -482,6 +493,13 @@ impl Tile<'_> {
         let gate = (rule.least_first_change / unit - 0.5) as i16;
         present.add_to(self.weights, shared.mul(S::splat(factor / unit)), gate, key as u32);
     }
+}
+
+/// `ln Σ exp(s)`, for scores of any size.
+#[inline(always)]
+fn log_sum_exp<S: Simd>(scores: S) -> f32 {
+    let largest = scores.largest();
+    largest + fast_ln(scores.add(S::splat(-largest)).exp().sum().max(1.0))
 }
 
 /// Returns a mass times `1/π`. The result is not raised above 1, so that one lucky draw cannot

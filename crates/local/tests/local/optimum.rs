@@ -73,6 +73,18 @@ fn a_long_chain_of_warm_starts_keeps_its_scores_in_range() {
     }
 }
 
+/// The parent's rows have large scores, so its intercepts have been lowered to suit them.
+#[test]
+fn a_warm_start_measures_rows_whose_scores_are_far_under_its_parents() {
+    let row = dense(20);
+    let config = Config { c: Some(1e4), ..exact(40) };
+    let last_week = Truth::new(5, 8.0, &row).draw(0..5000).fixture;
+    last_week.train(&config, &last_week.saving("model")).unwrap();
+    let this_week = Truth { unit: &|_| 0.2, ..Truth::new(5, 1.0, &row) }.draw(5000..8000).fixture;
+    let (parent, out) = (last_week.path("model"), this_week.path("model"));
+    assert_measures_parent(&this_week, &exact(1), &parent, &out, 0.02);
+}
+
 #[test]
 fn a_warm_start_measures_rows_whose_scores_are_huge() {
     let row = dense(20);
