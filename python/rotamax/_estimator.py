@@ -155,6 +155,7 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         `feature_names` names the columns of a matrix, as a vectoriser's `get_feature_names_out()`
         does. A warm start and `Model.compare` then match features by name and not by position.
         """
+        naming = _numbers.renaming_options(_table.frame_columns(X), feature_names)
         if is_matrix := not self._makes_features(X):
             table, parent = _table.as_table(X), self._parent()
             reading = parent._reading if parent else None
@@ -187,7 +188,7 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
                     "write them in the same way"
                 )
         weights = _checked_weights(sample_weight, len(np.asarray(y)))
-        model = self._train(rows, y, weights, classes, feature_names)
+        model = self._train(rows, y, weights, classes, feature_names=feature_names, **naming)
 
         if is_matrix:
             validate_data(self, X, skip_check_array=True)
@@ -213,7 +214,7 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         return getattr(self, "model_", None) if self.warm_start else None
 
     def _train(
-        self, X: Any, y: ArrayLike, weights: Any, classes: NDArray[Any], names: Any
+        self, X: Any, y: ArrayLike, weights: Any, classes: NDArray[Any], **naming: Any
     ) -> Model:
         options: dict[str, Any] = {
             "exact": self.exact,
@@ -224,8 +225,8 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
             "block_width": self.block_width,
             "seed": _seed(self.random_state),
             "sample_weight": weights,
-            "feature_names": names,
             "progress": self.verbose,
+            **naming,
         }
         options |= {key: getattr(self, key) for key in _READING_KEYS}
         if self.cluster is None:
@@ -322,7 +323,8 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
 
     def _features(self, names: Sequence[str]) -> _numbers.Features:
         """Describes the columns of `fit`. Unlike the model, it counts those that were all 0."""
-        return _numbers.Features(names, lambda: np.arange(self.n_features_in_))
+        had_numbers = self.model_._reading.features.had_numbers
+        return _numbers.Features(names, lambda: np.arange(self.n_features_in_), had_numbers)
 
     def _threads(self) -> int:
         return 0 if self.n_jobs == -1 else int(effective_n_jobs(self.n_jobs))

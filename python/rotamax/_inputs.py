@@ -106,6 +106,7 @@ def training_data(
             )
         else:
             data = _numbers.stacked(table, list(table.columns))
+            options |= _numbers.renaming_options(list(table.columns), feature_names)
             feature_names = names_to_keep(table, parent) if feature_names is None else feature_names
         table = None
 
@@ -127,6 +128,7 @@ def training_data(
 def is_numbered_as(parent: Reading, table: Table) -> bool:
     """Whether a warm start must put the table's columns at the indices that its parent has."""
     is_in_place = table.feature_names() is None and table.records is None
+    is_in_place &= not parent.features.had_numbers
     if parent.columns or is_in_place or not _numbers.is_numbered(table):
         return False
     names = parent.features.names
@@ -281,7 +283,9 @@ def validation_files(
     if stored:
         model = stored
     elif isinstance(rows := training.rows, Matrix):
-        model = Reading(options, [], Features(rows.index_names, lambda: np.unique(rows.indices)))
+        had_numbers = any(it.get("had_numbered_columns") for it in (inherited, options))
+        features = Features(rows.index_names, lambda: np.unique(rows.indices), had_numbers)
+        model = Reading(options, [], features)
     else:
         table = as_table(data)
         has_text = is_texts(data) or (table is not None and "text" in table.columns)

@@ -22,6 +22,8 @@ class Features(NamedTuple):
     """Their names, if they had any."""
     indices: Callable[[], NDArray[Any]] | None = None
     """Lists the indices that the model has learnt from. It is None if they are not known yet."""
+    had_numbers: bool = False
+    """Whether the names replaced numbers that were not the columns' positions."""
 
 
 def stacked(table: Table, names: Sequence[str]) -> Any:
@@ -41,10 +43,18 @@ def is_shuffled(table: Table, width: int) -> bool:
     return indices != sorted(indices) == list(range(width))
 
 
+def renaming_options(columns: Sequence[Any] | None, feature_names: Any) -> dict[str, bool]:
+    """Returns the option by which a model notes that its names replaced misleading numbers."""
+    given = [] if columns is None or feature_names is None else list(map(str, columns))
+    misleads = any(_index(name) not in (None, position) for position, name in enumerate(given))
+    is_renamed = misleads and given != list(map(str, feature_names))
+    return {"had_numbered_columns": True} if is_renamed else {}
+
+
 def matrix_of(table: Table, features: Features, least_width: int = 0) -> Any:
     """Returns the table as a matrix that has each column at the index of its feature."""
     if features.names:
-        places = _places_by_name(table, features.names)
+        places = _places_by_name(table, features)
     else:
         places = _places_by_index(table, features)
     width = max(least_width, len(features.names), max(places.values(), default=-1) + 1)
@@ -68,21 +78,24 @@ def differ_on(table: Table | None, old: Features, new: Features) -> bool:
     return table is not None and _places_by_index(table, old) != _places_by_index(table, new)
 
 
-def _places_by_name(table: Table, names: Sequence[str]) -> dict[str, int]:
-    """Gives the index of each column that a model with these names reads."""
+def _places_by_name(table: Table, features: Features) -> dict[str, int]:
+    """Gives the index of each column that a model with names reads."""
+    names = features.names
     places = {name: index for index, name in enumerate(names) if name in table.columns}
     if len(places) == len(names):
         return places
     if all(_index(name) is None for name in names):
         numbered = {name: _index(name) for name in table.columns}
-        # The model may have been trained on this very frame, and named its columns by position.
-        if table.records is None and not places and is_shuffled(table, len(names)):
+        numbers = {name: it for name, it in numbered.items() if it is not None and it < len(names)}
+        # An earlier model does not say whether it was trained on this very frame.
+        may_be_its_own = table.records is None and not places and is_shuffled(table, len(names))
+        if may_be_its_own or (numbers and features.had_numbers):
             raise BadInputError(
                 f"the model's features have names, and the table's columns ({table.names()}) could "
                 "be meant by position or by index; give the columns those names, or give a matrix "
                 "in the order of training, such as `X.to_numpy()`"
             )
-        places |= {name: it for name, it in numbered.items() if it is not None and it < len(names)}
+        places |= numbers
     # A dictionary may leave out the features that are 0, unless one of its keys seems misspelt.
     is_sparse = table.records is not None and len(places) == len(table.columns)
     if not is_sparse:

@@ -66,8 +66,15 @@ def test_shuffled_numbers_are_not_read_as_the_indices_of_names_that_went_by_posi
     frame = frame_of([3, 2, 1, 0])
     model = rotamax.train(frame, Y, feature_names=NAMES)
     check_same(model, frame_of(NAMES))
-    check_same(model, backwards(frame_of(range(4))).to_dict("records"))
+    fitted = SoftmaxClassifier().fit(frame, Y, feature_names=NAMES)
+    child = rotamax.train(X, Y, feature_names=NAMES, warm_start=model)
+    in_order = frame.sort_index(axis="columns")
     for use in (
+        lambda: model.predict(in_order),
+        lambda: model.predict(frame.to_dict("records")),
+        lambda: child.predict(in_order),
+        lambda: fitted.model_.predict(in_order),
+        lambda: rotamax.train(in_order, Y, warm_start=model),
         lambda: model.predict(frame),
         lambda: model.evaluate(frame.assign(note=0), Y),
         lambda: rotamax.train(frame, Y, warm_start=model),

@@ -6,7 +6,8 @@ use rotamax_data::{CharNgrams, Format, ReadOptions, TextFeatures};
 #[derive(clap::Args)]
 #[command(next_help_heading = "Reading data (--config can hold these too)")]
 pub struct ReadArgs {
-    /// The data's format: auto, libsvm, csv, tsv, fasttext or parquet [default: auto]
+    /// The data's format: auto, libsvm, csv, multiline-csv, tsv, fasttext or parquet [default:
+    /// auto]
     #[arg(long)]
     format: Option<Format>,
     /// In a table, the column to predict [default: label]

@@ -237,3 +237,33 @@ fn the_gate_does_not_pass_on_a_handful_of_rows() {
     assert_eq!(status("compare old old test.svm"), Some(0));
     assert_eq!(status("compare old old test.svm --fail-if-worse"), Some(2));
 }
+
+#[test]
+fn the_gate_does_not_pass_on_rows_that_no_model_understands() {
+    let folder = shop();
+    let write = |name: &str, row: &dyn Fn(u64) -> (u64, String)| {
+        let rows = (0..2000).map(row).map(|(class, text)| format!("c{},{text}\n", class % 10));
+        let table = format!("label,text\n{}", String::from_iter(rows));
+        std::fs::write(folder.path().join(name), table).unwrap();
+    };
+    let id = |row: u64| (row * row * 7919 + 12_345) * 104_729 % 999_999_937;
+    write("good.csv", &|row| (row, format!("w{} item", row % 10)));
+    write("bad.csv", &|row| (row + 1, format!("w{} item", row % 10)));
+    write("ids.csv", &|row| (row, id(row).to_string()));
+    write("shuffled.csv", &|row| (row / 10, format!("w{} item", row % 10)));
+    write("longer.csv", &|row| (row, format!("w{} {} {}", row % 10, id(row), id(row + 1))));
+    let status = |line: &str| rotamax(&folder, line).output().unwrap().status.code();
+    for name in ["good", "bad"] {
+        assert_eq!(status(&format!("train {name}.csv --out {name}")), Some(0));
+    }
+    for (line, expected) in [
+        ("bad good.csv --fail-if-worse", 5),
+        ("bad ids.csv --fail-if-worse", 2),
+        ("bad ids.csv", 2),
+        ("good shuffled.csv --fail-if-worse", 2),
+        ("good shuffled.csv", 0),
+        ("good longer.csv --fail-if-worse", 0),
+    ] {
+        assert_eq!(status(&format!("compare good {line}")), Some(expected), "{line}");
+    }
+}

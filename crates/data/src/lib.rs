@@ -79,6 +79,7 @@ pub use read::{
     needs::ReadingNeeds,
     part::{Cutting, Part, cut_pieces, list_parts, list_parts_through, share_format},
     piece::{Piece, number_lines},
+    read_log::ReadLog,
     store::{CheckedPath, FileAccess, OpenFile, any_file},
     version::FileVersion,
 };

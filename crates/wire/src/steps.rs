@@ -106,6 +106,8 @@ pub struct Parsed {
     pub rows: u64,
     /// The summary of those rows.
     pub summary: StoredSummary,
+    /// See [`rotamax_data::Parser::was_touched`].
+    pub was_touched: bool,
 }
 
 /// The two objects of a [`rotamax_data::Chunk`].

@@ -63,6 +63,9 @@ pub fn run(args: Args, global: &Global) -> Result<u8> {
             let _ = writeln!(std::io::stderr(), "error: {reason}");
             Ok(WORSE_STATUS)
         }
+        None if args.fail_if_worse && comparison.why_no_verdict().is_some() => {
+            Err(Error::bad_input("--fail-if-worse needs test rows on which a model beats chance"))
+        }
         None => match comparison.test.filter(|_| args.fail_if_worse).map(|test| test.rows) {
             Some(rows @ ..FEWEST_ROWS_TO_PASS) => Err(Error::bad_input(format!(
                 "--fail-if-worse needs at least {FEWEST_ROWS_TO_PASS} test rows, and has {rows}"

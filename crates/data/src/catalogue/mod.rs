@@ -287,7 +287,8 @@ impl Catalogue {
     fn name_index(&self) -> &NameIndex {
         self.index_by_name.get_or_init(|| NameIndex {
             by_hash: self.index_names().map(|name| label_hash(name.as_bytes())).zip(0..).collect(),
-            has_numbers: self.index_names().any(|name| name.parse::<u64>().is_ok()),
+            has_numbers: self.options().had_numbered_columns
+                || self.index_names().any(|name| name.parse::<u64>().is_ok()),
         })
     }
 

@@ -83,6 +83,7 @@ impl PagedEncoder {
             Origin::Stored(upload),
             &options,
             purpose,
+            &|label| self.catalogue.class_of(label).is_some(),
             Some(Arc::new(LinesReserved(memory_limit))),
         )?;
         reader.set_longest_line(longest_line);

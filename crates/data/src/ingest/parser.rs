@@ -87,7 +87,8 @@ impl<'a> Parser<'a> {
         options: &ReadOptions,
         memory_limit: Option<Arc<dyn MemoryLimit>>,
     ) -> Result<Self> {
-        let reader = PieceReader::open(piece, origin, options, Purpose::Training, memory_limit)?;
+        let reader =
+            PieceReader::open(piece, origin, options, Purpose::Training, &|_| false, memory_limit)?;
         Ok(Self::new(reader, options))
     }
 
@@ -198,6 +199,12 @@ impl<'a> Parser<'a> {
         }
         self.summary.end_piece(self.reader.end_of_piece(), std::mem::take(&mut self.bad_rows));
         Ok(false)
+    }
+
+    /// Whether the piece's file has a new `ctime` since it was listed. If its pieces are read by
+    /// several processes, some may then have got other bytes. Call it after the last chunk.
+    pub fn was_touched(&self) -> bool {
+        self.reader.was_touched()
     }
 
     /// The summary of the chunks given out so far.

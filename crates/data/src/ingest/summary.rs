@@ -9,7 +9,11 @@ use serde::{Deserialize, Serialize};
 use crate::{
     ReadOptions,
     features::{ClassSample, Featuriser, NumberSamples, TextSizes},
-    ingest::{labels::Labels, sample::Sample, warnings::Suspect},
+    ingest::{
+        labels::Labels,
+        sample::Sample,
+        warnings::{DoubtfulValues, Suspect},
+    },
     read::{
         bad_rows::BadRowLog,
         place::{LineCounts, Place},
@@ -92,6 +96,10 @@ pub struct Summary {
     /// The number of rows with a quoted value whose lines could be rows, and the first of them.
     pub(crate) rows_hiding_rows: u64,
     pub(crate) first_hiding_rows: Option<Place>,
+    pub(crate) doubtful_values: DoubtfulValues,
+    /// The numbers of labelled texts that have each of the shapes of a header.
+    pub(crate) rows_like_names: u64,
+    pub(crate) rows_like_phrases: u64,
 }
 
 impl Summary {
@@ -128,6 +136,9 @@ impl Summary {
         self.lines.merge(other.lines);
         self.rows_not_utf8 = self.rows_not_utf8.saturating_add(other.rows_not_utf8);
         self.rows_hiding_rows = self.rows_hiding_rows.saturating_add(other.rows_hiding_rows);
+        self.doubtful_values.merge(other.doubtful_values);
+        self.rows_like_names = self.rows_like_names.saturating_add(other.rows_like_names);
+        self.rows_like_phrases = self.rows_like_phrases.saturating_add(other.rows_like_phrases);
         for (ours, theirs) in [
             (&mut self.first_nan_label, other.first_nan_label),
             (&mut self.first_hiding_rows, other.first_hiding_rows),
@@ -190,6 +201,7 @@ impl Summary {
             + self.norms.len() * 24
             + self.index_names.memory_bytes()
             + self.suspects.values().map(Suspect::memory_bytes).sum::<usize>()
+            + self.doubtful_values.memory_bytes()
             + self.bad_rows.memory_bytes()
             + self.lines.memory_bytes()
             + self.sample.memory_bytes()

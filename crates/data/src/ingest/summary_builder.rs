@@ -13,7 +13,7 @@ use crate::{
         warnings::Suspect,
     },
     read::{bad_rows::BadRowLog, place::Place},
-    row::{LabelHash, cell::is_nan_label, label_hash, term_memory::NONZERO_BYTES},
+    row::{LabelHash, LineShape, cell::is_nan_label, label_hash, term_memory::NONZERO_BYTES},
     support::names::Names,
 };
 
@@ -49,7 +49,8 @@ impl SummaryBuilder {
             Some(it) => NumberSamples::most_growth_bytes(it) + ClassSample::most_growth_bytes(it),
             None => NONZERO_BYTES * row.keys.len(),
         };
-        let growth = NEW_LABEL_BYTES + 2 * row.label.len() + sampled_bytes;
+        let hidden_bytes = row.hidden_rows.as_ref().map_or(0, |it| it.memory_bytes());
+        let growth = NEW_LABEL_BYTES + 2 * row.label.len() + sampled_bytes + hidden_bytes;
         if growth > self.room_bytes {
             self.room_bytes = growth.max(LEAST_ROOM_BYTES);
             ask(2 * (self.memory_bytes() + self.room_bytes))?;
@@ -89,6 +90,11 @@ impl SummaryBuilder {
         }
         total.add(LabelTotal::of_row(row.weight));
         let key = *key;
+        self.summary.rows_like_names += u64::from(row.shape == LineShape::Names);
+        self.summary.rows_like_phrases += u64::from(row.shape == LineShape::Phrases);
+        if let Some(lines) = &row.hidden_rows {
+            self.summary.doubtful_values.add(lines, place());
+        }
         if row.may_hide_rows {
             self.summary.rows_hiding_rows += 1;
             self.summary.first_hiding_rows.get_or_insert_with(place);

@@ -6,7 +6,10 @@ use serde::{Deserialize, Serialize};
 use crate::{
     BadRows, Format, RawRow, ReadOptions, Summary,
     read::{bad_rows::one_too_many, place::Place},
-    row::cell::{is_nan_label, is_number_label},
+    row::{
+        HiddenRows, LineShape,
+        cell::{is_nan_label, is_number_label},
+    },
     support::message::{NOT_UTF8, excerpt},
 };
 
@@ -15,6 +18,12 @@ const MOST_ROWS_NAMED: usize = 2;
 /// With fewer rows than this there is no warning about too many labels, because a tiny example has
 /// few rows in each class whatever its labels are.
 const FEWEST_ROWS_TO_JUDGE: u64 = 20;
+/// A first line stands out if under this share of the other rows are like it, and there are at least
+/// this many of those.
+const UNUSUAL_SHARE: f64 = 0.05;
+const FEWEST_ROWS_TO_STAND_OUT_FROM: u64 = 8;
+/// A summary keeps this many quoted values whose lines may be rows.
+const MOST_DOUBTFUL_VALUES: usize = 32;
 
 /// What a user should be told about the rows of a data set.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,7 +48,9 @@ impl ReadReport {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Suspect {
     place: Place,
-    may_be_header: bool,
+    /// The line's shape if it is the first of its file.
+    shape: LineShape,
+    has_features: bool,
     content_hash: u64,
     /// The number of rows that it stands for.
     pub rows: u64,
@@ -48,10 +59,11 @@ pub(crate) struct Suspect {
 impl Suspect {
     /// Returns `None` if the row is an ordinary one.
     pub fn of(row: &RawRow, place: impl FnOnce() -> Place) -> Option<Self> {
-        let may_be_header = row.may_be_header;
-        (may_be_header || row.keys.is_empty()).then(|| Self {
+        let shape = if row.is_first_line { row.shape } else { LineShape::Other };
+        (shape != LineShape::Other || row.keys.is_empty()).then(|| Self {
             place: place(),
-            may_be_header,
+            shape,
+            has_features: !row.keys.is_empty(),
             content_hash: row.content_hash(),
             rows: 1,
         })
@@ -59,14 +71,35 @@ impl Suspect {
 
     /// Joins two suspects that have the same label, unless they clear each other.
     pub fn and(self, other: Self) -> Option<Self> {
-        let is_same_header =
-            self.may_be_header && other.may_be_header && self.content_hash == other.content_hash;
+        let is_same_header = self.shape.min(other.shape) != LineShape::Other
+            && self.content_hash == other.content_hash;
         let rows = self.rows.saturating_add(other.rows);
         is_same_header.then(|| Self { rows, ..self.min(other) })
     }
 
     pub fn memory_bytes(&self) -> usize {
         self.place.file.len() + 128
+    }
+}
+
+/// The quoted values whose lines are the likeliest to be rows, in that order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct DoubtfulValues(Vec<(HiddenRows, Place)>);
+
+impl DoubtfulValues {
+    pub fn add(&mut self, lines: &HiddenRows, place: Place) {
+        self.merge(Self(vec![(lines.clone(), place)]));
+    }
+
+    /// The order of merging does not change the result.
+    pub fn merge(&mut self, other: Self) {
+        self.0.extend(other.0);
+        self.0.sort_by(|a, b| b.0.cmp(&a.0).then_with(|| a.1.cmp(&b.1)));
+        self.0.truncate(MOST_DOUBTFUL_VALUES);
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.0.iter().map(|(lines, place)| lines.memory_bytes() + place.file.len()).sum()
     }
 }
 
@@ -80,17 +113,49 @@ impl Summary {
             let reason = "the row has no label, because `nan` among numbers is a missing value";
             return Err(one_too_many(reason, limit).at(self.lines.locate(place)));
         }
-        let is_judged = options.format == Format::Auto && self.rows() >= FEWEST_ROWS_TO_JUDGE;
-        let is_header = |it: &&Suspect| is_judged && it.rows > 1 && it.rows < self.rows() / 2;
-        match self.suspects.values().find(is_header) {
-            None => Ok(()),
-            Some(Suspect { place, rows, .. }) => Err(Error::bad_input(format!(
-                "{rows} files start with this line, and no other row has its label, so it looks \
-                 like a header; name its columns with --label-column and --text-column, or insist \
-                 that it is a row with --format tsv"
-            ))
-            .at(self.lines.locate(place))),
+        let is_label = |label: &str| self.labels.get(label).is_some();
+        let values = self.doubtful_values.0.iter();
+        let problems = values.filter_map(|(lines, place)| Some((lines.problem(is_label)?, place)));
+        if let Some((problem, place)) = problems.min_by_key(|&(_, place)| place) {
+            return Err(problem.at(self.lines.locate(place)));
         }
+        let Some(Suspect { place, rows, .. }) =
+            (options.format == Format::Auto).then(|| self.likely_header()).flatten()
+        else {
+            return Ok(());
+        };
+        let reason = match rows {
+            1 => "this line reads like names".to_owned(),
+            _ => format!("{rows} files start with this line"),
+        };
+        Err(Error::bad_input(format!(
+            "{reason}, and no other row has its label, so it looks like a header; name its columns \
+             with --label-column and --text-column, or insist that it is a row with --format tsv"
+        ))
+        .at(self.lines.locate(place)))
+    }
+
+    /// Finds a first line of labelled text that several files share, or that stands out from the
+    /// other rows. Where many rows are a rare label and one word, such a line is one more of them.
+    fn likely_header(&self) -> Option<&Suspect> {
+        let first_lines = || self.suspects.iter().filter(|it| it.1.shape != LineShape::Other);
+        first_lines().next()?;
+        // The headers of several files must not make each other seem usual.
+        let lone_rows: u64 = first_lines().map(|(_, suspect)| suspect.rows).sum();
+        let others = self.rows().saturating_sub(lone_rows);
+        let share = |rows: u64| rows.saturating_sub(lone_rows) as f64 / others as f64;
+        let lone = share(self.labels.iter().filter(|(_, total)| total.rows == 1).count() as u64);
+        let is_word = |label: &&str| !is_number_label(label);
+        let are_numbers = self.labels.keys().filter(is_word).count() == first_lines().count();
+        let stands_out = |shape| match shape {
+            LineShape::Names => lone * share(self.rows_like_names) < UNUSUAL_SHARE,
+            _ => share(self.rows_like_names.saturating_add(self.rows_like_phrases)) < UNUSUAL_SHARE,
+        };
+        let is_header = |it: &&Suspect| match it.rows {
+            1 => others >= FEWEST_ROWS_TO_STAND_OUT_FROM && (are_numbers || stands_out(it.shape)),
+            rows => self.rows() >= FEWEST_ROWS_TO_JUDGE && rows < self.rows() / 2,
+        };
+        first_lines().map(|(_, suspect)| suspect).filter(is_header).min()
     }
 
     /// Whether the labels, apart from `nan`, are all numbers. Among those `nan` is a missing value.
@@ -116,10 +181,10 @@ impl Summary {
 
     fn warnings(&self) -> Vec<String> {
         let describe = |(label, suspect): (&String, &Suspect)| {
-            let Suspect { place, may_be_header, rows, .. } = suspect;
+            let Suspect { place, shape, rows, .. } = suspect;
             let copies = if *rows > 1 { " and at the start of other files" } else { "" };
             let (label, place) = (excerpt(label.as_bytes()), self.lines.locate(place));
-            let advice = match may_be_header {
+            let advice = match *shape == LineShape::Names || *rows > 1 {
                 true => {
                     "if the line is a header, name its columns with --label-column and --text-column"
                 }
@@ -129,11 +194,13 @@ impl Summary {
                 "{place}: the label {label} occurs only here{copies} and became a class; {advice}"
             )
         };
-        let mut warnings = Vec::from_iter(self.suspects.iter().take(MOST_ROWS_NAMED).map(describe));
-        if self.suspects.len() > MOST_ROWS_NAMED {
+        let is_odd = |it: &Suspect| it.shape == LineShape::Names || it.rows > 1 || !it.has_features;
+        let suspects = || self.suspects.iter().filter(|(_, suspect)| is_odd(suspect));
+        let mut warnings = Vec::from_iter(suspects().take(MOST_ROWS_NAMED).map(describe));
+        if suspects().count() > MOST_ROWS_NAMED {
             warnings.push(format!(
                 "{} more rows also have a label that occurs nowhere else",
-                self.suspects.len() - MOST_ROWS_NAMED
+                suspects().count() - MOST_ROWS_NAMED
             ));
         }
         let (rows, classes) = (self.rows(), self.labels.len() as u64);

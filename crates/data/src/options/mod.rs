@@ -46,6 +46,9 @@ pub enum Format {
     /// A table with a header line. The header shows whether commas, tabs or semicolons separate
     /// the fields.
     Csv,
+    /// Like [`Self::Csv`], and a quoted value is one value even if its lines look like rows.
+    #[serde(rename = "multiline-csv")]
+    MultilineCsv,
 }
 
 impl FromStr for Format {
@@ -56,13 +59,15 @@ impl FromStr for Format {
             "auto" => Self::Auto,
             "libsvm" => Self::Libsvm,
             "csv" => Self::Csv,
+            "multiline-csv" => Self::MultilineCsv,
             "tsv" => Self::Tsv,
             "fasttext" => Self::Fasttext,
             "parquet" => Self::Parquet,
             "rows" => Self::Rows,
             _ => {
                 return Err(Error::bad_input(format!(
-                    "`{name}` is not a format; choose auto, libsvm, csv, tsv, fasttext or parquet"
+                    "`{name}` is not a format; choose auto, libsvm, csv, multiline-csv, tsv, \
+                     fasttext or parquet"
                 )));
             }
         })
@@ -131,6 +136,9 @@ pub struct ReadOptions {
     pub untyped_cells: bool,
     /// Whether the label `nan` is a missing value, as it is if all the other labels are numbers.
     pub nan_is_missing: bool,
+    /// Whether Python's `feature_names` replaced names that were numbers, and not the columns'
+    /// positions. In a query, a number could then mean either, so it cannot stand for a name.
+    pub had_numbered_columns: bool,
     /// Whether the model was trained when every fraction was read as a 64-bit float, even one with
     /// more digits than that can hold. Its queries are still read in that way. The catalogue's
     /// header stores it.
@@ -256,6 +264,7 @@ impl ReadOptions {
             options.indices_column.clone_from(&parent.indices_column);
             options.values_column.clone_from(&parent.values_column);
         }
+        options.had_numbered_columns |= parent.had_numbered_columns;
         options.label_column = options.label_column.or_else(|| parent.label_column.clone());
         options.weight_column = options.weight_column.or_else(|| parent.weight_column.clone());
         if options.reads_text() {
@@ -314,6 +323,7 @@ impl ReadOptions {
             // A column of times like 12:30 makes a table look like LIBSVM.
             (Format::Auto, Format::Libsvm) if names_a_table && has_tsv_name => Format::Csv,
             (Format::Auto, seen) => seen,
+            (Format::MultilineCsv, _) => Format::Csv,
             (chosen, _) => chosen,
         }
     }
@@ -325,7 +335,7 @@ impl ReadOptions {
             Format::Fasttext => ("fastText's format", false, true),
             Format::Tsv => ("tab-separated text", false, false),
             Format::Rows => ("a matrix", false, false),
-            Format::Csv => ("a table", true, false),
+            Format::Csv | Format::MultilineCsv => ("a table", true, false),
             Format::Parquet => ("Parquet", true, false),
         };
         let misplaced = [

@@ -15,6 +15,7 @@ pub(crate) mod part;
 pub(crate) mod piece;
 mod piece_bytes;
 pub(crate) mod place;
+pub(crate) mod read_log;
 pub(crate) mod rows_file;
 pub(crate) mod s3;
 pub(crate) mod sniff;
@@ -54,6 +55,9 @@ pub(crate) enum Purpose {
     /// A model is to score the rows. They need no labels, and must be text if the model reads text.
     Query { text: bool },
 }
+
+/// Says whether the model that is to score the rows has a label. Training has none yet.
+pub(crate) type IsLabel<'a> = &'a dyn Fn(&str) -> bool;
 
 /// Where a reader gets the bytes of its piece.
 pub(crate) enum Origin<'a> {
@@ -115,6 +119,7 @@ impl<'a> PieceReader<'a> {
         origin: Origin<'a>,
         options: &ReadOptions,
         purpose: Purpose,
+        is_label: IsLabel,
         memory_limit: Option<Arc<dyn MemoryLimit>>,
     ) -> Result<Self> {
         options.validate()?;
@@ -124,7 +129,8 @@ impl<'a> PieceReader<'a> {
             Origin::Stream(_) | Origin::Stored(_) => None,
         };
         let of_parquet = |source| parquet::decoder(source, piece, options, purpose);
-        let of_stream = |stream| decoder(piece, stream, options, purpose, memory_limit.clone());
+        let of_stream =
+            |stream| decoder(piece, stream, options, purpose, is_label, memory_limit.clone());
         let of_sent_stream = |stream| match piece.range.is_some() && piece.format != Format::Parquet
         {
             true => of_stream(
@@ -256,6 +262,11 @@ impl<'a> PieceReader<'a> {
         .map_err(|error| self.locate_error(error))
     }
 
+    /// See [`OpenFile::was_touched`].
+    pub fn was_touched(&self) -> bool {
+        self.file.as_ref().is_some_and(OpenFile::was_touched)
+    }
+
     /// See [`Decoder::take_warning`].
     pub fn take_warning(&mut self) -> Option<String> {
         self.decoder.take_warning().map(|warning| format!("{}: {warning}", self.place()))
@@ -302,6 +313,7 @@ fn decoder<'a>(
     stream: Stream<'a>,
     options: &ReadOptions,
     purpose: Purpose,
+    is_label: IsLabel,
     memory_limit: Option<Arc<dyn MemoryLimit>>,
 ) -> Result<Box<dyn Decoder + 'a>> {
     // A name that a client has sent means nothing on a node's disk.
@@ -352,7 +364,7 @@ fn decoder<'a>(
         }
         _ => {
             let lines = Lines::new(stream, piece.start() == 0).within(memory_limit);
-            line_decoder(piece, lines, format, options, purpose)
+            line_decoder(piece, lines, format, options, purpose, is_label)
         }
     }
 }
@@ -364,8 +376,11 @@ fn line_decoder<'a>(
     format: Format,
     options: &ReadOptions,
     purpose: Purpose,
+    is_label: IsLabel,
 ) -> Result<Box<dyn Decoder + 'a>> {
-    if format == Format::Csv && table::is_table(&piece.name, &mut lines, options, purpose)? {
+    if format == Format::Csv
+        && table::is_table(&piece.name, &mut lines, options, purpose, is_label)?
+    {
         return table::decoder(piece, lines, options, purpose);
     }
     if piece.as_table && piece.start() > 0 {

@@ -7,8 +7,8 @@ use rotamax_base::{Error, ErrorKind, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    FileAccess, FileVersion, Format, Holding, MemoryLimit, OpenFile, Piece, ReadOptions, any_file,
-    compare_names,
+    FileAccess, FileVersion, Format, Holding, MemoryLimit, OpenFile, Piece, ReadLog, ReadOptions,
+    any_file, compare_names,
     read::{
         read_error, s3,
         sniff::{self, Detected},
@@ -150,6 +150,7 @@ pub fn cut_pieces(parts: &[Part], target_bytes: u64) -> Vec<Piece> {
             },
             as_table: part.cutting == Cutting::Table,
             version: part.version,
+            reads: ReadLog::empty(),
             ..Piece::whole(&part.name, part.bytes)
         };
         let count = part.bytes.div_ceil(target_bytes.max(1));

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{FileVersion, Format, read::place::Position};
+use crate::{FileVersion, Format, ReadLog, read::place::Position};
 
 /// The share of one file that one parser reads.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +27,9 @@ pub struct Piece {
     /// The number of the file's lines that come before the piece, if they have been counted. See
     /// [`number_lines`].
     pub lines_before: Option<u64>,
+    /// What this process has read of the piece's file, which must stay as it was.
+    #[serde(skip)]
+    pub reads: ReadLog,
 }
 
 impl Piece {
@@ -40,6 +43,7 @@ impl Piece {
             as_table: false,
             version: None,
             lines_before: None,
+            reads: ReadLog::default(),
         }
     }
 

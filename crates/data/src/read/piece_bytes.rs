@@ -31,7 +31,7 @@ impl Piece {
     }
 
     fn open_version(&self, access: FileAccess, may_be_copy: bool) -> Result<OpenFile> {
-        let mut file = OpenFile::open(&self.name, access)?;
+        let mut file = OpenFile::open_with_log(&self.name, access, self.reads.clone())?;
         if let Some(listed) = &self.version {
             file.require(listed, may_be_copy).map_err(|error| error.at(&self.name))?;
         }

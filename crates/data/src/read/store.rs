@@ -11,7 +11,11 @@ use std::{
 use rotamax_base::{Error, Result};
 
 use crate::{
-    read::{s3, version::FileVersion},
+    read::{
+        read_log::{LoggedFile, ReadLog},
+        s3,
+        version::FileVersion,
+    },
     support::file_name::is_bookkeeping,
 };
 
@@ -105,32 +109,39 @@ pub struct OpenFile {
     pub(super) handle: Handle,
     /// The version that the file had when it was opened, if it must keep that version.
     version: Option<FileVersion>,
+    /// Whether its `ctime` had by then changed since it was listed.
+    was_touched: bool,
 }
 
 #[derive(Clone)]
 pub(super) enum Handle {
     Stdin,
     Pipe(Arc<File>),
-    File(Arc<File>),
+    File(Arc<LoggedFile>),
     Object(s3::Object),
 }
 
 impl OpenFile {
     /// Opens a file, in whatever version it has.
     pub(super) fn open(name: &str, access: FileAccess) -> Result<Self> {
+        Self::open_with_log(name, access, ReadLog::default())
+    }
+
+    /// Like [`open`](Self::open), and notes in `log` what is read.
+    pub(super) fn open_with_log(name: &str, access: FileAccess, log: ReadLog) -> Result<Self> {
         let (path, unreadable) = (access(name)?, |error| unreadable(name, error));
         let handle = if name == STDIN {
             Handle::Stdin
         } else if s3::is_address(name) {
             Handle::Object(s3::Object::open(name)?)
         } else {
-            let file = Arc::new(File::open(&*path).map_err(unreadable)?);
+            let file = File::open(&*path).map_err(unreadable)?;
             match file.metadata().map_err(unreadable)?.is_file() {
-                true => Handle::File(file),
-                false => Handle::Pipe(file),
+                true => Handle::File(Arc::new(LoggedFile::new(file, log).map_err(unreadable)?)),
+                false => Handle::Pipe(Arc::new(file)),
             }
         };
-        Ok(Self { name: name.into(), handle, version: None })
+        Ok(Self { name: name.into(), handle, version: None, was_touched: false })
     }
 
     /// Returns the file's size and its version. A pipe has neither.
@@ -138,8 +149,8 @@ impl OpenFile {
         Ok(match &self.handle {
             Handle::Stdin | Handle::Pipe(_) => (0, None),
             Handle::File(file) => {
-                let metadata = file.metadata()?;
-                (metadata.len(), Some(FileVersion::of_file(file, &metadata)?))
+                let metadata = file.unlogged().metadata()?;
+                (metadata.len(), Some(FileVersion::of_file(file.unlogged(), &metadata)?))
             }
             Handle::Object(object) => (object.len(), object.version()),
         })
@@ -151,7 +162,9 @@ impl OpenFile {
         let (_, found) = self.describe()?;
         let is_same = match (&self.handle, &found) {
             (Handle::File(file), Some(found)) => {
-                listed.matches(found, Path::new(&*self.name), &file.metadata()?, may_be_copy)
+                self.was_touched = listed.was_touched_before(found);
+                let metadata = file.unlogged().metadata()?;
+                listed.matches(found, Path::new(&*self.name), &metadata, may_be_copy)
             }
             (Handle::Object(_), _) => found.is_none_or(|found| listed.looks_like(&found)),
             _ => false,
@@ -164,9 +177,20 @@ impl OpenFile {
     /// last read. An object in S3 needs no such check, because every request names its ETag.
     pub(super) fn check_unchanged(&self) -> Result<()> {
         match (&self.handle, &self.version) {
-            (Handle::File(_), Some(version)) => self.clone().require(version, false),
+            (Handle::File(file), Some(version)) => {
+                self.clone().require(version, false)?;
+                if file.still_has_what_was_read()? { Ok(()) } else { Err(changed()) }
+            }
             _ => Ok(()),
         }
+    }
+
+    /// Whether the file may have been overwritten since it was listed, although it has the same
+    /// version. Only a reader that has a [`ReadLog`] of all its pieces finds that out by itself.
+    pub(super) fn was_touched(&self) -> bool {
+        let Some(opened) = self.version else { return false };
+        let present = self.describe().ok().and_then(|(_, version)| version);
+        self.was_touched || present.is_none_or(|present| opened.was_touched_before(&present))
     }
 
     /// Returns the file's bytes from `start` to its end. A pipe goes on from where it is.
@@ -182,7 +206,7 @@ impl OpenFile {
 
 /// Reads a file without moving its cursor, so that several streams can share it.
 struct FromOffset {
-    file: Arc<File>,
+    file: Arc<LoggedFile>,
     offset: u64,
 }
 

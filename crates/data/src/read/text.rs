@@ -8,13 +8,18 @@ use super::{
     number::any_value,
 };
 use crate::{
-    Format, Piece, RawRow, ReadOptions, features::Featuriser, row::cell::Cell,
+    Format, Piece, RawRow, ReadOptions,
+    features::Featuriser,
+    row::{LineShape, cell::Cell},
     support::message::excerpt,
 };
 
 pub const LABEL_PREFIX: &[u8] = b"__label__";
 /// A field with more words than this is taken for text.
-const MOST_WORDS_IN_COLUMN_NAME: usize = 4;
+pub(super) const MOST_WORDS_IN_COLUMN_NAME: usize = 4;
+/// A longer field or line is taken for text too.
+const LONGEST_COLUMN_NAME_BYTES: usize = 40;
+const LONGEST_HEADER_BYTES: usize = 1024;
 /// A text may hold carriage returns and tabs, so a line must have this many parts that look like
 /// rows to be taken for several.
 const FEWEST_ROWS_IN_A_LINE: usize = 3;
@@ -86,12 +91,7 @@ impl Decoder for Text<'_> {
                     memchr::memmem::find(part, LABEL_PREFIX).is_some()
                 })?;
             } else {
-                let fewest = if self.is_guessed {
-                    FEWEST_ROWS_IN_A_LINE
-                } else {
-                    FEWEST_ROWS_IN_A_STATED_LINE
-                };
-                check_line_ends(line, fewest, |it| it.trim_ascii().contains(&b'\t'))?;
+                check_labelled_line_ends(line, self.is_guessed)?;
             }
             if is_usual_header(line) {
                 if number == Some(1) {
@@ -99,8 +99,12 @@ impl Decoder for Text<'_> {
                 }
                 return Err(ReadError::BadRow(repeated_header()));
             }
-            if number == Some(1) && self.format == Format::Tsv {
-                row.may_be_header = reads_like_header(line, self.is_guessed)?;
+            row.is_first_line = number == Some(1) && self.format == Format::Tsv;
+            if row.is_first_line || (self.may_be_table && self.format == Format::Tsv) {
+                row.shape = shape_of(line);
+            }
+            if row.is_first_line {
+                check_is_no_header(line, self.is_guessed)?;
                 let is_guessed_query = self.is_guessed && self.purpose != Purpose::Training;
                 if is_guessed_query && (self.expects_header || may_be_column_names(line)) {
                     self.warning = Some(no_header_warning(line, &self.featuriser));
@@ -179,9 +183,48 @@ pub(super) fn is_usual_header(line: &[u8]) -> bool {
     line.eq_ignore_ascii_case(b"label\ttext")
 }
 
-/// Returns whether every field of the line is a single name. It fails if the line is plainly a
-/// header and the format was only guessed.
-fn reads_like_header(line: &[u8], is_guessed: bool) -> Result<bool> {
+/// Fails if carriage returns divide the line into several labelled texts.
+fn check_labelled_line_ends(line: &[u8], is_guessed: bool) -> Result<()> {
+    let check = |fewest| check_line_ends(line, fewest, |it| it.trim_ascii().contains(&b'\t'));
+    check(FEWEST_ROWS_IN_A_STATED_LINE)?;
+    if !is_guessed {
+        return Ok(());
+    }
+    check(FEWEST_ROWS_IN_A_LINE).map_err(|mut error| {
+        error.message += ", or pass --format tsv if the carriage returns are part of a text";
+        error
+    })
+}
+
+/// How much the line looks like a header. A name may be in quotes, or follow a `#`.
+fn shape_of(line: &[u8]) -> LineShape {
+    let shape_of_field = |field: &[u8]| {
+        let field = field.trim_ascii();
+        let start = field.iter().position(|byte| !b"#\"_ ".contains(byte));
+        let name = &field[start.unwrap_or(field.len())..];
+        let starts_well = name.first().is_some_and(|it| it.is_ascii_alphabetic() || !it.is_ascii());
+        match name.len() <= LONGEST_COLUMN_NAME_BYTES && starts_well {
+            false => LineShape::Other,
+            true => match name.iter().filter(|&&byte| byte == b' ').count() {
+                0 => LineShape::Names,
+                1..MOST_WORDS_IN_COLUMN_NAME => LineShape::Phrases,
+                _ => LineShape::Other,
+            },
+        }
+    };
+    let fields = || line.split(|&byte| byte == b'\t');
+    if line.len() > LONGEST_HEADER_BYTES {
+        return LineShape::Other;
+    }
+    match fields().map(shape_of_field).min().unwrap_or_default() {
+        // Whoever spells out one column's name does not call another by a letter.
+        LineShape::Phrases if fields().any(|field| field.len() == 1) => LineShape::Other,
+        shape => shape,
+    }
+}
+
+/// Fails if the line is plainly a header and the format was only guessed.
+fn check_is_no_header(line: &[u8], is_guessed: bool) -> Result<()> {
     let fields = || line.split(|&byte| byte == b'\t').map(<[u8]>::trim_ascii);
     let is_name = |field: &[u8]| {
         field.first().is_some_and(u8::is_ascii_alphabetic)
@@ -196,7 +239,7 @@ fn reads_like_header(line: &[u8], is_guessed: bool) -> Result<bool> {
             excerpt(line)
         )));
     }
-    Ok(are_names)
+    Ok(())
 }
 
 pub(super) fn is_usual_column_name(name: &[u8]) -> bool {

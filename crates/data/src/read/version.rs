@@ -28,6 +28,10 @@ pub struct FileVersion {
     sample: [u8; 8],
     /// The time of the last write, in nanoseconds.
     modified: [u8; 8],
+    /// The `ctime`, in nanoseconds. It also changes with the file's name and permissions, so a new
+    /// one calls for a closer look and does not itself make another version.
+    #[serde(default)]
+    changed: [u8; 8],
     /// There is no device number beside it, because that differs between the machines that mount
     /// one file system.
     inode: [u8; 8],
@@ -50,12 +54,12 @@ impl FileVersion {
             }
             sample.update(window);
         }
-        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         Ok(Self {
             sample: sample.digest().to_le_bytes(),
             modified: modified_at(metadata).to_le_bytes(),
+            changed: changed_at(metadata).to_le_bytes(),
             inode: metadata.ino().to_le_bytes(),
-            seen_at: (now.as_nanos() as i64).to_le_bytes(),
+            seen_at: now().to_le_bytes(),
         })
     }
 
@@ -69,6 +73,11 @@ impl FileVersion {
     /// Whether the two have the same size and the same sample.
     pub(super) fn looks_like(&self, other: &Self) -> bool {
         self.sample == other.sample
+    }
+
+    /// Whether `later` is of the same inode, and something has been done to that in between.
+    pub(super) fn was_touched_before(&self, later: &Self) -> bool {
+        self.inode == later.inode && self.changed != later.changed
     }
 
     /// Whether `found`, which is the version of the file at `path` with this `metadata`, is this
@@ -101,6 +110,17 @@ fn was_switched(path: &Path, time: i64) -> bool {
         // A new entry gives a folder both times alike, and renaming the folder changes only one.
         changed_at(&step) >= time && (step.is_symlink() || changed_at(&step) != modified_at(&step))
     })
+}
+
+/// Returns the file's `ctime`, unless it is so recent that another write could get the same one.
+pub(super) fn settled_change_time(metadata: &Metadata) -> Option<i64> {
+    // Most file systems count in the kernel's ticks, and some in seconds.
+    let tick = if metadata.ctime_nsec() == 0 { nanoseconds(2, 0) } else { 20_000_000 };
+    Some(changed_at(metadata)).filter(|time| time.abs_diff(now()) > tick as u64)
+}
+
+fn now() -> i64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as i64
 }
 
 fn changed_at(metadata: &Metadata) -> i64 {

@@ -2,6 +2,7 @@
 //! ([`EncodedRow`]).
 
 pub(crate) mod cell;
+mod doubts;
 pub(crate) mod memory_limit;
 pub(crate) mod record;
 pub(crate) mod term_memory;
@@ -14,6 +15,7 @@ use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+pub(crate) use self::doubts::{HiddenRows, LineShape};
 use self::{
     cell::Cell,
     term_memory::{NONZERO_BYTES, TermMemory},
@@ -40,10 +42,14 @@ pub struct RawRow {
     pub values: Vec<f32>,
     /// The text of the terms, if the row was made from text or from a table.
     pub(crate) text: Option<Terms>,
-    /// Whether the row is a file's first line and looks like the names of columns.
-    pub(crate) may_be_header: bool,
+    /// The shape of the row's line, if it is labelled text whose format was guessed, or is the first.
+    pub(crate) shape: LineShape,
+    /// Whether the row is the first line of a file of labelled text.
+    pub(crate) is_first_line: bool,
     /// Whether the row has a quoted value whose lines could be rows of their own.
     pub(crate) may_hide_rows: bool,
+    /// Those lines, if their labels must decide whether they are rows.
+    pub(crate) hidden_rows: Option<Box<HiddenRows>>,
     /// Whether the row could not be read. It then has no label and no features, but it may have its
     /// id.
     pub is_bad: bool,
@@ -200,7 +206,8 @@ impl RawRow {
     pub(crate) fn clear(&mut self) {
         self.label.clear();
         self.weight = 1.0;
-        (self.may_be_header, self.may_hide_rows, self.is_bad) = (false, false, false);
+        (self.is_first_line, self.may_hide_rows, self.is_bad) = (false, false, false);
+        (self.shape, self.hidden_rows) = (LineShape::Other, None);
         self.id = RowId::Missing;
         self.deferred_texts.iter_mut().for_each(Vec::clear);
         self.keys.clear();

@@ -4,7 +4,9 @@ use std::path::Path;
 
 use proptest::prelude::*;
 use rotamax_base::Result;
-use rotamax_data::{Parser, ReadOptions, ReadReport, Summary, cut_pieces, list_parts};
+use rotamax_data::{
+    Format, Parser, ReadOptions, ReadReport, RowReader, Summary, cut_pieces, list_parts,
+};
 use serde_json::json;
 
 use crate::{Folder, load_with, rows_of, tables::options, upload};
@@ -158,17 +160,65 @@ fn a_quote_that_a_later_inch_mark_closes_does_not_swallow_the_rows_between() {
     let spaced = folder.write("a.csv", table(&"a, red cup\n".repeat(20)));
     assert_eq!(folder.refusal(load_with(spaced, &read)), message);
 
-    // A few such lines may well be one value.
-    let path = folder.write("a.csv", table("a,red cup\n"));
+    // Lines without labels may well be one value.
+    let path = folder.write("a.csv", table("c,red cup\n"));
     for piece_bytes in [9, u64::MAX] {
         let warnings = shared_report(&path, piece_bytes, &read).unwrap().warnings;
         assert!(warnings[0].contains("a.csv:3: a quote opens in this row"), "{warnings:?}");
     }
-    let others = load_with(folder.write("a.csv", table(&"c, red cup\n".repeat(99))), &read);
+    let others = String::from_iter((0..99).map(|line| format!("c{line}, red cup\n")));
+    let others = load_with(folder.write("a.csv", table(&others)), &read);
     assert!(others.unwrap().report().warnings[0].contains("a quote opens in this row"));
     let verse =
         load_with(folder.write("a.csv", table(&"red, so red\nand blue,\n".repeat(20))), &read);
     assert_eq!(verse.unwrap().report().warnings, [""; 0]);
+}
+
+#[test]
+fn a_few_swallowed_rows_are_known_by_their_labels() {
+    let (folder, read) = (Folder::new(), options(json!({"ngrams": 1, "min_count": 1})));
+    let trusting = ReadOptions { format: Format::MultilineCsv, ..read.clone() };
+    let model = load_with(folder.write("m.csv", "label,text\na,red\nb,red\n"), &read).unwrap();
+    let answers = |path: &Path, format: Format| -> Result<usize> {
+        let mut reader = RowReader::open(&[path], model.catalogue())?.with_options(format);
+        std::iter::from_fn(|| reader.next_row().transpose())
+            .try_fold(0, |n, row| row.map(|_| n + 1))
+    };
+    for table in [
+        "label,text\nb,red\na,\"big\nb,nail 5\"\n".to_owned(),
+        format!("label,text\nb,red\na,\"big\n{}a,nail 5½\"\n", "a,red cup\n".repeat(5)),
+        format!("label,text\r\nb,red\r\na,\"big\r\n{}b,cup\"\r\n", "b,red\r\n".repeat(2)),
+        format!("label,text\nb,red\na,\"big\n{}b, 5\"\n", "b, red cup\n".repeat(50)),
+        format!("label,text\nb,red\na,\"big\n{}c,5\"\n", "c,red cup\n".repeat(3)),
+        "text,label\nred,a\n\"big,b\nred,a\nnail 5\",b\n".to_owned(),
+    ] {
+        let path = folder.write("a.csv", &table);
+        for refused in [
+            load_with(&path, &read).map(drop),
+            load_with(&path, &skipping(9, &read)).map(drop),
+            shared_report(&path, 9, &read).map(drop),
+            upload(&path, 9, 99, &read).map(drop),
+            answers(&path, Format::Auto).map(drop),
+        ] {
+            let message = folder.refusal(refused);
+            assert!(message.contains("a.csv:3: a quote opens in this row and takes"), "{message}");
+            assert!(message.contains("--format multiline-csv"), "{message}");
+        }
+        let data = load_with(&path, &trusting).unwrap();
+        assert_eq!((data.catalogue().shape().rows, &data.report().warnings[..]), (2, &[][..]));
+        assert_eq!(upload(&path, 9, 99, &trusting), Ok(data.hash()));
+        assert_eq!(answers(&path, Format::MultilineCsv), Ok(2));
+    }
+    let unlabelled = folder.write("a.csv", "id,text\n1,\"big\n2,red\n3,nail 5\"\n");
+    assert!(folder.refusal(answers(&unlabelled, Format::Auto)).contains("the next 2 lines"));
+    for value in ["12 Main St\nSalem, OR 97301", "so?\nb, of course", "track\n52.1,13.4\n52.2,13.5"]
+    {
+        for (header, own) in [("label", "a"), ("id", "1")] {
+            let path = folder.write("a.csv", format!("{header},text\nb,red\n{own},\"{value}\"\n"));
+            assert_eq!(answers(&path, Format::Auto), Ok(2), "{value}");
+            assert!(header == "id" || load_with(&path, &read).is_ok(), "{value}");
+        }
+    }
 }
 
 #[test]

@@ -1,14 +1,17 @@
 //! What is decided once for a whole data set: its files' versions, their line ends and their format.
 
 use std::{
-    fs::{self, File},
+    fs::{self, File, Permissions},
     io::{Read, Write},
+    os::unix::fs::PermissionsExt,
     path::Path,
     time::{Duration, SystemTime},
 };
 
 use rotamax_base::Result;
-use rotamax_data::{Dataset, Parser, Piece, ReadOptions, RowReader, cut_pieces, list_parts};
+use rotamax_data::{
+    Dataset, Format, Parser, Piece, ReadOptions, RowReader, cut_pieces, list_parts,
+};
 use serde_json::json;
 
 use crate::{Folder, gzip, load, load_bytes, load_with, tables::options, upload};
@@ -72,6 +75,7 @@ fn rows_behind_the_other_kind_of_line_end_are_not_skipped_as_one() {
     let (stated, lines) = (options(json!({"format": "tsv"})), |rows| {
         folder.write("a.tsv", format!("{LINES}{}\n", "a\tred cup\r".repeat(rows)))
     });
+    assert!(folder.refusal(load(lines(5))).contains("--format tsv"));
     assert!(load_with(lines(5), &stated).is_ok());
     assert!(folder.refusal(load_with(lines(300), &stated)).contains("some lines end in a carr"));
 }
@@ -128,13 +132,66 @@ fn a_header_that_names_the_default_columns_makes_a_table_of_any_file() {
 
 #[test]
 fn a_first_row_whose_label_or_text_is_the_word_text_is_no_header() {
-    let (folder, model) = (Folder::new(), load_bytes("a.tsv", LINES));
-    for (first, label) in [("text\tdict-de", "text"), ("b\ttext", "b")] {
-        let path = folder.write("q.tsv", format!("{first}\na\tred\n"));
-        assert_eq!(asked(&model, &path).unwrap(), [label, "a"]);
-        let of_table = load(folder.write("a.csv", format!("label\ttext\n{LINES}"))).unwrap();
-        let message = folder.refusal(asked(&of_table, &path));
+    let (folder, lines) = (Folder::new(), format!("{LINES}text\tred\n"));
+    let table = format!("label\ttext\n{lines}");
+    for model in [load_bytes("a.tsv", &lines), load_bytes("a.csv", table)] {
+        let ask = |first: &str| asked(&model, &folder.write("q.tsv", format!("{first}\na\tred\n")));
+        for (first, label) in [("text\tdict-de", "text"), ("b\ttext", "b")] {
+            assert_eq!(ask(first).unwrap(), [label, "a"]);
+        }
+        assert_eq!(ask("text\tlabel").unwrap(), ["red"]);
+        let message = folder.refusal(ask("text\tsource"));
         assert!(message.contains("could be a header or a labelled text"), "{message}");
+    }
+}
+
+#[test]
+fn a_model_of_plain_lines_never_answers_a_header() {
+    let (folder, model) = (Folder::new(), load_bytes("a.tsv", LINES));
+    let query = |first: &str| folder.write("q.tsv", format!("{first}\n7\tred\n"));
+    for header in ["uid\ttext", "text\tsource", "Product ID\ttext", "\ttext"] {
+        assert_eq!(asked(&model, &query(header)).unwrap(), [""], "{header}");
+    }
+    let doubtful = ["shelf\ttext", "text\tshelf no", "0\tText", "uid\tbody", "aisle\twording"];
+    for first in doubtful.into_iter().chain(["text", "uid, text", "Product ID\tProduct Name"]) {
+        let message = folder.refusal(asked(&model, &query(first)));
+        assert!(message.starts_with("q.tsv") && message.contains("--format tsv"), "{message}");
+        let reader = RowReader::open(&[query(first)], model.catalogue()).unwrap();
+        let mut reader = reader.with_options(Format::Tsv);
+        assert_eq!(std::iter::from_fn(|| reader.next_row().unwrap()).count(), 2, "{first}");
+    }
+    for row in ["a\tcup", "new\tred cup", "sku7\tcup", "cup", "label, text, and font"] {
+        assert_eq!(asked(&model, &query(row)).unwrap().len(), 2, "{row}");
+    }
+}
+
+#[test]
+fn a_header_of_any_names_that_stands_out_does_not_become_a_class() {
+    let rows = |row: &dyn Fn(usize) -> String| String::from_iter((0..200).map(row));
+    let short = rows(&|row| format!("c{}\tw{} item\n", row % 2, row % 2));
+    let long_tail = rows(&|row| format!("c{}\ta red cup of size {row}\n", row % 150));
+    let numbers = rows(&|row| format!("{}\tred cup\n", row % 150));
+    let words = rows(&|row| format!("c{}\tw{}\n", row % 150, row % 2));
+    let (folder, stated) = (Folder::new(), options(json!({"format": "tsv"})));
+    for (first, rows, is_header) in [
+        ("aisle\twording", &short, true),
+        ("\"catégorie\"\t\"libellé\"", &short, true),
+        ("#aisle\twording\tshop", &long_tail, true),
+        ("Aisle number\tWording (short)", &long_tail, true),
+        ("Aisle number\tWording (short)", &numbers, true),
+        ("c0\twording", &short, false),
+        ("rare\tred item", &short, false),
+        ("rare\tw0", &words, false),
+    ] {
+        let (path, read) = (folder.write("a.tsv", format!("{first}\n{rows}")), Default::default());
+        let as_rows = load_with(&path, &stated).unwrap();
+        if !is_header {
+            check(&path, &read, &as_rows);
+            continue;
+        }
+        let message = folder.refusal(load(&path));
+        assert!(message.contains("a.tsv:1: ") && message.contains("--format tsv"), "{message}");
+        assert!(folder.refusal(upload(&path, 50, 99, &read)).contains("a.tsv:1: this line reads"));
     }
 }
 
@@ -212,6 +269,49 @@ fn a_file_that_changes_after_it_was_listed_is_refused() {
             for refused in [parse(&piece, || ()), piece.open().map(drop)] {
                 assert!(folder.refusal(refused).starts_with(&format!("a.csv: {CHANGED}")));
             }
+        }
+    }
+}
+
+#[test]
+fn an_overwrite_that_puts_the_time_back_is_noticed_and_other_touches_do_no_harm() {
+    fn overwrite(path: &Path, label: &str) {
+        let time = fs::metadata(path).unwrap().modified().unwrap();
+        let mut file = File::options().write(true).open(path).unwrap();
+        file.write_all(rows_with(label).as_bytes()).and_then(|()| file.set_modified(time)).unwrap();
+    }
+    let rename_and_back = |path: &Path| {
+        fs::rename(path, path.with_extension("away")).unwrap();
+        fs::rename(path.with_extension("away"), path).unwrap();
+    };
+    let touches = [
+        ((|path| overwrite(path, "y")) as fn(&Path), false),
+        (|path| overwrite(path, "x"), true),
+        (|path| fs::set_permissions(path, Permissions::from_mode(0o600)).unwrap(), true),
+        (|path| fs::hard_link(path, path.with_extension("link")).unwrap(), true),
+        (rename_and_back, true),
+    ];
+    for (touch, is_harmless) in touches {
+        let folder = Folder::new();
+        let path = folder.path().join("a.csv");
+        write_old(&path, &rows_with("x"));
+        // The next `ctime` must differ, even where the clock of the file system is coarse.
+        std::thread::sleep(Duration::from_millis(30));
+        let pieces = cut_pieces(&list_parts(&[&path]).unwrap(), 50_000);
+        let on_a_node = || {
+            let piece = Piece { reads: Default::default(), ..pieces[2].clone() };
+            let mut parser = Parser::open(&piece, &ReadOptions::default()).unwrap();
+            while parser.next_chunk(1 << 20, 8).unwrap().is_some() {}
+            parser.was_touched()
+        };
+        parse(&pieces[0], || ()).unwrap();
+        assert!(!on_a_node());
+        touch(&path);
+        assert!(on_a_node());
+        assert_eq!(pieces[1].open().unwrap().read_to_end(&mut Vec::new()).is_ok(), is_harmless);
+        match parse(&pieces[2], || ()) {
+            Ok(()) => assert!(is_harmless),
+            refused => assert!(!is_harmless && folder.refusal(refused).contains(CHANGED)),
         }
     }
 }

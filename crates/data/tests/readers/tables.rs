@@ -130,7 +130,7 @@ fn a_piped_table_with_the_wrong_header_is_refused_and_not_answered_as_lines() {
     for line in ["cup", "cup, red", "cup 1,5 l"] {
         assert_eq!(queries(&of_table, "stdin", line).unwrap().len(), 1, "{line}");
     }
-    for line in ["text", "f(cup,red)"] {
+    for line in ["title", "f(cup,red)"] {
         assert_eq!(queries(lines.catalogue(), "stdin", line).unwrap().len(), 1, "{line}");
     }
 }

@@ -108,8 +108,7 @@ fn what_may_be_a_table_is_not_read_as_plain_lines_in_silence() {
         (&plain, "text", "titel\nred mug\nblue pan\n"),
         (&lines, "text", "title\nred mug\nblue pan\n"),
         (&lines, "text", "Product ID,Product Name\n1,red mug\n2,blue pan\n"),
-        (&lines, "text", "Product ID\tProduct Name\n1\tred mug\n2\tblue pan\n"),
-        (&titled, "title", "sku\ttitel\n1\tred mug\n2\tblue pan\n"),
+        (&lines, "text", "Shelf\tProduct Name\n1\tred mug\n2\tblue pan\n"),
         (&titled, "title", "titel\nred mug\nblue pan\n"),
     ] {
         let said = warning(data, query, Format::Auto).expect(query);

@@ -1,6 +1,6 @@
 //! Parses a job's pieces, and merges their summaries up a tree.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_data::{Piece, ReadOptions, bucket_count};
@@ -74,6 +74,8 @@ pub(super) struct Parsing {
     /// The first piece that is known to have bad input, and its error. The pieces before it are
     /// still parsed, so that the job names the first bad row, as `train` does.
     first_bad_piece: Option<(usize, Error)>,
+    /// The files that were found to have a new `ctime`, until they are read again.
+    touched_files: BTreeSet<String>,
 }
 
 impl Parsing {
@@ -94,6 +96,7 @@ impl Parsing {
             options,
             chunk_bytes: chunk_bytes(cluster),
             first_bad_piece: None,
+            touched_files: BTreeSet::new(),
         }
     }
 
@@ -172,6 +175,9 @@ impl Parsing {
                 }
                 other => other?,
             };
+            if is_new && first_chunks.is_none() && slot.output().is_some_and(|it| it.was_touched) {
+                self.touched_files.insert(piece.name.clone());
+            }
             if is_new
                 && let Some(parsed) = slot.output()
                 && *first_chunks.get_or_insert_with(|| parsed.chunks.clone()) != parsed.chunks
@@ -189,7 +195,21 @@ impl Parsing {
         for slot in self.merges.iter_mut().flatten() {
             cx.steps.collect(cx.cluster, slot)?;
         }
+        if !self.touched_files.is_empty() && self.is_complete() {
+            self.read_touched_files_again();
+        }
         Ok(())
+    }
+
+    /// A new `ctime` may come from `chmod`, or from an overwrite that has put the file's time back.
+    /// Every piece has been parsed by now. If each gives the same chunks once more, they are all of
+    /// the version that the file has at this moment.
+    fn read_touched_files_again(&mut self) {
+        let names = std::mem::take(&mut self.touched_files);
+        for state in self.pieces.iter_mut().filter(|it| names.contains(&it.piece.name)) {
+            state.slot = Slot::default();
+        }
+        self.merges.iter_mut().flatten().for_each(|slot| *slot = Slot::default());
     }
 
     /// Returns a piece's output, if `is_usable` finds that the objects which the caller needs exist.
@@ -351,6 +371,37 @@ mod tests {
         cx.cluster.tasks.finish(0, &node(0), token, Ok(Ingest::wrap(S::wrap(reply))));
     }
 
+    fn parsed(chunks: usize, was_touched: bool) -> Parsed {
+        let summary = StoredSummary { object: object(), memory_bytes: 100 };
+        let chunks = vec![StoredChunk { rows: object(), term_list: object() }; chunks];
+        Parsed { chunks, rows: 0, summary, was_touched }
+    }
+
+    #[test]
+    fn every_piece_of_a_touched_file_must_give_the_same_chunks_once_more() {
+        for is_overwritten in [false, true] {
+            let (cluster, submission) = (&mut cluster_of([spec(0)]), &submission());
+            let steps = &mut StepScheduler::new(false);
+            let cx =
+                &mut Context { cluster, submission, steps, waiting_for: None, ended: Vec::new() };
+            let pieces = ["a", "a", "b"].map(|name| (Piece::whole(name, 100), Origin::Anywhere));
+            let mut parsing = Parsing::new(cx.cluster, pieces.into(), ReadOptions::default());
+            let mut parse = |piece: usize, reply| {
+                parsing.parse(cx, piece, None).unwrap();
+                succeed(cx, &parsing.pieces[piece].slot, reply);
+                parsing.collect(cx).map(|()| parsing.outputs().count())
+            };
+            assert_eq!(parse(0, parsed(1, false)), Ok(1));
+            assert_eq!(parse(1, parsed(1, true)), Ok(2));
+            assert_eq!(parse(2, parsed(1, false)), Ok(1));
+            assert_eq!(parse(1, parsed(1, true)), Ok(2));
+            match is_overwritten {
+                false => assert_eq!(parse(0, parsed(1, true)), Ok(3)),
+                true => assert!(parse(0, parsed(2, true)).unwrap_err().message.contains("changed")),
+            }
+        }
+    }
+
     /// Its chunks are compared instead, so a file with the same bytes and a new time still serves.
     #[test]
     fn only_the_first_parsing_of_a_piece_demands_the_version_that_was_listed() {
@@ -363,8 +414,7 @@ mod tests {
         assert_eq!(parsing.pieces[0].piece_to_parse(), piece);
 
         parsing.parse(cx, 0, None).unwrap();
-        let summary = StoredSummary { object: object(), memory_bytes: 100 };
-        succeed(cx, &parsing.pieces[0].slot, Parsed { chunks: Vec::new(), rows: 0, summary });
+        succeed(cx, &parsing.pieces[0].slot, parsed(0, false));
         parsing.collect(cx).unwrap();
         assert_eq!(parsing.pieces[0].piece_to_parse().version, None);
     }
@@ -386,7 +436,7 @@ mod tests {
         parsing.require_summary(cx).unwrap();
         cx.cluster.replicas.add(&node(0), vec![copy(0)]);
         for PieceState { slot, .. } in &parsing.pieces {
-            succeed(cx, slot, Parsed { chunks: Vec::new(), rows: 0, summary });
+            succeed(cx, slot, parsed(0, false));
         }
         parsing.collect(cx).unwrap();
         assert!(parsing.require_summary(cx).unwrap().is_none());

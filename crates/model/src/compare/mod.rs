@@ -1,5 +1,6 @@
 //! Compares two models: whether they are the same, why not, and how they do on test rows.
 
+mod chance;
 mod estimate;
 mod html;
 mod identity;

@@ -172,9 +172,18 @@ impl Comparison {
     pub fn warnings(&self) -> impl Iterator<Item = String> {
         let sides =
             self.test.iter().flat_map(|it| [("old", &it.unseen.old), ("new", &it.unseen.new)]);
-        sides.flat_map(|(side, columns)| {
+        let of_columns = sides.flat_map(|(side, columns)| {
             columns.iter().flat_map(|it| &it.warning).map(move |it| format!("{side} model: {it}"))
-        })
+        });
+        of_columns.chain(self.why_no_verdict().map(str::to_owned))
+    }
+
+    /// If the test rows would find no model worse than another, returns a sentence that says why.
+    pub fn why_no_verdict(&self) -> Option<&'static str> {
+        self.test.as_ref()?.are_both_guessing.then_some(
+            "neither model does better on the test rows than by chance; check that those rows have \
+             the right columns and labels",
+        )
     }
 
     /// If the new model is worse on the test rows, returns a sentence that says in what and by how

@@ -6,11 +6,16 @@ use rotamax_base::{Error, Result};
 use rotamax_data::{QueryOptions, RowReader, UnseenValues};
 use serde::Serialize;
 
-use super::estimate::{Estimate, Paired, Pairs};
+use super::{
+    chance::ChanceTest,
+    estimate::{Estimate, Paired, Pairs},
+};
 use crate::{Answer, Answers, Batches, Coverage, CoverageCurve, EVALUATED_TOP, Scorer, is_pipe};
 
 /// If most test rows say nothing about the models, at least this many must.
 const ENOUGH_ROWS: u64 = 200;
+/// With this many [`ChanceTest::telling_rows`], any model that is of use beats chance.
+const ENOUGH_TELLING_ROWS: u64 = 100;
 
 /// The figures of two models on the same test rows.
 #[derive(Clone, Debug, Serialize)]
@@ -37,6 +42,9 @@ pub struct TestSet {
     /// Each model's precision and coverage at every threshold, for the page to plot.
     #[serde(skip)]
     pub(super) curves: [CoverageCurve; 2],
+    /// Whether the rows are many and varied, and neither model does better on them than by chance.
+    #[serde(skip)]
+    pub(super) are_both_guessing: bool,
     /// The share of rows whose best label changed.
     pub changed: Estimate,
     /// How many rows went from wrong to right.
@@ -138,6 +146,7 @@ struct Counts<'a> {
     /// The other rows in which neither model knows any feature.
     blank_rows: u64,
     curves: [CoverageCurve; 2],
+    chance: [ChanceTest; 2],
     by_label: BTreeMap<String, LabelCounts<'a>>,
 }
 
@@ -160,6 +169,8 @@ impl<'a> Counts<'a> {
             curve.add(answer.best_probability(), answer.is_in_top(1));
         }
         let [(_, old), (_, new)] = answers;
+        self.chance[0].add(old);
+        self.chance[1].add(new);
         self.top1.add(old.is_in_top(1), new.is_in_top(1));
         self.top5.add(old.is_in_top(5), new.is_in_top(5));
         match (old.partial.loss(), new.partial.loss()) {
@@ -207,11 +218,27 @@ impl<'a> Counts<'a> {
         )))
     }
 
+    /// Fails if the rows are unlike the training rows, and neither model makes anything of them. Text
+    /// that is nearly all unknown still has a few known terms, so its rows are not blank.
+    fn check_understood(&self, unseen: &OldAndNew<Vec<UnseenValues>>) -> Result<()> {
+        let strange = unseen.old.iter().chain(&unseen.new).find_map(|it| it.warning.as_ref());
+        match strange.filter(|_| !self.chance.iter().any(ChanceTest::beats_chance)) {
+            None => Ok(()),
+            Some(warning) => Err(Error::bad_input(format!(
+                "the test rows say nothing about the models, because neither does better on them \
+                 than by chance: {warning}"
+            ))),
+        }
+    }
+
     fn finish(self, bad_rows: u64, unseen: OldAndNew<Vec<UnseenValues>>) -> Result<TestSet> {
         let (rows, evidence) = (self.top1.count(), self.check_evidence(bad_rows));
         if rows == 0 {
             return evidence.and(Err(Error::bad_input("the data has no rows")));
         }
+        let evidence = evidence.and_then(|()| self.check_understood(&unseen));
+        let are_both_guessing = !self.chance.iter().any(ChanceTest::beats_chance)
+            && self.chance.iter().any(|it| it.telling_rows() >= ENOUGH_TELLING_ROWS);
         let classes: Vec<_> =
             self.by_label.iter().map(|(name, label)| label.change(name)).collect();
         let mut recall = Pairs::default();
@@ -241,6 +268,7 @@ impl<'a> Counts<'a> {
             coverage: OldAndNew { old, new },
             unseen,
             curves: self.curves,
+            are_both_guessing,
         };
         test.worse = test.worse_metrics().map(|metric| metric.key).collect();
         // However few the rows, a change for the worse that they show is real.

@@ -5,6 +5,7 @@ mod checksums;
 mod copies;
 mod manifest;
 mod normalizers;
+mod own_files;
 mod reader;
 mod staging;
 mod tensors;

@@ -16,9 +16,7 @@ use rotamax_base::{
 };
 use rustix::fs::{AtFlags, CWD, RenameFlags, StatxAttributes, StatxFlags, renameat_with, statx};
 
-use super::{
-    CATALOGUE, CHECKSUMS, NORMALIZERS, PROGRESS, WEIGHTS, at, checksums::Checksums, is_model_file,
-};
+use super::{CHECKSUMS, NORMALIZERS, WEIGHTS, at, checksums::Checksums, own_files::own_files};
 
 const PARTIAL: &str = "partial";
 const NEW: &str = "new";
@@ -38,6 +36,8 @@ pub enum Durability {
 pub(super) struct Staging {
     durability: Durability,
     destination: PathBuf,
+    /// Whether the user chose the destination, and so may keep other files there.
+    is_users: bool,
     /// The folder `.NAME.partial`, which holds the new model and briefly the old one.
     work: WorkFolder,
     checksums: Arc<Mutex<Checksums>>,
@@ -49,15 +49,20 @@ impl Staging {
         let destination = resolve(destination)?;
         fs::create_dir_all(destination.parent().unwrap_or(&destination))
             .map_err(at(&destination))?;
-        Self::begin_at(destination, durability)
+        check_replaceable(&destination)?;
+        Self::new(destination, durability, true)
     }
 
-    /// Like [`Self::begin`], but takes the path as it is, and makes none of the folders above it.
-    pub fn begin_at(destination: PathBuf, durability: Durability) -> Result<Self> {
-        check_replaceable(&destination)?;
+    /// Like [`Self::begin`], for a destination in one of rotamax's own work folders. It takes the
+    /// path as it is, and replaces whatever is there, however a power cut has left it.
+    pub fn begin_in_work_folder(destination: PathBuf, durability: Durability) -> Result<Self> {
+        Self::new(destination, durability, false)
+    }
+
+    fn new(destination: PathBuf, durability: Durability, is_users: bool) -> Result<Self> {
         let work = WorkFolder::beside(&destination, PARTIAL, |name| [NEW, OLD].contains(&name))?;
         let (checksums, scratch_files) = Default::default();
-        let staging = Self { durability, destination, work, checksums, scratch_files };
+        let staging = Self { durability, destination, is_users, work, checksums, scratch_files };
         staging.clear().map_err(staging.at(&staging.destination))?;
         Ok(staging)
     }
@@ -116,7 +121,9 @@ impl Staging {
     pub fn commit(self) -> Result<()> {
         let checksums = self.checksums.lock().expect("no writer panicked").to_string();
         self.write(CHECKSUMS, &[checksums.as_bytes()])?;
-        check_replaceable(&self.destination)?;
+        if self.is_users {
+            check_replaceable(&self.destination)?;
+        }
         self.copy_access().and_then(|()| self.swap_in()).map_err(self.at(&self.destination))
     }
 
@@ -216,7 +223,7 @@ pub(super) fn check_replaceable(destination: &Path) -> Result<()> {
         entries => drop(entries.map_err(at(destination))?),
     }
     let is_model = destination.join(CHECKSUMS).exists();
-    let is_checkpoint = !destination.join(CATALOGUE).exists();
+    let own = own_files(destination);
     let mut folders = vec![PathBuf::new()];
     while let Some(folder) = folders.pop() {
         for entry in fs::read_dir(destination.join(&folder)).map_err(at(destination))? {
@@ -225,10 +232,15 @@ pub(super) fn check_replaceable(destination: &Path) -> Result<()> {
             let is_subfolder = [WEIGHTS, NORMALIZERS].iter().any(|it| name == Path::new(it));
             if is_model && is_subfolder && kind.is_dir() {
                 folders.push(name);
+            } else if is_model && own.is_empty() {
+                return refuse(
+                    "it has no model's manifest or checksums that can be read, so nothing shows \
+                     whose its files are. If it is a damaged model, remove it"
+                        .to_owned(),
+                );
             } else if !is_model
-                || (name == Path::new(PROGRESS) && !is_checkpoint)
                 || kind.is_dir()
-                || !(is_model_file(&name.to_string_lossy()) || is_subfolder && kind.is_symlink())
+                || !(own.contains(&*name.to_string_lossy()) || is_subfolder && kind.is_symlink())
             {
                 return refuse(format!(
                     "it holds `{}`, which is no part of a model",

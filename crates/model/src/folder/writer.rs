@@ -82,7 +82,7 @@ impl ModelWriter {
         data_hash: Digest,
         progress: &[u8],
     ) -> Result<Self> {
-        let staging = Staging::begin_at(destination.to_owned(), durability)?;
+        let staging = Staging::begin_in_work_folder(destination.to_owned(), durability)?;
         staging.write(PROGRESS, &[progress])?;
         Ok(Self::new(staging, config, schedule, None, data_hash))
     }

@@ -100,3 +100,18 @@ fn rows_that_mostly_say_nothing_give_no_verdict() {
         assert!(test(model, rows).unwrap_err().message.contains(says), "{rows:?}");
     }
 }
+
+#[test]
+fn rows_on_which_both_models_only_guess_give_no_verdict() {
+    let [old, new] =
+        [["cup", "mug"], ["mug", "cup"]].map(|it| lookup(&it.repeat(2), Config::default()));
+    let test = |new: &Fixture, rows: &str, copies: usize| {
+        fs::write(old.path("test.svm"), rows.repeat(copies)).unwrap();
+        compare(("old", &old.model()), ("new", &new.model()), &[old.path("test.svm")], Format::Auto)
+    };
+    let (telling, shuffled) = ("cup 0:1\nmug 1:1\n", "cup 0:1\nmug 0:1\ncup 1:1\nmug 1:1\n");
+    assert_eq!(test(&old, telling, 500).unwrap().why_no_verdict(), None);
+    assert_eq!(test(&new, shuffled, 5).unwrap().why_no_verdict(), None);
+    let comparison = test(&new, shuffled, 500).unwrap();
+    assert!(comparison.why_no_verdict().is_some() && comparison.warnings().count() == 1);
+}

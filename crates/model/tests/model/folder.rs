@@ -171,6 +171,9 @@ fn other_files_are_never_replaced() {
         ("noted", "progress.json"),
         ("deep", "weights/blocks-all.bin"),
         ("deeper", "normalizers/epoch-9.bin/x"),
+        ("numbered", "weights/blocks-77.bin"),
+        ("later", "normalizers/epoch-0077.bin"),
+        ("worded", "words.json"),
     ] {
         fixture.write(&fixture.path(model)).unwrap();
         let own = fixture.path(model).join(own);
@@ -178,10 +181,40 @@ fn other_files_are_never_replaced() {
         fs::write(own, "mine").unwrap();
     }
     let before = files(fixture.scratch.path());
-    for name in ["annotated", "lookalike", "noted", "deep", "deeper", "rows.svm", ""] {
+    for name in [
+        "annotated",
+        "lookalike",
+        "noted",
+        "deep",
+        "deeper",
+        "numbered",
+        "later",
+        "worded",
+        "rows.svm",
+        "",
+    ] {
         assert_eq!(fixture.write(&fixture.path(name)).unwrap_err().kind, ErrorKind::BadInput);
     }
     assert_eq!(files(fixture.scratch.path()), before);
+}
+
+#[test]
+fn either_list_of_a_damaged_model_says_which_files_are_its_own() {
+    let fixture = Fixture::random(10, 20, 4, 1);
+    let (model, mine) = (fixture.path("model"), fixture.path("model/weights/blocks-77.bin"));
+    fixture.write(&model).unwrap();
+    let checksums = fs::read_to_string(model.join("checksums.b3")).unwrap();
+    let cut_short = &checksums[..checksums.trim_end().rfind('\n').unwrap()];
+    for (list, text) in [("checksums.b3", "x"), ("checksums.b3", cut_short), ("manifest.json", "")]
+    {
+        fs::write(model.join(list), text).unwrap();
+        fs::write(&mine, "mine").unwrap();
+        assert!(fixture.write(&model).unwrap_err().message.contains("blocks-77.bin"));
+        fs::remove_file(&mine).unwrap();
+        fixture.write(&model).unwrap();
+    }
+    ["checksums.b3", "manifest.json"].iter().for_each(|it| fs::write(model.join(it), "").unwrap());
+    assert!(fixture.write(&model).unwrap_err().message.contains("remove it"));
 }
 
 #[test]

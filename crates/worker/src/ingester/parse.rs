@@ -105,8 +105,8 @@ pub(super) async fn parse(cx: &StepContext<'_>, step: &Parse) -> Result<Parsed, 
         let saved = save_chunk(cx, chunk, step).await;
         chunks.push(saved.map_err(|it| Failure { error: it.error.at(&step.piece.name), ..it })?);
     }
-    let summary = cx.compute(move || parser.finish()).await;
-    Ok(Parsed { chunks, rows, summary: cx.save_summary(summary, &step.to).await? })
+    let (was_touched, summary) = cx.compute(move || (parser.was_touched(), parser.finish())).await;
+    Ok(Parsed { chunks, rows, summary: cx.save_summary(summary, &step.to).await?, was_touched })
 }
 
 async fn save_chunk(

@@ -13,6 +13,8 @@ use crate::{
         Origin, PieceReader, Purpose,
         bad_rows::{BadRowLog, MOST_LISTED, ReadError},
     },
+    row::LineShape,
+    support::message::excerpt,
 };
 
 /// What a user may choose about how a model reads rows. The other options are the model's own.
@@ -159,6 +161,7 @@ impl<'a> RowReader<'a> {
                         Origin::Path,
                         &self.options,
                         purpose,
+                        &|label| self.catalogue.class_of(label).is_some(),
                         self.memory_limit.clone(),
                     )?;
                     if !self.needs_labels {
@@ -183,10 +186,27 @@ impl<'a> RowReader<'a> {
         if !reader.next_row(row)? {
             return Ok(false);
         }
+        let is_label = |label: &str| self.catalogue.class_of(label).is_some();
+        if let Some(problem) = row.hidden_rows.as_ref().and_then(|it| it.problem(is_label)) {
+            return Err(problem.into());
+        }
+        // An answer to a header would make every other answer one line late. What stands before the
+        // tab in a row is a label, or else an identifier, which has digits.
+        if row.is_first_line
+            && row.shape == LineShape::Names
+            && self.options.format == Format::Auto
+            && !(self.needs_labels || row.label.is_empty() || is_label(&row.label))
+            && !row.label.contains(|it: char| it.is_ascii_digit())
+        {
+            return Err(ReadError::Fatal(Error::bad_input(format!(
+                "the model has no label {}, so this line may be a header; if it is, remove it, and \
+                 if it is a row, pass --format tsv",
+                excerpt(row.label.as_bytes())
+            ))));
+        }
         if self.format_warning.is_none() {
             // A line that starts with one of the model's labels and a tab is no header.
-            let stands =
-                |_: &String| row.may_hide_rows || self.catalogue.class_of(&row.label).is_none();
+            let stands = |_: &String| row.may_hide_rows || !is_label(&row.label);
             self.format_warning = reader.take_warning().filter(stands);
             if let (true, Some(warning)) = (self.warns, &self.format_warning) {
                 tracing::warn!("{warning}");

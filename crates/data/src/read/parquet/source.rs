@@ -3,7 +3,6 @@
 
 use std::{
     collections::VecDeque,
-    fs::File,
     io::{self, BufReader, Cursor, Read},
     ops::Range,
     os::unix::fs::FileExt,
@@ -21,7 +20,9 @@ use super::pages::{self, MemoryTracker};
 use crate::{
     Holding, MemoryLimit, StoredBytes,
     read::{
-        read_error, s3,
+        read_error,
+        read_log::{LoggedFile, ReadLog},
+        s3,
         store::{Handle, OpenFile, Stream},
     },
 };
@@ -90,6 +91,7 @@ impl Source {
         let Some(memory_limit) = memory_limit.clone().filter(|it| !it.is_local()) else {
             let mut file = tempfile::tempfile()?;
             io::copy(&mut stream, &mut file).map_err(read_error)?;
+            let file = LoggedFile::new(file, ReadLog::default())?;
             return Self::stored(Arc::new(LocalFile::new(file.into())?), excerpts, memory_limit);
         };
         let mut bytes = Vec::new();
@@ -187,13 +189,13 @@ fn find_excerpts(stored: &dyn StoredBytes) -> Result<Vec<Excerpt>> {
 }
 
 struct LocalFile {
-    file: Arc<File>,
+    file: Arc<LoggedFile>,
     bytes: u64,
 }
 
 impl LocalFile {
-    fn new(file: Arc<File>) -> Result<Self> {
-        Ok(Self { bytes: file.metadata()?.len(), file })
+    fn new(file: Arc<LoggedFile>) -> Result<Self> {
+        Ok(Self { bytes: file.unlogged().metadata()?.len(), file })
     }
 }
 

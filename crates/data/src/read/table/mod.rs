@@ -4,6 +4,7 @@
 mod cut;
 mod record;
 mod records;
+mod stray_quote;
 
 use rotamax_base::{Error, Result};
 
@@ -11,7 +12,7 @@ pub(crate) use self::cut::{open_range, record_start};
 use self::records::{Records, Rules};
 pub(super) use self::{cut::LONGEST_HEADER_BYTES, record::read_header};
 use super::{
-    Decoder, LONGEST_LINE_BYTES, Position, Purpose, ReadError,
+    Decoder, IsLabel, LONGEST_LINE_BYTES, Position, Purpose, ReadError,
     lines::{Lines, first_line_ends_in_return, mixed_line_ends},
     no_such_column,
     store::Stream,
@@ -21,6 +22,7 @@ use crate::{
     Format, Holding, Piece, RawRow, ReadOptions, RowId,
     features::Featuriser,
     row::{cell::Cell, memory_limit::ask},
+    standard_label,
     support::{file_name::extension, message::excerpt},
 };
 
@@ -34,6 +36,7 @@ pub(super) fn is_table(
     lines: &mut Lines,
     options: &ReadOptions,
     purpose: Purpose,
+    is_label: IsLabel,
 ) -> Result<bool> {
     if purpose == (Purpose::Query { text: false }) {
         return Err(Error::bad_input(
@@ -41,11 +44,13 @@ pub(super) fn is_table(
         ));
     }
     Ok(!lines.is_empty()?
-        && (!is_guessed(name, options, purpose) || has_header(name, lines.peek_first()?, options)?))
+        && (!is_guessed(name, options, purpose)
+            || has_header(name, lines.peek_first()?, options, is_label)?))
 }
 
 fn is_guessed(name: &str, options: &ReadOptions, purpose: Purpose) -> bool {
-    purpose != Purpose::Training && options.format != Format::Csv && extension(name) != "csv"
+    let is_stated = matches!(options.format, Format::Csv | Format::MultilineCsv);
+    purpose != Purpose::Training && !is_stated && extension(name) != "csv"
 }
 
 /// Returns the decoder of a table.
@@ -71,12 +76,16 @@ pub(super) fn most_further_bytes(name: &str, stream: Stream, options: &ReadOptio
     let Ok(Some(line)) = lines.next(LONGEST_HEADER_BYTES) else { return 0 };
     let Ok((record, header)) = read_header(name, line) else { return 0 };
     let label = header.iter().position(|name| name == options.label_name().as_bytes());
-    let skips_bad_rows = options.bad_row_limit() > 0;
-    let rules =
-        Rules { columns: header.len(), keeps_blank_lines: false, skips_bad_rows, is_cut: false };
+    let rules = Rules {
+        columns: header.len(),
+        keeps_blank_lines: false,
+        skips_bad_rows: options.bad_row_limit() > 0,
+        is_cut: false,
+        trusts_quotes: options.format == Format::MultilineCsv,
+    };
     let (mut records, mut most) = (Records::new(lines, record, rules), 0);
     while let Ok(true) | Err(ReadError::BadRow(_)) = records.next(LONGEST_LINE_BYTES) {
-        if label.is_some_and(|label| records.check_hides_no_rows(label).is_err()) {
+        if label.is_some() && records.hidden_rows(label).is_err() {
             break;
         }
         most = most.max(records.further_bytes());
@@ -142,6 +151,7 @@ impl<'a> Table<'a> {
             keeps_blank_lines: !training && header.len() == 1,
             skips_bad_rows: options.bad_row_limit() > 0,
             is_cut: piece.range.is_some(),
+            trusts_quotes: options.format == Format::MultilineCsv,
         };
         let (records, added_lines) =
             (Records::new(lines, record, rules), (piece.start() > 0).into());
@@ -179,9 +189,7 @@ impl Decoder for Table<'_> {
         if !self.records.next(longest_line)? {
             return Ok(false);
         }
-        if let Some(label) = self.label {
-            self.records.check_hides_no_rows(label)?;
-        }
+        row.hidden_rows = self.records.hidden_rows(self.label)?.map(Box::new);
         self.decode(row).map(|()| true).map_err(ReadError::BadRow)
     }
 
@@ -207,7 +215,12 @@ impl Decoder for Table<'_> {
 /// A header with the wrong names must be refused, or it would be answered as a row. So a line that
 /// is plainly a list of names counts as a header too, unless the user has given a format. It fails
 /// if the line could just as well be either.
-fn has_header(file_name: &str, first_line: &[u8], options: &ReadOptions) -> Result<bool> {
+fn has_header(
+    file_name: &str,
+    first_line: &[u8],
+    options: &ReadOptions,
+    is_label: IsLabel,
+) -> Result<bool> {
     let featuriser = Featuriser::new(options);
     let is_table_model = options.expects_header();
     let tabs = memchr::memchr_iter(b'\t', first_line).count();
@@ -227,16 +240,32 @@ fn has_header(file_name: &str, first_line: &[u8], options: &ReadOptions) -> Resu
     // A label or a short text may be the word `text`, so another name must look like a column's.
     let (of_text, others): (Vec<_>, Vec<_>) =
         names.iter().partition(|it| *it == known[1].as_bytes());
-    let is_column =
-        |it: &[u8]| it.is_empty() || it.ends_with(b"_id") || text::is_usual_column_name(it);
-    let names_the_text = !of_text.is_empty() && others.iter().any(|it| is_column(it));
+    let names_the_text = !of_text.is_empty() && others.iter().any(|it| is_like_column(it));
+    let is_guessed = options.format == Format::Auto;
+    let ambiguous = || {
+        Err(Error::bad_input(format!(
+            "the first line, {}, could be a header or a labelled text; pass --format csv if it is \
+             a header, or --format tsv if it is a row",
+            excerpt(first_line.trim_ascii_end())
+        )))
+    };
+    let has_label = tabs > 0 && is_label(&standard_label(&String::from_utf8_lossy(&names[0])));
+    if has_label && has_known && !names_the_text {
+        return Ok(false);
+    }
+    // The model has the label `text`, and what follows could be an ordinary word.
+    let is_word = |it: &[u8]| it != known[0].as_bytes() && !it.contains(&b'_');
+    if has_label
+        && is_guessed
+        && tabs == 1
+        && names[0] == known[1].as_bytes()
+        && others.iter().any(|it| is_word(it))
+    {
+        return ambiguous();
+    }
     if has_known && is_table_model {
         if tabs == 1 && !options.has_feature_columns() && !names_the_text {
-            return Err(Error::bad_input(format!(
-                "the first line, {}, could be a header or a labelled text; pass --format csv if it \
-                 is a header, or --format tsv if it is a row",
-                excerpt(first_line.trim_ascii_end())
-            )));
+            return ambiguous();
         }
         return Ok(true);
     }
@@ -258,5 +287,24 @@ fn has_header(file_name: &str, first_line: &[u8], options: &ReadOptions) -> Resu
         (true, 2..) => is_list && has_usual,
         _ => is_list && names_the_text,
     };
-    Ok(options.format == Format::Auto && is_plain_to_see)
+    let most_words = if tabs == 0 { 1 } else { text::MOST_WORDS_IN_COLUMN_NAME };
+    let are_short = names.iter().all(|name| name.split(|&it| it == b' ').count() <= most_words);
+    let is_text = |name: &Vec<u8>| name.eq_ignore_ascii_case(known[1].as_bytes());
+    let is_doubtful =
+        names.iter().any(is_text) || (tabs > 0 && is_list && is_like_column(&names[0]));
+    match is_guessed && !is_plain_to_see && !has_label && are_short && is_doubtful {
+        true => ambiguous(),
+        false => Ok(is_guessed && is_plain_to_see),
+    }
+}
+
+/// Whether this often names a column, and is seldom a label or a whole text.
+/// pandas leaves its index without a name.
+fn is_like_column(name: &[u8]) -> bool {
+    const IDENTIFIERS: [&str; 8] = ["idx", "index", "key", "row", "source", "uid", "url", "uuid"];
+    let last_word = name.rsplit(|byte| b" _".contains(byte)).next().unwrap_or_default();
+    name.is_empty()
+        || text::is_usual_column_name(name)
+        || last_word.eq_ignore_ascii_case(b"id")
+        || IDENTIFIERS.iter().any(|it| name.eq_ignore_ascii_case(it.as_bytes()))
 }

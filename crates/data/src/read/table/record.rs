@@ -11,10 +11,6 @@ use crate::{Holding, MemoryLimit, row::memory_limit::ask, support::file_name::ex
 const UNCOUNTED_FIELDS: usize = 32 << 10;
 /// With `--max-bad-rows`, a record must end within this many bytes after its first line.
 pub(super) const WINDOW_BYTES: usize = 256 << 10;
-/// A quoted value with fewer lines than this is never refused for holding rows.
-const FEWEST_LINES_OF_A_TABLE: usize = 8;
-/// Prose is unlikely to have this many lines that all have a field for each column.
-const MOST_FULL_LINES_OF_PROSE: usize = 64;
 
 /// The names in a header line, and a record that is set up to read the lines after it.
 pub(in crate::read) fn read_header(file_name: &str, line: &[u8]) -> Result<(Record, Vec<Vec<u8>>)> {
@@ -83,48 +79,6 @@ pub(super) fn closing_quote(bytes: &[u8], separator: u8) -> Closing {
         };
     }
     if state == Quoting::Quoted { Closing::Absent } else { Closing::Proper }
-}
-
-/// Counts the further lines of a record that could be rows of their own. A quote that is opened by
-/// mistake and closed by a later inch mark makes a valid record of all the rows between them.
-pub(super) struct RowLikeLines {
-    separator: u8,
-    columns: usize,
-    lines: usize,
-    /// The lines that have a field for each column, and those of them that do not read as prose.
-    full: usize,
-    row_like: usize,
-}
-
-impl RowLikeLines {
-    pub fn new(separator: u8, columns: usize) -> Self {
-        Self { separator, columns, lines: 0, full: 0, row_like: 0 }
-    }
-
-    /// A line is like a row if it has a field for each column. Prose and verse have commas too, but
-    /// a space or the end of the line follows each of those.
-    pub fn add(&mut self, line: &[u8]) {
-        let separators = || memchr::memchr_iter(self.separator, line);
-        let is_prose = separators().all(|at| line.get(at + 1).is_none_or(|&next| next == b' '));
-        let is_full = separators().count() + 1 == self.columns;
-        self.full += usize::from(is_full);
-        self.row_like += usize::from(is_full && !is_prose);
-        self.lines += usize::from(!line.is_empty());
-    }
-
-    /// Whether most of the lines are like rows.
-    pub fn may_be_rows(&self) -> bool {
-        2 * self.row_like > self.lines
-            || (self.full > MOST_FULL_LINES_OF_PROSE && self.full == self.lines)
-    }
-
-    /// How many of the lines must have the record's own label for it to be refused. It is `None`
-    /// unless there are many lines, and most have a field for each column.
-    pub fn labels_that_prove_rows(&self) -> Option<usize> {
-        let make_a_table = self.full >= FEWEST_LINES_OF_A_TABLE && 2 * self.full > self.lines;
-        let is_long = self.full > MOST_FULL_LINES_OF_PROSE;
-        make_a_table.then_some(if is_long { 1 } else { FEWEST_LINES_OF_A_TABLE })
-    }
 }
 
 /// One record, built from one line, or from several if a quoted field has line breaks in it.

@@ -4,13 +4,17 @@ use std::sync::Arc;
 
 use rotamax_base::{Error, ErrorKind, Result};
 
-use super::record::{Closing, Record, RowLikeLines, WINDOW_BYTES, closing_quote};
+use super::{
+    record::{Closing, Record, WINDOW_BYTES, closing_quote},
+    stray_quote::RowLikeLines,
+};
 use crate::{
     MemoryLimit,
     read::{
         bad_rows::ReadError,
         lines::{Lines, check_line_ends},
     },
+    row::HiddenRows,
 };
 
 /// Gives out the records that follow a table's header. The cutter repeats its rules for a record of
@@ -36,6 +40,8 @@ pub(super) struct Rules {
     pub skips_bad_rows: bool,
     /// Whether the piece is only a part of its file.
     pub is_cut: bool,
+    /// Whether the user has said that no quote was opened by mistake.
+    pub trusts_quotes: bool,
 }
 
 impl<'a> Records<'a> {
@@ -65,32 +71,9 @@ impl<'a> Records<'a> {
         self.row_like.as_ref().is_some_and(RowLikeLines::may_be_rows)
     }
 
-    /// Fails if that record has a quoted value whose lines make a table, and enough of them have the
-    /// record's own label in the field `label`. Lists of prices and pieces of code have the right
-    /// number of commas too, but not the label.
-    ///
-    /// This is no bad row, because skipping the first line would make rows of a true value's others.
-    pub fn check_hides_no_rows(&self, label: usize) -> Result<()> {
-        let Some(fewest) = self.row_like.as_ref().and_then(RowLikeLines::labels_that_prove_rows)
-        else {
-            return Ok(());
-        };
-        let record = &self.record;
-        let own_label = record.field(label).trim_ascii();
-        let has_own_label = |line: &[u8]| {
-            let mut fields = line.split(|&byte| byte == record.separator());
-            fields.nth(label).is_some_and(|field| field.trim_ascii() == own_label)
-        };
-        let quoted_lines = (0..record.len())
-            .flat_map(|field| record.field(field).split(|&byte| byte == b'\n').skip(1));
-        if own_label.is_empty() || quoted_lines.filter(|it| has_own_label(it)).count() < fewest {
-            return Ok(());
-        }
-        Err(Error::bad_input(format!(
-            "a quote opens in this row and takes in the next {} lines, which look like rows; \
-             inside quotes, write a quote as \"\", or use Parquet if they really are one value",
-            self.lines.number() - self.first_line
-        )))
+    /// See [`RowLikeLines::judge`].
+    pub fn hidden_rows(&self, label: Option<usize>) -> Result<Option<HiddenRows>> {
+        self.row_like.as_ref().map_or(Ok(None), |lines| lines.judge(&self.record, label))
     }
 
     /// Reads lines until they make a whole record. Returns false at the end of the data.
@@ -156,7 +139,7 @@ impl<'a> Records<'a> {
             }
         }
         self.check_field_count().map_err(ReadError::BadRow)?;
-        self.row_like = Some(row_like);
+        self.row_like = (!self.rules.trusts_quotes).then_some(row_like);
         Ok(())
     }
 

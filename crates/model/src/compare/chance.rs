@@ -1,0 +1,59 @@
+//! Finds out whether a model's answers have anything to do with the labels of the test rows. If
+//! neither of two models' do, those rows cannot tell a good model from a useless one.
+
+use std::collections::BTreeMap;
+
+use crate::Answer;
+
+/// A model beats chance if it does so by this many standard deviations.
+const DEVIATIONS: f64 = 4.0;
+
+/// Compares the probability that a model gives to the rows' own labels with what it would give if
+/// the labels were shuffled among the rows. Only each row's best few classes count.
+#[derive(Default)]
+pub(super) struct ChanceTest {
+    rows: f64,
+    of_own_labels: f64,
+    by_class: BTreeMap<u32, ClassSums>,
+}
+
+#[derive(Default)]
+struct ClassSums {
+    /// The rows that have this class.
+    rows: f64,
+    /// The sum over all rows of the probability of this class, and of its square.
+    probability: f64,
+    squares: f64,
+}
+
+impl ChanceTest {
+    pub fn add(&mut self, answer: &Answer) {
+        let Some(class) = answer.class else { return };
+        self.rows += 1.0;
+        self.by_class.entry(class).or_default().rows += 1.0;
+        for &best in answer.partial.best() {
+            let probability = answer.partial.probability(best);
+            let sums = self.by_class.entry(best.class).or_default();
+            sums.probability += probability;
+            sums.squares += probability * probability;
+            self.of_own_labels += if best.class == class { probability } else { 0.0 };
+        }
+    }
+
+    pub fn beats_chance(&self) -> bool {
+        let (mut expected, mut variance) = (0.0, 0.0);
+        for ClassSums { rows, probability, squares } in self.by_class.values() {
+            let share = rows / self.rows;
+            expected += share * probability;
+            variance += share * (1.0 - share) * (squares - probability * probability / self.rows);
+        }
+        // The second term is for rounding errors, where every row gets the same answer.
+        self.of_own_labels - expected > DEVIATIONS * variance.max(0.0).sqrt() + 1e-9 * self.rows
+    }
+
+    /// How many rows have one of the model's labels other than the commonest. With few of those,
+    /// not even a good model need beat chance.
+    pub fn telling_rows(&self) -> u64 {
+        (self.rows - self.by_class.values().map(|it| it.rows).fold(0.0, f64::max)) as u64
+    }
+}
