@@ -2,6 +2,7 @@ import inspect
 import multiprocessing
 import os
 import re
+import resource
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -244,6 +245,22 @@ def test_bad_rows_are_skipped_here_and_there(client):
     assert (there.fingerprint, there.bad_rows) == (here.fingerprint, 2)
     with pytest.raises(errors.BadInputError, match="row 2: .* --max-bad-rows 1 allows"):
         rotamax.train(frame, labels, **options | {"max_bad_rows": 1})
+
+
+def test_a_change_that_no_node_can_save_comes_with_a_warning(tmp_path, catalogue):
+    try:
+        command("cluster", "up", "--dir", tmp_path, "--nodes", 2, "--memory", "128MiB")
+        client = Client(tmp_path)
+        job = client.submit(catalogue.train, epochs=1, wait=True).id
+        for node in client.nodes():
+            resource.prlimit(node["pid"], resource.RLIMIT_FSIZE, (0, 0))
+        with pytest.warns(UserWarning, match="no node could save it"):
+            assert client.keep(job).kept
+        delete = [COMMAND, "delete", str(job), "--cluster", tmp_path]
+        said = subprocess.run(delete, capture_output=True, text=True, check=True).stderr
+        assert "no node could save it" in said
+    finally:
+        command("cluster", "down", "--cluster", tmp_path)
 
 
 def test_a_job_keeps_its_options_times_and_validation(client, catalogue):

@@ -29,7 +29,8 @@ impl Global {
     /// Connects to the cluster that `--cluster` or `ROTAMAX_CLUSTER` names.
     pub fn connect(&self) -> Result<Blocking> {
         let unnamed = || Error::bad_input("name the cluster with --cluster or ROTAMAX_CLUSTER");
-        Blocking::connect(self.cluster.as_ref().ok_or_else(unnamed)?)
+        let cluster = Blocking::connect(self.cluster.as_ref().ok_or_else(unnamed)?)?;
+        Ok(cluster.warning_through(crate::output::warn_of))
     }
 
     pub fn report_job(&self, job: &JobView) -> Result<()> {

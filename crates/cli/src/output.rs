@@ -78,6 +78,11 @@ pub fn warn(warnings: impl Iterator<Item = impl Display>) {
     warnings.for_each(|warning| drop(writeln!(io::stderr(), "warning: {warning}")));
 }
 
+/// Prints one warning.
+pub fn warn_of(warning: &str) {
+    warn([warning].into_iter());
+}
+
 /// Returns a table of the share of each column's values that a model has never seen.
 pub fn unseen_table(columns: &[UnseenValues]) -> String {
     let rows = columns.iter().map(|it| [it.column.clone(), it.to_string()]);

@@ -3,16 +3,18 @@
 use std::{
     fs,
     net::{Ipv4Addr, TcpListener},
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::{Child, Command},
     time::{Duration, Instant},
 };
 
+use etcd_client::GetOptions;
+use rotamax_base::ErrorKind;
 use rotamax_runtime::{Compare, Etcd, Operation, Transaction};
 use rotamax_server::{EtcdCluster, EtcdTls, connect_to_member, local_cluster::LocalCluster};
 use rotamax_transport::Role;
 use tempfile::TempDir;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 struct Members {
     cluster: LocalCluster,
@@ -23,18 +25,34 @@ struct Members {
 
 impl Members {
     async fn found() -> Self {
+        let mut members = Self::prepare();
+        members.start_all().await;
+        members
+    }
+
+    fn prepare() -> Self {
         let scratch = tempfile::tempdir().unwrap();
         let (mut cluster, _) = LocalCluster::open_to_change(scratch.path()).unwrap();
         cluster.grow(0).unwrap();
         cluster.save().unwrap();
         let tls = EtcdTls::of(&cluster.credentials(), Role::Node).unwrap();
-        let mut members = Self { cluster, tls, launchers: [None, None, None], scratch };
-        (0..3).for_each(|member| members.start(member));
-        members.all_vote().await;
-        members
+        Self { cluster, tls, launchers: [None, None, None], scratch }
     }
 
-    /// A program named `etcd` in the scratch folder's `bin` takes the place of the real one.
+    async fn start_all(&mut self) {
+        (0..3).for_each(|member| self.start(member));
+        self.all_vote().await;
+    }
+
+    /// Has this script take the place of the real etcd.
+    fn install_etcd(&self, script: &str) {
+        fs::create_dir(self.scratch.path().join("bin")).unwrap();
+        // Written by a child, so that no other test's fork can hold the file open when it is run.
+        let mut install = Command::new("sh");
+        install.args(["-c", r#"printf %s "$0" > bin/etcd && chmod +x bin/etcd"#, script]);
+        assert!(install.current_dir(&self.scratch).status().unwrap().success());
+    }
+
     fn start(&mut self, member: usize) {
         let mut command = Command::new(env!("CARGO_BIN_EXE_rotamax"));
         let path = std::env::var("PATH").unwrap();
@@ -87,6 +105,62 @@ impl Members {
     fn restore(&self, member: usize, copy: PathBuf) {
         fs::remove_dir_all(self.data(member)).unwrap();
         fs::rename(copy, self.data(member)).unwrap();
+    }
+
+    /// Writes this part of a copy over the member's files, which keep their inodes.
+    fn overwrite(&self, member: usize, copy: &Path, part: &str) {
+        let (from, to) = (copy.join(part), self.data(member).join(part));
+        assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
+    }
+
+    /// Puts back etcd's own files and leaves the seal whole, as a roll-back of the volume does.
+    fn roll_back(&self, member: usize, copy: &Path) {
+        self.overwrite(member, copy, "member/wal");
+        self.overwrite(member, copy, "member/snap");
+    }
+
+    /// Removes what a stopped member's launcher had noted in the machine's memory, as a reboot does.
+    fn reboot(member_id: u64) {
+        // SAFETY: `geteuid` takes no argument.
+        let folder = format!("/dev/shm/rotamax-etcd-{}", unsafe { libc::geteuid() });
+        for note in fs::read_dir(folder).into_iter().flatten().flatten() {
+            if note.file_name().to_string_lossy().ends_with(&format!("-{member_id:x}")) {
+                fs::remove_file(note.path()).unwrap();
+            }
+        }
+    }
+
+    /// Leaves member 0 stopped, and member 1 stopped and without the write of `/kept`. Returns a copy
+    /// of member 0's disk that lacks it too.
+    async fn leave_a_write_on_0_and_2(&mut self) -> PathBuf {
+        write(&self.client(0), put("/early", None)).await;
+        let old = self.back_up(0);
+        self.kill(1);
+        for _ in 0..10 {
+            write(&self.client(0), put("/kept", None)).await;
+        }
+        self.kill(0);
+        old
+    }
+
+    /// Waits until each member votes and has exactly these keys.
+    async fn all_have(&self, keys: &[&str]) {
+        let began = Instant::now();
+        for address in self.cluster.etcd_addresses() {
+            let mut client = connect_to_member(&address, Some(&self.tls)).await.unwrap();
+            loop {
+                let read = client.get("/", Some(GetOptions::new().with_prefix()));
+                let found = timeout(Duration::from_secs(2), read).await.ok().and_then(Result::ok);
+                let found =
+                    found.iter().flat_map(|it| it.kvs()).map(|it| it.key_str().unwrap().to_owned());
+                let found = Vec::from_iter(found);
+                if found == keys {
+                    break;
+                }
+                assert!(began.elapsed() < Duration::from_secs(60), "{address} has {found:?}");
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
     }
 
     /// Kills a member, and starts it again with an empty disk.
@@ -308,6 +382,211 @@ async fn a_write_survives_an_old_disk_beside_a_lagging_member() {
     assert_eq!(write(&etcd, put("/later", None)).await, ["/kept", "/later"]);
 }
 
+/// `forget` is given member 0's id and an old copy of its disk. The member must then wait, with
+/// `words` in its log, until the only member that has the write is back.
+async fn a_write_survives_if_a_member(forget: fn(&Members, u64, &Path), words: &str) {
+    let mut members = Members::found().await;
+    let (id, _) = members.identify(0).await;
+    let old = members.leave_a_write_on_0_and_2().await;
+    members.kill(2);
+    forget(&members, id, &old);
+
+    members.start(0);
+    members.start(1);
+    members.until_logged(1, "resuming from its disk").await;
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(members.cluster.voters(&members.tls).await, [false; 3]);
+    assert!(members.has_logged(0, words));
+    members.start(2);
+    members.all_have(&["/early", "/kept"]).await;
+}
+
+#[tokio::test]
+async fn a_write_survives_an_old_copy_that_is_written_over_a_members_folder() {
+    let forget = |members: &Members, _, old: &Path| members.overwrite(0, old, "member");
+    a_write_survives_if_a_member(forget, "restored from a copy").await;
+}
+
+#[tokio::test]
+async fn a_write_survives_a_volume_that_is_rolled_back() {
+    a_write_survives_if_a_member(|members, _, old| members.roll_back(0, old), "rolled back").await;
+}
+
+#[tokio::test]
+async fn a_write_survives_a_volume_that_is_rolled_back_while_its_machine_is_down() {
+    let forget = |members: &Members, id, old: &Path| {
+        members.roll_back(0, old);
+        Members::reboot(id);
+    };
+    a_write_survives_if_a_member(forget, "rolled back").await;
+}
+
+#[tokio::test]
+async fn all_machines_can_reboot_and_two_members_can_then_restart_without_the_third() {
+    let mut members = Members::found().await;
+    write(&members.client(0), put("/kept", None)).await;
+    let ids = [members.identify(0).await, members.identify(1).await, members.identify(2).await];
+    (0..3).for_each(|member| members.kill(member));
+    ids.into_iter().for_each(|(id, _)| Members::reboot(id));
+    members.start_all().await;
+
+    // The launchers must see for themselves that their members have caught up.
+    members.until_logged(0, "is in a quorum").await;
+    members.until_logged(1, "is in a quorum").await;
+    (0..3).for_each(|member| members.kill(member));
+    (0..2).for_each(|member| members.start(member));
+    assert_eq!(write(&members.client(0), put("/later", None)).await, ["/kept", "/later"]);
+}
+
+/// Member 2 is among the two best, but etcd cannot use its database.
+#[tokio::test]
+async fn after_all_machines_reboot_a_damaged_disk_does_not_keep_a_sound_one_waiting() {
+    let mut members = Members::found().await;
+    let ids = [members.identify(0).await, members.identify(1).await, members.identify(2).await];
+    members.kill(0);
+    write(&members.client(1), put("/kept", None)).await;
+    (1..3).for_each(|member| members.kill(member));
+    ids.into_iter().for_each(|(id, _)| Members::reboot(id));
+    fs::write(members.data(2).join("member/snap/db"), vec![1; 64 << 10]).unwrap();
+    (0..3).for_each(|member| members.start(member));
+    members.all_have(&["/kept"]).await;
+}
+
+/// An operator has had an old disk resume, so etcd has lost a write that only member 2 still has.
+#[tokio::test]
+async fn a_member_whose_writes_the_others_have_lost_takes_on_their_history() {
+    for is_only_paused in [false, true] {
+        let mut members = Members::found().await;
+        let old = members.leave_a_write_on_0_and_2().await;
+        let launcher = members.launchers[2].as_ref().unwrap().id() as i32;
+        let signal_both = |members: &Members, signal| {
+            // SAFETY: `kill` takes no pointer.
+            unsafe { libc::kill(launcher, signal) };
+            members.signal(2, signal);
+        };
+        match is_only_paused {
+            true => signal_both(&members, libc::SIGSTOP),
+            false => members.kill(2),
+        }
+        members.roll_back(0, &old);
+        fs::write(members.data(0).with_file_name("resume-anyway"), "").unwrap();
+        (0..2).for_each(|member| members.start(member));
+        for _ in 0..30 {
+            assert_eq!(write(&members.client(0), put("/later", None)).await, ["/early", "/later"]);
+        }
+        match is_only_paused {
+            true => signal_both(&members, libc::SIGCONT),
+            false => members.start(2),
+        }
+        members.until_logged(2, "is of another history").await;
+        members.all_have(&["/early", "/later"]).await;
+        assert!(members.data(2).with_extension("previous").exists());
+        assert!(!members.data(0).with_file_name("resume-anyway").exists());
+    }
+}
+
+/// The old log is the longer one, and has seen more elections.
+#[tokio::test]
+async fn a_disk_from_before_etcd_was_emptied_comes_back_as_a_new_member() {
+    for after_a_blackout in [false, true] {
+        let mut members = Members::found().await;
+        for _ in 0..3 {
+            for _ in 0..15 {
+                write(&members.client(2), put("/old", None)).await;
+            }
+            (0..3).for_each(|member| members.kill(member));
+            members.start_all().await;
+        }
+        (0..3).for_each(|member| members.kill(member));
+        let (folder, old) =
+            (members.data(2).with_file_name(""), members.scratch.path().join("old"));
+        fs::rename(&folder, &old).unwrap();
+        (0..2).for_each(|member| fs::remove_dir_all(members.data(member)).unwrap());
+        members.start_all().await;
+        write(&members.client(0), put("/new", None)).await;
+
+        let stopped = if after_a_blackout { 0..3 } else { 2..3 };
+        stopped.clone().for_each(|member| members.kill(member));
+        fs::remove_dir_all(&folder).unwrap();
+        fs::rename(&old, &folder).unwrap();
+        stopped.for_each(|member| members.start(member));
+        members.all_have(&["/new"]).await;
+        assert!(members.has_logged(2, "rejoining as a learner"));
+    }
+}
+
+#[tokio::test]
+async fn a_member_at_a_new_address_takes_the_old_ones_place_once_all_have_the_new_list() {
+    let mut members = Members::found().await;
+    write(&members.client(0), put("/kept", None)).await;
+    let (id, _) = members.identify(2).await;
+    members.kill(2);
+    fs::remove_dir_all(members.data(2)).unwrap();
+    members.cluster.settings.etcd_ports.pop();
+    members.cluster.grow(0).unwrap();
+    let address = members.cluster.etcd_addresses()[0].clone();
+    let ids = async |members: &Members| {
+        let mut client = connect_to_member(&address, Some(&members.tls)).await.unwrap();
+        Vec::from_iter(client.member_list().await.unwrap().members().iter().map(|it| it.id()))
+    };
+
+    members.start(2);
+    members.until_logged(2, "which --etcd does not name").await;
+    assert!(ids(&members).await.len() == 3 && ids(&members).await.contains(&id));
+    for member in 0..2 {
+        members.kill(member);
+        members.start(member);
+        members.until_logged(member, "is in a quorum").await;
+    }
+    members.all_vote().await;
+    assert!(ids(&members).await.len() == 3 && !ids(&members).await.contains(&id));
+    members.kill(0);
+    assert_eq!(write(&members.client(1), put("/later", None)).await, ["/kept", "/later"]);
+}
+
+#[tokio::test]
+async fn a_full_etcd_is_compacted_unless_another_program_has_keys_in_it() {
+    let mut members = Members::prepare();
+    members.install_etcd(
+        r#"#!/bin/sh
+PATH=${PATH#*:} exec etcd "$@" --quota-backend-bytes=4194304
+"#,
+    );
+    members.start_all().await;
+    let etcd = members.client(0);
+    let overwrite = async || {
+        let (key, value) = ("rotamax/filler".to_owned(), vec![b'x'; 256 << 10]);
+        let then = vec![Operation::Put { key, value, lease: None }];
+        let outcome = etcd.transact(Transaction { when: vec![], then }).await;
+        sleep(Duration::from_millis(20)).await;
+        outcome.map(drop)
+    };
+    let in_time = |began: Instant| assert!(began.elapsed() < Duration::from_secs(90));
+
+    // This is over twice the quota.
+    let (began, mut written) = (Instant::now(), 0);
+    while written < 40 {
+        written += u32::from(overwrite().await.is_ok());
+        in_time(began);
+    }
+    let foreign = Transaction { when: vec![], then: vec![put("/foreign", None)] };
+    let began = Instant::now();
+    while etcd.transact(foreign.clone()).await.is_err() {
+        in_time(began);
+    }
+    let refusal = loop {
+        match overwrite().await {
+            Err(error) if error.kind == ErrorKind::NoCapacity => break error,
+            _ => in_time(began),
+        }
+    };
+    assert!(refusal.message.contains("etcdctl compact"), "{refusal}");
+    let revision = etcd.peek("/foreign").await.unwrap()[0].created_at as i64;
+    let address = &members.cluster.etcd_addresses()[0];
+    let mut client = connect_to_member(address, Some(&members.tls)).await.unwrap();
+    client.get("/foreign", Some(GetOptions::new().with_revision(revision))).await.unwrap();
+}
+
 /// A roll-back below the file system leaves the seal intact, so only the logs can reveal it.
 #[tokio::test]
 async fn after_a_blackout_the_shortest_log_does_not_vote() {
@@ -362,11 +641,7 @@ async fn an_unexplained_exit_of_etcd_costs_a_member_neither_its_vote_nor_its_dis
 [ "$1" = --version ] || ! mkdir "$0.failed" || { echo "fatal error: out of memory" >&2; exit 2; }
 PATH=${PATH#*:} exec etcd "$@"
 "#;
-    fs::create_dir(members.scratch.path().join("bin")).unwrap();
-    // Written by a child, so that no other test's fork can hold the file open when it is run.
-    let mut install = Command::new("sh");
-    install.args(["-c", r#"printf %s "$0" > bin/etcd && chmod +x bin/etcd"#, script]);
-    assert!(install.current_dir(&members.scratch).status().unwrap().success());
+    members.install_etcd(script);
     members.start(0);
     members.all_vote().await;
     assert!(members.has_logged(0, "out of memory"));

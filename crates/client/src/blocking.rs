@@ -28,6 +28,7 @@ pub struct Blocking {
     user: Arc<str>,
     threads: Arc<Threads>,
     interrupt: Arc<dyn Fn() -> Result<()> + Send + Sync>,
+    show_warning: Option<fn(&str)>,
 }
 
 impl Blocking {
@@ -51,6 +52,7 @@ impl Blocking {
             user: file.user_name()?.into(),
             threads: Arc::new(Threads { tokio: Some(tokio), open_readers }),
             interrupt: Arc::new(|| Ok(())),
+            show_warning: None,
         })
     }
 
@@ -67,16 +69,26 @@ impl Blocking {
         Self { interrupt: Arc::new(check), ..self }
     }
 
+    /// Has [`Self::run`] pass the client's [warning](Client::take_warning) to `show`.
+    #[must_use]
+    pub fn warning_through(self, show: fn(&str)) -> Self {
+        Self { show_warning: Some(show), ..self }
+    }
+
     /// Runs one of the client's asynchronous methods, and blocks until it has ended.
     pub fn run<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let tokio = self.threads.tokio.as_ref().expect("it is taken only when dropped");
-        tokio.block_on(async {
+        let result = tokio.block_on(async {
             tokio::select! {
                 biased;
                 result = work => result,
                 error = self.interruption() => Err(error),
             }
-        })
+        });
+        if let Some(show) = self.show_warning {
+            self.take_warning().into_iter().for_each(show);
+        }
+        result
     }
 
     /// Opens a committed model, as [`Client::model`] does, for use without `async`.

@@ -7,7 +7,7 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc, Mutex,
-        atomic::{AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -48,6 +48,8 @@ pub struct Client {
     preferred: Arc<AtomicUsize>,
     /// How many readers have yet to tell the leader that they have finished.
     pub(crate) open_readers: Arc<AtomicUsize>,
+    /// Whether the caller has yet to hear that a change is only in etcd.
+    has_unsaved_change: Arc<AtomicBool>,
     /// When each storage node's address last failed or was slow.
     suspects: Arc<Mutex<BTreeMap<Arc<str>, Duration>>>,
 }
@@ -64,6 +66,7 @@ impl Client {
             nodes: nodes.into(),
             preferred: Arc::new((runtime.random() as usize % nodes.len()).into()),
             open_readers: Arc::default(),
+            has_unsaved_change: Arc::default(),
             suspects: Arc::default(),
             timeouts: Arc::default(),
             runtime,
@@ -84,6 +87,28 @@ impl Client {
         request: R,
     ) -> Result<R::Reply> {
         R::unwrap(self.ask_any(limit, request.into()).await?)
+    }
+
+    /// Returns a warning for the user if, since the last call, the cluster has made a change that
+    /// it could not save on any node.
+    pub fn take_warning(&self) -> Option<&'static str> {
+        self.has_unsaved_change.swap(false, Ordering::Relaxed).then_some(
+            "the change has been made, but no node could save it to its disk, so a recovery of etcd \
+             would undo it. Free some space on the nodes, until `rotamax cluster status` shows \
+             replicas of the records again",
+        )
+    }
+
+    /// Returns the response inside one that says that a change is only in etcd, and notes that.
+    fn unwrap_unsaved(&self, response: ClientResponse) -> ClientResponse {
+        let ClientResponse::Guarded(reply) = response else { return response };
+        match *reply {
+            GuardedReply::OnlyInEtcd(response) => {
+                self.has_unsaved_change.store(true, Ordering::Relaxed);
+                response
+            }
+            reply => ClientResponse::Guarded(reply.into()),
+        }
     }
 
     async fn ask_any(
@@ -175,7 +200,7 @@ impl Client {
                 self.dialer.call(&self.nodes[turn % count], request.clone()).await?;
             *self.timeouts.lock().unwrap() = timeouts;
             self.dialer.set_timeout(timeouts.stretch(CALL_TIMEOUT));
-            let response = response?;
+            let response = self.unwrap_unsaved(response?);
             self.preferred.store(turn % count, Ordering::Relaxed);
             Ok(response)
         });

@@ -318,7 +318,8 @@ impl Leader {
         if hello.cluster.is_some_and(|cluster| cluster != self.record.id) {
             return Err(Error::bad_input(format!(
                 "the disk of {name} belongs to another cluster; point the node at that cluster's \
-                 etcd, or empty its disk"
+                 etcd. If that etcd was emptied, keep the disk and run `rotamax cluster recover`. \
+                 Empty the disk only if you no longer need that cluster's jobs"
             )));
         }
         if hello.term > term {

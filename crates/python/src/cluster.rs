@@ -120,7 +120,7 @@ impl Cluster {
         on_progress: Option<Py<PyAny>>,
     ) -> PyResult<String> {
         let source = data.source()?;
-        Task::run(py, 1, on_progress.as_ref(), |task| {
+        let view = Task::run(py, 1, on_progress.as_ref(), |task| {
             let (submission, cluster) = (from_json::<Submission>(submission)?, self.0.get()?);
             let job = submission.job(options, cluster)?;
             let (data, _parts) = match submission.place(source) {
@@ -138,7 +138,8 @@ impl Cluster {
                 self.abandon(job);
             }
             admitted.map(|view| to_json(&view))
-        })
+        })?;
+        self.warn(py).map(|()| view)
     }
 
     /// Returns the job that was submitted with this key, if there is one, once it is known to fit.
@@ -199,10 +200,19 @@ impl Cluster {
         py: Python,
         request: impl FnOnce(&'a Blocking) -> F + Send,
     ) -> PyResult<String> {
-        Task::run(py, 1, None, |_| {
+        let answer = Task::run(py, 1, None, |_| {
             let cluster = self.0.get()?;
             Ok(to_json(&cluster.run(request(cluster))?))
-        })
+        })?;
+        self.warn(py).map(|()| answer)
+    }
+
+    /// Issues the client's warning, if it has one.
+    fn warn(&self, py: Python) -> PyResult<()> {
+        match self.0.get().map_err(exception)?.take_warning() {
+            Some(warning) => py.import("warnings")?.call_method1("warn", (warning,)).map(drop),
+            None => Ok(()),
+        }
     }
 
     /// Uploads the data, if it is streamed, and submits the job.

@@ -6,7 +6,8 @@ use rotamax_base::Result;
 /// Identifies an etcd lease. etcd deletes the keys that are attached to a lease when it expires.
 pub type LeaseId = i64;
 
-/// A client of the etcd cluster, in which the nodes elect a leader and keep its records.
+/// A client of the etcd cluster, in which the nodes elect a leader and keep its records. A write
+/// fails with the kind `NoCapacity` if etcd is full, and will stay so until an operator acts.
 #[async_trait]
 pub trait Etcd: Send + Sync + 'static {
     /// Runs a transaction. After an error the outcome is unknown: the transaction may have been

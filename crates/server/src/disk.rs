@@ -199,6 +199,15 @@ impl OpenFile for Finished {
     }
 }
 
+/// Fails if a node's folder `objects` is of another format. It only reads, and the folder may be
+/// missing.
+pub(crate) fn check_format(objects: &Path) -> Result<()> {
+    let entries = std::fs::read_dir(objects).into_iter().flatten().flatten();
+    rotamax_worker::check_folder_format(&Vec::from_iter(
+        entries.flat_map(|it| it.file_name().into_string()),
+    ))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

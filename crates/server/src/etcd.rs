@@ -6,13 +6,16 @@
 //! abandoned as soon as it is probably lost. A node keeps one connection, at first to a member that
 //! is picked at random.
 
-use std::{sync::Mutex, time::Duration};
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use etcd_client::{
     Certificate, Client, CompareOp, ConnectOptions, GetOptions, GetResponse, PutOptions,
     TlsOptions, Txn, TxnOp, TxnOpResponse,
 };
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use rotamax_base::{Error, Result};
 use rotamax_runtime::{
     Compare, Etcd, KeyValue, LeaseId, Operation, Transaction, Verdict, async_trait,
@@ -20,7 +23,10 @@ use rotamax_runtime::{
 use rotamax_transport::{Credentials, Identity, Role};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::Address;
+use crate::{
+    Address,
+    etcd_space::{SpaceReclaimer, is_full},
+};
 
 /// How long a member may be silent about a lease renewal before the next member is asked too. It
 /// can be short because only the leader renews. If every node hedged so soon, a slow etcd would get
@@ -78,6 +84,7 @@ pub struct EtcdCluster {
     members: Vec<Address>,
     tls: Option<EtcdTls>,
     preferred: Mutex<PreferredMember>,
+    reclaimer: Arc<SpaceReclaimer>,
 }
 
 /// The member that answered last.
@@ -100,7 +107,7 @@ impl EtcdCluster {
     pub fn new(members: Vec<Address>, tls: Option<EtcdTls>, spread: u64) -> Self {
         let preferred =
             PreferredMember { member: (spread % members.len() as u64) as usize, client: None };
-        Self { members, tls, preferred: Mutex::new(preferred) }
+        Self { members, tls, preferred: Mutex::new(preferred), reclaimer: Arc::default() }
     }
 
     /// Makes a call that is safe to repeat on one member after another, until one succeeds.
@@ -137,6 +144,7 @@ impl EtcdCluster {
                         self.prefer(member, Some(client.clone()));
                         return Ok((member, client, value));
                     }
+                    Err(error) if is_full(&error) => return Err(self.reclaim_space(client).await),
                     Err(error) => {
                         failure = self.explain(member, error);
                         next_turn = next_turn.min(Instant::now() + RETRY);
@@ -153,6 +161,12 @@ impl EtcdCluster {
     async fn connect(&self, member: usize) -> Result<Client> {
         let client = connect_to_member(&self.members[member], self.tls.as_ref()).await;
         client.map_err(|error| self.explain(member, error))
+    }
+
+    /// Returns the error for a write that `refuser` had no space for, and tries to free some.
+    async fn reclaim_space(&self, refuser: Client) -> Error {
+        let members = join_all((0..self.members.len()).map(|member| self.connect(member))).await;
+        self.reclaimer.reclaim(refuser, members.into_iter().flatten().collect())
     }
 
     fn prefer(&self, member: usize, client: Option<Client>) {
@@ -205,9 +219,10 @@ impl Etcd for EtcdCluster {
         let mut store = contact.client.kv_client().max_decoding_message_size(MAX_REPLY_BYTES);
         let reply = tokio::select! {
             biased;
-            reply = store.txn(Txn::new().when(when).and_then(then)) => {
-                reply.map_err(|error| self.explain(contact.member, error).at("etcd"))?
-            }
+            reply = store.txn(Txn::new().when(when).and_then(then)) => match reply {
+                Err(error) if is_full(&error) => return Err(self.reclaim_space(contact.client.clone()).await),
+                reply => reply.map_err(|error| self.explain(contact.member, error).at("etcd"))?,
+            },
             error = self.until_unanswerable(&contact) => return Err(error),
         };
         let revision = reply.header().map_or(0, |header| header.revision() as u64);

@@ -9,6 +9,7 @@ mod crash;
 mod disk;
 mod etcd;
 pub mod etcd_member;
+mod etcd_space;
 pub mod local_cluster;
 mod lock;
 mod machine;

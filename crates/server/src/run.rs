@@ -11,7 +11,7 @@ use rotamax_worker::{Host, Node};
 
 use crate::{
     Address, EtcdCluster, EtcdTls, FolderLock,
-    disk::Folder,
+    disk::{Folder, check_format},
     machine::{DataRoots, ThisMachine},
     process, usable_bytes, web,
 };
@@ -99,10 +99,7 @@ async fn serve(mut settings: Settings) -> Result<Infallible> {
     }
     // Opening the folder clears away unfinished files, so one of another format is refused first.
     let objects_path = settings.folder.join("objects");
-    let entries = std::fs::read_dir(&objects_path).into_iter().flatten().flatten();
-    rotamax_worker::check_folder_format(&Vec::from_iter(
-        entries.flat_map(|it| it.file_name().into_string()),
-    ))?;
+    check_format(&objects_path)?;
     let objects = Arc::new(Folder::open(&objects_path)?);
     let host = real_host(&settings, link, objects.clone())?;
     let node = Node::start(settings.spec(&host, &objects)?, settings.timeouts, host).await?;

@@ -270,6 +270,9 @@ pub enum GuardedReply {
     Done(ClientResponse),
     /// Nothing was done. A client that still wants the change sends it again with this revision.
     RevisionIs(u64),
+    /// The change was made, and this is its response. But no node could save it to its disk, so a
+    /// recovery of etcd would undo it. A submission, a cancellation or a deletion may get this too.
+    OnlyInEtcd(ClientResponse),
 }
 
 /// Asks for the job that a user has submitted with this key, if there is one.
@@ -500,6 +503,9 @@ pub struct ClusterView {
     pub transactions: u64,
     /// How many reports it has received from nodes.
     pub reports: u64,
+    /// The nodes that this leader has refused because their disks belong to another cluster. The
+    /// node that runs the leader fills this in too.
+    pub strangers: Vec<NodeName>,
 }
 
 /// One node, as the leader sees it.

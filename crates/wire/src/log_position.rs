@@ -6,15 +6,19 @@
 //!
 //! The lineage also has a digest of all the records, because etcd keeps no checksum of its values.
 
-use std::{collections::VecDeque, fmt, str::FromStr};
+use std::{collections::VecDeque, fmt, str::FromStr, sync::Arc};
 
 use rotamax_base::{Digest, Error, Hasher, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::{NodeName, Term, versions::RECORDS};
 
-/// A lineage lists this many leaders. An older position is assumed to be in it.
-const WRITERS_REMEMBERED: usize = 64;
+/// A lineage is written with every change, so it lists at most this many leaders itself. Half of them
+/// then move to its *archive*, which is a record of its own.
+const RECENT_WRITERS: usize = 64;
+/// The archive lists this many leaders, which fit in one value. A position from before them cannot be
+/// checked, and raises the alarm.
+const ARCHIVED_WRITERS: usize = 7000;
 /// A lineage lists this many of the positions that recoveries gave up, and as many absent nodes. One
 /// that is no longer listed raises the alarm again.
 const LOSSES_REMEMBERED: usize = 64;
@@ -111,7 +115,10 @@ pub struct RecordLineage {
     position: LogPosition,
     /// Each earlier writer and the number of its last change, oldest first.
     earlier_writers: VecDeque<(u64, u64)>,
-    /// The writers of the changes up to this one are no longer listed.
+    /// The writers before those, in the same form.
+    #[serde(skip)]
+    archive: Arc<[(u64, u64)]>,
+    /// The writers of the changes up to this one are no longer listed, even in the archive.
     unlisted_changes: u64,
     /// After etcd is emptied, a node with an empty disk may found a new cluster in it. If the last
     /// recovery overwrote such a cluster, this is its identity, and its nodes may join this one.
@@ -132,6 +139,7 @@ impl RecordLineage {
             version: RECORDS.number(),
             position: LogPosition::start(cluster),
             earlier_writers: VecDeque::new(),
+            archive: Arc::default(),
             unlisted_changes: 0,
             replaced_cluster: None,
             given_up: Vec::new(),
@@ -148,6 +156,17 @@ impl RecordLineage {
             return Err(RECORDS.older_form());
         }
         Self::deserialize(json).map_err(Error::damaged)
+    }
+
+    /// Adds the archive that was stored with this lineage.
+    pub fn with_archive(self, json: &[u8]) -> Result<Self> {
+        Ok(Self { archive: serde_json::from_slice(json).map_err(Error::damaged)?, ..self })
+    }
+
+    /// The form in which the archive is stored, if it has changed since the lineage was `earlier`.
+    pub fn archive_since(&self, earlier: &Self) -> Option<Vec<u8>> {
+        (self.archive.last() != earlier.archive.last())
+            .then(|| serde_json::to_vec(&self.archive).expect("an archive is plain data"))
     }
 
     /// The form that is stored in etcd beside records that have this sum.
@@ -176,7 +195,7 @@ impl RecordLineage {
         self.position
     }
 
-    /// Whether this is the cluster without jobs that the last recovery overwrote.
+    /// Whether this is the cluster that the last recovery overwrote.
     pub fn has_replaced(&self, cluster: u64) -> bool {
         self.replaced_cluster == Some(cluster)
     }
@@ -184,14 +203,15 @@ impl RecordLineage {
     /// Whether the records are at `other`, or are known to have passed through it.
     pub fn lists(&self, other: LogPosition) -> bool {
         let LogPosition { cluster, changes, writer, .. } = self.position;
-        let mut writers = self.earlier_writers.iter().copied().chain([(writer, changes)]);
+        let earlier = self.archive.iter().chain(&self.earlier_writers);
+        let mut writers = earlier.copied().chain([(writer, changes)]).rev();
         other == LogPosition::start(cluster)
             || (self.may_follow(other) && writers.any(|writer| other.is_by(writer)))
     }
 
-    /// Like [`Self::lists`], but a position that is too old to be listed is assumed to be in it.
-    pub fn contains(&self, other: LogPosition) -> bool {
-        self.lists(other) || (self.may_follow(other) && other.changes <= self.unlisted_changes)
+    /// Whether `other` is so old that the records would not list it if they had passed through it.
+    pub fn has_forgotten(&self, other: LogPosition) -> bool {
+        self.may_follow(other) && other.changes <= self.unlisted_changes
     }
 
     /// Whether an operator has chosen to go on without `other`, which `node` has seen.
@@ -206,7 +226,7 @@ impl RecordLineage {
     /// Whether a node that has seen `other` may join, because it knows of nothing that these records
     /// should have.
     pub fn accounts_for(&self, node: &NodeName, other: LogPosition) -> bool {
-        self.contains(other) || self.has_given_up(node, other)
+        self.lists(other) || self.has_given_up(node, other)
     }
 
     fn may_follow(&self, other: LogPosition) -> bool {
@@ -224,8 +244,13 @@ impl RecordLineage {
         if writer != self.position.writer {
             self.earlier_writers.push_back((self.position.writer, self.position.changes));
         }
-        if self.earlier_writers.len() > WRITERS_REMEMBERED {
-            self.unlisted_changes = self.earlier_writers.pop_front().expect("it is not empty").1;
+        if self.earlier_writers.len() > RECENT_WRITERS {
+            let mut archive = self.archive.to_vec();
+            archive.extend(self.earlier_writers.drain(..RECENT_WRITERS / 2));
+            let forgotten =
+                archive.drain(..archive.len().saturating_sub(ARCHIVED_WRITERS)).next_back();
+            self.unlisted_changes = forgotten.map_or(self.unlisted_changes, |(_, last)| last);
+            self.archive = archive.into();
         }
         self.position.writer = writer;
     }
@@ -233,12 +258,13 @@ impl RecordLineage {
     /// The lineage to store with recovered records. It comes after every position in `known`, and
     /// gives up those that it lacks, and whatever the `absent` nodes have seen. Any other position
     /// that it lacks belongs to another history, and raises the alarm if a node turns up with it.
+    /// `replaced` is the position of another cluster whose records are being overwritten.
     pub fn recovered<'a>(
         &self,
         known: impl Iterator<Item = LogPosition>,
         absent: impl IntoIterator<Item = &'a NodeName>,
         writer: u64,
-        replaced_cluster: Option<u64>,
+        replaced: Option<LogPosition>,
     ) -> Self {
         let mut next = self.clone();
         for position in known {
@@ -248,6 +274,9 @@ impl RecordLineage {
                 next.given_up.push((position.writer, position.changes));
             }
         }
+        // The replaced cluster's nodes will not follow a term below those that they have served.
+        next.position.recoveries =
+            next.position.recoveries.max(replaced.map_or(0, |it| it.recoveries));
         next.position.recoveries += 1;
         for node in absent {
             next.absent_nodes.retain(|(name, _)| name != node);
@@ -256,7 +285,7 @@ impl RecordLineage {
         next.given_up.drain(..next.given_up.len().saturating_sub(LOSSES_REMEMBERED));
         next.absent_nodes.drain(..next.absent_nodes.len().saturating_sub(LOSSES_REMEMBERED));
         next.change_writer(writer);
-        next.replaced_cluster = replaced_cluster.or(self.replaced_cluster);
+        next.replaced_cluster = replaced.map(LogPosition::cluster).or(self.replaced_cluster);
         next
     }
 }
@@ -306,14 +335,14 @@ mod tests {
         let snapshot = after(RecordLineage::new(7), [1, 1, 2]);
         let lost = after(snapshot.clone(), [2]);
         let other = after(snapshot.clone(), [3, 3, 3]);
-        assert!(lost.contains(snapshot.position()) && other.contains(snapshot.position()));
-        assert!(!snapshot.contains(lost.position()));
-        assert!(!other.contains(lost.position()) && !lost.contains(other.position()));
-        assert!(!lost.contains(LogPosition::start(8)));
+        assert!(lost.lists(snapshot.position()) && other.lists(snapshot.position()));
+        assert!(!snapshot.lists(lost.position()));
+        assert!(!other.lists(lost.position()) && !lost.lists(other.position()));
+        assert!(!lost.lists(LogPosition::start(8)));
 
         let recovered = lost.recovered([other.position()].into_iter(), [], 4, None);
         assert!(recovered.accounts_for(&"a".into(), other.position()));
-        assert!(recovered.contains(snapshot.position()) && !other.contains(recovered.position()));
+        assert!(recovered.lists(snapshot.position()) && !other.lists(recovered.position()));
         assert!(recovered.position().term_at(1) > lost.position().term_at(1_000_000_000));
     }
 
@@ -354,8 +383,20 @@ mod tests {
     fn a_node_that_missed_many_leaders_is_still_in_the_lineage() {
         let early = after(RecordLineage::new(7), [1]);
         let late = after(early.clone(), 2..1000);
-        assert!(late.contains(early.position()) && late.to_json(RecordSum::default()).len() < 4096);
+        assert!(late.lists(early.position()) && late.to_json(RecordSum::default()).len() < 4096);
         assert_eq!(late.position().to_string().parse(), Ok(late.position()));
+    }
+
+    #[test]
+    fn a_position_of_another_history_is_never_accounted_for_however_old_it_is() {
+        let snapshot = after(RecordLineage::new(7), [1]);
+        let lost = after(snapshot.clone(), [1]).position();
+        for leaders in [1, 100, 2 * ARCHIVED_WRITERS as u64] {
+            let other = after(snapshot.clone(), u64::MAX - leaders..u64::MAX);
+            assert!(!other.accounts_for(&"a".into(), lost));
+            let archive = other.archive_since(&snapshot).unwrap_or_default();
+            assert!(archive.len() < crate::pages::MAX_VALUE_BYTES);
+        }
     }
 
     #[test]

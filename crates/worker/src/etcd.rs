@@ -1,12 +1,12 @@
 //! The keys that rotamax keeps in etcd, and the fence that stops a former leader from writing to
 //! them.
 
-use rotamax_base::Result;
+use rotamax_base::{ErrorKind, Result};
 use rotamax_runtime::{Compare, Etcd, Operation, Runtime, Transaction};
 use rotamax_wire::{RecordChange, Timeouts};
 
 /// Every key that rotamax uses begins with this.
-pub(crate) const KEY_PREFIX: &str = "rotamax/";
+pub const KEY_PREFIX: &str = "rotamax/";
 /// The key that the leader holds. Its value is the leader's name and address.
 pub const LEADER_KEY: &str = "rotamax/leader";
 /// The keys of the leader's records, which [`rotamax_wire::record`] defines, begin with this.
@@ -14,10 +14,14 @@ pub const STATE_PREFIX: &str = "rotamax/state/";
 /// The key of the records' version and [`RecordLineage`](rotamax_wire::RecordLineage). Every
 /// transaction that changes a record also changes it.
 pub const LINEAGE_KEY: &str = "rotamax/history";
+/// The key of the lineage's archive of earlier leaders. It is a record like those of the state.
+pub(crate) const ARCHIVE_KEY: &str = "rotamax/writers";
 /// The key of the alarm that says that etcd has lost changes. While it exists there is no leader.
 pub const ALARM_KEY: &str = "rotamax/recovery/alarm";
 /// Under this prefix, each node that has seen the alarm gives its address for a recovery to find.
 pub(crate) const WAITING_PREFIX: &str = "rotamax/recovery/nodes/";
+/// Under this prefix, each node whose disk is of another cluster than the records gives its address.
+pub(crate) const STRANGERS_PREFIX: &str = "rotamax/recovery/strangers/";
 /// Under this prefix, each node notes the last election whose winner it could not reach.
 pub(crate) const UNREACHED_PREFIX: &str = "rotamax/unreached/";
 /// The key that says who made the last transaction, and that transaction's number. See [`Fence`].
@@ -108,8 +112,9 @@ fn sequence_value(owner: u64, sequence: u64) -> Vec<u8> {
 }
 
 /// Returns the operations that read every record, and their lineage.
-pub(crate) fn read_records() -> [Operation; 2] {
-    [LINEAGE_KEY, STATE_PREFIX].map(|prefix| Operation::Read { prefix: prefix.to_owned() })
+pub(crate) fn read_records() -> [Operation; 3] {
+    [LINEAGE_KEY, STATE_PREFIX, ARCHIVE_KEY]
+        .map(|prefix| Operation::Read { prefix: prefix.to_owned() })
 }
 
 pub(crate) fn put(key: impl Into<String>, value: Vec<u8>) -> Operation {
@@ -128,6 +133,7 @@ pub(crate) async fn transact_in_sequence(
     loop {
         match etcd.transact(transaction.clone()).await {
             Ok(verdict) => return Ok(verdict.applied),
+            Err(error) if error.kind == ErrorKind::NoCapacity => return Err(error),
             Err(error) if runtime.now() > deadline => return Err(error),
             Err(error) => tracing::warn!("etcd did not answer a transaction: {error}"),
         }

@@ -181,8 +181,12 @@ impl Follower {
             obstacle = self.records.check_alarm().await.err();
         }
         let name = &self.spec.peer.name;
-        obstacle
-            .unwrap_or_else(|| Error::unavailable(format!("{name} has no leader at the moment")))
+        match obstacle {
+            // Nothing is wrong with the client's request, and it succeeds once etcd has space again.
+            Some(full) if full.kind == ErrorKind::NoCapacity => Error::unavailable(full),
+            Some(obstacle) => obstacle,
+            None => Error::unavailable(format!("{name} has no leader at the moment")),
+        }
     }
 
     /// Follows one leader after another, and never returns.
@@ -201,7 +205,10 @@ impl Follower {
                     known = found;
                 }
                 Err(error)
-                    if matches!(error.kind, ErrorKind::NeedsRecovery | ErrorKind::BadInput) =>
+                    if matches!(
+                        error.kind,
+                        ErrorKind::NeedsRecovery | ErrorKind::BadInput | ErrorKind::NoCapacity
+                    ) =>
                 {
                     known = None;
                     let before = self.state().obstacle.replace(error.clone());
@@ -236,6 +243,8 @@ impl Follower {
                             reported_term = *term;
                         }
                         if is_refused {
+                            // If this fails, the next refusal brings another try.
+                            let _ = self.records.announce_if_stranger().await;
                             tracing::error!("{} refuses this node: {error}", leader.name);
                             self.runtime.sleep(self.timeouts.failure_timeout).await;
                         } else {
@@ -294,8 +303,11 @@ impl Follower {
         if self.driver.is_abstaining() {
             return Ok(None);
         }
+        // A full etcd refuses every campaign, and clients must be told so during each.
+        self.state().obstacle.take_if(|it| it.kind != ErrorKind::NoCapacity);
+        let won = self.driver.try_to_lead(|| self.tasks.release_all()).await?;
         self.state().obstacle = None;
-        match self.driver.try_to_lead(|| self.tasks.release_all()).await? {
+        match won {
             Some(term) => Ok(Some((self.spec.peer.clone(), term))),
             None => self.driver.find_leader().await,
         }

@@ -41,7 +41,7 @@ mod task_runner;
 #[cfg(test)]
 mod testing;
 
-pub use etcd::{ALARM_KEY, LEADER_KEY, LINEAGE_KEY, STATE_PREFIX};
+pub use etcd::{ALARM_KEY, KEY_PREFIX, LEADER_KEY, LINEAGE_KEY, STATE_PREFIX};
 pub use host::{Host, Machine};
 pub use node::Node;
 pub use store::{CopyFile, check_folder_format};

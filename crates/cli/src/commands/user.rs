@@ -106,7 +106,7 @@ fn add(args: AddArgs, global: &Global) -> Result<()> {
     if args.as_operator {
         own.tls = Some(credentials.identity(Role::Node)?);
     }
-    let cluster = Blocking::connect_with(&own)?;
+    let cluster = Blocking::connect_with(&own)?.warning_through(crate::output::warn_of);
     if cluster.user() == args.name && !args.as_operator {
         // A repeat of the request would come with the very certificate that it had just replaced.
         return Err(Error::bad_input("to replace your own certificate, add --as-operator"));

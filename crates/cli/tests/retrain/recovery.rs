@@ -106,8 +106,16 @@ fn a_node_refuses_a_folder_of_another_version_and_leaves_it_alone() {
     }
     fs::remove_file(folder.join("revision.2")).unwrap();
     let before = BTreeSet::from_iter(files_under(&folder));
-    let refusal = cluster.error(1, "cluster up");
-    assert!(refusal.contains("found an older, unreleased form of version 3 of"), "{refusal}");
+    let others = ["cluster.json", "connection.toml", "pids/etcd-0.pid", "logs/node-0.log"];
+    let read_others =
+        || others.map(|name| fs::read(cluster.path(&format!("cluster/{name}"))).unwrap());
+    let others_before = read_others();
+    let node = "node --dir cluster/nodes/node-0 --name a --etcd 127.0.0.1:1 --listen 127.0.0.1:0 --memory 64MiB";
+    for (status, command) in [(1, "cluster up --nodes 2 --memory 96MiB"), (2, node)] {
+        let refusal = cluster.error(status, command);
+        assert!(refusal.contains("found an older, unreleased form of version 3 of"), "{refusal}");
+    }
+    assert!(read_others() == others_before && !cluster.path("cluster/nodes/node-1").exists());
     assert_eq!(BTreeSet::from_iter(files_under(&folder)), before);
 
     fs::rename(format, folder.join("format.77")).unwrap();

@@ -43,5 +43,6 @@ pub(super) fn of_cluster(
         rejections: cluster.tasks.rejections(),
         transactions: cluster.log.transactions(),
         reports,
+        strangers: Vec::new(),
     }
 }

@@ -7,28 +7,31 @@
 //! - If its disk seems to be its own, it has the others commit a write, and then resumes. That
 //!   write puts the whole log on a majority that does not include this member, so nothing depends
 //!   on what this member remembers.
-//! - If its disk is empty, is a copy, or is one that etcd says it cannot use, it is removed from
+//! - If its disk is empty, is a copy, is of another history than theirs, or is one that etcd says it cannot use, it is removed from
 //!   the cluster, added again as a learner, and promoted once it has caught up. That leaves only
 //!   two voters for a while, neither of which may lose its disk. So a member never gives up its
 //!   vote while its own disk is good.
 //!
 //! If the others have no quorum, `bootstrap_probe` decides which members start first, and the rest
 //! then find a quorum.
+//!
+//! The launchers go on comparing their logs while etcd runs, since Raft never looks back at what has
+//! been committed. A member that the majority contradicts is stopped, and rejoins as a learner.
 
 mod bootstrap_probe;
 mod exit;
+mod monitor;
 mod server;
 mod store;
 mod wal;
+mod witness;
 
 use std::{
+    convert::Infallible,
     net::{IpAddr, SocketAddr},
     os::unix::process::ExitStatusExt,
     path::PathBuf,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::Arc,
     time::Duration,
 };
 
@@ -37,14 +40,17 @@ use futures::future::{join_all, select_ok};
 use rotamax_base::{Error, FormatVersion, Result};
 use rotamax_runtime::{Connection, Dialer};
 use rotamax_transport::{Credentials, Link, Listener, Role, ServerTls, TcpNetwork, TokioRuntime};
+use serde::{Deserialize, Serialize};
 use tokio::{
     process::Child,
     time::{Instant, sleep, timeout},
 };
 
 use self::{
-    bootstrap_probe::{Decision, MemberStatus},
+    bootstrap_probe::{Decision, Disk, MemberStatus, is_outvoted},
+    monitor::Monitor,
     store::Store,
+    wal::LogSummary,
 };
 use crate::{Address, EtcdTls, FolderLock, connect_to_member};
 pub(crate) use server::check_version;
@@ -54,8 +60,8 @@ pub(crate) const PORTS: u16 = 3;
 const PEER_PORT_OFFSET: u16 = 1;
 const BOOTSTRAP_PROBE_PORT_OFFSET: u16 = 2;
 
-/// The launchers' own protocol: a caller sends `()`, and the reply is a [`MemberStatus`].
-const BOOTSTRAP_PROBE: FormatVersion = FormatVersion::new("the etcd launchers' protocol", 2);
+/// The launchers' own protocol: a caller sends `()`, and the reply is an [`Answer`].
+const BOOTSTRAP_PROBE: FormatVersion = FormatVersion::new("the etcd launchers' protocol", 3);
 
 /// The key that a returning member has the others write. See [`Launcher::pass_barrier`].
 const BARRIER_KEY: &str = "rotamax/restarted";
@@ -64,6 +70,10 @@ const CALL_TIME: Duration = Duration::from_secs(1);
 const CHANGE_TIME: Duration = Duration::from_secs(5);
 /// How long a member whose disk is its own waits for another member that does not answer.
 const BOOTSTRAP_PROBE_TIME: Duration = Duration::from_secs(5);
+/// How often a running member's log is witnessed. A roll-back by less than this can go unnoticed.
+const WITNESS_INTERVAL: Duration = Duration::from_millis(20);
+/// How often a running member compares its log with the others'.
+const COMPARISON_INTERVAL: Duration = Duration::from_secs(5);
 /// The launcher gives up when etcd has ended soon after its start this many times in a row.
 const MAX_FALSE_STARTS: u32 = 5;
 
@@ -97,21 +107,29 @@ pub async fn run(mut settings: Settings) -> Result<()> {
     let mut must_rejoin = false;
     loop {
         let mut etcd = launcher.start(must_rejoin).await?;
-        launcher.running.store(true, Relaxed);
         let started = Instant::now();
         let log = tokio::spawn(exit::relay_log(etcd.stderr.take().expect("it is piped")));
         let status = tokio::select! {
-            status = etcd.wait() => status?,
-            () = launcher.get_promoted() => etcd.wait().await?,
+            status = etcd.wait() => Some(status?),
+            never = launcher.accompany() => match never {},
+            () = launcher.until_outvoted() => etcd.kill().await.map(|()| None)?,
         };
-        launcher.running.store(false, Relaxed);
+        launcher.monitor.note_stop().await;
         must_rejoin = log.await.unwrap_or(false);
+        let Some(status) = status else {
+            launcher.note_outvoted().await;
+            continue;
+        };
         false_starts = if started.elapsed() < 2 * CHANGE_TIME { false_starts + 1 } else { 0 };
         if status.signal().is_some() || false_starts == MAX_FALSE_STARTS {
             return Err(Error::unavailable(format!(
                 "etcd has ended ({status}), and its disk is left as it is. If its log shows that the \
                  disk is damaged, remove the folder `data` and start again"
             )));
+        }
+        if must_rejoin && false_starts > 1 {
+            // If the others have no quorum, they must not wait for this member to make one.
+            launcher.monitor.note_unusable().await;
         }
         launcher.settings.check_machine().map_err(|error| error.at("etcd cannot run"))?;
         tracing::warn!("etcd has ended ({status}); starting it again");
@@ -133,12 +151,29 @@ pub(crate) async fn find_quorum(members: &[Address], tls: Option<&EtcdTls>) -> O
     Some(timeout(CALL_TIME, select_ok(reads)).await.ok()?.ok()?.0)
 }
 
+/// A member's answer to the bootstrap probe.
+#[derive(Serialize, Deserialize)]
+struct Answer {
+    status: MemberStatus,
+    log: Option<LogSummary>,
+    /// The members that its `--etcd` names.
+    members: Vec<String>,
+}
+
+/// What a probe has found out. The lists are in the order of `Settings::members`.
+struct Survey {
+    statuses: Vec<Option<MemberStatus>>,
+    logs: Vec<Option<LogSummary>>,
+    /// Whether every member has answered, and was given the same `--etcd` as this one.
+    is_unanimous: bool,
+}
+
 struct Launcher {
     settings: Settings,
     me: usize,
     others: Vec<Address>,
     store: Store,
-    running: Arc<AtomicBool>,
+    monitor: Monitor,
     etcd_tls: Option<EtcdTls>,
     dialer: Dialer,
 }
@@ -162,7 +197,7 @@ impl Launcher {
             me,
             others: members.iter().filter(|member| *member != advertise).cloned().collect(),
             store: Store(settings.folder.clone()),
-            running: Arc::default(),
+            monitor: Monitor::new(Store(settings.folder.clone())),
             etcd_tls,
             dialer: Dialer::new(
                 Arc::new(network),
@@ -178,18 +213,16 @@ impl Launcher {
         let Settings { listen, advertise, credentials, .. } = &self.settings;
         let address = SocketAddr::new(*listen, advertise.port + BOOTSTRAP_PROBE_PORT_OFFSET);
         let tls = credentials.as_ref().map(ServerTls::without_clients).transpose()?;
-        let (store, running) = (self.store.clone(), self.running.clone());
+        let (monitor, members) = (self.monitor.clone(), self.founders());
         let answer = move |stream, _| {
-            let (store, running) = (store.clone(), running.clone());
-            let inspect =
-                move || MemberStatus { running: running.load(Relaxed), disk: store.inspect() };
+            let (monitor, members) = (monitor.clone(), members.clone());
             let mut connection = Connection::new(stream, TokioRuntime::current(), CALL_TIME);
             async move {
                 if connection.accept_version(BOOTSTRAP_PROBE, CALL_TIME).await.is_ok()
                     && connection.receiver.receive::<()>().await.is_ok()
-                    && let Ok(status) = tokio::task::spawn_blocking(inspect).await
+                    && let Ok((status, log)) = timeout(CALL_TIME, monitor.inspect()).await
                 {
-                    let _ = connection.reply(Ok(status)).await;
+                    let _ = connection.reply(Ok(Answer { status, log, members })).await;
                 }
             }
         };
@@ -197,19 +230,42 @@ impl Launcher {
         Ok(())
     }
 
-    /// Returns every member's status, in the order of `Settings::members`.
-    async fn probe_members(&self) -> Vec<Option<MemberStatus>> {
-        let ask = async |member: &Address| {
+    async fn probe_members(&self) -> Survey {
+        let ask = async |member: &Address| -> Option<Answer> {
             let address =
                 Address { port: member.port + BOOTSTRAP_PROBE_PORT_OFFSET, ..member.clone() };
             let mut connection = self.dialer.connect(&address.to_string()).await.ok()?;
             connection.sender.send(&()).await.ok()?;
-            let status = connection.await_reply().await.ok()?;
-            status.inspect_err(|refusal| tracing::error!("{member}: {refusal}")).ok()
+            let answer = connection.await_reply().await.ok()?;
+            answer.inspect_err(|refusal| tracing::error!("{member}: {refusal}")).ok()
         };
-        let mut statuses = join_all(self.others.iter().map(ask)).await;
-        statuses.insert(self.me, Some(MemberStatus { running: false, disk: self.store.inspect() }));
-        statuses
+        let mut answers = join_all(self.others.iter().map(ask)).await;
+        let (status, log) = self.monitor.inspect().await;
+        answers.insert(self.me, Some(Answer { status, log, members: self.founders() }));
+        let agrees =
+            |it: &Option<Answer>| it.as_ref().is_some_and(|it| it.members == self.founders());
+        Survey {
+            is_unanimous: answers.iter().all(agrees),
+            statuses: answers.iter().map(|it| Some(it.as_ref()?.status)).collect(),
+            logs: answers.into_iter().map(|it| it?.log).collect(),
+        }
+    }
+
+    fn own_disk(&self, survey: &Survey) -> Option<Disk> {
+        survey.statuses[self.me]?.disk
+    }
+
+    fn is_outvoted(&self, survey: &Survey) -> bool {
+        let own = self.own_disk(survey).and(survey.logs[self.me].as_ref());
+        own.is_some_and(|own| is_outvoted(own, &survey.logs))
+    }
+
+    async fn note_outvoted(&self) {
+        tracing::error!(
+            "this member's log is of another history than that of the others, so it will not be \
+             used. It is from before etcd was emptied, or has writes that the others have lost"
+        );
+        self.monitor.note_unusable().await;
     }
 
     /// Waits until it is safe to start etcd, and starts it. `must_rejoin` says that the last etcd
@@ -218,26 +274,38 @@ impl Launcher {
         let began = Instant::now();
         let mut last_reason = "";
         loop {
-            let statuses = self.probe_members().await;
-            if let Some(client) = self.quorum_of_others(&statuses).await {
-                match timeout(CHANGE_TIME, self.rejoin(client, must_rejoin)).await {
-                    Ok(Ok(cluster)) => return self.settings.spawn("existing", &cluster),
+            let survey = self.probe_members().await;
+            let disk = self.own_disk(&survey);
+            if self.is_outvoted(&survey) {
+                self.note_outvoted().await;
+            } else if let Some(client) = self.quorum_of_others(&survey.statuses).await {
+                match timeout(CHANGE_TIME, self.rejoin(client, &survey, must_rejoin)).await {
+                    Ok(Ok(cluster)) => return self.spawn("existing", &cluster, true).await,
                     Ok(Err(error)) => tracing::warn!("cannot rejoin yet: {error}"),
                     Err(_) => tracing::warn!("cannot rejoin yet: the others do not answer"),
                 }
             } else {
-                match bootstrap_probe::decide(
-                    self.me,
-                    &statuses,
-                    began.elapsed() > BOOTSTRAP_PROBE_TIME,
-                ) {
-                    Decision::Found => {
+                let waited_long = began.elapsed() > BOOTSTRAP_PROBE_TIME;
+                match bootstrap_probe::decide(self.me, &survey.statuses, waited_long) {
+                    Decision::Found(token) => {
                         tracing::info!("no member has any history: founding the cluster");
-                        return self.settings.spawn("new", &self.founders());
+                        self.store.save_token(
+                            token.unwrap_or_else(|| TokioRuntime::current().random()),
+                        )?;
+                        return self.spawn("new", &self.founders(), true).await;
                     }
                     Decision::Resume => {
                         tracing::info!("the others need this member: resuming from its disk");
-                        return self.settings.spawn("existing", &self.founders());
+                        let is_current = disk.is_some_and(|disk| disk.is_current);
+                        return self.spawn("existing", &self.founders(), is_current).await;
+                    }
+                    Decision::Wait(_)
+                        if waited_long && disk.is_some() && self.store.is_told_to_resume() =>
+                    {
+                        tracing::warn!(
+                            "resuming from this member's disk, as the operator has asked"
+                        );
+                        return self.spawn("existing", &self.founders(), true).await;
                     }
                     Decision::Wait(reason) if reason != last_reason => {
                         tracing::info!("this member waits: {reason}");
@@ -247,6 +315,43 @@ impl Launcher {
                 }
             }
             sleep((began.elapsed() / 10).clamp(Duration::from_millis(20), CALL_TIME)).await;
+        }
+    }
+
+    /// Starts etcd. `is_current` says that no commit depends on anything that it may have forgotten.
+    async fn spawn(&self, state: &str, cluster: &[String], is_current: bool) -> Result<Child> {
+        self.monitor.note_start(is_current).await;
+        self.settings.spawn(state, cluster)
+    }
+
+    /// Does what a running member needs of its launcher.
+    async fn accompany(&self) -> Infallible {
+        let catch_up = async {
+            self.get_promoted().await;
+            self.store.mark_as_voter();
+            let me = std::slice::from_ref(&self.settings.advertise);
+            while find_quorum(me, self.etcd_tls.as_ref()).await.is_none() {
+                sleep(Duration::from_millis(100)).await;
+            }
+            self.monitor.note_caught_up().await;
+            tracing::info!("this member is in a quorum");
+        };
+        let follow = async {
+            loop {
+                self.monitor.follow().await;
+                sleep(WITNESS_INTERVAL).await;
+            }
+        };
+        tokio::join!(catch_up, follow).1
+    }
+
+    /// Returns once the other members turn out to have another history than this one.
+    async fn until_outvoted(&self) {
+        loop {
+            sleep(COMPARISON_INTERVAL).await;
+            if self.is_outvoted(&self.probe_members().await) {
+                return;
+            }
         }
     }
 
@@ -266,10 +371,18 @@ impl Launcher {
 
     /// Prepares to join the other members, which have a quorum. Returns the peer URLs of the
     /// cluster.
-    async fn rejoin(&self, mut client: Client, must_rejoin: bool) -> Result<Vec<String>> {
-        let is_sealed = self.store.inspect().is_some_and(|disk| disk.sealed);
-        if must_rejoin || !is_sealed || self.find_myself(&mut client).await?.is_none() {
-            return self.become_learner(client).await;
+    async fn rejoin(
+        &self,
+        mut client: Client,
+        survey: &Survey,
+        must_rejoin: bool,
+    ) -> Result<Vec<String>> {
+        let is_sealed = self.own_disk(survey).is_some_and(|disk| disk.sealed);
+        let listed_id = self.find_myself(&mut client).await?.map(|member| member.id());
+        let is_listed =
+            survey.logs[self.me].as_ref().is_some_and(|log| Some(log.member) == listed_id);
+        if must_rejoin || !is_sealed || !is_listed {
+            return self.become_learner(client, survey).await;
         }
         self.pass_barrier(client).await?;
         Ok(self.founders())
@@ -286,9 +399,14 @@ impl Launcher {
     }
 
     /// Replaces this member by a learner with an empty disk. Returns the peer URLs of the cluster.
-    async fn become_learner(&self, mut client: Client) -> Result<Vec<String>> {
+    async fn become_learner(&self, mut client: Client, survey: &Survey) -> Result<Vec<String>> {
         self.store.check_data()?;
-        if let Some(former) = self.find_myself(&mut client).await? {
+        let former = match self.find_myself(&mut client).await? {
+            None => self.find_predecessor(&mut client, survey).await?,
+            found => found,
+        };
+        self.store.mark_as_learner()?;
+        if let Some(former) = former {
             client.member_remove(former.id()).await.map_err(Error::unavailable)?;
         }
         self.store.set_aside()?;
@@ -297,6 +415,31 @@ impl Launcher {
         let added = client.member_add([url], learner).await.map_err(Error::unavailable)?;
         tracing::info!("the others have a quorum: rejoining as a learner, with an empty disk");
         Ok(added.member_list().iter().flat_map(|member| member.peer_urls().to_vec()).collect())
+    }
+
+    /// Returns the member whose place this one takes, if etcd would otherwise have more members than
+    /// `--etcd` names. A mistyped list must not remove a member, so it fails unless all lists agree.
+    async fn find_predecessor(
+        &self,
+        client: &mut Client,
+        survey: &Survey,
+    ) -> Result<Option<Member>> {
+        let (list, wanted) =
+            (client.member_list().await.map_err(Error::unavailable)?, self.founders());
+        let is_unwanted = |it: &&Member| !it.peer_urls().iter().any(|url| wanted.contains(url));
+        let unwanted = list.members().iter().find(is_unwanted);
+        let Some(member) = unwanted.filter(|_| list.members().len() >= wanted.len()) else {
+            return Ok(None);
+        };
+        let url = member.peer_urls().join(",");
+        if !survey.is_unanimous {
+            return Err(Error::unavailable(format!(
+                "etcd has the member {url}, which --etcd does not name. To replace it by this one, \
+                 restart the other members with the same --etcd"
+            )));
+        }
+        tracing::warn!("this member takes the place of {url}, which no member's --etcd names");
+        Ok(Some(member.clone()))
     }
 
     async fn find_myself(&self, client: &mut Client) -> Result<Option<Member>> {

@@ -23,7 +23,7 @@ const FIXED_FLAGS: [&str; 11] = [
     // A member that was cut off must not depose a working leader when it returns.
     "--pre-vote=true",
     // The check refuses any change for five seconds after a restart. The launcher's only change is
-    // to replace its own stopped member, which cannot cost a quorum.
+    // to replace its own member, or the one whose place it takes, while the others have a quorum.
     "--strict-reconfig-check=false",
     "--auto-compaction-mode=periodic",
     "--auto-compaction-retention=1h",
@@ -73,13 +73,14 @@ impl Settings {
     }
 
     /// Starts etcd. `cluster` has every member's peer URL, and `state` is `new` or `existing`. etcd
-    /// uses both only if its disk is empty.
+    /// uses both only if its disk is empty, and so too the token, from which founders derive the ids.
     pub(super) fn spawn(&self, state: &str, cluster: &[String]) -> Result<Child> {
         let store = Store(self.folder.clone());
         store.seal()?;
         let mut command = Command::new("etcd");
         command.args(FIXED_FLAGS).arg("--data-dir").arg(store.data());
         command.args(self.flags(state, cluster)).args(self.tls_flags()).stdin(Stdio::null());
+        command.args(store.token().map(|token| format!("--initial-cluster-token={token}")));
         command.stderr(Stdio::piped());
         // etcd refuses to start if a variable shadows a flag.
         for (name, _) in

@@ -10,10 +10,18 @@ use std::{
 use rotamax_base::{Error, Result};
 use rotamax_transport::write_private;
 
-use super::{bootstrap_probe::Disk, wal};
+use super::wal::LogReader;
 
 /// The one folder that etcd makes in its data directory.
 const MEMBER: &str = "member";
+/// An empty file beside etcd's own, whose change time is part of the seal.
+const STAMP: &str = "member/stamp";
+/// The file that has the token with which this member founded its cluster.
+const TOKEN: &str = "founding-token";
+/// This file exists from just before the member gives up its vote until it is seen to have one again.
+const LEARNER: &str = "learner";
+/// The file with which an operator has the member start from its disk, whatever that may lack.
+const RESUME: &str = "resume-anyway";
 
 #[derive(Clone)]
 pub struct Store(pub PathBuf);
@@ -28,27 +36,66 @@ impl Store {
         self.0.join("etcd.pid")
     }
 
-    /// Returns what the folder holds, or `None` if it has no log.
-    pub fn inspect(&self) -> Option<Disk> {
-        let position = wal::last_position(&self.data().join("member/wal"))?;
-        let recorded = fs::read_to_string(self.0.join("seal")).ok();
-        Some(Disk { sealed: recorded.is_some() && recorded == self.file_identity(), position })
+    /// Returns the folder of etcd's write-ahead log.
+    pub fn wal(&self) -> PathBuf {
+        self.data().join("member/wal")
     }
 
-    /// Records the identity of the data directory that is about to be used. A copy that is put back
-    /// in its place, however faithful, has another inode or birth time.
+    /// Whether the data directory is the very one that etcd last used.
+    pub fn is_sealed(&self) -> bool {
+        let recorded = fs::read_to_string(self.0.join("seal")).ok();
+        recorded.is_some() && recorded == self.file_identity()
+    }
+
+    /// Records the identity of the data directory that is about to be used. A copy that is put in
+    /// its place, however faithful, has another inode or birth time. One that is written over it
+    /// gives the stamp another change time.
     pub fn seal(&self) -> Result<()> {
+        let _ = fs::remove_file(self.0.join(RESUME));
+        if self.is_sealed() {
+            return Ok(());
+        }
         let member = self.data().join(MEMBER);
         let made = DirBuilder::new().recursive(true).mode(0o700).create(&member);
         made.map_err(|error| Error::from(error).at(member.display()))?;
+        write_private(&self.data().join(STAMP), "")?;
         write_private(&self.0.join("seal"), &self.file_identity().unwrap_or_default())
     }
 
     fn file_identity(&self) -> Option<String> {
-        let folder = fs::metadata(self.data().join(MEMBER)).ok()?;
+        let [folder, stamp] = [MEMBER, STAMP].map(|name| fs::metadata(self.data().join(name)).ok());
+        let (folder, stamp) = (folder?, stamp?);
         let born =
             folder.created().ok().and_then(|at| at.duration_since(std::time::UNIX_EPOCH).ok());
-        Some(format!("inode {} born {}\n", folder.ino(), born.unwrap_or_default().as_nanos()))
+        let (born, changed) =
+            (born.unwrap_or_default().as_nanos(), (stamp.ctime(), stamp.ctime_nsec()));
+        Some(format!("inode {} born {born} stamped {}.{:09}\n", folder.ino(), changed.0, changed.1))
+    }
+
+    pub fn token(&self) -> Option<u64> {
+        fs::read_to_string(self.0.join(TOKEN)).ok()?.trim().parse().ok()
+    }
+
+    pub fn save_token(&self, token: u64) -> Result<()> {
+        write_private(&self.0.join(TOKEN), &format!("{token}\n"))
+    }
+
+    pub fn is_learner(&self) -> bool {
+        self.0.join(LEARNER).exists()
+    }
+
+    pub fn mark_as_learner(&self) -> Result<()> {
+        write_private(&self.0.join(LEARNER), "")
+    }
+
+    pub fn mark_as_voter(&self) {
+        if fs::remove_file(self.0.join(LEARNER)).is_ok() {
+            let _ = fs::File::open(&self.0).and_then(|folder| folder.sync_all());
+        }
+    }
+
+    pub fn is_told_to_resume(&self) -> bool {
+        self.0.join(RESUME).exists()
     }
 
     /// Fails unless the data directory is missing, empty or etcd's, so that a user's folder of that
@@ -61,7 +108,8 @@ impl Store {
                 return Ok(None);
             }
             let mut all = entries(&data)?.into_iter().chain(in_member);
-            Ok(all.find(|path| *path != data.join(MEMBER) && *path != data.join("lost+found")))
+            Ok(all
+                .find(|path| [MEMBER, STAMP, "lost+found"].iter().all(|it| *path != data.join(it))))
         };
         let problem = match stranger() {
             Ok(None) => return Ok(()),
@@ -81,13 +129,17 @@ impl Store {
     pub fn set_aside(&self) -> Result<()> {
         self.check_data()?;
         let data = self.data();
-        let names = match self.inspect() {
+        let mut log = LogReader::default();
+        log.read_on(&self.wal());
+        let names = match log.summary() {
             Some(_) => ["data.previous", "data.latest"],
             None => ["data.unreadable", "data.unreadable.latest"],
         };
         let [first, latest] = names.map(|name| self.0.join(name));
         let is_free = |path: &PathBuf| path.symlink_metadata().is_err();
         let set_aside = || {
+            let _ = fs::remove_file(self.0.join(TOKEN));
+            let _ = fs::remove_file(data.join(STAMP));
             // These remove only folders that are empty.
             let _ = fs::remove_dir(data.join(MEMBER));
             if is_free(&data) || fs::remove_dir(&data).is_ok() {

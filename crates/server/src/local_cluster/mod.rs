@@ -22,7 +22,7 @@ use tokio::net::TcpSocket;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::ports::Ports;
-use crate::{Address, EtcdTls, FolderLock, etcd_member};
+use crate::{Address, EtcdTls, FolderLock, disk::check_format, etcd_member};
 
 const SETTINGS_FILE: &str = "cluster.json";
 const SETTINGS_VERSION: FormatVersion = FormatVersion::new("the local cluster settings", 1);
@@ -109,6 +109,17 @@ impl LocalCluster {
         let (settings, reserved_ports) = Default::default();
         let new = Self { folder: folder.canonicalize()?, settings, reserved_ports };
         Ok((Self::open(folder)?.unwrap_or(new), lock))
+    }
+
+    /// Fails if this program cannot run the cluster, because a node's folder is of another format or
+    /// etcd is unfit. Call it before anything is changed, so that the former program still can.
+    pub fn check_versions(&self) -> Result<()> {
+        for node in self.nodes() {
+            let refusal =
+                |error| Error::unavailable(format!("{} cannot start; {error}", node.name));
+            check_format(&node.folder.join("objects")).map_err(refusal)?;
+        }
+        etcd_member::check_version()
     }
 
     /// Adds nodes to the settings until there are `count`, and chooses their ports. It removes
@@ -221,7 +232,6 @@ impl LocalCluster {
     /// Starts every process that is down. Returns once every etcd member votes and the leader knows
     /// every node. `joined` must ask the leader for the pids of the nodes that it counts as up.
     pub async fn up(&self, joined: impl AsyncFn() -> Result<Vec<u32>>) -> Result<()> {
-        etcd_member::check_version()?;
         let tls = EtcdTls::of(&self.credentials(), Role::Etcd)?;
         let (mut members, mut nodes) =
             (Starting::new(self.etcd_members()), Starting::new(self.nodes()));

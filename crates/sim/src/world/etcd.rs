@@ -62,6 +62,7 @@ struct Store {
     hold: Option<Duration>,
     /// This node's transactions fail, though its other calls work.
     refused: Option<usize>,
+    is_full: bool,
     /// The records' position after their last change, even if etcd has lost it since.
     position: Option<LogPosition>,
     damage: Option<Damage>,
@@ -198,6 +199,11 @@ pub fn refuse_transactions_of(node: Option<usize>) {
     STORE.with_borrow_mut(|store| store.refused = node);
 }
 
+/// Has etcd refuse every new lease and every write as one that has reached its quota, or ends that.
+pub fn set_full(is_full: bool) {
+    STORE.with_borrow_mut(|store| store.is_full = is_full);
+}
+
 /// Delays the next transaction that is on its way, whatever becomes of its sender.
 pub fn hold_next(delay: Duration) {
     STORE.with_borrow_mut(|store| store.hold = Some(delay));
@@ -236,6 +242,10 @@ impl Store {
                 self.keys.get(key).is_some_and(|entry| entry.value < *value)
             }
         }
+    }
+
+    fn check_space(&self) -> Result<()> {
+        if self.is_full { Err(Error::no_capacity("etcd is full")) } else { Ok(()) }
     }
 
     fn term_at(&self, revision: u64) -> Term {
@@ -323,6 +333,9 @@ impl Store {
     ) -> Result<Verdict> {
         if self.refused == Some(from.node) {
             return Err(Error::unavailable("etcd refuses this transaction"));
+        }
+        if transaction.then.iter().any(|it| matches!(it, Operation::Put { .. })) {
+            self.check_space()?;
         }
         check_limits(&transaction)?;
         if !transaction.when.iter().all(|compare| self.holds(compare)) {
@@ -491,6 +504,7 @@ impl Etcd for Session {
 
     async fn grant(&self, ttl_seconds: u64) -> Result<LeaseId> {
         let grant = move |store: &mut Store| {
+            store.check_space()?;
             let ttl = Duration::from_secs(ttl_seconds);
             store.leases_granted += 1;
             store.leases.insert(store.leases_granted, Lease { ttl, expires_at: now() + ttl });

@@ -4,7 +4,7 @@ use futures::future::join;
 use rotamax_base::ErrorKind;
 use rotamax_runtime::KeyValue;
 use rotamax_sim::{FaultRates, Trigger, count_of, etcd, sleep};
-use rotamax_wire::{ListJobs, RecoverOptions, StoredCopy, record::Key};
+use rotamax_wire::{ClusterView, ListJobs, RecoverOptions, StoredCopy, record::Key};
 use rotamax_worker::{LINEAGE_KEY, STATE_PREFIX};
 
 use crate::*;
@@ -177,6 +177,119 @@ fn a_recovery_that_is_interrupted_can_be_run_again() {
         join(recover(&cluster), interrupt).await;
         assert_eq!(query(&cluster, job).await, Ok(70));
     });
+}
+
+/// etcd and node 0 lose their disks, and that node founds a cluster while the others are still down.
+async fn found_another_cluster(cluster: &Cluster) {
+    power_off(cluster);
+    etcd::erase();
+    disk::replace(0, disk::Image::default());
+    cluster.boot(0);
+    sleep(seconds(10)).await;
+}
+
+async fn assert_all_join(cluster: &Cluster) {
+    let are_up = |view: ClusterView| view.nodes.iter().all(|it| it.up) && view.strangers.is_empty();
+    eventually("all nodes are up", async || cluster.client.cluster().await.is_ok_and(are_up)).await;
+}
+
+#[test]
+fn a_node_that_founded_a_cluster_in_the_emptied_etcd_joins_after_an_interrupted_recovery() {
+    on_many_seeds(|| async {
+        let plan = JobPlan { epochs: 70, ..JobPlan::default() };
+        let (cluster, job) = start_job(NodePlan::large(3), plan).await;
+        etcd::snapshot();
+        cluster.settle().await;
+        found_another_cluster(&cluster).await;
+        power_on(&cluster);
+        assert_stops(&cluster, "etcd is empty").await;
+        // Node 0 stays down during the second attempt, so only etcd can tell of its cluster.
+        let interrupt = async {
+            while etcd::record_keys().len() < 50 {
+                sleep(Duration::from_micros(100)).await;
+            }
+            power_off(&cluster);
+            assert_eq!(count_of("recoveries of etcd"), 0, "the fault came too late");
+            [1, 2].into_iter().for_each(|node| cluster.boot(node));
+        };
+        let forced = RecoverOptions { force: true, from: None };
+        assert!(join(cluster.recover(forced), interrupt).await.0.unwrap().recovered);
+        cluster.boot(0);
+        assert_all_join(&cluster).await;
+        assert_eq!(query(&cluster, job).await, Ok(70));
+    });
+}
+
+#[test]
+fn a_node_that_founded_a_cluster_in_the_emptied_etcd_joins_after_etcd_is_emptied_again() {
+    on_many_seeds(|| async {
+        let (cluster, _) = cluster_and_old_snapshot(3).await;
+        found_another_cluster(&cluster).await;
+        power_off(&cluster);
+        etcd::erase();
+        [1, 2].into_iter().for_each(|node| cluster.boot(node));
+        sleep(seconds(5)).await;
+        cluster.boot(0);
+        recover(&cluster).await;
+        assert_all_join(&cluster).await;
+        assert_nothing_was_lost(&cluster).await;
+    });
+}
+
+/// The checker would not let a job number be used twice, so the new cluster's count is forged.
+#[test]
+fn a_cluster_can_be_recovered_after_a_job_was_submitted_to_the_emptied_etcd() {
+    on_many_seeds(|| async {
+        let (cluster, _) = cluster_and_old_snapshot(3).await;
+        found_another_cluster(&cluster).await;
+        cluster.crash(0);
+        let record = String::from_utf8(etcd::record(&Key::Cluster).unwrap()).unwrap();
+        etcd::forge_record(&Key::Cluster, record.replace(r#"_job":1"#, r#"_job":2"#).into());
+        let before = saved_files();
+        power_on(&cluster);
+        sleep(seconds(30)).await;
+        assert_eq!(cluster.client.cluster().await.unwrap().strangers.len(), 2);
+
+        let options =
+            |force, from: Option<&str>| RecoverOptions { force, from: from.map(Into::into) };
+        for options in [options(false, None), options(true, None), options(false, Some("node1"))] {
+            let refusal = cluster.recover(options).await.unwrap_err().message;
+            assert!(refusal.contains("the disks of node1, node2 belong to another"), "{refusal}");
+        }
+        assert_eq!(saved_files(), before);
+        let recovery = cluster.recover(options(true, Some("node1"))).await.unwrap();
+        assert!(recovery.recovered && recovery.warnings.len() == 1);
+        assert_all_join(&cluster).await;
+        assert_nothing_was_lost(&cluster).await;
+        assert!(!cluster.recover(RecoverOptions::default()).await.unwrap().recovered);
+    });
+}
+
+#[test]
+fn a_node_that_has_missed_a_hundred_leaders_joins_and_needs_no_forced_recovery() {
+    simulate(0, async {
+        let (cluster, job) = finished_job(4).await;
+        etcd::snapshot();
+        cluster.crash(3);
+        let old_disk = disk::image(3);
+        for round in 0..100 {
+            let leader = cluster.leader().await;
+            cluster.crash(leader);
+            cluster.boot(leader);
+            cluster.client.keep(job, round % 2 == 0).await.unwrap();
+        }
+        cluster.boot(3);
+        assert_all_join(&cluster).await;
+
+        power_off(&cluster);
+        disk::replace(3, old_disk);
+        etcd::erase();
+        power_on(&cluster);
+        recover(&cluster).await;
+        assert_all_join(&cluster).await;
+        assert_eq!(query(&cluster, job).await, Ok(3));
+    })
+    .assert_clean();
 }
 
 /// Users watch, submit and delete jobs throughout. The checker compares the recovered records with
@@ -367,5 +480,37 @@ fn whatever_a_client_was_told_survives_the_loss_of_etcd_and_the_leaders_disk_a_m
         cluster.delete(job).await.unwrap();
         lose_all().await;
         assert_eq!(cluster.status(job).await.unwrap_err().kind, ErrorKind::NotFound);
+    });
+}
+
+#[test]
+fn clients_are_told_that_etcd_is_full_and_the_cluster_goes_on_once_it_is_not() {
+    on_many_seeds(|| async {
+        let (cluster, job) = finished_job(2).await;
+        etcd::set_full(true);
+        for _ in 0..3 {
+            let refusal = cluster.client.keep(job, true).await.unwrap_err();
+            assert!(refusal.kind == ErrorKind::Unavailable, "{refusal}");
+            assert!(refusal.message.contains("etcd is full"), "{refusal}");
+        }
+        etcd::set_full(false);
+        assert!(cluster.client.keep(job, true).await.unwrap().kept);
+    });
+}
+
+#[test]
+fn a_change_that_no_node_can_save_is_made_and_says_that_it_is_only_in_etcd() {
+    on_many_seeds(|| async {
+        let (cluster, job) = finished_job(3).await;
+        let (client, nodes) = (&cluster.client, cluster.nodes());
+        nodes[1..].iter().for_each(|&node| disk::fail_writes(node, Some(ErrorKind::NoCapacity)));
+        assert!(!client.keep(job, false).await.unwrap().kept);
+        assert!(client.keep(job, true).await.unwrap().kept && client.take_warning().is_none());
+
+        disk::fail_writes(nodes[0], Some(ErrorKind::NoCapacity));
+        assert!(!client.keep(job, false).await.unwrap().kept && client.take_warning().is_some());
+        assert!(cluster.status(job).await.is_ok() && client.take_warning().is_none());
+        cluster.delete(job).await.unwrap();
+        assert!(client.take_warning().is_some());
     });
 }

@@ -2,10 +2,11 @@
 //!
 //! A response or a removal is held back until the replicas have saved the records behind it. If
 //! etcd then loses those records, a recovery brings them back, so no client has seen anything that
-//! is lost, and no file has been removed that the recovered records still need.
+//! is lost, and no file has been removed that the recovered records still need. If no node can save
+//! them, jobs must still be deleted and users revoked, so the response goes out and says so.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -13,10 +14,16 @@ use std::{
 use rotamax_base::{Caller, ErrorKind, Result};
 use rotamax_leader::{Action, Event, RequestId, SessionId};
 use rotamax_runtime::check_message_size;
-use rotamax_wire::{ClientRequest, ClientResponse, Command, Hello, LogPosition, Report, Welcome};
+use rotamax_wire::{
+    ClientRequest, ClientResponse, Command, GuardedReply, Hello, LogPosition, NodeName, Report,
+    Welcome,
+};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::records::{Alarm, Replicator};
+
+/// The cluster's view names this many of the nodes that are of another cluster.
+const STRANGERS_SHOWN: usize = 16;
 
 /// The latest log position that enough replicas have saved. Every session passes it on to its node.
 pub(super) type SafePosition = Arc<Mutex<Option<LogPosition>>>;
@@ -42,6 +49,10 @@ pub(super) struct SessionEnd {
 pub(super) struct Dispatcher {
     sessions: BTreeMap<SessionId, SessionEnd>,
     waiting_clients: BTreeMap<RequestId, oneshot::Sender<Result<ClientResponse>>>,
+    /// Those of the waiting requests that change the records.
+    changes: BTreeSet<RequestId>,
+    /// The nodes that this leader refused as being of another cluster when they last tried to join.
+    strangers: BTreeSet<NodeName>,
     replicator: Replicator,
     /// Responses and removals, each with the position that must be safe before it goes out.
     held: VecDeque<(LogPosition, Action)>,
@@ -53,7 +64,17 @@ pub(super) struct Dispatcher {
 impl Dispatcher {
     pub fn new(replicator: Replicator) -> Self {
         let (sessions, waiting_clients, held, unsent_tasks, safe_position) = Default::default();
-        Self { sessions, waiting_clients, replicator, held, unsent_tasks, safe_position }
+        let (changes, strangers) = Default::default();
+        Self {
+            sessions,
+            waiting_clients,
+            changes,
+            strangers,
+            replicator,
+            held,
+            unsent_tasks,
+            safe_position,
+        }
     }
 
     /// Returns the replicator, which the caller must tell of transactions and of updates' results.
@@ -84,11 +105,19 @@ impl Dispatcher {
             }
             Message::Join(session, mut hello, end) => {
                 self.replicator.admit(session, &mut hello)?;
+                let (name, own) = (&hello.spec.peer.name, self.replicator.position().cluster());
+                self.strangers.remove(name);
+                if hello.cluster.is_some_and(|it| it != own)
+                    && self.strangers.len() < STRANGERS_SHOWN
+                {
+                    self.strangers.insert(name.clone());
+                }
                 self.sessions.insert(session, end);
                 Event::Joined(session, hello)
             }
             Message::Ask(id, caller, request, reply) => {
                 self.waiting_clients.insert(id, reply);
+                self.changes.extend(is_change(&request).then_some(id));
                 Event::Requested(id, caller, request)
             }
         })
@@ -101,6 +130,7 @@ impl Dispatcher {
             Action::ClientResponse(_, Ok(ClientResponse::GetCluster(view))) => {
                 let safe = self.safe_position.lock().unwrap().unwrap_or(self.replicator.position());
                 view.record_replicas = self.replicator.replicas_at(safe) as u64;
+                view.strangers = self.strangers.iter().cloned().collect();
                 false
             }
             Action::ClientResponse(_, Err(error)) => error.kind != ErrorKind::Unavailable,
@@ -121,7 +151,17 @@ impl Dispatcher {
             *shared = self.replicator.safe_position(now).max(*shared);
             *shared
         };
-        while let Some((_, action)) = self.held.pop_front_if(|(needs, _)| Some(*needs) <= safe) {
+        while let Some((needs, action)) = self.held.pop_front_if(|(needs, _)| Some(*needs) <= safe)
+        {
+            let action = match action {
+                Action::ClientResponse(id, Ok(response))
+                    if self.changes.contains(&id) && self.replicator.is_only_in_etcd(needs) =>
+                {
+                    let reply = GuardedReply::OnlyInEtcd(response);
+                    Action::ClientResponse(id, Ok(ClientResponse::Guarded(reply.into())))
+                }
+                action => action,
+            };
             self.deliver(action);
         }
     }
@@ -149,9 +189,17 @@ impl Dispatcher {
                 self.sessions.remove(&session).map(drop)
             }
             Action::ClientResponse(id, response) => {
+                self.changes.remove(&id);
                 self.waiting_clients.remove(&id)?.send(response).ok()
             }
             Action::Transact { .. } => unreachable!("transactions go to etcd"),
         }
     }
+}
+
+/// Whether a request may change the records. A guarded one that names no revision only asks for it.
+fn is_change(request: &ClientRequest) -> bool {
+    use ClientRequest::{CancelJob, DeleteJob, Guarded, SubmitJob};
+    matches!(request, SubmitJob(_) | CancelJob(_) | DeleteJob(_))
+        || matches!(request, Guarded(guarded) if guarded.revision.is_some())
 }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use futures::{FutureExt, StreamExt, future::Fuse, stream::FuturesUnordered};
-use rotamax_base::{ByteSize, Error, Failpoint, Result};
+use rotamax_base::{ByteSize, Error, ErrorKind, Failpoint, Result};
 use rotamax_leader::{Action, Event, Leader, MembershipSummary, Resignation};
 use rotamax_runtime::MAX_FRAME_BYTES;
 use rotamax_wire::{RecordChange, RecordLineage, limits::MAX_MESSAGE_BYTES};
@@ -51,9 +51,12 @@ impl LeaderDriver {
         }
         if own.is_some_and(|own| own.cluster() != cluster && !lineage.has_replaced(own.cluster())) {
             self.abstain();
+            // If this fails, it is tried again when a leader refuses the node.
+            let _ = self.records.announce_if_stranger().await;
             return Err(Error::bad_input(
                 "this node's disk belongs to another cluster than etcd's records do; point the \
-                 node at that cluster's etcd, or give it an empty --dir",
+                 node at that cluster's etcd. If that etcd was emptied, keep the disk and run \
+                 `rotamax cluster recover`. Otherwise give the node an empty --dir",
             ));
         }
         let mut leader = records
@@ -181,6 +184,8 @@ impl LeaderDriver {
                 let what = format!("a transaction of the leader of term {}", fence.revision());
                 Err(self.counters.reject(what))
             }
+            // No other node would fare better.
+            Err(error) if error.kind == ErrorKind::NoCapacity => Err(error),
             // This node may still be able to renew its etcd lease, but another should try to lead.
             Err(error) => {
                 self.abstain();

@@ -5,12 +5,12 @@ use std::{collections::BTreeMap, sync::Arc};
 use rotamax_base::{Error, Result};
 use rotamax_runtime::KeyValue;
 use rotamax_wire::{
-    LogPosition, RecordChange, RecordLineage, RecordSum,
+    JobId, LogPosition, RecordChange, RecordLineage, RecordSum,
     record::{ClusterRecord, Key},
     versions::RECORDS,
 };
 
-use crate::etcd::{LINEAGE_KEY, STATE_PREFIX};
+use crate::etcd::{ARCHIVE_KEY, LINEAGE_KEY, STATE_PREFIX};
 
 /// A page stays below etcd's default limits of 128 operations and 1.5 MiB in one request.
 const PAGE_CHANGES: usize = 100;
@@ -45,7 +45,9 @@ pub(crate) struct Records(pub(super) BTreeMap<String, Arc<[u8]>>);
 impl Records {
     /// Keeps those of `found` that are records.
     pub fn from_etcd(found: Vec<KeyValue>) -> Self {
-        let is_record = |it: &KeyValue| it.key.starts_with(STATE_PREFIX) || it.key == LINEAGE_KEY;
+        let is_record = |it: &KeyValue| {
+            it.key.starts_with(STATE_PREFIX) || [LINEAGE_KEY, ARCHIVE_KEY].contains(&&*it.key)
+        };
         Self(found.into_iter().filter(is_record).map(|it| (it.key, it.value.into())).collect())
     }
 
@@ -55,7 +57,11 @@ impl Records {
         match self.0.get(LINEAGE_KEY) {
             Some(json) => {
                 let lineage = RecordLineage::from_json(json)?;
-                lineage.check(self.sum()).map(|()| Some(lineage))
+                lineage.check(self.sum())?;
+                match self.0.get(ARCHIVE_KEY) {
+                    Some(archive) => lineage.with_archive(archive).map(Some),
+                    None => Ok(Some(lineage)),
+                }
             }
             None if self.0.is_empty() => Ok(None),
             // Version 1 had no lineage.
@@ -116,9 +122,10 @@ impl Records {
         json.map(|json| serde_json::from_slice(json).map_err(Error::damaged)).transpose()
     }
 
-    pub(super) fn cluster_change(&self) -> Option<RecordChange> {
-        let (key, value) = self.0.get_key_value(&format!("{STATE_PREFIX}{}", Key::Cluster))?;
-        Some((key.clone(), Some(value.clone())))
+    /// Returns the records, other than the lineage, that a recovery may alter.
+    pub(super) fn altered_by_recovery(&self) -> impl Iterator<Item = RecordChange> {
+        let keys = [format!("{STATE_PREFIX}{}", Key::Cluster), ARCHIVE_KEY.to_owned()];
+        keys.into_iter().filter_map(|key| Some((key.clone(), Some(self.0.get(&key)?.clone()))))
     }
 
     /// Returns whether a job has ever been submitted. If none has, the records are safe to
@@ -127,10 +134,15 @@ impl Records {
         self.cluster_record().map_or(true, |record| record.is_some_and(|it| it.next_job > 1))
     }
 
-    /// Makes sure that the next `count` job numbers are not given out.
-    pub(super) fn skip_job_numbers(&mut self, count: u64) -> Result<()> {
-        if let Some(mut record) = self.cluster_record()?.filter(|_| count > 0) {
-            record.next_job += count;
+    /// Returns the number that the next job will get.
+    pub(super) fn next_job(&self) -> Result<JobId> {
+        Ok(self.cluster_record()?.map_or(1, |record| record.next_job))
+    }
+
+    /// Makes sure that no job number below `next_job` is given out.
+    pub(super) fn skip_job_numbers_below(&mut self, next_job: JobId) -> Result<()> {
+        if let Some(mut record) = self.cluster_record()?.filter(|it| it.next_job < next_job) {
+            record.next_job = next_job;
             let json = serde_json::to_vec(&record).expect("records are plain data");
             self.0.insert(format!("{STATE_PREFIX}{}", Key::Cluster), json.into());
         }

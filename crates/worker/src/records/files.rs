@@ -5,6 +5,7 @@
 //! position.P        empty; P is the latest position that the node has been told
 //! records.P         every record as it was at position P
 //! records.P.Q       the changes that lead from position Q to position P
+//! reserve           space that is kept for the changes that come when the disk is full
 //! ```
 //!
 //! A file of records is a list of pages, each `length, CRC-32, postcard`. The last page is empty.
@@ -17,6 +18,9 @@ use rotamax_wire::{DiskPositions, LogPosition, RecordChange};
 
 const POSITION_PREFIX: &str = "position.";
 const RECORDS_PREFIX: &str = "records.";
+const RESERVE: &str = "reserve";
+/// This holds some thirty small changes.
+const RESERVE_BYTES: usize = 128 << 10;
 const MAX_PAGE_BYTES: u32 = 8 << 20;
 /// A replica is rewritten whole once its files of changes are this much larger than its first file,
 /// which has every record.
@@ -49,6 +53,7 @@ struct Files {
     /// record is next saved.
     unused: Vec<String>,
     position_files: Vec<String>,
+    has_reserve: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -117,6 +122,7 @@ impl RecordFiles {
         let unused = found.iter().filter(|file| chain.binary_search(file).is_err());
         files.unused = unused.map(RecordFile::name).collect();
         files.chain = chain.into_iter().copied().collect();
+        files.has_reserve = listing.iter().any(|(name, _)| name == RESERVE);
         let names = listing.into_iter().map(|(name, _)| name);
         files.position_files = names.filter(|name| name.starts_with(POSITION_PREFIX)).collect();
 
@@ -222,8 +228,24 @@ impl RecordFiles {
         positions.saved = Some(later(positions.saved, position));
         drop(positions);
         self.remove_all_but(superseded, &file.name());
+        files.has_reserve = files.has_reserve || self.write_reserve().is_ok();
         let changes = files.chain[1..].iter().map(|file| file.bytes.max(SMALLEST_FILE_BYTES));
         Ok(changes.sum::<u64>() > files.chain[0].bytes + CHANGES_SLACK_BYTES)
+    }
+
+    fn write_reserve(&self) -> Result<()> {
+        let mut file = self.disk.create()?;
+        file.append(&vec![0; RESERVE_BYTES])?;
+        file.finish(RESERVE, false)
+    }
+
+    /// Frees the reserve, so that an update that found the disk full can succeed at its next try. A
+    /// later update takes the space again, if there is enough.
+    pub fn release_reserve(&self) {
+        let mut files = self.files.lock().unwrap();
+        if std::mem::take(&mut files.has_reserve) {
+            let _ = self.disk.remove(RESERVE);
+        }
     }
 
     /// Returns the replica's pages, which must be applied in order.

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rotamax_base::{Error, ErrorKind, Result};
-use rotamax_runtime::{Operation, Transaction};
+use rotamax_runtime::{Compare, KeyValue, Operation, Transaction};
 use rotamax_wire::{
     DiskPositions, LogPosition, NodeName, NodeSpec, RecordChange, RecordLineage, RecoverOptions,
     Recovery,
@@ -14,11 +14,12 @@ use rotamax_wire::{
 
 use super::{
     RecordReplica,
-    alarm::Alarm,
+    alarm::{Alarm, ReplacedCluster, is_stranger},
     contents::{Records, into_pages},
 };
 use crate::etcd::{
-    ALARM_KEY, Fence, KEY_PREFIX, LINEAGE_KEY, WAITING_PREFIX, transact_in_sequence,
+    ALARM_KEY, ARCHIVE_KEY, Fence, KEY_PREFIX, LINEAGE_KEY, STRANGERS_PREFIX, WAITING_PREFIX,
+    transact_in_sequence,
 };
 
 /// The most nodes that an error message lists by name.
@@ -74,6 +75,10 @@ fn nodes_in(records: &Records) -> Result<Vec<NodeSpec>> {
     records.below("nodes/").map(parse).collect()
 }
 
+fn address_in(found: &KeyValue) -> String {
+    String::from_utf8_lossy(&found.value).into_owned()
+}
+
 fn list<'a>(names: impl IntoIterator<Item = &'a NodeName>) -> String {
     let names: BTreeSet<&str> = names.into_iter().map(|name| &**name).collect();
     let shown = Vec::from_iter(names.iter().copied().take(NAMES_SHOWN)).join(", ");
@@ -119,7 +124,11 @@ impl RecordReplica {
         ask_leader: impl Future<Output = Result<T>>,
     ) -> Result<Recovery> {
         self.check_format().await?;
-        let Some((alarm, revision)) = self.find_alarm().await? else {
+        let alarm = match self.find_alarm().await? {
+            None => self.raise_alarm_for_strangers(&options).await?,
+            found => found,
+        };
+        let Some((mut alarm, revision)) = alarm else {
             return match ask_leader.await {
                 Ok(_) => Ok(Recovery::default()),
                 Err(error) if error.kind == ErrorKind::BadInput => Err(error),
@@ -140,9 +149,14 @@ impl RecordReplica {
         if !verdict.applied {
             return Err(Error::unavailable("another recovery has just finished"));
         }
-        let waiting = verdict.read.iter().filter(|found| found.key.starts_with(WAITING_PREFIX));
-        let mut addresses: Vec<String> =
-            waiting.map(|it| String::from_utf8_lossy(&it.value).into_owned()).collect();
+        // The alarm that was found may be out of date, and lack an earlier recovery's note.
+        if let Some(found) = verdict.read.iter().find(|found| found.key == ALARM_KEY) {
+            alarm = serde_json::from_slice(&found.value).map_err(Error::damaged)?;
+        }
+        let is_address = |found: &&KeyValue| {
+            [WAITING_PREFIX, STRANGERS_PREFIX].iter().any(|prefix| found.key.starts_with(prefix))
+        };
+        let mut addresses = Vec::from_iter(verdict.read.iter().filter(is_address).map(address_in));
         addresses.push(self.spec.peer.address.to_string());
         let in_etcd = Records::from_etcd(verdict.read);
         let etcd_keys: Vec<String> = in_etcd.0.keys().cloned().collect();
@@ -150,10 +164,8 @@ impl RecordReplica {
         // An interrupted recovery leaves records without a lineage. Those are of no use, and nor are
         // records that do not match their digest.
         let cluster = alarm.position.cluster();
-        let lineage = in_etcd.lineage().ok().flatten();
-        let replaced =
-            lineage.as_ref().map(|it| it.position().cluster()).filter(|&id| id != cluster);
-        let own = lineage.filter(|_| replaced.is_none());
+        alarm.replaced = ReplacedCluster::of(&in_etcd, cluster).or(alarm.replaced);
+        let own = in_etcd.lineage().ok().flatten().filter(|it| it.position().cluster() == cluster);
         let own = own.map(|lineage| Source { node: None, records: in_etcd, lineage });
         let (source, scan) = self.find_source(own, addresses, cluster, options.from).await?;
 
@@ -166,27 +178,41 @@ impl RecordReplica {
                 "{objection}. Start every node and try again. If that cannot help, see --force"
             )));
         }
-        let warnings = objections.into_iter().map(|objection| objection.message).collect();
+        if alarm.replaced.is_none() {
+            alarm.replaced = self.find_cluster_without_jobs(&scan, cluster).await;
+        }
+        let mut warnings = Vec::from_iter(objections.into_iter().map(|it| it.message));
+        if alarm.replaced.is_some_and(|it| it.next_job > 1) {
+            warnings.push("etcd had the jobs of another cluster, which are now deleted".to_owned());
+        }
         let mut recovery = Recovery { recovered: true, warnings, ..Recovery::default() };
         let (mut pages, mut last) = (Vec::new(), vec![(ALARM_KEY.to_owned(), None)]);
+        last.push((format!("{STRANGERS_PREFIX}{}", alarm.reporting_node), None));
         if let Some(Source { node, mut records, lineage }) = source {
             // Each lost change may have given out one job number.
             let known = || scan.known(&alarm).map(|(_, position)| position);
-            let lost = known().filter(|&it| !lineage.contains(it)).map(LogPosition::changes).max();
+            let lost = known().filter(|&it| !lineage.lists(it)).map(LogPosition::changes).max();
+            let lost = lost.unwrap_or(0).saturating_sub(lineage.position().changes());
+            let next_job = records.next_job()? + lost;
             records
-                .skip_job_numbers(lost.unwrap_or(0).saturating_sub(lineage.position().changes()))?;
-            let absent = scan.absent(&records)?;
-            let lineage = lineage.recovered(known(), &absent, self.runtime.random(), replaced);
-            last.push((LINEAGE_KEY.to_owned(), Some(lineage.to_json(records.sum()).into())));
+                .skip_job_numbers_below(next_job.max(alarm.replaced.map_or(0, |it| it.next_job)))?;
+            let (absent, replaced) = (scan.absent(&records)?, alarm.replaced.map(|it| it.position));
+            let next = lineage.recovered(known(), &absent, self.runtime.random(), replaced);
+            if let Some(archive) = next.archive_since(&lineage) {
+                records.0.insert(ARCHIVE_KEY.to_owned(), archive.into());
+            }
+            last.push((LINEAGE_KEY.to_owned(), Some(next.to_json(records.sum()).into())));
             records.0.remove(LINEAGE_KEY);
             (recovery.records, recovery.source) = (records.0.len() as u64, node);
             if recovery.source.is_some() {
                 // The old lineage goes in the first page, so nobody takes a mixture for the old
-                // records.
+                // records. The alarm then remembers which cluster they were of.
+                let note = (ALARM_KEY.to_owned(), Some(alarm.to_json().into()));
                 let stale = etcd_keys.into_iter().filter(|key| !records.0.contains_key(key));
-                pages = into_pages(stale.map(|key| (key, None)).chain(records.all()));
+                let changes = stale.map(|key| (key, None)).chain(records.all());
+                pages = into_pages([note].into_iter().chain(changes));
             } else {
-                last.extend(records.cluster_change());
+                last.extend(records.altered_by_recovery());
             }
         }
         pages.push(last);
@@ -199,6 +225,65 @@ impl RecordReplica {
             tracing::warn!("the recovery was forced, although {warning}");
         }
         Ok(recovery)
+    }
+
+    /// Looks for nodes that are refused because their disks are of another cluster than etcd's
+    /// records. If there are any it fails, unless the operator has chosen the records of one. It then
+    /// raises the alarm, and returns it with its revision.
+    async fn raise_alarm_for_strangers(
+        &self,
+        options: &RecoverOptions,
+    ) -> Result<Option<(Alarm, u64)>> {
+        self.announce_if_stranger().await?;
+        let Some(lineage) = self.peek_lineage().await? else { return Ok(None) };
+        let announced = self.etcd.peek(STRANGERS_PREFIX).await?;
+        let addresses = announced.iter().map(address_in).collect();
+        let answers = self.scan_all(addresses).await.into_iter().flat_map(|(_, answer)| answer);
+        let strangers: BTreeMap<_, _> =
+            answers.filter(|(_, it)| is_stranger(it.latest, &lineage)).collect();
+        if strangers.is_empty() {
+            return Ok(None);
+        }
+        let chosen = options.from.as_ref().filter(|_| options.force);
+        let chosen = chosen.and_then(|node| Some((node, strangers.get(node)?.replica?)));
+        let Some((node, position)) = chosen else {
+            let with_replicas = strangers.iter().filter(|(_, it)| it.replica.is_some());
+            let sources = list(with_replicas.map(|(name, _)| name));
+            return Err(Error::unavailable(format!(
+                "the disks of {} belong to another cluster than etcd's records do. If etcd was \
+                 emptied, start all that cluster's nodes, and add --force and --from with one that \
+                 has a replica of its records ({}). That deletes the jobs that etcd has now",
+                list(strangers.keys()),
+                if sources.is_empty() { "none so far" } else { &sources }
+            )));
+        };
+        let alarm = Alarm::for_stranger(node, position);
+        // The recovery deletes this key, so a late copy of the transaction cannot follow it.
+        let key = format!("{STRANGERS_PREFIX}{node}");
+        let found = announced.iter().find(|it| it.key == key);
+        let when = vec![
+            Compare::CreatedAt { revision: found.map_or(u64::MAX, |it| it.created_at), key },
+            Compare::CreatedAt { key: ALARM_KEY.to_owned(), revision: 0 },
+        ];
+        let verdict = self.etcd.transact(Transaction { when, then: alarm.raising() }).await?;
+        match verdict.applied {
+            true => Ok(Some((alarm, verdict.revision))),
+            false => Err(Error::unavailable("another recovery has just begun")),
+        }
+    }
+
+    /// Returns a cluster other than `cluster` that some node has a replica of, and that never had a
+    /// job. It was founded in an emptied etcd, which has since been emptied again.
+    async fn find_cluster_without_jobs(
+        &self,
+        scan: &ReplicaScan,
+        cluster: u64,
+    ) -> Option<ReplacedCluster> {
+        let replicas =
+            scan.answers.values().filter_map(|(address, it)| Some((it.replica?, address)));
+        let (_, address) = replicas.filter(|(position, _)| position.cluster() != cluster).max()?;
+        let records = self.read_replica(address).await.ok()?;
+        ReplacedCluster::of(&records, cluster).filter(|it| it.next_job == 1)
     }
 
     /// Scans the replicas of the nodes at `addresses`, and those that the best records found so far
@@ -226,7 +311,7 @@ impl RecordReplica {
             }
             let is_better = |&(position, node, _): &(LogPosition, &NodeName, &str)| match &source {
                 Some(source) if from.is_some() => source.node != from,
-                Some(source) if source.lineage.contains(position) => false,
+                Some(source) if source.lineage.lists(position) => false,
                 // The node has since followed these records, and has only kept an old replica.
                 Some(source)
                     if scan.answers[node].1.latest.is_some_and(|it| source.lineage.lists(it)) =>

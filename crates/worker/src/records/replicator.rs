@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use rotamax_base::Result;
+use rotamax_base::{ErrorKind, Result};
 use rotamax_leader::{SessionId, Write};
 use rotamax_wire::{
     Hello, LogPosition, NodeSpec, RecordChange, RecordLineage, RecordSum, Term, Timeouts,
@@ -22,7 +22,7 @@ use super::{
     alarm::Alarm,
     contents::{Records, into_pages},
 };
-use crate::etcd::{LINEAGE_KEY, STATE_PREFIX};
+use crate::etcd::{ARCHIVE_KEY, LINEAGE_KEY, STATE_PREFIX};
 
 /// There is one more replica than is waited for, so that a slow replica delays nothing.
 const REPLICAS: usize = 3;
@@ -114,6 +114,8 @@ impl Replicator {
         if !changes.is_empty() {
             let mut lineage = self.lineage.clone();
             lineage.advance(self.writer);
+            let archive = lineage.archive_since(&self.lineage);
+            changes.extend(archive.map(|json| (ARCHIVE_KEY.to_owned(), Some(json.into()))));
             // A transaction never writes a key twice.
             for (key, value) in &changes {
                 let old_and_new = self.records.0.get(key).into_iter().chain(value);
@@ -244,7 +246,8 @@ impl Replicator {
     pub fn finish(&mut self, now: Duration, update: &Update, result: Result<bool>) {
         let Some(candidate) = self.candidates.get_mut(&update.session) else { return };
         candidate.is_sending = false;
-        candidate.needs_all = result != Ok(false);
+        // A disk that is nearly full may still take the changes alone.
+        candidate.needs_all = result.clone().unwrap_or_else(|it| it.kind != ErrorKind::NoCapacity);
         let Err(error) = result else {
             (candidate.replica, candidate.due_at) = (Some(update.position), None);
             return;
@@ -275,6 +278,11 @@ impl Replicator {
             Some(last) => self.saved_by_machine().get(last).copied(),
             None => Some(self.position()),
         }
+    }
+
+    /// Returns whether no node in session has saved the records as far as `position`.
+    pub fn is_only_in_etcd(&self, position: LogPosition) -> bool {
+        self.candidates.values().all(|it| it.replica < Some(position))
     }
 
     /// Returns how many machines that are up have the records as they were at `position`, or later.

@@ -1,7 +1,10 @@
 use futures::FutureExt;
 use rotamax_base::ErrorKind;
-use rotamax_runtime::{Responder, Transaction};
-use rotamax_wire::{RecordLineage, RecoverOptions, Recovery, Request, record::Key};
+use rotamax_runtime::{Disk, Responder, Transaction};
+use rotamax_wire::{
+    RecordLineage, RecoverOptions, Recovery, Request,
+    record::{ClusterRecord, Key},
+};
 
 use super::*;
 use crate::{
@@ -13,7 +16,10 @@ const CLUSTER: u64 = 7;
 
 /// Adds a node that serves its replica of the records.
 fn replica(world: &Arc<World>, name: &str) -> Arc<RecordReplica> {
-    let replica = world.records(&world.node(name));
+    serve(world, name, world.records(&world.node(name)))
+}
+
+fn serve(world: &World, name: &str, replica: Arc<RecordReplica>) -> Arc<RecordReplica> {
     let served = replica.clone();
     world.listen(name, move |connection, request| {
         let replica = served.clone();
@@ -177,4 +183,76 @@ fn a_history_does_not_win_in_silence_because_it_has_been_recovered() {
             assert!(lineage.position().term_at(1) > rehearsal.position().term_at(1_000_000));
         });
     }
+}
+
+/// etcd was restored from a snapshot while a node with later changes was down, and has run on.
+#[test]
+fn a_node_of_another_history_raises_the_alarm_however_many_leaders_have_passed() {
+    let mut records = Records::default();
+    let mut lead = |writer| {
+        let lineage = records.lineage().unwrap().unwrap_or(RecordLineage::new(CLUSTER));
+        let copy = Records(records.0.clone());
+        let mut leader = Replicator::new(copy, lineage, 1, writer, Timeouts::default());
+        let changes = leader.begin(vec![(Key::Policy, Some(writer.to_le_bytes().into()))]);
+        changes.into_iter().for_each(|change| records.apply(change));
+        leader.confirm();
+        leader
+    };
+    let mut first = lead(1);
+    let shared = first.position();
+    first.begin(vec![(Key::Policy, None)]);
+    first.confirm();
+    for writer in 2..200 {
+        let mut leader = lead(writer);
+        for (position, is_admitted) in [(shared, true), (first.position(), false)] {
+            let mut hello = hello("away");
+            hello.records.latest = Some(position);
+            assert_eq!(leader.admit(0, &mut hello).is_ok(), is_admitted, "leader {writer}");
+        }
+    }
+}
+
+#[test]
+fn a_replica_has_space_in_reserve_for_changes_that_come_when_its_disk_is_full() {
+    World::run(async |world| {
+        let (disk, node) = (MemoryDisk::default(), world.node("a"));
+        let files = RecordFiles::open(Arc::new(disk.clone())).unwrap();
+        let replica =
+            RecordReplica::new(&node.shared, &world.etcd, files, &node.store, &node.peers);
+        let (replica, mut replicator) = (serve(world, "a", replica), replicator(&["a"]));
+        write(&mut replicator, &replica, "before").await;
+        let used: u64 = disk.list().unwrap().iter().map(|(_, bytes)| bytes).sum();
+        disk.names().capacity_bytes = Some(used as usize);
+        for (value, is_saved) in [("first try", false), ("second try", true), ("later", true)] {
+            write(&mut replicator, &replica, value).await;
+            assert_eq!(replicator.is_only_in_etcd(replicator.position()), !is_saved);
+            world.runtime.sleep(TIMEOUT / 4).await;
+        }
+    });
+}
+
+#[test]
+fn the_job_numbers_of_a_cluster_that_a_recovery_replaces_are_not_used_again() {
+    let count = |id, next_job| {
+        let record = ClusterRecord { next_job, ..ClusterRecord::new(id) };
+        vec![(Key::Cluster, Some(serde_json::to_vec(&record).unwrap()))]
+    };
+    World::run(async |world| {
+        let (old, mut replicator) = (replica(world, "a"), replicator(&["a"]));
+        replicator.begin(count(CLUSTER, 3));
+        replicator.confirm();
+        write(&mut replicator, &old, "old").await;
+        let mut new =
+            Replicator::new(Records::default(), RecordLineage::new(9), 1, 2, Timeouts::default());
+        let then = new
+            .begin(count(9, 6))
+            .into_iter()
+            .map(|(key, value)| put(key, value.unwrap().to_vec()));
+        world.etcd.transact(Transaction { when: Vec::new(), then: then.collect() }).await.unwrap();
+
+        let options = RecoverOptions { force: true, from: Some("a".into()) };
+        old.recover(options, async { Ok(()) }).await.unwrap();
+        assert_eq!(policy_in_etcd(world).await, b"old");
+        assert_eq!(Records::from_etcd(world.etcd.peek("").await.unwrap()).next_job(), Ok(6));
+    });
 }

@@ -2,7 +2,7 @@
 //! empty page marks the end.
 
 use futures::{StreamExt, stream};
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_runtime::Responder;
 use rotamax_wire::{DiskPositions, NodeName, ReadRecords, RecordChange, SaveRecords, ScanRecords};
 
@@ -47,7 +47,13 @@ impl RecordReplica {
             writer = self.runtime.blocking(append).await;
         }
         let files = self.files.clone();
-        let add = self.runtime.blocking(move || files.add(writer?, after, position));
+        let add = self.runtime.blocking(move || {
+            let added = writer.and_then(|writer| files.add(writer, after, position));
+            if added.as_ref().is_err_and(|error| error.kind == ErrorKind::NoCapacity) {
+                files.release_reserve();
+            }
+            added
+        });
         reply_with(&mut connection, add).await
     }
 

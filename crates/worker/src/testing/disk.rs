@@ -20,6 +20,8 @@ pub struct Names {
     pub lacks_packs: bool,
     pub reads_fail: bool,
     pub removals_fail: bool,
+    /// The bytes that all the files together may have.
+    pub capacity_bytes: Option<usize>,
 }
 
 #[derive(Clone, Default)]
@@ -91,6 +93,11 @@ impl NewFile for MemoryFile {
 
     fn finish_linked(self: Box<Self>, names: &[String], _durable: bool) -> Result<()> {
         self.0.sync_removals()?;
+        let used: u64 = self.0.list()?.iter().map(|(_, bytes)| bytes).sum();
+        let needed = used as usize + self.1.lock().unwrap().len();
+        if self.0.names().capacity_bytes.is_some_and(|capacity| needed > capacity) {
+            return Err(Error::no_capacity("the disk is full"));
+        }
         self.0.names().present.extend(names.iter().map(|name| (name.clone(), self.1.clone())));
         Ok(())
     }

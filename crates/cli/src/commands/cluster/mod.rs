@@ -56,7 +56,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         Action::Recover(args) => recover::run(args, path, global),
         Action::Down => down(path, global),
         Action::Forget { node } => {
-            let cluster = Blocking::connect(path)?;
+            let cluster = Blocking::connect(path)?.warning_through(crate::output::warn_of);
             cluster.run(cluster.ask(ForgetNode { node: node.as_str().into() }))?;
             global.report(&json!({ "forgotten": node }), |_| format!("{node} is forgotten"))
         }

@@ -31,6 +31,8 @@ struct Status {
     rejections: Option<u64>,
     transactions: Option<u64>,
     reports: Option<u64>,
+    /// The nodes that the leader has refused, because their disks belong to another cluster.
+    strangers: Vec<String>,
     nodes: Vec<Node>,
     etcd: Vec<Member>,
 }
@@ -154,6 +156,7 @@ impl From<ClusterView> for Status {
             rejections: Some(view.rejections),
             transactions: Some(view.transactions),
             reports: Some(view.reports),
+            strangers: view.strangers.iter().map(ToString::to_string).collect(),
             nodes,
             etcd: Vec::new(),
         }
@@ -223,6 +226,13 @@ fn text(status: &Status) -> String {
     }
     if let Some(replicas) = status.record_replicas {
         let _ = writeln!(text, "Records: in etcd, with {replicas} replicas on nodes");
+    }
+    if !status.strangers.is_empty() {
+        let _ = writeln!(
+            text,
+            "Refused: {}, with disks of another cluster. If etcd was emptied, run `rotamax cluster recover`",
+            status.strangers.join(", ")
+        );
     }
     if !status.etcd.is_empty() {
         let members: Vec<_> =

@@ -54,6 +54,7 @@ pub fn run(args: Args, folder: &Path, global: &Global) -> Result<()> {
         return Err(Error::bad_input("a new cluster needs --nodes and --memory"));
     }
     let (mut cluster, _lock) = LocalCluster::open_to_change(folder)?;
+    cluster.check_versions()?;
     cluster.grow(args.nodes.unwrap_or(0).into())?;
     args.apply(&mut cluster)?;
     check_nodes(&cluster)?;

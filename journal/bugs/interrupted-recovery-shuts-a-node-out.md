@@ -1,0 +1,14 @@
+# An interrupted recovery shut a node out
+
+**How it showed.** A node with an empty disk had founded a cluster in the emptied etcd. The recovery was interrupted and
+run again, and that node was then refused for ever.
+
+**Cause.** The identity of the replaced cluster came from the lineage in etcd, which the first attempt had deleted.
+
+**Fix.** The transaction that deletes that lineage also notes the cluster in the alarm. If etcd has been emptied once
+more, a recovery takes it from the nodes' replicas, provided that it never had a job.
+
+**Tests.** `a_node_that_founded_a_cluster_in_the_emptied_etcd_joins_after_an_interrupted_recovery`, and the same
+`_after_etcd_is_emptied_again`.
+
+**Cost.** One more field in the alarm.
