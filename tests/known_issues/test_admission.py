@@ -3,7 +3,7 @@
 import random
 
 from . import known_issue, symptom
-from .clusters import MIB, PATIENT, REFUSED, describe, run, size_in, write_table
+from .clusters import MIB, PATIENT, REFUSED, describe, size_in, write_table
 
 
 def long_names(count: int, letters: int) -> list[str]:
@@ -63,20 +63,3 @@ def test_uneven_rows_admitted_then_stalled(local_cluster):
         symptom(job["admitted"] and job["state"] != "done", f"it was admitted, but {describe(job)}")
         too_little, enough = (too_little, memory) if job["admitted"] else (memory, enough)
         cluster.run("delete", job["job"])
-
-
-@known_issue("job-that-fits-is-refused")
-def test_job_that_fits_is_refused(local_cluster, monkeypatch):
-    # With long labels `plan` misses by much. With ordinary text it misses by some tens of bytes.
-    labels = long_names(200, letters=4000)
-    write_table("table.csv", "label,text", ((it, f"w{n % 50}") for n, it in enumerate(labels)))
-    cluster = local_cluster(options=PATIENT)
-    submit = ["submit", "table.csv", "--shared", "--ngrams", 1, "--epochs", 1, "--wait"]
-    first = cluster.run(*submit)["job"]
-    plan = ["plan", "--like", first, "--epochs", 1, "--nodes", 2, "--memory", "128MiB"]
-    disk_bytes = 2 * MIB
-    monkeypatch.setenv("ROTAMAX_CLUSTER", str(cluster.connection))
-    run(*plan, "--disk", disk_bytes)
-
-    outcome = local_cluster(options=[*PATIENT, "--disk", disk_bytes]).attempt(*submit)
-    symptom(outcome.status == REFUSED, f"`plan` says that it fits, but: {outcome.error}")

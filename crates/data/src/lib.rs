@@ -66,7 +66,7 @@ pub use ingest::{
     numbering::{Counts, Numbered, NumberedFeatures, Numbering},
     parser::{Forecast, Parser},
     sections,
-    shard::{count_terms, counting_memory_bytes, rank_bytes},
+    shard::{count_terms, counting_memory_bytes, listed_terms, rank_bytes},
     shuffle::{Run, Scatterer, assemble, assemble_page},
     spill_store::SpillStore,
     summary::{FeatureChoice, Summary},

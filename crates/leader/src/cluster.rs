@@ -23,6 +23,8 @@ use crate::{
 
 /// While an object is being spread, each of its copies serves at most this many receivers at once.
 const FAN_OUT: usize = 6;
+/// A task is given at most this many destinations, so that it fits in one message.
+const MAX_DESTINATIONS: usize = 1024;
 
 /// The leader's state, except for its jobs and its accounts.
 pub(crate) struct Cluster {
@@ -206,8 +208,8 @@ impl Cluster {
         Located { object, storage_nodes: peers.collect() }
     }
 
-    /// Returns where to save an object of `bytes`: on the node `near` if it has space, and on the
-    /// nodes that follow it on the hash ring. The first two of those take turns.
+    /// Returns where a task saves an object of about `bytes`: on the node `near` if it has space, and
+    /// on the nodes that follow it on the hash ring. The first two of those take turns.
     pub fn destination(
         &mut self,
         near: &NodeName,
@@ -216,13 +218,55 @@ impl Cluster {
         durability: Durability,
     ) -> Destination {
         let swaps_followers = self.next_hashed_turn() % 2 == 1;
-        destinations::near(&self.members, near, bytes, copies, durability, swaps_followers)
+        let to =
+            destinations::near(&self.members, near, bytes, copies, durability, swaps_followers);
+        self.expect_save(to, bytes)
+    }
+
+    /// Returns where a task saves several objects of about these sizes. That is one destination for
+    /// all of them, if enough disks have ample space. Otherwise they are dealt out in turn to several.
+    pub fn destinations(
+        &mut self,
+        near: &NodeName,
+        sizes: &[u64],
+        copies: u8,
+        durability: Durability,
+    ) -> Vec<Destination> {
+        let (bytes, swaps_followers) = (sizes.iter().sum(), self.next_hashed_turn() % 2 == 1);
+        let to =
+            destinations::near(&self.members, near, bytes, copies, durability, swaps_followers);
+        let mut first = to.candidates.iter().take(copies.into());
+        if first.all(|peer| destinations::has_ample_space(&self.members[&peer.name], bytes)) {
+            return vec![self.expect_save(to, bytes)];
+        }
+        let count = sizes.len().clamp(1, MAX_DESTINATIONS);
+        let share = |first: usize| sizes[first..].iter().step_by(count).sum();
+        (0..count).map(|first| self.destination(near, share(first), copies, durability)).collect()
+    }
+
+    /// Counts a save against the disks that it will try first, so that later ones avoid them if
+    /// they are nearly full.
+    fn expect_save(&mut self, to: Destination, bytes: u64) -> Destination {
+        for peer in to.candidates.iter().take(to.copies.into()) {
+            self.members.add_incoming_bytes(&peer.name, bytes);
+        }
+        to
+    }
+
+    /// Returns where a client saves a piece of an upload. It names only nodes that have the space.
+    pub fn upload_destination(&mut self, near: &NodeName, bytes: u64, copies: u8) -> Destination {
+        let (swaps_followers, members) = (self.next_hashed_turn() % 2 == 1, &self.members);
+        let mut to =
+            destinations::near(members, near, bytes, copies, Durability::Fsynced, swaps_followers);
+        to.candidates.retain(|peer| members[&peer.name].free_disk_bytes() > bytes);
+        to
     }
 
     /// Like [`Self::destination`], but the nodes do not take turns. So everything that is saved near
     /// one node ends up on the same machines.
-    pub fn fixed_destination(&self, near: &NodeName, bytes: u64, copies: u8) -> Destination {
-        destinations::near(&self.members, near, bytes, copies, Durability::Fsynced, false)
+    pub fn fixed_destination(&mut self, near: &NodeName, bytes: u64, copies: u8) -> Destination {
+        let to = destinations::near(&self.members, near, bytes, copies, Durability::Fsynced, false);
+        self.expect_save(to, bytes)
     }
 
     /// Tells the node `to` to fetch a copy of the object.

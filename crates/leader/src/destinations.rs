@@ -43,11 +43,18 @@ pub(crate) fn scratch(members: &Membership, node: &NodeName, spill: bool) -> Des
     Destination { candidates, copies: 1, durability: Durability::Scratch }
 }
 
-/// Returns up to `count` nodes that can take an object of `bytes`, best first. Each is on a different
-/// machine, and none is on a machine in `taken_hosts`.
+/// Whether the node has space for several objects of this size. Sizes are often only estimates, and
+/// repairs may be on their way too.
+pub(crate) fn has_ample_space(member: &Member, bytes: u64) -> bool {
+    member.expected_free_bytes() > 8 * i128::from(bytes)
+}
+
+/// Returns up to `count` nodes for an object of `bytes`, best first. Each is on a different machine,
+/// and none is on a machine in `taken_hosts`.
 ///
 /// It walks the hash ring from `near`. It prefers healthy nodes outside the zone of `near`, then
-/// healthy nodes in any zone, and then any node that has the space.
+/// healthy nodes in any zone, and then the emptiest ones. Those that lack the space come last, but are
+/// not left out, because the object may turn out smaller.
 ///
 /// With `swaps_followers`, the first two nodes after `near` change places. Callers set it for half
 /// of their objects, so that one follower's link does not carry every second copy.
@@ -64,8 +71,7 @@ pub(crate) fn candidates<'a>(
     let ring = after.iter().chain(before).map(|name| &members[name]);
     let home_zone = members.get(near).and_then(|member| member.spec.zone.as_ref());
     let is_healthy = |member: &&Member| {
-        // It must have space for several such objects, because other saves may be on their way.
-        member.free_disk_bytes() > bytes.saturating_mul(8)
+        has_ample_space(member, bytes)
             && !members.is_quarantined(member)
             && (member.name() == near || !member.has_slow_link)
     };
@@ -86,15 +92,21 @@ pub(crate) fn candidates<'a>(
     chosen
 }
 
-/// The nodes with more than `bytes` free, emptiest first, but with the quarantined ones last.
+/// The nodes that are up, emptiest first. But the quarantined ones come after the others, and those
+/// that lack `bytes` come last of all.
 fn by_free_space(members: &Membership, bytes: u64) -> Vec<&Member> {
-    let mut nodes = Vec::from_iter(members.up().filter(|it| it.free_disk_bytes() > bytes));
-    nodes.sort_by_key(|it| (members.is_quarantined(it), Reverse(it.free_disk_bytes())));
+    let mut nodes = Vec::from_iter(members.up());
+    nodes.sort_by_key(|it| {
+        let lacks_space = it.free_disk_bytes() <= bytes;
+        (lacks_space, members.is_quarantined(it), Reverse(it.expected_free_bytes()))
+    });
     nodes
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use rotamax_wire::NodeSpec;
 
     use super::*;
@@ -114,6 +126,32 @@ mod tests {
         assert_eq!(chosen(&members, &ring[2], true), in_order([2, 0, 3, 1]));
         members.add_stored_bytes(&ring[3], spec(0).disk_bytes - 2000);
         assert_eq!(chosen(&members, &ring[2], false), in_order([2, 0, 1, 3]));
+    }
+
+    /// Two batches are saved at once, and neither would fit on one disk.
+    #[test]
+    fn batches_are_spread_over_as_many_small_disks_as_they_need() {
+        let small = |session| NodeSpec { disk_bytes: 3500, ..spec(session) };
+        let mut cluster = cluster_of((0..100).map(small));
+        let mut save = || cluster.destinations(&node(0), &[1000; 64], 2, Durability::Fsynced);
+        let mut blocks_by_node = BTreeMap::new();
+        for to in [save(), save()].concat() {
+            for peer in &to.candidates[..2] {
+                *blocks_by_node.entry(peer.name.clone()).or_insert(0) += 1;
+            }
+        }
+        assert_eq!(blocks_by_node.values().sum::<u32>(), 2 * 2 * 64);
+        assert_eq!(blocks_by_node.values().max(), Some(&3));
+
+        let mut roomy = cluster_of((0..100).map(spec));
+        assert_eq!(roomy.destinations(&node(0), &[1000; 64], 2, Durability::Fsynced).len(), 1);
+    }
+
+    #[test]
+    fn a_task_may_try_to_save_though_the_estimate_of_its_output_fits_nowhere() {
+        let mut cluster = cluster_of((0..3).map(spec));
+        let to = cluster.destination(&node(0), spec(0).disk_bytes, 2, Durability::Fsynced);
+        assert_eq!(to.candidates.len(), 3);
     }
 
     #[test]

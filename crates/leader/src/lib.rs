@@ -267,6 +267,7 @@ impl Leader {
     /// heartbeat interval, and less often if there are many objects.
     fn review(&mut self) {
         self.cluster.members.find_slow_links();
+        self.cluster.members.age_incoming_bytes();
         self.request_handler().expire_jobs();
         let desired = self.jobs.review(&mut self.cluster);
         self.request_handler().end_unfinished_uploads();

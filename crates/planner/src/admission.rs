@@ -176,7 +176,31 @@ pub fn admit(needs: &Needs, nodes: &[&NodeSpec], taken: Taken) -> Verdict {
     }
 }
 
-fn admit_to_disks(needs: &Needs, nodes: &[&NodeSpec], taken: Taken) -> Verdict {
+/// How much more disk is enough for the job, if it is shared equally among the nodes. It can be more
+/// than is `short`, because each disk has a part that cannot be used, and the chunks grow with it.
+fn advised_disk(needs: &Needs, nodes: &[&NodeSpec], others: Reservation, short: u64) -> ByteSize {
+    let short_with = |more_bytes: u64| {
+        let enlarge = |node: &&NodeSpec| NodeSpec {
+            disk_bytes: node.disk_bytes + more_bytes.div_ceil(nodes.len() as u64),
+            ..(*node).clone()
+        };
+        let enlarged = Vec::from_iter(nodes.iter().map(enlarge));
+        let nodes = Vec::from_iter(&enlarged);
+        let need = needs.reservation(&nodes).and(others).bytes();
+        need.saturating_sub(capacity_bytes(&nodes, needs.replicas))
+    };
+    let (mut more_bytes, mut factor) = (short, 1);
+    while more_bytes < 1 << 56
+        && let short @ 1.. = short_with(more_bytes)
+    {
+        more_bytes = more_bytes.saturating_add(short.saturating_mul(factor));
+        factor *= 2;
+    }
+    rounded_up(more_bytes.saturating_add(more_bytes / 64))
+}
+
+/// Like [`admit`], but looks only at the disks.
+pub fn admit_to_disks(needs: &Needs, nodes: &[&NodeSpec], taken: Taken) -> Verdict {
     let replicas = needs.replicas;
     let (capacity, reservation) = (capacity_bytes(nodes, needs.replicas), needs.reservation(nodes));
     let (need, need_of_all) = (reservation.bytes(), reservation.and(taken.reserved).bytes());
@@ -195,7 +219,7 @@ fn admit_to_disks(needs: &Needs, nodes: &[&NodeSpec], taken: Taken) -> Verdict {
             false => Verdict::Later(format!("other jobs to finish: {}", figures(taken.now_bytes))),
         };
     }
-    let (figures, short) = (figures(need_of_all - need), ByteSize(need_of_all - capacity));
+    let figures = figures(need_of_all - need);
     let may_fit_later = reservation.and(taken.stored).bytes() <= capacity;
     // Its files would wait on the disks, where they must not take what other jobs were promised.
     let can_wait = taken.reserved.bytes().saturating_add(needs.upload_disk_bytes()) <= capacity;
@@ -204,6 +228,7 @@ fn admit_to_disks(needs: &Needs, nodes: &[&NodeSpec], taken: Taken) -> Verdict {
             "other jobs to finish, which will show whether it fits: {figures} until they do"
         ));
     }
+    let short = advised_disk(needs, nodes, taken.reserved, need_of_all - capacity);
     Verdict::Never(refusal(format!(
         "{figures}. It would fit with {short} more: add disk or nodes, or delete jobs{}{}",
         if may_fit_later { ". It may also fit once the running jobs have finished" } else { "" },

@@ -119,7 +119,12 @@ impl Needs {
         let extras = indexes.max(shape.data_bytes() / 8) + Sampler::most_sample_bytes(shape);
         let names = self.catalogue_bytes() + 4 * u64::from(shape.features);
         let runs = shape.data_bytes() + shape.rows * RUN_ROW_BYTES + names + extras;
-        let scattering = runs + measured.parsed_bytes + nodes * 2 * measured.largest_chunk_bytes;
+        // A run is never split, and can be several times as large as its chunk. With one to spare for
+        // each node, some disk has space for the next.
+        let chunk_bytes = measured.parsed_bytes.saturating_sub(measured.summary_bytes);
+        let growth = (runs as f64 / chunk_bytes.max(1) as f64).max(2.0);
+        let spare_bytes = (growth * measured.largest_chunk_bytes as f64) as u64;
+        let scattering = runs + measured.parsed_bytes + nodes * spare_bytes;
         // Uploaded files are parsed only before the example blocks exist, so the space that is
         // retained for those is free. Other files may be parsed again, to replace a lost block.
         let unused = if self.upload_bytes > 0 { self.on_disk(shape.data_bytes()) } else { 0 };

@@ -4,6 +4,7 @@
 #![warn(missing_docs)]
 
 mod admission;
+mod chunks;
 mod cost;
 mod disk;
 mod footprint;
@@ -14,7 +15,8 @@ mod placement;
 mod problem;
 mod steps;
 
-pub use admission::{Taken, Verdict, admit};
+pub use admission::{Taken, Verdict, admit, admit_to_disks};
+pub use chunks::{CHUNK_MEMORY_FACTOR, expected_sizes, fitting_chunk_bytes, small_chunk_bytes};
 pub use cost::{
     ASSUMED_LEADER_CORES, batch_count, estimated_workload, hop_seconds_workload, lap_cost,
     measured_workload, plausible_workloads, rescaled_workload,

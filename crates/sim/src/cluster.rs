@@ -172,7 +172,8 @@ impl Cluster {
         (0..self.plans.len()).collect()
     }
 
-    pub(crate) fn plans(&self) -> &[NodePlan] {
+    /// The plan of each node.
+    pub fn plans(&self) -> &[NodePlan] {
         &self.plans
     }
 

@@ -10,12 +10,12 @@ use rotamax_base::{Digest, Result};
 use rotamax_client::{Input, NewJob};
 use rotamax_data::{
     Catalogue, Chunk, Counts, FeatureChoice, Numbered, Parser, Piece, ReadOptions, Run, Scatterer,
-    Summary, assemble, assemble_page, bucket_count, count_terms, rank_bytes, sections::section,
+    Summary, assemble, assemble_page, bucket_count, count_terms, sections::section,
 };
 use rotamax_kernel::mix;
 use rotamax_model::{Inheritance, Partial, Query, ScoreTable};
 use rotamax_planner::{Footprint, Needs, StepMemory};
-use rotamax_wire::{Measured, Object, Priority};
+use rotamax_wire::{Measured, Object, Parsed, Priority, StoredChunk, StoredSummary};
 
 const FEATURES: u64 = 12;
 /// How many classes each query asks for.
@@ -211,7 +211,7 @@ impl JobPlan {
         let (_, header) = self.values.file_format();
         let rows = parts.iter().flat_map(|(_, text)| &text[header.len()..]);
         let text = Vec::from_iter(header.as_bytes().iter().chain(rows).copied());
-        let Ingested { catalogue, stats, example_blocks: stored, order, header_bytes } =
+        let Ingested { catalogue, stats, example_blocks: stored, order, header_bytes, page_bytes } =
             ingest(&parts[0].0, &text, &options)?;
         let inheritance =
             parent.map(|it| Inheritance::new(&catalogue, &it.catalogue)).transpose()?;
@@ -244,7 +244,10 @@ impl JobPlan {
             Ok(())
         })?;
 
-        let measured = measure(&parts, catalogue.options(), &catalogue, header_bytes)?;
+        let stats_bytes = postcard::to_stdvec(&stats).expect("stats are plain data").len() as u64;
+        let scaled_columns = stats.columns.len() as u32;
+        let measured = Measured { scaled_columns, ..measure(&parts, catalogue.options())? }
+            .with_catalogue(header_bytes, page_bytes, stats_bytes);
         let parent_bytes = Vec::from_iter(parent_blocks.iter().map(|block| block.bytes));
         let admitted =
             Layout::worst_case(&config, layout.shape, measured.scaled_columns, &parent_bytes);
@@ -342,6 +345,8 @@ struct Ingested {
     example_blocks: Vec<ExampleBlock>,
     order: ClassOrder,
     header_bytes: u64,
+    /// The bound on the size of the catalogue's pages, which is all that admission knows of them.
+    page_bytes: u64,
 }
 
 /// Runs the steps of ingest in their simplest form: all the rows are one chunk, and all the terms
@@ -353,9 +358,10 @@ fn ingest(name: &str, text: &[u8], options: &ReadOptions) -> Result<Ingested> {
     }
     let buckets = (0..bucket_count(0)).map(|bucket| section(&chunk.term_list, bucket));
     let shard = count_terms(&[buckets.collect::<Result<_>>()?], options)?;
-    let Numbered { header, numbering, .. } = Counts::new(summary, [section(&shard, 1)?], options)?
-        .number_features()?
-        .finish_with(|_| section(&shard, 2))?;
+    let Numbered { header, numbering, page_bytes, .. } =
+        Counts::new(summary, [section(&shard, 1)?], options)?
+            .number_features()?
+            .finish_with(|_| section(&shard, 2))?;
     let (stats, header_bytes) = (header.stats(), header.to_bytes().len() as u64);
     let run = Scatterer::new(numbering).scatter(&chunk.bytes, 0, &[section(&shard, 0)?])?.bytes;
 
@@ -375,33 +381,21 @@ fn ingest(name: &str, text: &[u8], options: &ReadOptions) -> Result<Ingested> {
         example_blocks: example_blocks.collect::<Result<_>>()?,
         order: ClassOrder::from_profiles(stats, profiles.collect::<Result<Vec<_>>>()?, false)?,
         header_bytes,
+        page_bytes,
     })
 }
 
-/// Returns what admission will measure when each file is parsed as one chunk.
-fn measure(
-    parts: &[(String, Vec<u8>)],
-    options: &ReadOptions,
-    catalogue: &Catalogue,
-    header_bytes: u64,
-) -> Result<Measured> {
-    let file_bytes = |bytes: &[u8]| Object::of(bytes).file_bytes();
-    let (mut chunks, mut summaries, mut list_bytes) = (Vec::new(), Vec::new(), 0);
-    for (name, text) in parts {
-        let (chunk, summary) = parse(name, text, options)?;
-        chunks.extend(
-            (chunk.rows > 0).then(|| file_bytes(&chunk.bytes) + file_bytes(&chunk.term_list)),
-        );
-        summaries.push(file_bytes(&summary.to_bytes()));
-        list_bytes += chunk.term_list.len() as u64;
-    }
-    let stats = postcard::to_stdvec(catalogue.stats()).expect("stats are plain data");
-    Ok(Measured {
-        scaled_columns: catalogue.stats().columns.len() as u32,
-        rank_bytes: rank_bytes(list_bytes),
-        header_bytes: header_bytes + stats.len() as u64,
-        ..Measured::new((catalogue.to_bytes().len() + stats.len()) as u64, &chunks, &summaries)
-    })
+/// Returns what admission will measure of the pieces, when each file is parsed as one chunk.
+fn measure(parts: &[(String, Vec<u8>)], options: &ReadOptions) -> Result<Measured> {
+    let parsed = |(name, text): &(String, Vec<u8>)| {
+        let (Chunk { rows, bytes, term_list }, summary) = parse(name, text, options)?;
+        let chunk = StoredChunk { rows: Object::of(&bytes), term_list: Object::of(&term_list) };
+        let summary =
+            StoredSummary { parts: vec![Object::of(&summary.to_bytes())], memory_bytes: 0 };
+        let chunks = Vec::from_iter((rows > 0).then_some(chunk));
+        Ok(Parsed { chunks, rows, summary, was_touched: false, limits: None })
+    };
+    Ok(Measured::of_pieces(parts.iter().map(parsed).collect::<Result<Vec<_>>>()?.iter()))
 }
 
 impl Oracle {

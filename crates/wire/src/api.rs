@@ -413,6 +413,8 @@ pub struct JobView {
     /// Its slices and their replicas, in the order in which a lap visits them. It is empty while
     /// the job has no nodes.
     pub slices: Vec<SliceView>,
+    /// The sizes of its data beside the shape, once it has been admitted. `plan --like` uses them.
+    pub measured: Option<crate::Measured>,
 }
 
 /// What is recorded about one committed epoch.

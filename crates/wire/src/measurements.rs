@@ -1,6 +1,9 @@
 //! What has been measured of a job. The leader records it, and the planner calculates with it.
 
+use rotamax_data::rank_bytes;
 use serde::{Deserialize, Serialize};
+
+use crate::{Object, Parsed};
 
 /// What one epoch of a job has to do, wherever it runs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -22,7 +25,7 @@ pub const SUMMARY_FAN_IN: usize = 6;
 pub struct Measured {
     /// The size of the catalogue and the data set's statistics together.
     pub catalogue_bytes: u64,
-    /// The size of every chunk and every summary, including the summaries that merge others.
+    /// The size of every chunk, and of the summaries that may be on the disks at one time.
     pub parsed_bytes: u64,
     /// How many chunks there are.
     pub chunks: u64,
@@ -35,21 +38,40 @@ pub struct Measured {
     pub largest_chunk_bytes: u64,
     /// How many columns are rescaled.
     pub scaled_columns: u32,
+    /// The part of `parsed_bytes` that is for summaries.
+    #[serde(default)]
+    pub summary_bytes: u64,
+    /// The memory at which the chunks were ended.
+    #[serde(default)]
+    pub chunk_limit_bytes: u64,
 }
 
 impl Measured {
-    /// Works out what follows from the sizes of the parsed chunks and of the pieces' summaries. The
-    /// other fields are left at 0.
-    pub fn new(catalogue_bytes: u64, chunk_bytes: &[u64], summary_bytes: &[u64]) -> Self {
-        let above = |&width: &usize| (width > 1).then(|| width.div_ceil(SUMMARY_FAN_IN));
-        let levels = std::iter::successors(Some(summary_bytes.len()), above).count() as u64;
+    /// Works out what follows from the parsed pieces. The other fields are left at 0.
+    pub fn of_pieces<'a>(pieces: impl Iterator<Item = &'a Parsed> + Clone) -> Self {
+        let chunks = || pieces.clone().flat_map(|parsed| &parsed.chunks);
+        let chunk_bytes = || chunks().map(|it| it.rows.file_bytes() + it.term_list.file_bytes());
+        // The figure does not depend on how many parts a summary is cut into.
+        let summaries = pieces.clone().map(|Parsed { summary, .. }| {
+            Object { bytes: Object::total_bytes(&summary.parts), ..summary.parts[0] }.file_bytes()
+        });
+        // A merged summary is no larger than those that it merges, which can then be removed.
+        let copies = pieces.clone().take(2).count() as u64;
+        let summary_bytes = copies * summaries.sum::<u64>();
         Self {
-            catalogue_bytes,
-            parsed_bytes: chunk_bytes.iter().sum::<u64>()
-                + levels * summary_bytes.iter().sum::<u64>(),
-            chunks: chunk_bytes.len() as u64,
-            largest_chunk_bytes: chunk_bytes.iter().copied().max().unwrap_or(0),
+            parsed_bytes: chunk_bytes().sum::<u64>() + summary_bytes,
+            summary_bytes,
+            chunks: chunks().count() as u64,
+            largest_chunk_bytes: chunk_bytes().max().unwrap_or(0),
+            rank_bytes: rank_bytes(chunks().map(|chunk| chunk.term_list.bytes).sum()),
             ..Self::default()
         }
+    }
+
+    /// Adds the sizes of the catalogue's header, of all its pages, and of the statistics.
+    #[must_use]
+    pub fn with_catalogue(self, header_bytes: u64, page_bytes: u64, stats_bytes: u64) -> Self {
+        let header_bytes = header_bytes + stats_bytes;
+        Self { header_bytes, catalogue_bytes: header_bytes + page_bytes, ..self }
     }
 }

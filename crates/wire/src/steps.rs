@@ -24,7 +24,7 @@ request_enum! {
         FindExcess -> Excess,
         Scatter -> Vec<Object>,
         Assemble -> Vec<Assembled>,
-        ProfileClasses -> Object,
+        ProfileClasses -> Vec<Object>,
         OrderClasses -> Object,
         MakeSchedule -> Scheduled,
         ReadSchedule -> Scheduled,
@@ -81,20 +81,50 @@ pub struct Parse {
     pub upload: Option<Object>,
     /// Where to copy the upload from first, if the nodes that have it are too small to parse it.
     pub copy_from: Option<Located>,
+    /// The small files that are read after the piece, as if they were part of it. Each comes with its
+    /// bytes, if a client sent them.
+    pub followers: Vec<(Piece, Option<Located>)>,
     /// How to read its rows.
     pub options: ReadOptions,
     /// A chunk is ended when it takes this much memory.
     pub chunk_bytes: u64,
     /// How many buckets the terms are hashed into. See [`rotamax_data::bucket_count`].
     pub buckets: u32,
-    /// Whether to save the chunks' rows. If not, they are only hashed and measured, and just their
-    /// term lists are saved.
-    pub keep_rows: bool,
+    /// What to save. The rest is only hashed and measured.
+    pub keep: Keep,
     /// If the piece is known to pass a declared bound, the search that [`FindExcess`] has saved.
     /// The step then fails, with the line that passes the bound.
     pub excess: Option<Located>,
+    /// The most bytes in one part of the summary.
+    pub part_bytes: u64,
     /// Where to save the chunks and the summary.
     pub to: Destination,
+}
+
+/// How much of its output a [`Parse`] step saves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Keep {
+    /// The chunks and the summary.
+    Everything,
+    /// The summary and the chunks' term lists, from which the data's size can be worked out.
+    Counts,
+    /// Nothing. The reply has [`Parsed::limits`] instead.
+    Nothing,
+}
+
+/// The most that one piece can add to its data set.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PieceLimits {
+    /// The non-zeros of its rows.
+    pub nonzeros: u64,
+    /// Its distinct labels.
+    pub classes: u64,
+    /// The size of its names in the catalogue's header.
+    pub name_bytes: u64,
+    /// The features that its number columns become.
+    pub bins: u64,
+    /// The options with which the piece would be read again, if it were all the data.
+    pub read_again: Option<ReadOptions>,
 }
 
 /// The reply to [`Parse`].
@@ -108,6 +138,8 @@ pub struct Parsed {
     pub summary: StoredSummary,
     /// See [`rotamax_data::Parser::was_touched`].
     pub was_touched: bool,
+    /// It is given with [`Keep::Nothing`].
+    pub limits: Option<Box<PieceLimits>>,
 }
 
 /// The two objects of a [`rotamax_data::Chunk`].
@@ -120,10 +152,10 @@ pub struct StoredChunk {
 }
 
 /// A stored [`rotamax_data::Summary`].
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StoredSummary {
-    /// The stored object.
-    pub object: Object,
+    /// The objects that have its bytes, in order. There are several if the disks are small.
+    pub parts: Vec<Object>,
     /// The memory that the summary takes once it has been read, which is more than its stored size.
     pub memory_bytes: u64,
 }
@@ -133,8 +165,10 @@ pub struct StoredSummary {
 pub struct MergeSummaries {
     /// The most memory that any one of the summaries takes once it has been read.
     pub most_memory_bytes: u64,
-    /// The summaries, in any order.
-    pub summaries: Vec<Located>,
+    /// The parts of each summary. The summaries are in any order.
+    pub summaries: Vec<Vec<Located>>,
+    /// The most bytes in one part of the result.
+    pub part_bytes: u64,
     /// Where to save the result.
     pub to: Destination,
 }
@@ -156,8 +190,8 @@ pub struct CountTerms {
 /// Number the features, and make the catalogue's header.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NumberFeatures {
-    /// The summary of all the rows.
-    pub summary: Located,
+    /// The parts of the summary of all the rows.
+    pub summary: Vec<Located>,
     /// The objects that [`CountTerms`] has saved, in order.
     pub shards: Sources,
     /// How many chunks there are. A shard's histogram is in the section after theirs, so it has
@@ -229,8 +263,8 @@ pub struct OrderNeeds {
 /// Find the first piece with which the data exceeds a declared bound.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindExcess {
-    /// For each piece in order, its summary and the term lists of its chunks.
-    pub pieces: Vec<(Located, Vec<Located>)>,
+    /// For each piece in order, the parts of its summary and the term lists of its chunks.
+    pub pieces: Vec<(Vec<Located>, Vec<Located>)>,
     /// How many sections a term list has.
     pub buckets: u32,
     /// The limits on the data's size that the user has declared.
@@ -290,7 +324,8 @@ pub struct Assembled {
     pub rows: u64,
 }
 
-/// Make the profiles of some ranges of classes, from the samples in the runs.
+/// Make the profiles of some ranges of classes, from the samples in the runs. The reply has the
+/// parts in which they are saved, in order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ProfileClasses {
     /// Which ranges of classes. [`rotamax_algorithm::Sampler`] says how the classes are cut into
@@ -300,6 +335,8 @@ pub struct ProfileClasses {
     pub runs: Sources,
     /// The data set's statistics. See [`NumberedData::stats`].
     pub stats: Located,
+    /// The most bytes in one part, unless it has only one class.
+    pub part_bytes: u64,
     /// Where to save the profiles.
     pub to: Destination,
 }

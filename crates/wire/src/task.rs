@@ -104,8 +104,8 @@ pub struct Inherit {
     pub parent: ParentModel,
     /// For each of `class_blocks`, the parent's block that had its classes, if one did.
     pub parent_blocks: Vec<Option<Located>>,
-    /// Where to save the class blocks.
-    pub to: Destination,
+    /// Where to save the class blocks. They are dealt out to these in turn.
+    pub to: Vec<Destination>,
 }
 
 /// Load some consecutive slices, and keep them in memory until this task is released.
@@ -215,8 +215,9 @@ pub enum StageEnd {
 pub struct Save {
     /// The stage, which ran on the same node.
     pub stage: FencingToken,
-    /// Where to save the class blocks.
-    pub to: Destination,
+    /// Where to save the class blocks. They are dealt out to these in turn. There is only one,
+    /// unless the disks are short of space.
+    pub to: Vec<Destination>,
 }
 
 /// Combine the parts of a split lap, and save the class block.

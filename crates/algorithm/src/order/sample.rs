@@ -242,6 +242,20 @@ impl Sampler {
         }
         Ok(profiles)
     }
+
+    /// Cuts profiles that lie end to end into parts, and returns their lengths. A part has whole
+    /// profiles, and takes at most `most_bytes` unless it has only one.
+    pub fn part_lengths(mut profiles: &[u8], most_bytes: usize) -> Result<Vec<usize>> {
+        let mut lengths = Vec::new();
+        while !profiles.is_empty() {
+            let length = RECORD_HEADER_BYTES + size_of_val(Record::take(&mut profiles)?.entries);
+            match lengths.last_mut() {
+                Some(last) if *last + length <= most_bytes => *last += length,
+                _ => lengths.push(length),
+            }
+        }
+        Ok(lengths)
+    }
 }
 
 /// The memory needed to order classes whose profiles have `entries` entries in total. That is the

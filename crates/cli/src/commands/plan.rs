@@ -7,8 +7,8 @@ use rotamax_base::{ByteSize, Error, Result};
 use rotamax_client::SharedName;
 use rotamax_planner::{
     Candidate, Footprint, Needs, ORDERING_STEP, Placement, Problem, StepMemory, Taken, Throughput,
-    Verdict, admit, check_messages, check_step_fits, plausible_workloads, process_bytes,
-    rescaled_workload, task_budget_bytes,
+    Verdict, admit, check_messages, check_step_fits, expected_sizes, plausible_workloads,
+    process_bytes, rescaled_workload, task_budget_bytes,
 };
 use rotamax_transport::BitRate;
 use rotamax_wire::{Measured, NodeSpec, Peer, Workload};
@@ -20,13 +20,13 @@ use crate::{Global, job_args::JobArgs};
 /// Say whether a job would fit on a cluster, how it would be placed, and how long it would take
 ///
 /// It needs no cluster and no data. The verdict is the one that `submit` would give on an idle
-/// cluster, except for some disk space that depends on the parsed rows. A refusal has exit status
-/// 3. The times depend on how hard the classes are to tell apart, which only a run can show, so
-/// give --like if you can.
+/// cluster. A refusal has exit status 3. Only a run can show how much disk the labels, the
+/// vocabulary and the parsed rows take, and how hard the classes are to tell apart, which decides
+/// the times. So give --like if you can.
 #[derive(clap::Args)]
 pub struct Args {
-    /// A job on similar data that has committed an epoch. The times are scaled from the work that it
-    /// did, and the sizes below default to its own. Give the same training options as it had
+    /// A job on similar data that has committed an epoch. The disk and the times are scaled from what
+    /// it took, and the sizes below default to its own. Give the same training options as it had
     #[arg(long, value_name = "JOB")]
     like: Option<String>,
     /// The number of training rows
@@ -119,9 +119,13 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     let nodes = args.cluster.nodes();
     check_messages(&config, shape, 0, 0, nodes.iter())?;
     let nodes = Vec::from_iter(&nodes);
-    let footprint = Footprint::estimated(Arc::new(Layout::worst_case(&config, shape, 0, &[])));
+    let measured = earlier.as_ref().map_or_else(Measured::default, |job| {
+        expected_sizes(shape, nodes[0], (job.shape, job.measured))
+    });
+    let layout = Layout::worst_case(&config, shape, measured.scaled_columns, &[]);
+    let footprint = Footprint::estimated(Arc::new(layout));
     let needs = Needs {
-        steps: StepMemory::new(footprint.layout(), Measured::default()),
+        steps: StepMemory::new(footprint.layout(), measured),
         warm_start: config.parent.is_some(),
         footprint,
         upload_bytes: args.upload.map_or(0, |size| size.0),
@@ -131,7 +135,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         max_model_bytes: max_model_size.map(|size| size.0),
         replicas_per_slice,
         reads_files: true,
-        measured: Measured::default(),
+        measured,
     };
 
     let to_order = Sampler::most_order_memory_bytes(shape);
@@ -191,6 +195,7 @@ impl Args {
 /// The job that `--like` names.
 struct EarlierJob {
     shape: Shape,
+    measured: Measured,
     /// The mean work of its epochs.
     work: Workload,
 }
@@ -214,7 +219,11 @@ impl EarlierJob {
                 / view.epochs.len() as f64
         };
         let (core_seconds, model_bytes) = (mean(|it| it.core_seconds), mean(|it| it.model_bytes));
-        Ok(Self { shape, work: Workload { core_seconds, model_bytes } })
+        Ok(Self {
+            shape,
+            measured: view.measured.unwrap_or_default(),
+            work: Workload { core_seconds, model_bytes },
+        })
     }
 }
 

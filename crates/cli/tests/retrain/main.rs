@@ -11,6 +11,7 @@ mod metadata;
 mod operations;
 mod queries;
 mod recovery;
+mod small_disks;
 mod sources;
 mod tables;
 mod training;

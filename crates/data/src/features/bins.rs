@@ -185,6 +185,11 @@ impl NumberSamples {
         3 * ENTRY_BYTES * SAMPLE_VALUES * self.by_group.len()
     }
 
+    /// The most bins that the columns can get, in all.
+    pub fn most_bins(&self) -> u64 {
+        (MOST_DOUBLED_BINS * self.by_group.len()) as u64
+    }
+
     /// Chooses the centres of a column's bins, in ascending order.
     ///
     /// If each class has a narrow range of the column, as a region has of latitude, a wide bin

@@ -9,7 +9,7 @@ use crate::{
     features::Featuriser,
     ingest::{
         chunk::{Chunk, ChunkBuilder},
-        summary_builder::SummaryBuilder,
+        summary_builder::{SummaryBuilder, SummaryStack},
     },
     read::{
         Origin, PieceReader, Purpose,
@@ -26,7 +26,7 @@ use crate::{
 const MOST_TERMS_HELD_BACK: usize = 256;
 const MOST_BYTES_HELD_BACK: usize = 256 << 10;
 
-/// Reads one piece. Call [`next_chunk`](Self::next_chunk) until it has no more, and then
+/// Reads one piece, or [several in a row](Self::followed_by). Call [`next_chunk`](Self::next_chunk) until it has no more, and then
 /// [`finish`](Self::finish).
 pub struct Parser<'a> {
     reader: PieceReader<'a>,
@@ -36,8 +36,13 @@ pub struct Parser<'a> {
     hold_out: Option<u32>,
     bad_rows: BadRowLog,
     bad_row_limit: u64,
+    most_nonzeros: u64,
     chunk: ChunkBuilder,
+    /// The summary of the piece that is being read, and those of the pieces before it.
     summary: SummaryBuilder,
+    earlier_summaries: SummaryStack,
+    was_earlier_touched: bool,
+    later: Box<dyn ExactSizeIterator<Item = Result<Parser<'a>>> + Send + 'a>,
 }
 
 impl<'a> Parser<'a> {
@@ -100,9 +105,36 @@ impl<'a> Parser<'a> {
             hold_out: options.hold_out,
             bad_rows: BadRowLog::default(),
             bad_row_limit: options.bad_row_limit(),
+            most_nonzeros: 0,
             chunk: ChunkBuilder::default(),
             summary: SummaryBuilder::default(),
+            earlier_summaries: SummaryStack::default(),
+            was_earlier_touched: false,
+            later: Box::new(std::iter::empty()),
         }
+    }
+
+    /// Makes it go on with the pieces of the `later` parsers, each of which is opened in its turn.
+    /// Small pieces then share their chunks. The summary is what merging theirs would have given.
+    #[must_use]
+    pub fn followed_by(
+        self,
+        later: impl ExactSizeIterator<Item = Result<Self>> + Send + 'a,
+    ) -> Self {
+        Self { later: Box::new(later), ..self }
+    }
+
+    /// Goes on to the next piece, if there is one. Call it at the end of a piece.
+    fn next_piece(&mut self) -> Result<bool> {
+        if self.later.len() == 0 {
+            return Ok(false);
+        }
+        self.was_earlier_touched = self.was_touched();
+        self.reader.close();
+        self.earlier_summaries.push(std::mem::take(&mut self.summary).finish());
+        let next = self.later.next().expect("there is one")?;
+        (self.reader, self.row, self.previous_row) = (next.reader, next.row, next.previous_row);
+        Ok(true)
     }
 
     /// Makes the parser refuse a line of more than `bytes` bytes.
@@ -116,14 +148,32 @@ impl<'a> Parser<'a> {
     /// row, and ends at most one row after its rows and their terms take `max_bytes` of memory. For
     /// `buckets`, see [`crate::bucket_count`].
     pub fn next_chunk(&mut self, max_bytes: usize, buckets: u32) -> Result<Option<Chunk>> {
+        while self.fill_chunk(max_bytes)? && self.next_piece()? {}
+        ask(self.reader.memory_limit(), Holding::Chunk, self.chunk.finished_bytes())?;
+        Ok(self.chunk.finish(buckets))
+    }
+
+    /// Adds rows to the chunk until it is full, or the piece ends. Returns whether it has ended.
+    fn fill_chunk(&mut self, max_bytes: usize) -> Result<bool> {
         self.summary.begin_chunk(self.reader.take_index_names(), self.reader.is_table());
+        // A merge briefly takes as much again.
+        let earlier_bytes = 2 * self.earlier_summaries.memory_bytes();
 
         // A row is added only once the next has been read, when its terms' slots are in the cache.
-        let mut previous_label = None;
-        while !self.chunk.is_full(max_bytes) && self.next_row()? {
+        let (mut previous_label, mut has_ended) = (None, false);
+        while !self.chunk.is_full(max_bytes) {
+            has_ended = !self.next_row()?;
+            if has_ended {
+                break;
+            }
             self.chunk.prefetch(&self.row);
+            // A number is shared between two bins.
+            let numbers = self.row.text.as_ref().map_or(0, |terms| terms.numbers.len());
+            self.most_nonzeros += (self.row.keys.len() + numbers) as u64;
             let limit = self.reader.memory_limit();
-            self.summary.make_room(&self.row, |bytes| ask(limit, Holding::Summary, bytes))?;
+            self.summary.make_room(&self.row, |bytes| {
+                ask(limit, Holding::Summary, earlier_bytes + bytes)
+            })?;
             let label_key = self.summary.add(&self.row, || self.reader.place());
             if let Some(key) = previous_label.take() {
                 add_row(&mut self.chunk, &self.previous_row, key, limit)?;
@@ -141,8 +191,7 @@ impl<'a> Parser<'a> {
         if let Some(key) = previous_label {
             add_row(&mut self.chunk, &self.previous_row, key, limit)?;
         }
-        ask(limit, Holding::Chunk, self.chunk.finished_bytes())?;
-        Ok(self.chunk.finish(buckets))
+        Ok(has_ended)
     }
 
     /// Gives `check` every remaining row, in place of making chunks. If it fails, its error is
@@ -151,10 +200,14 @@ impl<'a> Parser<'a> {
         &mut self,
         mut check: impl FnMut(&RawRow) -> Result<()>,
     ) -> Result<()> {
-        while self.next_row()? {
-            check(&self.row).map_err(|error| self.reader.locate_error(error))?;
+        loop {
+            while self.next_row()? {
+                check(&self.row).map_err(|error| self.reader.locate_error(error))?;
+            }
+            if !self.next_piece()? {
+                return Ok(());
+            }
         }
-        Ok(())
     }
 
     /// Estimates what the whole piece needs, after this parser has been refused memory. It drops
@@ -167,14 +220,20 @@ impl<'a> Parser<'a> {
     ) -> Result<Forecast> {
         let growth = self.summary.growth();
         drop(self);
-        let Self { mut reader, mut row, .. } = reopen()?;
+        let mut parser = reopen()?;
         let (mut rows, mut longest_text, mut most_keys) = (0, 0, 0);
-        row.deferred_texts = Some(Vec::new());
-        while let Ok(true) | Err(ReadError::BadRow(_)) = reader.next_row(&mut row) {
-            let texts = row.deferred_texts.iter().flatten();
-            longest_text = longest_text.max(texts.map(|(_, text)| text.len() as u64).sum());
-            most_keys = most_keys.max(row.keys.len() as u64);
-            rows += 1;
+        loop {
+            let Self { reader, row, .. } = &mut parser;
+            row.deferred_texts = Some(Vec::new());
+            while let Ok(true) | Err(ReadError::BadRow(_)) = reader.next_row(row) {
+                let texts = row.deferred_texts.iter().flatten();
+                longest_text = longest_text.max(texts.map(|(_, text)| text.len() as u64).sum());
+                most_keys = most_keys.max(row.keys.len() as u64);
+                rows += 1;
+            }
+            if parser.next_piece() != Ok(true) {
+                break;
+            }
         }
         let terms = Featuriser::most_terms(options, longest_text);
         Ok(Forecast {
@@ -201,15 +260,20 @@ impl<'a> Parser<'a> {
         Ok(false)
     }
 
-    /// Whether the piece's file has a new `ctime` since it was listed. If its pieces are read by
+    /// Whether a piece's file has a new `ctime` since it was listed. If its pieces are read by
     /// several processes, some may then have got other bytes. Call it after the last chunk.
     pub fn was_touched(&self) -> bool {
-        self.reader.was_touched()
+        self.was_earlier_touched || self.reader.was_touched()
+    }
+
+    /// The most non-zeros that the rows so far can have, once their features are numbered.
+    pub fn most_nonzeros(&self) -> u64 {
+        self.most_nonzeros
     }
 
     /// The summary of the chunks given out so far.
     pub fn finish(self) -> Summary {
-        self.summary.finish()
+        self.earlier_summaries.finish_with(self.summary.finish())
     }
 }
 

@@ -108,7 +108,12 @@ pub fn counting_memory_bytes(input_bytes: u64) -> u64 {
 /// The approximate total size of the results of all shards, if the term lists take
 /// `term_list_bytes` bytes.
 pub fn rank_bytes(term_list_bytes: u64) -> u64 {
-    term_list_bytes / size_of::<ListedTerm>() as u64 * size_of::<Rank>() as u64
+    listed_terms(term_list_bytes) * size_of::<Rank>() as u64
+}
+
+/// The most entries that term lists of this size have.
+pub fn listed_terms(term_list_bytes: u64) -> u64 {
+    term_list_bytes / size_of::<ListedTerm>() as u64
 }
 
 /// Counts one shard's terms. `term_lists[chunk][bucket]` is a section of a chunk's term list, for

@@ -108,6 +108,17 @@ impl Summary {
         self.numeric_rows.saturating_add(self.text_rows)
     }
 
+    /// The number of distinct labels, and the size of their names and those of a matrix's columns.
+    pub fn classes_and_name_bytes(&self) -> (u64, u64) {
+        let label_bytes: usize = self.labels.keys().map(str::len).sum();
+        (self.labels.len() as u64, (label_bytes + self.index_names.memory_bytes()) as u64)
+    }
+
+    /// The most bins into which the number columns can be cut.
+    pub fn most_bins(&self) -> u64 {
+        self.numbers.most_bins()
+    }
+
     /// Adds the summary of other rows. The order of merging does not change the result.
     pub fn merge(&mut self, other: Self) {
         if other == Self::default() {

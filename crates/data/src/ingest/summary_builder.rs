@@ -160,6 +160,34 @@ impl SummaryBuilder {
     }
 }
 
+/// Merges the summaries of many small pieces. A merge takes time for the size of both sides, so only
+/// summaries of like size are merged until the end.
+#[derive(Default)]
+pub(crate) struct SummaryStack(Vec<(Summary, usize)>);
+
+impl SummaryStack {
+    pub fn push(&mut self, mut summary: Summary) {
+        let mut bytes = summary.memory_bytes();
+        while let Some((mut below, _)) = self.0.pop_if(|(_, below)| *below <= 2 * bytes) {
+            below.merge(summary);
+            (bytes, summary) = (below.memory_bytes(), below);
+        }
+        self.0.push((summary, bytes));
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.0.iter().map(|&(_, bytes)| bytes).sum()
+    }
+
+    /// Merges them all, and one more.
+    pub fn finish_with(self, last: Summary) -> Summary {
+        self.0.into_iter().rfold(last, |total, (mut below, _)| {
+            below.merge(total);
+            below
+        })
+    }
+}
+
 /// The size of a summary after some rows, from which its size after more rows is estimated.
 pub(crate) struct SummaryGrowth {
     rows: u64,

@@ -100,6 +100,19 @@ trait Decoder: Send {
     fn keep_blank_lines(&mut self) {}
 }
 
+/// Takes the place of a decoder whose memory has been freed.
+struct Closed(Position);
+
+impl Decoder for Closed {
+    fn next_row(&mut self, _: &mut RawRow, _: usize) -> Result<bool, ReadError> {
+        Ok(false)
+    }
+
+    fn position(&self, _: &Piece) -> Position {
+        self.0
+    }
+}
+
 /// Reads and checks the rows of one piece, in any format.
 pub(crate) struct PieceReader<'a> {
     piece: Piece,
@@ -178,6 +191,11 @@ impl<'a> PieceReader<'a> {
             memory_limit: None,
             decoder,
         }
+    }
+
+    /// Closes the file, and frees the memory for reading it. There are no more rows after that.
+    pub fn close(&mut self) {
+        (self.decoder, self.file) = (Box::new(Closed(self.decoder.position(&self.piece))), None);
     }
 
     /// Makes the reader refuse a line of more than `bytes` bytes.

@@ -3,8 +3,8 @@
 use std::{fs, io::Read, os::unix::fs::symlink, path::Path, sync::Arc, time::Duration};
 
 use rotamax_data::{
-    CatalogueHeader, Dataset, Format, PagedEncoder, Piece, RowReader, any_file, cut_pieces,
-    list_parts,
+    CatalogueHeader, Dataset, Format, PagedEncoder, Parser, Piece, ReadOptions, RowReader, Summary,
+    any_file, cut_pieces, list_parts,
 };
 use serde_json::json;
 
@@ -99,4 +99,38 @@ fn held_out_rows_are_the_same_however_they_are_cut_and_whatever_the_model_is() {
     }
     let numbered = "a 1:1\nb 2:1\na 1:2 2:1\n";
     check_held_out(&load_bytes("a", numbered), "q", numbered);
+}
+
+/// The files are of several kinds, and two have the same stray header, which only a merge can show.
+#[test]
+fn a_parser_of_several_pieces_has_the_rows_and_the_merged_summary_of_them_all() {
+    let files = [
+        ("a.tsv", "label\ttext\ncup\tred cup\npan\tblue pan\n"),
+        ("b.tsv", ""),
+        ("c.svm", "3 1:2 7:1\nbad 1:x\n4 2:1\n"),
+        ("d.txt", "__label__cup green cup\n__label__mug big mug\n"),
+        ("e.tsv", "label\ttext\nmug\tred mug\n"),
+    ];
+    let read = ReadOptions { max_bad_rows: Some(1), ..Default::default() };
+    let open = |&(name, text): &(&str, &'static str)| {
+        Parser::from_reader(&Piece::whole(name, text.len() as u64), text.as_bytes(), &read)
+    };
+    let run = |mut parser: Parser, chunk_bytes| {
+        let chunks = std::iter::from_fn(|| parser.next_chunk(chunk_bytes, 8).unwrap());
+        (Vec::from_iter(chunks), parser.finish())
+    };
+    let (mut chunks, mut merged) = (Vec::new(), Summary::default());
+    for (its_chunks, summary) in files.iter().map(|file| run(open(file).unwrap(), 0)) {
+        chunks.extend(its_chunks);
+        merged.merge(summary);
+    }
+    let joined = || open(&files[0]).unwrap().followed_by(files[1..].iter().map(open));
+    let (whole, summary) = run(joined(), usize::MAX);
+    assert_eq!((whole.len(), whole[0].rows), (1, chunks.iter().map(|it| it.rows).sum()));
+    assert_eq!((summary, run(joined(), 0).1), (merged.clone(), merged));
+
+    let broken = [("f.svm", "1 1:1\n2 1:x\n2 2:x\n")];
+    let mut parser = open(&files[0]).unwrap().followed_by(broken.iter().map(open));
+    let error = parser.next_chunk(usize::MAX, 8).unwrap_err();
+    assert!(error.message.starts_with("f.svm:3"), "{error}");
 }

@@ -9,13 +9,15 @@ use std::ops::Range;
 use rotamax_base::Result;
 use rotamax_data::{counting_memory_bytes, rank_bytes};
 use rotamax_planner::side_bytes;
-use rotamax_wire::{CountTerms, Durability, Ingest, NumberFeatures, NumberingResult, Sources};
+use rotamax_wire::{
+    CountTerms, Durability, Ingest, NumberFeatures, NumberingResult, Object, Sources,
+};
 
 use super::{
     Context,
     exchange::{Exchange, MAX_READING_NODES, readers_wait, reading_nodes},
     parsing::Parsing,
-    steps::Slot,
+    steps::{Slot, part_bytes},
 };
 use crate::{
     cluster::Cluster,
@@ -78,13 +80,13 @@ impl Counting {
         else {
             return Ok(());
         };
-        let memory_bytes = 4 * summary.memory_bytes + summary.object.bytes;
-        let Some(on) = cx.steps.pick_near(cx.cluster, &summary.object, memory_bytes) else {
+        let (bytes, replicas) = (Object::total_bytes(&summary.parts), cx.submission.replicas);
+        let memory_bytes = 4 * summary.memory_bytes + bytes;
+        let Some(on) = cx.steps.pick_near(cx.cluster, &summary.parts[0], memory_bytes) else {
             return Ok(());
         };
-        let (bytes, replicas) = (summary.object.bytes, cx.submission.replicas);
         let step = NumberFeatures {
-            summary: cx.cluster.locate(summary.object),
+            summary: cx.cluster.locate_all(&summary.parts),
             // The step is short, so it is better run again than left waiting.
             shards: Sources { may_wait: false, ..shards },
             chunks: parsing.chunks().count() as u32,
@@ -186,7 +188,7 @@ impl Counting {
             desired.add([&data.numbering, &data.stats], DesiredReplicas::KEPT);
             desired.add(data.objects(), DesiredReplicas::urgently(replicas));
         } else {
-            parsing.add_desired_summaries(desired);
+            parsing.add_desired_summaries(desired, cluster.members.has_disk_to_spare());
         }
     }
 }
@@ -198,7 +200,7 @@ fn shard_memory_bytes(input_bytes: u64) -> u64 {
 }
 
 /// Cuts the buckets into one shard for each thread that may count, or into more if those would not
-/// fit in the memory that the nodes have free.
+/// fit in the memory that the nodes have free, or their results on a disk.
 fn share_buckets(
     cluster: &Cluster,
     buckets: u32,
@@ -212,6 +214,7 @@ fn share_buckets(
         share.max(side_bytes(member.spec.memory_bytes))
     });
     let to_fit = shard_memory_bytes(list_bytes).div_ceil(task_bytes.min().unwrap_or(u64::MAX));
+    let to_fit = to_fit.max(rank_bytes(list_bytes).div_ceil(4 * part_bytes(cluster)));
     let for_speed =
         threads.min(list_bytes / LEAST_SHARD_BYTES).clamp(FEWEST_SHARDS, USUAL_MOST_SHARDS);
     let shards = for_speed.max(to_fit).min(buckets.into());

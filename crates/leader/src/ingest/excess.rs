@@ -26,7 +26,7 @@ impl ExcessFinder {
         }
         let has_counts = |cluster: &Cluster, parsed: &Parsed| {
             let lists = parsed.chunks.iter().map(|chunk| &chunk.term_list);
-            lists.chain([&parsed.summary.object]).all(|object| cluster.replicas.has(object))
+            cluster.replicas.has_all(lists.chain(&parsed.summary.parts))
         };
         let mut may_start = slot.is_idle();
         for piece in 0..parsing.piece_count() {
@@ -39,7 +39,7 @@ impl ExcessFinder {
         let locate = |parsed: &Parsed| {
             let lists = parsed.chunks.iter().filter(|_| bounds.features.is_some());
             let lists = lists.map(|chunk| cx.cluster.locate(chunk.term_list)).collect();
-            (cx.cluster.locate(parsed.summary.object), lists)
+            (cx.cluster.locate_all(&parsed.summary.parts), lists)
         };
         let step = FindExcess {
             pieces: parsing.outputs().map(locate).collect(),

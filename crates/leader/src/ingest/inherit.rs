@@ -123,6 +123,8 @@ impl Inheriting {
                 continue;
             }
             let Some(on) = self.steps.pick_any(cluster, memory_bytes) else { return };
+            let size = |parent: &Option<Object>| parent.map_or(block_bytes, |it| it.bytes);
+            let sizes = Vec::from_iter(parent_blocks.iter().map(size));
             let step = Inherit {
                 schedule: cluster.locate(self.schedule),
                 class_blocks: class_blocks.clone(),
@@ -131,9 +133,9 @@ impl Inheriting {
                     .iter()
                     .map(|it| Some(cluster.locate((*it)?)))
                     .collect(),
-                to: cluster.destination(
+                to: cluster.destinations(
                     &on.node,
-                    block_bytes,
+                    &sizes,
                     submission.replicas,
                     Durability::Fsynced,
                 ),

@@ -9,7 +9,7 @@ use rotamax_wire::{ListParts, NodeName, Source};
 use super::{
     Context,
     exchange::MAX_READING_NODES,
-    parsing::{Origin, chunk_bytes},
+    parsing::{Input, Origin, chunk_bytes},
     steps::Slot,
 };
 use crate::cluster::Cluster;
@@ -23,6 +23,12 @@ const PIECE_BYTES_FOR_A_CALLER: u64 = 128 << 10;
 /// left with much when the others have finished.
 const USUAL_PIECE_BYTES: u64 = 24 << 20;
 const MOST_PIECES_OF_A_THREAD: u64 = 6;
+/// Small files are joined, because each piece has a task, a summary and a run of its own. But they
+/// leave at least this many pieces, or one for each node.
+const FEWEST_JOINED_PIECES: usize = 8;
+/// It takes time to open a file, so this many are worth a piece of their own if a thread is free.
+const USUAL_JOINED_FILES: usize = 128;
+const MOST_JOINED_FILES: usize = 4096;
 
 /// Finds a job's files.
 #[derive(Default)]
@@ -37,7 +43,7 @@ pub(super) struct Listing {
 
 impl Listing {
     /// Returns the pieces once they are known. There is at least one.
-    pub fn advance(&mut self, cx: &mut Context) -> Result<Option<Vec<(Piece, Origin)>>> {
+    pub fn advance(&mut self, cx: &mut Context) -> Result<Option<Vec<Input>>> {
         let pieces = match &cx.submission.source {
             Source::Uploaded(pieces) => Some(
                 pieces.iter().map(|(it, upload)| (it.clone(), Origin::Upload(*upload))).collect(),
@@ -50,7 +56,7 @@ impl Listing {
         };
         match pieces.as_deref() {
             Some([]) => Err(Error::bad_input("the data has no rows")),
-            _ => Ok(pieces),
+            _ => Ok(pieces.map(|pieces| join_small(cx.cluster, pieces))),
         }
     }
 
@@ -189,4 +195,40 @@ fn cut(cx: &Context, parts: Vec<(Part, Origin)>) -> Vec<(Piece, Origin)> {
         Vec::from_iter(pieces.into_iter().map(|piece| (piece, origin.clone())))
     };
     parts.iter().flat_map(pieces_of).collect()
+}
+
+/// Joins consecutive pieces that are small and can be read in one place, so that the number of steps
+/// follows the size of the data and not the number of its files.
+fn join_small(cluster: &Cluster, pieces: Vec<(Piece, Origin)>) -> Vec<Input> {
+    let threads: usize = cluster.members.iter().map(|member| member.spec.threads as usize).sum();
+    let wanted = (pieces.len() / USUAL_JOINED_FILES).min(2 * threads);
+    let wanted = wanted.max(FEWEST_JOINED_PIECES).max(cluster.members.len());
+    let most_files = pieces.len().div_ceil(wanted).min(MOST_JOINED_FILES);
+    let all_bytes: u64 = pieces.iter().map(|(piece, _)| piece.bytes).sum();
+    let most_bytes = (all_bytes / (MOST_PIECES_OF_A_THREAD * threads.max(1) as u64))
+        .clamp(LEAST_PIECE_BYTES, USUAL_PIECE_BYTES.min(4 * chunk_bytes(cluster)));
+
+    let (mut inputs, mut joined_bytes) = (Vec::<Input>::new(), 0);
+    for (piece, origin) in pieces {
+        let upload = if let Origin::Upload(object) = origin { Some(object) } else { None };
+        let bytes = piece.bytes.max(upload.map_or(0, |object| object.bytes));
+        joined_bytes += bytes;
+        let can_take = |last: &&mut Input| {
+            let fits = match (&last.origin, &origin) {
+                (Origin::Machine(ours), Origin::Machine(theirs)) if ours != theirs => false,
+                // The step holds these in memory.
+                (_, Origin::Upload(_)) => joined_bytes <= LEAST_PIECE_BYTES,
+                _ => joined_bytes <= most_bytes,
+            };
+            fits && last.followers.len() + 1 < most_files
+        };
+        match inputs.last_mut().filter(can_take) {
+            Some(last) => last.followers.push((piece, upload)),
+            None => {
+                inputs.push(Input::new(piece, origin));
+                joined_bytes = bytes;
+            }
+        }
+    }
+    inputs
 }

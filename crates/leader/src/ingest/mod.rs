@@ -28,6 +28,7 @@ mod order;
 mod parsing;
 mod scheduling;
 mod shuffle;
+mod sizing;
 mod steps;
 mod validate;
 
@@ -35,7 +36,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rotamax_algorithm::Shape;
 use rotamax_base::{Error, Result};
-use rotamax_data::{ReadReport, catalogue_digest, data_hash, rank_bytes};
+use rotamax_data::{ReadReport, catalogue_digest, data_hash};
 
 use self::{
     counting::Counting,
@@ -43,6 +44,7 @@ use self::{
     listing::Listing,
     parsing::Parsing,
     shuffle::{Shuffle, Shuffled},
+    sizing::Sizing,
     steps::StepScheduler,
 };
 pub(super) use self::{
@@ -70,6 +72,11 @@ struct Context<'a> {
 pub(super) struct Ingest {
     steps: StepScheduler,
     state: State,
+    /// Present while the data is measured, because the disks have no space for its counts. A job that
+    /// has not been admitted does nothing else meanwhile.
+    sizing: Option<Box<Sizing>>,
+    /// When the disks were first found to lack that space, and the latest error that said so.
+    lack_of_disk: Option<(Duration, Error)>,
     /// When each phase was first complete.
     ended_at: BTreeMap<IngestPhase, Duration>,
     waiting_for: Option<String>,
@@ -94,6 +101,8 @@ impl Ingest {
         Self {
             steps: StepScheduler::new(false),
             state: State::Listing(Listing::default()),
+            sizing: None,
+            lack_of_disk: None,
             ended_at: BTreeMap::new(),
             waiting_for: None,
         }
@@ -113,15 +122,57 @@ impl Ingest {
 
     /// How many rows have been parsed so far.
     pub fn parsed_rows(&self) -> u64 {
-        self.pipeline().map_or(0, |it| it.parsing.outputs().map(|parsed| parsed.rows).sum())
+        let rows = |parsing: &Parsing| parsing.outputs().map(|parsed| parsed.rows).sum();
+        self.parsings().map(rows).max().unwrap_or(0)
+    }
+
+    /// Whether so much is still to be parsed that a refusal should not wait for it. One that does
+    /// wait can say how much would be enough.
+    pub fn has_much_to_parse(&self) -> bool {
+        const MUCH_BYTES: u64 = 16 << 20;
+        self.parsings().all(|parsing| parsing.unparsed_bytes() > MUCH_BYTES)
+    }
+
+    fn parsings(&self) -> impl Iterator<Item = &Parsing> {
+        let pipeline = self.pipeline().map(|pipeline| &pipeline.parsing);
+        pipeline.into_iter().chain(self.sizing.as_deref().map(Sizing::parsing))
+    }
+
+    /// Has the data measured without saving anything. Call it if the disks stay full, for the reason
+    /// that `error` gives. A job that has not been admitted drops its temporary files.
+    pub fn begin_sizing(&mut self, cluster: &Cluster, is_admitted: bool, error: Error) {
+        let State::Reading(pipeline) = &mut self.state else { return };
+        let since = self.lack_of_disk.take().map(|(since, _)| since);
+        self.lack_of_disk = Some((since.unwrap_or(cluster.now), error));
+        // An admitted job has only to find out whether its files have grown, so once is enough.
+        if self.sizing.is_some() || (is_admitted && since.is_some()) {
+            return;
+        }
+        self.sizing = Some(Box::new(Sizing::new(cluster, &pipeline.parsing, is_admitted)));
+        if !is_admitted {
+            let options = pipeline.parsing.options().clone();
+            **pipeline = Pipeline::new(pipeline.parsing.restarted_with(cluster, options));
+        }
+    }
+
+    /// The largest shape and sizes that the data can have, if it has been measured in that way. The
+    /// job must then be refused, or be told to [try again](Self::end_sizing).
+    pub fn largest_size(&self) -> Option<(Shape, Measured)> {
+        self.sizing.as_ref()?.largest_size()
+    }
+
+    /// Goes back to saving. Returns when the disks were first found full, and a node's latest error.
+    pub fn end_sizing(&mut self) -> Option<(Duration, Error)> {
+        self.sizing = None;
+        self.lack_of_disk.clone()
     }
 
     /// Whether it has parsed more than a reading that gave this shape and these sizes can have.
     pub fn has_outgrown(&self, shape: Shape, measured: Measured) -> bool {
         // The same rows take somewhat more or less, depending on how the files are cut.
         const SLACK_FACTOR: u64 = 4;
-        let chunks = self.pipeline().into_iter().flat_map(|it| it.parsing.chunks());
-        let bytes: u64 = chunks.map(|chunk| chunk.rows.bytes).sum();
+        let bytes = |parsing: &Parsing| parsing.chunks().map(|chunk| chunk.rows.bytes).sum();
+        let bytes: u64 = self.parsings().map(bytes).max().unwrap_or(0);
         self.parsed_rows() > shape.rows || bytes > SLACK_FACTOR * measured.parsed_bytes
     }
 
@@ -149,16 +200,10 @@ impl Ingest {
     /// The sizes that admission needs beside the shape, as far as they are known.
     pub fn measured(&self) -> Measured {
         let Some(pipeline) = self.pipeline() else { return Measured::default() };
-        let (parsing, data) = (&pipeline.parsing, pipeline.numbered().map(|(data, _)| data));
-        let chunks = parsing.chunks().map(|it| it.rows.file_bytes() + it.term_list.file_bytes());
-        let summaries = parsing.outputs().map(|parsed| parsed.summary.object.file_bytes());
-        let catalogue_bytes = data.map_or(0, |it| it.header.bytes + it.page_bytes + it.stats.bytes);
-        Measured {
-            scaled_columns: data.map_or(0, |data| data.scaled_columns),
-            header_bytes: data.map_or(0, |data| data.header.bytes + data.stats.bytes),
-            rank_bytes: rank_bytes(parsing.chunks().map(|chunk| chunk.term_list.bytes).sum()),
-            ..Measured::new(catalogue_bytes, &Vec::from_iter(chunks), &Vec::from_iter(summaries))
-        }
+        let parsed = pipeline.parsing.measured();
+        let Some((data, _)) = pipeline.numbered() else { return parsed };
+        let NumberedData { scaled_columns, header, page_bytes, stats, .. } = *data;
+        Measured { scaled_columns, ..parsed }.with_catalogue(header.bytes, page_bytes, stats.bytes)
     }
 
     /// Collects the steps that have ended and starts others. Returns the data set once all of it is
@@ -172,6 +217,10 @@ impl Ingest {
         if progress.shape.is_some() {
             self.steps.admit();
         }
+        let is_admitted = progress.shape.is_some();
+        if let Some(error) = self.steps.take_lack_of_disk() {
+            self.begin_sizing(cluster, is_admitted, error);
+        }
         let (waiting_for, steps) = (self.steps.last_fault(), &mut self.steps);
         let mut cx = Context { cluster, submission, steps, waiting_for, ended: Vec::new() };
         if let State::Listing(listing) = &mut self.state
@@ -181,8 +230,18 @@ impl Ingest {
             self.state = State::Reading(Box::new(Pipeline::new(parsing)));
             cx.ended.push(IngestPhase::List);
         }
+        if let Some(sizing) = &mut self.sizing {
+            sizing.advance(&mut cx)?;
+            let rows: u64 = sizing.parsing().outputs().map(|parsed| parsed.rows).sum();
+            if progress.shape.is_some_and(|admitted| rows > admitted.rows) {
+                return Err(Error::bad_input(
+                    "the files have more rows than when the job was admitted, so they have changed",
+                ));
+            }
+        }
         let data = match &mut self.state {
             State::Listing(_) => None,
+            State::Reading(_) if self.sizing.is_some() && !is_admitted => None,
             State::Reading(pipeline) => pipeline.advance(&mut cx, progress)?,
         };
         if !cx.ended.contains(&IngestPhase::Parse) {
@@ -201,6 +260,10 @@ impl Ingest {
         if let Some(Pipeline { parsing, counting, excess, shuffle, .. }) = self.pipeline() {
             counting.add_desired(cluster, desired, parsing, replicas);
             excess.add_desired(desired);
+            if matches!(counting.result(), Some(NumberingResult::PassedBounds)) {
+                // The search reads the summary of every piece.
+                parsing.add_desired_summaries(desired, true);
+            }
             shuffle.add_desired(desired, parsing, self.steps.keeps_rows(), replicas);
         }
     }

@@ -10,7 +10,11 @@ use rotamax_wire::{
     Durability, Ingest, NodeName, NumberedData, Object, OrderClasses, ProfileClasses, Sources,
 };
 
-use super::{Context, shuffle::STATS_MEMORY_FACTOR, steps::Slot};
+use super::{
+    Context,
+    shuffle::STATS_MEMORY_FACTOR,
+    steps::{Slot, part_bytes},
+};
 use crate::{
     cluster::Cluster,
     repair::{DesiredObjects, DesiredReplicas},
@@ -40,7 +44,7 @@ impl ClassOrdering {
     pub fn collect(&mut self, cx: &mut Context) -> Result<()> {
         for (_, slot) in &mut self.profiles {
             cx.steps.collect(cx.cluster, slot)?;
-            slot.keep_output_if(|profiles| cx.cluster.replicas.has(profiles));
+            slot.keep_output_if(|parts| cx.cluster.replicas.has_all(parts));
         }
         cx.steps.collect(cx.cluster, &mut self.order)?;
         self.order.keep_output_if(|order| cx.cluster.replicas.has(order));
@@ -67,8 +71,8 @@ impl ClassOrdering {
         if self.profiles.is_empty() {
             self.profiles = share_ranges(cluster, data);
         }
-        let profiles = self.profiles.iter().map(|(_, slot)| slot.output().copied());
-        if let Some(profiles) = profiles.collect::<Option<Vec<Object>>>() {
+        let profiles = self.profiles.iter().map(|(_, slot)| slot.output().map(Vec::as_slice));
+        if let Some(profiles) = profiles.collect::<Option<Vec<&[Object]>>>() {
             let thread_bytes = data.order.order_memory_bytes;
             let Some(mut on) = steps.pick_any(cluster, thread_bytes) else { return };
             // Training cannot begin without the order, so it gets a node's threads if they have room.
@@ -81,7 +85,7 @@ impl ClassOrdering {
             let step = OrderClasses {
                 threads,
                 stats: cluster.locate(data.stats),
-                profiles: profiles.into_iter().map(|it| cluster.locate(it)).collect(),
+                profiles: cluster.locate_all(&profiles.concat()),
                 to: cluster.destination(
                     &on.node,
                     order_bytes,
@@ -98,6 +102,7 @@ impl ClassOrdering {
                 ranges: ranges.clone(),
                 runs: runs.clone(),
                 stats: cluster.locate(data.stats),
+                part_bytes: part_bytes(cluster),
                 to: steps.scratch(cluster, &on.node),
             };
             steps.start(cluster, slot, on, step);
@@ -119,8 +124,10 @@ impl ClassOrdering {
     pub fn add_desired(&self, desired: &mut DesiredObjects, replicas: u8) {
         match self.order.output() {
             Some(order) => desired.add([order], DesiredReplicas::urgently(replicas)),
-            None => desired
-                .add(self.profiles.iter().flat_map(|(_, it)| it.output()), DesiredReplicas::KEPT),
+            None => {
+                let profiles = self.profiles.iter().flat_map(|(_, slot)| slot.output());
+                desired.add(profiles.flatten(), DesiredReplicas::KEPT)
+            }
         }
     }
 }

@@ -4,15 +4,15 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_data::{Piece, ReadOptions, bucket_count};
-use rotamax_planner::side_bytes;
+use rotamax_planner::{CHUNK_MEMORY_FACTOR, fitting_chunk_bytes};
 use rotamax_wire::{
-    Located, MergeSummaries, NodeName, Object, Parse, Parsed, SUMMARY_FAN_IN, StoredChunk,
-    StoredSummary,
+    Keep, Located, Measured, MergeSummaries, NodeName, Object, Parse, Parsed, SUMMARY_FAN_IN,
+    StoredChunk, StoredSummary,
 };
 
 use super::{
     Context,
-    steps::{Picked, Slot},
+    steps::{Picked, Slot, part_bytes},
 };
 use crate::{
     cluster::Cluster,
@@ -30,33 +30,60 @@ pub(super) enum Origin {
     Upload(Object),
 }
 
-/// Scattering a chunk takes up to this many times its size, and parsing it takes less.
-const CHUNK_MEMORY_FACTOR: u64 = 6;
-/// Admission reserves a few chunks of disk on every node, which must stay a small share of it.
-const CHUNKS_OF_A_DISK: u64 = 256;
-const LARGEST_CHUNK_BYTES: u64 = 32 << 20;
-
 /// The size of a chunk that the smallest node can parse and scatter while it trains another job.
 fn small_chunk_bytes(cluster: &Cluster) -> u64 {
-    let side = cluster.members.up().map(|member| side_bytes(member.spec.memory_bytes)).min();
-    (side.unwrap_or(0) / 4).clamp(1 << 20, LARGEST_CHUNK_BYTES)
+    let memory_bytes = cluster.members.up().map(|member| member.spec.memory_bytes).min();
+    rotamax_planner::small_chunk_bytes(memory_bytes.unwrap_or(0))
 }
 
 /// The memory at which a chunk is ended: as much as the nodes can spare now for each of their
 /// tasks. Every chunk lists its terms and becomes a run, so a few large ones cost far less than many
 /// small ones.
 pub(super) fn chunk_bytes(cluster: &Cluster) -> u64 {
-    let fitting_bytes = cluster.members.up().map(|member| {
-        let task_bytes =
-            cluster.tasks.ingest_memory_bytes(member) / u64::from(member.spec.threads + 1);
-        (task_bytes / CHUNK_MEMORY_FACTOR).min(member.spec.disk_bytes / CHUNKS_OF_A_DISK)
-    });
-    fitting_bytes.min().unwrap_or(0).clamp(small_chunk_bytes(cluster), LARGEST_CHUNK_BYTES)
+    let members = cluster.members.up();
+    let fitting =
+        members.map(|it| fitting_chunk_bytes(&it.spec, cluster.tasks.ingest_memory_bytes(it)));
+    fitting.min().unwrap_or(0).max(small_chunk_bytes(cluster))
+}
+
+/// What one step parses: a piece, and any small files that follow it. The later steps treat them all
+/// as one piece.
+#[derive(Clone)]
+pub(super) struct Input {
+    pub piece: Piece,
+    pub origin: Origin,
+    /// Each has its upload, or else is in the same place as `piece`.
+    pub followers: Vec<(Piece, Option<Object>)>,
+}
+
+impl Input {
+    pub fn new(piece: Piece, origin: Origin) -> Self {
+        Self { piece, origin, followers: Vec::new() }
+    }
+
+    fn pieces(&self) -> impl Iterator<Item = &Piece> {
+        [&self.piece].into_iter().chain(self.followers.iter().map(|(piece, _)| piece))
+    }
+
+    fn bytes(&self) -> u64 {
+        self.pieces().map(|piece| piece.bytes).sum()
+    }
+
+    /// The file that it is from, or its first and its last.
+    fn name(&self) -> String {
+        match self.followers.last() {
+            Some((last, _)) => {
+                format!("one of the files from {} to {}", self.piece.name, last.name)
+            }
+            None => self.piece.name.clone(),
+        }
+    }
 }
 
 struct PieceState {
-    piece: Piece,
-    origin: Origin,
+    input: Input,
+    /// The size of all its files.
+    bytes: u64,
     slot: Slot<Parse>,
     /// The chunks that it gave at first. It must give the same whenever it is parsed again.
     first_chunks: Option<Vec<StoredChunk>>,
@@ -69,6 +96,8 @@ pub(super) struct Parsing {
     options: ReadOptions,
     chunk_bytes: u64,
     buckets: u32,
+    /// Whether its steps only measure the pieces.
+    keeps_nothing: bool,
     /// A tree over the pieces' summaries, lowest level first.
     merges: Vec<Vec<Slot<MergeSummaries>>>,
     /// The first piece that is known to have bad input, and its error. The pieces before it are
@@ -80,21 +109,22 @@ pub(super) struct Parsing {
 
 impl Parsing {
     /// `pieces` are in row order, and there is at least one.
-    pub fn new(cluster: &Cluster, pieces: Vec<(Piece, Origin)>, options: ReadOptions) -> Self {
+    pub fn new(cluster: &Cluster, pieces: Vec<Input>, options: ReadOptions) -> Self {
         let above = |&width: &usize| (width > 1).then(|| width.div_ceil(SUMMARY_FAN_IN));
         let widths = std::iter::successors(Some(pieces.len()), above).skip(1);
-        let state = |(piece, origin)| PieceState {
-            piece,
-            origin,
+        let state = |input: Input| PieceState {
+            bytes: input.bytes(),
+            input,
             slot: Slot::default(),
             first_chunks: None,
         };
         Self {
             merges: widths.map(|width| (0..width).map(|_| Slot::default()).collect()).collect(),
-            buckets: bucket_count(pieces.iter().map(|(piece, _)| piece.bytes).sum()),
+            buckets: bucket_count(pieces.iter().map(Input::bytes).sum()),
             pieces: pieces.into_iter().map(state).collect(),
             options,
             chunk_bytes: chunk_bytes(cluster),
+            keeps_nothing: false,
             first_bad_piece: None,
             touched_files: BTreeSet::new(),
         }
@@ -102,8 +132,23 @@ impl Parsing {
 
     /// Starts afresh on the same pieces, with these options.
     pub fn restarted_with(&self, cluster: &Cluster, options: ReadOptions) -> Self {
-        let pieces = self.pieces.iter().map(|state| (state.piece.clone(), state.origin.clone()));
+        let pieces = self.pieces.iter().map(|state| state.input.clone());
         Self::new(cluster, pieces.collect(), options)
+    }
+
+    /// Makes its steps save nothing. Only [`Self::parse_all`] can then be asked for.
+    pub fn keeping_nothing(self) -> Self {
+        Self { keeps_nothing: true, ..self }
+    }
+
+    /// Starts parsing the pieces that have never been parsed.
+    pub fn parse_all(&mut self, cx: &mut Context) -> Result<()> {
+        (0..self.pieces.len()).try_for_each(|piece| self.require(cx, piece, |_, _| true).map(drop))
+    }
+
+    /// The sizes that follow from the pieces that have been parsed.
+    pub fn measured(&self) -> Measured {
+        Measured { chunk_limit_bytes: self.chunk_bytes, ..Measured::of_pieces(self.outputs()) }
     }
 
     /// Whether slices have since taken the memory that it needs for the pieces that are still to be
@@ -145,6 +190,11 @@ impl Parsing {
         self.pieces.iter().all(|state| state.slot.output().is_some())
     }
 
+    /// The size of the pieces that have never been parsed.
+    pub fn unparsed_bytes(&self) -> u64 {
+        self.pieces.iter().filter(|state| state.slot.output().is_none()).map(|it| it.bytes).sum()
+    }
+
     /// The outputs of the pieces that have been parsed, in order. Their objects may have been lost.
     pub fn outputs(&self) -> impl Iterator<Item = &Parsed> + Clone {
         self.pieces.iter().flat_map(|state| state.slot.output())
@@ -162,7 +212,7 @@ impl Parsing {
 
     /// Collects the steps that have ended.
     pub fn collect(&mut self, cx: &mut Context) -> Result<()> {
-        for (index, PieceState { piece, slot, first_chunks, .. }) in
+        for (index, PieceState { input, slot, first_chunks, .. }) in
             self.pieces.iter_mut().enumerate()
         {
             if self.first_bad_piece.as_ref().is_some_and(|(bad, _)| *bad <= index) {
@@ -176,14 +226,14 @@ impl Parsing {
                 other => other?,
             };
             if is_new && first_chunks.is_none() && slot.output().is_some_and(|it| it.was_touched) {
-                self.touched_files.insert(piece.name.clone());
+                self.touched_files.extend(input.pieces().map(|piece| piece.name.clone()));
             }
             if is_new
                 && let Some(parsed) = slot.output()
                 && *first_chunks.get_or_insert_with(|| parsed.chunks.clone()) != parsed.chunks
             {
                 return Err(
-                    Error::bad_input("the file changed while it was being read").at(&piece.name)
+                    Error::bad_input("the file changed while it was being read").at(input.name())
                 );
             }
         }
@@ -206,7 +256,8 @@ impl Parsing {
     /// the version that the file has at this moment.
     fn read_touched_files_again(&mut self) {
         let names = std::mem::take(&mut self.touched_files);
-        for state in self.pieces.iter_mut().filter(|it| names.contains(&it.piece.name)) {
+        let is_touched = |piece: &Piece| names.contains(&piece.name);
+        for state in self.pieces.iter_mut().filter(|it| it.input.pieces().any(is_touched)) {
             state.slot = Slot::default();
         }
         self.merges.iter_mut().flatten().for_each(|slot| *slot = Slot::default());
@@ -235,18 +286,29 @@ impl Parsing {
         }
         let memory_bytes = 3 * state.most_chunk_bytes(self.chunk_bytes) + (2 << 20);
         let Some(on) = state.pick_reader(cx, memory_bytes)? else { return Ok(()) };
-        let upload = if let Origin::Upload(object) = state.origin { Some(object) } else { None };
+        let Input { piece, origin, followers } = &state.input;
+        let upload = if let Origin::Upload(object) = *origin { Some(object) } else { None };
+        let follower = |(piece, upload): &(Piece, Option<Object>)| {
+            (state.to_parse(piece), upload.map(|object| cx.cluster.locate(object)))
+        };
+        let followers = followers.iter().map(follower).collect();
         let is_elsewhere =
             |it: &Object| !cx.cluster.replicas.storage_nodes(it).any(|it| *it == on.node);
         let step = Parse {
-            piece: state.piece_to_parse(),
+            piece: state.to_parse(piece),
+            followers,
             upload,
             copy_from: upload.filter(is_elsewhere).map(|object| cx.cluster.locate(object)),
             options: self.options.clone(),
             chunk_bytes: self.chunk_bytes,
             buckets: self.buckets,
-            keep_rows: cx.steps.keeps_rows(),
+            keep: match (self.keeps_nothing, cx.steps.keeps_rows()) {
+                (true, _) => Keep::Nothing,
+                (false, false) => Keep::Counts,
+                (false, true) => Keep::Everything,
+            },
             excess,
+            part_bytes: part_bytes(cx.cluster),
             to: cx.steps.scratch(cx.cluster, &on.node),
         };
         cx.steps.start(cx.cluster, &mut state.slot, on, step);
@@ -268,13 +330,13 @@ impl Parsing {
     ) -> Result<Option<StoredSummary>> {
         if level == 0 {
             let parsed =
-                self.require(cx, index, |cluster, it| cluster.replicas.has(&it.summary.object))?;
-            return Ok(parsed.map(|parsed| parsed.summary));
+                self.require(cx, index, |cluster, it| cluster.replicas.has_all(&it.summary.parts))?;
+            return Ok(parsed.map(|parsed| parsed.summary.clone()));
         }
         let slot = &mut self.merges[level - 1][index];
-        slot.keep_output_if(|summary| cx.cluster.replicas.has(&summary.object));
+        slot.keep_output_if(|summary| cx.cluster.replicas.has_all(&summary.parts));
         if !slot.is_idle() {
-            return Ok(slot.output().copied());
+            return Ok(slot.output().cloned());
         }
         let below = if level == 1 { self.pieces.len() } else { self.merges[level - 2].len() };
         let children = index * SUMMARY_FAN_IN..below.min((index + 1) * SUMMARY_FAN_IN);
@@ -285,10 +347,12 @@ impl Parsing {
         };
         let most_memory_bytes = children.iter().map(|child| child.memory_bytes).max().unwrap_or(0);
         if let Some(on) = cx.steps.pick_any(cx.cluster, 6 * most_memory_bytes) {
-            let summaries = children.iter().map(|child| cx.cluster.locate(child.object)).collect();
+            let summaries =
+                children.iter().map(|child| cx.cluster.locate_all(&child.parts)).collect();
             let step = MergeSummaries {
                 most_memory_bytes,
                 summaries,
+                part_bytes: part_bytes(cx.cluster),
                 to: cx.steps.scratch(cx.cluster, &on.node),
             };
             cx.steps.start(cx.cluster, &mut self.merges[level - 1][index], on, step);
@@ -296,32 +360,49 @@ impl Parsing {
         Ok(None)
     }
 
-    /// Asks for every summary to be kept.
-    pub fn add_desired_summaries(&self, desired: &mut DesiredObjects) {
-        let merged = self.merges.iter().flatten().flat_map(Slot::output);
-        let summaries = self.outputs().map(|parsed| &parsed.summary).chain(merged);
-        desired.add(summaries.map(|summary| &summary.object), DesiredReplicas::KEPT);
+    /// Asks for the summaries to be kept. Those that have been merged only save work if the result
+    /// is lost, so they are kept only with `keeps_merged`.
+    pub fn add_desired_summaries(&self, desired: &mut DesiredObjects, keeps_merged: bool) {
+        let of_pieces = self.pieces.iter().map(|it| it.slot.output().map(|parsed| &parsed.summary));
+        let merged = self.merges.iter().map(|level| Vec::from_iter(level.iter().map(Slot::output)));
+        let levels = Vec::from_iter([of_pieces.collect()].into_iter().chain(merged));
+        // For each summary of the level above, whether it exists or is part of one that does.
+        let mut are_covered = vec![false];
+        for level in levels.iter().rev() {
+            let mut visit = |(index, summary): (usize, &Option<&StoredSummary>)| {
+                let is_merged = are_covered[index / SUMMARY_FAN_IN];
+                let kept = summary.filter(|_| keeps_merged || !is_merged);
+                desired.add(kept.iter().flat_map(|summary| &summary.parts), DesiredReplicas::KEPT);
+                is_merged || summary.is_some()
+            };
+            are_covered = level.iter().enumerate().map(&mut visit).collect();
+        }
     }
 }
 
 impl PieceState {
-    /// The piece as a node is given it. Once it has been parsed, its chunks show exactly whether it
+    /// One of its pieces as a node is given it. Once it has been parsed, its chunks show exactly whether it
     /// has changed. So a file that has since been written again with the same bytes still serves.
-    fn piece_to_parse(&self) -> Piece {
-        let version = self.piece.version.filter(|_| self.first_chunks.is_none());
-        Piece { version, ..self.piece.clone() }
+    fn to_parse(&self, piece: &Piece) -> Piece {
+        let version = piece.version.filter(|_| self.first_chunks.is_none());
+        Piece { version, ..piece.clone() }
     }
 
     /// About the most memory that one of its chunks takes, if they are ended at `chunk_bytes`.
     fn most_chunk_bytes(&self, chunk_bytes: u64) -> u64 {
-        chunk_bytes.min(self.piece.bytes.saturating_mul(20))
+        chunk_bytes.min(self.bytes.saturating_mul(20))
     }
 
     /// Picks a node that can read the piece and is free. Fails if the piece is gone for good, or
     /// cannot be moved from a machine that is too small for it.
     fn pick_reader(&self, cx: &mut Context, memory_bytes: u64) -> Result<Option<Picked>> {
-        let (cluster, name) = (&*cx.cluster, &self.piece.name);
-        let awaited = match &self.origin {
+        let (cluster, Input { piece, origin, followers }) = (&*cx.cluster, &self.input);
+        let mut uploads = followers.iter().filter_map(|(piece, upload)| Some((piece, (*upload)?)));
+        let missing = uploads.find(|(_, upload)| !cluster.replicas.has(upload));
+        let missing = missing.map(|(piece, upload)| (piece, Origin::Upload(upload)));
+        let (Piece { name, .. }, origin) =
+            missing.as_ref().map_or((piece, origin), |it| (it.0, &it.1));
+        let awaited = match origin {
             Origin::Anywhere => return Ok(cx.steps.pick_any(cluster, memory_bytes)),
             Origin::Machine(nodes) if nodes.iter().any(|node| cluster.members.is_up(node)) => {
                 return cx.steps.pick_on_machine(cluster, nodes, &self.slot, memory_bytes);
@@ -372,9 +453,9 @@ mod tests {
     }
 
     fn parsed(chunks: usize, was_touched: bool) -> Parsed {
-        let summary = StoredSummary { object: object(), memory_bytes: 100 };
+        let summary = StoredSummary { parts: vec![object()], memory_bytes: 100 };
         let chunks = vec![StoredChunk { rows: object(), term_list: object() }; chunks];
-        Parsed { chunks, rows: 0, summary, was_touched }
+        Parsed { chunks, rows: 0, summary, was_touched, limits: None }
     }
 
     #[test]
@@ -384,7 +465,8 @@ mod tests {
             let steps = &mut StepScheduler::new(false);
             let cx =
                 &mut Context { cluster, submission, steps, waiting_for: None, ended: Vec::new() };
-            let pieces = ["a", "a", "b"].map(|name| (Piece::whole(name, 100), Origin::Anywhere));
+            let pieces =
+                ["a", "a", "b"].map(|name| Input::new(Piece::whole(name, 100), Origin::Anywhere));
             let mut parsing = Parsing::new(cx.cluster, pieces.into(), ReadOptions::default());
             let mut parse = |piece: usize, reply| {
                 parsing.parse(cx, piece, None).unwrap();
@@ -409,14 +491,14 @@ mod tests {
         let steps = &mut StepScheduler::new(false);
         let cx = &mut Context { cluster, submission, steps, waiting_for: None, ended: Vec::new() };
         let piece = Piece { version: Some(Default::default()), ..Piece::whole("a", 100) };
-        let pieces = vec![(piece.clone(), Origin::Anywhere)];
+        let pieces = vec![Input::new(piece.clone(), Origin::Anywhere)];
         let mut parsing = Parsing::new(cx.cluster, pieces, ReadOptions::default());
-        assert_eq!(parsing.pieces[0].piece_to_parse(), piece);
+        assert_eq!(parsing.pieces[0].to_parse(&piece), piece);
 
         parsing.parse(cx, 0, None).unwrap();
         succeed(cx, &parsing.pieces[0].slot, parsed(0, false));
         parsing.collect(cx).unwrap();
-        assert_eq!(parsing.pieces[0].piece_to_parse().version, None);
+        assert_eq!(parsing.pieces[0].to_parse(&piece).version, None);
     }
 
     /// A summary that is lost while the features are being numbered is merged again. If the numbering
@@ -429,9 +511,9 @@ mod tests {
         let cx = &mut Context { cluster, submission, steps, waiting_for: None, ended: Vec::new() };
         let threads_held =
             |cx: &Context| cx.cluster.tasks.ingest_steps(&cx.cluster.members[&node(0)]);
-        let pieces = ["a", "b"].map(|name| (Piece::whole(name, 100), Origin::Anywhere));
+        let pieces = ["a", "b"].map(|name| Input::new(Piece::whole(name, 100), Origin::Anywhere));
         let mut parsing = Parsing::new(cx.cluster, pieces.into(), ReadOptions::default());
-        let summary = StoredSummary { object: object(), memory_bytes: 100 };
+        let summary = StoredSummary { parts: vec![object()], memory_bytes: 100 };
 
         parsing.require_summary(cx).unwrap();
         cx.cluster.replicas.add(&node(0), vec![copy(0)]);

@@ -221,11 +221,11 @@ impl Shuffle {
             on.memory_bytes = fixed_bytes + section_bytes * if count == 1 { 1 } else { count + 2 };
             let destination = |section: usize| {
                 let near = if is_large {
-                    &cx.cluster.members.hash_ring()[homes.of(section)]
+                    cx.cluster.members.hash_ring()[homes.of(section)].clone()
                 } else {
-                    &on.node
+                    on.node.clone()
                 };
-                cx.cluster.fixed_destination(near, section_bytes, cx.submission.replicas)
+                cx.cluster.fixed_destination(&near, section_bytes, cx.submission.replicas)
             };
             let step = Assemble {
                 to: (first..end).map(destination).collect(),

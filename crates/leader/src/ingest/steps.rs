@@ -21,6 +21,16 @@ const MAX_OWN_FAULTS: u32 = 40;
 /// also have lasted for this many repair delays.
 const REPAIR_DELAYS_FOR_A_DISK: u32 = 20;
 
+/// Summaries and profiles are saved in parts, of which this many fill a disk of the mean size.
+const PARTS_OF_A_DISK: u64 = 32;
+
+/// The most that one part takes. Unless the disks are nearly full in all, one has space for it.
+pub(super) fn part_bytes(cluster: &Cluster) -> u64 {
+    let disks = cluster.members.up().map(|member| member.spec.disk_bytes / PARTS_OF_A_DISK);
+    let parts_bytes = disks.fold(0, u64::saturating_add);
+    (parts_bytes / cluster.members.up_count().max(1) as u64).max(1 << 10)
+}
+
 /// Tracks one step. It has the task that is running the step, if any, and the output once it has run.
 pub(super) struct Slot<S: Variant<Of = IngestStep>> {
     task: Option<TaskHandle<Ingest>>,
@@ -102,6 +112,8 @@ pub(super) struct StepScheduler {
     scratch: Scratch,
     own_faults: u32,
     first_own_fault_at: Duration,
+    /// The last error, once full disks have made many steps in a row fail.
+    lack_of_disk: Option<Error>,
     retries: RetryLimit,
     /// No step is started before this time.
     backoff_until: Duration,
@@ -123,6 +135,7 @@ impl StepScheduler {
             scratch: Scratch::OwnDisk,
             own_faults: 0,
             first_own_fault_at: Duration::ZERO,
+            lack_of_disk: None,
             retries: RetryLimit::default(),
             backoff_until: Duration::ZERO,
             last_fault: None,
@@ -143,6 +156,12 @@ impl StepScheduler {
     /// Returns a step that slices have kept from starting since the last call, if there is one.
     pub fn take_blocked(&self) -> Option<BlockedStep> {
         self.blocked.take()
+    }
+
+    /// Returns a node's error if full disks have made many steps fail since the last call. They fail
+    /// no job, because the caller can find out whether it fits.
+    pub fn take_lack_of_disk(&mut self) -> Option<Error> {
+        self.lack_of_disk.take()
     }
 
     /// Whether parsed rows are saved. They are not while the disks are full and the job may yet be
@@ -317,7 +336,9 @@ impl StepScheduler {
             self.own_faults += 1;
             let is_full = error.kind == ErrorKind::NoCapacity && self.scratch != Scratch::OwnDisk;
             self.scratch = if is_full { Scratch::CountsOnly } else { Scratch::AnyDisk };
-            if self.own_faults > MAX_OWN_FAULTS
+            if self.own_faults > MAX_OWN_FAULTS && error.kind == ErrorKind::NoCapacity {
+                (self.own_faults, self.lack_of_disk) = (0, Some(error.clone().at(&fault.node)));
+            } else if self.own_faults > MAX_OWN_FAULTS
                 && !self.is_admitted
                 && !self.may_pass(cluster, error)
             {

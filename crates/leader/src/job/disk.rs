@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use rotamax_algorithm::Shape;
 use rotamax_base::{ByteSize, Digest};
 use rotamax_planner::Reservation;
-use rotamax_wire::{JobId, NodeSpec, Object, record::ParentRecord};
+use rotamax_wire::{JobId, Measured, NodeSpec, Object, record::ParentRecord};
 
-use super::Job;
-use crate::cluster::Cluster;
+use super::{Job, phase::Phase};
+use crate::{cluster::Cluster, ingest::Ingest};
 
 /// How a shortage of disk is holding a job up.
 #[derive(Clone, Debug, PartialEq)]
@@ -60,6 +61,19 @@ impl Job {
         if self.is_preempted() {
             self.stop(cluster);
         }
+    }
+
+    /// The ingest of a job that has not been admitted, and so may yet be refused for lack of disk.
+    pub fn unadmitted_ingest(&mut self) -> Option<&mut Ingest> {
+        match &mut self.work.phase {
+            Phase::Ingesting(ingest) if self.progress.shape.is_none() => Some(ingest),
+            _ => None,
+        }
+    }
+
+    /// See [`Ingest::largest_size`].
+    pub fn largest_size(&self) -> Option<(Shape, Measured)> {
+        self.work.ingest().filter(|_| !self.is_admitted())?.largest_size()
     }
 
     /// The most that any one epoch's class blocks have taken so far, for one copy.

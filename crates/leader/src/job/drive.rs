@@ -358,11 +358,12 @@ impl Job {
     }
 
     /// How many rows have been parsed, if it has been reading its files for at least `delay` and
-    /// their size is still unknown.
+    /// their size is still unknown. It is `None` too if the rest will soon have been read.
     pub fn rows_parsed_after(&self, delay: Duration, now: Duration) -> Option<u64> {
         let Phase::Ingesting(ingest) = &self.work.phase else { return None };
         let is_due = self.submitted_at.is_none_or(|at| now >= at + delay);
-        (is_due && self.shape().is_none()).then(|| ingest.parsed_rows())
+        (is_due && self.shape().is_none() && ingest.has_much_to_parse())
+            .then(|| ingest.parsed_rows())
     }
 
     fn drop_old_lists(&mut self, cluster: &mut Cluster) {

@@ -286,20 +286,25 @@ impl Job {
             (Phase::Deferred { measured, .. }, _) => *measured,
             // They were copied from the job that read the files.
             _ if self.files.is_some() => self.progress.measured,
-            (_, Some(data)) => Measured {
-                scaled_columns: data.scaled_columns,
-                header_bytes: data.catalogue[0].bytes + data.stats.bytes,
-                ..Measured::new(Object::total_bytes(&data.catalogue) + data.stats.bytes, &[], &[])
-            },
+            (_, Some(data)) => {
+                let (header, pages) =
+                    (data.catalogue[0], Object::total_bytes(&data.catalogue[1..]));
+                Measured { scaled_columns: data.scaled_columns, ..Measured::default() }
+                    .with_catalogue(header.bytes, pages, data.stats.bytes)
+            }
             (_, None) => Measured::default(),
         }
     }
 
     /// The memory and the disk that it needs, if its data has this shape.
     pub fn needs(&self, shape: Shape) -> Needs {
+        self.needs_with(shape, self.measured())
+    }
+
+    /// Like [`Self::needs`], for sizes that it has not measured itself.
+    pub fn needs_with(&self, shape: Shape, measured: Measured) -> Needs {
         let Submission { replicas, keep_epochs, replicas_per_slice, ref config, .. } =
             self.submission;
-        let measured = self.measured();
         // Only an admitted job keeps them, because only its metadata has room for a layout.
         let (footprint, steps) = match self.progress.shape == Some(shape) {
             true => self.sizes.get_or_init(|| self.work_out_sizes(shape, measured)).clone(),

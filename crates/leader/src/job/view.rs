@@ -141,6 +141,7 @@ impl Job {
             priority: self.submission.priority,
             kept: self.progress.kept,
             admitted: self.is_admitted(),
+            measured: self.is_admitted().then_some(self.progress.measured),
             waiting_for: self.reason_for_waiting(),
             submitted_at: self.progress.submitted_at,
             ended_at: self.progress.ended_at,

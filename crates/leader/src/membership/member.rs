@@ -42,6 +42,8 @@ pub(crate) struct Member {
     pub link_failures: BTreeMap<NodeName, LinkFailures>,
     /// The disk space that its copies take.
     pub stored_bytes: u64,
+    /// About how much tasks have been told to save on it, and have not saved yet.
+    pub(super) incoming_bytes: u64,
     /// The example blocks that it has in memory, with the digest of their job's schedule.
     pub slice: Option<(Digest, BlockRun)>,
 }
@@ -71,6 +73,7 @@ impl Member {
             has_slow_link: false,
             link_failures: BTreeMap::new(),
             stored_bytes: 0,
+            incoming_bytes: 0,
             slice: None,
         }
     }
@@ -91,6 +94,12 @@ impl Member {
 
     pub fn free_disk_bytes(&self) -> u64 {
         self.spec.disk_bytes.saturating_sub(self.stored_bytes)
+    }
+
+    /// What will be free once the saves that are on their way have arrived. It is negative if they
+    /// do not all fit.
+    pub fn expected_free_bytes(&self) -> i128 {
+        i128::from(self.free_disk_bytes()) - i128::from(self.incoming_bytes)
     }
 
     /// Whether the node's latest heartbeat is older than `limit`. A node that has sent none yet is

@@ -499,7 +499,21 @@ impl Membership {
 
     /// Counts new copies towards a node's disk space.
     pub fn add_stored_bytes(&mut self, node: &NodeName, bytes: u64) {
-        self.get_mut(node).stored_bytes += bytes;
+        let member = self.get_mut(node);
+        member.stored_bytes += bytes;
+        member.incoming_bytes = member.incoming_bytes.saturating_sub(bytes);
+    }
+
+    /// Notes that a task has been told to save about this much on a node.
+    pub fn add_incoming_bytes(&mut self, node: &NodeName, bytes: u64) {
+        let member = self.get_mut(node);
+        member.incoming_bytes = member.incoming_bytes.saturating_add(bytes);
+    }
+
+    /// Halves what is expected to arrive on each node. Call it at each review, because saves fail,
+    /// go elsewhere, or are smaller than expected.
+    pub fn age_incoming_bytes(&mut self) {
+        self.members.values_mut().for_each(|member| member.incoming_bytes /= 2);
     }
 
     /// Stops counting copies that a node has lost, or has been told to remove.

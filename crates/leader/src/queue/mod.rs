@@ -37,6 +37,7 @@ use self::{
 };
 use crate::{
     cluster::Cluster,
+    ingest::Ingest,
     job::{DiskWait, DurableProgress, Job, JobRecords, Rebuilds},
     repair::DesiredObjects,
     training::{Offer, Training},
@@ -47,6 +48,9 @@ const JUDGE_PARSED_ROWS_AFTER: Duration = Duration::from_millis(1500);
 /// Judging a job takes time for each of its blocks and each node. One call to [`JobQueue::admit`]
 /// goes through about this many, so that no queue is long enough to cost the leader its lease.
 const MAX_BLOCKS_JUDGED: u64 = 500_000;
+/// A job that should fit is refused if the nodes have been unable to save its files for this many
+/// repair delays, while they were all up and no other job was writing.
+const REPAIR_DELAYS_FOR_A_FILE_SYSTEM: u32 = 20;
 /// The most epochs in the list of all jobs, which has to fit in one message.
 const MAX_LISTED_EPOCHS: usize = 16_000;
 /// For the same reason, only this many of the newest jobs are listed with their longer texts.
@@ -328,6 +332,7 @@ impl JobQueue {
     /// refused and pre-empted first, so that what they drop is removed in the same review.
     pub fn review(&mut self, cluster: &mut Cluster) -> DesiredObjects {
         self.refuse_partly_parsed_jobs(cluster);
+        self.judge_uncounted_jobs(cluster);
         cluster
             .members
             .set_largest_object_bytes(capacity::largest_object_bytes(&self.jobs, cluster));
@@ -350,6 +355,33 @@ impl JobQueue {
         };
         for (id, error) in Vec::from_iter(self.iter().filter_map(refusal)) {
             self.job_mut(id).fail(cluster, error);
+        }
+    }
+
+    /// Decides on each job whose data has only been measured, because the disks had no space to count
+    /// it. It is refused with advice, unless it should have fitted. It then tries again.
+    fn judge_uncounted_jobs(&mut self, cluster: &mut Cluster) {
+        let sizes = self.iter().filter_map(|job| Some((job.id(), job.largest_size()?)));
+        for (id, size) in Vec::from_iter(sizes) {
+            let verdict = cluster.members.are_all_up().then(|| {
+                let job = &self.jobs[&id];
+                JobScope::enter(Some(id), || admission::on_disks(&self.jobs, cluster, job, size))
+            });
+            let is_alone = self.iter().all(|job| job.id() == id || !job.is_writing());
+            let job = self.job_mut(id);
+            let lack = job.unadmitted_ingest().and_then(Ingest::end_sizing);
+            let patience = REPAIR_DELAYS_FOR_A_FILE_SYSTEM * cluster.timeouts.repair_delay();
+            match (verdict, lack) {
+                (Some(Verdict::Never(error)), _) => job.fail(cluster, error),
+                (Some(_), Some((since, error))) if is_alone && cluster.now > since + patience => {
+                    let error = Error::no_capacity(format!(
+                        "the job should fit on the nodes' --disk, but they cannot save its files \
+                         ({error}). Check that their file systems have that much space"
+                    ));
+                    job.fail(cluster, error)
+                }
+                _ => {}
+            }
         }
     }
 
@@ -409,13 +441,8 @@ impl JobQueue {
         if remedy == Remedy::Preempt || lacking_bytes > 0 || !job.is_writing() {
             return;
         }
-        let are_all_up = cluster.members.are_all_up();
-        if remedy == Remedy::GiveUp && !job.is_admitted() && are_all_up {
-            let error = Error::no_capacity(
-                "the job cannot fit: the disks have no capacity even for the summaries of its \
-                 files. It would fit with more disk or nodes, or with other jobs deleted",
-            );
-            return job.fail(cluster, error);
+        if let Some(ingest) = job.unadmitted_ingest().filter(|_| remedy == Remedy::GiveUp) {
+            return ingest.begin_sizing(cluster, false, Error::no_capacity("the disks stay full"));
         }
         cluster
             .log

@@ -22,8 +22,8 @@ pub(super) enum Remedy {
     Preempt,
     /// The first job drops its own temporary files too, and starts its present phase again.
     StartOver,
-    /// Nothing is left to drop, so a job that has not been admitted is refused. An admitted job is
-    /// never refused, and starts over again.
+    /// Nothing is left to drop, so a job that has not been admitted is measured without saving
+    /// anything, and may then be refused. An admitted job is never refused, and starts over again.
     GiveUp,
 }
 

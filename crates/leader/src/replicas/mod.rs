@@ -215,6 +215,11 @@ impl Replicas {
         self.by_object.contains_key(&object.digest)
     }
 
+    /// Whether it [has](Self::has) every one of these objects.
+    pub fn has_all<'a>(&self, objects: impl IntoIterator<Item = &'a Object>) -> bool {
+        objects.into_iter().all(|object| self.has(object))
+    }
+
     /// The machines that have the object fsynced.
     pub fn saved_on(&self, object: &Object) -> BTreeSet<&str> {
         let fsynced = self.of(&object.digest).iter().filter(|it| it.is_fsynced());

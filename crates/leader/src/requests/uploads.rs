@@ -1,7 +1,7 @@
 //! The requests that a client makes while it uploads files, before it submits their job.
 
 use rotamax_base::{ByteSize, Error, Result};
-use rotamax_wire::{ChargeUpload, Destination, Durability, PlaceUpload, upload_key};
+use rotamax_wire::{ChargeUpload, Destination, PlaceUpload, upload_key};
 
 use crate::{cluster::Cluster, queue::JobQueue};
 
@@ -21,7 +21,7 @@ pub(super) fn place(
     let place = |piece: usize| {
         let ring = cluster.members.hash_ring();
         let near = ring.get((first + piece) % ring.len().max(1)).cloned();
-        let to = near.map(|near| cluster.destination(&near, bytes, replicas, Durability::Fsynced));
+        let to = near.map(|near| cluster.upload_destination(&near, bytes, replicas));
         match to.filter(|to| to.candidates.len() >= usize::from(replicas)) {
             Some(to) => Ok(to),
             None if !cluster.members.are_all_up() => Err(Error::unavailable(format!(

@@ -54,6 +54,13 @@ pub(super) struct LapBatch {
 }
 
 impl LapBatch {
+    /// Estimates the size of each lap's class block, if they take `bytes` together.
+    pub fn share_out(&self, bytes: u64) -> Vec<u64> {
+        let usual: u64 = self.laps.iter().map(|lap| lap.usual_bytes).sum();
+        let factor = bytes as f64 / usual.max(1) as f64;
+        self.laps.iter().map(|lap| (lap.usual_bytes as f64 * factor).ceil() as u64).collect()
+    }
+
     /// Puts each lap into one batch. `cut` has the example blocks of each slice.
     pub fn form(laps: Vec<Lap>, cut: &[Range<u32>], limits: LapBatchLimits) -> Vec<Self> {
         let mut batches: Vec<Self> = Vec::new();

@@ -176,10 +176,16 @@ impl EpochDriver {
         self.stages.has_oversized_batch()
     }
 
-    /// Whether it will make all that `goal` asks for.
+    /// Whether it will make all that `goal` asks for. It will not if a lap that is wanted has to begin
+    /// in one batch with a lap that no longer is, because that one's input is not kept.
     pub fn covers(&self, goal: &Goal) -> bool {
+        let is_wanted = |lap: &Lap| goal.class_blocks.contains(&lap.tiles.class_block);
+        let is_mixed = |batch: &LapBatch| {
+            batch.laps().iter().any(is_wanted) && !batch.laps().iter().all(is_wanted)
+        };
         (self.goal.epoch, self.goal.merge) == (goal.epoch, goal.merge)
             && goal.class_blocks.is_subset(&self.goal.class_blocks)
+            && !self.stages.yet_to_begin().any(is_mixed)
     }
 
     pub fn epoch(&self) -> u32 {
@@ -509,11 +515,12 @@ impl EpochDriver {
                 continue;
             }
             let node = &self.accumulators[&output.replica].peer.name;
-            let (copies, durability) = match self.stages.batches()[index].is_part() {
+            let batch = &self.stages.batches()[index];
+            let (copies, durability) = match batch.is_part() {
                 true => (1, Durability::Scratch),
                 false => (inputs.disk_replicas + inputs.spare_copies, Durability::Fsynced),
             };
-            let to = cluster.destination(node, output.bytes, copies, durability);
+            let to = cluster.destinations(node, &batch.share_out(output.bytes), copies, durability);
             let handle = cluster.start(node, Save { stage: output.task.token, to }, 0);
             self.saves.insert(index, (output.replica, handle));
         }

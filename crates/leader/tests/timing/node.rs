@@ -195,7 +195,7 @@ impl Node {
                     named((epoch, class_block, part), job.block_bytes(class_block))
                 };
                 let objects = Vec::from_iter(laps.iter().map(object));
-                objects.iter().for_each(|&object| steps.save(object, &to));
+                objects.iter().zip(to.iter().cycle()).for_each(|(&it, to)| steps.save(it, to));
                 Save::wrap(objects)
             }
             Task::Combine(combine) => {

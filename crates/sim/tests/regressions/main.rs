@@ -20,6 +20,7 @@ mod recovery;
 mod reports;
 mod requests;
 mod slice_replicas;
+mod small_disks;
 mod stalls;
 
 use std::{collections::BTreeSet, pin::pin, time::Duration};

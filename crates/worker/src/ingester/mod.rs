@@ -160,14 +160,45 @@ impl StepContext<'_> {
         self.ingester.peers.save(Arc::new(bytes), to, self.token).await
     }
 
+    /// Cuts `bytes` into parts of these lengths, and saves each. They go to the candidates in turn.
+    async fn save_parts(
+        &self,
+        bytes: Vec<u8>,
+        lengths: Vec<usize>,
+        to: &Destination,
+    ) -> Result<Vec<Object>, Failure> {
+        if lengths.len() <= 1 {
+            return Ok(vec![self.save(bytes, to).await?]);
+        }
+        let (mut to, mut rest, mut parts) = (to.clone(), &bytes[..], Vec::new());
+        for length in lengths {
+            let part = rest.split_off(..length).expect("the lengths add up");
+            parts.push(self.save(part.to_vec(), &to).await?);
+            to.candidates.rotate_left(1);
+        }
+        Ok(parts)
+    }
+
     /// Saves a summary, and notes how much memory it takes when it is read.
     async fn save_summary(
         &self,
         summary: Summary,
+        part_bytes: u64,
         to: &Destination,
     ) -> Result<StoredSummary, Failure> {
         let memory_bytes = summary.memory_bytes() as u64;
         let bytes = self.compute(move || summary.to_bytes()).await;
-        Ok(StoredSummary { object: self.save(bytes, to).await?, memory_bytes })
+        let lengths = bytes.chunks(part_bytes as usize).map(<[u8]>::len).collect();
+        Ok(StoredSummary { parts: self.save_parts(bytes, lengths, to).await?, memory_bytes })
     }
+}
+
+/// Reads a summary from its parts, and frees each part as soon as it has been copied.
+fn read_summary(parts: Vec<Buffer>) -> rotamax_base::Result<Summary> {
+    if let [whole] = &parts[..] {
+        return Summary::from_bytes(whole);
+    }
+    let mut bytes = Vec::with_capacity(parts.iter().map(|part| part.len()).sum());
+    parts.into_iter().for_each(|part| bytes.extend_from_slice(&part));
+    Summary::from_bytes(&bytes)
 }

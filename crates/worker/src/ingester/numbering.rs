@@ -11,7 +11,7 @@ use rotamax_wire::{
     NumberedData, NumberingResult, Object, OrderNeeds, StoredSummary,
 };
 
-use super::{StepContext, sources::Indexes};
+use super::{StepContext, read_summary, sources::Indexes};
 
 fn stored_bytes(objects: &[Located]) -> u64 {
     objects.iter().map(|it| it.object.bytes).sum()
@@ -22,11 +22,14 @@ pub(super) async fn merge_summaries(
     cx: &StepContext<'_>,
     step: &MergeSummaries,
 ) -> Result<StoredSummary, Failure> {
-    let (stored_bytes, mut total) = (stored_bytes(&step.summaries), Summary::default());
+    let all_parts = step.summaries.concat();
+    let (stored_bytes, mut total) = (stored_bytes(&all_parts), Summary::default());
     cx.reserve(stored_bytes)?;
-    for bytes in cx.fetch_many(&step.summaries).await? {
+    let mut fetched = cx.fetch_many(&all_parts).await?.into_iter();
+    for parts in &step.summaries {
+        let parts = Vec::from_iter(fetched.by_ref().take(parts.len()));
         cx.reserve(stored_bytes + total.memory_bytes() as u64 + step.most_memory_bytes)?;
-        let part = cx.compute(move || Summary::from_bytes(&bytes)).await?;
+        let part = cx.compute(move || read_summary(parts)).await?;
         cx.reserve(stored_bytes + 2 * (total.memory_bytes() + part.memory_bytes()) as u64)?;
         let merge = move || {
             total.merge(part);
@@ -34,7 +37,7 @@ pub(super) async fn merge_summaries(
         };
         total = cx.compute(merge).await;
     }
-    cx.save_summary(total, &step.to).await
+    cx.save_summary(total, step.part_bytes, &step.to).await
 }
 
 /// Counts the terms of one term shard over all the chunks, and saves their ranks.
@@ -55,10 +58,10 @@ pub(super) async fn number(
     // Decoded, a shard's summary takes several times its stored size.
     let decoded_bytes = |indexes: &Indexes| 8 * indexes.section_bytes().sum::<u64>();
     let (summary, shards) = futures::try_join!(
-        cx.fetch(&step.summary),
+        cx.fetch_many(&step.summary),
         cx.gather(&step.shards, step.chunks..step.chunks + 1, decoded_bytes)
     )?;
-    let summary = cx.compute(move || Summary::from_bytes(&summary)).await?;
+    let summary = cx.compute(move || read_summary(summary)).await?;
     let options = match summary.choose_features(&step.options) {
         FeatureChoice::AsRead(options) => options,
         FeatureChoice::ReadAgain(options) => {
@@ -127,12 +130,13 @@ pub(super) async fn find_excess(
 ) -> Result<Excess, Failure> {
     let (mut search, buckets) = (ExcessSearch::new(step.bounds, &step.options), step.buckets);
     for (piece, (summary, term_lists)) in (0..).zip(&step.pieces) {
-        let piece_bytes = 8 * (summary.object.bytes + stored_bytes(term_lists));
+        let piece_bytes = 8 * (stored_bytes(summary) + stored_bytes(term_lists));
         cx.reserve(2 * search.memory_bytes() + piece_bytes)?;
-        let (summary, lists) = futures::try_join!(cx.fetch(summary), cx.fetch_many(term_lists))?;
+        let (summary, lists) =
+            futures::try_join!(cx.fetch_many(summary), cx.fetch_many(term_lists))?;
         let skip = move || -> Result<_> {
             let lists = Vec::from_iter(lists.iter().map(|list| &list[..]));
-            Ok((search.skip_piece(&Summary::from_bytes(&summary)?, &lists, buckets)?, search))
+            Ok((search.skip_piece(&read_summary(summary)?, &lists, buckets)?, search))
         };
         let is_within_bounds;
         (is_within_bounds, search) = cx.compute(skip).await?;

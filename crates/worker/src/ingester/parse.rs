@@ -1,12 +1,19 @@
 //! The first steps of ingest, which read the user's files. One lists them, and the other turns a
 //! piece of a file into chunks of rows and a summary.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 use rotamax_base::{Error, ErrorKind, Result};
-use rotamax_data::{Chunk, ExcessSearch, Holding, Parser, Part, StoredBytes, list_parts_through};
+use rotamax_data::{
+    Chunk, ExcessSearch, FeatureChoice, Holding, Parser, Part, Piece, StoredBytes,
+    list_parts_through,
+};
 use rotamax_wire::{
-    Durability, Failure, ListParts, Object, Parse, Parsed, StoredChunk, StoredCopy,
+    Durability, Failure, Keep, ListParts, Object, Parse, Parsed, PieceLimits, StoredChunk,
+    StoredCopy, StoredSummary,
 };
 
 use super::StepContext;
@@ -40,6 +47,10 @@ struct Parsing {
     step: Parse,
     /// The copy of the piece on this node's disk, if the piece was uploaded.
     copy: Option<StoredCopy>,
+    /// The bytes of each of the step's followers, if they were uploaded.
+    followers: Vec<Arc<dyn StoredBytes>>,
+    /// How many of the followers have been opened.
+    opened: AtomicUsize,
     permit: Arc<GrowingPermit>,
 }
 
@@ -67,12 +78,15 @@ pub(super) async fn parse(cx: &StepContext<'_>, step: &Parse) -> Result<Parsed, 
         let gone = || Error::not_found(format!("there is no copy of {:?}", upload.digest));
         cx.ingester.store.find(upload.digest).ok_or_else(gone)
     });
+    let followers = fetch_followers(cx, step).await?;
     let work = Arc::new(Parsing {
         machine: cx.ingester.machine.clone(),
         memory: cx.ingester.memory.clone(),
         store: cx.ingester.store.clone(),
         step: step.clone(),
         copy: copy.transpose()?,
+        followers,
+        opened: AtomicUsize::new(0),
         permit: cx.permit.clone(),
     });
     let opening = work.clone();
@@ -105,8 +119,37 @@ pub(super) async fn parse(cx: &StepContext<'_>, step: &Parse) -> Result<Parsed, 
         let saved = save_chunk(cx, chunk, step).await;
         chunks.push(saved.map_err(|it| Failure { error: it.error.at(&step.piece.name), ..it })?);
     }
+    let nonzeros = parser.most_nonzeros();
     let (was_touched, summary) = cx.compute(move || (parser.was_touched(), parser.finish())).await;
-    Ok(Parsed { chunks, rows, summary: cx.save_summary(summary, &step.to).await?, was_touched })
+    if step.keep != Keep::Nothing {
+        let summary = cx.save_summary(summary, step.part_bytes, &step.to).await?;
+        return Ok(Parsed { chunks, rows, summary, was_touched, limits: None });
+    }
+    let measure = move || {
+        let ((classes, name_bytes), bins) = (summary.classes_and_name_bytes(), summary.most_bins());
+        let read_again = match summary.choose_features(&work.step.options) {
+            FeatureChoice::AsRead(_) => None,
+            FeatureChoice::ReadAgain(options) => Some(options),
+        };
+        let limits =
+            Some(Box::new(PieceLimits { nonzeros, classes, name_bytes, bins, read_again }));
+        let (parts, memory_bytes) =
+            (vec![Object::of(&summary.to_bytes())], summary.memory_bytes() as u64);
+        Parsed { chunks, rows, summary: StoredSummary { parts, memory_bytes }, was_touched, limits }
+    };
+    Ok(cx.compute(measure).await)
+}
+
+/// Reads the followers that were uploaded. They are small, and may be on any nodes.
+async fn fetch_followers(
+    cx: &StepContext<'_>,
+    step: &Parse,
+) -> Result<Vec<Arc<dyn StoredBytes>>, Failure> {
+    let uploads = Vec::from_iter(step.followers.iter().flat_map(|(_, upload)| upload.clone()));
+    let reserved = cx.permit.set(Need::Piece, uploads.iter().map(|it| it.object.bytes).sum());
+    reserved.map_err(|error| cx.permit.take_shortage().unwrap_or(error.into()))?;
+    let fetched = cx.fetch_many(&uploads).await?;
+    Ok(fetched.into_iter().map(|bytes| Arc::new(bytes.to_vec()) as _).collect())
 }
 
 async fn save_chunk(
@@ -115,35 +158,48 @@ async fn save_chunk(
     step: &Parse,
 ) -> Result<StoredChunk, Failure> {
     let Chunk { bytes, term_list, .. } = chunk;
-    let term_list = cx.save(term_list, &step.to).await?;
-    let rows = match step.keep_rows {
-        true => cx.save(bytes, &step.to).await?,
-        false => cx.compute(move || Object::of(&bytes)).await,
+    let save_if = async |is_kept, bytes: Vec<u8>| match is_kept {
+        true => cx.save(bytes, &step.to).await,
+        false => Ok(cx.compute(move || Object::of(&bytes)).await),
     };
+    let term_list = save_if(step.keep != Keep::Nothing, term_list).await?;
+    let rows = save_if(step.keep == Keep::Everything, bytes).await?;
     Ok(StoredChunk { rows, term_list })
 }
 
 impl Parsing {
-    fn open(&self) -> Result<Parser<'static>> {
-        let (Parse { piece, options, .. }, store) = (&self.step, &self.store);
+    fn open(self: &Arc<Self>) -> Result<Parser<'static>> {
         self.permit.set(Need::Fixed, READER_BYTES)?;
-        match self.copy {
-            Some(copy) => {
-                let upload: Arc<dyn StoredBytes> = Arc::new(store.reader_of(copy)?);
-                Parser::within(self.permit.clone(), piece, Some(upload), options)
-            }
-            None => {
-                let file = piece.open_file_through(&|name| self.machine.readable(name));
-                let file = file.map_err(unreadable)?;
-                Parser::of_file(self.permit.clone(), piece, file, options).map_err(unreadable)
-            }
+        self.opened.store(0, Relaxed);
+        let reader = self.copy.map(|copy| self.store.reader_of(copy)).transpose()?;
+        let first = self.open_piece(reader.map(|reader| Arc::new(reader) as _))?;
+        let work = self.clone();
+        Ok(first.followed_by((0..self.step.followers.len()).map(move |index| {
+            work.opened.store(index + 1, Relaxed);
+            work.open_piece(work.followers.get(index).cloned())
+        })))
+    }
+
+    /// The piece that is being read.
+    fn piece(&self) -> &Piece {
+        let follower = self.opened.load(Relaxed).checked_sub(1);
+        follower.map_or(&self.step.piece, |index| &self.step.followers[index].0)
+    }
+
+    fn open_piece(&self, upload: Option<Arc<dyn StoredBytes>>) -> Result<Parser<'static>> {
+        let (piece, options) = (self.piece(), &self.step.options);
+        if upload.is_some() {
+            return Parser::within(self.permit.clone(), piece, upload, options);
         }
+        let file = piece.open_file_through(&|name| self.machine.readable(name));
+        let file = file.map_err(unreadable)?;
+        Parser::of_file(self.permit.clone(), piece, file, options).map_err(unreadable)
     }
 
     /// Like [`explain`](Self::explain), but with better advice if the piece can never fit on this
     /// node. A parser asks for its memory bit by bit, so the amount at which it was stopped says
     /// little about what the whole piece needs.
-    fn explain_with_forecast(&self, error: Error, parser: Parser<'static>) -> Failure {
+    fn explain_with_forecast(self: &Arc<Self>, error: Error, parser: Parser<'static>) -> Failure {
         let failure = self.explain(error);
         let Some(wanted_bytes) = failure.memory_bytes.filter(|&it| !self.memory.can_hold(it))
         else {
@@ -151,6 +207,7 @@ impl Parsing {
         };
         let [term_bytes, summary_bytes] =
             [Holding::Terms, Holding::Summary].map(|it| self.permit.get(Need::Reader(it)));
+        let name = &self.piece().name;
         let reopen = || {
             self.permit.forget_reader();
             self.open()
@@ -160,7 +217,7 @@ impl Parsing {
             + forecast.row_bytes.max(term_bytes)
             + forecast.summary_bytes.saturating_mul(SUMMARY_COPIES).clamp(summary_bytes, 1 << 50);
         // The extra eighth is for chunks, which are larger on a larger node.
-        let error = self.memory.shortage(bytes + bytes / 8).error.at(&self.step.piece.name);
+        let error = self.memory.shortage(bytes + bytes / 8).error.at(name);
         Failure { error, ..failure }
     }
 
@@ -169,7 +226,7 @@ impl Parsing {
         if error.kind != ErrorKind::BadInput
             && let Some(shortage) = self.permit.take_shortage()
         {
-            return Failure { error: shortage.error.at(&self.step.piece.name), ..shortage };
+            return Failure { error: shortage.error.at(&self.piece().name), ..shortage };
         }
         match self.copy {
             // A damaged copy must not be taken for a fault in the user's file.

@@ -88,11 +88,11 @@ pub(super) async fn assemble(
     stream::iter(makes).buffered(at_once).try_collect().await
 }
 
-/// Profiles some ranges of classes from the sampled rows, and saves the profiles end to end.
+/// Profiles some ranges of classes from the sampled rows, and saves the profiles in parts.
 pub(super) async fn profile(
     cx: &StepContext<'_>,
     step: &ProfileClasses,
-) -> Result<Object, Failure> {
+) -> Result<Vec<Object>, Failure> {
     let (stats, stats_bytes) = read_stats(cx, &step.stats).await?;
     let (sampler, ranges) = (Sampler::new(&stats), step.ranges.clone());
     let first = Run::first_sample_section(stats.shape);
@@ -106,7 +106,9 @@ pub(super) async fn profile(
         }
         Ok(profiles)
     };
-    cx.save(cx.compute(make).await?, &step.to).await
+    let profiles = cx.compute(make).await?;
+    let lengths = Sampler::part_lengths(&profiles, step.part_bytes as usize)?;
+    cx.save_parts(profiles, lengths, &step.to).await
 }
 
 /// Puts the classes in order by their profiles, and saves the order.

@@ -48,21 +48,25 @@ impl PeerClient {
     }
 
     /// Does what [`save`](Self::save) does for each of these, and returns the objects in order.
+    /// They are dealt out to the destinations in turn, and travel in batches if there is only one.
     pub async fn save_many(
         &self,
         contents: &[Arc<Buffer>],
-        to: &Destination,
+        to: &[Destination],
         token: FencingToken,
     ) -> Result<Vec<Object>, Failure> {
-        let batches = batches(contents, self.batch_bytes(), |bytes| bytes.len() as u64);
-        let save = async |contents: &[Arc<Buffer>]| match contents {
+        let batches = match to {
+            [_] => batches(contents, self.batch_bytes(), |bytes| bytes.len() as u64),
+            _ => contents.chunks(1).collect(),
+        };
+        let save = async |(contents, to): (&[Arc<Buffer>], &Destination)| match contents {
             [only] => Ok(vec![self.save(only.clone(), to, token).await?]),
             _ => {
                 let contents = Vec::from_iter(contents.iter().map(|bytes| &bytes[..]));
                 self.save_batch(&contents, to, token).await
             }
         };
-        let saves = Vec::from_iter(batches.into_iter().map(save));
+        let saves = Vec::from_iter(batches.into_iter().zip(to.iter().cycle()).map(save));
         stream::iter(saves).buffered(BATCHES_AT_ONCE).try_concat().await
     }
 

@@ -98,7 +98,7 @@ fn objects_of_any_size_can_be_saved_together_and_copied_to_another_node() {
     World::run(async |world| {
         let [writer, _, copier] = ["a", "b", "c"].map(|name| world.node(name));
         let contents = [5, 3 * PIECE_BYTES, 6, 7].map(|it| Arc::new(Buffer::copy_of(&vec![1; it])));
-        let objects = writer.peers.save_many(&contents, &destination(&["b"], 1), token(1)).await;
+        let objects = writer.peers.save_many(&contents, &[destination(&["b"], 1)], token(1)).await;
         for (object, content) in objects.unwrap().into_iter().zip(contents) {
             let from = Located { object, storage_nodes: vec![peer("a"), peer("b")] };
             copier.peers.copy_here(&from, Durability::Fsynced, token(2)).await.unwrap();

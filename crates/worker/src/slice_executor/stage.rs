@@ -76,7 +76,7 @@ impl SliceExecutor {
         &self,
         token: FencingToken,
         stage: FencingToken,
-        to: &Destination,
+        to: &[Destination],
     ) -> Result<Vec<Object>, Failure> {
         self.peers.save_many(&self.outputs.get(stage)?, to, token).await
     }

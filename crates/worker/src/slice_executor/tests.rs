@@ -50,7 +50,7 @@ impl Replica {
     async fn run_lap(&self, accumulator: FencingToken, class_block: u32) -> Object {
         let _output =
             self.executor.run_stage(token(1), lap(accumulator, class_block)).await.unwrap();
-        self.executor.save_output(token(2), token(1), &self.here()).await.unwrap()[0]
+        self.executor.save_output(token(2), token(1), &[self.here()]).await.unwrap()[0]
     }
 
     async fn merge(&self, others: &[(&str, FencingToken)]) -> MergeEnd {

@@ -305,6 +305,13 @@ impl<T> StageQueue<T> {
         })
     }
 
+    /// The batches that are waiting to run their first stage, which reads the last epoch's blocks.
+    pub fn yet_to_begin(&self) -> impl Iterator<Item = &LapBatch> {
+        let waits = |it: &State<T>| matches!(it, State::Queued | State::Waiting { step: 0, .. });
+        let batches = self.batches.iter().zip(&self.progress);
+        batches.filter(move |(_, progress)| waits(&progress.state)).map(|(batch, _)| batch)
+    }
+
     /// Adds a replica whose accumulator is open.
     pub fn add_replica(&mut self, id: ReplicaId, capacity: Capacity) {
         self.pool_mut(capacity.run).replicas.push(id);

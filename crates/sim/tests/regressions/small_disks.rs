@@ -1,0 +1,126 @@
+//! Jobs whose temporary files are large beside each disk, or beside the data.
+
+use rotamax_base::{ByteSize, ErrorKind};
+use rotamax_sim::{TinyJob, Values};
+use rotamax_wire::Measured;
+
+use crate::{
+    capacity::{least_nodes, with_disks},
+    *,
+};
+
+fn on_a_few_seeds<F: Future<Output = ()> + 'static>(regression_test: fn() -> F) {
+    (0..3).for_each(|seed| simulate(seed, regression_test()).assert_clean());
+}
+
+fn least_disks(job: &TinyJob, nodes: usize) -> Vec<NodePlan> {
+    let grow = |node: &mut NodePlan| node.disk_bytes += node.disk_bytes / 100;
+    least_nodes(&job.needs, with_disks(nodes, 1000), grow)
+}
+
+/// A table's summary has a sample of its rows, which takes more than the rows themselves.
+fn table(rows: u32, parts: u32) -> JobPlan {
+    JobPlan { values: Values::Table, rows, classes: 4, parts, epochs: 1, ..JobPlan::default() }
+}
+
+#[test]
+fn a_summary_that_is_larger_than_any_disk_is_saved_in_parts() {
+    on_a_few_seeds(|| async {
+        let job = table(1200, 40).prepare();
+        let cluster = Cluster::start(least_disks(&job, 40)).await;
+        let merged_bytes = job.needs.measured.summary_bytes / 2;
+        assert!(merged_bytes > 2 * cluster.plans()[0].disk_bytes);
+        assert_finishes(&cluster, cluster.submit(&job).await.unwrap()).await;
+    });
+}
+
+#[test]
+fn the_disk_that_a_refusal_advises_is_enough_even_if_the_files_could_not_be_counted() {
+    const NODES: usize = 3;
+    for (values, disk_bytes, is_counted) in [
+        (Values::Table, 20_000, false),
+        (Values::Text, 20_000, false),
+        (Values::Counts, 2_000, false),
+        (Values::Counts, 60_000, true),
+    ] {
+        let plan = JobPlan { values, ..table(1000, 3) };
+        let (advice, same_plan) = (std::rc::Rc::new(std::cell::Cell::new(0)), plan.clone());
+        let told = advice.clone();
+        let refuse = async move {
+            let (cluster, job) =
+                (Cluster::start(with_disks(NODES, disk_bytes)).await, plan.prepare());
+            let began = now();
+            let job = cluster.submit_with(&job, Some(cluster.share(&job)), None).await.unwrap();
+            cluster.finish_jobs().await;
+            let error = cluster.status(job).await.unwrap().error.unwrap();
+            assert!(error.kind == ErrorKind::NoCapacity && now() < began + seconds(30), "{error}");
+            assert_eq!(error.message.contains("no space even to count"), !is_counted, "{error}");
+            let (_, more) = error.message.split_once("would fit with ").expect(&error.message);
+            told.set(more.split_once(" more").unwrap().0.parse::<ByteSize>().unwrap().0);
+        };
+        simulate(0, refuse).assert_clean();
+        let follow = async move {
+            let nodes = with_disks(NODES, disk_bytes + advice.get() / NODES as u64);
+            let (cluster, job) = (Cluster::start(nodes).await, same_plan.prepare());
+            let job = cluster.submit_with(&job, Some(cluster.share(&job)), None).await.unwrap();
+            assert_finishes(&cluster, job).await;
+        };
+        simulate(0, follow).assert_clean();
+    }
+}
+
+#[test]
+fn a_job_that_fits_outlasts_file_systems_that_are_full_for_a_while_and_is_told_if_they_stay_so() {
+    on_a_few_seeds(|| async {
+        let cluster = Cluster::start(NodePlan::large(3)).await;
+        let set = |kind| cluster.nodes().into_iter().for_each(|it| disk::fail_writes(it, kind));
+        let submit = async || {
+            let job = JobPlan::default().prepare();
+            cluster.submit_with(&job, Some(cluster.share(&job)), None).await
+        };
+        set(Some(ErrorKind::NoCapacity));
+        let refused = submit().await.unwrap();
+        cluster.finish_jobs().await;
+        let error = cluster.status(refused).await.unwrap().error.unwrap();
+        assert!(error.message.contains("Check that their file systems"), "{error}");
+
+        let job = submit().await.unwrap();
+        sleep(seconds(40)).await;
+        set(None);
+        assert_finishes(&cluster, job).await;
+    });
+}
+
+#[test]
+fn many_small_files_are_parsed_in_few_steps_wherever_they_are() {
+    on_a_few_seeds(|| async {
+        let cluster = Cluster::start(NodePlan::large(3)).await;
+        for is_shared in [false, true] {
+            let job = table(600, 300).prepare();
+            let source = is_shared.then(|| cluster.share(&job));
+            let job = cluster.submit_with(&job, source, None).await.unwrap();
+            assert_finishes(&cluster, job).await;
+            assert_eq!(records(job).unwrap().progress.measured.chunks, 8);
+        }
+    });
+}
+
+/// The scenarios with tight disks rely on this. It was once out by some tens of bytes.
+#[test]
+fn admission_measures_what_the_simulator_expects() {
+    on_a_few_seeds(|| async {
+        let cluster = Cluster::start(NodePlan::large(3)).await;
+        for values in
+            [Values::Counts, Values::OutOfScale, Values::Pairs, Values::Text, Values::Table]
+        {
+            let job = JobPlan { values, ..JobPlan::default() }.prepare();
+            let id = cluster.submit(&job).await.unwrap();
+            assert_finishes(&cluster, id).await;
+            let measured = records(id).unwrap().progress.measured;
+            // With more shards, fewer of the terms that tie for the last place count towards the pages.
+            let catalogue_bytes = measured.catalogue_bytes.max(job.needs.measured.catalogue_bytes);
+            let measured = Measured { chunk_limit_bytes: 0, catalogue_bytes, ..measured };
+            assert_eq!(measured, job.needs.measured);
+        }
+    });
+}
