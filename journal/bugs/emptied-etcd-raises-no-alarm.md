@@ -11,6 +11,10 @@ etcd, is told to keep its disk, and is named by `cluster status`. `cluster recov
 `--force --from NODE` it raises the alarm itself, and recovers that node's cluster. The job numbers that the new cluster
 gave out are skipped, and its nodes join.
 
+At first the named node's own replica was used, although it could be an old one, and `--force` overrode every objection.
+Now the name chooses only the cluster. If changes might be lost, the first run only raises the alarm
+(`naming_a_refused_node_chooses_its_cluster_and_gives_up_no_change`).
+
 **Tests.** `a_cluster_can_be_recovered_after_a_job_was_submitted_to_the_emptied_etcd` and
 `the_job_numbers_of_a_cluster_that_a_recovery_replaces_are_not_used_again`.
 

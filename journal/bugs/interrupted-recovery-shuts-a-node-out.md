@@ -8,7 +8,12 @@ run again, and that node was then refused for ever.
 **Fix.** The transaction that deletes that lineage also notes the cluster in the alarm. If etcd has been emptied once
 more, a recovery takes it from the nodes' replicas, provided that it never had a job.
 
+That second part at first lost data. An old replica from before the first job made the real cluster look like one without
+jobs, and its nodes were then let in and emptied. So the lineage now also has the position up to which the replaced cluster
+was seen, and a node that knows more is not let in
+(`a_node_that_knows_more_of_a_cluster_than_the_recovery_that_replaced_it_raises_the_alarm`).
+
 **Tests.** `a_node_that_founded_a_cluster_in_the_emptied_etcd_joins_after_an_interrupted_recovery`, and the same
 `_after_etcd_is_emptied_again`.
 
-**Cost.** One more field in the alarm.
+**Cost.** One more field in the alarm, and one in the lineage.

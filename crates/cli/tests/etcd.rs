@@ -479,7 +479,14 @@ async fn a_member_whose_writes_the_others_have_lost_takes_on_their_history() {
             false => members.start(2),
         }
         members.until_logged(2, "is of another history").await;
+        let too_late = members.data(1).with_file_name("resume-anyway");
+        fs::write(&too_late, "").unwrap();
         members.all_have(&["/early", "/later"]).await;
+        let began = Instant::now();
+        while too_late.exists() {
+            assert!(began.elapsed() < Duration::from_secs(60), "it would count at a later start");
+            sleep(Duration::from_millis(20)).await;
+        }
         assert!(members.data(2).with_extension("previous").exists());
         assert!(!members.data(0).with_file_name("resume-anyway").exists());
     }

@@ -123,6 +123,9 @@ pub struct RecordLineage {
     /// After etcd is emptied, a node with an empty disk may found a new cluster in it. If the last
     /// recovery overwrote such a cluster, this is its identity, and its nodes may join this one.
     replaced_cluster: Option<u64>,
+    /// How far that cluster was known to have got. A node that knows more of it may have jobs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    replaced_up_to: Option<LogPosition>,
     /// The writer and the last change of each history that a forced recovery gave up.
     given_up: Vec<(u64, u64)>,
     /// Each node that a forced recovery went on without, and the number of that recovery. Whatever
@@ -142,6 +145,7 @@ impl RecordLineage {
             archive: Arc::default(),
             unlisted_changes: 0,
             replaced_cluster: None,
+            replaced_up_to: None,
             given_up: Vec::new(),
             absent_nodes: Vec::new(),
             digest: Digest::default(),
@@ -195,9 +199,11 @@ impl RecordLineage {
         self.position
     }
 
-    /// Whether this is the cluster that the last recovery overwrote.
-    pub fn has_replaced(&self, cluster: u64) -> bool {
-        self.replaced_cluster == Some(cluster)
+    /// Whether this position is of the cluster that the last recovery overwrote, and no later than
+    /// what that recovery saw of it.
+    pub fn has_replaced(&self, other: LogPosition) -> bool {
+        self.replaced_cluster == Some(other.cluster)
+            && self.replaced_up_to.is_none_or(|it| other <= it)
     }
 
     /// Whether the records are at `other`, or are known to have passed through it.
@@ -286,6 +292,7 @@ impl RecordLineage {
         next.absent_nodes.drain(..next.absent_nodes.len().saturating_sub(LOSSES_REMEMBERED));
         next.change_writer(writer);
         next.replaced_cluster = replaced.map(LogPosition::cluster).or(self.replaced_cluster);
+        next.replaced_up_to = replaced.or(self.replaced_up_to);
         next
     }
 }

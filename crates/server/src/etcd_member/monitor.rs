@@ -65,9 +65,10 @@ impl Monitor {
         self.update(|state| (state.status(), state.reader.summary().cloned())).await
     }
 
-    /// Reads what etcd has added to the log, and has it witnessed if the log is current.
+    /// Reads what etcd has added to the log, and has it witnessed if the log is current. It also
+    /// clears away an order to resume that has come too late.
     pub async fn follow(&self) {
-        self.update(|_| ()).await;
+        self.update(|state| state.store.forget_order_to_resume()).await;
     }
 
     /// Call it just before etcd is started.

@@ -51,7 +51,7 @@ impl Store {
     /// its place, however faithful, has another inode or birth time. One that is written over it
     /// gives the stamp another change time.
     pub fn seal(&self) -> Result<()> {
-        let _ = fs::remove_file(self.0.join(RESUME));
+        self.forget_order_to_resume();
         if self.is_sealed() {
             return Ok(());
         }
@@ -96,6 +96,11 @@ impl Store {
 
     pub fn is_told_to_resume(&self) -> bool {
         self.0.join(RESUME).exists()
+    }
+
+    /// The order is about the present disk, so it must not wait for some later start.
+    pub fn forget_order_to_resume(&self) {
+        let _ = fs::remove_file(self.0.join(RESUME));
     }
 
     /// Fails unless the data directory is missing, empty or etcd's, so that a user's folder of that

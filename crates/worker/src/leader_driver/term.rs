@@ -49,7 +49,7 @@ impl LeaderDriver {
         if let Err(alarm) = Alarm::check(&name, own, &records, &lineage) {
             return Err(self.records.raise_alarm(fence, alarm).await);
         }
-        if own.is_some_and(|own| own.cluster() != cluster && !lineage.has_replaced(own.cluster())) {
+        if own.is_some_and(|own| own.cluster() != cluster && !lineage.has_replaced(own)) {
             self.abstain();
             // If this fails, it is tried again when a leader refuses the node.
             let _ = self.records.announce_if_stranger().await;

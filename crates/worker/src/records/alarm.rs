@@ -20,9 +20,12 @@ pub(crate) struct Alarm {
     /// The node that knows more than etcd, and its position.
     pub(super) reporting_node: NodeName,
     pub(super) position: LogPosition,
-    reason: String,
+    reason: Box<str>,
     /// A recovery notes this before it overwrites anything, in case it is interrupted.
     pub(super) replaced: Option<ReplacedCluster>,
+    /// Whether an operator raised it, by naming the reporting node as one of the cluster to restore.
+    #[serde(default)]
+    pub(super) is_operators: bool,
 }
 
 /// A cluster that was founded in an emptied etcd, and that a recovery overwrites.
@@ -43,7 +46,13 @@ impl ReplacedCluster {
 
 impl Alarm {
     fn new(node: &NodeName, position: LogPosition, reason: String) -> Self {
-        Self { reporting_node: node.clone(), position, reason, replaced: None }
+        Self {
+            reporting_node: node.clone(),
+            position,
+            reason: reason.into(),
+            replaced: None,
+            is_operators: false,
+        }
     }
 
     /// Compares a node's position with the records. A node of another cluster is no cause for
@@ -55,9 +64,8 @@ impl Alarm {
         records: &Records,
         lineage: &RecordLineage,
     ) -> Result<(), Self> {
-        let is_known = |it: &LogPosition| {
-            lineage.accounts_for(node, *it) || lineage.has_replaced(it.cluster())
-        };
+        let is_known =
+            |it: &LogPosition| lineage.accounts_for(node, *it) || lineage.has_replaced(*it);
         let Some(position) = position.filter(|it| !is_known(it)) else { return Ok(()) };
         let reason = if lineage.has_forgotten(position) {
             format!(
@@ -95,7 +103,7 @@ impl Alarm {
     /// Returns the alarm with which an operator puts this node's cluster in the place of etcd's.
     pub(super) fn for_stranger(node: &NodeName, position: LogPosition) -> Self {
         let reason = format!("etcd is empty of the cluster of {node}, which is being recovered");
-        Self::new(node, position, reason)
+        Self { is_operators: true, ..Self::new(node, position, reason) }
     }
 
     pub(super) fn to_json(&self) -> Vec<u8> {
@@ -174,6 +182,6 @@ impl RecordReplica {
 
 /// Whether a node that knows this position is refused as one of another cluster.
 pub(super) fn is_stranger(position: Option<LogPosition>, lineage: &RecordLineage) -> bool {
-    let cluster = position.map(LogPosition::cluster);
-    cluster.is_some_and(|it| it != lineage.position().cluster() && !lineage.has_replaced(it))
+    position
+        .is_some_and(|it| it.cluster() != lineage.position().cluster() && !lineage.has_replaced(it))
 }

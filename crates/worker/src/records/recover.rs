@@ -124,7 +124,9 @@ impl RecordReplica {
         ask_leader: impl Future<Output = Result<T>>,
     ) -> Result<Recovery> {
         self.check_format().await?;
-        let alarm = match self.find_alarm().await? {
+        let found = self.find_alarm().await?;
+        let had_alarm = found.is_some();
+        let alarm = match found {
             None => self.raise_alarm_for_strangers(&options).await?,
             found => found,
         };
@@ -167,7 +169,9 @@ impl RecordReplica {
         alarm.replaced = ReplacedCluster::of(&in_etcd, cluster).or(alarm.replaced);
         let own = in_etcd.lineage().ok().flatten().filter(|it| it.position().cluster() == cluster);
         let own = own.map(|lineage| Source { node: None, records: in_etcd, lineage });
-        let (source, scan) = self.find_source(own, addresses, cluster, options.from).await?;
+        // The node that the operator had to name may have an old replica, or none.
+        let from = options.from.filter(|node| !alarm.is_operators || *node != alarm.reporting_node);
+        let (source, scan) = self.find_source(own, addresses, cluster, from).await?;
 
         let objections = match &source {
             Some(source) => objections(source, &scan, &alarm)?,
@@ -177,6 +181,19 @@ impl RecordReplica {
             return Err(Error::unavailable(format!(
                 "{objection}. Start every node and try again. If that cannot help, see --force"
             )));
+        }
+        // Raising the alarm needed --force, which therefore does not yet mean that changes may be
+        // lost. None is lost with one absent node. The client does not repeat the request after this.
+        let absent = source.as_ref().map_or(Ok(Vec::new()), |it| scan.absent(&it.records))?;
+        if !had_alarm && objections.len() > usize::from(absent.len() == 1) {
+            let objection = objections.last().expect("there is one");
+            return Err(Error::new(
+                ErrorKind::NeedsRecovery,
+                format!(
+                    "the cluster has been stopped, and nothing has been deleted, because {objection}. \
+                 Start every node and run `rotamax cluster recover`. If that cannot help, add --force"
+                ),
+            ));
         }
         if alarm.replaced.is_none() {
             alarm.replaced = self.find_cluster_without_jobs(&scan, cluster).await;
@@ -196,7 +213,7 @@ impl RecordReplica {
             let next_job = records.next_job()? + lost;
             records
                 .skip_job_numbers_below(next_job.max(alarm.replaced.map_or(0, |it| it.next_job)))?;
-            let (absent, replaced) = (scan.absent(&records)?, alarm.replaced.map(|it| it.position));
+            let replaced = alarm.replaced.map(|it| it.position);
             let next = lineage.recovered(known(), &absent, self.runtime.random(), replaced);
             if let Some(archive) = next.archive_since(&lineage) {
                 records.0.insert(ARCHIVE_KEY.to_owned(), archive.into());
@@ -228,7 +245,7 @@ impl RecordReplica {
     }
 
     /// Looks for nodes that are refused because their disks are of another cluster than etcd's
-    /// records. If there are any it fails, unless the operator has chosen the records of one. It then
+    /// records. If there are any it fails, unless the operator has chosen the cluster of one. It then
     /// raises the alarm, and returns it with its revision.
     async fn raise_alarm_for_strangers(
         &self,
@@ -245,16 +262,13 @@ impl RecordReplica {
             return Ok(None);
         }
         let chosen = options.from.as_ref().filter(|_| options.force);
-        let chosen = chosen.and_then(|node| Some((node, strangers.get(node)?.replica?)));
+        let chosen = chosen.and_then(|node| Some((node, strangers.get(node)?.latest?)));
         let Some((node, position)) = chosen else {
-            let with_replicas = strangers.iter().filter(|(_, it)| it.replica.is_some());
-            let sources = list(with_replicas.map(|(name, _)| name));
             return Err(Error::unavailable(format!(
                 "the disks of {} belong to another cluster than etcd's records do. If etcd was \
-                 emptied, start all that cluster's nodes, and add --force and --from with one that \
-                 has a replica of its records ({}). That deletes the jobs that etcd has now",
-                list(strangers.keys()),
-                if sources.is_empty() { "none so far" } else { &sources }
+                 emptied, start all that cluster's nodes, and add --force and --from with any one \
+                 of them. That deletes the jobs that etcd has now",
+                list(strangers.keys())
             )));
         };
         let alarm = Alarm::for_stranger(node, position);
@@ -272,8 +286,8 @@ impl RecordReplica {
         }
     }
 
-    /// Returns a cluster other than `cluster` that some node has a replica of, and that never had a
-    /// job. It was founded in an emptied etcd, which has since been emptied again.
+    /// Returns a cluster other than `cluster` that some node has a replica of, and that has had no
+    /// job as far as these nodes know. It was founded in an emptied etcd, which has since been emptied again.
     async fn find_cluster_without_jobs(
         &self,
         scan: &ReplicaScan,
@@ -281,7 +295,11 @@ impl RecordReplica {
     ) -> Option<ReplacedCluster> {
         let replicas =
             scan.answers.values().filter_map(|(address, it)| Some((it.replica?, address)));
-        let (_, address) = replicas.filter(|(position, _)| position.cluster() != cluster).max()?;
+        let (position, address) = replicas.filter(|(it, _)| it.cluster() != cluster).max()?;
+        let mut known = scan.answers.values().filter_map(|(_, it)| it.latest);
+        if known.any(|it| it.cluster() == position.cluster() && it > position) {
+            return None;
+        }
         let records = self.read_replica(address).await.ok()?;
         ReplacedCluster::of(&records, cluster).filter(|it| it.next_job == 1)
     }

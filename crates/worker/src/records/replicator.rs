@@ -142,10 +142,10 @@ impl Replicator {
     /// Checks a joining node against the records, and makes it a candidate. An alarm means that the
     /// node knows more than this leader does: either etcd has gone back, or this term is over.
     pub fn admit(&mut self, session: SessionId, hello: &mut Hello) -> Result<(), Alarm> {
-        let is_replaced = |cluster| self.lineage.has_replaced(cluster);
-        hello.cluster.take_if(|cluster| is_replaced(*cluster));
-        hello.records.latest.take_if(|position| is_replaced(position.cluster()));
-        hello.records.replica.take_if(|position| is_replaced(position.cluster()));
+        let is_replaced = |position| self.lineage.has_replaced(position);
+        hello.cluster.take_if(|cluster| is_replaced(LogPosition::start(*cluster)));
+        hello.records.latest.take_if(|position| is_replaced(*position));
+        hello.records.replica.take_if(|position| is_replaced(*position));
         let name = &hello.spec.peer.name;
         Alarm::check(name, hello.records.latest, &self.records, &self.lineage)?;
         let cluster = self.position().cluster();

@@ -8,7 +8,7 @@ use rotamax_wire::{
 
 use super::*;
 use crate::{
-    etcd::{Fence, LEADER_KEY, put},
+    etcd::{Fence, LEADER_KEY, LINEAGE_KEY, put},
     testing::{MemoryDisk, TIMEOUT, World, hello},
 };
 
@@ -255,4 +255,56 @@ fn the_job_numbers_of_a_cluster_that_a_recovery_replaces_are_not_used_again() {
         assert_eq!(policy_in_etcd(world).await, b"old");
         assert_eq!(Records::from_etcd(world.etcd.peek("").await.unwrap()).next_job(), Ok(6));
     });
+}
+
+/// The founder of a cluster in the emptied etcd is recovered first, beside a replica of the real
+/// cluster that is from before its first job.
+#[test]
+fn a_node_that_knows_more_of_a_cluster_than_the_recovery_that_replaced_it_raises_the_alarm() {
+    World::run(async |world| {
+        let [founder, stale] = ["a", "b"].map(|name| replica(world, name));
+        let mut real = replicator(&["b"]);
+        write(&mut real, &stale, "before any job").await;
+        real.remove(0);
+        write(&mut real, &stale, "later").await;
+        let mut new =
+            Replicator::new(Records::default(), RecordLineage::new(8), 1, 2, Timeouts::default());
+        new.admit(0, &mut hello("a")).unwrap();
+        write(&mut new, &founder, "new").await;
+        raise_alarm(world, &founder, new.position()).await;
+        stale.check_alarm().await.unwrap_err();
+        recover(&founder, false).await.unwrap();
+
+        let records = Records::from_etcd(world.etcd.peek("").await.unwrap());
+        let lineage = records.lineage().unwrap().unwrap();
+        Alarm::check(&"c".into(), Some(real.position()), &records, &lineage).unwrap_err();
+    });
+}
+
+#[test]
+fn naming_a_refused_node_chooses_its_cluster_and_gives_up_no_change() {
+    for is_latest_up in [true, false] {
+        World::run(async |world| {
+            let [stale, latest] = ["a", "b"].map(|name| replica(world, name));
+            let mut replicator = replicator(&["a", "b"]);
+            write(&mut replicator, &stale, "old").await;
+            replicator.remove(0);
+            write(&mut replicator, &stale, "latest").await;
+            stale.note_position(replicator.position());
+            let then = vec![put(LINEAGE_KEY, RecordLineage::new(9).to_json(Default::default()))];
+            world.etcd.transact(Transaction { when: Vec::new(), then }).await.unwrap();
+            if is_latest_up {
+                latest.announce_if_stranger().await.unwrap();
+            }
+
+            let options = RecoverOptions { force: true, from: Some("a".into()) };
+            let recover = || stale.recover(options.clone(), async { Ok(()) });
+            if !is_latest_up {
+                assert_eq!(recover().await.unwrap_err().kind, ErrorKind::NeedsRecovery);
+                latest.check_alarm().await.unwrap_err();
+            }
+            recover().await.unwrap();
+            assert_eq!(policy_in_etcd(world).await, b"latest");
+        });
+    }
 }
