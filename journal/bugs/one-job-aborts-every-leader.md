@@ -37,5 +37,5 @@ is always allowed 4 MiB of metadata, even if its sessions alone are too much for
 A small node that is elected can pass its `--memory`, and the garbage of returning nodes can abort leaders. Neither has a
 test yet; `docs/known-issues.md` has the figures.
 
-Admission counts every epoch that a job asks for, even if its owner means to cancel it. So a small job of 20,000 epochs,
-which three Python tests use as one that never ends, is refused on nodes of 128 MiB. Those tests' nodes now have 256 MiB.
+Admission counts every epoch that a job asks for, even if its owner means to cancel it. At first that
+[refused a small job of 20,000 epochs](many-epochs-are-refused.md) which fits.

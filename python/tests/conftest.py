@@ -57,10 +57,8 @@ def cluster(tmp_path_factory):
     """The folder of a real cluster, started by the command that the package installed."""
     folder = tmp_path_factory.mktemp("cluster")
     try:
-        # Some jobs have 20,000 epochs, so that they never end. The leader must have room for their
-        # records.
         command(
-            "cluster", "up", "--dir", folder, "--nodes", 3, "--memory", "256MiB", "--threads", 1
+            "cluster", "up", "--dir", folder, "--nodes", 3, "--memory", "128MiB", "--threads", 1
         )
         yield folder
     finally:

@@ -68,6 +68,7 @@ pub use ingest::{
     sections,
     shard::{count_terms, counting_memory_bytes, listed_terms, rank_bytes},
     shuffle::{Run, Scatterer, assemble, assemble_page},
+    sketch::SummarySketch,
     spill_store::SpillStore,
     summary::{FeatureChoice, Summary},
     warnings::ReadReport,

@@ -83,6 +83,7 @@ pub fn data(shape: Shape) -> DataRecord {
         stats: object,
         order: object,
         scaled_columns: 0,
+        block_sizes: Vec::new(),
         example_blocks: vec![object; shape.example_blocks as usize],
     }
 }

@@ -3,16 +3,22 @@
 //! This keeps promise 5: a job that cannot fit is refused when it is submitted, and so a job that is
 //! admitted never fails for lack of capacity.
 
-use std::collections::BTreeSet;
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_wire::NodeSpec;
 
 use crate::{
     Metadata, Needs, Overhead, Reservation, capacity_bytes, estimated_workload,
-    footprint::{memory_for_slice_budget, rounded_up},
+    footprint::{memory_for_task, rounded_up},
+    lack::{CANNOT_FIT, Lack},
     slice_budget_bytes, task_budget_bytes,
 };
+
+/// Advice allows for this much more in records, because the refused job stays until it is deleted.
+const REFUSED_JOB_BYTES: u64 = 64 << 10;
+/// Advice is at most one part in this many above the least that is enough.
+const ADVICE_PRECISION: u64 = 128;
 
 /// The disk that the other jobs take, and their metadata.
 #[derive(Clone, Copy, Debug, Default)]
@@ -52,11 +58,16 @@ impl Needs {
     /// Refuses the job unless the nodes can hold its data and run each of its steps, in the memory
     /// that the metadata leaves them.
     pub fn check_memory(&self, nodes: &[&NodeSpec], overhead: Overhead) -> Result<()> {
-        if let Some(why) = self.memory_shortage(nodes, overhead) {
-            return Err(refusal(why));
-        }
+        Ok(self.check_slices_and_steps(nodes, overhead)?)
+    }
+
+    fn check_slices_and_steps(&self, nodes: &[&NodeSpec], overhead: Overhead) -> Result<(), Lack> {
+        let for_slices = self.memory_shortage(nodes, overhead);
         let largest = overhead.memories(nodes).first().copied().unwrap_or(0);
-        self.steps.check(task_budget_bytes(largest), overhead.leader_bytes)
+        match self.steps.check(task_budget_bytes(largest), overhead.leader_bytes) {
+            Ok(()) => for_slices.map_or(Ok(()), Err),
+            Err(lack) => Err(Lack { is_for_one_node: for_slices.is_none(), ..lack }),
+        }
     }
 
     /// Refuses the job if the nodes cannot have its metadata beside `others`, or could then not run
@@ -66,24 +77,72 @@ impl Needs {
         nodes: &[&NodeSpec],
         others: Metadata,
         working: Metadata,
-    ) -> Result<()> {
+    ) -> Result<(), Lack> {
         let own = self.final_metadata(nodes.len()) + self.working_metadata().max(working);
-        if let Some(why) = own.excess(others, nodes) {
-            return Err(refusal(why));
-        }
+        own.lack(others, nodes).map_or(Ok(()), Err)?;
         let overhead = (own + others).overhead(nodes.len());
-        self.check_memory(nodes, overhead).map_err(|error| match overhead.leader_bytes {
-            0 => error,
-            bytes => Error::no_capacity(format!(
-                "{error}. That leaves out {} on the leader, which are for its sessions and for all \
-                 the jobs' records and lists of copies",
-                ByteSize(bytes)
-            )),
+        self.check_slices_and_steps(nodes, overhead).map_err(|lack| match overhead.leader_bytes {
+            0 => lack,
+            bytes => {
+                let after = format!(
+                    ". The figures leave out {} on the leader, which are for its sessions and for all \
+                     the jobs' records and lists of copies",
+                    ByteSize(bytes)
+                );
+                Lack { after, ..lack }
+            }
         })
     }
 
+    /// The least memory that passes every check if it is given to one node, or to each that has less.
+    /// A check that fails knows only its own need, and hides the checks that follow it.
+    fn enough_memory(
+        &self,
+        nodes: &[&NodeSpec],
+        others: Metadata,
+        is_for_one_node: bool,
+    ) -> Option<ByteSize> {
+        let others = others + Metadata::of_records(REFUSED_JOB_BYTES, 0);
+        let mut nodes = nodes.to_vec();
+        nodes.sort_by_key(|node| Reverse(node.memory_bytes));
+        let mut raised = Vec::from_iter(nodes.iter().copied().cloned());
+        let count = if is_for_one_node { 1 } else { nodes.len() };
+        let mut is_enough = |bytes: u64| {
+            for (raised, node) in raised.iter_mut().zip(&nodes).take(count) {
+                raised.memory_bytes = node.memory_bytes.max(bytes);
+            }
+            self.check_metadata(&Vec::from_iter(&raised), others, Metadata::default()).is_ok()
+        };
+        let mut too_little = nodes.get(count.checked_sub(1)?)?.memory_bytes.max(1);
+        let mut doublings = std::iter::successors(Some(too_little), |it| Some(2 * it))
+            .take_while(|&it| it < 1 << 56);
+        let mut enough = doublings.find(|&bytes| is_enough(bytes))?;
+        while enough - too_little > enough.div_ceil(ADVICE_PRECISION) {
+            let middle = too_little.midpoint(enough);
+            (too_little, enough) =
+                if is_enough(middle) { (too_little, middle) } else { (middle, enough) };
+        }
+        Some(rounded_up(enough))
+    }
+
+    /// Says all that a job needs whose memory has this `lack`, so that it is not refused twice.
+    fn refusal_for(&self, mut lack: Lack, nodes: &[&NodeSpec], taken: Taken) -> Error {
+        let enough =
+            |is_for_one_node| self.enough_memory(nodes, taken.reserved_metadata, is_for_one_node);
+        if lack.memory.is_some() {
+            let for_one = lack.is_for_one_node.then(|| enough(true)).flatten();
+            lack.is_for_one_node = for_one.is_some();
+            lack.memory = for_one.or_else(|| enough(false)).or(lack.memory);
+        }
+        if let Verdict::Never(error) = admit_to_disks(self, nodes, taken) {
+            let why = error.message.trim_start_matches(CANNOT_FIT);
+            lack.after.push_str(&format!(". It lacks disk too: {why}"));
+        }
+        lack.into()
+    }
+
     /// Explains why the nodes cannot hold the data in memory, if they cannot.
-    fn memory_shortage(&self, nodes: &[&NodeSpec], overhead: Overhead) -> Option<String> {
+    fn memory_shortage(&self, nodes: &[&NodeSpec], overhead: Overhead) -> Option<Lack> {
         let footprint = &self.footprint;
         let replicas_per_slice = self.replicas_per_slice.unwrap_or(1) as usize;
         let memories = overhead.memories(nodes);
@@ -91,15 +150,17 @@ impl Needs {
         let smallest_replicas =
             memories.iter().copied().skip(replicas_per_slice - 1).step_by(replicas_per_slice);
         if footprint.slice_count(smallest_replicas).is_some() {
-            return None;
+            let most = self.most_nodes? as usize;
+            let ascending = Vec::from_iter(memories.into_iter().rev());
+            let least = footprint.length_from_any_of(&ascending)? * replicas_per_slice;
+            return (least > most).then(|| {
+                Lack::beyond_memory(format!("it needs {least} nodes, and may use {most}"))
+            });
         }
         let largest = nodes.iter().map(|node| node.memory_bytes).max().unwrap_or(0);
         let buffers = ByteSize(footprint.least_overhead_bytes());
         let data = ByteSize(footprint.all_slices_bytes());
         let usable = ByteSize(memories.iter().copied().map(slice_budget_bytes).sum());
-        let each = footprint.least_slice_budget_bytes()
-            + footprint.all_slices_bytes() / (nodes.len() / replicas_per_slice).max(1) as u64;
-        let each = rounded_up(memory_for_slice_budget(each).0 + overhead.leader_bytes);
         let enough = std::iter::repeat_n(
             largest.saturating_sub(overhead.node_bytes),
             footprint.example_blocks() as usize,
@@ -111,12 +172,14 @@ impl Needs {
             }
             None => "larger nodes".to_owned(),
         };
-        Some(format!(
+        let before = format!(
             "{replicas_per_slice} set(s) of slice replicas must each hold {data} of data and \
              normalizers in memory, and every node needs {buffers} to work in, but the {} nodes \
-             have {usable} to spare in all. It would fit with {remedy}, or with --memory {each} on each node",
+             have {usable} to spare in all. It would fit with {remedy}, or with",
             nodes.len()
-        ))
+        );
+        let alone_bytes = footprint.least_slice_budget_bytes() + footprint.all_slices_bytes();
+        Some(Lack::on_each_node(before, memory_for_task(2 * alone_bytes), String::new()))
     }
 
     /// Suggests `--max-model-size` if much of the reservation is for weights that the job is
@@ -142,7 +205,7 @@ impl Needs {
 }
 
 fn refusal(why: String) -> Error {
-    Error::no_capacity(format!("the job cannot fit: {why}"))
+    Error::no_capacity(format!("{CANNOT_FIT}{why}"))
 }
 
 /// Judges whether a job fits on `nodes`, beside what other jobs have `taken`.
@@ -158,8 +221,8 @@ pub fn admit(needs: &Needs, nodes: &[&NodeSpec], taken: Taken) -> Verdict {
     }
     // The others' working metadata goes when they end, but the rest stays.
     let check = |working| needs.check_metadata(nodes, taken.reserved_metadata, working);
-    if let Err(error) = check(Metadata::default()) {
-        return Verdict::Never(error);
+    if let Err(lack) = check(Metadata::default()) {
+        return Verdict::Never(needs.refusal_for(lack, nodes, taken));
     }
     let admitted = taken.metadata_now + needs.final_metadata(nodes.len());
     let must_wait = check(taken.working_metadata).is_err() || !admitted.fits(nodes);

@@ -15,6 +15,12 @@ const PROCESS_BYTES: u64 = 32 << 20;
 const STATE_ROW_BYTES: u64 =
     (2 * (size_of::<Normalizer>() + 2 + size_of::<PartialSum>()) + size_of::<Normalizer>()) as u64;
 
+/// Example blocks have at most this many times their `row_spread` more non-zeros than their share,
+/// which is eight standard deviations.
+pub const SPREADS_OF_EXCESS: u64 = 4;
+/// With no more `row_spread` than this, the excess fits in the memory that is kept beside a slice.
+pub const HARMLESS_ROW_SPREAD: u64 = 1 << 14;
+
 /// The program, its threads' stacks, its connections, the pieces that they are moving, and a
 /// little [`Metadata`](crate::Metadata). A larger node is given larger jobs, which leave more in its heap.
 pub fn process_bytes(memory_bytes: u64) -> u64 {
@@ -30,9 +36,6 @@ pub fn allocator_slack_bytes(memory_bytes: u64) -> u64 {
 pub fn task_budget_bytes(memory_bytes: u64) -> u64 {
     memory_bytes.saturating_sub(process_bytes(memory_bytes))
 }
-
-/// What a refusal calls the step of ingest that puts the classes in order.
-pub const ORDERING_STEP: &str = "grouping its classes";
 
 /// A node with this much memory has a task budget of at least `task_bytes`.
 pub fn memory_for_task(task_bytes: u64) -> ByteSize {
@@ -54,12 +57,6 @@ pub fn side_bytes(memory_bytes: u64) -> u64 {
 /// The most that a node gives to holding a slice and running its stages.
 pub fn slice_budget_bytes(memory_bytes: u64) -> u64 {
     task_budget_bytes(memory_bytes).saturating_sub(side_bytes(memory_bytes))
-}
-
-/// A node with this much memory has at least `slice_budget` bytes for a slice.
-pub(crate) fn memory_for_slice_budget(slice_budget: u64) -> ByteSize {
-    let small = (slice_budget + PROCESS_BYTES + (8 << 20)) / 15 * 16;
-    rounded_up(small.max(slice_budget + slice_budget / 8))
 }
 
 /// How a replica divides the memory that its slice leaves.
@@ -92,6 +89,8 @@ pub struct Footprint {
     lean_buffer_bytes: u64,
     usual_block_bytes: u64,
     runner_bytes: u64,
+    /// How much larger than it seems any slice may turn out to be.
+    margin_bytes: u64,
 }
 
 impl Footprint {
@@ -113,6 +112,34 @@ impl Footprint {
             stored += u128::from(*bytes);
             before.push((stored * u128::from(mean_bytes * count) / u128::from(all_stored)) as u64);
         }
+        Self::new(layout, before)
+    }
+
+    /// For example blocks that have these numbers of rows and of non-zeros.
+    pub fn of_blocks(layout: Arc<Layout>, sizes: &[(u64, u64)]) -> Self {
+        let (mut before, mut bytes) = (vec![0], 0);
+        for &(rows, nonzeros) in sizes {
+            bytes += layout.examples_bytes(rows, nonzeros) + rows * STATE_ROW_BYTES;
+            before.push(bytes);
+        }
+        Self::new(layout, before)
+    }
+
+    /// Allows for the most uneven example blocks that rows with this spread can be dealt into. Nodes
+    /// that hold the result are sure to hold the real ones.
+    #[must_use]
+    pub fn at_worst(self, row_spread: u64) -> Self {
+        const SOME_NONZEROS: u64 = 1 << 10;
+        let (shape, count) = (self.layout.shape, u64::from(self.example_blocks()));
+        let bytes_with =
+            |more| self.layout.examples_bytes(shape.rows / count, shape.nonzeros / count + more);
+        let each_bytes = (bytes_with(SOME_NONZEROS) - bytes_with(0)).div_ceil(SOME_NONZEROS);
+        let excess =
+            if row_spread > HARMLESS_ROW_SPREAD { SPREADS_OF_EXCESS * row_spread } else { 0 };
+        Self { margin_bytes: (excess * each_bytes).min(self.all_slices_bytes()), ..self }
+    }
+
+    fn new(layout: Arc<Layout>, before: Vec<u64>) -> Self {
         let blocks = || 0..layout.class_blocks();
         let largest = blocks().map(|block| layout.max_transfer_bytes(block)).max().unwrap_or(0);
         let split = blocks().filter(|&block| layout.block(block).parts > 1);
@@ -124,6 +151,7 @@ impl Footprint {
             usual_block_bytes: layout.max_model_bytes() / u64::from(layout.class_blocks()),
             // A stage learns that its output has no room only when it has made it.
             runner_bytes: layout.runner_bytes() + if layout.exact { 0 } else { largest },
+            margin_bytes: 0,
             before,
             layout,
         }
@@ -133,7 +161,7 @@ impl Footprint {
     /// then run over into the memory that is kept beside it, so this is `None` if they are so
     /// uneven that it could take more than half of that.
     pub fn evened(&self) -> Option<Self> {
-        let even = Self::estimated(self.layout.clone());
+        let even = Self { margin_bytes: self.margin_bytes, ..Self::estimated(self.layout.clone()) };
         let is_close = |(even, real): (&u64, &u64)| even.abs_diff(*real) <= side_bytes(0) / 4;
         even.before.iter().zip(&self.before).all(is_close).then_some(even)
     }
@@ -160,7 +188,7 @@ impl Footprint {
 
     /// What a replica needs beside its slice to run one stage at a time.
     pub fn least_overhead_bytes(&self) -> u64 {
-        self.schedule_bytes() + self.runner_bytes + self.least_buffer_bytes
+        self.schedule_bytes() + self.runner_bytes + self.least_buffer_bytes + self.margin_bytes
     }
 
     /// What it needs if it leaves the combining of split laps to other replicas.

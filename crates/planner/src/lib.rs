@@ -8,6 +8,7 @@ mod chunks;
 mod cost;
 mod disk;
 mod footprint;
+mod lack;
 mod messages;
 mod metadata;
 mod needs;
@@ -23,8 +24,8 @@ pub use cost::{
 };
 pub use disk::{Reservation, capacity_bytes};
 pub use footprint::{
-    Footprint, ORDERING_STEP, SliceBudget, allocator_slack_bytes, memory_for_task, process_bytes,
-    side_bytes, slice_budget_bytes, task_budget_bytes,
+    Footprint, HARMLESS_ROW_SPREAD, SPREADS_OF_EXCESS, SliceBudget, allocator_slack_bytes,
+    memory_for_task, process_bytes, side_bytes, slice_budget_bytes, task_budget_bytes,
 };
 pub use messages::check_messages;
 pub use metadata::{
@@ -34,6 +35,4 @@ pub use metadata::{
 pub use needs::Needs;
 pub use placement::Placement;
 pub use problem::{Candidate, Problem, Throughput};
-pub use steps::{
-    PAGES_AT_ONCE, StepMemory, VALIDATION_GROUP_BYTES, VALIDATION_TABLE_BYTES, check_step_fits,
-};
+pub use steps::{PAGES_AT_ONCE, StepMemory, VALIDATION_GROUP_BYTES, VALIDATION_TABLE_BYTES};

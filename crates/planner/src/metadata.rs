@@ -11,7 +11,7 @@ use rotamax_base::ByteSize;
 use rotamax_data::Pages;
 use rotamax_wire::NodeSpec;
 
-use crate::{Needs, footprint::rounded_up, task_budget_bytes};
+use crate::{Needs, footprint::rounded_up, lack::Lack, task_budget_bytes};
 
 /// An epoch's list of at most this many class blocks stays after its weights are collected. It is
 /// about as large as the epoch's other records, and lets a rebuild check its every step.
@@ -186,15 +186,19 @@ impl Metadata {
 
     /// Explains why admission does not allow this much beside what is `taken`, if it does not.
     pub fn excess(self, taken: Self, nodes: &[&NodeSpec]) -> Option<String> {
+        self.lack(taken, nodes).map(|lack| lack.to_string())
+    }
+
+    pub(crate) fn lack(self, taken: Self, nodes: &[&NodeSpec]) -> Option<Lack> {
         const REMEDIES: &str = "fewer epochs kept, a larger block_width, or old jobs deleted";
         let (all, count) = (self + taken, nodes.len());
         if all.record_bytes > MAX_RECORD_BYTES {
             let [need, most, taken] =
                 [self.record_bytes, MAX_RECORD_BYTES, taken.record_bytes].map(ByteSize);
-            return Some(format!(
+            return Some(Lack::beyond_memory(format!(
                 "its records need {need} in etcd; there is {most}, of which other jobs take \
                  {taken}. It would fit with {REMEDIES}"
-            ));
+            )));
         }
         let excess = |bytes: &dyn Fn(Self) -> u64, memory_bytes, sessions, nodes: &str| {
             let limit = |memory_bytes| admitted(room_bytes(memory_bytes, sessions));
@@ -203,11 +207,12 @@ impl Metadata {
                 let enough = rounded_up(least_memory_bytes(|it| all <= limit(it)));
                 let [need, memory, limit, taken] =
                     [all - taken, memory_bytes, limit(memory_bytes), taken].map(ByteSize);
-                format!(
+                let before = format!(
                     "its records and lists of copies need {need} of memory on {nodes}. A node of \
                      {memory} has {limit} for those, of which other jobs take {taken}. It would \
-                     fit with --memory {enough} on each node, or with {REMEDIES}"
-                )
+                     fit with"
+                );
+                Lack::on_each_node(before, enough, format!(", or with {REMEDIES}"))
             })
         };
         let smallest = nodes.iter().map(|node| node.memory_bytes).min().unwrap_or(0);
@@ -302,6 +307,7 @@ impl Needs {
     /// The most metadata that its data set and its epochs have once it is done, on this many nodes.
     pub fn final_metadata(&self, nodes: usize) -> Metadata {
         let layout = self.footprint.layout();
+        let nodes = self.most_nodes.map_or(nodes, |most| nodes.min(most as usize));
         let (shape, nodes) = (layout.shape, nodes.max(1) as u64);
         // Each node merges one shard of an epoch's normalizers, or a few if it has millions of rows.
         let shards = (shape.rows >> 19).clamp(nodes, nodes * MAX_MERGES_PER_REPLICA);

@@ -21,6 +21,8 @@ pub struct Needs {
     pub warm_start: bool,
     /// How many nodes must hold each slice in memory, if the user has fixed that.
     pub replicas_per_slice: Option<u32>,
+    /// The most nodes that it trains on, if it is kept to fewer than there are.
+    pub most_nodes: Option<u32>,
     /// The size of the files that the client uploaded. They are kept until the example blocks are saved.
     pub upload_bytes: u64,
     /// Whether it still has to read its files, or may have to read them again if data is lost.
@@ -29,4 +31,14 @@ pub struct Needs {
     pub measured: Measured,
     /// The memory of its steps that run on a single node.
     pub steps: StepMemory,
+}
+
+impl Needs {
+    /// The same job on fewer and fewer of this many nodes. Each that trains adds to the records of
+    /// every epoch, so a job of very many epochs may fit only if it leaves some alone.
+    pub fn on_fewer_nodes(&self, nodes: usize) -> impl Iterator<Item = Self> {
+        let halve = |&count: &u32| (count > 1).then(|| count.div_ceil(2));
+        let counts = std::iter::successors(Some(nodes as u32), halve).skip(1);
+        counts.map(|count| Self { most_nodes: Some(count), ..self.clone() })
+    }
 }

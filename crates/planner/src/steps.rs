@@ -5,12 +5,12 @@
 //! it needs, and a job is never admitted unless some node can run each of its steps.
 
 use rotamax_algorithm::{Layout, Shape};
-use rotamax_base::{ByteSize, Error, Result};
-use rotamax_data::{CatalogueHeader, FeatureMatcher, Pages};
+use rotamax_base::{ByteSize, Result};
+use rotamax_data::{CatalogueHeader, FeatureMatcher, Pages, ReadingNeeds};
 use rotamax_model::{Inheritance, TableSize};
-use rotamax_wire::{Measured, Submission, record::ParentRecord};
+use rotamax_wire::{Measured, ShuffleSizes, Submission, record::ParentRecord};
 
-use crate::footprint::memory_for_task;
+use crate::{footprint::memory_for_task, lack::Lack};
 
 /// A warm start fetches this many pages of the catalogues together.
 pub const PAGES_AT_ONCE: usize = 2;
@@ -43,6 +43,8 @@ pub struct StepMemory {
     /// The memory to read the headers of the job's catalogue and its parent's. The next two sizes
     /// include it.
     pub headers_bytes: u64,
+    /// The memory to scatter a chunk, to assemble an example block or a page, and to order the classes.
+    pub shuffling_bytes: [u64; 3],
     /// The memory to make the schedule.
     pub scheduling_bytes: u64,
     /// The memory to make a warm start's first class blocks from its parent's.
@@ -54,7 +56,10 @@ pub struct StepMemory {
 impl StepMemory {
     /// The sizes for a job with no parent and no held-out rows.
     pub fn new(layout: &Layout, measured: Measured) -> Self {
+        let ShuffleSizes { scattering_bytes, assembling_bytes, ordering_bytes, .. } =
+            measured.shuffle;
         Self {
+            shuffling_bytes: [scattering_bytes, assembling_bytes, ordering_bytes],
             scheduling_bytes: schedule_bytes(layout.shape, layout.class_blocks().into())
                 + u64::from(measured.scaled_columns) * SCHEDULING_COLUMN_BYTES,
             ..Self::default()
@@ -116,10 +121,15 @@ impl StepMemory {
                 + u64::from(shape.classes) * VALIDATION_CLASS_BYTES
                 + measured.header_bytes
                 + needs.line_memory_bytes();
+        // Until the data has been read, this must be the least that the job can need.
+        let terms_per_kib = measured.terms_per_kib.unwrap_or_else(|| match measured.header_bytes {
+            0 => 0,
+            _ => ReadingNeeds::terms_per_kib(&submission.options),
+        });
         let scoring_bytes = validation_fixed_bytes
             + VALIDATION_BATCH_BYTES
             + piece_bytes
-            + needs.piece_memory_bytes(&submission.options)
+            + needs.piece_memory_bytes(terms_per_kib)
             + weight_bytes.max().unwrap_or(0);
         let reading_schedule = schedule_bytes(layout.shape, layout.class_blocks().into());
         Self {
@@ -137,23 +147,29 @@ impl StepMemory {
 
     /// Refuses a job if the largest node, which has this much for its tasks, cannot run every step.
     /// Metadata takes up to `overhead_bytes` more of its memory.
-    pub(crate) fn check(&self, largest_task_bytes: u64, overhead_bytes: u64) -> Result<()> {
+    pub(crate) fn check(&self, largest_task_bytes: u64, overhead_bytes: u64) -> Result<(), Lack> {
+        let [scattering_bytes, assembling_bytes, ordering_bytes] = self.shuffling_bytes;
         let steps = [
+            ("numbering the features of its rows", scattering_bytes),
+            ("assembling an example block or a page of its features", assembling_bytes),
+            ("grouping its classes", ordering_bytes),
             ("making its schedule", self.scheduling_bytes),
             ("reading its parent model", self.inheriting_bytes),
             ("scoring its --validation rows", self.validating_bytes),
         ];
         // The largest is named, so that the memory which the refusal advises is enough for them all.
         let (step, bytes) = steps.into_iter().max_by_key(|step| step.1).expect("there are steps");
-        check_step_fits_beside(step, bytes, largest_task_bytes, overhead_bytes)
+        check_step_fits(step, bytes, largest_task_bytes, overhead_bytes)
     }
 }
 
 /// Estimates the largest page of the catalogue, because a job is admitted before its pages are made.
-/// One page may have far longer names than the others, so this allows eight times the mean.
+/// One page may have far longer names than the others, so this allows eight times the mean, or more
+/// if more is known.
 fn most_page_bytes(shape: Shape, measured: Measured) -> u64 {
     let names_bytes = measured.catalogue_bytes.saturating_sub(measured.header_bytes);
-    names_bytes.min(8 * (names_bytes / u64::from(Pages::new(shape.features).count().max(1))))
+    let mean_bytes = names_bytes / u64::from(Pages::new(shape.features).count().max(1));
+    names_bytes.min(8 * mean_bytes).max(measured.shuffle.most_page_bytes)
 }
 
 fn schedule_bytes(shape: Shape, class_blocks: u64) -> u64 {
@@ -161,24 +177,21 @@ fn schedule_bytes(shape: Shape, class_blocks: u64) -> u64 {
 }
 
 /// Refuses a job if one of its steps needs more `bytes` than the largest node has for its tasks.
-pub fn check_step_fits(step: &str, bytes: u64, largest_task_bytes: u64) -> Result<()> {
-    check_step_fits_beside(step, bytes, largest_task_bytes, 0)
-}
-
-fn check_step_fits_beside(
+fn check_step_fits(
     step: &str,
     bytes: u64,
     largest_task_bytes: u64,
     overhead_bytes: u64,
-) -> Result<()> {
+) -> Result<(), Lack> {
     if bytes <= largest_task_bytes {
         return Ok(());
     }
-    Err(Error::no_capacity(format!(
-        "the job cannot fit: {step} needs {} of memory on one node, and the largest has {} for all \
-         its work. It would fit with --memory {} on one node",
+    let before = format!(
+        "{step} needs {} of memory on one node, and the largest has {} for all its work. It would \
+         fit with",
         ByteSize(bytes),
         ByteSize(largest_task_bytes),
-        memory_for_task(bytes + overhead_bytes),
-    )))
+    );
+    let memory = Some(memory_for_task(bytes + overhead_bytes));
+    Err(Lack { before, memory, is_for_one_node: true, after: String::new() })
 }

@@ -277,6 +277,7 @@ impl JobPlan {
                 keep_epochs,
                 replicas_per_slice,
                 upload_bytes: parts.iter().map(|(_, text)| text.len() as u64).sum(),
+                most_nodes: None,
                 reads_files: true,
                 measured,
             },
@@ -390,8 +391,11 @@ fn measure(parts: &[(String, Vec<u8>)], options: &ReadOptions) -> Result<Measure
     let parsed = |(name, text): &(String, Vec<u8>)| {
         let (Chunk { rows, bytes, term_list }, summary) = parse(name, text, options)?;
         let chunk = StoredChunk { rows: Object::of(&bytes), term_list: Object::of(&term_list) };
-        let summary =
-            StoredSummary { parts: vec![Object::of(&summary.to_bytes())], memory_bytes: 0 };
+        let summary = StoredSummary {
+            parts: vec![Object::of(&summary.to_bytes())],
+            memory_bytes: 0,
+            sketch: Default::default(),
+        };
         let chunks = Vec::from_iter((rows > 0).then_some(chunk));
         Ok(Parsed { chunks, rows, summary, was_touched: false, limits: None })
     };

@@ -19,6 +19,23 @@ pub struct Workload {
 /// Ingest combines this many summaries at a time.
 pub const SUMMARY_FAN_IN: usize = 6;
 
+/// The memory that shuffling a data set takes, and how uneven its example blocks and pages can be.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShuffleSizes {
+    /// The memory to scatter the largest chunk.
+    pub scattering_bytes: u64,
+    /// The memory to assemble an example block or a page of the usual size.
+    pub assembling_bytes: u64,
+    /// The memory to assemble the largest that there can be.
+    pub most_assembling_bytes: u64,
+    /// The memory to put the classes in order.
+    pub ordering_bytes: u64,
+    /// See [`rotamax_data::Numbered::most_page_bytes`].
+    pub most_page_bytes: u64,
+    /// See [`rotamax_data::Numbered::row_spread`].
+    pub row_spread: u64,
+}
+
 /// Sizes that do not follow from a data set's shape, and are known once its files have been parsed.
 /// A job's disk is reserved by its shape, unless these show that it needs more.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +53,12 @@ pub struct Measured {
     pub header_bytes: u64,
     /// The size of the largest chunk.
     pub largest_chunk_bytes: u64,
+    /// What bounds the memory of the steps that follow the numbering of the features.
+    #[serde(default)]
+    pub shuffle: ShuffleSizes,
+    /// See [`rotamax_data::ReadingNeeds::terms_per_kib`]. It is known once the features are chosen.
+    #[serde(default)]
+    pub terms_per_kib: Option<u64>,
     /// How many columns are rescaled.
     pub scaled_columns: u32,
     /// The part of `parsed_bytes` that is for summaries.

@@ -187,6 +187,10 @@ pub struct Progress {
     /// The sizes that ingest has measured. They are set together with `shape`.
     #[serde(default)]
     pub measured: crate::Measured,
+    /// The most nodes that it trains on, if its records would not fit with more. Each node that
+    /// trains adds a shard of normalizers to every epoch.
+    #[serde(default)]
+    pub most_nodes: Option<u32>,
     /// Whether the job has left the queue, and so has its disk reserved.
     pub started: bool,
     /// Whether a user has stopped the job.
@@ -255,6 +259,10 @@ pub struct DataRecord {
     pub order: Object,
     /// The example blocks, in order.
     pub example_blocks: Vec<Object>,
+    /// The rows and the non-zeros of each example block. It is empty if they are sure to be so even
+    /// that the blocks' stored sizes serve instead.
+    #[serde(default)]
+    pub block_sizes: Vec<(u64, u64)>,
 }
 
 impl DataRecord {

@@ -158,6 +158,8 @@ pub struct StoredSummary {
     pub parts: Vec<Object>,
     /// The memory that the summary takes once it has been read, which is more than its stored size.
     pub memory_bytes: u64,
+    /// Shows how large it will be when it is merged with others.
+    pub sketch: rotamax_data::SummarySketch,
 }
 
 /// Merge some summaries into one.
@@ -238,6 +240,12 @@ pub struct NumberedData {
     pub scaled_columns: u32,
     /// The memory that ordering the classes will take.
     pub order: OrderNeeds,
+    /// See [`rotamax_data::Numbered::most_page_bytes`].
+    pub most_page_bytes: u64,
+    /// See [`rotamax_data::Numbered::row_spread`].
+    pub row_spread: u64,
+    /// See [`rotamax_data::ReadingNeeds::terms_per_kib`].
+    pub terms_per_kib: u64,
 }
 
 impl NumberedData {
@@ -322,6 +330,8 @@ pub struct Assembled {
     pub object: Object,
     /// How many rows it has. A page has none.
     pub rows: u64,
+    /// How many non-zeros those have.
+    pub nonzeros: u64,
 }
 
 /// Make the profiles of some ranges of classes, from the samples in the runs. The reply has the

@@ -321,10 +321,12 @@ pub struct Failure {
     pub input: Option<Digest>,
     /// The memory that the task needed and could not get, if that was the cause.
     pub memory_bytes: Option<u64>,
+    /// The mebibytes that it expects to need by its end, if it has looked ahead. It is 0 otherwise.
+    pub forecast_mib: u32,
 }
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
-        Self { error, peer: None, input: None, memory_bytes: None }
+        Self { error, peer: None, input: None, memory_bytes: None, forecast_mib: 0 }
     }
 }

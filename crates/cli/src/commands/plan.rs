@@ -6,12 +6,11 @@ use rotamax_algorithm::{Config, Layout, Sampler, Shape};
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_client::SharedName;
 use rotamax_planner::{
-    Candidate, Footprint, Needs, ORDERING_STEP, Placement, Problem, StepMemory, Taken, Throughput,
-    Verdict, admit, check_messages, check_step_fits, expected_sizes, plausible_workloads,
-    process_bytes, rescaled_workload, task_budget_bytes,
+    Candidate, Footprint, Needs, Placement, Problem, StepMemory, Taken, Throughput, Verdict, admit,
+    check_messages, expected_sizes, plausible_workloads, process_bytes, rescaled_workload,
 };
 use rotamax_transport::BitRate;
-use rotamax_wire::{Measured, NodeSpec, Peer, Workload};
+use rotamax_wire::{Measured, NodeSpec, Peer, ShuffleSizes, Workload};
 use serde::Serialize;
 
 use super::submit::PlacementArgs;
@@ -124,8 +123,12 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     });
     let layout = Layout::worst_case(&config, shape, measured.scaled_columns, &[]);
     let footprint = Footprint::estimated(Arc::new(layout));
+    let shuffle = ShuffleSizes {
+        ordering_bytes: Sampler::most_order_memory_bytes(shape),
+        ..Default::default()
+    };
     let needs = Needs {
-        steps: StepMemory::new(footprint.layout(), measured),
+        steps: StepMemory::new(footprint.layout(), Measured { shuffle, ..measured }),
         warm_start: config.parent.is_some(),
         footprint,
         upload_bytes: args.upload.map_or(0, |size| size.0),
@@ -134,13 +137,15 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         keep_epochs,
         max_model_bytes: max_model_size.map(|size| size.0),
         replicas_per_slice,
+        most_nodes: None,
         reads_files: true,
         measured,
     };
 
-    let to_order = Sampler::most_order_memory_bytes(shape);
-    check_step_fits(ORDERING_STEP, to_order, task_budget_bytes(args.cluster.memory.0))?;
-    if let Verdict::Never(refusal) = admit(&needs, &nodes, Taken::default()) {
+    let judge = |needs: &Needs| admit(needs, &nodes, Taken::default());
+    if let Verdict::Never(refusal) = judge(&needs)
+        && needs.on_fewer_nodes(nodes.len()).all(|it| judge(&it) != Verdict::Fits)
+    {
         return Err(refusal);
     }
     let footprint = &needs.footprint;

@@ -1,5 +1,6 @@
 //! Retrains from submission to committed model, through the command, on real processes and etcd.
 
+mod advice;
 mod capacity;
 mod early_refusal;
 mod faulty_jobs;

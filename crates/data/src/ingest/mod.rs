@@ -16,6 +16,7 @@ mod sample_columns;
 pub mod sections;
 pub(crate) mod shard;
 pub(crate) mod shuffle;
+pub(crate) mod sketch;
 pub(crate) mod spill_store;
 pub(crate) mod summary;
 mod summary_builder;
@@ -275,7 +276,7 @@ impl<'a> Ingest<'a> {
         let indices_of = |shard: usize| {
             Ok(parsed.store.sections(&shards[shard], last + 1..last + 2)?.get(0).to_vec())
         };
-        let Numbered { header, page_bytes, numbering, report } = counts
+        let Numbered { header, page_bytes, numbering, report, .. } = counts
             .number_features()
             .and_then(|it| it.finish_with(indices_of))
             .map_err(|error| match &input.name {

@@ -17,7 +17,7 @@ use super::{
     summary::RowNorms,
 };
 use crate::{
-    Bounds, ReadOptions, ReadReport, Summary,
+    Bounds, Pages, ReadOptions, ReadReport, Summary,
     catalogue::{CatalogueHeader, Contents, FeatureRun, TermCounts, frequency_steps, push_run},
     features::{FeatureGroups, Featuriser},
     ingest::columns::{ColumnSearch, KeptIndex, Rescaling},
@@ -130,6 +130,13 @@ pub struct Numbered {
     pub header: CatalogueHeader,
     /// An upper bound on the size of the catalogue's pages.
     pub page_bytes: u64,
+    /// An upper bound on the size of any one page.
+    pub most_page_bytes: u64,
+    /// The root of the sum of the squares of the rows' lengths, in non-zeros. The rows are dealt at
+    /// random, so what some example blocks get has a standard deviation of at most half of this.
+    pub row_spread: u64,
+    /// See [`crate::ReadingNeeds::terms_per_kib`].
+    pub terms_per_kib: u64,
     /// The input of the next step, which scatters the rows.
     pub numbering: Numbering,
     /// The warnings and the bad rows, which the user should see.
@@ -169,10 +176,27 @@ struct Chosen {
     features: u32,
     nonzeros: u64,
     page_bytes: u64,
+    /// Features with consecutive numbers, and the most that their names take together.
+    names: Vec<(Range<u32>, u64)>,
     runs: Vec<FeatureRun>,
     shards: Vec<Vec<KeptRanks>>,
     /// How many terms `--max-features` has dropped, and how many rows the commonest of them has.
     over_the_limit: Option<(u64, u64)>,
+}
+
+impl Chosen {
+    /// Terms that are in equally many rows may lie on several pages, and any of those may have all
+    /// their long names.
+    fn most_page_bytes(&self) -> u64 {
+        let pages = Pages::new(self.features);
+        let mut page_bytes = vec![0_u64; pages.count() as usize];
+        for (features, bytes) in &self.names {
+            for page in pages.page_of(features.start)..=pages.page_of(features.end - 1) {
+                page_bytes[page as usize] = page_bytes[page as usize].saturating_add(*bytes);
+            }
+        }
+        page_bytes.into_iter().max().unwrap_or(0)
+    }
 }
 
 impl Counts {
@@ -190,7 +214,7 @@ impl Counts {
 
     /// The approximate memory that numbering the features takes, including these counts.
     pub fn memory_bytes(&self) -> u64 {
-        let histograms: usize = self.shards.iter().map(|it| 96 * it.histogram.len()).sum();
+        let histograms: usize = self.shards.iter().map(|it| 128 * it.histogram.len()).sum();
         let terms = self.shards.iter().map(ShardSummary::kept_terms);
         let at_once = terms.clone().sum::<usize>().min(INDICES_AT_ONCE + terms.max().unwrap_or(0));
         let indices = if self.summary.sample.rows.is_empty() { 0 } else { 22 * at_once };
@@ -285,6 +309,10 @@ impl Counts {
             chosen.nonzeros = chosen.nonzeros.saturating_add(nonzeros);
             chosen.page_bytes =
                 chosen.page_bytes.saturating_add(terms.page_bytes) + u64::from(bins);
+            chosen.names.push((
+                first.number..chosen.features,
+                terms.page_bytes.saturating_add(bins.into()),
+            ));
         }
         Ok(chosen)
     }
@@ -477,6 +505,9 @@ impl NumberedFeatures {
             frequency_steps: frequency_steps(&chosen.runs),
         };
 
+        let (most_page_bytes, row_spread) =
+            (chosen.most_page_bytes(), summary.squared_lengths.isqrt());
+        let terms_per_kib = crate::ReadingNeeds::terms_per_kib(options);
         let mut report = summary.report();
         report.chosen_features = options.features_were_chosen.then(|| options.text_feature_flags());
         report.warnings.extend(counts.limit_warning(&chosen));
@@ -497,7 +528,15 @@ impl NumberedFeatures {
             kept.sort_unstable_by_key(|ranks| ranks.first_rank);
         }
         let numbering = Numbering { stats, groups, shards: chosen.shards };
-        Ok(Numbered { header, page_bytes: chosen.page_bytes, numbering, report })
+        Ok(Numbered {
+            header,
+            page_bytes: chosen.page_bytes,
+            most_page_bytes,
+            row_spread,
+            terms_per_kib,
+            numbering,
+            report,
+        })
     }
 }
 

@@ -72,6 +72,8 @@ pub struct Summary {
     /// Whether some of the rows come from a file that names its columns.
     pub(crate) has_tables: bool,
     pub(crate) labels: Labels,
+    /// The sum of the squares of the rows' lengths. See [`crate::Numbered::row_spread`].
+    pub(crate) squared_lengths: u64,
     /// The highest index of a numbered feature.
     pub(crate) highest_index: u64,
     /// A histogram of the `‖x‖²` of the rows of numbered features, by [`norm_bucket`].
@@ -130,6 +132,7 @@ impl Summary {
         self.highest_index = self.highest_index.max(other.highest_index);
         self.numeric_rows = self.numeric_rows.saturating_add(other.numeric_rows);
         self.text_rows = self.text_rows.saturating_add(other.text_rows);
+        self.squared_lengths = self.squared_lengths.saturating_add(other.squared_lengths);
         self.has_tables |= other.has_tables;
         self.labels.merge(&other.labels);
         for (bucket, rows) in other.norms {

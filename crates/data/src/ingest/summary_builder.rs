@@ -23,6 +23,10 @@ const LEAST_ROOM_BYTES: usize = 64 << 10;
 const NEW_LABEL_BYTES: usize = 1024;
 /// Once there are this many labels, more rows are expected to bring more of them.
 const MANY_LABELS: usize = 4096;
+/// So they are once the labels take this much memory.
+const MANY_LABEL_BYTES: usize = 1 << 20;
+/// What a row takes in training besides its non-zeros is about as much as this many of them.
+const NONZEROS_OF_A_ROW_HEAD: u64 = 8;
 
 /// Makes the [`Summary`] of the rows that are added to it.
 #[derive(Default)]
@@ -63,7 +67,8 @@ impl SummaryBuilder {
     pub fn growth(&self) -> SummaryGrowth {
         let Summary { numbers, by_class, .. } = &self.summary;
         let rows = self.summary.rows().max(1);
-        let label_bytes = if self.labels.len() >= MANY_LABELS { self.label_bytes() } else { 0 };
+        let has_many = self.labels.len() >= MANY_LABELS || self.label_bytes() >= MANY_LABEL_BYTES;
+        let label_bytes = if has_many { self.label_bytes() } else { 0 };
         let parts = [
             (label_bytes, usize::MAX),
             (numbers.memory_bytes(), numbers.full_bytes()),
@@ -95,6 +100,9 @@ impl SummaryBuilder {
         if let Some(lines) = &row.hidden_rows {
             self.summary.doubtful_values.add(lines, place());
         }
+        let length = row.keys.len() as u64 + NONZEROS_OF_A_ROW_HEAD;
+        self.summary.squared_lengths =
+            self.summary.squared_lengths.saturating_add(length.saturating_mul(length));
         if row.may_hide_rows {
             self.summary.rows_hiding_rows += 1;
             self.summary.first_hiding_rows.get_or_insert_with(place);

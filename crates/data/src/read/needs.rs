@@ -84,11 +84,18 @@ impl ReadingNeeds {
         MEMORY_PER_LINE_BYTE * self.longest_line_bytes() as u64
     }
 
+    /// The most terms that 1,024 bytes of text are cut into with these options. It is far lower once
+    /// their features have been chosen.
+    pub fn terms_per_kib(options: &ReadOptions) -> u64 {
+        Featuriser::most_terms(options, 1 << 10)
+    }
+
     /// The memory for cutting the longest line into terms, and for a decompressor.
     /// A decompressor is always counted, because a client compresses plain text before it sends it.
-    pub fn piece_memory_bytes(self, options: &ReadOptions) -> u64 {
+    /// `terms_per_kib` is the result of [`Self::terms_per_kib`].
+    pub fn piece_memory_bytes(self, terms_per_kib: u64) -> u64 {
         let text_bytes = self.longest_text_bytes.min(LONGEST_LINE_BYTES as u64);
-        FOUND_TERM_BYTES * Featuriser::most_terms(options, text_bytes)
+        FOUND_TERM_BYTES * (text_bytes * terms_per_kib).div_ceil(1 << 10)
             + self.decompressor_bytes.clamp(1 << 20, 1 << 40)
     }
 }

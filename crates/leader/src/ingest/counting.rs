@@ -15,6 +15,7 @@ use rotamax_wire::{
 
 use super::{
     Context,
+    advice::TooLarge,
     exchange::{Exchange, MAX_READING_NODES, readers_wait, reading_nodes},
     parsing::Parsing,
     steps::{Slot, part_bytes},
@@ -44,12 +45,17 @@ pub(super) struct Counting {
 
 impl Counting {
     /// Collects the steps that have ended, and forgets the outputs that have been lost.
-    pub fn collect(&mut self, cx: &mut Context) -> Result<()> {
+    pub fn collect(&mut self, cx: &mut Context, parsing: &Parsing) -> Result<()> {
         for (_, slot) in &mut self.shards {
             cx.steps.collect(cx.cluster, slot)?;
             slot.keep_output_if(|ranks| cx.cluster.replicas.has(ranks));
         }
-        cx.steps.collect(cx.cluster, &mut self.numbering)?;
+        if let Err(error) = cx.steps.collect(cx.cluster, &mut self.numbering) {
+            return Err(match cx.steps.refused_bytes(&self.numbering) {
+                Some(bytes) => parsing.refusal(cx.cluster, &TooLarge { bytes, error }),
+                None => error,
+            });
+        }
         self.numbering.keep_output_if(|result| match result {
             NumberingResult::Done(data, _) => {
                 data.objects().iter().all(|it| cx.cluster.replicas.has(it))

@@ -18,6 +18,7 @@
 //! has methods named `require_...`, which return what is asked for if it is there, and otherwise
 //! start whatever leads to it.
 
+mod advice;
 mod counting;
 mod excess;
 mod exchange;
@@ -37,6 +38,7 @@ use std::{collections::BTreeMap, time::Duration};
 use rotamax_algorithm::Shape;
 use rotamax_base::{Error, Result};
 use rotamax_data::{ReadReport, catalogue_digest, data_hash};
+use rotamax_planner::HARMLESS_ROW_SPREAD;
 
 use self::{
     counting::Counting,
@@ -186,6 +188,17 @@ impl Ingest {
         self.steps.take_blocked()
     }
 
+    /// Has the data stored before the job is admitted. That is for a job which fits if its example
+    /// blocks and pages come out even, but not if they are as uneven as they can be. If one of them
+    /// cannot even be made, the job fails with this `refusal`.
+    pub fn put_on_trial(&mut self, refusal: Error) {
+        self.steps.put_on_trial(refusal);
+    }
+
+    pub fn is_on_trial(&self) -> bool {
+        self.steps.is_on_trial()
+    }
+
     /// Why it cannot go on, if it cannot.
     pub fn waiting_for(&self) -> Option<String> {
         self.waiting_for.clone()
@@ -203,7 +216,13 @@ impl Ingest {
         let parsed = pipeline.parsing.measured();
         let Some((data, _)) = pipeline.numbered() else { return parsed };
         let NumberedData { scaled_columns, header, page_bytes, stats, .. } = *data;
-        Measured { scaled_columns, ..parsed }.with_catalogue(header.bytes, page_bytes, stats.bytes)
+        let (shuffle, terms_per_kib) =
+            (Shuffle::sizes(&pipeline.parsing, data), Some(data.terms_per_kib));
+        Measured { scaled_columns, shuffle, terms_per_kib, ..parsed }.with_catalogue(
+            header.bytes,
+            page_bytes,
+            stats.bytes,
+        )
     }
 
     /// Collects the steps that have ended and starts others. Returns the data set once all of it is
@@ -289,7 +308,7 @@ impl Pipeline {
 
     fn advance(&mut self, cx: &mut Context, progress: &Progress) -> Result<Option<DataRecord>> {
         self.parsing.collect(cx)?;
-        self.counting.collect(cx)?;
+        self.counting.collect(cx, &self.parsing)?;
         self.shuffle.collect(cx)?;
         if self.parsing.lacks_memory(cx.cluster, |piece| self.shuffle.has_runs_of(piece)) {
             *self =
@@ -314,16 +333,12 @@ impl Pipeline {
         };
         cx.ended.push(IngestPhase::Catalogue);
 
-        match progress.shape {
-            Some(admitted) if admitted != data.shape => {
-                return Err(Error::bad_input(
-                    "the files have changed since the job was admitted; submit the job again",
-                ));
-            }
-            Some(_) => {}
-            None => Shuffle::check_fits(cx.cluster, &self.parsing, &data)?,
+        if progress.shape.is_some_and(|admitted| admitted != data.shape) {
+            return Err(Error::bad_input(
+                "the files have changed since the job was admitted; submit the job again",
+            ));
         }
-        if !progress.started {
+        if !progress.started && !cx.steps.is_on_trial() {
             return Ok(None);
         }
         let inputs = (&mut self.parsing, &mut self.counting);
@@ -339,6 +354,9 @@ impl Pipeline {
 
 fn data_record(data: &NumberedData, shuffled: Shuffled) -> DataRecord {
     let Shuffled { example_blocks, pages, order } = shuffled;
+    let sizes = example_blocks.iter().map(|block| (block.rows, block.nonzeros));
+    let block_sizes = sizes.filter(|_| data.row_spread > HARMLESS_ROW_SPREAD).collect();
+    let example_blocks = Vec::from_iter(example_blocks.iter().map(|block| block.object));
     let digests = |objects: &[Object]| Vec::from_iter(objects.iter().map(|object| object.digest));
     DataRecord {
         hash: data_hash(catalogue_digest(data.digest, digests(&pages)), &digests(&example_blocks)),
@@ -349,5 +367,6 @@ fn data_record(data: &NumberedData, shuffled: Shuffled) -> DataRecord {
         stats: data.stats,
         order,
         example_blocks,
+        block_sizes,
     }
 }

@@ -12,6 +12,7 @@ use rotamax_wire::{
 
 use super::{
     Context,
+    advice::TooLarge,
     steps::{Picked, Slot, part_bytes},
 };
 use crate::{
@@ -87,6 +88,8 @@ struct PieceState {
     slot: Slot<Parse>,
     /// The chunks that it gave at first. It must give the same whenever it is parsed again.
     first_chunks: Option<Vec<StoredChunk>>,
+    /// Whether no member has the memory to parse it.
+    is_too_large: bool,
 }
 
 /// Parses a job's pieces, and parses one again whenever a later step needs something of it that
@@ -105,6 +108,8 @@ pub(super) struct Parsing {
     first_bad_piece: Option<(usize, Error)>,
     /// The files that were found to have a new `ctime`, until they are read again.
     touched_files: BTreeSet<String>,
+    /// Present if the job is to be refused, once every piece has been tried.
+    too_large: Option<TooLarge>,
 }
 
 impl Parsing {
@@ -117,6 +122,7 @@ impl Parsing {
             input,
             slot: Slot::default(),
             first_chunks: None,
+            is_too_large: false,
         };
         Self {
             merges: widths.map(|width| (0..width).map(|_| Slot::default()).collect()).collect(),
@@ -127,6 +133,7 @@ impl Parsing {
             keeps_nothing: false,
             first_bad_piece: None,
             touched_files: BTreeSet::new(),
+            too_large: None,
         }
     }
 
@@ -212,7 +219,7 @@ impl Parsing {
 
     /// Collects the steps that have ended.
     pub fn collect(&mut self, cx: &mut Context) -> Result<()> {
-        for (index, PieceState { input, slot, first_chunks, .. }) in
+        for (index, PieceState { input, slot, first_chunks, is_too_large, .. }) in
             self.pieces.iter_mut().enumerate()
         {
             if self.first_bad_piece.as_ref().is_some_and(|(bad, _)| *bad <= index) {
@@ -223,7 +230,13 @@ impl Parsing {
                     self.first_bad_piece = Some((index, error));
                     false
                 }
-                other => other?,
+                Err(error) => {
+                    let bytes = cx.steps.refused_bytes(slot).ok_or_else(|| error.clone())?;
+                    TooLarge { bytes, error }.note(&mut self.too_large);
+                    *is_too_large = true;
+                    false
+                }
+                Ok(is_new) => is_new,
             };
             if is_new && first_chunks.is_none() && slot.output().is_some_and(|it| it.was_touched) {
                 self.touched_files.extend(input.pieces().map(|piece| piece.name.clone()));
@@ -237,18 +250,30 @@ impl Parsing {
                 );
             }
         }
+        let is_tried = |state: &PieceState| state.slot.output().is_some() || state.is_too_large;
         if let Some((bad, error)) = &self.first_bad_piece
-            && self.pieces[..*bad].iter().all(|state| state.slot.output().is_some())
+            && self.pieces[..*bad].iter().all(is_tried)
         {
             return Err(error.clone());
         }
         for slot in self.merges.iter_mut().flatten() {
-            cx.steps.collect(cx.cluster, slot)?;
+            if let Err(error) = cx.steps.collect(cx.cluster, slot) {
+                let bytes = cx.steps.refused_bytes(slot).ok_or_else(|| error.clone())?;
+                TooLarge { bytes, error }.note(&mut self.too_large);
+            }
         }
         if !self.touched_files.is_empty() && self.is_complete() {
             self.read_touched_files_again();
         }
-        Ok(())
+        match self.too_large.as_ref().filter(|_| self.pieces.iter().all(is_tried)) {
+            Some(step) => Err(self.refusal(cx.cluster, step)),
+            None => Ok(()),
+        }
+    }
+
+    /// The job's refusal for a step that fits on no node, with advice that allows for every piece.
+    pub fn refusal(&self, cluster: &Cluster, step: &TooLarge) -> Error {
+        step.refusal(cluster, self.outputs().map(|parsed| &parsed.summary))
     }
 
     /// A new `ctime` may come from `chmod`, or from an overwrite that has put the file's time back.
@@ -281,7 +306,7 @@ impl Parsing {
     pub fn parse(&mut self, cx: &mut Context, piece: usize, excess: Option<Located>) -> Result<()> {
         let state = &mut self.pieces[piece];
         let is_needless = self.first_bad_piece.as_ref().is_some_and(|(bad, _)| *bad <= piece);
-        if state.slot.task().is_some() || is_needless {
+        if state.slot.task().is_some() || is_needless || state.is_too_large {
             return Ok(());
         }
         let memory_bytes = 3 * state.most_chunk_bytes(self.chunk_bytes) + (2 << 20);
@@ -346,7 +371,9 @@ impl Parsing {
             return Ok(None);
         };
         let most_memory_bytes = children.iter().map(|child| child.memory_bytes).max().unwrap_or(0);
-        if let Some(on) = cx.steps.pick_any(cx.cluster, 6 * most_memory_bytes) {
+        if self.too_large.is_none()
+            && let Some(on) = cx.steps.pick_any(cx.cluster, 6 * most_memory_bytes)
+        {
             let summaries =
                 children.iter().map(|child| cx.cluster.locate_all(&child.parts)).collect();
             let step = MergeSummaries {
@@ -453,7 +480,8 @@ mod tests {
     }
 
     fn parsed(chunks: usize, was_touched: bool) -> Parsed {
-        let summary = StoredSummary { parts: vec![object()], memory_bytes: 100 };
+        let summary =
+            StoredSummary { parts: vec![object()], memory_bytes: 100, sketch: Default::default() };
         let chunks = vec![StoredChunk { rows: object(), term_list: object() }; chunks];
         Parsed { chunks, rows: 0, summary, was_touched, limits: None }
     }
@@ -513,7 +541,8 @@ mod tests {
             |cx: &Context| cx.cluster.tasks.ingest_steps(&cx.cluster.members[&node(0)]);
         let pieces = ["a", "b"].map(|name| Input::new(Piece::whole(name, 100), Origin::Anywhere));
         let mut parsing = Parsing::new(cx.cluster, pieces.into(), ReadOptions::default());
-        let summary = StoredSummary { parts: vec![object()], memory_bytes: 100 };
+        let summary =
+            StoredSummary { parts: vec![object()], memory_bytes: 100, sketch: Default::default() };
 
         parsing.require_summary(cx).unwrap();
         cx.cluster.replicas.add(&node(0), vec![copy(0)]);

@@ -3,11 +3,13 @@
 
 use std::ops::Range;
 
+use rotamax_algorithm::Shape;
 use rotamax_base::{Error, Result};
-use rotamax_data::{Run, Scatterer};
-use rotamax_planner::{ORDERING_STEP, check_step_fits};
+use rotamax_data::{Pages, Run, Scatterer};
+use rotamax_planner::SPREADS_OF_EXCESS;
 use rotamax_wire::{
-    Assemble, Assembled, IngestPhase, NodeName, NumberedData, Object, Parsed, Scatter, Sources,
+    Assemble, Assembled, IngestPhase, NodeName, NumberedData, Object, Parsed, Scatter,
+    ShuffleSizes, Sources,
 };
 
 use super::{
@@ -29,7 +31,7 @@ pub(super) const STATS_MEMORY_FACTOR: u64 = 4;
 
 /// The objects that the shuffle makes.
 pub(super) struct Shuffled {
-    pub example_blocks: Vec<Object>,
+    pub example_blocks: Vec<Assembled>,
     pub pages: Vec<Object>,
     pub order: Object,
 }
@@ -44,22 +46,32 @@ pub(super) struct Shuffle {
     assembling: Vec<(Range<usize>, Slot<Assemble>)>,
     /// What has been assembled from each section. The example blocks come first, and then the pages.
     assembled: Vec<Option<Assembled>>,
+    /// Whether a step has run out of memory for several sections, so that each gets a step of its own.
+    assembles_singly: bool,
     ordering: ClassOrdering,
 }
 
 impl Shuffle {
-    /// Refuses data if no node has the memory for one of these steps. Once a job is admitted, it
-    /// would wait for such a node for ever.
-    pub fn check_fits(cluster: &Cluster, parsing: &Parsing, data: &NumberedData) -> Result<()> {
-        let largest = cluster.members.largest_known_task_bytes();
+    /// The memory of its steps, by which admission judges the job.
+    pub fn sizes(parsing: &Parsing, data: &NumberedData) -> ShuffleSizes {
+        let NumberedData { shape, most_page_bytes, row_spread, .. } = *data;
         let chunk_bytes = parsing.chunks().map(|chunk| chunk.rows.bytes).max().unwrap_or(0);
-        let to_scatter = Scatterer::memory_bytes(data.numbering.bytes, chunk_bytes);
-        check_step_fits("numbering the features of its rows", to_scatter, largest)?;
-        let block_bytes = data.shape.data_bytes() / u64::from(data.shape.example_blocks) * 9 / 8;
-        let section_bytes = block_bytes.max(largest_page_bytes(data));
-        let to_assemble = STATS_MEMORY_FACTOR * data.stats.bytes + 3 * section_bytes;
-        check_step_fits("assembling an example block", to_assemble, largest)?;
-        check_step_fits(ORDERING_STEP, ClassOrdering::least_memory_bytes(data), largest)
+        let block_bytes = shape.data_bytes() / u64::from(shape.example_blocks) * 9 / 8;
+        let usual_bytes = block_bytes.max(largest_page_bytes(data));
+        let excess = Shape { rows: 0, nonzeros: SPREADS_OF_EXCESS * row_spread, ..shape };
+        let most_block_bytes = (block_bytes + excess.data_bytes()).min(shape.data_bytes() * 9 / 8);
+        let most_bytes =
+            usual_bytes.max(most_block_bytes).max(most_page_bytes + page_table_bytes(data));
+        let to_assemble =
+            |section_bytes| STATS_MEMORY_FACTOR * data.stats.bytes + 3 * section_bytes;
+        ShuffleSizes {
+            scattering_bytes: Scatterer::memory_bytes(data.numbering.bytes, chunk_bytes),
+            assembling_bytes: to_assemble(usual_bytes),
+            most_assembling_bytes: to_assemble(most_bytes),
+            ordering_bytes: ClassOrdering::least_memory_bytes(data),
+            most_page_bytes,
+            row_spread,
+        }
     }
 
     /// Collects the steps that have ended, and forgets the outputs that have been lost.
@@ -69,6 +81,11 @@ impl Shuffle {
             slot.keep_output_if(|runs| runs.iter().all(|run| cx.cluster.replicas.has(run)));
         }
         for (sections, slot) in &mut self.assembling {
+            // What several sections need together says nothing about whether the job fits.
+            if sections.len() > 1 && slot.has_run_out_of_memory(cx.cluster) {
+                slot.cancel();
+                self.assembles_singly = true;
+            }
             cx.steps.collect(cx.cluster, slot)?;
             let places = self.assembled[sections.clone()].iter_mut();
             places
@@ -113,8 +130,9 @@ impl Shuffle {
                     "the example blocks lack some of the rows that were read",
                 ));
             }
-            let mut example_blocks = Vec::from_iter(assembled.iter().map(|it| it.object));
-            let pages = example_blocks.split_off(data.shape.example_blocks as usize);
+            let (example_blocks, pages) = assembled.split_at(data.shape.example_blocks as usize);
+            let (example_blocks, pages) =
+                (example_blocks.to_vec(), pages.iter().map(|it| it.object).collect());
             return Ok(Some(Shuffled { example_blocks, pages, order }));
         }
         let nodes = reading_nodes(cx.cluster);
@@ -199,7 +217,10 @@ impl Shuffle {
             |node| if is_large { 1 } else { 2 * (cx.cluster.members[node].spec.threads + 1) };
         let tasks = (nodes.iter().map(tasks_of).sum::<u32>() as usize).max(1);
         let homes = Homes::new(cx.cluster.members.up_count(), data.shape, desired.len());
-        let even_share = (data.shape.example_blocks as usize).div_ceil(tasks);
+        let even_share = match self.assembles_singly {
+            true => 1,
+            false => (data.shape.example_blocks as usize).div_ceil(tasks),
+        };
 
         while desired.contains(&true) {
             let Some(mut on) = cx.steps.pick(cx.cluster, nodes, fixed_bytes + section_bytes) else {
@@ -277,8 +298,12 @@ impl Shuffle {
 
 /// About how much memory a page's section takes, with the table that its names are sorted in.
 fn largest_page_bytes(data: &NumberedData) -> u64 {
-    let pages = Run::first_sample_section(data.shape) - data.shape.example_blocks;
-    (2 * data.page_bytes + 12 * u64::from(data.shape.features)) / u64::from(pages.max(1))
+    let pages = Pages::new(data.shape.features).count().max(1);
+    2 * data.page_bytes / u64::from(pages) + page_table_bytes(data)
+}
+
+fn page_table_bytes(data: &NumberedData) -> u64 {
+    12 * u64::from(data.shape.features) / u64::from(Pages::new(data.shape.features).count().max(1))
 }
 
 /// Starts scattering a piece's chunks on a node that has them, unless that node is suspected or

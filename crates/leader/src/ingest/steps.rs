@@ -31,12 +31,16 @@ pub(super) fn part_bytes(cluster: &Cluster) -> u64 {
     (parts_bytes / cluster.members.up_count().max(1) as u64).max(1 << 10)
 }
 
+/// How the refusal for a step begins.
+pub(super) const CANNOT_FIT: &str = "the job cannot fit";
+
 /// Tracks one step. It has the task that is running the step, if any, and the output once it has run.
 pub(super) struct Slot<S: Variant<Of = IngestStep>> {
     task: Option<TaskHandle<Ingest>>,
     output: Option<S::Reply>,
-    /// The memory that the step wanted, and its error, if it last failed for lack of memory.
-    shortage: Option<Box<(u64, Error)>>,
+    /// The memory that the step wanted, its error, and the most that it expected to want, if it last
+    /// failed for lack of memory.
+    shortage: Option<Box<(u64, Error, u64)>>,
 }
 
 impl<S: Variant<Of = IngestStep>> Default for Slot<S> {
@@ -69,6 +73,12 @@ impl<S: Variant<Of = IngestStep>> Slot<S> {
     /// Whether the step has neither an output nor a task, so that it is still to be started.
     pub fn is_idle(&self) -> bool {
         self.task.is_none() && self.output.is_none()
+    }
+
+    /// Whether its task has just failed for lack of memory, and has not been collected.
+    pub fn has_run_out_of_memory(&self, cluster: &Cluster) -> bool {
+        let fault = self.task.as_ref().and_then(|task| cluster.tasks.poll(task).err());
+        fault.is_some_and(|fault| fault.failure.memory_bytes.is_some())
     }
 
     /// Stops the task, if there is one.
@@ -107,6 +117,8 @@ pub(super) struct StepScheduler {
     /// An admitted job has been promised that it fits, so it waits for memory and disk, and does
     /// not fail for lack of them.
     is_admitted: bool,
+    /// For a job on trial, its refusal in case a step has too little memory on every member.
+    refusal_on_trial: Option<Error>,
     /// No step gets less memory than this. It rises when one runs out.
     least_memory_bytes: u64,
     scratch: Scratch,
@@ -131,6 +143,7 @@ impl StepScheduler {
     pub fn new(is_admitted: bool) -> Self {
         Self {
             is_admitted,
+            refusal_on_trial: None,
             least_memory_bytes: 1 << 20,
             scratch: Scratch::OwnDisk,
             own_faults: 0,
@@ -146,6 +159,16 @@ impl StepScheduler {
     /// Call it when the job has been admitted.
     pub fn admit(&mut self) {
         self.is_admitted = true;
+    }
+
+    /// See [`super::Ingest::put_on_trial`]. Admission has found the disk for the job, so it waits
+    /// for that as an admitted one does.
+    pub fn put_on_trial(&mut self, refusal: Error) {
+        (self.is_admitted, self.refusal_on_trial) = (true, Some(refusal));
+    }
+
+    pub fn is_on_trial(&self) -> bool {
+        self.refusal_on_trial.is_some()
     }
 
     /// What the job is waiting for, if the last step to end has failed.
@@ -206,7 +229,7 @@ impl StepScheduler {
         let members = || cluster.members.iter().filter(|it| nodes.contains(it.name()));
         let task_bytes = |member: &Member| task_budget_bytes(member.spec.memory_bytes);
         let wanted_bytes = slot.shortage.as_ref().map_or(0, |shortage| shortage.0);
-        if let Some((_, error)) = slot.shortage.as_deref()
+        if let Some((_, error, _)) = slot.shortage.as_deref()
             && !self.is_admitted
             && members().all(|member| task_bytes(member) < wanted_bytes)
         {
@@ -304,7 +327,9 @@ impl StepScheduler {
         slot.task = None;
         cluster.release_retired();
         let failure = result.as_ref().err().map(|fault| &fault.failure);
-        slot.shortage = failure.and_then(|it| Some(Box::new((it.memory_bytes?, it.error.clone()))));
+        slot.shortage = failure.and_then(|it| {
+            Some(Box::new((it.memory_bytes?, it.error.clone(), u64::from(it.forecast_mib) << 20)))
+        });
         match result {
             Ok(output) => slot.output = Some(S::unwrap(output)?),
             Err(fault) => return self.record_fault(cluster, &fault).map(|()| false),
@@ -312,6 +337,14 @@ impl StepScheduler {
         (self.own_faults, self.last_fault) = (0, None);
         self.retries.reset();
         Ok(true)
+    }
+
+    /// If the step that has just been collected has got the job refused for lack of memory, this is
+    /// how much it needs, as far as it could tell.
+    pub fn refused_bytes<S: Variant<Of = IngestStep>>(&self, slot: &Slot<S>) -> Option<u64> {
+        let (wanted_bytes, _, forecast_bytes) =
+            slot.shortage.as_deref().filter(|_| !self.is_admitted)?;
+        Some(*wanted_bytes.max(forecast_bytes))
     }
 
     /// Prepares to retry a step that has failed, or returns the error with which the job must fail.
@@ -324,8 +357,12 @@ impl StepScheduler {
         }
         self.retries.record_failure(cluster, fault)?;
         if let Some(wanted_bytes) = fault.failure.memory_bytes {
-            if wanted_bytes > cluster.members.largest_known_task_bytes() && !self.is_admitted {
-                return Err(error.clone().at("the job cannot fit"));
+            if wanted_bytes > cluster.members.largest_known_task_bytes() {
+                if let Some(refusal) = &self.refusal_on_trial {
+                    return Err(refusal.clone());
+                } else if !self.is_admitted {
+                    return Err(error.clone().at(CANNOT_FIT));
+                }
             }
             self.least_memory_bytes = self.least_memory_bytes.max(wanted_bytes + wanted_bytes / 2);
         } else if !matches!(error.kind, ErrorKind::Unavailable | ErrorKind::NotFound) {

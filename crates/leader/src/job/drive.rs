@@ -36,7 +36,7 @@ impl Job {
             _ if !self.is_active() => Phase::Ended,
             _ if self.is_queued() || self.is_preempted() => Phase::Waiting,
             None => Phase::Ingesting(Ingest::new()),
-            // It uses another job's data set, and has not been admitted yet.
+            // It has another job's data set, or has stored its own on trial, and has not started.
             Some(_) if !self.progress.started => Phase::Waiting,
             Some(data) => match self.new_laps() {
                 Some(laps) => Phase::Training(laps),
@@ -120,13 +120,18 @@ impl Job {
             self.progress.chosen_features = report.chosen_features.as_deref().map(printable);
             self.progress.bad_rows = printable_rows(&report.bad_rows);
         }
-        if self.progress.started || ingest.shape().is_none() {
+        if self.progress.started || ingest.is_on_trial() || ingest.shape().is_none() {
             self.waiting_for = ingest.waiting_for();
         }
         if let Some(submitted) = self.submitted_at {
             self.progress.ingest_steps = ingest.phases_since(submitted);
         }
         let Some(data) = data else { return Ok(()) };
+        if ingest.is_on_trial() {
+            // Whichever leader admits the job needs these.
+            self.progress.measured = ingest.measured();
+            self.save_progress(cluster);
+        }
         assert!(self.data.is_none(), "a job's stored data is never replaced");
         cluster.log.put(self.key(JobKey::Data), &data);
         cluster.log.announce(format!("job {} has stored data set {}", self.id, data.hash.short()));

@@ -22,7 +22,7 @@ use rotamax_algorithm::{Layout, Shape};
 use rotamax_base::{Digest, Error, Result};
 use rotamax_planner::{Footprint, Metadata, Needs, StepMemory};
 use rotamax_wire::{
-    JobId, Measured, NodeSpec, Object, READ_PIN_TIME, Source, Submission, Validation,
+    JobId, Measured, NodeSpec, Object, READ_PIN_TIME, ShuffleSizes, Source, Submission, Validation,
     limits::printable,
     record::{DataRecord, JobKey, Key, ParentRecord, Progress, Revision},
 };
@@ -286,11 +286,18 @@ impl Job {
             (Phase::Deferred { measured, .. }, _) => *measured,
             // They were copied from the job that read the files.
             _ if self.files.is_some() => self.progress.measured,
+            // They were recorded when its trial ended.
+            _ if !matches!(self.submission.source, Source::SameAs(_)) => self.progress.measured,
             (_, Some(data)) => {
                 let (header, pages) =
                     (data.catalogue[0], Object::total_bytes(&data.catalogue[1..]));
-                Measured { scaled_columns: data.scaled_columns, ..Measured::default() }
-                    .with_catalogue(header.bytes, pages, data.stats.bytes)
+                let terms_per_kib = self.progress.measured.terms_per_kib;
+                Measured {
+                    scaled_columns: data.scaled_columns,
+                    terms_per_kib,
+                    ..Measured::default()
+                }
+                .with_catalogue(header.bytes, pages, data.stats.bytes)
             }
             (_, None) => Measured::default(),
         }
@@ -318,6 +325,7 @@ impl Job {
             keep_epochs,
             max_model_bytes: self.submission.max_model_bytes,
             replicas_per_slice,
+            most_nodes: self.progress.most_nodes,
             upload_bytes: self.uploads().map(|object| object.bytes).sum(),
             reads_files: self.data.is_none() || self.files().is_some(),
             measured,
@@ -325,19 +333,46 @@ impl Job {
         }
     }
 
-    fn work_out_sizes(&self, shape: Shape, measured: Measured) -> (Footprint, StepMemory) {
+    /// Its needs if its example blocks and its pages come out as uneven as they can. There are none
+    /// once it has been admitted, or has its data.
+    pub fn worst_needs(&self, needs: &Needs) -> Option<Needs> {
+        if self.is_admitted() || self.data.is_some() {
+            return None;
+        }
+        let mut worst = needs.measured;
+        worst.shuffle.assembling_bytes = worst.shuffle.most_assembling_bytes;
+        Some(Needs {
+            steps: self.step_memory(needs.footprint.layout(), worst),
+            footprint: needs.footprint.clone().at_worst(worst.shuffle.row_spread),
+            ..needs.clone()
+        })
+    }
+
+    fn step_memory(&self, layout: &Layout, measured: Measured) -> StepMemory {
+        let steps =
+            StepMemory::new(layout, measured).with_validation(layout, measured, &self.submission);
+        self.parent.as_ref().map_or(steps, |it| steps.with_parent(layout.shape, measured, it))
+    }
+
+    fn work_out_sizes(&self, shape: Shape, mut measured: Measured) -> (Footprint, StepMemory) {
         let config = &self.submission.config;
         let layout = self.layout.clone().unwrap_or_else(|| {
             let parent = self.parent.iter().flat_map(|parent| &parent.blocks);
             let parent = Vec::from_iter(parent.map(|block| block.bytes));
             Arc::new(Layout::worst_case(config, shape, measured.scaled_columns, &parent))
         });
-        let mut steps = StepMemory::new(&layout, measured);
-        steps = steps.with_validation(&layout, measured, &self.submission);
-        if let Some(parent) = &self.parent {
-            steps = steps.with_parent(shape, measured, parent);
-        }
+        measured.shuffle = match &self.data {
+            Some(data) => {
+                let pages = data.catalogue.iter().skip(1).map(|page| page.bytes);
+                ShuffleSizes { most_page_bytes: pages.max().unwrap_or(0), ..Default::default() }
+            }
+            None => ShuffleSizes { most_page_bytes: 0, ..measured.shuffle },
+        };
+        let steps = self.step_memory(&layout, measured);
         let footprint = match &self.data {
+            Some(data) if !data.block_sizes.is_empty() => {
+                Footprint::of_blocks(layout, &data.block_sizes)
+            }
             Some(data) => {
                 let stored = Vec::from_iter(data.example_blocks.iter().map(|block| block.bytes));
                 Footprint::measured(layout, &stored)
@@ -435,6 +470,25 @@ impl Job {
         if self.progress.started || !was_admitted {
             self.save_progress(cluster);
         }
+    }
+
+    /// Keeps it to this many nodes. Call it just before it is first admitted.
+    pub fn limit_nodes(&mut self, most: u32) {
+        self.progress.most_nodes = Some(most);
+    }
+
+    /// Has its data stored before it is judged again. See [`crate::ingest::Ingest::put_on_trial`].
+    pub fn put_on_trial(&mut self, refusal: Error) {
+        self.waiting_for = None;
+        match &mut self.work.phase {
+            Phase::Ingesting(ingest) => ingest.put_on_trial(refusal),
+            // It was deferred, so it must first parse its rows again.
+            phase => *phase = Phase::Waiting,
+        }
+    }
+
+    pub fn is_on_trial(&self) -> bool {
+        self.work.ingest().is_some_and(|ingest| ingest.is_on_trial())
     }
 
     /// Makes a job whose size is known wait, without admitting it.

@@ -133,6 +133,12 @@ impl Job {
         if let Loss::NotNeededYet(warning) = &self.loss {
             warnings.push(warning.clone());
         }
+        warnings.extend(self.progress.most_nodes.map(|most| {
+            format!(
+                "the job trains on at most {most} node(s), because the leader has no memory for the \
+                 records of its epochs on more. Fewer epochs or more --memory would lift that"
+            )
+        }));
         JobView {
             job: self.id,
             name: self.submission.name.clone(),

@@ -35,6 +35,8 @@ const SUSPECTED_AFTER_HEARTBEATS: u32 = 3;
 /// Announcements of the nodes that are back are spaced this far apart for each session. Hundreds of
 /// nodes that return together then cost each session a few messages, and not one for each.
 const ANNOUNCEMENT_INTERVAL_PER_SESSION: Duration = Duration::from_micros(100);
+/// A job's status names at most this many of the members that are down.
+const MAX_NAMED_NODES: usize = 3;
 /// The length of a quarantine, in failure timeouts.
 const QUARANTINE_TIMEOUTS: u32 = 10;
 /// The leader's messages keep its machine busy once there are this many nodes for each core of it.
@@ -167,6 +169,19 @@ impl Membership {
     /// Whether every node that the cluster knows is up.
     pub fn are_all_up(&self) -> bool {
         self.up_count() == self.len()
+    }
+
+    /// Names the members that are down, for the end of a sentence about a lack of nodes. It is empty
+    /// if there are none. Such a node may be running, and have lost only its link to the leader.
+    pub fn note_on_those_down(&self) -> String {
+        let down = Vec::from_iter(self.iter().filter(|it| !it.up).map(|it| &**it.name()));
+        let (named, others) = down.split_at(down.len().min(MAX_NAMED_NODES));
+        let others = match (named.len(), others.len()) {
+            (0, _) => return String::new(),
+            (_, 0) => String::new(),
+            (_, count) => format!(" and {count} more"),
+        };
+        format!(" (the leader, {}, does not hear from {}{others})", self.leader, named.join(", "))
     }
 
     /// The node that this leader runs on.

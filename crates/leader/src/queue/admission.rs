@@ -18,8 +18,14 @@ use super::{
 };
 use crate::{cluster::Cluster, job::Job};
 
-/// A job that waits for nodes which are down names at most this many of them.
-const MAX_NAMED_NODES: usize = 3;
+/// What is to be done with a job.
+pub(super) enum Judgement {
+    /// The verdict holds if the job is kept to this many nodes, or with `None` on any number.
+    Verdict(Verdict, Option<u32>),
+    /// Only the real sizes of its example blocks and pages can tell whether it fits, and there is
+    /// disk to make them now. The error is its refusal if they were at their worst.
+    Trial(Error),
+}
 
 /// Judges jobs. It remembers what the other jobs take, so make a new one whenever that has changed.
 #[derive(Default)]
@@ -36,20 +42,57 @@ impl Judge {
         cluster: &Cluster,
         job: &Job,
         quota_bytes: Option<u64>,
-    ) -> Option<Verdict> {
+    ) -> Option<Judgement> {
         let shape = job.shape()?;
         if !job.is_admitted()
             && let Err(error) = limits::check_shape(cluster, job, shape)
         {
-            return Some(Verdict::Never(error));
+            return Some(Judgement::Verdict(Verdict::Never(error), None));
         }
         let needs = job.needs(shape);
-        let verdict = self.verdict_for_needs(jobs, cluster, job, needs.clone());
+        let judge = |needs| self.verdict_on_most_nodes(jobs, cluster, job, needs);
+        let worst = job.worst_needs(&needs);
+        let judgement = match judge(worst.as_ref().unwrap_or(&needs)) {
+            // The advice of the worst case is given, because only that is sure to be enough.
+            (Verdict::Never(refusal), _) if worst.is_some() => match judge(&needs).0 {
+                Verdict::Never(_) => Judgement::Verdict(Verdict::Never(refusal), None),
+                Verdict::Fits => Judgement::Trial(refusal),
+                Verdict::Later(why) | Verdict::Undecided(why) => {
+                    Judgement::Verdict(Verdict::Undecided(why), None)
+                }
+            },
+            (verdict, most_nodes) => Judgement::Verdict(verdict, most_nodes),
+        };
         // Adding up a user's disk is slow, so it is not repeated for a job that goes on waiting.
-        let goes_on_waiting = job.is_deferred() && matches!(verdict, Verdict::Undecided(_));
+        let goes_on_waiting =
+            job.is_deferred() && matches!(judgement, Judgement::Verdict(Verdict::Undecided(_), _));
         let quota_bytes = quota_bytes.filter(|_| !job.is_admitted() && !goes_on_waiting);
         let over_quota = quota_bytes.and_then(|it| excess_of_quota(jobs, cluster, job, &needs, it));
-        Some(over_quota.map_or(verdict, Verdict::Never))
+        Some(over_quota.map_or(judgement, |error| Judgement::Verdict(Verdict::Never(error), None)))
+    }
+
+    /// The verdict on a job with these needs. Rather than be refused, it is kept to fewer nodes.
+    fn verdict_on_most_nodes(
+        &self,
+        jobs: &Jobs,
+        cluster: &Cluster,
+        job: &Job,
+        needs: &Needs,
+    ) -> (Verdict, Option<u32>) {
+        let judge = |needs: Needs| {
+            let most_nodes = needs.most_nodes;
+            (self.verdict_for_needs(jobs, cluster, job, needs), most_nodes)
+        };
+        let is_refusal = |judged: &(Verdict, _)| matches!(judged.0, Verdict::Never(_));
+        let on_all = judge(needs.clone());
+        if !is_refusal(&on_all) || job.is_admitted() {
+            return on_all;
+        }
+        needs
+            .on_fewer_nodes(cluster.members.len())
+            .map(judge)
+            .find(|it| !is_refusal(it))
+            .unwrap_or(on_all)
     }
 
     /// Returns a refusal if even a job of `size` cannot fit. `source` says where that size came
@@ -66,7 +109,7 @@ impl Judge {
         let shape = size.shape(&job.submission().bounds);
         let error = limits::check_shape(cluster, job, shape).err().or_else(|| {
             let needs = Needs { upload_bytes, measured: Default::default(), ..job.needs(shape) };
-            match self.verdict_for_needs(jobs, cluster, job, needs) {
+            match self.verdict_on_most_nodes(jobs, cluster, job, &needs).0 {
                 Verdict::Never(error) => Some(error),
                 _ => None,
             }
@@ -105,25 +148,14 @@ impl Judge {
         }
         // Like a job that has lost a node, it may train with fewer slice replicas meanwhile.
         match judge(false, &Needs { replicas_per_slice: None, ..needs }) {
-            Verdict::Never(_) => Verdict::Undecided(waiting_for_members(cluster)),
+            Verdict::Never(_) => Verdict::Undecided(format!(
+                "more nodes: it does not fit on the {} that are up{}",
+                cluster.members.up_count(),
+                cluster.members.note_on_those_down()
+            )),
             verdict => verdict,
         }
     }
-}
-
-/// Names the members that are down, in words that follow "waiting for".
-fn waiting_for_members(cluster: &Cluster) -> String {
-    let down = Vec::from_iter(cluster.members.iter().filter(|it| !it.up).map(|it| &**it.name()));
-    let (named, others) = down.split_at(down.len().min(MAX_NAMED_NODES));
-    let others = match others.len() {
-        0 => String::new(),
-        count => format!(" and {count} more"),
-    };
-    format!(
-        "nodes that are down ({}{others}), because it does not fit on the {} that are up",
-        named.join(", "),
-        cluster.members.up_count()
-    )
 }
 
 /// The planner's verdict, unless the job's metadata would take memory that was promised to another.

@@ -184,10 +184,11 @@ pub(super) fn why_full(jobs: &Jobs, cluster: &Cluster, id: JobId) -> String {
     match lacking_bytes(jobs, cluster, id) {
         0 => "capacity on the disks, which are full for now".to_owned(),
         lacking => format!(
-            "capacity on the disks: the {} nodes that are up have {} less than it needs. \
+            "capacity on the disks: the {} nodes that are up have {} less than it needs{}. \
              Add disk or nodes, or delete jobs",
             cluster.members.up_count(),
-            ByteSize(lacking)
+            ByteSize(lacking),
+            cluster.members.note_on_those_down()
         ),
     }
 }

@@ -88,7 +88,10 @@ pub(super) fn check_first_records(jobs: &Jobs, cluster: &Cluster, job: &Job) -> 
     let (own, taken) = (metadata(job), totals.reserved + totals.working);
     let growths = [[taken, taken + own], [totals.now, totals.now + own]];
     let crowded = || growths.into_iter().find_map(|it| crowded_out(jobs, &nodes, it, |_| true));
-    let excess = own.excess(taken, &nodes).or_else(|| {
+    let excess = own
+        .excess(taken, &nodes)
+        .map(|why| format!("{why}. That is the least, before its data is read"));
+    let excess = excess.or_else(|| {
         let other = crowded()?.id();
         Some(format!(
             "its records would take memory that job {other} needs. It would fit once that job \

@@ -30,7 +30,7 @@ use rotamax_wire::{Failure, FencingToken, JobId, JobView, NodeName, Submission, 
 
 pub(crate) use self::limits::MetadataTotals;
 use self::{
-    admission::Judge,
+    admission::{Judge, Judgement},
     loans::Loans,
     shares::{Share, share_out},
     shortage::{Remedy, Shortage},
@@ -51,6 +51,8 @@ const MAX_BLOCKS_JUDGED: u64 = 500_000;
 /// A job that should fit is refused if the nodes have been unable to save its files for this many
 /// repair delays, while they were all up and no other job was writing.
 const REPAIR_DELAYS_FOR_A_FILE_SYSTEM: u32 = 20;
+/// A job that does not fit on the nodes that are up takes about this many checks more to judge.
+const CHECKS_FOR_ADVICE: u64 = 32;
 /// The most epochs in the list of all jobs, which has to fit in one message.
 const MAX_LISTED_EPOCHS: usize = 16_000;
 /// For the same reason, only this many of the newest jobs are listed with their longer texts.
@@ -256,7 +258,8 @@ impl JobQueue {
         review_is_due: bool,
         quota_bytes: impl Fn(&str) -> Option<u64>,
     ) -> bool {
-        let awaits_start = |job: &Job| job.is_active() && !job.progress().started;
+        let awaits_start =
+            |job: &Job| job.is_active() && !job.progress().started && !job.is_on_trial();
         let ids = self.in_order(|job| awaits_start(job) && job.shape().is_some());
         if !review_is_due && ids.iter().all(|id| self.jobs[id].is_queued()) {
             return false;
@@ -275,40 +278,52 @@ impl JobQueue {
             if added_up > MAX_BLOCKS_JUDGED {
                 return true;
             }
-            judged += job.blocks() + nodes;
+            judged += job.blocks()
+                + nodes * if cluster.members.are_all_up() { 1 } else { CHECKS_FOR_ADVICE };
             let quota_bytes = quota_bytes(&job.submission().user);
-            let verdict =
+            let judgement =
                 JobScope::enter(Some(id), || judge.verdict(&self.jobs, cluster, job, quota_bytes));
+            let (verdict, most_nodes) = match judgement {
+                None => continue,
+                Some(Judgement::Verdict(verdict, most_nodes)) => (verdict, most_nodes),
+                Some(Judgement::Trial(_)) if is_blocked => {
+                    (Verdict::Undecided("its turn".to_owned()), None)
+                }
+                Some(Judgement::Trial(refusal)) => {
+                    self.job_mut(id).put_on_trial(refusal);
+                    JobScope::enter(Some(id), || collect_if_recorded(self.job_mut(id), cluster));
+                    continue;
+                }
+            };
             let is_change = match &verdict {
-                None => false,
-                Some(Verdict::Undecided(_)) => !job.is_queued(),
-                Some(Verdict::Fits) if !is_blocked => true,
-                Some(_) => !job.is_admitted(),
+                Verdict::Undecided(_) => !job.is_queued(),
+                Verdict::Fits if !is_blocked => true,
+                _ => !job.is_admitted(),
             };
             if is_change {
                 (judge, added_up) = (Judge::default(), added_up + all_blocks);
             }
             let job = self.job_mut(id);
             let waiting_for = match verdict {
-                None => continue,
-                Some(Verdict::Never(error)) if !job.is_admitted() => {
+                Verdict::Never(error) if !job.is_admitted() => {
                     job.fail(cluster, error);
                     continue;
                 }
                 // It does not block the queue, since it may be waiting for jobs behind it, or for nodes.
-                Some(Verdict::Undecided(why)) if !job.is_admitted() => {
+                Verdict::Undecided(why) if !job.is_admitted() => {
                     job.defer(why);
                     continue;
                 }
                 // In these two cases, nodes have been lost since it was admitted.
-                Some(Verdict::Undecided(why)) => Some(why),
-                Some(Verdict::Never(error)) => Some(format!("more capacity: {error}")),
-                Some(Verdict::Later(why)) => {
+                Verdict::Undecided(why) => Some(why),
+                Verdict::Never(error) => Some(format!("more capacity: {error}")),
+                Verdict::Later(why) => {
                     is_blocked = true;
                     Some(why)
                 }
-                Some(Verdict::Fits) => is_blocked.then(|| "its turn".to_owned()),
+                Verdict::Fits => is_blocked.then(|| "its turn".to_owned()),
             };
+            most_nodes.into_iter().for_each(|most| job.limit_nodes(most));
             job.admit(cluster, waiting_for);
             if job.progress().started {
                 // No task of the job is running, so no report would come to set it going.
@@ -606,6 +621,7 @@ impl JobQueue {
         for id in running {
             let most = memories.len() / shares::rivals(&self.jobs, &self.jobs[&id]);
             let job = self.job_mut(id);
+            let most = job.progress().most_nodes.map_or(most, |limit| most.min(limit as usize));
             let missing_input = job.missing_input(cluster);
             let (training, epochs) = job.training_mut().expect("it was filtered for");
             training.fit_into(&memories);
@@ -616,7 +632,7 @@ impl JobQueue {
                 None => {
                     let (up, data) = (memories.len(), ByteSize(footprint.all_slices_bytes()));
                     let why = format!("the {up} that are up cannot hold {data} of data in memory");
-                    (0, Some(format!("more nodes: {why}")))
+                    (0, Some(format!("more nodes: {why}{}", cluster.members.note_on_those_down())))
                 }
                 Some(least) if least > left => {
                     (0, Some(format!("{least} nodes, which jobs ahead of it are using")))

@@ -452,3 +452,46 @@ fn a_job_that_must_read_its_files_again_gives_up_its_idle_slice_unless_a_node_ma
     assert!(bench.gets_to_parse());
     assert!(bench.waiting_for(1).contains("read again"), "{}", bench.waiting_for(1));
 }
+
+#[test]
+fn a_job_of_very_many_epochs_is_kept_to_the_nodes_whose_records_fit() {
+    let most_nodes = |memory: u64, epochs| {
+        let mut records = records("ada", Priority::default(), 0);
+        records.data = Some(data(Shape::new(6000, 72_000, 900, 70)));
+        records.submission.config.epochs = epochs;
+        let mut bench = Bench::with_memories(&[memory; 3]);
+        let job = bench.add(records).unwrap();
+        let most_nodes = bench.queue.jobs[&1].progress().most_nodes;
+        assert_eq!(most_nodes.is_some(), job.warnings.iter().any(|it| it.contains("at most")));
+        job.admitted.then_some(most_nodes)
+    };
+    assert_eq!(most_nodes(128, 20_000), Some(Some(1)));
+    assert_eq!(most_nodes(256, 20_000), Some(None));
+    assert_eq!(most_nodes(128, 40_000), None);
+}
+
+/// Each of these jobs fails several checks on small nodes: of its metadata, its slices and its steps.
+#[test]
+fn the_memory_that_a_refusal_advises_is_enough_and_not_far_more() {
+    let job = |(rows, classes, epochs): (u64, u32, u32)| {
+        let data = Some(data(Shape::new(rows, 40 * rows, 2000, classes)));
+        JobRecords { data, ..wide_job(classes, epochs) }
+    };
+    for size in [(2_000_000, 4000, 30), (8000, 4000, 100), (3_000_000, 50, 1), (40_000, 30_000, 2)]
+    {
+        for nodes in [2, 3, 12] {
+            let refusal = |bytes: u64| {
+                let spec =
+                    |node| NodeSpec { memory_bytes: bytes, disk_bytes: 1 << 50, ..spec(node) };
+                let mut bench = Bench::with_memories(&[]);
+                bench.cluster = cluster_of((0..nodes).map(spec));
+                bench.add(job(size)).unwrap().error
+            };
+            let message = refusal(48 << 20).unwrap().message;
+            let advice = message.split("--memory ").nth(1).unwrap().split(" on ").next().unwrap();
+            let advice = advice.parse::<ByteSize>().unwrap().0;
+            assert_eq!(refusal(advice), None, "after {message}");
+            assert!(refusal(advice * 3 / 4).is_some(), "{message}");
+        }
+    }
+}

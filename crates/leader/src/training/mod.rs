@@ -524,8 +524,9 @@ impl Training {
             cluster.members.up().map(|member| member.spec.host.as_str()).collect();
         if hosts.len() < usize::from(committed_epochs.disk_replicas) {
             return Some(format!(
-                "more nodes: a commit needs copies on {} machines",
-                committed_epochs.disk_replicas
+                "more nodes: a commit needs copies on {} machines{}",
+                committed_epochs.disk_replicas,
+                cluster.members.note_on_those_down()
             ));
         }
         if self.is_blocked(cluster, committed_epochs) {

@@ -1,7 +1,7 @@
 //! Jobs that wait for nodes, for disk, or for memory that other jobs hold.
 
 use rotamax_base::ErrorKind;
-use rotamax_sim::{Trigger, count_of};
+use rotamax_sim::{Trigger, count_of, network};
 use rotamax_wire::{JobState, JobView, Priority};
 
 use crate::{
@@ -26,7 +26,7 @@ async fn job_that_needs_an_absent_node(nodes: Vec<NodePlan>) -> (Cluster, JobId)
     let job = cluster.submit_with(&plan, Some(cluster.share(&plan)), None).await.unwrap();
     let (view, reason) = status_after(&cluster, job, seconds(120)).await;
     assert_eq!((view.state, view.admitted, view.error), (JobState::Stalled, false, None));
-    assert!(reason.contains(&format!("down (node{last})")), "{reason}");
+    assert!(reason.contains(&format!("does not hear from node{last})")), "{reason}");
     (cluster, job)
 }
 
@@ -123,4 +123,22 @@ fn a_job_takes_the_only_node_that_is_large_enough_from_a_job_behind_it() {
         };
         simulate(seed, test).assert_clean();
     }
+}
+
+#[test]
+fn a_job_that_needs_a_node_which_is_cut_off_from_the_leader_names_both_and_waits() {
+    on_many_seeds(|| async {
+        let plan = JobPlan { rows: 600, epochs: 8, ..JobPlan::default() };
+        let mut nodes = nodes_for_slices(4, &plan, 2);
+        nodes[1..3].iter_mut().for_each(|node| node.slice_budget = 0);
+        let cluster = start_led_by(0, nodes).await;
+        let job = cluster.submit(&plan.prepare()).await.unwrap();
+        Trigger::AfterCommit.wait().await;
+        let cut = network::cut(&[0], &[3]);
+        let (view, reason) = status_after(&cluster, job, seconds(60)).await;
+        assert_eq!((view.state, view.error), (JobState::Stalled, None));
+        assert!(reason.contains("the leader, node0, does not hear from node3"), "{reason}");
+        drop(cut);
+        assert_finishes(&cluster, job).await;
+    });
 }

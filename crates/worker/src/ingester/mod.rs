@@ -21,7 +21,7 @@ use std::{
 
 use rotamax_algorithm::Schedule;
 use rotamax_base::{Buffer, Variant};
-use rotamax_data::Summary;
+use rotamax_data::{Summary, SummarySketch};
 use rotamax_runtime::Runtime;
 use rotamax_wire::{
     Destination, Failure, FencingToken, IngestStep, Located, Object, Sources, StepOutput,
@@ -187,9 +187,14 @@ impl StepContext<'_> {
         to: &Destination,
     ) -> Result<StoredSummary, Failure> {
         let memory_bytes = summary.memory_bytes() as u64;
-        let bytes = self.compute(move || summary.to_bytes()).await;
+        let (bytes, sketch) =
+            self.compute(move || (summary.to_bytes(), SummarySketch::of(&summary))).await;
         let lengths = bytes.chunks(part_bytes as usize).map(<[u8]>::len).collect();
-        Ok(StoredSummary { parts: self.save_parts(bytes, lengths, to).await?, memory_bytes })
+        Ok(StoredSummary {
+            parts: self.save_parts(bytes, lengths, to).await?,
+            memory_bytes,
+            sketch,
+        })
     }
 }
 

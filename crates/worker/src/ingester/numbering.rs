@@ -92,7 +92,9 @@ async fn save_numbered(
     numbered: Numbered,
     to: &Destination,
 ) -> Result<NumberedData, Failure> {
-    let Numbered { header, page_bytes, numbering, .. } = numbered;
+    let Numbered {
+        header, page_bytes, most_page_bytes, row_spread, terms_per_kib, numbering, ..
+    } = numbered;
     let (shape, scaled_columns) = (header.stats().shape, header.stats().columns.len() as u32);
     let encode = move || {
         let stats = postcard::to_stdvec(header.stats()).expect("stats are plain data");
@@ -119,6 +121,9 @@ async fn save_numbered(
         shape,
         scaled_columns,
         order,
+        most_page_bytes,
+        row_spread,
+        terms_per_kib,
     })
 }
 

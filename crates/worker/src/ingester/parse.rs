@@ -8,7 +8,7 @@ use std::sync::{
 
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_data::{
-    Chunk, ExcessSearch, FeatureChoice, Holding, Parser, Part, Piece, StoredBytes,
+    Chunk, ExcessSearch, FeatureChoice, Holding, Parser, Part, Piece, StoredBytes, SummarySketch,
     list_parts_through,
 };
 use rotamax_wire::{
@@ -135,7 +135,13 @@ pub(super) async fn parse(cx: &StepContext<'_>, step: &Parse) -> Result<Parsed, 
             Some(Box::new(PieceLimits { nonzeros, classes, name_bytes, bins, read_again }));
         let (parts, memory_bytes) =
             (vec![Object::of(&summary.to_bytes())], summary.memory_bytes() as u64);
-        Parsed { chunks, rows, summary: StoredSummary { parts, memory_bytes }, was_touched, limits }
+        Parsed {
+            chunks,
+            rows,
+            summary: StoredSummary { parts, memory_bytes, sketch: SummarySketch::of(&summary) },
+            was_touched,
+            limits,
+        }
     };
     Ok(cx.compute(measure).await)
 }
@@ -217,8 +223,10 @@ impl Parsing {
             + forecast.row_bytes.max(term_bytes)
             + forecast.summary_bytes.saturating_mul(SUMMARY_COPIES).clamp(summary_bytes, 1 << 50);
         // The extra eighth is for chunks, which are larger on a larger node.
-        let error = self.memory.shortage(bytes + bytes / 8).error.at(name);
-        Failure { error, ..failure }
+        let forecast_bytes = bytes + bytes / 8;
+        let error = self.memory.shortage(forecast_bytes).error.at(name);
+        let forecast_mib = forecast_bytes.div_ceil(1 << 20).try_into().unwrap_or(u32::MAX);
+        Failure { error, forecast_mib, ..failure }
     }
 
     /// Finds the real cause of a parser's error, which may be a lack of memory or a damaged copy.

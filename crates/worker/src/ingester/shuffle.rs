@@ -75,13 +75,21 @@ pub(super) async fn assemble(
         async move {
             if let Some(page) = section.checked_sub(shape.example_blocks) {
                 let page = cx.compute(move || assemble_page(shape, page, gathered.sections(place)));
-                return Ok(Assembled { object: cx.save(page.await?, to).await?, rows: 0 });
+                return Ok(Assembled {
+                    object: cx.save(page.await?, to).await?,
+                    rows: 0,
+                    nonzeros: 0,
+                });
             }
             let block = cx
                 .compute(move || rotamax_data::assemble(&stats, gathered.sections(place)))
                 .await?;
-            let rows = block.rows() as u64;
-            Ok::<_, Failure>(Assembled { object: cx.save(block.into_buffer(), to).await?, rows })
+            let (rows, nonzeros) = (block.rows() as u64, block.nonzeros());
+            Ok::<_, Failure>(Assembled {
+                object: cx.save(block.into_buffer(), to).await?,
+                rows,
+                nonzeros,
+            })
         }
     };
     let makes = Vec::from_iter(step.sections.clone().zip(&step.to).enumerate().map(make));

@@ -1,0 +1,106 @@
+//! Data that is hard to judge is refused or finishes, and the memory that a refusal advises is enough.
+
+use std::fs;
+
+use rotamax_base::Digest;
+
+use crate::harness::{Cluster, TINY, size_after};
+
+const MIB: u64 = 1 << 20;
+
+fn hash(number: u64) -> u64 {
+    u64::from_le_bytes(*Digest::of(&number.to_le_bytes()).0.first_chunk().unwrap())
+}
+
+/// A name of this many letters. No two numbers give the same, and it does not compress.
+fn long_name(number: u64, letters: u64) -> String {
+    let part = |index| format!("{:016x}", hash(number << 20 | index));
+    (0..letters / 16).map(part).collect()
+}
+
+/// Submits a job to new nodes with this much memory. Returns its refusal, unless it has finished.
+fn refusal_on(cluster: &Cluster, nodes: u32, memory_bytes: u64, job: &str) -> Option<String> {
+    cluster.restart_empty(&format!("--nodes {nodes} --memory {memory_bytes} --threads 1"));
+    let submit = format!("submit {job} --shared --epochs 1");
+    let output = cluster.command(&submit).output().unwrap();
+    if output.status.code() == Some(3) {
+        assert_eq!(cluster.json("jobs")["jobs"][0]["admitted"], false);
+        return Some(String::from_utf8_lossy(&output.stderr).into_owned());
+    }
+    assert!(output.status.success(), "{output:?}");
+    cluster.committed(1, 1);
+    None
+}
+
+/// Follows the advice of the job's refusal on small nodes, and returns it.
+fn advice_that_is_enough(cluster: &Cluster, nodes: u32, memory_bytes: u64, job: &str) -> u64 {
+    let refusal = refusal_on(cluster, nodes, memory_bytes, job).expect("the nodes are too small");
+    let advice = size_after(&refusal, "--memory ").unwrap_or_else(|| panic!("{refusal}"));
+    assert_eq!(refusal_on(cluster, nodes, advice, job), None, "after {refusal}");
+    advice
+}
+
+#[test]
+fn the_advice_for_many_long_labels_covers_every_step() {
+    let cluster = Cluster::start(TINY, 2, "--memory 64MiB");
+    let row = |row: u64| format!("{},w{}\n", long_name(row, 4000), row % 50);
+    let rows = String::from_iter((0..8000).map(row));
+    fs::write(cluster.path("table.csv"), format!("label,text\n{rows}")).unwrap();
+    let advice = advice_that_is_enough(&cluster, 2, 64 * MIB, "table.csv --ngrams 1");
+    assert!(advice < 400 * MIB, "{advice}");
+}
+
+/// One of the catalogue's eight pages has all the long names.
+#[test]
+fn a_job_is_refused_if_no_node_can_assemble_its_largest_page() {
+    let cluster = Cluster::start(TINY, 2, "--memory 64MiB");
+    let words =
+        |row: u64| String::from_iter((0..100).map(|word| format!("w{} ", 100 * row + word)));
+    let row = |row| format!("{row},{},{}\n", words(row), long_name(row, 8000));
+    let rows = String::from_iter((0..5000).map(row));
+    fs::write(cluster.path("table.csv"), format!("label,text,address\n{rows}")).unwrap();
+    let job = "table.csv --text-column text --ngrams 1 --category-column address --min-count 1";
+    assert!(advice_that_is_enough(&cluster, 4, 128 * MIB, job) < 200 * MIB);
+}
+
+/// Seven rows are nearly all of the data. The search ends on the least memory that is admitted.
+#[test]
+fn a_job_with_a_few_very_long_rows_is_refused_or_finishes_on_any_memory() {
+    let cluster = Cluster::start(TINY, 2, "--memory 64MiB");
+    let row = |row: u64| {
+        let count = if row % 570 == 100 { 180_000 } else { 10 };
+        let cells = (1..=count).map(|it| format!(" {}:{}", row + it, it % 9 + 1));
+        format!("{}{}\n", row % 3, String::from_iter(cells))
+    };
+    fs::write(cluster.path("uneven.svm"), String::from_iter((0..4000).map(row))).unwrap();
+    let (mut too_little, mut enough) = (96 * MIB, 160 * MIB);
+    while enough - too_little > MIB {
+        let memory = too_little.midpoint(enough);
+        let is_refused = refusal_on(&cluster, 3, memory, "uneven.svm").is_some();
+        *if is_refused { &mut too_little } else { &mut enough } = memory;
+    }
+    assert!(too_little > 96 * MIB && enough < 160 * MIB, "the limit is at {enough}");
+}
+
+/// Long texts of ideographs get no character n-grams, which would make four times the terms.
+#[test]
+fn a_long_held_out_text_is_judged_by_the_features_that_were_chosen() {
+    let cluster = Cluster::start(TINY, 2, "--memory 256MiB");
+    let text = |row: u64, words| {
+        let word = |it| {
+            char::from_u32((0x4e00 + row % 3 * 300 + hash(row << 20 | it) % 300) as u32).unwrap()
+        };
+        String::from_iter((0..words).map(word))
+    };
+    let table = |rows, words| {
+        let rows =
+            String::from_iter((0..rows).map(|it| format!("{},{}\n", it % 3, text(it, words))));
+        format!("label,text\n{rows}")
+    };
+    fs::write(cluster.path("rows.csv"), table(3000, 60)).unwrap();
+    fs::write(cluster.path("long.csv"), table(1, 250_000)).unwrap();
+    for data in ["rows.csv", "--data-of 1"] {
+        let job = cluster.json(&format!("submit {data} --validation long.csv --epochs 1 --wait"));
+        assert!(job["validation"].to_string().contains("top"), "{job:#}");
+    }
+}
