@@ -13,3 +13,6 @@ their loss. Nor does a step fail its job for lack of disk while a member is down
 
 **Cost.** `submit` waits until the node returns or is forgotten. The job drops its parsed rows meanwhile, so it reads its
 files twice even if the node only restarts.
+
+Its uploads stay on the disks, since nothing else has them. A later job that would fit without those waits too, and names
+the job whose files are in its way.

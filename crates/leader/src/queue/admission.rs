@@ -3,7 +3,7 @@
 //! A job gets its verdict when its data has been parsed and its size is known. A job that is
 //! plainly too large is refused earlier, by a size that it is known to reach.
 
-use std::cell::OnceCell;
+use std::{cell::OnceCell, collections::BTreeSet};
 
 use rotamax_algorithm::Shape;
 use rotamax_base::{ByteSize, Error};
@@ -148,14 +148,25 @@ impl Judge {
         }
         // Like a job that has lost a node, it may train with fewer slice replicas meanwhile.
         match judge(false, &Needs { replicas_per_slice: None, ..needs }) {
-            Verdict::Never(_) => Verdict::Undecided(format!(
-                "more nodes: it does not fit on the {} that are up{}",
-                cluster.members.up_count(),
-                cluster.members.note_on_those_down()
-            )),
+            Verdict::Never(_) => Verdict::Undecided(waiting_for_nodes(jobs, cluster, job)),
             verdict => verdict,
         }
     }
+}
+
+/// What a job waits for that fits only with the members that are down. The uploads of another job
+/// that waits cannot be dropped, so if there are any, that job is named too.
+fn waiting_for_nodes(jobs: &Jobs, cluster: &Cluster, job: &Job) -> String {
+    let others = jobs.values().filter(|other| other.id() != job.id() && other.is_queued());
+    let mut uploads = others.map(|other| (other.id(), other.upload_bytes(&mut BTreeSet::new())));
+    let beside = uploads.find(|&(_, bytes)| bytes > 0).map(|(id, bytes)| {
+        format!(", where the files of job {id} take {} while that waits too", ByteSize(bytes))
+    });
+    let (up, down) = (cluster.members.up_count(), cluster.members.note_on_those_down());
+    format!(
+        "more nodes: it does not fit on the {up} that are up{down}{}",
+        beside.unwrap_or_default()
+    )
 }
 
 /// The planner's verdict, unless the job's metadata would take memory that was promised to another.

@@ -3,7 +3,7 @@
 
 use rotamax_algorithm::Shape;
 use rotamax_base::Variant;
-use rotamax_data::Part;
+use rotamax_data::{Part, Piece};
 use rotamax_planner::slice_budget_bytes;
 use rotamax_wire::{
     Command, Hold, Ingest, IngestStep,
@@ -494,4 +494,21 @@ fn the_memory_that_a_refusal_advises_is_enough_and_not_far_more() {
             assert!(refusal(advice * 3 / 4).is_some(), "{message}");
         }
     }
+}
+
+#[test]
+fn a_job_that_waits_for_a_node_names_another_whose_uploads_wait_on_the_disks() {
+    let mut bench = Bench::with_memories(&[1024; 2]);
+    bench.cluster.members.leave(1);
+    let mut uploaded = records("ada", Priority::default(), 0);
+    uploaded.submission.validation = vec![(Piece::whole("held-out", 5), object())];
+    [uploaded, records("bo", Priority::default(), 0)]
+        .into_iter()
+        .for_each(|it| drop(bench.add(it)));
+    assert!(
+        bench.waiting_for(1).ends_with("does not hear from node-1)"),
+        "{}",
+        bench.waiting_for(1)
+    );
+    assert!(bench.waiting_for(2).contains("the files of job 1 take"), "{}", bench.waiting_for(2));
 }
