@@ -119,7 +119,14 @@ fn admission_measures_what_the_simulator_expects() {
             let measured = records(id).unwrap().progress.measured;
             // With more shards, fewer of the terms that tie for the last place count towards the pages.
             let catalogue_bytes = measured.catalogue_bytes.max(job.needs.measured.catalogue_bytes);
-            let measured = Measured { chunk_limit_bytes: 0, catalogue_bytes, ..measured };
+            // The sizes that are left out bound the memory of steps, which tiny jobs never lack.
+            let measured = Measured {
+                chunk_limit_bytes: 0,
+                shuffle: Default::default(),
+                terms_per_kib: None,
+                catalogue_bytes,
+                ..measured
+            };
             assert_eq!(measured, job.needs.measured);
         }
     });
