@@ -21,3 +21,8 @@ are now walked in the same way, and `read/parquet/unpacking.rs` unpacks gzip wit
 
 **The cost.** The footer is read twice, and so are the lengths of delta-encoded strings. A page of LZ4 frames, which
 only old writers made, asks for the most that it could unpack to.
+
+**Later.** The types of a footer's fields were checked only up to the end of its schema, so a row group could hide a huge
+list in a field that the crate reads as a number. All the structures that it reads are now checked, and their lists are
+counted (`a_row_group_cannot_hide_a_list_in_a_field_that_the_crate_reads_as_a_number`). A label of 200 MB was also copied
+before its length was checked (`a_label_that_is_too_long_is_refused_before_it_is_copied`).

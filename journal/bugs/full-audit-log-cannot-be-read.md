@@ -11,3 +11,6 @@ already too long is cut at its next event.
 **Test.** `a_flood_of_long_events_fits_in_a_message_and_pushes_out_nobody_elses`.
 
 **Cost.** Fewer than 20,000 events are kept if they average over 367 bytes.
+
+**Later.** A reply of 7 MiB was still too much: six at once aborted a leader of 64 MiB, and then the next. `ListEvents` now
+gives pages of 256 events, which costs a round trip for each.

@@ -12,6 +12,7 @@ numbers. It would also miss known words that say nothing, and labels that have s
 labels. Probabilities also work where one class is nearly always the answer. If neither model beats chance by four standard
 deviations, and a column is unlike the training data, the comparison fails. Without such a column it may be a fair
 comparison of two poor models. It then gives a warning and only the gate fails, and only on enough rows to be sure.
+The first version also refused rows of one label, on which nothing can beat chance. There a model need only be mostly right.
 
 **Test.** `the_gate_does_not_pass_on_rows_that_no_model_understands` and
 `rows_on_which_both_models_only_guess_give_no_verdict`.

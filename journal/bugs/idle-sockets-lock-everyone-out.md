@@ -13,10 +13,8 @@ At first any whole record counted as speaking. Then 5,000 sockets for each node 
 places turn over faster than a round trip, and a client 100 ms away failed. Now a connection whose first record is not
 a whole greeting is closed, and never gets a place.
 
-**What remains.** A stranger can send a copy of a real greeting, which nothing tells from an honest caller's. That is
-[replayed-greetings-keep-far-clients-out](../../docs/known-issues.md#replayed-greetings-keep-far-clients-out). Dropping
-waiting connections instead of handshakes was considered and not built: it would drop honest callers at random, near
-ones too. A fix needs places that are shared by the callers' addresses, or far cheaper ones.
+A copy of a real greeting still did the same, which is
+[replayed-greetings-keep-far-clients-out](replayed-greetings-keep-far-clients-out.md).
 
 **Tests.** `idle_sockets_take_no_place_among_the_handshakes` and `only_a_whole_greeting_begins_a_handshake`. The crowd in
 `garbage_and_a_crowd_of_silent_callers_keep_nobody_out` now sends real greetings, so that its handshakes still stall.

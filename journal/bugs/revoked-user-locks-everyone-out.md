@@ -15,3 +15,6 @@ honest program with many threads may need them all.
 
 **Cost.** A node of less than 128 MiB takes fewer connections. A user who loses a place must repeat the call that was on
 it.
+
+**Later.** 512 connections with full buffers took a busy node of 128 MiB 4.6% past its `--memory`. A node now takes two for
+each MiB, where it took four.

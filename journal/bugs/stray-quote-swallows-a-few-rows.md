@@ -10,6 +10,7 @@ query looks those up in the model. In training the summary keeps the 32 most sus
 depend on the cuts, and looks them up in the whole data set. If most are labels, the file is refused. `stray_quote.rs` also
 knows the rows of a class that is swallowed whole, and those of a table without labels. `--format multiline-csv` insists
 that the lines are one value. `--format csv` does not, because scripts pass it for other reasons.
+The first version refused a review that ended in the line `1,299`, and short values whose other quotes showed a real writer.
 
 **What remains.** These two lines are two rows, of which the first has a stray quote:
 

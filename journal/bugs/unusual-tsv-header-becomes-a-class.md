@@ -5,8 +5,9 @@
 **Cause.** A header was known by its names, or by starting several files.
 
 **Fix.** The summary counts the rows that have the shape of a header: one word in each field, or a few. A first line of such
-a shape, whose label no other row has, is refused if under 5% of the other rows can be expected to be like it, or if all
-other labels are numbers. Only sums decide, so the cuts do not. `--format tsv` insists that the line is a row.
+a shape, whose label no other row has, is refused if the other rows give a chance of under 1% that any file starts so,
+or if all other labels are numbers. At first the chance was 5% for each file, which refused most data sets of many files.
+Only sums decide, so the cuts do not. `--format tsv` insists that the line is a row.
 
 **What remains.** Take a dictionary in which half of the labels have one row, such as `lamp<TAB>lampe`. If it starts with
 `word<TAB>mot`, that is a header if its author wrote one, and otherwise the entry for "word". The bytes are the same, and

@@ -102,6 +102,33 @@ def test_an_id_keeps_its_value_and_its_type(shop, tmp_path, ids):
     assert texts.tolist() == ["" if it is None else str(it) for it in ids.to_pylist()]
 
 
+@pytest.mark.parametrize(
+    ("ids", "parse"),
+    [
+        (pa.array([1.1, 1.100000023841858, 2.0]), pd.to_numeric),
+        (pa.array([1, 2, -1_000_000_007], pa.timestamp("ns")), pd.to_datetime),
+        (pa.array([1, 86_400_000_000_002, 5_000_000_003], pa.duration("ns")), pd.to_timedelta),
+    ],
+    ids=["doubles", "timestamps", "durations"],
+)
+def test_an_id_keeps_all_its_digits(shop, tmp_path, ids, parse):
+    rows, out = tmp_path / "in.parquet", tmp_path / "out.parquet"
+    pq.write_table(pa.Table.from_pandas(shop.rows[:3]).append_column("id", ids), rows)
+    command("predict", shop.model, rows, "--id-column", "id", "--out", out)
+    assert [parse(it) for it in pd.read_parquet(out)["id"]] == ids.to_pandas().tolist()
+
+
+def test_an_id_that_is_not_utf8_is_written_only_where_it_can_be_kept(shop, tmp_path):
+    rows, ids = tmp_path / "in.parquet", pa.array([b"caf\xe9", b"caf\xe8", b"tea"])
+    pq.write_table(pa.Table.from_pandas(shop.rows[:3]).append_column("id", ids), rows)
+    predict = ["predict", shop.model, rows, "--id-column", "id"]
+    for options in ["--out", tmp_path / "out.parquet"], ["--json"]:
+        failed = run(*predict, *options)
+        assert failed.returncode == 2 and "`caf\\xe9` is not UTF-8" in failed.stderr
+    command(*predict, "--out", tmp_path / "out.csv")
+    assert b"caf\xe8," in (tmp_path / "out.csv").read_bytes()
+
+
 def test_a_failure_leaves_the_old_answers(shop, tmp_path):
     out, broken = tmp_path / "out.csv", tmp_path / "broken.csv"
     out.write_text("last week's")

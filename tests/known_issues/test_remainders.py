@@ -52,22 +52,6 @@ def test_unusual_tsv_header_becomes_a_class():
     symptom(outcome.status == 0 and "aisle" in _classes("model"), "the header is a class")
 
 
-@known_issue("shared-path-reveals-outside-folders")
-def test_shared_path_reveals_outside_folders(local_cluster, folder, rows):
-    root = rows.parent
-    cluster = local_cluster(options=["--data-root", root])
-    (folder / "present").mkdir()
-    (root / "link").symlink_to(root)
-
-    def status(name: str) -> int:
-        path = f"{root}/link/../{name}/../{root.name}/test.svm"
-        return cluster.attempt("submit", path, "--shared", "--epochs", 1, "--wait").status
-
-    present, absent = status("present"), status("absent")
-    assert absent != 0
-    symptom(present != absent, f"the status is {present} if the folder exists, and else {absent}")
-
-
 @known_issue("train-panics-without-proc")
 def test_train_panics_without_proc(rows):
     hide_proc = 'mount -t tmpfs none /proc && exec "$@"'

@@ -252,6 +252,7 @@ fn the_gate_does_not_pass_on_rows_that_no_model_understands() {
     write("ids.csv", &|row| (row, id(row).to_string()));
     write("shuffled.csv", &|row| (row / 10, format!("w{} item", row % 10)));
     write("longer.csv", &|row| (row, format!("w{} {} {}", row % 10, id(row), id(row + 1))));
+    write("slice.csv", &|row| (0, format!("w0 {} {}", id(row), id(row + 1))));
     let status = |line: &str| rotamax(&folder, line).output().unwrap().status.code();
     for name in ["good", "bad"] {
         assert_eq!(status(&format!("train {name}.csv --out {name}")), Some(0));
@@ -263,6 +264,7 @@ fn the_gate_does_not_pass_on_rows_that_no_model_understands() {
         ("good shuffled.csv --fail-if-worse", 2),
         ("good shuffled.csv", 0),
         ("good longer.csv --fail-if-worse", 0),
+        ("good slice.csv --fail-if-worse", 0),
     ] {
         assert_eq!(status(&format!("compare good {line}")), Some(expected), "{line}");
     }

@@ -78,7 +78,16 @@ impl Client {
 
     /// Returns the record of who did what, oldest first.
     pub async fn events(&self) -> Result<Vec<AuditEvent>> {
-        self.ask(ListEvents).await
+        let mut events: Vec<AuditEvent> = Vec::new();
+        loop {
+            let page =
+                self.ask(ListEvents { after: events.last().map_or(0, |it| it.number) }).await?;
+            let is_last = page.len() < ListEvents::PAGE_EVENTS;
+            events.extend(page);
+            if is_last {
+                return Ok(events);
+            }
+        }
     }
 
     /// Follows a job through changes of leader and restarts, until it has got as far as `until`. It

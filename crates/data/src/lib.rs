@@ -86,7 +86,7 @@ pub use read::{
 };
 pub use row::{
     EncodedRow, RawRow, RowId,
-    cell::standard_label,
+    cell::{rounded_label, standard_label},
     memory_limit::{Holding, LocalLimit, MemoryLimit, StoredBytes},
     value_counts::ValueCounts,
 };

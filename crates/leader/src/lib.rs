@@ -153,6 +153,11 @@ impl Leader {
         self.cluster.members.set_leader_cores(cores);
     }
 
+    /// Says which process this leader runs in, so that no other can join under its node's name.
+    pub fn set_incarnation(&mut self, incarnation: u64) {
+        self.cluster.members.set_leader_incarnation(incarnation);
+    }
+
     /// Tells a new leader the `--memory` of its node.
     pub fn set_memory(&mut self, bytes: u64) {
         let totals = self.set_overhead();
@@ -333,14 +338,16 @@ impl Leader {
         if hello.spec.threads == 0 {
             return Err(Error::bad_input(format!("{name} has no threads; give it at least one")));
         }
-        Ok(())
+        self.cluster.members.check_name_is_free(&hello.spec)
     }
 
     fn join(&mut self, session: SessionId, hello: Hello) -> Result<Welcome> {
         self.check_hello(&hello)?;
         let Hello { spec, held, slice, epoch, crashed_by, .. } = hello;
         let name = spec.peer.name.clone();
-        if let Some(old) = self.cluster.members.get(&name).and_then(|member| member.session) {
+        let known = self.cluster.members.get(&name);
+        let replaced = known.and_then(|member| Some((member.session?, member.spec.incarnation)));
+        if let Some((old, _)) = replaced {
             self.leave(old);
             self.cluster.actions.push(Action::Close(old));
         }
@@ -362,6 +369,9 @@ impl Leader {
             cluster.change_absent(|nodes| _ = nodes.remove(&name));
         }
         cluster.members.join(session, spec, slice);
+        if let Some((_, incarnation)) = replaced {
+            cluster.members.note_replaced(&name, incarnation);
+        }
         self.accounts.send_users(&mut cluster.log, session);
         Ok(Welcome { cluster: self.record.id, term: cluster.term })
     }

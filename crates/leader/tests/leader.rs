@@ -615,8 +615,15 @@ fn a_user_who_floods_the_audit_log_pushes_out_only_their_own_repeats() {
     for toggle in 0..20_100 {
         ask(&mut leader, KeepJob { job: 1, kept: toggle % 2 == 0 }).unwrap();
     }
-    let events = ask(&mut leader, ListEvents).unwrap();
-    let numbers = Vec::from_iter(events.iter().map(|event| event.number));
+    let mut numbers = Vec::new();
+    loop {
+        let page = ask(&mut leader, ListEvents { after: *numbers.last().unwrap_or(&0) }).unwrap();
+        assert!(page.len() <= ListEvents::PAGE_EVENTS);
+        numbers.extend(page.iter().map(|event| event.number));
+        if page.len() < ListEvents::PAGE_EVENTS {
+            break;
+        }
+    }
     assert_eq!(numbers, Vec::from_iter([1, 2].into_iter().chain(105..=20_102)));
 }
 
@@ -688,4 +695,34 @@ fn a_late_repeat_never_brings_a_job_back_however_many_others_were_deleted_after_
     }
     // This one was sent before all those deletions, but after those jobs had been made.
     assert!(matches!(ask(&mut successor, request(601, 601)), Ok(Submitted::Job(_))));
+}
+
+#[test]
+fn of_two_running_nodes_with_one_name_only_one_gets_sessions() {
+    let (name, timeouts) = ("node-0".into(), Timeouts::default());
+    let mut leader = Leader::new(name, 1, BTreeMap::new(), timeouts, Duration::ZERO, 0).unwrap();
+    leader.set_incarnation(0);
+    let mut session = 10;
+    let mut is_refused = |node: u64, incarnation: u64, address: &str| {
+        let [Event::Joined(_, mut hello), ..] = joining(node) else { unreachable!() };
+        (hello.spec.incarnation, hello.spec.peer.address) = (incarnation, address.into());
+        session += 1;
+        leader.handle(Duration::ZERO, Event::Joined(session, hello));
+        loop {
+            for action in leader.advance(Duration::ZERO) {
+                match action {
+                    Action::Transact { .. } => leader.handle(Duration::ZERO, Event::Confirmed),
+                    Action::Welcome(_, welcome) => return welcome.is_err(),
+                    _ => {}
+                }
+            }
+        }
+    };
+    assert!(!is_refused(1, 1, "here"));
+    assert!(is_refused(1, 2, "there"));
+    // A restart replaces the session at once, and the process that it replaced stays out.
+    assert!(!is_refused(1, 3, "here"));
+    assert!(is_refused(1, 1, "here"));
+    assert!(!is_refused(1, 3, "here"));
+    assert!(is_refused(0, 4, "there") && !is_refused(0, 0, "leader"));
 }

@@ -25,4 +25,4 @@ pub use framing::{
     Connection, Duplex, Frame, LONGEST_WAIT, MAX_FRAME_BYTES, PIECE_BYTES, Receiver, Sender,
     Stream, WRITE_BYTES, check_message_size,
 };
-pub use runtime::{Runtime, Spawned};
+pub use runtime::{Runtime, STACK_BYTES, Spawned};

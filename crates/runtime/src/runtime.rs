@@ -6,6 +6,10 @@ use futures::future::{AbortHandle, BoxFuture, FutureExt, abortable};
 use rotamax_base::{Error, ErrorKind, Failpoint, JobScope, Panic, Result};
 use tokio::sync::oneshot;
 
+/// A node's threads get small stacks, because a stack counts in full against `RLIMIT_DATA` even if
+/// it is never touched.
+pub const STACK_BYTES: usize = 512 << 10;
+
 /// The source of time, concurrency and randomness.
 ///
 /// An implementation supplies the methods of this trait. Callers mostly use the wrappers on `dyn
@@ -29,6 +33,13 @@ pub trait Runtime: Send + Sync + 'static {
 
     /// Runs arithmetic or disk work on a thread where it cannot delay a heartbeat.
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
+
+    /// Runs work that may never end on a new thread, which no other work will wait for. Its stack
+    /// takes [`STACK_BYTES`].
+    fn spawn_apart(&self, work: Box<dyn FnOnce() + Send>) -> Result<()> {
+        self.spawn_blocking(work);
+        Ok(())
+    }
 
     /// Calls `step` on a thread for blocking work until it returns false. The simulator lets other
     /// events happen between the steps.
@@ -112,16 +123,43 @@ impl dyn Runtime {
         T: Send + 'static,
         F: FnOnce() -> T + Send + 'static,
     {
-        let (done, result) = oneshot::channel();
+        let (work, result) = self.with_result(work);
+        self.spawn_blocking(work);
+        result
+    }
+
+    /// Like `blocking`, on a thread of [`Runtime::spawn_apart`]. It fails if that cannot be started.
+    pub fn blocking_apart<T, F>(
+        self: &Arc<Self>,
+        work: F,
+    ) -> Result<impl Future<Output = T> + use<T, F>>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        let (work, result) = self.with_result(work);
+        self.spawn_apart(work).map(|()| result)
+    }
+
+    /// Returns what another thread must run to do `work`, and a future of its result.
+    fn with_result<T, F>(
+        self: &Arc<Self>,
+        work: F,
+    ) -> (Box<dyn FnOnce() + Send>, impl Future<Output = T> + use<T, F>)
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        let (done, result) = oneshot::channel::<Result<T, Panic>>();
         let work = self.in_current_scope(work);
-        self.spawn_blocking(Box::new(move || drop(done.send(work()))));
-        async {
+        let result = async {
             match result.await {
                 Ok(result) => result.unwrap_or_else(|panic| panic.resume()),
                 // The work was dropped without being run, so the process is shutting down.
                 Err(_) => std::future::pending().await,
             }
-        }
+        };
+        (Box::new(move || drop(done.send(work()))), result)
     }
 
     /// Runs `work`, but drops it and fails with an `Unavailable` error if it takes longer than

@@ -1,7 +1,11 @@
 //! The real [`Machine`], which says which paths a node may read and what resources it has used.
 
 use std::{
-    os::fd::{AsRawFd, OwnedFd},
+    ffi::{OsStr, OsString},
+    os::{
+        fd::{AsFd, AsRawFd, OwnedFd},
+        unix::ffi::OsStrExt,
+    },
     path::{Component, Path, PathBuf},
     sync::Arc,
 };
@@ -12,13 +16,15 @@ use rotamax_transport::Link;
 use rotamax_wire::JobId;
 use rotamax_worker::Machine;
 use rustix::{
-    fs::{CWD, FileType, Mode, OFlags, fstat, openat},
+    fs::{CWD, FileType, Mode, OFlags, fstat, openat, readlinkat},
     io::Errno,
 };
 
 use crate::{crash, process};
 
 const S3: &str = "s3://";
+/// Linux follows as many in one path.
+const MOST_LINKS: u32 = 40;
 
 pub struct ThisMachine {
     pub roots: DataRoots,
@@ -81,11 +87,9 @@ impl DataRoots {
             let inside = self.prefixes.iter().any(|prefix| as_folder(name).starts_with(prefix));
             return if inside && !climbs(path) { any_file(name) } else { refusal() };
         }
-        let is_inside = |real: &PathBuf| self.folders.iter().any(|root| real.starts_with(root));
-        let Some(real) = resolve(path).filter(is_inside) else { return refusal() };
-        let problem = match hold(&real) {
+        let Some(found) = self.resolve(path) else { return refusal() };
+        let problem = match found {
             Ok((held, FileType::RegularFile | FileType::Directory)) => return Ok(Box::new(held)),
-            Ok((_, FileType::Symlink)) => return refusal(),
             // A pipe or a device could hold a thread for ever.
             Ok(_) => Error::bad_input("nodes read only files and folders"),
             Err(Errno::NOENT | Errno::NOTDIR) => Error::bad_input("no such file or folder"),
@@ -94,11 +98,62 @@ impl DataRoots {
         };
         Err(problem.at(name))
     }
+
+    /// Goes down an absolute path one name at a time, following links, and holds what is at its end.
+    /// It returns `None` unless that is under a root. The path need not exist in full, because with
+    /// `--local-parts` a file is on only some nodes.
+    ///
+    /// A path may come in from outside the roots, as `/data` does if it is a link to one. But it may
+    /// not go into an outside folder and leave it by `..`, which works only if that folder exists.
+    fn resolve(&self, path: &Path) -> Option<Result<(Held, FileType), Errno>> {
+        let is_inside = |real: &Path| self.folders.iter().any(|root| real.starts_with(root));
+        let leads_in = |real: &Path| self.folders.iter().any(|root| root.starts_with(real));
+        let names = |path: &Path| Vec::from_iter(path.iter().rev().map(OsString::from));
+        let (mut left, mut real) = (names(path), PathBuf::from("/"));
+        let (mut held, mut kind) = hold(&real).ok().filter(|_| path.is_absolute())?;
+        // A link's own folder is known to exist, so its target may start by climbing out of that.
+        let (mut has_strayed, mut links) = (false, 0);
+        while let Some(name) = left.pop() {
+            if name == "." {
+                continue;
+            }
+            if name == ".." || name == "/" {
+                if (name == ".." && has_strayed) || kind != FileType::Directory {
+                    return None;
+                }
+                real.pop();
+                real.extend((name == "/").then_some(name));
+                (held, kind) = hold(&real).ok().filter(|it| it.1 == FileType::Directory)?;
+                continue;
+            }
+            match hold_child(&held.descriptor, &name) {
+                Ok((link, FileType::Symlink)) => {
+                    links += 1;
+                    if links > MOST_LINKS || is_of_another_process(&real) {
+                        return None;
+                    }
+                    let target = readlinkat(&link.descriptor, "", Vec::new()).ok()?;
+                    left.extend(names(Path::new(OsStr::from_bytes(target.as_bytes()))));
+                    has_strayed = false;
+                }
+                Ok(child) => {
+                    (held, kind) = child;
+                    real.push(name);
+                    has_strayed = !is_inside(&real) && (has_strayed || !leads_in(&real));
+                }
+                Err(error) => {
+                    let would_stay = is_inside(&real.join(name)) && !left.contains(&"..".into());
+                    return would_stay.then_some(Err(error));
+                }
+            }
+        }
+        is_inside(&real).then_some(Ok((held, kind)))
+    }
 }
 
 /// A file or folder that is held by a descriptor, and the path by which that can be opened.
 struct Held {
-    _descriptor: OwnedFd,
+    descriptor: OwnedFd,
     path: PathBuf,
 }
 
@@ -111,17 +166,34 @@ impl AsRef<Path> for Held {
 /// Goes down an absolute path one name at a time, and holds what is at its end. It follows no link,
 /// and stops at the first that it meets. Nothing is opened for reading, so it cannot wait on a pipe.
 fn hold(path: &Path) -> Result<(Held, FileType), Errno> {
-    let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-    let (mut descriptor, mut kind) = (openat(CWD, "/", flags, Mode::empty())?, FileType::Directory);
-    for name in path.components().skip(1) {
-        descriptor = openat(&descriptor, name.as_os_str(), flags, Mode::empty())?;
-        kind = FileType::from_raw_mode(fstat(&descriptor)?.st_mode);
-        if kind == FileType::Symlink {
+    let mut found = hold_child(CWD, OsStr::new("/"))?;
+    for name in path.iter().skip(1) {
+        found = hold_child(&found.0.descriptor, name)?;
+        if found.1 == FileType::Symlink {
             break;
         }
     }
+    Ok(found)
+}
+
+/// Holds what has this name in a folder, even if that is a link.
+fn hold_child(folder: impl AsFd, name: &OsStr) -> Result<(Held, FileType), Errno> {
+    let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    // Only asking for a folder has one mounted that is mounted on demand.
+    let descriptor = match openat(&folder, name, flags | OFlags::DIRECTORY, Mode::empty()) {
+        Err(Errno::NOTDIR | Errno::LOOP) => openat(&folder, name, flags, Mode::empty()),
+        other => other,
+    }?;
+    let kind = FileType::from_raw_mode(fstat(&descriptor)?.st_mode);
     let path = format!("/proc/self/fd/{}", descriptor.as_raw_fd()).into();
-    Ok((Held { _descriptor: descriptor, path }, kind))
+    Ok((Held { descriptor, path }, kind))
+}
+
+/// Whether a link in this folder would show that some other process exists.
+fn is_of_another_process(folder: &Path) -> bool {
+    let process = folder.strip_prefix("/proc").ok().and_then(|rest| rest.iter().next());
+    // `/proc` may number the processes otherwise than this one's namespace does.
+    process.is_some_and(|it| !std::fs::read_link("/proc/self").is_ok_and(|own| own == it))
 }
 
 /// Adds a final slash, so that the root `s3://data` does not cover the bucket `data-private`.
@@ -131,16 +203,6 @@ fn as_folder(name: &str) -> String {
 
 fn climbs(path: &Path) -> bool {
     path.components().any(|component| component == Component::ParentDir)
-}
-
-/// Follows symbolic links as far as the path exists. It need not exist in full, because with
-/// `--local-parts` a file is on only some nodes.
-fn resolve(path: &Path) -> Option<PathBuf> {
-    let path = Some(path).filter(|path| path.is_absolute())?;
-    let (real, missing) = path
-        .ancestors()
-        .find_map(|known| Some((known.canonicalize().ok()?, path.strip_prefix(known).ok()?)))?;
-    (!climbs(missing)).then(|| real.components().chain(missing.components()).collect())
 }
 
 #[cfg(test)]
@@ -162,9 +224,16 @@ mod tests {
         symlink(at("data-private"), at("data/escape")).unwrap();
         symlink(at("data-private/absent"), at("data/dangling")).unwrap();
         symlink(at("data/part"), at("data/inner")).unwrap();
+        symlink(at("data"), at("data/self")).unwrap();
+        symlink("../data-private/../data/part", at("data/detour")).unwrap();
+        symlink("loop", at("data/loop")).unwrap();
+        symlink("./../data", at("data-private/alias")).unwrap();
         let roots = DataRoots::new(&[at("data"), "s3://bucket/in".into()]).unwrap();
 
         for name in [at("data"), at("data/part"), at("data/inner"), "s3://bucket/in/part".into()] {
+            assert!(roots.check(&name).is_ok(), "{name}");
+        }
+        for name in ["data/self/../data/./part", "data-private/alias/inner"].map(at) {
             assert!(roots.check(&name).is_ok(), "{name}");
         }
         let complaint = |name: &str| roots.check(name).err().expect(name).message;
@@ -176,6 +245,11 @@ mod tests {
             "data/escape/part",
             "data/escape/absent",
             "data/dangling",
+            "data-private/../data/part",
+            "data/escape/../data/part",
+            "data/self/../data-private/../data/part",
+            "data/detour",
+            "data/loop",
         ];
         let others = ["-", "s3://bucket/inner", "s3://bucket/in/../out", "s3://bucket"];
         for name in outside.map(at).into_iter().chain(others.map(String::from)) {

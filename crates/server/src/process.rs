@@ -4,11 +4,9 @@ use std::{fs, io, time::Duration};
 
 use rotamax_base::Result;
 use rotamax_planner::{allocator_slack_bytes, process_bytes};
+use rotamax_runtime::STACK_BYTES;
 use tokio::runtime::{Builder, Runtime};
 
-/// Threads get small stacks, because a stack counts in full against `RLIMIT_DATA` even if it is
-/// never touched.
-const STACK_BYTES: usize = 512 << 10;
 /// The blocking threads that are allowed besides those for arithmetic. They are enough that a few
 /// slow fsyncs do not hold up a read.
 const DISK_THREADS: usize = 6;

@@ -16,9 +16,9 @@ use crate::{
     process, usable_bytes, web,
 };
 
-/// A node takes one client's connection for each so many bytes of its memory. That is about four
-/// times what the connection's buffers can hold.
-const MEMORY_PER_CLIENT_CONNECTION: u64 = 256 << 10;
+/// A node takes one client's connection for each so many bytes of its memory. The connection's
+/// buffers can hold about 80 KiB, which comes out of what the node keeps for its process.
+const MEMORY_PER_CLIENT_CONNECTION: u64 = 512 << 10;
 
 /// The options of `rotamax node`, with the defaults filled in.
 pub struct Settings {

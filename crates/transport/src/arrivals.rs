@@ -5,13 +5,19 @@
 //! connection passes through three lists:
 //!
 //! 1. It is *silent* until its TLS greeting has arrived in full. That takes almost no memory.
-//! 2. It is *ready* until there is room for its handshake. The newest goes first, because a caller
-//!    that has waited long has either given up or never meant to finish.
+//! 2. It is *ready* until there is room for its handshake. A copy of a greeting that is already
+//!    ready or being answered is dropped instead.
 //! 3. Its handshake runs.
+//!
+//! When there is no room, callers with a [pass](crate::greeting) come before those without, and then
+//! an address with few handshakes before one with many. Among equals the newest goes first, because
+//! a caller that has waited long has either given up or never meant to finish.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet, VecDeque},
     io,
+    net::{IpAddr, Ipv6Addr},
     os::fd::AsRawFd,
     sync::{
         Arc,
@@ -20,6 +26,7 @@ use std::{
     time::Duration,
 };
 
+use rotamax_base::Digest;
 use tokio::{
     io::Interest,
     net::TcpStream,
@@ -28,20 +35,89 @@ use tokio::{
     time::{Instant, Interval, MissedTickBehavior, interval, timeout},
 };
 
+use crate::greeting::{Greeting, MAX_GREETING_BYTES, PassKey};
+
 /// The most connections that are silent or ready. A whole cluster calls a new leader at once.
 const MAX_WAITING: usize = 4096;
 const MAX_HANDSHAKES: usize = 256;
-/// A handshake reads no more than this from a stranger.
-const MAX_GREETING_BYTES: usize = 8 << 10;
+/// A choice looks at no more origins than this, so that thousands of addresses do not slow it down.
+const ORIGINS_COMPARED: usize = MAX_HANDSHAKES;
 /// The longest that a connection stays in each of the three lists.
 pub(crate) const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
-/// If [`MAX_HANDSHAKES`] are under way and none has succeeded for this many pauses, the oldest are
-/// aborted to make room.
+/// If [`MAX_HANDSHAKES`] are under way and none has succeeded for this many pauses, they have stalled.
 const STALL_PAUSES: u32 = 100;
 const PAUSE: Duration = Duration::from_millis(2);
 
 /// A silent connection's number, and the connection itself unless it has ended.
-type Spoken = (u64, Option<TcpStream>);
+type Spoken = (u64, Option<(Origin, Entry<TcpStream>)>);
+
+/// The callers that count as one. Those with passes sort last.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Origin {
+    has_pass: bool,
+    address: IpAddr,
+}
+
+/// A connection that is ready, or the task of its handshake.
+struct Entry<T> {
+    since: Instant,
+    greeting: Digest,
+    item: T,
+}
+
+/// Some entries, by their origin and oldest first.
+struct List<T> {
+    by_origin: BTreeMap<Origin, VecDeque<Entry<T>>>,
+    greetings: BTreeSet<Digest>,
+}
+
+impl<T> List<T> {
+    fn new() -> Self {
+        Self { by_origin: BTreeMap::new(), greetings: BTreeSet::new() }
+    }
+
+    fn len(&self) -> usize {
+        self.greetings.len()
+    }
+
+    fn count(&self, origin: Origin) -> usize {
+        self.by_origin.get(&origin).map_or(0, VecDeque::len)
+    }
+
+    fn push(&mut self, origin: Origin, entry: Entry<T>) {
+        self.greetings.insert(entry.greeting);
+        self.by_origin.entry(origin).or_default().push_back(entry);
+    }
+
+    /// Removes the entry that `pop` takes from those of an origin, which must have one.
+    fn take(
+        &mut self,
+        origin: Origin,
+        pop: fn(&mut VecDeque<Entry<T>>) -> Option<Entry<T>>,
+    ) -> Entry<T> {
+        let entry = self.by_origin.get_mut(&origin).and_then(pop).expect("the origin has an entry");
+        if self.count(origin) == 0 {
+            self.by_origin.remove(&origin);
+        }
+        self.greetings.remove(&entry.greeting);
+        entry
+    }
+
+    fn retain(&mut self, is_kept: impl Fn(&Entry<T>) -> bool) {
+        self.by_origin.retain(|_, entries| {
+            entries.retain(|entry| is_kept(entry) || !self.greetings.remove(&entry.greeting));
+            !entries.is_empty()
+        });
+    }
+
+    /// Returns the origin that is the first to give way, and the time of its oldest entry.
+    fn weakest(&self) -> Option<(Origin, Instant)> {
+        let origins = self.by_origin.iter().take(ORIGINS_COMPARED);
+        let weakest =
+            origins.max_by_key(|(it, all)| (!it.has_pass, all.len(), Reverse(all[0].since)));
+        weakest.map(|(&origin, entries)| (origin, entries[0].since))
+    }
+}
 
 /// Call [`add`](Self::add) for each new connection, and [`advance`](Self::advance) again and again.
 pub(crate) struct Arrivals {
@@ -49,8 +125,8 @@ pub(crate) struct Arrivals {
     next_number: u64,
     silent: BTreeMap<u64, JoinHandle<()>>,
     spoken: (mpsc::UnboundedSender<Spoken>, mpsc::UnboundedReceiver<Spoken>),
-    ready: VecDeque<(Instant, TcpStream)>,
-    handshakes: VecDeque<(Instant, JoinHandle<()>)>,
+    ready: List<TcpStream>,
+    handshakes: List<JoinHandle<()>>,
     pauses: Interval,
     pauses_since_success: Arc<AtomicU32>,
 }
@@ -65,29 +141,40 @@ impl Arrivals {
             next_number: 0,
             silent: BTreeMap::new(),
             spoken: mpsc::unbounded_channel(),
-            ready: VecDeque::new(),
-            handshakes: VecDeque::new(),
+            ready: List::new(),
+            handshakes: List::new(),
             pauses,
             pauses_since_success: Arc::default(),
         }
     }
 
-    /// Takes a new connection. If too many are waiting, the one that has been silent for longest is
-    /// closed.
-    pub fn add(&mut self, stream: TcpStream) {
-        if self.silent.len() + self.ready.len() >= self.most_waiting
-            && self.silent.len() >= self.most_waiting / 8
-            && let Some((_, oldest)) = self.silent.pop_first()
-        {
-            oldest.abort();
+    /// Takes a new connection. If too many are waiting, an old one is closed.
+    pub fn add(&mut self, stream: TcpStream, address: IpAddr, key: PassKey) {
+        if self.silent.len() + self.ready.len() >= self.most_waiting {
+            self.close_one();
         }
         let (number, spoken) = (self.next_number, self.spoken.0.clone());
         self.next_number += 1;
         let listen = async move {
-            let heard = timeout(HANDSHAKE_TIME, await_greeting(&stream)).await;
-            let _ = spoken.send((number, matches!(heard, Ok(Ok(()))).then_some(stream)));
+            let heard = timeout(HANDSHAKE_TIME, await_greeting(&stream, &key)).await;
+            let ready = heard.ok().and_then(Result::ok).map(|Greeting { has_pass, id }| {
+                let entry = Entry { since: Instant::now(), greeting: id, item: stream };
+                (Origin { has_pass, address: network_of(address) }, entry)
+            });
+            let _ = spoken.send((number, ready));
         };
         self.silent.insert(number, tokio::spawn(listen));
+    }
+
+    /// Closes a waiting connection. A silent one may yet show a pass, so those keep most of the room
+    /// unless all that are ready have shown one.
+    fn close_one(&mut self) {
+        let least_silent =
+            |origin: Origin| self.most_waiting / 8 * if origin.has_pass { 1 } else { 7 };
+        match self.ready.weakest().filter(|&(origin, _)| self.silent.len() < least_silent(origin)) {
+            Some((origin, _)) => drop(self.ready.take(origin, VecDeque::pop_front)),
+            None => self.silent.pop_first().into_iter().for_each(|(_, oldest)| oldest.abort()),
+        }
     }
 
     /// Waits until a connection has spoken or a pause has passed, and starts the handshakes for
@@ -97,62 +184,91 @@ impl Arrivals {
         F: Future<Output = bool> + Send + 'static,
     {
         tokio::select! {
-            Some((number, stream)) = self.spoken.1.recv() => {
+            Some((number, ready)) = self.spoken.1.recv() => {
                 self.silent.remove(&number);
-                self.ready.extend(stream.map(|stream| (Instant::now(), stream)));
+                if let Some((origin, entry)) = ready
+                    && !self.ready.greetings.contains(&entry.greeting)
+                    && !self.handshakes.greetings.contains(&entry.greeting)
+                {
+                    self.ready.push(origin, entry);
+                }
             }
-            _ = self.pauses.tick(), if !self.ready.is_empty() => {
+            _ = self.pauses.tick(), if self.ready.len() > 0 => {
                 self.pauses_since_success.fetch_add(1, Relaxed);
+                let now = Instant::now();
+                self.ready.retain(|entry| now <= entry.since + HANDSHAKE_TIME);
             }
         }
-        while self.ready.pop_front_if(|(since, _)| since.elapsed() > HANDSHAKE_TIME).is_some() {}
-        while !self.ready.is_empty() && self.make_room() {
-            let (_, stream) = self.ready.pop_back().expect("it is not empty");
+        self.handshakes.retain(|entry| !entry.item.is_finished());
+        while let Some(origin) = self.next_origin().filter(|&origin| self.make_room_for(origin)) {
+            let Entry { greeting, item: stream, .. } = self.ready.take(origin, VecDeque::pop_back);
             let (handshake, pauses) = (handshake(stream), self.pauses_since_success.clone());
             let task = tokio::spawn(async move {
                 if handshake.await {
                     pauses.store(0, Relaxed);
                 }
             });
-            self.handshakes.push_back((Instant::now(), task));
+            self.handshakes.push(origin, Entry { since: Instant::now(), greeting, item: task });
         }
     }
 
-    /// Returns whether another handshake may begin. It aborts the oldest if all have stalled, or if
-    /// no more connections can wait.
+    /// Returns the origin whose turn it is, if any connection is ready.
+    fn next_origin(&self) -> Option<Origin> {
+        let turn = self.ready.by_origin.iter().rev().take(ORIGINS_COMPARED).max_by_key(
+            |&(&origin, entries)| {
+                let newest = entries.back().map(|entry| entry.since);
+                (origin.has_pass, Reverse(self.handshakes.count(origin)), newest)
+            },
+        );
+        turn.map(|(&origin, _)| origin)
+    }
+
+    /// Returns whether a handshake may begin for this origin, and may abort another for it.
     ///
-    /// A handshake is not aborted only for being old. When a thousand nodes call at once, honest
-    /// handshakes are slow because this thread is busy, and aborting them only makes more work. So
-    /// a stall is counted in pauses, each of which lasts until every handshake that can go on has
-    /// had its turn.
-    fn make_room(&mut self) -> bool {
-        self.handshakes.retain(|(_, task)| !task.is_finished());
-        if self.handshakes.len() < MAX_HANDSHAKES {
+    /// A handshake with a pass is not aborted only for being old. When a thousand nodes call at
+    /// once, honest handshakes are slow because this thread is busy, and aborting them only makes
+    /// more work. So a stall is counted in pauses, each of which lasts until every handshake that
+    /// can go on has had its turn.
+    fn make_room_for(&mut self, origin: Origin) -> bool {
+        let is_full = self.handshakes.len() >= MAX_HANDSHAKES;
+        let Some((weakest, started)) = self.handshakes.weakest().filter(|_| is_full) else {
             return true;
-        }
-        let (started, oldest) = &self.handshakes[0];
+        };
         let is_stalled = self.pauses_since_success.load(Relaxed) >= STALL_PAUSES
             && started.elapsed() >= STALL_PAUSES * PAUSE;
-        let must_go = is_stalled || self.ready.len() > self.most_waiting;
+        let has_more = self.handshakes.count(weakest) > self.handshakes.count(origin) + 1;
+        let must_go = match (weakest.has_pass, origin.has_pass) {
+            (false, true) => true,
+            (false, false) => has_more || is_stalled,
+            (true, true) => is_stalled,
+            (true, false) => has_more && is_stalled,
+        };
         if must_go {
-            oldest.abort();
-            self.handshakes.pop_front();
+            self.handshakes.take(weakest, VecDeque::pop_front).item.abort();
         }
         must_go
+    }
+}
+
+/// One machine may use any of the IPv6 addresses that share its first 64 bits.
+fn network_of(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
     }
 }
 
 /// Waits until the kernel holds the caller's first TLS record, and fails unless that has a whole
 /// greeting. With anything less, a handshake would keep its place while it waited for the rest.
 /// Nothing is read.
-async fn await_greeting(stream: &TcpStream) -> io::Result<()> {
+async fn await_greeting(stream: &TcpStream, key: &PassKey) -> io::Result<Greeting> {
     let peek = || {
         let mut bytes = [0_u8; MAX_GREETING_BYTES];
         let (into, room) = (bytes.as_mut_ptr().cast(), bytes.len());
         // SAFETY: the descriptor is open, and `into` points to `room` bytes.
         let count = unsafe { libc::recv(stream.as_raw_fd(), into, room, libc::MSG_PEEK) };
         let count = usize::try_from(count).map_err(|_| io::Error::last_os_error())?;
-        check_greeting(&bytes[..count])
+        Greeting::read(&bytes[..count], key)
     };
     while !stream.ready(Interest::READABLE).await?.is_read_closed() {
         match stream.try_io(Interest::READABLE, peek) {
@@ -163,68 +279,10 @@ async fn await_greeting(stream: &TcpStream) -> io::Result<()> {
     Err(io::ErrorKind::UnexpectedEof.into())
 }
 
-/// Fails with `WouldBlock` if the first record is not all there yet, and with `InvalidData` if it
-/// cannot hold a whole greeting.
-fn check_greeting(bytes: &[u8]) -> io::Result<()> {
-    const HANDSHAKE_RECORD: u8 = 22;
-    const CLIENT_HELLO: u8 = 1;
-    const HEADER_BYTES: usize = 5;
-    let length = |high, low| usize::from(u16::from_be_bytes([high, low]));
-    let record = match *bytes {
-        [HANDSHAKE_RECORD, _, _, high, low, ref rest @ ..] => {
-            if HEADER_BYTES + length(high, low) > MAX_GREETING_BYTES {
-                return Err(io::ErrorKind::InvalidData.into());
-            }
-            rest.get(..length(high, low))
-        }
-        [HANDSHAKE_RECORD, ..] => None,
-        _ => return Err(io::ErrorKind::InvalidData.into()),
-    };
-    match *record.ok_or(io::ErrorKind::WouldBlock)? {
-        [CLIENT_HELLO, 0, high, low, ref body @ ..] if body.len() == length(high, low) => Ok(()),
-        _ => Err(io::ErrorKind::InvalidData.into()),
-    }
-}
-
 /// Returns how many files and sockets this process may have open.
 fn descriptor_limit() -> usize {
     let mut limit = libc::rlimit { rlim_cur: libc::RLIM_INFINITY, rlim_max: 0 };
     // SAFETY: the pointer is to a `rlimit`.
     unsafe { libc::getrlimit(libc::RLIMIT_NOFILE, &raw mut limit) };
     usize::try_from(limit.rlim_cur).unwrap_or(usize::MAX)
-}
-
-#[cfg(test)]
-mod tests {
-    use tokio::{io::AsyncWriteExt, net::TcpListener};
-
-    use super::*;
-
-    async fn may_begin_a_handshake(bytes: &[u8]) -> bool {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let mut caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        caller.write_all(bytes).await.unwrap();
-        await_greeting(&listener.accept().await.unwrap().0).await.is_ok()
-    }
-
-    #[tokio::test]
-    async fn only_a_whole_greeting_begins_a_handshake() {
-        let too_long = [&[22, 3, 1, 64, 0][..], &[1; 3000]].concat();
-        let parts: [&[u8]; 5] = [
-            &[22, 3, 1, 0, 1, 1],
-            &[22, 3, 1, 0, 5, 1, 0, 0, 200, 3],
-            &[22, 3, 1, 0, 0],
-            &[23],
-            &too_long,
-        ];
-        for part in parts {
-            assert!(!may_begin_a_handshake(part).await, "{part:?}");
-        }
-        let whole = [&[22, 3, 1, 12, 4, 1, 0, 12, 0][..], &[3; 12 << 8]].concat();
-        assert!(may_begin_a_handshake(&whole).await);
-        for count in 1..whole.len() {
-            let error = check_greeting(&whole[..count]).unwrap_err();
-            assert_eq!(error.kind(), io::ErrorKind::WouldBlock);
-        }
-    }
 }

@@ -7,6 +7,7 @@
 mod arrivals;
 mod connection_file;
 mod credentials;
+mod greeting;
 mod link;
 mod listener;
 mod network;

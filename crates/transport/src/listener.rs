@@ -113,9 +113,9 @@ impl Listener {
                 () = arrivals.advance(admit) => continue,
             };
             match accepted {
-                Ok((stream, _)) => {
-                    match acceptor.tls {
-                        Some(_) => arrivals.add(stream),
+                Ok((stream, from)) => {
+                    match &acceptor.tls {
+                        Some(tls) => arrivals.add(stream, from.ip(), tls.pass_key),
                         None => drop(acceptor.clone().admit(stream, serve.clone()).await),
                     }
                     count += 1;

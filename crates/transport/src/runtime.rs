@@ -3,7 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::future::{BoxFuture, FutureExt};
-use rotamax_runtime::Runtime;
+use rotamax_base::{Error, Result};
+use rotamax_runtime::{Runtime, STACK_BYTES};
 use tokio::{runtime::Handle, time::Instant};
 
 /// The real [`Runtime`], which uses tokio and the system's clocks.
@@ -44,6 +45,15 @@ impl Runtime for TokioRuntime {
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
         self.handle.spawn_blocking(work);
+    }
+
+    fn spawn_apart(&self, work: Box<dyn FnOnce() + Send>) -> Result<()> {
+        let handle = self.handle.clone();
+        let started = std::thread::Builder::new().stack_size(STACK_BYTES).spawn(move || {
+            let _entered = handle.enter();
+            work();
+        });
+        started.map(drop).map_err(|error| Error::unavailable(error).at("cannot start a thread"))
     }
 
     /// The bits come from the system, because the ids of node incarnations and of submissions must

@@ -15,6 +15,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use crate::{
     Credentials, Identity, Role,
     credentials::read_user_certificate,
+    greeting::PassKey,
     pem::{certificates, unusable},
 };
 
@@ -64,6 +65,7 @@ pub(crate) fn connector(identity: &Identity) -> Result<TlsConnector> {
 #[derive(Clone)]
 pub struct ServerTls {
     pub(crate) acceptor: TlsAcceptor,
+    pub(crate) pass_key: PassKey,
     members: Arc<dyn ClientCertVerifier>,
     /// The hash of the first admin's certificate.
     first_admin: Option<Digest>,
@@ -94,6 +96,7 @@ impl ServerTls {
         let members = verifier(&[&node.authority])?;
         Ok(Self {
             acceptor: Arc::new(config).into(),
+            pass_key: PassKey::new(&node.authority)?,
             members,
             first_admin: credentials.first_admin(),
         })

@@ -63,6 +63,14 @@ async fn greeting(identity: &Identity) -> Vec<u8> {
     tokio::join!(hear, call(identity, Link::new(None), &address)).0
 }
 
+/// Returns a valid greeting that differs for each number, and whose pass is not valid.
+fn forged(greeting: &[u8], number: u32) -> Vec<u8> {
+    let mark = greeting.windows(12).position(|bytes| bytes == b"rotamax pass").unwrap();
+    let mut forged = greeting.to_vec();
+    forged[mark + 13..][..8].copy_from_slice(&u64::from(number).to_le_bytes());
+    forged
+}
+
 async fn send(stream: &mut Stream, length: u32) {
     stream.write_u32(length).await.unwrap();
     stream.write_all(&pattern(length)).await.unwrap();
@@ -99,16 +107,49 @@ async fn garbage_and_a_crowd_of_silent_callers_keep_nobody_out() {
 
     let client = ours.identity(Role::Client).unwrap();
     let (greeting, mut crowd) = (greeting(&client).await, Vec::new());
-    for _ in 0..400 {
+    for number in 0..400 {
         let mut caller = TcpStream::connect(&address).await.unwrap();
         // Nothing follows the greeting, so a handshake begins and stalls.
-        caller.write_all(&greeting).await.unwrap();
+        caller.write_all(&forged(&greeting, number)).await.unwrap();
         crowd.push(caller);
     }
     let admitted = timeout(Duration::from_secs(5), call(&client, Link::new(None), &address)).await;
     assert!(admitted.unwrap().is_some());
     let oldest = timeout(Duration::from_secs(1), crowd[0].read_to_end(&mut Vec::new())).await;
     assert!(oldest.is_ok(), "the oldest has not given way");
+}
+
+/// To the listener, a caller who has sent a greeting and no more is one whose answer is on its way.
+#[tokio::test]
+async fn a_far_caller_keeps_its_place_while_strangers_replay_greetings() {
+    let (_folder, ours) = credentials();
+    let client = ours.identity(Role::Client).unwrap();
+    let (own, overheard) = (greeting(&client).await, greeting(&client).await);
+    // A caller without a pass, such as a browser, is safe from copies and from other addresses.
+    let without_pass = forged(&own, u32::MAX);
+    for (first, is_copied, addresses) in [
+        (&own, false, 1..2),
+        (&own, false, 1..255),
+        (&without_pass, true, 1..2),
+        (&without_pass, false, 2..3),
+    ] {
+        let address = serve(&ours, Link::new(None)).parse().unwrap();
+        let greet = async |from: u8, bytes: &[u8]| {
+            let socket = tokio::net::TcpSocket::new_v4().unwrap();
+            socket.bind(([127, 0, 0, from], 0).into()).unwrap();
+            let mut caller = socket.connect(address).await.unwrap();
+            caller.write_all(bytes).await.unwrap();
+            caller
+        };
+        let (mut far, mut crowd) = (greet(1, first).await, Vec::new());
+        far.read_u8().await.unwrap();
+        for (number, from) in (0..300).zip(addresses.cycle()) {
+            let bytes = if is_copied { overheard.clone() } else { forged(&overheard, number) };
+            crowd.push(greet(from, &bytes).await);
+        }
+        let closed = timeout(Duration::from_secs(1), far.read_to_end(&mut Vec::new())).await;
+        assert!(closed.is_err(), "the handshake was aborted");
+    }
 }
 
 #[tokio::test]

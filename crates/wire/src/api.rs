@@ -300,9 +300,18 @@ pub struct NoteReader {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListUsers;
 
-/// Asks for the record of who did what, oldest first.
+/// Asks for a page of the record of who did what, oldest first. All of it would take more memory than
+/// a node has for a reply.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ListEvents;
+pub struct ListEvents {
+    /// The page starts with the first event whose number is greater than this.
+    pub after: u64,
+}
+
+impl ListEvents {
+    /// Every page but the last has this many events.
+    pub const PAGE_EVENTS: usize = 256;
+}
 
 /// Where a job is in its life, as users see it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -383,3 +383,29 @@ pub struct Scheduled {
     /// The list ends where the blocks of new classes begin.
     pub parent_blocks: Vec<u32>,
 }
+
+impl IngestStep {
+    /// The path that the step reads on the node's own machine or in S3, or the first of several.
+    /// Nothing bounds how long such a read takes.
+    pub fn users_path(&self) -> Option<&str> {
+        match self {
+            Self::ListParts(it) => it.users_path(),
+            Self::Parse(it) => it.users_path(),
+            _ => None,
+        }
+    }
+}
+
+impl ListParts {
+    /// See [`IngestStep::users_path`].
+    pub fn users_path(&self) -> Option<&str> {
+        self.paths.first().map(String::as_str)
+    }
+}
+
+impl Parse {
+    /// See [`IngestStep::users_path`].
+    pub fn users_path(&self) -> Option<&str> {
+        self.upload.is_none().then_some(&self.piece.name)
+    }
+}

@@ -12,7 +12,7 @@ use rotamax_base::{Caller, Error, ErrorKind, Result};
 use rotamax_runtime::{Connection, Receiver, Runtime, Sender};
 use rotamax_wire::{
     Ask, ChargeUpload, ClientRequest, ClientResponse, Command, FencingToken, Hello, Join,
-    NodeMetrics, NodeSpec, Peer, Report, Term, Timeouts, Users,
+    ListUsers, NodeMetrics, NodeSpec, Peer, Report, Term, Timeouts, Users,
 };
 use tokio::sync::mpsc;
 
@@ -192,7 +192,7 @@ impl Follower {
     /// Follows one leader after another, and never returns.
     pub async fn run(self: Arc<Self>) {
         let (mut known, mut waiting_since) = (None, self.runtime.now());
-        let mut reported_term = 0;
+        let (mut reported_term, mut logged_denial) = (0, None);
         loop {
             let found = self.find_or_become_leader().await;
             let reaches_etcd = found.is_ok();
@@ -229,6 +229,14 @@ impl Follower {
                         tracing::warn!("the session with {} has ended: {error}", leader.name);
                         self.end_term_if_dead(leader, *term).await;
                         waiting_since = self.runtime.now();
+                    }
+                    // Another process has this node's name, which is no fault of the leader's.
+                    Err(error) if error.kind == ErrorKind::Denied => {
+                        if logged_denial.replace(error.clone()).as_ref() != Some(&error) {
+                            tracing::error!("{} refuses this node: {error}", leader.name);
+                        }
+                        self.driver.abstain();
+                        self.runtime.sleep(self.timeouts.heartbeat()).await;
                     }
                     Err(error) => {
                         // A refusal is reported at once. The leader may be the only node with its
@@ -290,7 +298,7 @@ impl Follower {
         let is_leading = self.driver.is_leading();
         match self.driver.find_leader().await? {
             // etcd names this node's previous process, so there is no need to wait for its lease.
-            Some((leader, term)) if leader.name == self.spec.peer.name && !is_leading => {
+            Some((leader, term)) if !is_leading && self.is_former_self(&leader).await => {
                 self.driver.end_term(term).await?
             }
             None if !is_leading => {}
@@ -311,6 +319,21 @@ impl Follower {
             Some(term) => Ok(Some((self.spec.peer.clone(), term))),
             None => self.driver.find_leader().await,
         }
+    }
+
+    /// Returns whether this leader is a process of this node that no longer leads, and not another
+    /// that runs under the same name.
+    async fn is_former_self(&self, leader: &Peer) -> bool {
+        if leader.name != self.spec.peer.name {
+            return false;
+        }
+        if leader.address != self.spec.peer.address {
+            return self.peers.dialer().is_refused(&leader.address).await;
+        }
+        // This reaches the node itself, unless a cloned machine advertises the same address.
+        let request = Ask { client_request: ListUsers.into(), passed_on_for: Some(Caller::Node) };
+        let answer = async { self.peers.dialer().call(&leader.address, request).await?.response };
+        self.runtime.within(self.timeouts.heartbeat(), answer).await.is_err()
     }
 
     /// Opens a session with the leader, and marks this node's disk as belonging to its cluster.
@@ -437,7 +460,11 @@ mod tests {
 
     /// Starts a follower, after writing to etcd that the node of this name leads.
     async fn follow(world: &Arc<World>, leader: &str) -> Arc<Follower> {
-        let then = vec![put(LEADER_KEY, serde_json::to_vec(&peer(leader)).unwrap())];
+        follow_peer(world, peer(leader)).await
+    }
+
+    async fn follow_peer(world: &Arc<World>, leader: Peer) -> Arc<Follower> {
+        let then = vec![put(LEADER_KEY, serde_json::to_vec(&leader).unwrap())];
         world.etcd.transact(Transaction { when: Vec::new(), then }).await.unwrap();
         let node = world.node("a");
         world.silence("a");
@@ -528,6 +555,20 @@ mod tests {
             world.listen("leader", move |_, _| std::future::ready(Err(refusal())).boxed());
             follow(world, "leader").await;
             assert_eq!(world.etcd.peek(UNREACHED_PREFIX).await.unwrap().len(), 1);
+        });
+    }
+
+    #[test]
+    fn a_node_with_the_leaders_name_neither_ends_its_term_nor_complains_of_it() {
+        World::run(async |world| {
+            let refusal = || CallError::Refused(Error::denied("two running nodes are called a"));
+            world.listen("leader", move |_, _| std::future::ready(Err(refusal())).boxed());
+            let twin = Peer { name: "a".into(), ..peer("leader") };
+            let follower = follow_peer(world, twin.clone()).await;
+            world.runtime.sleep(5 * TIMEOUT).await;
+            assert_eq!(follower.driver.find_leader().await.unwrap().unwrap().0, twin);
+            assert!(follower.driver.is_abstaining());
+            assert!(world.etcd.peek(UNREACHED_PREFIX).await.unwrap().is_empty());
         });
     }
 

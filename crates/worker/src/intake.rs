@@ -18,7 +18,7 @@ use crate::{
     call::{CallError, Served},
     host::Shared,
     memory::{Memory, MemoryPermit},
-    shares::{Share, Shares},
+    shares::{Share, Shares, unless_wanted},
 };
 
 /// The first byte of a [`Request::Ask`].
@@ -47,7 +47,9 @@ const SHORT_REPLIES: u64 = 32;
 /// The memory of one request, which must be kept until the request has been answered.
 #[derive(Default)]
 pub(crate) struct Room {
-    _share: Option<Share>,
+    /// A node's share is in `_nodes_share`, because it never has to give way.
+    pub users_share: Option<Share>,
+    _nodes_share: Option<Share>,
     permit: Option<MemoryPermit>,
 }
 
@@ -77,18 +79,18 @@ struct ReplyPlaces {
 
 impl Intake {
     pub fn new(shared: &Shared) -> Self {
-        let memory_bytes = shared.spec.memory_bytes;
+        let (runtime, memory_bytes) = (&shared.runtime, shared.spec.memory_bytes);
         let places = || ReplyPlaces {
-            long: Shares::new((memory_bytes / (128 << 20)).clamp(2, SHORT_REPLIES), 3),
-            short: Shares::new(SHORT_REPLIES, 3),
-            held: Shares::new(SHORT_REPLIES, 2),
+            long: Shares::new(runtime, (memory_bytes / (128 << 20)).clamp(2, SHORT_REPLIES), 3),
+            short: Shares::new(runtime, SHORT_REPLIES, 3),
+            held: Shares::new(runtime, SHORT_REPLIES, 2),
         };
         Self {
             runtime: shared.runtime.clone(),
             memory: shared.memory.clone(),
             side_bytes: side_bytes(memory_bytes),
             share_timeout: 3 * shared.timeouts.failure_timeout,
-            messages: Shares::new(SHARE_BYTES, 2),
+            messages: Shares::new(runtime, SHARE_BYTES, 2),
             direct: places(),
             passed_on: places(),
         }
@@ -114,7 +116,8 @@ impl Intake {
                 return Err(CallError::Refused(refusal));
             }
         };
-        let body = connection.receiver.receive_body(frame).await?;
+        let body = async { Ok(connection.receiver.receive_body(frame).await?) };
+        let body = unless_wanted(room.users_share.as_ref(), body).await?;
         let mut items = FEW_ITEMS;
         while items <= MAX_ITEMS {
             let needed = COPIES * bytes as u64 + ITEM_BYTES * items.min(bytes as u64);
@@ -147,7 +150,9 @@ impl Intake {
         let share = async { Ok(self.messages.take(caller.name(), needed).await) };
         let limit = if *caller == Caller::Node { self.share_timeout } else { LONGEST_CALL };
         let share = self.runtime.within(limit, share).await.map_err(|_| busy())?;
-        Ok(Room { _share: Some(share), permit: self.permit_for_excess(needed)? })
+        let (users_share, _nodes_share) =
+            if *caller == Caller::Node { (None, Some(share)) } else { (Some(share), None) };
+        Ok(Room { users_share, _nodes_share, permit: self.permit_for_excess(needed)? })
     }
 
     fn permit_for_excess(&self, needed: u64) -> Result<Option<MemoryPermit>> {

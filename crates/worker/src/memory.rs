@@ -47,6 +47,17 @@ struct Used {
     leader_bytes: u64,
     /// What the list of this node's own copies takes from them.
     list_bytes: u64,
+    /// How many calls of [`Memory::permit`] are waiting.
+    waiting: usize,
+}
+
+/// Counts in [`Used::waiting`] for as long as it exists.
+struct Waiting<'a>(&'a Memory);
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.used.lock().unwrap().waiting -= 1;
+    }
 }
 
 /// A share of the memory budget, which is given back when this is dropped.
@@ -102,6 +113,18 @@ impl Memory {
     /// Waits until this much memory is free, and fails if it never can be. A small permit may be
     /// given before a large one that has waited longer, so that queries are not held up.
     pub async fn permit(self: &Arc<Self>, bytes: u64) -> Result<MemoryPermit, Failure> {
+        self.used.lock().unwrap().waiting += 1;
+        let _waiting = Waiting(self);
+        self.permit_patiently(bytes).await
+    }
+
+    /// Returns whether anyone is waiting for a permit, and not patiently.
+    pub fn is_wanted(&self) -> bool {
+        self.used.lock().unwrap().waiting > 0
+    }
+
+    /// Like [`permit`](Self::permit), but no slow client's query gives way to it.
+    pub async fn permit_patiently(self: &Arc<Self>, bytes: u64) -> Result<MemoryPermit, Failure> {
         loop {
             let freed = self.freed.notified();
             if !self.can_hold(bytes) {
@@ -233,6 +256,8 @@ pub(crate) enum Need {
     Reader(Holding),
     /// What the step scores the rows with.
     Work,
+    /// The stack of a thread that was started for the step.
+    Thread,
 }
 
 /// One permit for all the needs of a step, which learns their sizes as it goes. It is shared with
@@ -268,6 +293,12 @@ impl GrowingPermit {
         needs.bytes.insert(need, bytes.min(Self::MOST_BYTES));
         let grown = needs.permit.grow_to(needs.bytes.values().sum());
         grown.map_err(|failure| needs.shortage.insert(failure).error.clone())
+    }
+
+    /// Gives back whatever the step was granted and has not asked for.
+    pub fn shrink_to_needs(&self) {
+        let needs = &mut *self.0.lock().unwrap();
+        needs.permit.shrink_to(needs.bytes.values().sum());
     }
 
     /// Forgets what a reader has asked for, once it has been dropped. The permit keeps its size.

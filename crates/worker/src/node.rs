@@ -20,7 +20,7 @@ use crate::{
     peer_client::PeerClient,
     query_server::QueryServer,
     records::{RecordFiles, RecordReplica},
-    shares::Shares,
+    shares::{Shares, unless_wanted},
     slice_executor::SliceExecutor,
     store::{ObjectStore, TRANSFERRING_USERS, TRANSFERS_PER_USER, Traffic},
     task_runner::TaskRunner,
@@ -80,8 +80,8 @@ impl Node {
             runtime,
             memory: shared.memory.clone(),
             intake: Intake::new(shared),
-            uploads: Shares::new(TRANSFERS_PER_USER as u64, TRANSFERRING_USERS),
-            downloads: Shares::new(TRANSFERS_PER_USER as u64, TRANSFERRING_USERS),
+            uploads: Shares::new(&shared.runtime, TRANSFERS_PER_USER as u64, TRANSFERRING_USERS),
+            downloads: Shares::new(&shared.runtime, TRANSFERS_PER_USER as u64, TRANSFERRING_USERS),
             store,
             peers,
             queries,
@@ -109,8 +109,9 @@ impl Node {
                 Ok((request @ Request::Join(_), _room)) => {
                     Ok(self.route(&mut connection, request, caller.clone()).await)
                 }
-                Ok((request, _room)) => {
-                    let call = self.route(&mut connection, request, caller.clone());
+                Ok((request, room)) => {
+                    let call = self.route_until_revoked(&mut connection, request, &caller);
+                    let call = unless_wanted(room.users_share.as_ref(), call);
                     self.runtime.isolate(None, call).await
                 }
                 Err(error) => Ok(Err(error)),
@@ -154,6 +155,24 @@ impl Node {
         let skip = connection.receiver.skip_rest(frame);
         self.runtime.within(self.timeouts.failure_timeout, skip).await?;
         Err(CallError::Refused(denial.clone()))
+    }
+
+    /// Serves a request, and ends a transfer or a query if its caller is revoked meanwhile.
+    async fn route_until_revoked(
+        &self,
+        connection: &mut Connection,
+        request: Request,
+        caller: &Caller,
+    ) -> Served {
+        // The leader judges what is asked of it, and has been given the request by now.
+        let is_for_leader = matches!(request, Request::Ask(_));
+        tokio::select! {
+            biased;
+            served = self.route(connection, request, caller.clone()) => served,
+            denial = self.await_revocation(caller), if !is_for_leader => {
+                Err(CallError::Broken(denial))
+            }
+        }
     }
 
     /// Returns the reason once the caller's certificate is revoked. A node's never is.
@@ -220,7 +239,8 @@ impl Node {
                 let user = it.passed_on_for.clone().unwrap_or_else(|| caller.clone());
                 let user = if self.admit(&user).is_ok() { user.name() } else { "" };
                 let turn = self.intake.await_turn(user, &mut it);
-                let _place = Box::pin(connection.keep_waiting(turn)).await?;
+                let place = Box::pin(connection.keep_waiting(turn)).await?;
+                let users_place = place.as_ref().filter(|_| caller != Caller::Node);
                 let reply = async {
                     let response = match it.passed_on_for {
                         Some(caller) => follower.ask_own_leader(caller, it.client_request).await,
@@ -228,10 +248,12 @@ impl Node {
                     };
                     Ok(AskReply { response, timeouts: self.timeouts })
                 };
-                Box::pin(reply_with(&mut connection, reply)).await
+                let reply = Box::pin(wait_for(&mut connection, reply)).await?;
+                let send = async { Ok(connection.reply(Ok(reply)).await?) };
+                Box::pin(unless_wanted(users_place, send)).await
             }
             Request::ReadRanges(it) => {
-                let (traffic, _place) = match caller {
+                let (traffic, place) = match caller {
                     Caller::Node => (Traffic::PeerRead, None),
                     Caller::User(user) => {
                         let place = connection.keep_waiting(self.downloads.take(&user.name, 1));
@@ -239,12 +261,12 @@ impl Node {
                     }
                 };
                 let read = store.serve_read(Responder::new(connection, &it), it.ranges, traffic);
-                Box::pin(watchdog.guard(read)).await
+                unless_wanted(place.as_ref(), Box::pin(watchdog.guard(read))).await
             }
             Request::WriteObject(it) => {
                 let mut connection = Responder::new(connection, &it);
                 let WriteObject { object, durability, mut pin, sender } = it;
-                let mut _place = None;
+                let mut place = None;
                 if let Pin::Upload(upload) = pin {
                     let charge = async {
                         let turn = self.intake.await_short_turn(caller.name()).await;
@@ -252,7 +274,7 @@ impl Node {
                         drop(turn);
                         Ok(self.uploads.take(caller.name(), 1).await)
                     };
-                    _place = Some(Box::pin(wait_for(&mut connection, charge)).await?);
+                    place = Some(Box::pin(wait_for(&mut connection, charge)).await?);
                     pin = Pin::Upload(upload_key(caller.name(), upload));
                 }
                 let write = Box::pin(watchdog.guard(async {
@@ -264,7 +286,7 @@ impl Node {
                 // A silent sender would keep its permit to write, and hold up every other sender.
                 match sender {
                     Some(sender) => peers.unless_suspected(&sender, write).await,
-                    None => write.await,
+                    None => unless_wanted(place.as_ref(), write).await,
                 }
             }
             Request::WriteBatch(it) => {

@@ -5,7 +5,8 @@
 //! class blocks, so a single row does not queue behind that either.
 //!
 //! A client decides how slowly its rows arrive. So until they have, a query holds little more than
-//! the memory that is set aside for queries, and each user has only a share of that.
+//! the memory that is set aside for queries, and each user has only a share of that. If it is
+//! slow while others wait for memory, it gives way.
 
 use std::{cell::RefCell, sync::Arc};
 
@@ -46,7 +47,7 @@ struct Scoring {
     selections: Vec<Selection>,
     scores: Scores,
     permit: MemoryPermit,
-    _share: Share,
+    share: Share,
     memory: Arc<Memory>,
     rows_bytes: u64,
     table_bytes: u64,
@@ -74,8 +75,8 @@ impl QueryServer {
             memory: shared.memory.clone(),
             store: store.clone(),
             side_bytes,
-            small_queries: Shares::new(side_bytes / 2, 3),
-            large_queries: Shares::new(side_bytes / 2, 3),
+            small_queries: Shares::new(&shared.runtime, side_bytes / 2, 3),
+            large_queries: Shares::new(&shared.runtime, side_bytes / 2, 3),
             scorers: Arc::new(Semaphore::new(shared.spec.threads.div_ceil(2) as usize)),
         }
     }
@@ -91,16 +92,22 @@ impl QueryServer {
         let Score { blocks, work } = request;
         let reserve = self.reserve_memory(work, blocks.len(), user);
         let mut scoring = wait_for(&mut connection, reserve).await?;
-        connection.go_ahead().await?;
-        if let ScoreWork::Queries { bytes, .. } = work {
-            let sent = scoring.sent.insert(Buffer::zeroed(bytes as usize));
-            connection.receiver.receive_bytes(sent).await?;
-        }
+        let receive = async {
+            connection.go_ahead().await?;
+            if let ScoreWork::Queries { bytes, .. } = work {
+                let sent = scoring.sent.insert(Buffer::zeroed(bytes as usize));
+                connection.receiver.receive_bytes(sent).await?;
+            }
+            Ok(())
+        };
+        scoring.share.unless_wanted_or(|| self.memory.is_wanted(), receive).await?;
         let mut scoring = wait_for(&mut connection, self.score_blocks(scoring, &blocks)).await?;
         // A very long row's table is given back first, because the reply may be read slowly.
         scoring.selections.clear();
         scoring.permit.shrink_to(scoring.rows_bytes);
-        Ok(connection.reply(Ok(std::mem::take(&mut scoring.scores))).await?)
+        let scores = std::mem::take(&mut scoring.scores);
+        let send = async { Ok(connection.reply(Ok(scores)).await?) };
+        scoring.share.unless_wanted_or(|| self.memory.is_wanted(), send).await
     }
 
     /// Takes all of a request's memory at once, so that two requests cannot wait for each other's.
@@ -122,8 +129,12 @@ impl QueryServer {
         let bytes = rows_bytes + table_bytes;
         let shares =
             if bytes <= SMALL_QUERY_BYTES { &self.small_queries } else { &self.large_queries };
-        let _share = shares.take(user, bytes).await;
-        let permit = self.memory.permit(bytes.min(side_bytes.max(5 * MAX_BATCH_BYTES))).await;
+        let share = shares.take(user, bytes).await;
+        let bytes = bytes.min(side_bytes.max(5 * MAX_BATCH_BYTES));
+        let permit = match share.is_privileged() {
+            true => self.memory.permit(bytes).await,
+            false => self.memory.permit_patiently(bytes).await,
+        };
         let (permit, memory) = (permit.map_err(|failure| failure.error)?, self.memory.clone());
         let (sent, selections, scores) = Default::default();
         Ok(Scoring {
@@ -132,7 +143,7 @@ impl QueryServer {
             selections,
             scores,
             permit,
-            _share,
+            share,
             memory,
             rows_bytes,
             table_bytes,

@@ -165,3 +165,30 @@ fn a_node_started_by_hand_joins_and_keeps_its_page_behind_the_credentials() {
     cluster.json("cluster forget extra");
     cluster_when(&cluster, |status| column(&status["nodes"], "name") == ["node-0"]);
 }
+
+#[test]
+fn a_second_node_of_one_name_is_refused() {
+    let cluster = Cluster::start(TINY, 2, "--memory 128MiB --threads 1");
+    let addresses = || Vec::from_iter(cluster.nodes().iter().map(|node| node["address"].clone()));
+    let (before, mut twins) = (addresses(), Vec::new());
+    // One of the two is the leader.
+    for node in 0..2 {
+        let line = fs::read_to_string(format!("/proc/{}/cmdline", cluster.pid(node))).unwrap();
+        let mut words = Vec::from_iter(line.split_terminator('\0').skip(1));
+        let (folder, log) = (format!("twin-{node}"), cluster.path(&format!("twin-{node}.log")));
+        for (option, value) in
+            [("--dir", &*folder), ("--listen", "127.0.0.1:0"), ("--web", "127.0.0.1:0")]
+        {
+            let at = words.iter().position(|word| *word == option).unwrap();
+            words[at + 1] = value;
+        }
+        let twin = cluster.command("").args(words).stderr(fs::File::create(&log).unwrap()).spawn();
+        twins.push(ByHand(twin.unwrap()));
+        eventually(|| match fs::read_to_string(&log).unwrap() {
+            said if said.contains(&format!("two running nodes are called node-{node}")) => Ok(()),
+            said => Err(said),
+        });
+    }
+    cluster.text("submit data/train --epochs 1 --wait");
+    assert_eq!(addresses(), before);
+}

@@ -2,13 +2,14 @@
 
 use std::{
     fs::{self, File},
-    os::unix::fs::symlink,
-    process::Command,
+    os::{fd::AsRawFd, unix::fs::symlink},
+    path::Path,
+    process::{Command, Stdio},
 };
 
 use serde_json::Value;
 
-use crate::harness::{Cluster, MEDIUM, TINY, files_under};
+use crate::harness::{Cluster, MEDIUM, TINY, eventually, files_under};
 
 fn joined_parts(cluster: &Cluster) -> String {
     let mut parts = files_under(&cluster.path("data/train"));
@@ -175,4 +176,39 @@ fn held_out_files_that_are_cut_are_scored_as_evaluate_scores_them() {
         assert_eq!(done["validation"]["done"]["rows"], 100_000);
         assert_eq!(done["validation"]["done"]["log_loss"], expected(&done)["log_loss"]);
     }
+}
+
+/// A lease on a file holds up whoever opens it for 45 s, as a lost NFS server does for ever.
+fn make_hang(path: &Path) -> File {
+    const F_SETSIG: libc::c_int = 10;
+    fs::write(path, "1 1:1\n2 2:1\n").unwrap();
+    let file = File::options().read(true).write(true).open(path).unwrap();
+    // The holder of a lease is sent a signal, and this one is ignored by default.
+    for (command, value) in [(F_SETSIG, libc::SIGURG), (libc::F_SETLEASE, libc::F_WRLCK)] {
+        // SAFETY: the descriptor is open, and both commands take an integer.
+        assert_eq!(unsafe { libc::fcntl(file.as_raw_fd(), command, value) }, 0);
+    }
+    file
+}
+
+#[test]
+fn a_source_file_that_hangs_stops_no_other_job() {
+    let cluster = Cluster::start(TINY, 2, "--memory 128MiB --threads 1");
+    let mut leases = Vec::new();
+    for job in 1..=24 {
+        leases.push(make_hang(&cluster.path(&format!("hung-{job}.svm"))));
+        let mut submit = cluster.command(&format!("submit hung-{job}.svm --shared"));
+        let mut submit = submit.stderr(Stdio::null()).spawn().unwrap();
+        let status = || cluster.command(&format!("status {job}")).output().unwrap().status;
+        eventually(|| status().success().then_some(()).ok_or("it is not submitted".into()));
+        submit.kill().and_then(|()| submit.wait()).unwrap();
+        // The last few are left to hang.
+        if job <= 20 {
+            cluster.text(&format!("cancel {job}"));
+        }
+    }
+    cluster.text("submit data/train --epochs 1 --wait");
+    assert!(cluster.json("status 24")["state"] != "done", "the leases have run out");
+    drop(leases);
+    cluster.text("submit data/train --shared --epochs 1 --wait");
 }

@@ -102,6 +102,8 @@ pub struct Summary {
     /// The numbers of labelled texts that have each of the shapes of a header.
     pub(crate) rows_like_names: u64,
     pub(crate) rows_like_phrases: u64,
+    /// How many of those are the first lines of their files.
+    pub(crate) first_lines_like_headers: u64,
 }
 
 impl Summary {
@@ -153,6 +155,8 @@ impl Summary {
         self.doubtful_values.merge(other.doubtful_values);
         self.rows_like_names = self.rows_like_names.saturating_add(other.rows_like_names);
         self.rows_like_phrases = self.rows_like_phrases.saturating_add(other.rows_like_phrases);
+        self.first_lines_like_headers =
+            self.first_lines_like_headers.saturating_add(other.first_lines_like_headers);
         for (ours, theirs) in [
             (&mut self.first_nan_label, other.first_nan_label),
             (&mut self.first_hiding_rows, other.first_hiding_rows),

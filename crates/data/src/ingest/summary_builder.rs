@@ -97,6 +97,8 @@ impl SummaryBuilder {
         let key = *key;
         self.summary.rows_like_names += u64::from(row.shape == LineShape::Names);
         self.summary.rows_like_phrases += u64::from(row.shape == LineShape::Phrases);
+        self.summary.first_lines_like_headers +=
+            u64::from(row.is_first_line && row.shape != LineShape::Other);
         if let Some(lines) = &row.hidden_rows {
             self.summary.doubtful_values.add(lines, place());
         }

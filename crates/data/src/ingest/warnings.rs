@@ -18,9 +18,11 @@ const MOST_ROWS_NAMED: usize = 2;
 /// With fewer rows than this there is no warning about too many labels, because a tiny example has
 /// few rows in each class whatever its labels are.
 const FEWEST_ROWS_TO_JUDGE: u64 = 20;
-/// A first line stands out if under this share of the other rows are like it, and there are at least
-/// this many of those.
+/// A first line stands out if the chance that any file starts with such a row is under this.
+const UNLIKELY: f64 = 0.01;
+/// A line of phrases must also have a shape that under this share of the rows have.
 const UNUSUAL_SHARE: f64 = 0.05;
+/// Fewer rows than this show neither.
 const FEWEST_ROWS_TO_STAND_OUT_FROM: u64 = 8;
 /// A summary keeps this many quoted values whose lines may be rows.
 const MOST_DOUBTFUL_VALUES: usize = 32;
@@ -147,9 +149,12 @@ impl Summary {
         let lone = share(self.labels.iter().filter(|(_, total)| total.rows == 1).count() as u64);
         let is_word = |label: &&str| !is_number_label(label);
         let are_numbers = self.labels.keys().filter(is_word).count() == first_lines().count();
+        let is_unlikely =
+            |alike: f64| self.first_lines_like_headers as f64 * lone * alike < UNLIKELY;
+        let short = share(self.rows_like_names.saturating_add(self.rows_like_phrases));
         let stands_out = |shape| match shape {
-            LineShape::Names => lone * share(self.rows_like_names) < UNUSUAL_SHARE,
-            _ => share(self.rows_like_names.saturating_add(self.rows_like_phrases)) < UNUSUAL_SHARE,
+            LineShape::Names => is_unlikely(share(self.rows_like_names)),
+            _ => is_unlikely(short) && short < UNUSUAL_SHARE,
         };
         let is_header = |it: &&Suspect| match it.rows {
             1 => others >= FEWEST_ROWS_TO_STAND_OUT_FROM && (are_numbers || stands_out(it.shape)),

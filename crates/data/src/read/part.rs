@@ -110,8 +110,15 @@ pub fn list_parts_through(paths: &[impl AsRef<Path>], access: FileAccess) -> Res
         let found = list_one(path.as_ref(), access)?;
         entries.extend(found.into_iter().map(|entry| (absolute(&entry.name), entry)));
     }
-    entries.sort_by(|a, b| compare_names(&a.0, &b.0));
-    if let Some(twins) = entries.windows(2).find(|pair| pair[0].0 == pair[1].0) {
+    // Two files have one full name if a path has `link/..` in it. Their real paths tell them apart.
+    let real = |entry: &Entry| std::fs::canonicalize(&*access(&entry.name).ok()?).ok();
+    let order = |a: &(String, Entry), b: &(String, Entry)| {
+        compare_names(&a.0, &b.0).then_with(|| real(&a.1).cmp(&real(&b.1)))
+    };
+    entries.sort_by(order);
+    let are_twins =
+        |pair: &&[(String, Entry)]| pair[0].0 == pair[1].0 && order(&pair[0], &pair[1]).is_eq();
+    if let Some(twins) = entries.windows(2).find(are_twins) {
         return Err(Error::bad_input("the file is given twice").at(&twins[1].1.name));
     }
     let describe = |(_, entry)| describe(entry, access);

@@ -24,7 +24,6 @@ use crate::{Holding, ValueCounts};
 
 /// Sample weights are added up in fixed point, so they need an upper bound.
 const LARGEST_WEIGHT: f32 = 1e12;
-const LONGEST_LABEL_BYTES: usize = 4096;
 
 /// A row as it was read from a file, before a catalogue has given numbers to its label and its
 /// features.
@@ -139,6 +138,16 @@ impl RowId {
         }
     }
 
+    /// The id as text. It fails if it is not UTF-8, because replacing bytes could make two ids one.
+    pub fn to_text(&self) -> Result<String> {
+        String::from_utf8(self.to_bytes().into()).map_err(|error| {
+            Error::bad_input(format!(
+                "the id `{}` is not UTF-8; convert the ids, or write a .csv file with --out",
+                error.as_bytes().escape_ascii()
+            ))
+        })
+    }
+
     pub(crate) fn of(cell: Cell) -> Self {
         match cell {
             Cell::Missing => Self::Missing,
@@ -246,11 +255,7 @@ impl RawRow {
             )));
         }
         self.weight = self.weight.abs();
-        if self.label.len() > LONGEST_LABEL_BYTES {
-            return Err(Error::bad_input(format!(
-                "the label is over {LONGEST_LABEL_BYTES} bytes; check that the right column holds it"
-            )));
-        }
+        cell::check_label_length(self.label.len())?;
         if self.is_text() {
             return Ok(());
         }

@@ -209,6 +209,13 @@ fn a_few_swallowed_rows_are_known_by_their_labels() {
         assert_eq!(upload(&path, 9, 99, &trusting), Ok(data.hash()));
         assert_eq!(answers(&path, Format::MultilineCsv), Ok(2));
     }
+    for row in ["1,\"I paid\n1,299\"", "\"1\",\"paid\n1,a 5\"", "1,\"\"\"wow\"\"\n1,a 5\""] {
+        for first in ["label", "id"] {
+            let path = folder.write("a.csv", format!("{first},text\n2,red\n{row}\n"));
+            assert_eq!(answers(&path, Format::Auto), Ok(2), "{row}");
+            assert!(first == "id" || load_with(&path, &read).is_ok(), "{row}");
+        }
+    }
     let unlabelled = folder.write("a.csv", "id,text\n1,\"big\n2,red\n3,nail 5\"\n");
     assert!(folder.refusal(answers(&unlabelled, Format::Auto)).contains("the next 2 lines"));
     for value in ["12 Main St\nSalem, OR 97301", "so?\nb, of course", "track\n52.1,13.4\n52.2,13.5"]

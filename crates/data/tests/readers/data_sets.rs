@@ -361,3 +361,29 @@ fn a_model_that_was_trained_on_rounded_numbers_still_rounds_them() {
         assert_eq!((row.class, row.features.len()), expected);
     }
 }
+
+#[test]
+fn a_path_through_a_link_and_back_may_name_another_file() {
+    let folder = Folder::new();
+    let (here, there) =
+        (folder.write("here/a.tsv", LINES), folder.write("there/a.tsv", "a\tred\n"));
+    fs::create_dir(folder.path().join("there/deep")).unwrap();
+    std::os::unix::fs::symlink("../there/deep", here.with_file_name("link")).unwrap();
+    let through_link = here.with_file_name("link/../a.tsv");
+    for paths in [[&here, &through_link], [&through_link, &here]] {
+        assert_eq!(Vec::from_iter(list_parts(&paths).unwrap().iter().map(|it| it.bytes)), [44, 6]);
+    }
+    let twice = list_parts(&[&there, &there.with_file_name("deep/../a.tsv")]);
+    assert!(folder.refusal(twice).contains("given twice"));
+}
+
+#[test]
+fn one_of_many_files_may_well_start_with_a_rare_label_and_one_word() {
+    let folder = Folder::new();
+    for part in 0..50 {
+        let label = |row| if row == part { format!("rare{part}") } else { format!("c{}", row % 2) };
+        let rows = (0..200).map(|row| format!("{}\tw{}\n", label(row), row % 2));
+        folder.write(&format!("part-{part}.tsv"), String::from_iter(rows));
+    }
+    assert_eq!(load(folder.path()).unwrap().catalogue().shape().rows, 10_000);
+}

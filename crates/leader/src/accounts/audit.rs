@@ -9,7 +9,7 @@ use rotamax_wire::{AuditAction, AuditEvent, limits::MAX_MESSAGE_BYTES};
 
 /// At most this many events are kept, because every new leader reads them all.
 const MAX_EVENTS: usize = 20_000;
-/// They must also fit in one response, however long the names in them are.
+/// They may also take only this much, however long the names in them are.
 const MAX_BYTES: usize = MAX_MESSAGE_BYTES / 8 * 7;
 
 /// Returns a bound on what an event takes in a message.
@@ -49,11 +49,14 @@ impl AuditLog {
         group.events.push_back(event);
     }
 
-    /// Every event that is kept, oldest first.
-    pub fn events(&self) -> Vec<AuditEvent> {
-        let mut events: Vec<_> = self.groups.values().flat_map(|it| &it.events).cloned().collect();
+    /// The oldest `most` of the events whose numbers are greater than `after`, in order.
+    pub fn events(&self, after: u64, most: usize) -> Vec<AuditEvent> {
+        let of_groups = self.groups.values().flat_map(|Group { events, .. }| {
+            events.range(events.partition_point(|event| event.number <= after)..).take(most)
+        });
+        let mut events = Vec::from_iter(of_groups);
         events.sort_by_key(|event| event.number);
-        events
+        events.into_iter().take(most).cloned().collect()
     }
 
     /// How many events are kept.
@@ -100,7 +103,7 @@ mod tests {
                 while log.drop_one_if_over_limit().is_some() {}
             }
         }
-        let events = log.events();
+        let events = log.events(0, usize::MAX);
         assert!(events.iter().map(|it| it.detail.len() + 20).sum::<usize>() < MAX_MESSAGE_BYTES);
         assert_eq!(events.iter().filter(|it| it.user.as_deref() == Some("ann")).count(), 9000);
     }

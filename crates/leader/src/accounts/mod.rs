@@ -214,8 +214,8 @@ impl Accounts {
         }
     }
 
-    /// Every audit event that is kept, oldest first.
-    pub fn events(&self) -> Vec<AuditEvent> {
-        self.audit.events()
+    /// A page of the audit events that are kept, oldest first.
+    pub fn events(&self, after: u64) -> Vec<AuditEvent> {
+        self.audit.events(after, rotamax_wire::ListEvents::PAGE_EVENTS)
     }
 }

@@ -53,7 +53,7 @@ fn a_repeated_request_is_not_recorded_and_does_not_undo_a_revocation() {
     let (mut accounts, mut cluster) =
         after([add_ann(77), revoke.clone(), revoke, add_ann(77), expiry.clone(), expiry]);
     accounts.authenticate(&mut cluster, &certificate("ann", 77)).unwrap_err();
-    let actions = Vec::from_iter(accounts.events().iter().map(|event| event.action));
+    let actions = Vec::from_iter(accounts.events(0).iter().map(|event| event.action));
     assert_eq!(actions, [AuditAction::AddUser, AuditAction::RevokeUser, AuditAction::SetPolicy]);
 }
 

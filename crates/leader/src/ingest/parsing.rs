@@ -512,6 +512,23 @@ mod tests {
         }
     }
 
+    #[test]
+    fn files_that_hang_leave_another_job_a_place() {
+        let (cluster, submission) = (&mut cluster_of([spec(0)]), &submission());
+        let steps = &mut StepScheduler::new(false);
+        let cx = &mut Context { cluster, submission, steps, waiting_for: None, ended: Vec::new() };
+        let threads = spec(0).threads as usize;
+        let jobs = [1, 2, 3].map(|job| {
+            let pieces = vec![Input::new(Piece::whole("a", 100), Origin::Anywhere); threads + 5];
+            let mut parsing = Parsing::new(cx.cluster, pieces, ReadOptions::default());
+            rotamax_base::JobScope::enter(Some(job), || parsing.require_summary(cx)).unwrap();
+            parsing
+        });
+        let running =
+            |job: &Parsing| (0..job.piece_count()).filter(|&it| job.is_running(it)).count();
+        assert_eq!(jobs.each_ref().map(running), [threads + 1, 1, 1]);
+    }
+
     /// Its chunks are compared instead, so a file with the same bytes and a new time still serves.
     #[test]
     fn only_the_first_parsing_of_a_piece_demands_the_version_that_was_listed() {

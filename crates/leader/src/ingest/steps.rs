@@ -264,7 +264,7 @@ impl StepScheduler {
             return None;
         }
         let free = nodes.into_iter().filter(|member| {
-            cluster.tasks.ingest_steps(member) <= member.spec.threads
+            cluster.tasks.has_place_for_step(member)
                 && cluster.tasks.free_memory_bytes(member) >= bytes
         });
         // The tie is broken differently each time, so that a retry goes elsewhere.

@@ -18,6 +18,8 @@ pub(crate) struct Member {
     pub memory_bytes: u64,
     /// The node's connection to this leader, if it has one.
     pub session: Option<SessionId>,
+    /// The incarnation whose session this one's has replaced, if it has replaced another's.
+    pub(super) replaced: Option<u64>,
     /// Whether the node is in a session and has reported every copy on its disk.
     pub up: bool,
     /// When the node's last session ended. It is meaningful only while the node is not up.
@@ -62,6 +64,7 @@ impl Member {
             memory_bytes: spec.memory_bytes,
             spec,
             session: None,
+            replaced: None,
             up: false,
             down_since: now,
             clock_origin: None,

@@ -26,7 +26,9 @@ use std::{
 
 use rotamax_base::{Digest, Error, ErrorKind, Result};
 use rotamax_planner::{ASSUMED_LEADER_CORES, Overhead, task_budget_bytes};
-use rotamax_wire::{BlockRun, Command, Failure, NodeMetrics, NodeName, NodeSpec, Object, Timeouts};
+use rotamax_wire::{
+    BlockRun, Command, Failure, NodeMetrics, NodeName, NodeSpec, Object, Peer, Timeouts,
+};
 
 pub(crate) use self::member::Member;
 use crate::{Action, SessionId, throughput::slow_links};
@@ -51,6 +53,8 @@ const NODES_FOR_A_FULL_TIME_LEADER: usize = 100;
 pub(crate) struct Membership {
     /// The node that this leader runs on.
     leader: NodeName,
+    /// The incarnation of its process, if that is known.
+    leader_incarnation: Option<u64>,
     leader_cores: u32,
     timeouts: Timeouts,
     now: Duration,
@@ -90,6 +94,7 @@ impl Membership {
     pub fn new(leader: NodeName, timeouts: Timeouts, now: Duration) -> Self {
         Self {
             leader,
+            leader_incarnation: None,
             leader_cores: ASSUMED_LEADER_CORES,
             timeouts,
             now,
@@ -205,6 +210,10 @@ impl Membership {
         self.leader_cores = cores;
     }
 
+    pub fn set_leader_incarnation(&mut self, incarnation: u64) {
+        self.leader_incarnation = Some(incarnation);
+    }
+
     // The hash ring.
 
     /// The nodes that are up, in a circular order that is unrelated to their names. A node's copies
@@ -230,6 +239,36 @@ impl Membership {
     /// Adds a member that an earlier leader recorded. It counts as down until it joins.
     pub fn restore(&mut self, spec: NodeSpec) {
         self.members.insert(spec.peer.name.clone(), Member::new(spec, self.now));
+    }
+
+    /// Fails if another running process has this node's name.
+    ///
+    /// A node that has restarted replaces its former session at once, if it has the same address. If
+    /// the replaced process then calls again, it was no former one. From another address, a node must
+    /// wait until the session has ended or missed its heartbeats.
+    pub fn check_name_is_free(&self, spec: &NodeSpec) -> Result<()> {
+        let Peer { name, address } = &spec.peer;
+        let member = self.get(name).filter(|it| it.session.is_some() && !it.is_suspected());
+        let is_taken = match self.leader_incarnation.filter(|_| *name == self.leader) {
+            Some(incarnation) => incarnation != spec.incarnation,
+            None => member.is_some_and(|it| {
+                it.spec.incarnation != spec.incarnation
+                    && (it.spec.peer.address != *address || it.replaced == Some(spec.incarnation))
+            }),
+        };
+        if !is_taken {
+            return Ok(());
+        }
+        let other = member.map_or("the leader's address", |it| &it.spec.peer.address);
+        Err(Error::denied(format!(
+            "two running nodes are called {name}, one at {other} and this one at {address}; give \
+             each its own --name"
+        )))
+    }
+
+    /// Notes that a node's new session has replaced that of this incarnation.
+    pub fn note_replaced(&mut self, node: &NodeName, incarnation: u64) {
+        self.get_mut(node).replaced = Some(incarnation);
     }
 
     /// Begins a node's session. The caller must first end any session that the node still has.

@@ -154,7 +154,7 @@ impl RequestHandler<'_> {
                 Ok(())
             }),
             R::ListUsers(it) => it.answer(|_| Ok(self.list_users())),
-            R::ListEvents(it) => it.answer(|_| Ok(self.accounts.events())),
+            R::ListEvents(it) => it.answer(|it| Ok(self.accounts.events(it.after))),
         }
     }
 

@@ -103,6 +103,8 @@ struct Load {
     ingest_steps: u32,
     /// The part of `memory_bytes` that those steps hold.
     ingest_bytes: u64,
+    /// Those of the steps that read a user's own files, each with its job.
+    reading_files: BTreeMap<FencingToken, Option<JobId>>,
     /// Retired tokens that the node has not been told to release yet, each with whether its task is
     /// an accumulator.
     postponed: Vec<(FencingToken, bool)>,
@@ -159,6 +161,9 @@ impl Tasks {
 
         self.last_token.serial += 1;
         let token = self.last_token;
+        if matches!(&task, Task::Ingest(ingest) if ingest.step.users_path().is_some()) {
+            load.reading_files.insert(token, job);
+        }
         let live = LiveTask {
             job,
             node: node.clone(),
@@ -280,6 +285,7 @@ impl Tasks {
             let Some(load) = self.loads.get_mut(&task.session) else { continue };
             load.memory_bytes -= task.memory_bytes;
             load.ingest_steps -= u32::from(task.is_ingest);
+            load.reading_files.remove(&token);
             load.ingest_bytes -= u64::from(task.is_ingest) * task.memory_bytes;
             let has_run = matches!(&task.result, Some(Ok(Outcome::Stage(end))) if matches!(**end, StageEnd::Ran { .. }));
             if has_run || members[&task.node].is_suspected() {
@@ -325,6 +331,16 @@ impl Tasks {
     pub fn ingest_memory_bytes(&self, member: &Member) -> u64 {
         let held = self.load(member).map_or(0, |load| load.memory_bytes - load.ingest_bytes);
         task_budget_bytes(member.memory_bytes).saturating_sub(held)
+    }
+
+    /// Whether the member may be given another step of ingest for the job of the current
+    /// [`JobScope`]. It may run one more than it has threads. Reading a user's files may hang, so
+    /// other jobs' reading never takes that last place.
+    pub fn has_place_for_step(&self, member: &Member) -> bool {
+        let (job, threads) = (JobScope::current().job(), member.spec.threads);
+        let reading = self.load(member).into_iter().flat_map(|load| load.reading_files.values());
+        let of_others = reading.filter(|&&other| other != job).count() as u32;
+        self.ingest_steps(member) - of_others + of_others.min(threads) <= threads
     }
 
     /// The number of steps of ingest that the member has been given.

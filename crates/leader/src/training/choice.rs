@@ -163,11 +163,32 @@ impl Training {
         let held = BTreeSet::from_iter(self.nodes().cloned());
         offer.free.retain(|node| !held.contains(node));
         let most = offer.share.max(held.len());
-        if !self.plan(cluster, committed_epochs, &offer.free, most) && !offer.last_resort.is_empty()
-        {
-            let mut all = [offer.free, offer.last_resort].concat();
-            self.sort_best_first(cluster, &mut all);
-            self.plan(cluster, committed_epochs, &all, most);
+        if self.plan(cluster, committed_epochs, &offer.free, most) {
+            return;
+        }
+        let has_last_resort = !offer.last_resort.is_empty();
+        let mut all = [offer.free, offer.last_resort].concat();
+        self.sort_best_first(cluster, &mut all);
+        if !(has_last_resort && self.plan(cluster, committed_epochs, &all, most)) {
+            self.plan_on_largest(cluster, committed_epochs, &all, most);
+        }
+    }
+
+    /// Gives up small nodes for larger free ones. A job whose share is full may have lost the only
+    /// node that can combine its split laps, and have filled its place with a smaller one.
+    fn plan_on_largest(
+        &mut self,
+        cluster: &mut Cluster,
+        committed_epochs: &CommittedEpochs,
+        free: &[NodeName],
+        most: usize,
+    ) {
+        let mut nodes = Vec::from_iter(self.nodes().chain(free).cloned());
+        nodes.sort_by_key(|node| std::cmp::Reverse(cluster.members[node].memory_bytes));
+        let left_out = nodes.split_off(most.min(nodes.len()));
+        let given_up = || left_out.iter().filter(|node| self.holds(node));
+        if given_up().next().is_some() && given_up().all(|node| self.can_give_up(cluster, node)) {
+            self.plan_on(cluster, committed_epochs, nodes, most);
         }
     }
 
@@ -190,7 +211,17 @@ impl Training {
         free: &[NodeName],
         most: usize,
     ) -> bool {
-        let mut nodes = Vec::from_iter(self.nodes().chain(free).take(most).cloned());
+        let nodes = Vec::from_iter(self.nodes().chain(free).take(most).cloned());
+        self.plan_on(cluster, committed_epochs, nodes, most)
+    }
+
+    fn plan_on(
+        &mut self,
+        cluster: &mut Cluster,
+        committed_epochs: &CommittedEpochs,
+        mut nodes: Vec<NodeName>,
+        most: usize,
+    ) -> bool {
         // Neighbours in this list share slices. The hash ring's order is unrelated to the nodes'
         // names, which often follow their machines.
         nodes.sort_by_cached_key(|node| cluster.members.place_in_hash_ring(node));

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, path::Path};
 
 use rotamax_base::{Error, Result};
-use rotamax_data::{QueryOptions, RowReader, UnseenValues};
+use rotamax_data::{QueryOptions, RowReader, UnseenValues, rounded_label};
 use serde::Serialize;
 
 use super::{
@@ -16,6 +16,8 @@ use crate::{Answer, Answers, Batches, Coverage, CoverageCurve, EVALUATED_TOP, Sc
 const ENOUGH_ROWS: u64 = 200;
 /// With this many [`ChanceTest::telling_rows`], any model that is of use beats chance.
 const ENOUGH_TELLING_ROWS: u64 = 100;
+/// With fewer than this, even a good model may not.
+const FEWEST_TELLING_ROWS: u64 = 16;
 
 /// The figures of two models on the same test rows.
 #[derive(Clone, Debug, Serialize)]
@@ -119,7 +121,9 @@ impl TestSet {
         let mut counts = Counts::default();
         loop {
             match (old_answers.next_answer()?, new_answers.next_answer()?) {
-                (Some(a), Some(b)) if a.label == b.label => counts.add([(old, &a), (new, &b)]),
+                (Some(a), Some(b)) if are_one_label(&a.label, &b.label) => {
+                    counts.add([(old, &a), (new, &b)])
+                }
                 (None, None) if old_answers.bad_rows() == new_answers.bad_rows() => {
                     let [old, new] = [&old_answers, &new_answers].map(Answers::unseen_values);
                     return counts.finish(new_answers.bad_rows(), OldAndNew { old, new });
@@ -132,6 +136,11 @@ impl TestSet {
             }
         }
     }
+}
+
+/// Whether two models may have read these from one cell. An earlier model rounds long numbers.
+fn are_one_label(a: &str, b: &str) -> bool {
+    a == b || rounded_label(a).as_deref() == Some(b) || rounded_label(b).as_deref() == Some(a)
 }
 
 #[derive(Default)]
@@ -184,7 +193,7 @@ impl<'a> Counts<'a> {
         let has_label = old.class.or(new.class).is_some();
         self.blank_rows += u64::from(has_label && !old.has_features && !new.has_features);
         self.changed += u64::from(old_label != new_label);
-        let label = self.by_label.entry(old.label.clone()).or_default();
+        let label = self.by_label.entry(new.label.clone()).or_default();
         label.rows += 1;
         match (old.is_in_top(1), new.is_in_top(1)) {
             (true, true) => label.both_right += 1,
@@ -222,7 +231,12 @@ impl<'a> Counts<'a> {
     /// that is nearly all unknown still has a few known terms, so its rows are not blank.
     fn check_understood(&self, unseen: &OldAndNew<Vec<UnseenValues>>) -> Result<()> {
         let strange = unseen.old.iter().chain(&unseen.new).find_map(|it| it.warning.as_ref());
-        match strange.filter(|_| !self.chance.iter().any(ChanceTest::beats_chance)) {
+        // With nearly one label no model can beat chance, and being mostly right has to do.
+        let Paired { old, new, .. } = self.top1.shares();
+        let is_understood = self.chance.iter().any(ChanceTest::beats_chance)
+            || (self.chance.iter().all(|it| it.telling_rows() < FEWEST_TELLING_ROWS)
+                && old.value.max(new.value) > 0.5);
+        match strange.filter(|_| !is_understood) {
             None => Ok(()),
             Some(warning) => Err(Error::bad_input(format!(
                 "the test rows say nothing about the models, because neither does better on them \

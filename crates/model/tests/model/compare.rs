@@ -115,3 +115,14 @@ fn rows_on_which_both_models_only_guess_give_no_verdict() {
     let comparison = test(&new, shuffled, 500).unwrap();
     assert!(comparison.why_no_verdict().is_some() && comparison.warnings().count() == 1);
 }
+
+#[test]
+fn a_model_that_rounds_long_numbers_can_be_compared_with_one_that_does_not() {
+    let old = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("tests/format-1/numbers");
+    let old = rotamax_model::LocalModel::open(&old, None).unwrap();
+    let new = lookup(&["cup", "3E-401"], Config::default());
+    fs::write(new.path("test.svm"), "cup 0:1\n3E-401 1:1\n").unwrap();
+    let data = [new.path("test.svm")];
+    let comparison = compare(("old", &old), ("new", &new.model()), &data, Format::Auto).unwrap();
+    assert_eq!(comparison.test.unwrap().top1.new.value, 1.0);
+}

@@ -9,6 +9,7 @@ mod numbering;
 mod parse;
 mod schedule;
 mod shuffle;
+mod source_threads;
 mod sources;
 #[cfg(test)]
 mod tests;
@@ -28,7 +29,10 @@ use rotamax_wire::{
     StoredSummary, Timeouts,
 };
 
-use self::sources::{Gathered, Indexes, MovedSources, SourceReader};
+use self::{
+    source_threads::SourceThreads,
+    sources::{Gathered, Indexes, MovedSources, SourceReader},
+};
 use crate::{
     host::{Machine, Shared},
     memory::{GrowingPermit, Memory, Need},
@@ -36,7 +40,8 @@ use crate::{
     store::ObjectStore,
 };
 
-/// Runs the steps of ingest. Between steps it remembers only which of their sources have moved.
+/// Runs the steps of ingest. Between steps it remembers only which of their sources have moved,
+/// and which files have not answered.
 pub(crate) struct Ingester {
     timeouts: Timeouts,
     runtime: Arc<dyn Runtime>,
@@ -45,6 +50,7 @@ pub(crate) struct Ingester {
     store: Arc<ObjectStore>,
     peers: Arc<PeerClient>,
     moved_sources: MovedSources,
+    source_threads: SourceThreads,
 }
 
 impl Ingester {
@@ -57,6 +63,7 @@ impl Ingester {
             store: store.clone(),
             peers: peers.clone(),
             moved_sources: MovedSources::default(),
+            source_threads: SourceThreads::new(shared),
         }
     }
 
@@ -72,6 +79,9 @@ impl Ingester {
         step: IngestStep,
         memory_bytes: u64,
     ) -> Result<StepOutput, Failure> {
+        if let Some(path) = step.users_path() {
+            self.source_threads.await_turn(path).await?;
+        }
         let permit = GrowingPermit::new(self.memory.permit(memory_bytes).await?);
         let cx = &StepContext { ingester: self, token, permit };
         match &step {
@@ -123,6 +133,17 @@ impl StepContext<'_> {
     async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         let permit = self.permit.clone();
         self.ingester.runtime.blocking(move || (work(), permit).0).await
+    }
+
+    /// Like [`compute`](Self::compute), for work that reads a user's own files if `path` names any.
+    async fn read<T: Send + 'static>(
+        &self,
+        path: Option<&str>,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Failure> {
+        let Some(path) = path else { return Ok(self.compute(work).await) };
+        let read = self.ingester.source_threads.read(path, &self.permit, work).await;
+        read.map_err(|error| self.permit.take_shortage().unwrap_or(error.into()))
     }
 
     async fn fetch(&self, object: &Located) -> Result<Buffer, Failure> {

@@ -63,7 +63,7 @@ fn unreadable(error: Error) -> Error {
 pub(super) async fn list(cx: &StepContext<'_>, step: &ListParts) -> Result<Vec<Part>, Failure> {
     let (machine, paths) = (cx.ingester.machine.clone(), step.paths.clone());
     let list = move || list_parts_through(&paths, &|name| machine.readable(name));
-    Ok(cx.compute(list).await.map_err(unreadable)?)
+    Ok(cx.read(step.users_path(), list).await?.map_err(unreadable)?)
 }
 
 /// Parses one piece, and saves its chunks and its summary. If the step has an `excess`, it only
@@ -91,7 +91,8 @@ pub(super) async fn parse(cx: &StepContext<'_>, step: &Parse) -> Result<Parsed, 
     });
     let opening = work.clone();
     let open = move || opening.open().map_err(|error| opening.explain(error));
-    let mut parser = cx.compute(open).await?;
+    let path = step.users_path();
+    let mut parser = cx.read(path, open).await??;
     if let Some(search) = &step.excess {
         work.permit
             .set(Need::Fixed, READER_BYTES + 6 * search.object.bytes)
@@ -101,7 +102,7 @@ pub(super) async fn parse(cx: &StepContext<'_>, step: &Parse) -> Result<Parsed, 
             let search: ExcessSearch = postcard::from_bytes(&search).map_err(Error::damaged)?;
             Err(work.explain(search.find_row(&mut parser)))
         };
-        return cx.compute(find).await;
+        return cx.read(path, find).await?;
     }
 
     let (mut chunks, mut rows) = (Vec::new(), 0);
@@ -113,14 +114,15 @@ pub(super) async fn parse(cx: &StepContext<'_>, step: &Parse) -> Result<Parsed, 
                 Err(error) => Err(work.explain_with_forecast(error, parser)),
             };
         let chunk;
-        (chunk, parser) = cx.compute(next).await?;
+        (chunk, parser) = cx.read(path, next).await??;
         let Some(chunk) = chunk else { break };
         rows += chunk.rows;
         let saved = save_chunk(cx, chunk, step).await;
         chunks.push(saved.map_err(|it| Failure { error: it.error.at(&step.piece.name), ..it })?);
     }
     let nonzeros = parser.most_nonzeros();
-    let (was_touched, summary) = cx.compute(move || (parser.was_touched(), parser.finish())).await;
+    let (was_touched, summary) =
+        cx.read(path, move || (parser.was_touched(), parser.finish())).await?;
     if step.keep != Keep::Nothing {
         let summary = cx.save_summary(summary, step.part_bytes, &step.to).await?;
         return Ok(Parsed { chunks, rows, summary, was_touched, limits: None });
@@ -175,7 +177,6 @@ async fn save_chunk(
 
 impl Parsing {
     fn open(self: &Arc<Self>) -> Result<Parser<'static>> {
-        self.permit.set(Need::Fixed, READER_BYTES)?;
         self.opened.store(0, Relaxed);
         let reader = self.copy.map(|copy| self.store.reader_of(copy)).transpose()?;
         let first = self.open_piece(reader.map(|reader| Arc::new(reader) as _))?;
@@ -195,10 +196,13 @@ impl Parsing {
     fn open_piece(&self, upload: Option<Arc<dyn StoredBytes>>) -> Result<Parser<'static>> {
         let (piece, options) = (self.piece(), &self.step.options);
         if upload.is_some() {
+            self.permit.set(Need::Fixed, READER_BYTES)?;
             return Parser::within(self.permit.clone(), piece, upload, options);
         }
         let file = piece.open_file_through(&|name| self.machine.readable(name));
         let file = file.map_err(unreadable)?;
+        // Opening may hang, and until then nothing has been allocated.
+        self.permit.set(Need::Fixed, READER_BYTES)?;
         Parser::of_file(self.permit.clone(), piece, file, options).map_err(unreadable)
     }
 

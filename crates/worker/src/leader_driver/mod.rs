@@ -38,6 +38,7 @@ const ABSTAINING_TIMEOUTS: u32 = 4;
 /// steps down.
 pub(crate) struct LeaderDriver {
     this_node: Peer,
+    incarnation: u64,
     machine_cores: u32,
     memory_bytes: u64,
     memory: Arc<Memory>,
@@ -57,6 +58,7 @@ impl LeaderDriver {
     pub fn new(shared: &Shared, etcd: &Arc<dyn Etcd>, records: &Arc<RecordReplica>) -> Arc<Self> {
         Arc::new(Self {
             this_node: shared.spec.peer.clone(),
+            incarnation: shared.spec.incarnation,
             machine_cores: shared.machine.cores(),
             memory_bytes: shared.spec.memory_bytes,
             memory: shared.memory.clone(),
@@ -162,7 +164,8 @@ impl LeaderDriver {
         mended
     }
 
-    fn abstain(&self) {
+    /// Keeps this node out of the elections for a while.
+    pub fn abstain(&self) {
         *self.abstain_until.lock().unwrap() =
             self.runtime.now() + ABSTAINING_TIMEOUTS * self.timeouts.failure_timeout;
     }

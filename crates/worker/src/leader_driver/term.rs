@@ -65,6 +65,7 @@ impl LeaderDriver {
             .map_err(|error| Error::bad_input(error).at("cannot read etcd's records"))
             .inspect_err(|_| self.abstain())?;
         leader.set_unix_time(now, self.runtime.unix_time());
+        leader.set_incarnation(self.incarnation);
         leader.set_machine_cores(self.machine_cores);
         leader.set_memory(self.memory_bytes);
         tracing::info!("leading in term {term}");

@@ -213,29 +213,125 @@ fn one_users_slow_transfers_and_queries_leave_room_for_others() {
     });
 }
 
+/// Sends most of a long message, a piece in each half of a timeout.
+async fn trickle_message(alone: &Alone, user: &str) -> std::io::Result<()> {
+    let mut stream = alone.open(Caller::User(certificate(user)), 1 << 10);
+    let handshake = [&b"rotamax"[..], &[PROTOCOL.number() as u8]].concat();
+    let header = [8, crc32fast::hash(&handshake)].map(u32::to_le_bytes).concat();
+    let length = (10 * PIECE_BYTES as u64).to_le_bytes().into();
+    stream.write_all(&[header, handshake, length].concat()).await?;
+    for _ in 0..9 {
+        stream.write_all(&vec![2; PIECE_BYTES]).await?;
+        alone.runtime.sleep(TIMEOUT / 2).await;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_revocation_ends_the_requests_that_are_still_arriving() {
     World::run(async |world| {
         let alone = Alone::start(world).await;
-        let trickle = async |user| -> std::io::Result<()> {
-            let mut stream = alone.open(Caller::User(certificate(user)), 1 << 10);
-            let handshake = [&b"rotamax"[..], &[PROTOCOL.number() as u8]].concat();
-            let header = [8, crc32fast::hash(&handshake)].map(u32::to_le_bytes).concat();
-            let length = (10 * PIECE_BYTES as u64).to_le_bytes().into();
-            stream.write_all(&[header, handshake, length].concat()).await?;
-            for _ in 0..9 {
-                stream.write_all(&vec![2; PIECE_BYTES]).await?;
-                world.runtime.sleep(TIMEOUT / 2).await;
-            }
-            Ok(())
-        };
         let revoke = async {
             world.runtime.sleep(TIMEOUT).await;
             alone.node.get().unwrap().ask(AdminChange::RevokeUser("bob".into())).await.unwrap();
         };
-        let (anns, bobs, _) = futures::join!(trickle("ann"), trickle("bob"), revoke);
+        let (anns, bobs, _) =
+            futures::join!(trickle_message(&alone, "ann"), trickle_message(&alone, "bob"), revoke);
         anns.unwrap();
         bobs.unwrap_err();
+    });
+}
+
+/// Sends a request and what follows it, a piece in each half of a timeout, until that fails.
+async fn trickle(alone: &Alone, user: &str, request: Request) {
+    let mut connection = alone.dial(user);
+    connection.sender.send(&request).await.unwrap();
+    while connection.sender.send_bytes(&[0; PIECE_BYTES]).await.is_ok() {
+        alone.runtime.sleep(TIMEOUT / 2).await;
+    }
+}
+
+fn long_upload() -> Request {
+    let object = Object { digest: Digest::default(), bytes: 100 * PIECE_BYTES as u64 };
+    WriteObject { object, ..upload(7) }.into()
+}
+
+fn long_query() -> Request {
+    let work = ScoreWork::Queries { rows: 1, top: 1, bytes: 100 * PIECE_BYTES as u64 };
+    Score { blocks: Vec::new(), work }.into()
+}
+
+/// Fails unless `work` ends within a few seconds, while `attack` goes on.
+async fn ends_despite(alone: &Alone, attack: impl Future, work: impl Future) {
+    let work = async {
+        alone.runtime.sleep(TIMEOUT / 2).await;
+        alone.runtime.within(TIMEOUT, work.map(Ok)).await.map(drop)
+    };
+    tokio::select! {
+        biased;
+        ended = work => ended.unwrap(),
+        () = attack.then(|_| std::future::pending()) => {}
+    }
+}
+
+#[test]
+fn a_revocation_ends_an_upload_or_a_query_that_is_under_way() {
+    for request in [long_upload(), long_query()] {
+        World::run(async |world| {
+            let alone = Alone::start(world).await;
+            let revoke = async {
+                world.runtime.sleep(TIMEOUT).await;
+                alone.node.get().unwrap().ask(AdminChange::RevokeUser("bob".into())).await.unwrap();
+            };
+            let start = world.runtime.now();
+            futures::join!(trickle(&alone, "bob", request), revoke);
+            assert!((TIMEOUT..3 * TIMEOUT).contains(&(world.runtime.now() - start)));
+        });
+    }
+}
+
+#[test]
+fn any_number_of_slow_users_leave_room_for_another() {
+    let users = ["u1", "u2", "u3", "u4", "u5", "u6"];
+    let message = || Request::from(submit(vec!["/data".into(); 10_000]));
+    for (slow, own) in [
+        (Some(long_upload()), upload(8).into()),
+        (Some(long_query()), long_query()),
+        (None, message()),
+    ] {
+        World::run(async |world| {
+            let alone = &Alone::start(world).await;
+            for certificate in users.map(certificate) {
+                let add = AdminChange::AddUser { certificate, admin: false };
+                alone.node.get().unwrap().ask(add).await.unwrap();
+            }
+            let attack = async |user| {
+                for _ in 0..20 {
+                    match &slow {
+                        Some(request) => trickle(alone, user, request.clone()).await,
+                        None => drop(trickle_message(alone, user).await),
+                    }
+                }
+            };
+            let work = async {
+                let mut connection = alone.dial("ann");
+                connection.sender.send(&own).await.unwrap();
+                connection.await_reply::<()>().await.unwrap().unwrap();
+            };
+            ends_despite(alone, join_all(users.repeat(9).into_iter().map(attack)), work).await;
+        });
+    }
+}
+
+#[test]
+fn a_slow_query_gives_up_memory_that_a_task_waits_for() {
+    World::run(async |world| {
+        let alone = Alone::start(world).await;
+        let memory = &alone.node.get().unwrap().memory;
+        let mut slice = Vec::from_iter(std::iter::from_fn(|| memory.try_permit(1 << 20)));
+        slice.truncate(slice.len() - 20);
+        let task = async { drop(memory.permit(16 << 20).await.unwrap()) };
+        ends_despite(&alone, trickle(&alone, "bob", long_query()), task).await;
     });
 }
 

@@ -171,9 +171,11 @@ impl<'f> Parquet<'_, 'f> {
         match (&self.columns.id, id_type) {
             (None, _) => self.ids.clear(),
             (Some(_), IdType::Text) => {
-                let text =
-                    |id: RowId| (id != RowId::Missing).then(|| id.to_bytes().to_vec().into());
-                write_column::<ByteArrayType>(&mut group, self.ids.drain(..).map(text))?;
+                let text = |id: RowId| {
+                    Ok((id != RowId::Missing).then_some(id.to_text()?.into_bytes().into()))
+                };
+                let texts = self.ids.drain(..).map(text).collect::<Result<Vec<_>>>()?;
+                write_column::<ByteArrayType>(&mut group, texts)?;
             }
             (Some(_), id_type) => {
                 let bits = self.ids.drain(..).map(|id| id_type.bits_of(&id));

@@ -1,6 +1,6 @@
 //! Prints answers on stdout, as lines or as JSON.
 
-use std::{borrow::Cow, io::Write};
+use std::io::Write;
 
 use rayon::prelude::*;
 use rotamax_base::Result;
@@ -96,8 +96,7 @@ impl<'a> Sink<'a> for Printer<'_> {
             let explanations = self.explanations(&batch.queries[first..], answers)?;
             let Self { style, has_ids, rows: rows_before, .. } = *self;
             let add_row = |mut text: Vec<u8>, (row, answer): (usize, &Vec<Prediction>)| {
-                let id = has_ids.then(|| batch.ids[first + row].to_bytes());
-                let id: Option<Cow<str>> = id.as_deref().map(String::from_utf8_lossy);
+                let id = has_ids.then(|| batch.ids[first + row].to_text()).transpose()?;
                 let printed = answer.iter().enumerate().map(|(rank, it)| Printed {
                     id: id.as_deref(),
                     label: it.label,

@@ -18,6 +18,7 @@ use rotamax_base::{Error, Result};
 
 use super::{failure, pages::CheckedPages, source::Source, unpacking::Unpacker};
 use crate::{
+    RowId,
     read::bad_rows::ReadError,
     row::cell::{Cell, MICROSECONDS_IN_A_DAY},
 };
@@ -66,6 +67,8 @@ pub struct Meanings {
     /// A copy of [`crate::ReadOptions::untyped_cells`].
     pub untyped_cells: bool,
 }
+
+const NANOSECONDS_IN_A_SECOND: i64 = 1_000_000_000;
 
 /// What the integers of a column stand for.
 #[derive(Clone, Copy)]
@@ -260,6 +263,35 @@ impl Column {
         Ok(self.next_row()?.and_then(|mut values| values.next()).unwrap_or(Cell::Missing))
     }
 
+    /// The next row's value as an id. Unlike the standard spelling, it keeps every digit, so that two
+    /// ids never become one.
+    pub fn next_id(&mut self) -> Result<RowId, ReadError> {
+        let id = RowId::of(self.next_scalar()?);
+        if id == RowId::Missing {
+            return Ok(id);
+        }
+        let at = self.next_value - 1;
+        let exact = match (&self.batch, self.meaning) {
+            (AnyBatch::Double(batch), _) if batch.values[at].fract().abs() > 0.0 => {
+                Some(batch.values[at].to_string())
+            }
+            (AnyBatch::Int64(batch), Meaning::Timestamp(1)) => timestamp_text(batch.values[at]),
+            (AnyBatch::Int96(batch), _) => {
+                let (time, rough) = (batch.values[at].to_nanos(), batch.values[at].to_micros());
+                // A time that is centuries away does not fit in nanoseconds.
+                timestamp_text(time).filter(|_| time.div_euclid(1000) == rough)
+            }
+            (AnyBatch::Int64(batch), Meaning::Duration(1)) => {
+                let time = batch.values[at];
+                let marked =
+                    Cell::Duration(time / NANOSECONDS_IN_A_SECOND * 1_000_000 + time.signum());
+                with_nanoseconds(marked, (time % NANOSECONDS_IN_A_SECOND).abs())
+            }
+            _ => None,
+        };
+        Ok(exact.map_or(id, |text| RowId::Text(text.into())))
+    }
+
     /// Passes over rows, good or bad, until this many of the group have been read.
     pub fn skip_to(&mut self, rows: u64) -> Result<()> {
         while self.rows_read < rows {
@@ -323,4 +355,17 @@ impl Column {
             AnyBatch::Text(batch) => Cell::Text(batch.values[at].data()),
         }
     }
+}
+
+/// Spells a timestamp in nanoseconds, unless its standard spelling is exact.
+fn timestamp_text(time: i64) -> Option<String> {
+    let marked = Cell::Timestamp(time.div_euclid(NANOSECONDS_IN_A_SECOND) * 1_000_000 + 1);
+    with_nanoseconds(marked, time.rem_euclid(NANOSECONDS_IN_A_SECOND))
+}
+
+/// Spells a time with these nanoseconds, unless they are whole microseconds. `marked` is its whole
+/// seconds and one microsecond, so that its spelling ends in the fraction that is to be replaced.
+fn with_nanoseconds(marked: Cell, nanoseconds: i64) -> Option<String> {
+    let text = (nanoseconds % 1000 != 0).then(|| marked.to_string())?;
+    Some(format!("{}{nanoseconds:09}", text.strip_suffix("000001")?))
 }

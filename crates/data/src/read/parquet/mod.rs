@@ -28,7 +28,7 @@ use self::{
 };
 use super::{Decoder, Position, Purpose, ReadError, read_error, weight_of};
 use crate::{
-    Format, Holding, OpenFile, Piece, RawRow, ReadOptions, RowId, features::Featuriser,
+    Format, Holding, OpenFile, Piece, RawRow, ReadOptions, features::Featuriser,
     read::store::Stream, row::cell::Cell,
 };
 pub use source::Source;
@@ -166,7 +166,7 @@ impl Decoder for Parquet {
             self.row += 1;
             let columns = self.columns.as_mut().expect("a group is open");
             if let Some(column) = &mut columns.id {
-                row.id = RowId::of(column.next_scalar()?);
+                row.id = column.next_id()?;
             }
             let decoded = decode(columns, &mut self.featuriser, row);
             if let Err(ReadError::BadRow(_)) = decoded {

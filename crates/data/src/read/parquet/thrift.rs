@@ -2,8 +2,8 @@
 //! recurses as deep as the schema nests, and allocates whatever a list or a header claims.
 //!
 //! Both are in Thrift's compact encoding. The crate reads a field that it knows by its number,
-//! whatever type the field claims. So those types are checked, in a footer up to the end of the
-//! schema, or the crate could see other values than this module does.
+//! whatever type the field claims. So those types are checked, or the crate could see other values
+//! than this module does.
 
 use rotamax_base::{Error, Result};
 
@@ -16,6 +16,9 @@ const DEEPEST_VALUE: u32 = 32;
 /// The memory for one item of a footer's lists, and for the description of one column.
 const ITEM_BYTES: u64 = 128;
 const COLUMN_BYTES: u64 = 256;
+/// The memory for the description of one column in one row group, and for a number in a list.
+const CHUNK_BYTES: u64 = 512;
+const NUMBER_BYTES: u64 = 8;
 
 // Thrift's types. A boolean field has its value in its type.
 const TRUE: u8 = 1;
@@ -32,11 +35,23 @@ const MAP: u8 = 11;
 const STRUCT: u8 = 12;
 const UUID: u8 = 13;
 
-/// The structures of a page's header, and those that come before the end of a footer's schema.
+/// The structures of a page's header, and those of a footer.
 #[derive(Clone, Copy)]
 enum Known {
     Footer,
     KeyValue,
+    RowGroup,
+    SortingColumn,
+    ColumnChunk,
+    ColumnMetadata,
+    Statistics,
+    EncodingStatistics,
+    SizeStatistics,
+    GeoStatistics,
+    BoundingBox,
+    ColumnOrder,
+    /// Not a structure, but the item of a list of integers.
+    Number,
     Element,
     LogicalType,
     Decimal,
@@ -62,7 +77,28 @@ impl Known {
             (Self::Footer, 1) | (Self::Element, 1..=3 | 5..=9) => plain(I32),
             (Self::Decimal, 1 | 2) | (Self::Geography, 2) => plain(I32),
             (Self::Footer, 3) => plain(I64),
-            (Self::Footer, 2 | 4 | 7) => plain(LIST),
+            (Self::Footer, 2) => plain(LIST),
+            (Self::Footer, 4) => (Some(LIST), Self::RowGroup),
+            (Self::Footer, 7) => (Some(LIST), Self::ColumnOrder),
+            (Self::RowGroup, 1) => (Some(LIST), Self::ColumnChunk),
+            (Self::RowGroup, 4) => (Some(LIST), Self::SortingColumn),
+            (Self::RowGroup, 2 | 3 | 5 | 7) | (Self::ColumnChunk, 2 | 4..=7) => plain(I64),
+            (Self::ColumnChunk, 1) | (Self::Statistics, 1 | 2 | 5 | 6) => plain(BINARY),
+            (Self::ColumnChunk, 3) => nested(Self::ColumnMetadata),
+            (Self::ColumnMetadata, 1 | 4..=7 | 9..=11 | 14 | 15) => plain(I64),
+            (Self::ColumnMetadata, 12) => nested(Self::Statistics),
+            (Self::ColumnMetadata, 13) => (Some(LIST), Self::EncodingStatistics),
+            (Self::ColumnMetadata, 16) => nested(Self::SizeStatistics),
+            (Self::ColumnMetadata, 17) => nested(Self::GeoStatistics),
+            (Self::ColumnMetadata | Self::GeoStatistics, 2) | (Self::SizeStatistics, 2 | 3) => {
+                (Some(LIST), Self::Number)
+            }
+            (Self::Statistics, 3 | 4 | 9) | (Self::EncodingStatistics, 1..=3) => plain(I64),
+            (Self::SortingColumn | Self::SizeStatistics, 1) => plain(I64),
+            (Self::SortingColumn, 2 | 3) | (Self::Statistics, 7 | 8) => plain(TRUE),
+            (Self::GeoStatistics, 1) => nested(Self::BoundingBox),
+            (Self::BoundingBox, 1..=8) => plain(DOUBLE),
+            (Self::ColumnOrder, 1..=3) => nested(Self::Other),
             (Self::Footer, 5) => (Some(LIST), Self::KeyValue),
             (Self::Footer, 6) | (Self::KeyValue, 1 | 2) => plain(BINARY),
             (Self::Element, 4) | (Self::Geography, 1) => plain(BINARY),
@@ -84,6 +120,17 @@ impl Known {
             (Self::PageHeader, 7) => nested(Self::DictionaryPage),
             (Self::PageHeader, 8) => nested(Self::DataPageV2),
             _ => (None, Self::Other),
+        }
+    }
+
+    /// Whether the items of a list of these may have this type, and the memory that each takes.
+    fn item(self, kind: u8) -> (bool, u64) {
+        match self {
+            Self::Other => (true, 0),
+            Self::Number => (matches!(kind, I16 | I32 | I64), NUMBER_BYTES),
+            Self::SortingColumn | Self::EncodingStatistics => (kind == STRUCT, 2 * NUMBER_BYTES),
+            Self::ColumnChunk => (kind == STRUCT, CHUNK_BYTES),
+            _ => (kind == STRUCT, ITEM_BYTES),
         }
     }
 }
@@ -127,12 +174,6 @@ impl Walk<'_> {
         self.fields(Known::Footer, |walk, number, kind, inner| match number {
             2 if !std::mem::replace(&mut has_schema, true) => walk.schema(),
             4 | 7 if !has_schema => None,
-            4 | 5 | 7 => {
-                let items = list_header(&mut walk.bytes.clone())?.0;
-                walk.skip(kind, inner, DEEPEST_VALUE)?;
-                walk.memory_bytes += ITEM_BYTES * items;
-                Some(())
-            }
             _ => walk.skip(kind, inner, DEEPEST_VALUE),
         })
     }
@@ -215,7 +256,12 @@ impl Walk<'_> {
             STRUCT => self.fields(inner, |walk, _, kind, inner| walk.skip(kind, inner, depth)),
             LIST | SET => {
                 let (items, kind) = list_header(&mut self.bytes)?;
-                (0..items).try_for_each(|_| self.skip(as_item(kind), inner, depth))
+                let (is_right_type, item_bytes) = inner.item(kind);
+                (is_right_type || items == 0).then_some(())?;
+                (0..items).try_for_each(|_| {
+                    self.memory_bytes += item_bytes;
+                    self.skip(as_item(kind), inner, depth)
+                })
             }
             MAP => {
                 let entries = self.bytes.varint()?;
@@ -232,4 +278,30 @@ impl Walk<'_> {
 fn list_header(bytes: &mut Cursor) -> Option<(u64, u8)> {
     let header = bytes.byte()?;
     Some((if header >> 4 == 15 { bytes.varint()? } else { (header >> 4).into() }, header & 15))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A footer with a schema of one element, and one row group that has these fields.
+    fn footer(row_group: &[u8]) -> Vec<u8> {
+        [b"\x15\x02\x19\x1c\x48\x01r\x00\x16\x00\x19\x1c", row_group, b"\x00\x00"].concat()
+    }
+
+    #[test]
+    fn a_row_group_cannot_hide_a_list_in_a_field_that_the_crate_reads_as_a_number() {
+        check_footer(&footer(b"\x26\x02")).unwrap();
+        check_footer(&footer(b"\x28\x02\x00\x49")).unwrap_err();
+        // The same in a column's metadata, and in the items of its list of encodings.
+        check_footer(&footer(b"\x19\x1c\x3c\x56\x02\x00\x00")).unwrap();
+        check_footer(&footer(b"\x19\x1c\x3c\x58\x02\x00\x00\x00\x00")).unwrap_err();
+        check_footer(&footer(b"\x19\x1c\x3c\x29\x18\x00\x00\x00")).unwrap_err();
+    }
+
+    #[test]
+    fn the_lists_within_a_row_group_are_counted() {
+        let columns = [&b"\x19\xfc\x64"[..], &[0; 100]].concat();
+        assert!(check_footer(&footer(&columns)).unwrap() > 100 * CHUNK_BYTES);
+    }
 }

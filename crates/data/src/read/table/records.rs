@@ -80,7 +80,7 @@ impl<'a> Records<'a> {
     pub fn next(&mut self, longest_line: usize) -> Result<bool, ReadError> {
         self.record.clear();
         (self.further_bytes, self.row_like) = (0, None);
-        loop {
+        let quotes = loop {
             self.first_line = self.lines.next_number();
             let Some(line) = self.lines.next(longest_line)? else { return Ok(false) };
             if line.is_empty() && !self.rules.keeps_blank_lines {
@@ -93,12 +93,13 @@ impl<'a> Records<'a> {
                 let fields = |part: &[u8]| memchr::memchr_iter(separator, part).count() + 1;
                 check_line_ends(line, 2, |part| fields(part) >= columns)?;
             }
-            break;
-        }
+            break if self.record.is_open() { memchr::memchr_iter(b'"', line).count() } else { 0 };
+        };
         if self.record.is_open() {
             // If the quote was opened by mistake, then only its own line is bad.
             self.lines.mark();
-            let closed = self.close_record(longest_line).inspect_err(|_| self.lines.rewind());
+            let closed =
+                self.close_record(longest_line, quotes).inspect_err(|_| self.lines.rewind());
             closed.map_err(|error| match error {
                 // A piece may end before the fault shows, and must still report the same reason.
                 ReadError::BadRow(_) if self.rules.skips_bad_rows => {
@@ -117,10 +118,10 @@ impl<'a> Records<'a> {
         Ok(true)
     }
 
-    /// Reads the further lines of a record whose first line ends inside quotes.
-    fn close_record(&mut self, longest_line: usize) -> Result<(), ReadError> {
+    /// Reads the further lines of a record whose first line has `quotes`, and ends inside them.
+    fn close_record(&mut self, longest_line: usize, quotes: usize) -> Result<(), ReadError> {
         let Rules { columns, skips_bad_rows, is_cut, .. } = self.rules;
-        let mut row_like = RowLikeLines::new(self.record.separator(), columns);
+        let mut row_like = RowLikeLines::new(self.record.separator(), columns, quotes);
         while self.record.is_open() {
             let Some(line) = self.lines.next(longest_line)? else {
                 let miscut = "; if its value has over 256 KiB, the file could not be cut here, so \

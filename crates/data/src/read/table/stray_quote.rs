@@ -31,11 +31,14 @@ pub(super) struct RowLikeLines {
     /// The lines that have a field for each column, and those of them that do not read as prose.
     full: usize,
     row_like: usize,
+    /// The quotes in all the record's lines.
+    quotes: usize,
 }
 
 impl RowLikeLines {
-    pub fn new(separator: u8, columns: usize) -> Self {
-        Self { separator, columns, lines: 0, full: 0, row_like: 0 }
+    /// `quotes` is the number of them in the record's first line.
+    pub fn new(separator: u8, columns: usize, quotes: usize) -> Self {
+        Self { separator, columns, lines: 0, full: 0, row_like: 0, quotes }
     }
 
     /// A line is like a row if it has a field for each column. Prose and verse have commas too, but
@@ -44,6 +47,7 @@ impl RowLikeLines {
         let separators = || memchr::memchr_iter(self.separator, line);
         let is_prose = separators().all(|at| line.get(at + 1).is_none_or(|&next| next == b' '));
         let is_full = separators().count() + 1 == self.columns;
+        self.quotes += memchr::memchr_iter(b'"', line).count();
         self.full += usize::from(is_full);
         self.row_like += usize::from(is_full && !is_prose);
         self.lines += usize::from(!line.is_empty());
@@ -64,8 +68,10 @@ impl RowLikeLines {
     pub fn judge(&self, record: &Record, label: Option<usize>) -> Result<Option<HiddenRows>> {
         let quoted = (0..record.len()).find(|&field| record.field(field).contains(&b'\n'));
         let Some(quoted) = quoted.filter(|_| 2 * self.full > self.lines) else { return Ok(None) };
-        let has_inch_mark = ends_in_number(record.field(quoted));
+        let has_inch_mark = ends_in_inches(record.field(quoted), self.separator);
         let fewest = match (has_inch_mark, self.may_be_rows()) {
+            // Further quotes in the right places show a writer that knows the rules.
+            _ if self.quotes > 2 => FEWEST_LINES_OF_A_TABLE,
             (true, true) => 1,
             (false, false) => FEWEST_LINES_OF_A_TABLE,
             _ => FEWEST_LINES_OF_A_LIST,
@@ -132,8 +138,14 @@ fn fields_of_further_lines(
     rows.flatten()
 }
 
-/// Whether a quote after this value could stand for inches or seconds.
-fn ends_in_number(value: &[u8]) -> bool {
+/// Whether a quote after this value could stand for inches or seconds, in a row that is more than
+/// one number such as `1,299`.
+fn ends_in_inches(value: &[u8], separator: u8) -> bool {
+    let line = value.rsplit(|&byte| byte == b'\n').next().unwrap_or_default().trim_ascii();
+    let is_numeric = |byte: &u8| byte.is_ascii_digit() || [separator, b'.'].contains(byte);
+    if line.contains(&separator) && line.iter().all(is_numeric) {
+        return false;
+    }
     let end = String::from_utf8_lossy(&value[value.len().saturating_sub(4)..]);
     end.trim_end_matches(' ').chars().next_back().is_some_and(char::is_numeric)
 }

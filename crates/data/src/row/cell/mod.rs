@@ -218,7 +218,7 @@ pub fn standard_label(label: &str) -> String {
 
 /// Returns the name that a model with [`rounds_numbers`](crate::ReadOptions::rounds_numbers) has
 /// for a label in the standard spelling, if that is another one.
-pub(crate) fn rounded_label(label: &str) -> Option<String> {
+pub fn rounded_label(label: &str) -> Option<String> {
     let cell = Cell::Text(label.as_bytes());
     let is_kept = match cell.typed() {
         Cell::Decimal { digits, places } => digits % 10 == 0 && places <= 38,
@@ -238,9 +238,22 @@ pub(crate) fn is_number_label(label: &str) -> bool {
     label.parse::<f64>().is_ok() || boolean(label.as_bytes()).is_some()
 }
 
+/// Refuses a label that is too long. A text is checked before it is copied, because no memory has
+/// been granted for the copy.
+pub(crate) fn check_label_length(bytes: usize) -> Result<()> {
+    const LONGEST_LABEL_BYTES: usize = 4096;
+    match bytes {
+        ..=LONGEST_LABEL_BYTES => Ok(()),
+        _ => Err(Error::bad_input(format!(
+            "the label is over {LONGEST_LABEL_BYTES} bytes; check that the right column holds it"
+        ))),
+    }
+}
+
 /// Checks that the bytes can be a label. Labels are printed between tabs, one answer to a line, so
 /// they cannot hold control characters.
 fn label_text(bytes: &[u8]) -> Result<&str> {
+    check_label_length(bytes.len())?;
     // This fold does not stop early, so that it compiles to vector code.
     let has_control = bytes.iter().fold(false, |so_far, byte| so_far | byte.is_ascii_control());
     let control = has_control.then(|| bytes.iter().find(|it| it.is_ascii_control())).flatten();
@@ -454,5 +467,12 @@ mod tests {
             let label = standard_label(&text);
             prop_assert_eq!(standard_label(&label), label);
         }
+    }
+
+    #[test]
+    fn a_label_that_is_too_long_is_refused_before_it_is_copied() {
+        let mut label = String::new();
+        assert!(Cell::Text(&[b'x'; 5000]).write_label(&mut label).is_err());
+        assert_eq!(label.capacity(), 0);
     }
 }

@@ -1,0 +1,18 @@
+# Two nodes with one name evicted each other
+
+**How it showed.** They opened 37 sessions in 10 s, and with the leader's name there was one election after another.
+
+**Cause.** The leader always preferred the newcomer, and a node took any leader with its name for its own former process.
+
+**Fix.** While a member is in session and not suspected, the leader refuses another process of that name from another
+address. From the same address a restart still replaces the session at once, and then the replaced process is refused. No
+process but the leader's own may have its name. A refused node logs both addresses, stays out of elections, and does not
+report the leader as unreachable. A node ends a term of its own name only if that address refuses connections or, if the
+address is its own, no leader answers there. Refusing only the replaced process was simpler, but the clone with the empty
+disk would then win.
+
+**Test.** `of_two_running_nodes_with_one_name_only_one_gets_sessions`,
+`a_node_with_the_leaders_name_neither_ends_its_term_nor_complains_of_it` and `a_second_node_of_one_name_is_refused`.
+
+**Cost.** A node that moves to another address after its machine was lost waits for three heartbeats, or for its lease if it
+led. After an election, either twin may be the first to join.
