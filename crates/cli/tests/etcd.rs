@@ -16,6 +16,9 @@ use rotamax_transport::Role;
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
+/// A member that returns to a quorum with another history has caught up long before this.
+const CATCH_UP_TIME: Duration = Duration::from_secs(20);
+
 struct Members {
     cluster: LocalCluster,
     tls: EtcdTls,
@@ -144,7 +147,7 @@ impl Members {
     }
 
     /// Waits until each member votes and has exactly these keys.
-    async fn all_have(&self, keys: &[&str]) {
+    async fn all_have(&self, keys: &[&str], limit: Duration) {
         let began = Instant::now();
         for address in self.cluster.etcd_addresses() {
             let mut client = connect_to_member(&address, Some(&self.tls)).await.unwrap();
@@ -154,10 +157,10 @@ impl Members {
                 let found =
                     found.iter().flat_map(|it| it.kvs()).map(|it| it.key_str().unwrap().to_owned());
                 let found = Vec::from_iter(found);
+                assert!(began.elapsed() < limit, "{address} has {found:?}");
                 if found == keys {
                     break;
                 }
-                assert!(began.elapsed() < Duration::from_secs(60), "{address} has {found:?}");
                 sleep(Duration::from_millis(100)).await;
             }
         }
@@ -398,7 +401,7 @@ async fn a_write_survives_if_a_member(forget: fn(&Members, u64, &Path), words: &
     assert_eq!(members.cluster.voters(&members.tls).await, [false; 3]);
     assert!(members.has_logged(0, words));
     members.start(2);
-    members.all_have(&["/early", "/kept"]).await;
+    members.all_have(&["/early", "/kept"], Duration::from_secs(60)).await;
 }
 
 #[tokio::test]
@@ -449,7 +452,7 @@ async fn after_all_machines_reboot_a_damaged_disk_does_not_keep_a_sound_one_wait
     ids.into_iter().for_each(|(id, _)| Members::reboot(id));
     fs::write(members.data(2).join("member/snap/db"), vec![1; 64 << 10]).unwrap();
     (0..3).for_each(|member| members.start(member));
-    members.all_have(&["/kept"]).await;
+    members.all_have(&["/kept"], Duration::from_secs(60)).await;
 }
 
 /// An operator has had an old disk resume, so etcd has lost a write that only member 2 still has.
@@ -478,10 +481,10 @@ async fn a_member_whose_writes_the_others_have_lost_takes_on_their_history() {
             true => signal_both(&members, libc::SIGCONT),
             false => members.start(2),
         }
-        members.until_logged(2, "is of another history").await;
         let too_late = members.data(1).with_file_name("resume-anyway");
         fs::write(&too_late, "").unwrap();
-        members.all_have(&["/early", "/later"]).await;
+        members.all_have(&["/early", "/later"], CATCH_UP_TIME).await;
+        members.until_logged(2, "is of another history").await;
         let began = Instant::now();
         while too_late.exists() {
             assert!(began.elapsed() < Duration::from_secs(60), "it would count at a later start");
@@ -517,7 +520,7 @@ async fn a_disk_from_before_etcd_was_emptied_comes_back_as_a_new_member() {
         fs::remove_dir_all(&folder).unwrap();
         fs::rename(&old, &folder).unwrap();
         stopped.for_each(|member| members.start(member));
-        members.all_have(&["/new"]).await;
+        members.all_have(&["/new"], CATCH_UP_TIME).await;
         assert!(members.has_logged(2, "rejoining as a learner"));
     }
 }
