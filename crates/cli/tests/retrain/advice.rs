@@ -74,7 +74,7 @@ fn a_job_with_a_few_very_long_rows_is_refused_or_finishes_on_any_memory() {
     };
     fs::write(cluster.path("uneven.svm"), String::from_iter((0..4000).map(row))).unwrap();
     let (mut too_little, mut enough) = (96 * MIB, 160 * MIB);
-    while enough - too_little > MIB {
+    while enough - too_little > MIB / 2 {
         let memory = too_little.midpoint(enough);
         let is_refused = refusal_on(&cluster, 3, memory, "uneven.svm").is_some();
         *if is_refused { &mut too_little } else { &mut enough } = memory;

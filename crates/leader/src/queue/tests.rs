@@ -344,11 +344,11 @@ fn a_queued_job_says_what_memory_it_lacks_if_no_job_is_left_to_wait_for() {
 
 #[test]
 fn a_job_does_not_wait_for_the_working_space_of_one_of_lower_priority() {
-    let mut bench = Bench::with_disk_for(3, 1);
-    for priority in [Priority::Low, Priority::High, Priority::High] {
-        bench.submit("ada", priority);
+    for (first, state) in [(Priority::Low, Loading), (Priority::High, Queued)] {
+        let mut bench = Bench::with_disk_for(2, 1);
+        [first, Priority::High].into_iter().for_each(|priority| bench.submit("ada", priority));
+        assert_eq!(bench.states(), [Loading, state]);
     }
-    assert_eq!(bench.states(), [Loading, Loading, Queued]);
 }
 
 /// Parsing takes this much in the tests below, which is more than a node of 256 MiB has beside a slice.
