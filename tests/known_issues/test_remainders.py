@@ -1,15 +1,13 @@
 """Open bugs that are what is left of others: the fix covers the usual case, but not these."""
 
 import json
-import os
-import subprocess
 from pathlib import Path
 
 import numpy as np
 from sklearn.datasets import dump_svmlight_file
 
 from . import known_issue, symptom
-from .clusters import LIMIT_SECONDS, PROGRAM, attempt, run, write_table
+from .clusters import attempt, run, write_table
 
 
 @known_issue("first-loss-is-low-on-rows-of-another-scale")
@@ -50,14 +48,3 @@ def test_unusual_tsv_header_becomes_a_class():
     Path("rows.tsv").write_text("".join(["aisle\twording\n", *lines]))
     outcome = attempt("train", "rows.tsv", "--out", "model")
     symptom(outcome.status == 0 and "aisle" in _classes("model"), "the header is a class")
-
-
-@known_issue("train-panics-without-proc")
-def test_train_panics_without_proc(rows):
-    hide_proc = 'mount -t tmpfs none /proc && exec "$@"'
-    as_root = [] if os.geteuid() == 0 else ["--map-root-user"]
-    without_proc = ["unshare", *as_root, "--mount", "sh", "-c", hide_proc, "sh"]
-    subprocess.run([*without_proc, PROGRAM, "--version"], check=True)
-    command = [*without_proc, PROGRAM, "train", rows, "--no-save"]
-    done = subprocess.run(command, capture_output=True, text=True, timeout=LIMIT_SECONDS)
-    symptom("panicked" in done.stderr, f"status {done.returncode}: {done.stderr}")

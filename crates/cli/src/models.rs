@@ -83,7 +83,7 @@ pub fn open(
             false => Box::new(LocalModel::open(path, memory)?),
         });
     }
-    let cluster = global.connect()?;
+    let cluster = global.connect()?.for_one_command();
     let job = find_model(&cluster, path)?;
     let model = cluster.open_model(job)?;
     if job.epoch.is_none() && !global.json {

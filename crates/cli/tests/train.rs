@@ -141,6 +141,51 @@ fn it_keeps_to_its_memory_whatever_its_files_hold() {
     }
 }
 
+/// Nearly every value in the sample of the rows is of another feature.
+#[test]
+fn too_many_numbered_features_are_refused_within_the_memory() {
+    let folder = Folder(TempDir::new().unwrap());
+    let cell = |index: u32| format!(" {}:{}", index + 1, 1 + index % 3);
+    let row = |row: u32| {
+        format!("{}{}\n", row % 64, String::from_iter((40 * row..40 * row + 40).map(cell)))
+    };
+    fs::write(folder.0.path().join("wide.svm"), String::from_iter((0..50_000).map(row))).unwrap();
+    for mebibytes in [32, 36, 56, 64] {
+        assert_eq!(run_within(&folder, "train wide.svm --threads 4 --no-save", mebibytes), Err(3));
+    }
+}
+
+#[test]
+fn tune_keeps_to_its_memory_however_many_rows_are_held_out() {
+    let folder = Folder(TempDir::new().unwrap());
+    let rows = "cup\tred cup\npan\tblue pan\ncup\tblue\n".repeat(50);
+    fs::write(folder.0.path().join("many.tsv"), rows.repeat(2500)).unwrap();
+    fs::write(folder.0.path().join("short.tsv"), rows).unwrap();
+    let sweep =
+        "tune short.tsv --validation many.tsv --local --try epochs=1 --threads 2 --out model";
+    let kept = folder.json(&format!("{sweep} --memory 8GiB"));
+    assert_eq!(run_within(&folder, sweep, 96), Ok(kept["fingerprint"].clone()));
+    assert_eq!(folder.json(&format!("{sweep} --memory 96MiB"))["trials"], kept["trials"]);
+}
+
+#[test]
+fn it_trains_where_proc_is_not_mounted() {
+    let folder = Folder::with_data("--rows 300 --features 100 --classes 9");
+    let job = "train data/train --out model";
+    let script = format!("mount -t tmpfs none /proc && exec \"$0\" {job} --json");
+    let mut hidden = Command::new("unshare");
+    // SAFETY: it has no arguments, and cannot fail.
+    hidden.args((unsafe { libc::geteuid() } != 0).then_some("--map-root-user"));
+    hidden.args(["--mount", "sh", "-c", &script, env!("CARGO_BIN_EXE_rotamax")]);
+    // The second run replaces the first one's model.
+    for _ in 0..2 {
+        let output = hidden.current_dir(folder.0.path()).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!(report["fingerprint"], folder.json("train data/train --no-save")["fingerprint"]);
+    }
+}
+
 #[test]
 fn a_killed_job_resumes() {
     let folder = Folder::with_data("--rows 20000 --features 3000 --classes 200");

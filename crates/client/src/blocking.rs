@@ -75,6 +75,12 @@ impl Blocking {
         Self { show_warning: Some(show), ..self }
     }
 
+    /// See [`Client::for_one_command`].
+    #[must_use]
+    pub fn for_one_command(self) -> Self {
+        Self { client: self.client.for_one_command(), ..self }
+    }
+
     /// Runs one of the client's asynchronous methods, and blocks until it has ended.
     pub fn run<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let tokio = self.threads.tokio.as_ref().expect("it is taken only when dropped");

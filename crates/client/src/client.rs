@@ -19,12 +19,17 @@ use rotamax_wire::{
     RecoverOptions, Recovery, Timeouts, versions::PROTOCOL,
 };
 
-use crate::hedge::{Backoff, first_response, is_transient};
+use crate::{
+    hedge::{Backoff, first_response, is_transient},
+    link::Link,
+};
 
 /// A call fails if its node is silent for this long. A node that is working says so twice a second.
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// A request is retried for this long, which is enough for several elections.
 pub(crate) const ASK_LIMIT: Duration = Duration::from_secs(20);
+/// All the requests of a quick command are retried for this long together.
+const COMMAND_LIMIT: Duration = Duration::from_secs(25);
 /// If a node has not replied after this long, the next node is asked as well.
 const ASK_HEDGE: Duration = Duration::from_millis(400);
 /// A query goes to every node that holds a class block, so enough connections are kept open to
@@ -40,6 +45,7 @@ const SUSPECT_TIME: Duration = Duration::from_secs(10);
 pub struct Client {
     pub(crate) runtime: Arc<dyn Runtime>,
     pub(crate) dialer: Arc<Dialer>,
+    pub(crate) link: Arc<Link>,
     /// The addresses to which requests for the leader can be sent.
     nodes: Arc<[String]>,
     /// The timeouts of the node that replied last, or the defaults until one has.
@@ -52,6 +58,8 @@ pub struct Client {
     has_unsaved_change: Arc<AtomicBool>,
     /// When each storage node's address last failed or was slow.
     suspects: Arc<Mutex<BTreeMap<Arc<str>, Duration>>>,
+    /// When the quick command began that this handle is for, if it is for one.
+    command_began: Option<Duration>,
 }
 
 impl Client {
@@ -61,8 +69,11 @@ impl Client {
         Self {
             dialer: Arc::new(
                 Dialer::new(network, runtime.clone(), PROTOCOL, CALL_TIMEOUT)
-                    .keeping_idle(IDLE_CONNECTIONS),
+                    .keeping_idle(IDLE_CONNECTIONS)
+                    .allowing_slow_link(),
             ),
+            link: Arc::new(Link::new(runtime.clone())),
+            command_began: None,
             nodes: nodes.into(),
             preferred: Arc::new((runtime.random() as usize % nodes.len()).into()),
             open_readers: Arc::default(),
@@ -71,6 +82,18 @@ impl Client {
             timeouts: Arc::default(),
             runtime,
         }
+    }
+
+    /// Returns a handle whose requests have one time limit between them, which starts now. It is for
+    /// a quick command that makes several, such as one that must first find a job by its name.
+    #[must_use]
+    pub fn for_one_command(self) -> Self {
+        Self { command_began: Some(self.runtime.now()), ..self }
+    }
+
+    /// Undoes [`Self::for_one_command`].
+    pub(crate) fn for_long_use(&self) -> Self {
+        Self { command_began: None, ..self.clone() }
     }
 
     /// Sends a request to the leader, through whichever node answers. It retries while the cluster
@@ -162,8 +185,8 @@ impl Client {
             self.dialer.close_idle();
         }
         response.unwrap_or_else(|| {
-            let silence =
-                || Error::unavailable(format!("no answer within {:.1?}", self.stretch(limit)));
+            let waited = self.deadline(began, limit).saturating_sub(began);
+            let silence = || Error::unavailable(format!("no answer within {waited:.1?}"));
             let why = last_failure.unwrap_or_else(silence);
             Err(Error::unavailable(format!("the cluster does not answer: {why}")))
         })
@@ -171,10 +194,16 @@ impl Client {
 
     /// Sleeps until `limit` has passed since `began`. A reply may stretch the limit meanwhile.
     async fn sleep_until_past(&self, began: Duration, limit: Duration) {
-        let left = || (began + self.stretch(limit)).saturating_sub(self.runtime.now());
+        let left = || self.deadline(began, limit).saturating_sub(self.runtime.now());
         while !left().is_zero() {
             self.runtime.sleep(left()).await;
         }
+    }
+
+    /// When a request that began at `began` gives up.
+    fn deadline(&self, began: Duration, limit: Duration) -> Duration {
+        let own = began + self.stretch(limit);
+        self.command_began.map_or(own, |began| own.min(began + self.stretch(COMMAND_LIMIT)))
     }
 
     /// Whether more than `limit`, stretched, has passed since `began`.
@@ -204,7 +233,7 @@ impl Client {
             self.preferred.store(turn % count, Ordering::Relaxed);
             Ok(response)
         });
-        first_response(&*self.runtime, hedge, attempts.collect()).await
+        first_response(|| self.runtime.sleep(hedge), attempts.collect()).await
     }
 
     /// Has a node write the latest replica of the records back to etcd, if etcd has lost changes,

@@ -5,9 +5,9 @@ use std::{path::Path, sync::Arc, time::Duration};
 use futures::{StreamExt, TryStreamExt, stream};
 use rotamax_algorithm::ClassBlock;
 use rotamax_base::{Error, Result};
-use rotamax_model::{BlockWeights, Manifest, ModelWriter, Parts};
+use rotamax_model::{BlockWeights, CatalogueWriter, Manifest, ModelWriter, Parts};
 
-use crate::{Model, normalizers::read_normalizers};
+use crate::{StoredModel, normalizers::read_normalizers};
 
 /// The memory for class blocks on their way to the disk, and as much again for normalizers.
 const IN_FLIGHT_BYTES: u64 = 256 << 20;
@@ -15,7 +15,7 @@ const MOST_IN_FLIGHT: u64 = 12;
 /// How many epochs' normalizers are fetched side by side.
 const EPOCHS_IN_FLIGHT: usize = 4;
 
-impl Model {
+impl StoredModel {
     /// Writes the model's folder. Nothing appears at `out` unless every hash has been verified.
     /// `written` is called after each class block, and after each epoch's normalizers.
     pub async fn export(
@@ -25,9 +25,7 @@ impl Model {
         written: &(dyn Fn() + Sync),
     ) -> Result<Manifest> {
         let view = self.read_pin.view();
-        let (config, schedule) = (&view.config, &self.schedule);
-        let writer = ModelWriter::create(out, config, schedule, &self.catalogue, view.data_hash)?;
-        let writer = Arc::new(writer);
+        let writer = Arc::new(self.export_catalogue(out).await?);
         let blocks = (0..view.blocks.len()).map(|index| self.export_block(&writer, index));
         let blocks = stream::iter(Vec::from_iter(blocks)).buffer_unordered(self.blocks_in_flight());
         let epochs = (1..=view.epoch).filter(|_| parts == Parts::All);
@@ -59,6 +57,17 @@ impl Model {
             visit(&BlockWeights::of(&block)?)?;
         }
         Ok(())
+    }
+
+    /// Begins the folder. The catalogue goes to the disk a page at a time.
+    async fn export_catalogue(&self, out: &Path) -> Result<ModelWriter> {
+        let mut writer = CatalogueWriter::create(out, self.header.clone())?;
+        let mut pages = std::pin::pin!(self.pages());
+        while let Some(page) = pages.try_next().await? {
+            writer.push(&page)?;
+        }
+        let view = self.read_pin.view();
+        writer.finish(&view.config, &self.schedule, view.data_hash)
     }
 
     fn blocks_in_flight(&self) -> usize {

@@ -16,10 +16,9 @@ pub fn is_transient(error: &Error) -> bool {
 }
 
 /// Returns the first result of any attempt that is not a transient error. Each attempt is started
-/// when the one before it has failed, or has been silent for `delay`.
-pub async fn first_response<T, F: Future<Output = Result<T>>>(
-    runtime: &dyn Runtime,
-    delay: Duration,
+/// when the one before it has failed, or has been silent until `delay` has ended.
+pub async fn first_response<T, F: Future<Output = Result<T>>, D: Future<Output = ()>>(
+    delay: impl Fn() -> D,
     attempts: Vec<F>,
 ) -> Result<T> {
     let mut waiting = attempts.into_iter();
@@ -34,7 +33,7 @@ pub async fn first_response<T, F: Future<Output = Result<T>>>(
                 Some(answer) => return answer,
                 None => return Err(failure),
             },
-            () = async { runtime.sleep(delay).await }, if waiting.len() > 0 => {}
+            () = async { delay().await }, if waiting.len() > 0 => {}
         }
     }
 }

@@ -1,47 +1,50 @@
 //! Opens one committed epoch of a job, so that it can be queried or exported.
 
-use std::sync::Arc;
+use std::{ops::Deref, sync::Arc};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use rotamax_algorithm::{Layout, Schedule, fingerprint};
 use rotamax_base::{Buffer, Error, Result};
-use rotamax_data::Catalogue;
+use rotamax_data::{Catalogue, CatalogueHeader, catalogue_digest};
 use rotamax_model::Provenance;
 
 use crate::{Client, ModelName, read_pin::ReadPin};
 
-/// How many parts of a catalogue are fetched at once.
-const PARALLEL_PAGES: usize = 8;
+/// At most this many pages of a catalogue are fetched at once, within this much memory.
+const PARALLEL_PAGES: u64 = 8;
+const PAGE_MEMORY_BYTES: u64 = 128 << 20;
 
-/// A model that is stored on a cluster. It answers from the same epoch however far its job moves
-/// on. Open it again to get a newer epoch.
-pub struct Model {
+/// A model that is stored on a cluster, and can be exported. It stays at the same epoch however far
+/// its job moves on. Open it again to get a newer epoch.
+pub struct StoredModel {
     pub(crate) read_pin: ReadPin,
-    pub(crate) catalogue: Arc<Catalogue>,
+    pub(crate) header: Arc<CatalogueHeader>,
     pub(crate) schedule: Arc<Schedule>,
-    pub(crate) provenance: Provenance,
+    provenance: Provenance,
+}
+
+/// A [`StoredModel`] whose features are in memory, so that it can also be queried.
+pub struct Model {
+    stored: StoredModel,
+    pub(crate) catalogue: Catalogue,
 }
 
 impl Client {
-    /// Opens a committed model, and checks it against its fingerprint. This downloads its catalogue
-    /// and its schedule, but no weights.
-    pub async fn model(&self, name: ModelName) -> Result<Model> {
+    /// Opens a committed model, and checks it against its fingerprint. This downloads neither its
+    /// weights nor the names of its features.
+    pub async fn stored_model(&self, name: ModelName) -> Result<StoredModel> {
         let read_pin = ReadPin::take(self, name).await?;
-        let fetch = |part| read_pin.fetch("the catalogue", move |view| &view.catalogue[part]);
-        let fetches = Vec::from_iter((0..read_pin.view().catalogue.len()).map(fetch));
-        let join = async |mut bytes: Vec<u8>, part: Buffer| {
-            bytes.extend_from_slice(&part);
-            Ok(bytes)
-        };
-        let bytes =
-            stream::iter(fetches).buffered(PARALLEL_PAGES).try_fold(Vec::new(), join).await?;
-        let read = move || Catalogue::from_bytes(&bytes).map(|it| (it.prediction_digest(), it));
-        let (catalogue_digest, catalogue) = self.runtime.blocking(read).await?;
+        let bytes = read_pin.fetch("the catalogue", |view| &view.catalogue[0]).await?;
+        let read =
+            move || CatalogueHeader::from_bytes(&bytes).map(|it| (it.prediction_digest(), it));
+        let (header_digest, header) = self.runtime.blocking(read).await?;
         let bytes = read_pin.fetch("the schedule", |view| &view.schedule).await?;
         let schedule = self.runtime.blocking(move || Schedule::from_bytes(&bytes)).await?;
         let view = read_pin.view();
+        // Each page and each block is checked against its digest when it is fetched.
+        let pages = view.catalogue[1..].iter().map(|page| page.object.digest);
         let digests = Vec::from_iter(view.blocks.iter().map(|block| block.object.digest));
-        if fingerprint(Some(catalogue_digest), &digests) != view.fingerprint {
+        if fingerprint(Some(catalogue_digest(header_digest, pages)), &digests) != view.fingerprint {
             return Err(Error::damaged(
                 "the model's catalogue and class blocks do not match its recorded fingerprint",
             ));
@@ -52,11 +55,33 @@ impl Client {
             data_hash: view.data_hash,
             config: view.config.clone(),
         };
-        Ok(Model { read_pin, catalogue: catalogue.into(), schedule: schedule.into(), provenance })
+        Ok(StoredModel { read_pin, header: header.into(), schedule: schedule.into(), provenance })
+    }
+
+    /// Like [`Self::stored_model`], but also downloads the whole catalogue.
+    pub async fn model(&self, name: ModelName) -> Result<Model> {
+        let stored = self.stored_model(name).await?;
+        let join = async |mut bytes: Vec<u8>, page: Buffer| {
+            bytes.extend_from_slice(&page);
+            Ok(bytes)
+        };
+        let (pages, header) =
+            (stored.pages().try_fold(Vec::new(), join).await?, stored.header.clone());
+        let read = move || Catalogue::new(CatalogueHeader::clone(&header), pages);
+        Ok(Model { catalogue: self.runtime.blocking(read).await?, stored })
     }
 }
 
-impl Model {
+impl StoredModel {
+    /// Downloads the pages of the catalogue, in order.
+    pub(crate) fn pages(&self) -> impl Stream<Item = Result<Buffer>> {
+        let parts = &self.read_pin.view().catalogue;
+        let largest = parts[1..].iter().map(|page| page.object.bytes).fold(1, u64::max);
+        let fetch = |part| self.read_pin.fetch("the catalogue", move |view| &view.catalogue[part]);
+        let at_once = (PAGE_MEMORY_BYTES / largest).clamp(1, PARALLEL_PAGES);
+        stream::iter(Vec::from_iter((1..parts.len()).map(fetch))).buffered(at_once as usize)
+    }
+
     /// Which epoch this is, and what it was trained on and with.
     pub fn provenance(&self) -> &Provenance {
         &self.provenance
@@ -67,6 +92,21 @@ impl Model {
         self.schedule.layout()
     }
 
+    /// All of the catalogue but the names of the features.
+    pub fn header(&self) -> &CatalogueHeader {
+        &self.header
+    }
+}
+
+impl Deref for Model {
+    type Target = StoredModel;
+
+    fn deref(&self) -> &StoredModel {
+        &self.stored
+    }
+}
+
+impl Model {
     /// The model's labels and features, which turn raw rows into queries.
     pub fn catalogue(&self) -> &Catalogue {
         &self.catalogue

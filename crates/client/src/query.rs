@@ -141,7 +141,7 @@ impl Round<'_> {
             self.score_blocks(share.clone(), [tried, std::slice::from_ref(&peer.name)].concat())
         };
         let asked = self.ask(peer, &share).map_err(|error| blame(peer, &error)).boxed();
-        let alarm = self.client.runtime.sleep(self.hedge_delay(&share));
+        let alarm = self.client.link.sleep_until_idle(self.hedge_delay(&share)).boxed();
         let (own, later) = match select(asked, alarm).await {
             Either::Left((Ok(scores), _)) => return Ok(scores),
             Either::Left((Err(own), _)) => (own, others().await),
@@ -173,9 +173,10 @@ impl Round<'_> {
     async fn ask(&self, peer: &Peer, share: &[usize]) -> Result<Scores> {
         let blocks = share.iter().map(|&block| self.view.blocks[block].object).collect();
         let request = Score { blocks, work: self.work };
+        let transfer = self.client.link.begin(self.body.len() as u64).await;
         let mut call = self.client.dialer.open_to_send(&peer.address, request).await?;
-        call.sender.send_bytes(self.body).await?;
-        let scores = call.next_reply().await?;
+        let reply = call.send_and_await_reply(|it| it.send_bytes(self.body), || transfer.moved());
+        let scores = transfer.watch(reply).await?;
         call.end();
         Ok(scores)
     }

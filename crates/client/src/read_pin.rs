@@ -16,6 +16,7 @@ use rotamax_wire::{
 use crate::{
     Client, ModelName,
     hedge::{Backoff, first_response, is_transient},
+    link::Excuses,
 };
 
 /// An object with no reachable copy is waited for this long, because a node may be restarting.
@@ -70,6 +71,7 @@ impl ReadPin {
     pub async fn take(client: &Client, name: ModelName) -> Result<Self> {
         let request = GetModel { job: name.job, epoch: name.epoch };
         let view = client.ask(request).await?;
+        let client = &client.for_long_use();
         // A job's last epoch is never replaced by a later one.
         let may_be_replaced = view.epoch < view.config.last_epoch();
         let reader = may_be_replaced.then(|| announce_reader(client, view.job, view.epoch));
@@ -101,7 +103,8 @@ impl ReadPin {
         attempt: impl Fn(Arc<ModelView>) -> F,
     ) -> Result<T> {
         let runtime = &*self.client().runtime;
-        let (mut backoff, started, mut has_stalled) = (Backoff::new(), runtime.now(), false);
+        let (mut backoff, mut started, mut has_stalled) = (Backoff::new(), runtime.now(), false);
+        let mut excuses = Excuses::default();
         loop {
             let began = runtime.now();
             let error = match attempt(self.view()).await {
@@ -109,10 +112,12 @@ impl ReadPin {
                 result => return result,
             };
             tracing::debug!("a read of the model has failed, and may be tried again: {error}");
-            // If this process is paused, every call times out at once. The same happens on idle
-            // connections to machines that have restarted. Neither means that the nodes are down,
-            // so the first slow try is always followed by one on new connections.
-            if !has_stalled && self.client().has_passed(began, limit) {
+            if self.client().link.excuses(began, &mut excuses) {
+                started = runtime.now();
+            } else if !has_stalled && self.client().has_passed(began, limit) {
+                // If this process is paused, every call times out at once. The same happens on idle
+                // connections to machines that have restarted. Neither means that the nodes are
+                // down, so the first slow try is always followed by one on new connections.
                 has_stalled = true;
                 self.client().dialer.close_idle();
             } else if self.client().has_passed(started, limit) {
@@ -175,20 +180,26 @@ impl Client {
         storage_nodes.sort_by_cached_key(|peer| self.is_suspect(&peer.address));
         let reads = storage_nodes.into_iter().map(|peer| self.read(peer, from.object));
         let hedge = FETCH_HEDGE + Duration::from_millis(from.object.bytes / SLOW_BYTES_PER_MS);
-        let read = first_response(&*self.runtime, hedge, reads.collect()).await;
+        let read = first_response(|| self.link.sleep_until_idle(hedge), reads.collect()).await;
         read.map_err(|why| Error::unavailable(format!("no copy of {what} can be reached; {why}")))
     }
 
     async fn read(&self, peer: &Peer, object: Object) -> Result<Buffer> {
         let read = async {
+            let transfer = self.link.begin(object.bytes).await;
             let request = ReadRanges { ranges: vec![(object.digest, 0..object.bytes)] };
             let (mut call, ()) = self.dialer.open(&peer.address, request).await?;
             let mut buffer = Buffer::zeroed(object.bytes as usize);
-            for piece in buffer.chunks_mut(PIECE_BYTES) {
-                call.next_reply().await?;
-                call.receiver.receive_bytes(piece).await?;
-            }
+            let receive = async {
+                for piece in buffer.chunks_mut(PIECE_BYTES) {
+                    call.next_reply().await?;
+                    call.receiver.receive_in_steps(piece, || transfer.moved()).await?;
+                }
+                Ok(())
+            };
+            transfer.watch(receive).await?;
             call.end();
+            drop(transfer);
             let verify = move || (Digest::of(&buffer) == object.digest).then_some(buffer);
             let verified = self.runtime.blocking(verify).await;
             verified.ok_or_else(|| Error::damaged("its copy does not match its hash"))

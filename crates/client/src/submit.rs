@@ -10,6 +10,7 @@ use rotamax_algorithm::Config;
 use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Result};
 use rotamax_data::{Bounds, LeastSize, Piece, ReadOptions, ReadingNeeds, number_lines};
 use rotamax_model::Folder;
+use rotamax_runtime::Sender;
 use rotamax_wire::{
     AbandonUpload, CheckSize, Destination, GetJobByKey, GetNextJob, JobId, JobView, Object, Peer,
     Pin, PlaceUpload, Priority, Source, Submission, SubmitJob, Submitted, WriteObject,
@@ -20,6 +21,7 @@ use crate::{
     Client, Input, ModelName,
     hedge::Backoff,
     input::{next_chunk, piece_error},
+    link::Excuses,
     read_pin::ReadPin,
 };
 
@@ -187,7 +189,8 @@ impl Client {
     /// before the job's files are listed, since the options decide how they are cut.
     pub async fn inherit_options(&self, job: &mut NewJob) -> Result<()> {
         if let Some(parent) = job.parent {
-            job.options = job.options.inheriting(self.model(parent).await?.catalogue().options());
+            job.options =
+                job.options.inheriting(self.stored_model(parent).await?.header().options());
         } else if let Some(folder) = &job.parent_folder {
             job.options = job.options.inheriting(folder.catalogue().options());
         }
@@ -399,6 +402,7 @@ impl Upload<'_> {
 
     async fn store(&self, input: &Input, object: Object, place: Destination) -> Result<()> {
         let runtime = &*self.client.runtime;
+        let (mut tried_at, mut excuses) = (runtime.now(), Excuses::default());
         let Err(mut error) = self.store_at(input, object, &place).await else { return Ok(()) };
         let (mut backoff, mut failing_since) = (Backoff::new(), runtime.now());
         loop {
@@ -407,10 +411,16 @@ impl Upload<'_> {
                 ErrorKind::NoCapacity | ErrorKind::OverQuota => NO_CAPACITY_LIMIT,
                 _ => PIECE_LIMIT,
             };
+            if error.kind == ErrorKind::Unavailable
+                && self.client.link.excuses(tried_at, &mut excuses)
+            {
+                failing_since = runtime.now();
+            }
             if self.client.has_passed(failing_since, limit) {
                 return Err(error.at(format!("sending {}", input.piece.name)));
             }
             backoff.pause(runtime).await;
+            tried_at = runtime.now();
             let again = async {
                 let asked_at = runtime.now();
                 let place = self.places(1, object.bytes).await?.swap_remove(0);
@@ -457,7 +467,8 @@ impl Upload<'_> {
         object: Object,
         place: &Destination,
     ) -> Result<()> {
-        let Client { runtime, dialer, .. } = self.client;
+        let Client { runtime, dialer, link, .. } = self.client;
+        let transfer = link.begin(object.bytes).await;
         let source = input.clone();
         let mut reader = runtime.blocking(move || source.open()).await?;
         let request = WriteObject {
@@ -467,21 +478,25 @@ impl Upload<'_> {
             sender: None,
         };
         let mut call = dialer.open_to_send(&peer.address, request).await?;
-        let mut left_bytes = object.bytes;
-        while left_bytes > 0 {
-            let chunk;
-            (chunk, reader) = runtime.blocking(move || (next_chunk(&mut reader), reader)).await;
-            let chunk = chunk.map_err(|error| piece_error(&input.piece, error))?;
-            if chunk.is_empty() || chunk.len() as u64 > left_bytes {
-                return Err(Error::bad_input(
-                    "the file changed while it was being sent; submit it again",
-                )
-                .at(&input.piece.name));
+        let send = |sender| async move {
+            let sender: &mut Sender = sender;
+            let mut left_bytes = object.bytes;
+            while left_bytes > 0 {
+                let chunk;
+                (chunk, reader) = runtime.blocking(move || (next_chunk(&mut reader), reader)).await;
+                let chunk = chunk.map_err(|error| piece_error(&input.piece, error))?;
+                if chunk.is_empty() || chunk.len() as u64 > left_bytes {
+                    return Err(Error::bad_input(
+                        "the file changed while it was being sent; submit it again",
+                    )
+                    .at(&input.piece.name));
+                }
+                left_bytes -= chunk.len() as u64;
+                sender.send_bytes(&chunk).await?;
             }
-            left_bytes -= chunk.len() as u64;
-            call.sender.send_bytes(&chunk).await?;
-        }
-        call.next_reply().await?;
+            Ok(())
+        };
+        transfer.watch(call.send_and_await_reply(send, || transfer.moved())).await?;
         call.end();
         Ok(())
     }

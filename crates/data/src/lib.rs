@@ -52,8 +52,8 @@ mod support;
 pub mod synth;
 
 pub use catalogue::{
-    Catalogue, CatalogueHeader, FeatureMatcher, NO_MATCH, PagedEncoder, Pages, UnseenValues,
-    catalogue_digest, data_hash,
+    Catalogue, CatalogueHeader, CataloguePages, Feature, FeatureMatcher, NO_MATCH, PagedEncoder,
+    Pages, UnseenValues, catalogue_digest, data_hash,
     row_reader::{QueryOptions, RowReader},
 };
 pub use ingest::{

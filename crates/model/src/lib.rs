@@ -35,8 +35,8 @@ pub use evaluate::{
 };
 pub use explain::{Contribution, explain};
 pub use folder::{
-    BlockEntry, DenseBlock, Durability, Folder, Manifest, ModelWriter, NormalizerReader,
-    NormalizerWriter, Parts, Provenance, SavedBlocks, StoredBlock,
+    BlockEntry, CatalogueWriter, DenseBlock, Durability, Folder, Manifest, ModelWriter,
+    NormalizerReader, NormalizerWriter, Parts, Provenance, SavedBlocks, StoredBlock,
 };
 pub use inherit::Inheritance;
 pub use local::{LocalModel, default_memory};

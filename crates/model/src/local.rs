@@ -215,8 +215,21 @@ fn plan(sizes: &[u64], fixed: u64, memory: Option<ByteSize>) -> Result<(Vec<Rang
 pub fn default_memory() -> ByteSize {
     let mut system = sysinfo::System::new();
     system.refresh_memory();
+    if system.total_memory() == 0 {
+        return ByteSize(memory_without_proc() / 4 * 3);
+    }
     let limit = system.cgroup_limits().map_or(u64::MAX, |limits| limits.total_memory);
     ByteSize(system.available_memory().min(limit) / 4 * 3)
+}
+
+/// Estimates the free memory where `/proc` is not mounted. The kernel's other figure leaves out the
+/// file cache, which could be freed, so at least half of the machine's memory counts as free.
+fn memory_without_proc() -> u64 {
+    let system = rustix::system::sysinfo();
+    let free = system.freeram.max(system.totalram / 2) * u64::from(system.mem_unit);
+    let limit_in = |file| std::fs::read_to_string(file).ok()?.trim().parse().ok();
+    let files = ["/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"];
+    files.into_iter().filter_map(limit_in).fold(free, u64::min)
 }
 
 /// Cuts the tables into runs of at most `limit` bytes.

@@ -2,16 +2,21 @@
 //!
 //! The caller sends a request, and the peer sends back the reply that the request names. If the
 //! caller has bulk bytes to send, it first waits for a *go-ahead*, which says that the peer has
-//! room for them. On the wire a reply is `Some(reply)` and a go-ahead is `None`.
+//! room for them. On the wire a reply is `Some(reply)` and a go-ahead is `None`. While a client's bytes
+//! are arriving, the go-ahead is repeated, because the client cannot see how far they have got.
 
 use std::{
     marker::PhantomData,
     ops::{Deref, DerefMut},
+    time::Duration,
 };
 
 use rotamax_base::{Error, Replies, Result, Variant};
 
-use crate::Connection;
+use crate::{Connection, PIECE_BYTES, STEP_BYTES};
+
+/// A go-ahead is repeated at most this often.
+pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Connection {
     /// Sends a request on a connection that will not be reused, and waits for the reply. The outer
@@ -37,18 +42,37 @@ pub(crate) fn expect_go_ahead<R: Variant>(received: Option<Replies<R>>) -> Resul
 /// The serving end of a call: a connection on which only the reply to an `R` can be sent.
 pub struct Responder<'a, R> {
     connection: &'a mut Connection,
+    /// When the last go-ahead was sent.
+    go_ahead_at: Duration,
     request: PhantomData<fn(R)>,
 }
 
 impl<'a, R: Variant> Responder<'a, R> {
     /// For a request that has just been received on this connection.
     pub fn new(connection: &'a mut Connection, _: &R) -> Self {
-        Self { connection, request: PhantomData }
+        Self { connection, go_ahead_at: Duration::ZERO, request: PhantomData }
     }
 
     /// Tells the caller to send its bulk bytes.
     pub async fn go_ahead(&mut self) -> Result<()> {
+        self.go_ahead_at = self.connection.now();
         self.connection.reply(Ok(None::<Replies<R>>)).await
+    }
+
+    /// Fills `into` with the bulk bytes of a client, whose link may be slow. The client must use
+    /// [`Call::send_and_await_reply`](crate::Call::send_and_await_reply).
+    pub async fn receive_from_client(&mut self, into: &mut [u8]) -> Result<()> {
+        for piece in into.chunks_mut(PIECE_BYTES) {
+            for step in piece.chunks_mut(STEP_BYTES) {
+                self.connection.receiver.receive_step(step).await?;
+                let is_due = self.connection.now() >= self.go_ahead_at + PROGRESS_INTERVAL;
+                if is_due && step.len() == STEP_BYTES {
+                    self.go_ahead().await?;
+                }
+            }
+            self.connection.receiver.end_piece(piece).await?;
+        }
+        Ok(())
     }
 
     /// Sends the reply. An error may also be sent in place of a go-ahead.

@@ -13,7 +13,7 @@ use async_trait::async_trait;
 use rotamax_base::{FormatVersion, Replies, Result, Variant};
 
 use crate::{
-    Connection, Runtime, Stream,
+    Connection, LONGEST_WAIT, Runtime, Sender, Stream,
     call::{expect_go_ahead, expect_reply},
 };
 
@@ -50,6 +50,7 @@ pub struct Dialer {
     timeout: Mutex<Duration>,
     idle: Mutex<VecDeque<Idle>>,
     most_idle: usize,
+    has_slow_link: bool,
 }
 
 impl Dialer {
@@ -68,6 +69,7 @@ impl Dialer {
             timeout: Mutex::new(timeout),
             idle: Mutex::default(),
             most_idle: MAX_IDLE_CONNECTIONS,
+            has_slow_link: false,
         }
     }
 
@@ -76,6 +78,12 @@ impl Dialer {
     #[must_use]
     pub fn keeping_idle(self, most_idle: usize) -> Self {
         Self { most_idle, ..self }
+    }
+
+    /// Has every call [allow a slow link](Connection::allow_slow_link).
+    #[must_use]
+    pub fn allowing_slow_link(self) -> Self {
+        Self { has_slow_link: true, ..self }
     }
 
     /// Changes the timeout for the calls that begin from now on.
@@ -140,6 +148,9 @@ impl Dialer {
                 None => self.connect(address).await.map_err(|error| error.at(address))?,
             };
             connection.set_timeout(self.timeout());
+            if self.has_slow_link {
+                connection.allow_slow_link();
+            }
             let started = self.runtime.now();
             let exchange = async {
                 connection.sender.send(&request).await?;
@@ -197,6 +208,28 @@ impl<R: Variant> Call<'_, R> {
     /// Waits for the peer's next reply.
     pub async fn next_reply(&mut self) -> Result<R::Reply> {
         expect_reply::<R>(self.connection.await_reply().await??)
+    }
+
+    /// Runs `send`, which sends bulk bytes, and waits for the reply. `moved` is called each time that
+    /// the peer repeats its go-ahead. Those show that the peer is alive, so sending has no timeout of
+    /// its own: a slow link's buffers can hold it up for long, and can hide its end.
+    pub async fn send_and_await_reply<'a, F: Future<Output = Result<()>>>(
+        &'a mut self,
+        send: impl FnOnce(&'a mut Sender) -> F,
+        moved: impl Fn(),
+    ) -> Result<R::Reply> {
+        let Connection { sender, receiver } = &mut self.connection;
+        // The next call on the connection sets it again.
+        sender.set_timeout(LONGEST_WAIT);
+        let reply = async {
+            loop {
+                match receiver.await_reply::<Option<Replies<R>>>().await?? {
+                    Some(reply) => return R::unwrap(reply),
+                    None => moved(),
+                }
+            }
+        };
+        futures::future::try_join(send(sender), reply).await.map(|((), reply)| reply)
     }
 
     /// Gives the connection back to the dialer for reuse. The peer must have nothing more to send.

@@ -25,6 +25,10 @@ const CHECKSUM_BYTES: usize = 4;
 /// The most bytes that are given to a stream in one write.
 pub const WRITE_BYTES: usize = PIECE_BYTES + CHECKSUM_BYTES;
 
+/// The least that a client and a node must move between them within a timeout. A client's link may be
+/// slow, and this is the most that TLS holds back before it hands any bytes over.
+pub const STEP_BYTES: usize = 16 << 10;
+
 /// The handshake is these bytes and then the version.
 const HANDSHAKE_MAGIC: [u8; 7] = *b"rotamax";
 const MAX_HANDSHAKE_BYTES: usize = 64;
@@ -73,6 +77,11 @@ pub struct Sender {
 }
 
 impl Sender {
+    /// Changes how long one piece may take to send.
+    pub(crate) fn set_timeout(&mut self, limit: Duration) {
+        self.timeout.limit = limit;
+    }
+
     /// Sends one message.
     pub async fn send<T: Serialize>(&mut self, message: &T) -> Result<()> {
         self.send_all(std::slice::from_ref(message)).await
@@ -183,6 +192,8 @@ impl Frame {
 pub struct Receiver {
     stream: ReadHalf<Stream>,
     timeout: Timeout,
+    /// How much of a message must arrive within the timeout.
+    step_bytes: usize,
 }
 
 impl Receiver {
@@ -235,7 +246,7 @@ impl Receiver {
         let mut body = Vec::from_iter(frame.first_byte);
         while body.len() < frame.bytes {
             let filled = body.len();
-            body.resize(frame.bytes.min(filled + PIECE_BYTES), 0);
+            body.resize(frame.bytes.min(filled + self.step_bytes), 0);
             self.timeout.allow(self.stream.read_exact(&mut body[filled..])).await?;
         }
         verify(&body, frame.checksum)?;
@@ -253,6 +264,22 @@ impl Receiver {
         Ok(())
     }
 
+    /// See [`Connection::await_reply`].
+    pub(crate) async fn await_reply<T: DeserializeOwned>(&mut self) -> Result<Result<T>> {
+        let runtime = self.timeout.runtime.clone();
+        let deadline = runtime.now() + LONGEST_WAIT;
+        loop {
+            if let Reply::Done(result) = self.receive().await? {
+                return Ok(result);
+            }
+            if runtime.now() > deadline {
+                return Err(Error::unavailable(format!(
+                    "the peer is alive, but has not replied in {LONGEST_WAIT:?}"
+                )));
+            }
+        }
+    }
+
     /// Fills `into` with bulk bytes that the peer sent by [`Sender::send_bytes`].
     pub async fn receive_bytes(&mut self, into: &mut [u8]) -> Result<()> {
         for piece in into.chunks_mut(PIECE_BYTES) {
@@ -264,6 +291,28 @@ impl Receiver {
             verify(piece, checksum)?;
         }
         Ok(())
+    }
+
+    /// Like [`Self::receive_bytes`], for a link that may be slow. Only [`STEP_BYTES`] must arrive
+    /// within the timeout, and `moved` is called each time that they have.
+    pub async fn receive_in_steps(&mut self, into: &mut [u8], moved: impl Fn()) -> Result<()> {
+        for piece in into.chunks_mut(PIECE_BYTES) {
+            for step in piece.chunks_mut(STEP_BYTES) {
+                self.receive_step(step).await?;
+                moved();
+            }
+            self.end_piece(piece).await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn receive_step(&mut self, step: &mut [u8]) -> Result<()> {
+        self.timeout.allow(self.stream.read_exact(step)).await.map(drop)
+    }
+
+    /// Receives the checksum of a piece whose steps have all arrived.
+    pub(crate) async fn end_piece(&mut self, piece: &[u8]) -> Result<()> {
+        verify(piece, self.timeout.allow(self.stream.read_u32_le()).await?)
     }
 }
 
@@ -291,8 +340,20 @@ impl Connection {
         let (read, write) = tokio::io::split(stream);
         Self {
             sender: Sender { stream: write, unsent: Vec::new(), timeout: timeout.clone() },
-            receiver: Receiver { stream: read, timeout },
+            receiver: Receiver { stream: read, timeout, step_bytes: PIECE_BYTES },
         }
+    }
+
+    /// Adapts a connection between a client and a node to a link that may be slow. Only
+    /// [`STEP_BYTES`] of a message must then arrive within the timeout, and a whole piece may take as
+    /// long to send as its steps would.
+    pub fn allow_slow_link(&mut self) {
+        self.receiver.step_bytes = STEP_BYTES;
+        self.sender.timeout.limit = self.receiver.timeout.limit * (PIECE_BYTES / STEP_BYTES) as u32;
+    }
+
+    pub(crate) fn now(&self) -> Duration {
+        self.receiver.timeout.runtime.now()
     }
 
     /// Changes the timeout that [`Self::new`] was given.
@@ -345,7 +406,7 @@ impl Connection {
 
     /// Runs `work` while telling the peer to go on waiting for its reply.
     pub async fn keep_waiting<T>(&mut self, work: impl Future<Output = T>) -> Result<T> {
-        let Timeout { runtime, limit } = self.sender.timeout.clone();
+        let Timeout { runtime, limit } = self.receiver.timeout.clone();
         let mut work = std::pin::pin!(work);
         loop {
             tokio::select! {
@@ -361,17 +422,6 @@ impl Connection {
     /// Waits for what the peer sends by [`Self::reply`]. The outer error means that the connection
     /// failed, and the inner one is an error that the peer replied with.
     pub async fn await_reply<T: DeserializeOwned>(&mut self) -> Result<Result<T>> {
-        let runtime = self.receiver.timeout.runtime.clone();
-        let deadline = runtime.now() + LONGEST_WAIT;
-        loop {
-            if let Reply::Done(result) = self.receiver.receive().await? {
-                return Ok(result);
-            }
-            if runtime.now() > deadline {
-                return Err(Error::unavailable(format!(
-                    "the peer is alive, but has not replied in {LONGEST_WAIT:?}"
-                )));
-            }
-        }
+        self.receiver.await_reply().await
     }
 }

@@ -11,7 +11,9 @@ use rotamax_worker::{Host, Machine, Node};
 use tempfile::TempDir;
 
 use crate::{
-    random, trace,
+    random,
+    slow_link::SlowLink,
+    trace,
     wait::eventually,
     world::{
         disk::{self, Folder},
@@ -165,6 +167,14 @@ impl Cluster {
         let addresses: Vec<String> = self.nodes().into_iter().map(network::address).collect();
         let operator = Arc::new(Interface(network::OPERATOR));
         Client::new(&addresses, operator, Arc::new(Process::WORLD)).recover(options).await
+    }
+
+    /// Returns the same cluster, with a client whose link carries only so much in each direction.
+    #[must_use]
+    pub fn over_slow_link(&self, bytes_per_second: u64) -> Self {
+        let addresses: Vec<String> = self.nodes().into_iter().map(network::address).collect();
+        let link = Arc::new(SlowLink::new(bytes_per_second));
+        Self { client: Client::new(&addresses, link, Arc::new(Process::WORLD)), ..self.clone() }
     }
 
     /// Returns the index of every node, whether or not it is running.

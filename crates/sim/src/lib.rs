@@ -19,6 +19,7 @@ mod promises;
 mod random;
 mod scenario;
 mod simulation;
+mod slow_link;
 mod sweep;
 mod trace;
 mod triggers;

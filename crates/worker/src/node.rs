@@ -98,7 +98,11 @@ impl Node {
     pub async fn serve(&self, stream: Stream, caller: Caller) {
         let timeout = self.timeouts.failure_timeout;
         let mut connection = Connection::new(stream, self.runtime.clone(), timeout);
-        let idle_limit = if self.admit(&caller).is_ok() { IDLE_LIMIT } else { timeout };
+        let is_admitted = self.admit(&caller).is_ok();
+        let idle_limit = if is_admitted { IDLE_LIMIT } else { timeout };
+        if is_admitted && caller != Caller::Node {
+            connection.allow_slow_link();
+        }
         if let Err(error) = connection.accept_version(PROTOCOL, idle_limit).await {
             return tracing::debug!("a handshake failed: {error}");
         }

@@ -96,7 +96,7 @@ impl QueryServer {
             connection.go_ahead().await?;
             if let ScoreWork::Queries { bytes, .. } = work {
                 let sent = scoring.sent.insert(Buffer::zeroed(bytes as usize));
-                connection.receiver.receive_bytes(sent).await?;
+                connection.receive_from_client(sent).await?;
             }
             Ok(())
         };

@@ -13,7 +13,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
-    let cluster = global.connect()?;
+    let cluster = global.connect()?.for_one_command();
     let job = cluster.find_job(&args.job, SharedName::Newest)?;
     global.report_job(&cluster.run(cluster.cancel(job))?)
 }

@@ -14,7 +14,7 @@ pub struct Args {
 }
 
 pub fn run(Args { job }: Args, global: &Global) -> Result<()> {
-    let cluster = global.connect()?;
+    let cluster = global.connect()?.for_one_command();
     let job = cluster.find_job(&job, SharedName::Refuse)?;
     cluster.run(cluster.delete(job))?;
     global.report(&json!({ "deleted": job }), |_| format!("deleted job {job}"))

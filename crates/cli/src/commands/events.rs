@@ -19,7 +19,7 @@ pub struct Args {
 }
 
 pub fn run(Args { job, user }: Args, global: &Global) -> Result<()> {
-    let cluster = global.connect()?;
+    let cluster = global.connect()?.for_one_command();
     let job = job.map(|job| cluster.find_job(&job, SharedName::Newest)).transpose()?;
     let mut events = cluster.run(cluster.events())?;
     events.retain(|it| (job.is_none() || it.job == job) && (user.is_none() || it.user == user));

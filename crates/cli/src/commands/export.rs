@@ -35,7 +35,7 @@ pub fn run(Args { job, out, no_normalizers }: Args, global: &Global) -> Result<(
 pub fn export(global: &Global, job: ModelName, out: &Path, parts: Parts) -> Result<Provenance> {
     ModelWriter::check_destination(out)?;
     let cluster = global.connect()?;
-    let model = cluster.run(cluster.model(job))?;
+    let model = cluster.run(cluster.stored_model(job))?;
     let template = "exporting [{bar:30}] {pos} of {len} parts (left: {eta})";
     let epochs = if parts == Parts::All { model.provenance().epoch } else { 0 };
     let bar = progress_bar((model.layout().class_blocks() + epochs).into(), template);

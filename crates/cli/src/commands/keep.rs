@@ -16,7 +16,7 @@ pub struct Args {
 }
 
 pub fn run(Args { job, undo }: Args, global: &Global) -> Result<()> {
-    let cluster = global.connect()?;
+    let cluster = global.connect()?.for_one_command();
     let job = cluster.find_job(&job, SharedName::Newest)?;
     let outcome = if undo { "may expire" } else { "is kept for good" };
     global.report(&cluster.run(cluster.keep(job, !undo))?, |_| format!("job {job} {outcome}"))

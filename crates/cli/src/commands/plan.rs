@@ -207,7 +207,7 @@ struct EarlierJob {
 
 impl EarlierJob {
     fn find(name: &str, config: &Config, global: &Global) -> Result<Self> {
-        let cluster = global.connect()?;
+        let cluster = global.connect()?.for_one_command();
         let view = cluster.run(cluster.job(cluster.find_job(name, SharedName::Newest)?))?;
         let Some(shape) = view.shape.filter(|_| !view.epochs.is_empty()) else {
             return Err(Error::bad_input(format!(

@@ -20,7 +20,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
-    let cluster = global.connect()?;
+    let cluster = global.connect()?.for_one_command();
     for change in [args.default_quota, args.expire_after].into_iter().flatten() {
         cluster.run(cluster.change(change))?;
     }

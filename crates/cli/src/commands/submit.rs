@@ -3,7 +3,7 @@
 use std::{
     fs::File,
     io,
-    os::unix::fs::FileTypeExt,
+    os::unix::fs::{FileTypeExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -13,6 +13,10 @@ use rotamax_base::{Error, Result};
 use rotamax_client::{Blocking, Data, Input, ModelName, NewJob, SharedName, Until, outcome};
 use rotamax_model::Folder;
 use rotamax_wire::{JobId, Priority, Source};
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    fs::{OFlags, fcntl_setfl},
+};
 
 use crate::{
     Global,
@@ -21,6 +25,9 @@ use crate::{
     job_view::{follow, progress_bar},
     read_args::ReadArgs,
 };
+
+/// A repeated submission waits this long for a program to open its named pipe.
+const WRITER_WAIT: Timespec = Timespec { tv_sec: 5, tv_nsec: 0 };
 
 /// Train a model on a cluster
 ///
@@ -147,7 +154,13 @@ fn drain_if_pipe(path: &Path) -> Result<()> {
     if path == Path::new("-") {
         io::copy(&mut io::stdin(), &mut io::sink())?;
     } else if path.metadata().is_ok_and(|it| it.file_type().is_fifo()) {
-        io::copy(&mut File::open(path)?, &mut io::sink())?;
+        // An ordinary open would wait for ever if nobody writes to it again.
+        let mut pipe =
+            File::options().read(true).custom_flags(OFlags::NONBLOCK.bits() as i32).open(path)?;
+        poll(&mut [PollFd::new(&pipe, PollFlags::IN)], Some(&WRITER_WAIT))
+            .map_err(io::Error::from)?;
+        fcntl_setfl(&pipe, OFlags::empty()).map_err(io::Error::from)?;
+        io::copy(&mut pipe, &mut io::sink())?;
     }
     Ok(())
 }

@@ -70,7 +70,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     let (name, change) = match args.action {
         Action::Add(args) => return add(args, global),
         Action::List => {
-            let cluster = global.connect()?;
+            let cluster = global.connect()?.for_one_command();
             let (users, _) = cluster.run(cluster.users())?;
             return global.report(&json!({ "users": users }), |_| user_table(&users));
         }
@@ -80,7 +80,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
             (name.clone(), AdminChange::SetQuota(name, size.map(|size| size.0)))
         }
     };
-    let cluster = global.connect()?;
+    let cluster = global.connect()?.for_one_command();
     report_user(&name, cluster.run(cluster.change(change))?.0, global)
 }
 

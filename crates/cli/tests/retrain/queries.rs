@@ -124,3 +124,26 @@ fn a_block_with_no_reachable_copy_is_an_error_and_not_a_guess() {
     cluster.up(4);
     assert_eq!(cluster.json("predict 1 data/test.svm"), expected);
 }
+
+/// A million long terms take as much as many millions of short ones.
+#[test]
+#[expect(clippy::zombie_processes, reason = "wait4 reaps it")]
+fn an_export_never_holds_the_whole_vocabulary() {
+    let cluster = Cluster::start(TINY, 2, "--memory 3GiB");
+    let mut rows = std::io::BufWriter::new(fs::File::create(cluster.path("rows.tsv")).unwrap());
+    for row in 0..18_000 {
+        let words = Vec::from_iter((20 * row..20 * row + 20).map(|word| format!("w{word:0199}")));
+        writeln!(rows, "c{}\t{}", row % 64, words.join(" ")).unwrap();
+    }
+    drop(rows);
+    let job = cluster.json("submit rows.tsv --ngrams 3 --min-count 1 --epochs 1 --wait");
+    assert!(job["shape"]["features"].as_u64().unwrap() > 1_000_000);
+    let export = cluster.command("export 1 --out model").stdout(Stdio::null()).spawn().unwrap();
+    // SAFETY: zeros are a valid `rusage`, and both pointers outlive the call.
+    let (status, usage) = unsafe {
+        let (mut status, mut usage) = (0, std::mem::zeroed::<libc::rusage>());
+        assert!(libc::wait4(export.id() as i32, &mut status, 0, &mut usage) > 0);
+        (status, usage)
+    };
+    assert!(status == 0 && usage.ru_maxrss < 512 << 10, "{} KiB", usage.ru_maxrss);
+}

@@ -151,3 +151,22 @@ fn a_warm_start_takes_a_folder_before_a_job_of_that_name() {
     let manifest: Value = serde_json::from_slice(&manifest).unwrap();
     assert_eq!(manifest["config"]["parent"], folder);
 }
+
+#[test]
+fn a_label_may_have_a_weight_although_all_its_rows_are_held_out() {
+    let cluster = Cluster::start(TINY, 2, "--memory 128MiB");
+    let common = (0..400).map(|row| format!("c{}\tw{} v{row}\n", row % 4, row % 4));
+    let rare = (0..40).map(|row| format!("r{row}\tw1 rare{row}\n"));
+    fs::write(cluster.path("rows.tsv"), String::from_iter(common.chain(rare))).unwrap();
+    let weights = String::from_iter((0..40).map(|row| format!(" --label-weight r{row}=5")));
+    let job = format!("rows.tsv --ngrams 1 {weights}");
+    let here = cluster.json(&format!("tune {job} --try epochs=2,3 --local --out here"));
+    let there = cluster.json(&format!("tune {job} --try epochs=2,3 --out there"));
+    assert_eq!(cluster.json("jobs")["jobs"].as_array().unwrap().len(), 1);
+    assert_eq!(without_job(there), without_job(here.clone()));
+    let epochs = &here["trials"][here["best"].as_u64().unwrap() as usize]["settings"]["epochs"];
+    let single = cluster.json(&format!("train {job} --epochs {epochs} --no-save"));
+    assert_eq!(here["fingerprint"], single["fingerprint"]);
+    let misspelt = format!("tune {job} --label-weight typo=2 --try epochs=2 --local --out here");
+    assert!(cluster.error(2, &misspelt).contains("`typo` has a weight"));
+}

@@ -164,8 +164,24 @@ impl CatalogueHeader {
         respelt.zip(0..).chain(label_keys.zip(0..)).collect()
     }
 
-    pub(super) fn is_text(&self) -> bool {
+    /// See [`crate::Catalogue::is_text`].
+    pub fn is_text(&self) -> bool {
         self.contents.groups.is_some()
+    }
+
+    /// See [`crate::Catalogue::has_index_names`].
+    pub fn has_index_names(&self) -> bool {
+        self.index_names.len() > 0
+    }
+
+    /// See [`crate::Catalogue::labels`].
+    pub fn labels(&self) -> &[String] {
+        &self.contents.labels
+    }
+
+    /// See [`crate::Catalogue::options`].
+    pub fn options(&self) -> &ReadOptions {
+        &self.options
     }
 
     /// The key of the feature that has this name, and is at this offset in the run with this

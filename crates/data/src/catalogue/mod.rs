@@ -1,6 +1,7 @@
 //! The catalogue, which numbers a data set's labels and features. A model keeps it, to encode the
 //! rows that it scores.
 
+mod feature;
 mod header;
 mod matching;
 mod old_versions;
@@ -20,6 +21,7 @@ pub(crate) use self::header::{
 };
 use self::header::{MARK, VERSION, damaged};
 pub use self::{
+    feature::{CataloguePages, Feature},
     header::{CatalogueHeader, Pages, catalogue_digest},
     matching::{FeatureMatcher, NO_MATCH},
     paged::PagedEncoder,
@@ -63,7 +65,7 @@ struct NameIndex {
 
 impl Catalogue {
     /// Joins a header with all its pages, which are given end to end.
-    pub(crate) fn new(header: CatalogueHeader, pages: Vec<u8>) -> Result<Self> {
+    pub fn new(header: CatalogueHeader, pages: Vec<u8>) -> Result<Self> {
         let Contents { stats, runs, .. } = &header.contents;
         let features = stats.shape.features as usize;
         // Every name takes at least a byte.
@@ -246,15 +248,16 @@ impl Catalogue {
     /// or `price near 9.5`. With several text columns, the column comes first, as in `title: red`.
     /// A numbered feature has the name that it was given, or else its index.
     pub fn feature_name(&self, feature: u32) -> String {
-        let (key, group) = (self.keys[feature as usize], self.run(feature).group);
-        let index_names = &self.header.index_names;
-        match (self.groups(), self.bin_of(feature)) {
-            (Some(groups), Some(bin)) => groups.bin_name(group, bin),
-            (Some(groups), None) => {
-                groups.term_name(group, &String::from_utf8_lossy(self.term(feature)))
-            }
-            (None, _) if key < index_names.len() as u64 => index_names.get(key as usize).into(),
-            (None, _) => key.to_string(),
+        self.feature(feature).name()
+    }
+
+    fn feature(&self, feature: u32) -> Feature<'_> {
+        let (run, offset) = (self.run_of[feature as usize] as usize, self.bin_of(feature));
+        Feature {
+            header: &self.header,
+            run,
+            offset: offset.unwrap_or(0),
+            stored: self.term(feature),
         }
     }
 
@@ -272,7 +275,7 @@ impl Catalogue {
 
     /// Whether the model was trained on a matrix whose columns have names.
     pub fn has_index_names(&self) -> bool {
-        self.header.index_names.len() > 0
+        self.header.has_index_names()
     }
 
     /// The names of that matrix's columns, in order.
@@ -296,17 +299,8 @@ impl Catalogue {
     /// the inverse document frequency. For a category or a bin it is at most 1, and is lower the
     /// more rows have the feature.
     pub fn idf(&self) -> Option<Vec<f32>> {
-        let groups = self.groups()?;
-        let of_feature = |(feature, &key): (u32, &u64)| {
-            let FeatureRun { group, factor, .. } = *self.run(feature);
-            let bin = self.bin_of(feature);
-            factor
-                * bin.map_or_else(
-                    || groups.damping(group, || key),
-                    |it| groups.bin_damping(group, it),
-                )
-        };
-        Some((0..).zip(&self.keys).map(of_feature).collect())
+        let features = 0..self.shape().features;
+        self.is_text().then(|| features.map(|feature| self.feature(feature).idf()).collect())
     }
 
     /// The approximate memory that the catalogue takes until it is used for queries.
@@ -350,6 +344,16 @@ impl Catalogue {
         }
         self.groups().inspect(|groups| groups.weigh(&mut numbered));
         numbered
+    }
+}
+
+impl CataloguePages for Catalogue {
+    fn header(&self) -> &CatalogueHeader {
+        &self.header
+    }
+
+    fn visit_pages(&self, visit: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        self.each_page().try_for_each(visit)
     }
 }
 

@@ -6,7 +6,7 @@
 
 use std::{f64::consts::SQRT_2, ops::Range};
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 use rotamax_algorithm::{Column, MutedColumn, MutedColumns};
 
 use crate::{
@@ -59,6 +59,9 @@ const COMPARED_SPREADS: f64 = 4.0;
 /// tile about as much as a few non-zeros do.
 const MOST_GUESSES: usize = 1 << 15;
 
+/// The memory for each feature that the sample has: its entry, its profile, and lists of numbers.
+const SAMPLED_FEATURE_BYTES: usize = size_of::<KeptIndex>() + size_of::<Profile>() + 16;
+
 /// The columns that have been chosen for rescaling.
 pub(crate) struct Rescaling {
     pub columns: Vec<Column>,
@@ -101,7 +104,16 @@ impl ColumnSearch {
             return Self::Done(None);
         }
         let cells = summary.sample.rows.keys().flat_map(SampledRow::nonzeros);
-        Self::Sampled { indices: cells.map(|(index, _)| index).collect(), found: Vec::new() }
+        let mut indices = HashSet::default();
+        cells.for_each(|(index, _)| _ = indices.insert(index));
+        Self::Sampled { found: Vec::with_capacity(indices.len()), indices }
+    }
+
+    /// The most memory that a search takes for the features that the sample has, if the data set has
+    /// this many in all.
+    pub fn memory_bytes(summary: &Summary, features: usize) -> usize {
+        let nonzeros: usize = summary.sample.rows.keys().map(|row| row.nonzeros().count()).sum();
+        SAMPLED_FEATURE_BYTES * nonzeros.min(features)
     }
 
     /// Whether the search needs another pass.
@@ -124,7 +136,8 @@ impl ColumnSearch {
     /// Ends a pass, in which every feature must have been added.
     pub fn end_pass(&mut self, summary: &Summary) {
         *self = match std::mem::replace(self, Self::Done(None)) {
-            Self::Sampled { mut found, .. } => {
+            Self::Sampled { mut found, indices } => {
+                drop(indices);
                 found.sort_unstable_by_key(|kept| kept.feature);
                 let Some(rescaling) = choose(summary, &found) else { return };
                 let guesser = Guesser::new(&rescaling.columns, &found, summary.rows());
@@ -289,8 +302,8 @@ fn nearest_power_of_two(x: f64) -> f32 {
 struct ColumnScan<'a> {
     summary: &'a Summary,
     sampled: &'a [KeptIndex],
-    /// The feature number of each sampled index that is kept.
-    numbers: HashMap<u64, u32>,
+    /// The places in `sampled`, in order of index.
+    by_index: Vec<u32>,
     cells: SampleColumns,
     /// The statistics of each of those features that has some `cells`, in order.
     profiles: Vec<Profile>,
@@ -303,9 +316,18 @@ impl<'a> ColumnScan<'a> {
             let values = Vec::from_iter(cells.of(kept.index).iter().map(|it| f64::from(it.value)));
             (!values.is_empty()).then(|| Profile::new(kept, summary.rows(), &values))
         };
-        let numbers = sampled.iter().map(|kept| (kept.index, kept.feature)).collect();
-        let profiles = sampled.iter().filter_map(profile).collect();
-        Self { summary, sampled, numbers, cells, profiles }
+        let mut by_index = Vec::from_iter(0..sampled.len() as u32);
+        by_index.sort_unstable_by_key(|&place| sampled[place as usize].index);
+        let mut profiles = Vec::with_capacity(sampled.len());
+        profiles.extend(sampled.iter().filter_map(profile));
+        Self { summary, sampled, by_index, cells, profiles }
+    }
+
+    /// The feature that a sampled index has become, if it is kept.
+    fn feature_of(&self, index: u64) -> Option<u32> {
+        let kept = |&place: &u32| self.sampled[place as usize];
+        let found = self.by_index.binary_search_by_key(&index, |place| kept(place).index).ok()?;
+        Some(kept(&self.by_index[found]).feature)
     }
 
     /// How many rows a sampled one stands for.
@@ -321,7 +343,7 @@ impl<'a> ColumnScan<'a> {
     fn norms(&self, columns: &[Column]) -> impl Iterator<Item = f64> + use<'_, 'a> {
         let rescaler = Rescaler::new(columns);
         self.summary.sample.rows.keys().map(move |row| {
-            let known = row.nonzeros().filter_map(|(key, x)| Some((*self.numbers.get(&key)?, x)));
+            let known = row.nonzeros().filter_map(|(key, x)| Some((self.feature_of(key)?, x)));
             let (mut features, mut values) = known.unzip();
             rescaler.apply(&mut features, &mut values);
             values.iter().map(|&value| f64::from(value) * f64::from(value)).sum()

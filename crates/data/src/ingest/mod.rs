@@ -272,7 +272,10 @@ impl<'a> Ingest<'a> {
         if counts.exceed(&self.options.bounds) {
             return Err(self.find_excess(input, &parsed, read).unwrap_or_else(|error| error));
         }
-        self.check_room(counts.memory_bytes(), "numbering the features")?;
+        // No thread is at work meanwhile, and there is only one store.
+        let room_bytes =
+            self.working_bytes.saturating_add(self.working_bytes / 2).max(THREAD_BYTES);
+        check_room(counts.memory_bytes(), room_bytes, "numbering the features")?;
         let indices_of = |shard: usize| {
             Ok(parsed.store.sections(&shards[shard], last + 1..last + 2)?.get(0).to_vec())
         };
@@ -539,16 +542,20 @@ impl<'a> Ingest<'a> {
     /// Refuses something that ingest must hold whole, if it is larger than the threads' share of
     /// the memory.
     fn check_room(&self, needed_bytes: u64, what: &str) -> Result<()> {
-        if needed_bytes <= self.working_bytes.max(THREAD_BYTES) {
-            return Ok(());
-        }
-        Err(Error::no_capacity(format!(
-            "{what} would take {} of memory, and ingest has {} to work in; raise --memory, or keep \
-             fewer features with --min-count or --max-features",
-            ByteSize(needed_bytes),
-            ByteSize(self.working_bytes)
-        )))
+        check_room(needed_bytes, self.working_bytes.max(THREAD_BYTES), what)
     }
+}
+
+fn check_room(needed_bytes: u64, room_bytes: u64, what: &str) -> Result<()> {
+    if needed_bytes <= room_bytes {
+        return Ok(());
+    }
+    Err(Error::no_capacity(format!(
+        "{what} would take {} of memory, and ingest has {} to work in; raise --memory, or keep \
+         fewer features with --min-count or --max-features",
+        ByteSize(needed_bytes),
+        ByteSize(room_bytes)
+    )))
 }
 
 /// Merges a summary into the shared one, and returns the memory that this then takes. The merging

@@ -216,10 +216,15 @@ impl Counts {
     pub fn memory_bytes(&self) -> u64 {
         let histograms: usize = self.shards.iter().map(|it| 128 * it.histogram.len()).sum();
         let terms = self.shards.iter().map(ShardSummary::kept_terms);
-        let at_once = terms.clone().sum::<usize>().min(INDICES_AT_ONCE + terms.max().unwrap_or(0));
+        let kept_terms: usize = terms.clone().sum();
+        let at_once = kept_terms.min(INDICES_AT_ONCE + terms.max().unwrap_or(0));
         let indices = if self.summary.sample.rows.is_empty() { 0 } else { 22 * at_once };
-        (4 * self.summary.memory_bytes() + 256 * self.summary.labels.len() + histograms + indices)
-            as u64
+        let search = ColumnSearch::memory_bytes(&self.summary, kept_terms);
+        (4 * self.summary.memory_bytes()
+            + 256 * self.summary.labels.len()
+            + histograms
+            + indices
+            + search) as u64
     }
 
     /// Whether the data exceeds any of the bounds that the user has declared.

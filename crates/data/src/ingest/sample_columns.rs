@@ -32,7 +32,8 @@ pub(crate) struct SampleColumns {
 
 impl SampleColumns {
     pub fn new(sample: &Sample) -> Self {
-        let mut cells = Vec::new();
+        let nonzeros = sample.rows.keys().map(|row| row.nonzeros().count()).sum();
+        let mut cells = Vec::with_capacity(nonzeros);
         for (row, sampled) in (0..).zip(sample.rows.keys()) {
             cells.extend(sampled.nonzeros().map(|(index, value)| Cell { index, value, row }));
         }

@@ -1,9 +1,8 @@
 //! The files that repeat the catalogue for programs that are not rotamax. The writer makes them, and
 //! the audit makes them again to check them.
 
-use bytemuck::cast_slice;
 use rotamax_base::Result;
-use rotamax_data::Catalogue;
+use rotamax_data::{CatalogueHeader, CataloguePages};
 use safetensors::Dtype;
 
 use super::{FEATURES, LABELS, WORDS, json, tensors};
@@ -28,35 +27,39 @@ impl CatalogueCopy {
     }
 
     /// Whether a model with this catalogue has the file.
-    pub fn exists_for(self, catalogue: &Catalogue) -> bool {
+    pub fn exists_for(self, catalogue: &CatalogueHeader) -> bool {
         !matches!(self, Self::Words) || catalogue.is_text() || catalogue.has_index_names()
     }
 
     /// Passes the file's bytes to `write`, a piece at a time.
     pub fn write(
         self,
-        catalogue: &Catalogue,
+        catalogue: &dyn CataloguePages,
         mut write: impl FnMut(&[u8]) -> Result<()>,
     ) -> Result<()> {
+        let header = catalogue.header();
         match self {
             Self::Labels => {
-                write(&json(&catalogue.labels()))?;
+                write(&json(&header.labels()))?;
                 write(b"\n")
             }
             Self::Features => {
-                let (keys, idf) = (catalogue.feature_keys(), catalogue.idf());
-                let shape = [keys.len()];
+                let shape = [header.stats().shape.features as usize];
                 let specs = [("keys", Dtype::U64, &shape[..]), ("idf", Dtype::F32, &shape[..])];
-                write(&tensors::header(&specs[..1 + usize::from(idf.is_some())]))?;
-                write(cast_slice(keys))?;
-                write(cast_slice(&idf.unwrap_or_default()))
+                write(&tensors::header(&specs[..1 + usize::from(header.is_text())]))?;
+                catalogue.visit_features(&mut |feature| write(&feature.key().to_le_bytes()))?;
+                match header.is_text() {
+                    true => catalogue.visit_features(&mut |it| write(&it.idf().to_le_bytes())),
+                    false => Ok(()),
+                }
             }
             Self::Words => {
                 write(b"[")?;
-                for feature in 0..catalogue.shape().features {
-                    write(if feature == 0 { b"\n" } else { b",\n" })?;
-                    write(&json(&catalogue.feature_name(feature)))?;
-                }
+                let mut separator = &b"\n"[..];
+                catalogue.visit_features(&mut |feature| {
+                    write(std::mem::replace(&mut separator, b",\n"))?;
+                    write(&json(&feature.name()))
+                })?;
                 write(b"\n]\n")
             }
         }

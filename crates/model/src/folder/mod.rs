@@ -18,7 +18,7 @@ pub use self::{
     normalizers::{NormalizerReader, NormalizerWriter},
     reader::{Folder, SavedBlocks},
     staging::Durability,
-    writer::ModelWriter,
+    writer::{CatalogueWriter, ModelWriter},
 };
 
 const MANIFEST: &str = "manifest.json";

@@ -132,7 +132,7 @@ impl Folder {
     pub fn verify_copies_of_catalogue(&self) -> Result<()> {
         CatalogueCopy::ALL.into_iter().try_for_each(|copy| {
             let path = self.path().join(copy.name());
-            let is_right = if copy.exists_for(&self.catalogue) {
+            let is_right = if copy.exists_for(self.catalogue.header()) {
                 let mut expected = Hasher::default();
                 copy.write(&self.catalogue, |bytes| {
                     expected.update(bytes);

@@ -81,6 +81,11 @@ impl Staging {
         Ok(NewFile { entry, durability: self.durability, shown, out: Hashed::buffered(file) })
     }
 
+    /// Opens a file that has been finished, to read it.
+    pub fn open(&self, name: &str) -> Result<File> {
+        File::open(self.work.path().join(NEW).join(name)).map_err(at(&self.destination.join(name)))
+    }
+
     /// Adds a file whose hash is known, as a hard link to the first of `sources` that can be linked.
     /// Failing that, it copies the last.
     pub fn link(&self, name: &str, sources: &[PathBuf], digest: Digest) -> Result<()> {

@@ -1,14 +1,15 @@
 //! Writes a model a block at a time, so that it need never be in memory whole.
 
 use std::{
+    io::{Read, Seek, SeekFrom},
     path::{Path, PathBuf},
-    sync::Mutex,
+    sync::{Arc, Mutex},
 };
 
 use rayon::prelude::*;
 use rotamax_algorithm::{ClassBlock, Config, Schedule, Shape, fingerprint};
 use rotamax_base::{Digest, Error, Result};
-use rotamax_data::Catalogue;
+use rotamax_data::{Catalogue, CatalogueHeader, CataloguePages, catalogue_digest};
 
 use super::{
     BlockEntry, CATALOGUE, MANIFEST, Manifest, NormalizerWriter, PROGRESS, Provenance, SCHEDULE,
@@ -16,7 +17,7 @@ use super::{
     json,
     manifest::FORMAT,
     normalizers_name,
-    staging::{Durability, Staging, check_destination, resolve},
+    staging::{Durability, NewFile, Staging, check_destination, resolve},
     weights_file::WeightsFile,
 };
 use crate::BlockSummary;
@@ -68,9 +69,15 @@ impl ModelWriter {
         let staging = Staging::begin(destination, Durability::Synced)?;
         let (written, catalogue_digest) = rayon::join(
             || write_descriptions(&staging, schedule, catalogue),
-            || catalogue.prediction_digest(),
+            || {
+                let mut file = staging.create(CATALOGUE)?;
+                file.write(&catalogue.header().to_bytes())?;
+                catalogue.visit_pages(&mut |page| file.write(page))?;
+                file.finish().map(|_| catalogue.prediction_digest())
+            },
         );
-        written.map(|()| Self::new(staging, config, schedule, Some(catalogue_digest), data_hash))
+        written?;
+        Ok(Self::new(staging, config, schedule, Some(catalogue_digest?), data_hash))
     }
 
     /// Begins a checkpoint: a folder with only the manifest, the class blocks and the trainer's own
@@ -218,19 +225,87 @@ impl ModelWriter {
     }
 }
 
-/// Writes the files that hold no weights, side by side so that their waits for the disk overlap.
-/// rotamax reads the first two. The others repeat the catalogue for programs that are not rotamax.
-fn write_descriptions(staging: &Staging, schedule: &Schedule, catalogue: &Catalogue) -> Result<()> {
+/// Begins a model whose catalogue comes a page at a time, and is never in memory whole. Give it every
+/// page in order, and then call [`finish`](Self::finish).
+pub struct CatalogueWriter {
+    file: NewFile,
+    saved: SavedCatalogue,
+    page_digests: Vec<Digest>,
+}
+
+/// A catalogue whose pages are read back from the new model's folder.
+struct SavedCatalogue {
+    staging: Staging,
+    header: Arc<CatalogueHeader>,
+    header_bytes: u64,
+    page_bytes: Vec<usize>,
+}
+
+impl CatalogueWriter {
+    /// `destination` is as for [`ModelWriter::create`].
+    pub fn create(destination: &Path, header: Arc<CatalogueHeader>) -> Result<Self> {
+        let staging = Staging::begin(destination, Durability::Synced)?;
+        let (mut file, bytes) = (staging.create(CATALOGUE)?, header.to_bytes());
+        file.write(&bytes)?;
+        let header_bytes = bytes.len() as u64;
+        let saved = SavedCatalogue { staging, header, header_bytes, page_bytes: Vec::new() };
+        Ok(Self { file, saved, page_digests: Vec::new() })
+    }
+
+    /// Takes the next page.
+    pub fn push(&mut self, page: &[u8]) -> Result<()> {
+        self.saved.page_bytes.push(page.len());
+        self.page_digests.push(Digest::of(page));
+        self.file.write(page)
+    }
+
+    /// Writes the other files that hold no weights, and returns what [`ModelWriter::create`] would.
+    pub fn finish(
+        self,
+        config: &Config,
+        schedule: &Schedule,
+        data_hash: Digest,
+    ) -> Result<ModelWriter> {
+        let Self { file, saved, page_digests } = self;
+        file.finish()?;
+        write_descriptions(&saved.staging, schedule, &saved)?;
+        let digest = catalogue_digest(saved.header.prediction_digest(), page_digests);
+        Ok(ModelWriter::new(saved.staging, config, schedule, Some(digest), data_hash))
+    }
+}
+
+impl CataloguePages for SavedCatalogue {
+    fn header(&self) -> &CatalogueHeader {
+        &self.header
+    }
+
+    fn visit_pages(&self, visit: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        let (mut file, mut page) = (self.staging.open(CATALOGUE)?, Vec::new());
+        file.seek(SeekFrom::Start(self.header_bytes))?;
+        self.page_bytes.iter().try_for_each(|&bytes| {
+            page.resize(bytes, 0);
+            file.read_exact(&mut page)?;
+            visit(&page)
+        })
+    }
+}
+
+/// Writes the schedule, and the files that repeat the catalogue for programs that are not rotamax.
+/// They are written side by side, so that their waits for the disk overlap.
+fn write_descriptions(
+    staging: &Staging,
+    schedule: &Schedule,
+    catalogue: &dyn CataloguePages,
+) -> Result<()> {
     let write_copy = |copy: &CatalogueCopy| {
         let mut file = staging.create(copy.name())?;
         copy.write(catalogue, |bytes| file.write(bytes))?;
         file.finish().map(drop)
     };
-    let copies = || CatalogueCopy::ALL.par_iter().filter(|copy| copy.exists_for(catalogue));
-    let files: [&(dyn Fn() -> Result<()> + Sync); 3] = [
-        &|| staging.write(CATALOGUE, &[&catalogue.to_bytes()]),
-        &|| staging.write(SCHEDULE, &[&schedule.to_bytes()]),
-        &|| copies().try_for_each(write_copy),
-    ];
-    files.par_iter().try_for_each(|write| write())
+    let copies = CatalogueCopy::ALL.par_iter().filter(|copy| copy.exists_for(catalogue.header()));
+    let (schedule, copies) = rayon::join(
+        || staging.write(SCHEDULE, &[&schedule.to_bytes()]),
+        || copies.try_for_each(write_copy),
+    );
+    schedule.and(copies)
 }

@@ -20,6 +20,7 @@ mod recovery;
 mod reports;
 mod requests;
 mod slice_replicas;
+mod slow_links;
 mod small_disks;
 mod stalls;
 

@@ -57,9 +57,15 @@ impl ObjectStore {
         connection.go_ahead().await?;
         let mut piece = Vec::new();
         for offset in (0..object.bytes).step_by(PIECE_BYTES) {
-            // The sender is not reading replies now, so an error here closes the connection.
-            (writer, piece) =
-                self.receive_piece(&mut connection, object.bytes - offset, writer, piece).await?;
+            // The sender has more to send, so an error here closes the connection.
+            let bytes_left = object.bytes - offset;
+            (writer, piece) = if matches!(pin, Pin::Upload(_)) {
+                piece.resize(bytes_left.min(PIECE_BYTES as u64) as usize, 0);
+                connection.receive_from_client(&mut piece).await?;
+                self.append_keeping(writer, piece).await?
+            } else {
+                self.receive_piece(&mut connection, bytes_left, writer, piece).await?
+            };
         }
         reply_with(&mut connection, self.runtime.blocking(move || writer.finish())).await
     }
@@ -108,11 +114,20 @@ impl ObjectStore {
         &self,
         connection: &mut Connection,
         bytes_left: u64,
-        mut writer: Writer,
+        writer: Writer,
         mut piece: Vec<u8>,
     ) -> Result<(Writer, Vec<u8>)> {
         piece.resize(bytes_left.min(PIECE_BYTES as u64) as usize, 0);
         connection.receiver.receive_bytes(&mut piece).await?;
+        self.append_keeping(writer, piece).await
+    }
+
+    /// Like [`Self::append`], but gives the buffer back.
+    async fn append_keeping(
+        &self,
+        mut writer: Writer,
+        piece: Vec<u8>,
+    ) -> Result<(Writer, Vec<u8>)> {
         self.runtime.blocking(move || writer.append(&piece).map(|()| (writer, piece))).await
     }
 }

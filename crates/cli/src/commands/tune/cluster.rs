@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, num::NonZero, sync::Arc};
 use rotamax_base::{Error, Result};
 use rotamax_client::{Blocking, Data, Input, ModelName, NewJob, Until, outcome};
 use rotamax_data::ReadOptions;
-use rotamax_model::{Folder, Parts, Scorer};
+use rotamax_model::{Folder, Parts, Scorer, default_memory};
 use rotamax_wire::{JobId, Source, limits::check_job_name};
 
 use super::{
@@ -77,7 +77,7 @@ pub fn run(sweep: &Sweep, args: &ClusterArgs, global: &Global) -> Result<Report>
 
 /// Names one epoch, so that all trials start from the same model even if its job is still running.
 fn pinned_model(cluster: &Blocking, model: ModelName) -> Result<ModelName> {
-    let epoch = cluster.run(cluster.model(model))?.provenance().epoch;
+    let epoch = cluster.run(cluster.stored_model(model))?.provenance().epoch;
     Ok(ModelName { epoch: Some(epoch), ..model })
 }
 
@@ -123,21 +123,32 @@ impl Jobs<'_> {
     fn run_grid(&mut self, grid: &Grid, progress: &mut Progress) -> Result<()> {
         let (sweep, Progress { trials, submitted, results }) = (self.sweep, progress);
         let first_trial = grid.first();
-        let first = self.submit_files(self.trial_job(&first_trial), first_trial.read())?;
+        // A weight can be given only to a label that some rows have after others are held out. So
+        // those labels are first found by a short job that is no trial.
+        let is_trial =
+            !sweep.needs_final_training() || first_trial.config().label_weights.is_empty();
+        let first_job = match is_trial {
+            true => first_trial.clone(),
+            false => first_trial
+                .with_config(|it| (it.label_weights, it.epochs) = (Default::default(), 1)),
+        };
+        let first = self.submit_files(self.trial_job(&first_job), first_trial.read())?;
         // A job that has a model has stored its data and its catalogue.
         outcome(&follow(&self.cluster, first, Until::Committed)?)?;
         let model = self.cluster.open_model(ModelName { job: first, epoch: None })?;
         let start = trials.len();
         trials.extend(grid.trials(model.catalogue())?);
-        let held_out = sweep.held_out.read(model.catalogue())?;
+        let held_out =
+            sweep.held_out.read(model.catalogue(), &trials[start..], default_memory().0)?;
         drop(model);
 
         let parallel = sweep.parallel.map_or(USUAL_TRIALS_AT_ONCE, NonZero::get);
-        submitted.push(first);
+        submitted.extend(is_trial.then_some(first));
         for (index, trial) in trials.iter().enumerate().skip(start) {
             for later in trials.iter().take(index.saturating_add(parallel)).skip(submitted.len()) {
                 let data = Data::InPlace(Source::SameAs(first));
-                let job = self.reading_with(self.trial_job(later), first_trial.read())?;
+                let job =
+                    self.reading_with(self.trial_job(&held_out.adapt(later)), first_trial.read())?;
                 submitted.push(self.submit(&job, &data)?);
             }
             let job = submitted[index];
@@ -149,7 +160,7 @@ impl Jobs<'_> {
             drop(model);
             // The first job stays to the end, because later jobs name it as their data's source.
             match results.add(index, trial, fingerprint, metrics) {
-                Some(beaten) if beaten != start => self.discard(submitted[beaten])?,
+                Some(beaten) if submitted[beaten] != first => self.discard(submitted[beaten])?,
                 _ => {}
             }
         }

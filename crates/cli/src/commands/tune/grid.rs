@@ -67,6 +67,13 @@ impl Trial {
         changed().map_err(|error| error.at("--try"))
     }
 
+    /// Returns a trial with the same settings, whose job's configuration has been changed.
+    pub fn with_config(&self, change: impl FnOnce(&mut Config)) -> Self {
+        let mut trial = self.clone();
+        change(&mut trial.config);
+        trial
+    }
+
     /// Returns the whole configuration of the trial's job.
     pub fn config(&self) -> &Config {
         &self.config

@@ -1,10 +1,17 @@
-//! The rows that every trial is judged on. They are read once and kept in memory.
+//! The rows that every trial is judged on. They are kept in memory if they take little of it.
 
-use std::path::PathBuf;
+use std::{collections::BTreeSet, path::PathBuf};
 
-use rotamax_base::Result;
+use rotamax_base::{ByteSize, Error, ErrorKind, Result};
 use rotamax_data::{Catalogue, Format, RowReader};
-use rotamax_model::LabelledRows;
+use rotamax_model::{
+    Answers, Batches, EVALUATED_TOP, Evaluation, LabelledRows, Metrics, Scorer, is_pipe,
+};
+
+use super::grid::Trial;
+
+/// The memory for rows while they are searched for labels.
+const BATCH_BYTES: usize = 1 << 20;
 
 /// If rows have this many copies on average, most future rows will be ones that the model was
 /// trained on. The held-out rows never are, so their figures are too low.
@@ -18,22 +25,96 @@ pub enum HeldOutSource {
     PartOf(Vec<PathBuf>, Format),
 }
 
+/// The held-out rows of one grid, whose features are numbered by the catalogue that its trials share.
+pub struct HeldOut<'a> {
+    source: &'a HeldOutSource,
+    /// The rows, unless they are too many to keep, and are read again for each trial.
+    rows: Option<LabelledRows>,
+    /// The labels that have a weight, and that only held-out rows of the training files have.
+    absent_labels: BTreeSet<String>,
+}
+
 impl HeldOutSource {
-    /// Reads the rows, and numbers their features by the catalogue that a grid's trials share.
-    pub fn read(&self, catalogue: &Catalogue) -> Result<LabelledRows> {
-        let (Self::Files(paths, format) | Self::PartOf(paths, format)) = self;
-        let reader = RowReader::open(paths, catalogue)?.with_options(*format);
-        if let Self::Files(..) = self {
-            return LabelledRows::read(reader);
-        }
-        let rows = LabelledRows::read(reader.only_held_out())?;
-        if let copies @ MANY_COPIES.. = rows.mean_copies() {
+    /// Reads the rows on which `trials` are judged. `memory_bytes` is the budget of the whole process.
+    pub fn read(
+        &self,
+        catalogue: &Catalogue,
+        trials: &[Trial],
+        memory_bytes: u64,
+    ) -> Result<HeldOut<'_>> {
+        let (Self::Files(paths, _) | Self::PartOf(paths, _)) = self;
+        // A pipe cannot be read again, so it may take more.
+        let has_pipe = paths.iter().any(is_pipe);
+        let most_bytes = memory_bytes / if has_pipe { 4 } else { 8 };
+        let check = |bytes| match bytes <= most_bytes {
+            true => Ok(()),
+            false => Err(Error::no_capacity(format!(
+                "the --validation rows from a pipe take over {}, which is a quarter of the memory; \
+                 save them in a file, or raise --memory",
+                ByteSize(most_bytes)
+            ))),
+        };
+        let rows = match LabelledRows::read_within(self.open(catalogue)?, check) {
+            Err(error) if error.kind == ErrorKind::NoCapacity && !has_pipe => None,
+            rows => Some(rows?),
+        };
+        if let (Self::PartOf(..), Some(rows)) = (self, &rows)
+            && let copies @ MANY_COPIES.. = rows.mean_copies()
+        {
             tracing::warn!(
                 "each held-out row has the same features as {:.0} others on average, and such rows \
                  are held out together, so the figures may be far too low; give --validation",
                 copies - 1.0
             );
         }
-        Ok(rows)
+        Ok(HeldOut { source: self, rows, absent_labels: self.absent_labels(catalogue, trials)? })
+    }
+
+    fn open<'a>(&self, catalogue: &'a Catalogue) -> Result<RowReader<'a>> {
+        let (Self::Files(paths, format) | Self::PartOf(paths, format)) = self;
+        let reader = RowReader::open(paths, catalogue)?.with_options(*format);
+        Ok(if let Self::Files(..) = self { reader } else { reader.only_held_out() })
+    }
+
+    fn absent_labels(&self, catalogue: &Catalogue, trials: &[Trial]) -> Result<BTreeSet<String>> {
+        let weighted = trials.iter().flat_map(|trial| trial.config().label_weights.keys());
+        let unknown = BTreeSet::from_iter(weighted.filter(|it| catalogue.class_of(it).is_none()));
+        let mut absent = BTreeSet::new();
+        if matches!(self, Self::PartOf(..)) && !unknown.is_empty() {
+            let mut batches = Batches::new(self.open(catalogue)?).labelled();
+            while let Some(batch) = batches.next_batch(BATCH_BYTES, 1)? {
+                absent.extend(batch.labels.into_iter().filter(|label| unknown.contains(label)));
+            }
+        }
+        Ok(absent)
+    }
+}
+
+impl HeldOut<'_> {
+    /// About how much memory the rows take.
+    pub fn memory_bytes(&self) -> u64 {
+        self.rows.as_ref().map_or(0, |rows| rows.memory_bytes() as u64)
+    }
+
+    /// Returns the trial as it can be trained without these rows. A weight for a label that no other
+    /// row has would be refused as a misspelling.
+    pub fn adapt(&self, trial: &Trial) -> Trial {
+        trial.with_config(|it| {
+            it.label_weights.retain(|label, _| !self.absent_labels.contains(label))
+        })
+    }
+
+    /// Returns the figures that `rotamax evaluate` would give, without the penalty.
+    pub fn evaluate(&self, model: &dyn Scorer) -> Result<Metrics> {
+        if let Some(rows) = &self.rows {
+            return rows.evaluate(model);
+        }
+        let batches = Batches::new(self.source.open(model.catalogue())?).labelled();
+        let mut answers = Answers::new(model, batches, EVALUATED_TOP);
+        let mut evaluation = Evaluation::default();
+        while let Some(answer) = answers.next_answer()? {
+            evaluation.add(answer);
+        }
+        evaluation.finish(0.0)
     }
 }

@@ -14,11 +14,12 @@ use std::{
 use rotamax_base::{ByteSize, Error, Result, guard::WorkFolder};
 use rotamax_data::Dataset;
 use rotamax_local::{Event, Machine, Options, Source, read_data, train};
-use rotamax_model::{Folder, LabelledRows, LocalModel, ModelWriter, Parts, default_memory};
+use rotamax_model::{Folder, LocalModel, ModelWriter, Parts, default_memory};
 
 use super::{
     Sweep,
     grid::Trial,
+    held_out::HeldOut,
     options_for_all_rows,
     results::{Report, Results},
 };
@@ -37,6 +38,7 @@ pub fn run(sweep: &Sweep, machine: Machine) -> Result<Report> {
         warm_start: sweep.warm_start.as_ref().map(PathBuf::from),
         ..Options::default()
     };
+    let memory_bytes = machine.memory_bytes.unwrap_or_else(|| default_memory().0);
     let (parallel, machine) = share_machine(machine, sweep.parallel);
     // The trials' models go beside the best one, where there must be room for a model.
     let out = ModelWriter::resolve(&sweep.out)?;
@@ -51,8 +53,15 @@ pub fn run(sweep: &Sweep, machine: Machine) -> Result<Report> {
         drop(view);
         let first = trials.len();
         trials.extend(grid.trials(data.catalogue())?);
+        let held_out = sweep.held_out.read(data.catalogue(), &trials[first..], memory_bytes)?;
+        // The held-out rows stay in memory while the trials run.
+        let held_bytes = held_out.memory_bytes() / parallel as u64;
+        let memory_bytes = machine.memory_bytes.map(|bytes| bytes - held_bytes);
+        let options = Options { machine: Machine { memory_bytes, ..machine }, ..options };
         let runner = Runner {
-            held_out: sweep.held_out.read(data.catalogue())?,
+            held_out,
+            // The training rows and the held-out ones are still in memory then.
+            scoring_memory: machine.memory_bytes.map(|bytes| ByteSize(bytes / 2)),
             results: Mutex::new(results),
             has_failed: AtomicBool::new(false),
             options,
@@ -95,7 +104,9 @@ fn share_machine(machine: Machine, parallel: Option<NonZero<usize>>) -> (usize, 
 struct Runner<'a> {
     data: Arc<Dataset>,
     options: Options,
-    held_out: LabelledRows,
+    held_out: HeldOut<'a>,
+    /// The memory in which each trial's model is scored.
+    scoring_memory: Option<ByteSize>,
     /// A folder that holds each model that is being trained, and the best one so far.
     scratch: &'a Path,
     results: Mutex<Results>,
@@ -130,14 +141,13 @@ impl Runner<'_> {
             true => Err(Error::cancelled("another trial failed")),
             false => Ok(()),
         };
-        let report = train(Source::Read(&self.data), trial.config(), &options, &carry_on)?;
+        let adapted = self.held_out.adapt(trial);
+        let report = train(Source::Read(&self.data), adapted.config(), &options, &carry_on)?;
 
-        let Machine { threads, memory_bytes, .. } = options.machine;
+        let threads = options.machine.threads;
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads.map_or(0, NonZero::get));
         let metrics = pool.build().map_err(Error::no_capacity)?.install(|| {
-            // The training rows are still in memory, and may take a quarter of it or more.
-            let memory = memory_bytes.map(|bytes| ByteSize(bytes / 2));
-            self.held_out.evaluate(&LocalModel::open(&folder(index), memory)?)
+            self.held_out.evaluate(&LocalModel::open(&folder(index), self.scoring_memory)?)
         })?;
         let mut results = self.results.lock().expect("no thread panicked");
         if let Some(beaten) = results.add(index, trial, report.fingerprint, metrics) {

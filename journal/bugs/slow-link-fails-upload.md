@@ -1,0 +1,23 @@
+# slow-link-fails-upload
+
+**How it showed.** Over a steady link of 10 Mbit/s or less, `submit`, `evaluate JOB` and `export` failed and blamed healthy
+nodes.
+
+**The cause.** Each 128 KiB had to pass within 2 s, while up to 48 transfers shared the link and hedging added more. The
+wait for a reply also began while the socket still held unsent bytes.
+
+**The fix.** Between a client and a node only 16 KiB must move within the timeout. A node repeats its go-ahead while a
+client's bytes arrive, and the client listens as it sends, so a paused node is still noticed in 2 s. And
+`crates/client/src/link.rs` watches how fast the transfers move. While they are slow, fewer run at once, none is hedged,
+and a failure is tried again up to eight times. One fast transfer turns all that off for 10 s, since the fault is then
+one node's.
+
+Watching only completed steps was not enough: 48 transfers on 1 Mbit/s complete none. So a transfer that stalls among
+others, just after its node has answered, also lowers the limit. Starting with few transfers was rejected, because a
+query's time to score cannot be told from its time on the link, and a large cluster would have been asked in turn.
+
+**The tests.** `a_slow_link_carries_an_upload_a_query_and_a_download` and
+`a_paused_node_is_still_passed_over_on_a_slow_link`, in `crates/sim/tests/regressions/slow_links.rs`.
+
+**The cost.** The protocol has the repeated go-ahead. A user can hold their own share of a node with an eighth of the
+traffic that it took before, and a client that stops reading is dropped after 24 s in place of 3 s.
