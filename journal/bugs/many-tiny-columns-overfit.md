@@ -14,9 +14,12 @@ blocks do not change, so a job with a `C` still minimises its objective.
 A fixed bound on what may be missed failed with 2,000 columns, of which few rows fit in the sample. Asking that the
 model be better at the worst case failed with 3,000 rows. A warm start mutes by at most 256, to keep the parent's weights.
 
+The first version also muted columns whose possible use was merely small, to guard against later spikes. That lost a
+class of 100 rows in 500,000, which one tiny column marked. It now does so only if the sample has 16 rows of every class.
+
 **The tests.** `few_rows_do_not_overfit_many_tiny_columns_of_noise`, in `crates/local/tests/local/known_truth.rs`.
-`many_tiny_columns_that_are_weak_but_real_are_learnt` and `a_tiny_column_that_only_corrects_another_is_learnt` guard the
-other side.
+`many_tiny_columns_that_are_weak_but_real_are_learnt`, `a_tiny_column_that_only_corrects_another_is_learnt` and
+`a_tiny_column_that_marks_only_a_rare_class_is_learnt` guard the other side.
 
 **The cost.** Up to 6 bytes for each sampled row in a summary, and 8 more bytes of disk are reserved for each rescaled
 column. Where the sample is too small a part of the data to be sure, nothing is muted. That cost a point at 10,000 rows.

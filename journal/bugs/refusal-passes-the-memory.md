@@ -10,4 +10,4 @@ be 130,000 of them. Numbering the features did not count that memory, on one mac
 
 **The test.** `too_many_numbered_features_are_refused_within_the_memory`, in `crates/cli/tests/train.rs`.
 
-**The cost.** Such data needs about 25 MiB to number its features, which takes a `--memory` of about 56 MiB.
+**The cost.** Such data must have up to 120 more bytes for each sampled feature, which is about 15 MiB.

@@ -13,7 +13,10 @@ million times, and those rows got sure, wrong answers. The factor is now also li
 which `a_small_column_with_rare_ordinary_values_does_no_harm` checks. Large values that the sample missed still met a
 large weight, which was the bug [unsampled-spikes-give-extreme-scores](unsampled-spikes-give-extreme-scores.md).
 
-**The tests.** `columns_that_are_far_smaller_than_the_rest`, in `crates/local/tests/local/known_truth.rs`.
+A column of 48.85 ± 0.001 was still not learnt. It counted as constant under a 4,096th of its size, and as large above
+that. The limit is now a 131,072th, and a column is small or large by its spread first.
+
+**The tests.** `columns_that_are_far_smaller_than_the_rest` and `columns_that_vary_little_around_a_large_value`, in `crates/local/tests/local/known_truth.rs`.
 
 **The cost.** Data with such columns gets another hash and other bits, so a saved model of it has a data hash that this
 version does not give. Small columns that are too rare for the sample are still not scaled up.

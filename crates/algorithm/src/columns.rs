@@ -48,28 +48,16 @@ impl Column {
 /// these columns: it lowers their factors, so that it hardly learns from them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MutedColumns {
-    /// The columns, in order.
-    pub columns: Vec<MutedColumn>,
+    /// Each column's feature, in order, with the power of two by which its factor is multiplied.
+    pub ratios: Vec<(u32, f32)>,
     /// What [`crate::DataStats::typical_norm`] is then.
     pub typical_norm: f64,
     /// What [`crate::DataStats::long_norm`] is then.
     pub long_norm: f64,
 }
 
-/// One of the [`MutedColumns`].
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct MutedColumn {
-    /// The feature's number.
-    pub feature: u32,
-    /// The power of two by which its [`Column::factor`] is multiplied.
-    pub ratio: f32,
-    /// Whether a few of its values are so large that any weight which suits the rest would give
-    /// them extreme scores. A warm start therefore drops the parent's weights for it.
-    pub has_spikes: bool,
-}
-
-/// A warm start lowers the factor of a column whose weights it inherits by no more than this. That
-/// all but stops the column from learning, and still leaves room for those weights.
+/// A warm start lowers a muted column's factor by no more than this. That all but stops it from
+/// learning, and still leaves room for the weights that the parent has given the column.
 const LEAST_INHERITED_RATIO: f32 = 1.0 / 256.0;
 
 /// Rows whose typical `‖x‖²` is beyond this, or under its inverse, are scaled as a whole. The
@@ -80,7 +68,8 @@ const LARGEST_PLAIN_NORM: f64 = 1e16;
 /// A model's weights are `f32`s, and those of smaller values than this would overflow.
 pub(crate) const LEAST_TYPICAL_VALUE: f64 = 1e-34;
 
-/// The units in which one job's tiles see the values of the example blocks.
+/// The units in which one job's tiles see the values of the example blocks. Saved models' schedules
+/// have them, so a change to the fields needs a new recipe.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Units {
     /// The rescaled columns, with this job's factors.
@@ -88,8 +77,6 @@ pub(crate) struct Units {
     /// The features whose factor is not the one in the example blocks, in order, each with the ratio
     /// of the two.
     ratios: Vec<(u32, f32)>,
-    /// The features that have spikes, in order.
-    spiked: Vec<u32>,
     /// A power of two by which every value is multiplied. It is 1 for any ordinary data.
     pub scale: f64,
     /// Whether the penalty is on the user's weights even for a column that was scaled up. If not,
@@ -103,20 +90,17 @@ impl Units {
     /// The job would like the step `wanted_step`, but the penalty allows an ordinary column at most
     /// `largest_step`. A column's factor multiplies its step by `factor²`. So if the step must be
     /// cut, a column that was scaled down gets a larger factor, which gives its step back. And a
-    /// column that was scaled up may need a smaller one.
+    /// column that was scaled up may need a smaller one. `muted` has the [`MutedColumns::ratios`]
+    /// that apply to the job.
     pub fn new(
         config: &Config,
         columns: &[Column],
-        muted: &[MutedColumn],
+        muted: &[(u32, f32)],
         norm: f64,
         (wanted_step, largest_step): (f64, f64),
     ) -> Self {
         let penalises_small_columns = config.exact || config.c.is_some();
-        let ratio_of = |column: &MutedColumn| match config.parent {
-            _ if config.c.is_some() => 1.0,
-            Some(_) if !column.has_spikes => column.ratio.max(LEAST_INHERITED_RATIO),
-            _ => column.ratio,
-        };
+        let least_ratio = if config.parent.is_some() { LEAST_INHERITED_RATIO } else { 0.0 };
         let is_plain = (1.0 / LARGEST_PLAIN_NORM..=LARGEST_PLAIN_NORM).contains(&norm);
         let scale = if is_plain { 1.0 } else { power_of_two_below(1.0 / norm.sqrt()) };
         let step = wanted_step.min(largest_step);
@@ -125,21 +109,15 @@ impl Units {
         let most =
             power_of_two_below(most.min(1.0 / LEAST_TYPICAL_VALUE / scale.max(1.0)).max(1.0));
         let adapt = |column: &Column| {
-            let place = muted.binary_search_by_key(&column.feature, |it| it.feature);
-            let ratio = place.map_or(1.0, |place| ratio_of(&muted[place]));
+            let place = muted.binary_search_by_key(&column.feature, |&(feature, _)| feature);
+            let ratio = place.map_or(1.0, |place| muted[place].1.max(least_ratio));
             let factor = (f64::from(column.factor * ratio) * boost).min(most) as f32;
             Column { factor, ..*column }
         };
         let adapted = Vec::from_iter(columns.iter().map(adapt));
         let changed = columns.iter().zip(&adapted).filter(|(old, new)| old != new);
         let ratios = changed.map(|(old, new)| (old.feature, new.factor / old.factor)).collect();
-        let spiked = muted.iter().filter(|it| it.has_spikes).map(|it| it.feature).collect();
-        Self { columns: adapted, ratios, spiked, scale, penalises_small_columns }
-    }
-
-    /// Whether the feature is a column that [has spikes](MutedColumn::has_spikes).
-    pub fn has_spikes(&self, feature: u32) -> bool {
-        self.spiked.binary_search(&feature).is_ok()
+        Self { columns: adapted, ratios, scale, penalises_small_columns }
     }
 
     /// The most by which the job has raised any column's factor, or 1.
@@ -149,7 +127,7 @@ impl Units {
 
     /// The memory that the lists of columns take.
     pub fn memory_bytes(&self) -> usize {
-        size_of_val(&*self.columns) + size_of_val(&*self.ratios) + size_of_val(&*self.spiked)
+        size_of_val(&*self.columns) + size_of_val(&*self.ratios)
     }
 
     /// Turns the values of a row of an example block into those that tiles see.

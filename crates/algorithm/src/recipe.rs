@@ -134,10 +134,9 @@ impl Recipe {
         parent: Option<&ParentBlock>,
     ) -> Self {
         let shape = stats.shape;
-        let muted = stats.muted.as_ref().map_or(&[][..], |muted| &muted.columns);
-        let norms = match &stats.muted {
-            Some(muted) if config.c.is_none() => (muted.typical_norm, muted.long_norm),
-            _ => (stats.typical_norm, stats.long_norm),
+        let (muted, norms) = match &stats.muted {
+            Some(it) if config.c.is_none() => (&it.ratios[..], (it.typical_norm, it.long_norm)),
+            _ => (&[][..], (stats.typical_norm, stats.long_norm)),
         };
         let norm = if norms.0 > 0.0 { norms.0 } else { 1.0 };
         let norm = norm.max(LEAST_TYPICAL_VALUE * LEAST_TYPICAL_VALUE);

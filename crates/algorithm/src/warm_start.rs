@@ -35,12 +35,11 @@ impl Schedule {
         header.intercepts[..classes].copy_from_slice(intercepts);
         for column in &self.recipe.units.columns {
             if let Ok(place) = rows.binary_search_by_key(&column.feature, |row| row.0) {
-                let is_dropped = self.recipe.units.has_spikes(column.feature);
                 for (weight, intercept) in
                     rows[place].1[..classes].iter_mut().zip(&mut header.intercepts)
                 {
                     *intercept += *weight * column.centre;
-                    *weight = if is_dropped { 0.0 } else { *weight / column.factor };
+                    *weight /= column.factor;
                 }
             }
         }

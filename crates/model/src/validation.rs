@@ -43,8 +43,8 @@ impl LabelledRows {
         }
         if rows.queries.iter().all(|query| query.class.is_none()) {
             return Err(Error::bad_input(format!(
-                "none of the {} held-out rows has a label of the training rows; give \
-                 --validation rows that do",
+                "--validation: none of the {} held-out rows has a label of the training rows; give \
+                 rows that do",
                 rows.queries.len()
             )));
         }

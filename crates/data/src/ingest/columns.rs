@@ -7,7 +7,7 @@
 use std::{f64::consts::SQRT_2, ops::Range};
 
 use foldhash::HashSet;
-use rotamax_algorithm::{Column, MutedColumn, MutedColumns};
+use rotamax_algorithm::{Column, MutedColumns};
 
 use crate::{
     Summary,
@@ -40,13 +40,13 @@ const WORTHWHILE_SHARE: f64 = 0.005;
 /// A column that varies by less than this share of its size is treated as constant. Scaling it up
 /// further would give it weights so large that they and the intercepts would cancel beyond an
 /// `f32`'s precision.
-const LEAST_SPREAD: f64 = 1.0 / 4096.0;
+const LEAST_SPREAD: f64 = 1.0 / 131_072.0;
 /// A factor is an `f32`, and must be a normal one.
 const LEAST_FACTOR: f64 = f32::MIN_POSITIVE as f64;
 /// A column is scaled up if its values are under this share of the usual value, and the sample has at
 /// least this many of them. Fewer could be small by chance.
 const SMALL_SHARE: f64 = 1.0 / 8.0;
-const LEAST_SMALL_VALUES: usize = 16;
+const LEAST_SMALL_VALUES: u32 = 16;
 /// Scaling a column up may take its sampled values to at most this many times the usual one. Rare
 /// large values would otherwise multiply the noise in the column's weights.
 const LARGEST_RAISED_VALUE: f64 = 8.0;
@@ -60,7 +60,7 @@ const COMPARED_SPREADS: f64 = 4.0;
 const MOST_GUESSES: usize = 1 << 15;
 
 /// The memory for each feature that the sample has: its entry, its profile, and lists of numbers.
-const SAMPLED_FEATURE_BYTES: usize = size_of::<KeptIndex>() + size_of::<Profile>() + 16;
+const SAMPLED_FEATURE_BYTES: usize = size_of::<KeptIndex>() + size_of::<Profile>() + 32;
 
 /// The columns that have been chosen for rescaling.
 pub(crate) struct Rescaling {
@@ -70,6 +70,7 @@ pub(crate) struct Rescaling {
     /// The number of non-zeros that centring adds to the data set.
     pub filled_nonzeros: u64,
     pub muted: Option<MutedColumns>,
+    pub warning: Option<String>,
 }
 
 /// A numbered feature that is kept.
@@ -237,49 +238,60 @@ fn choose(summary: &Summary, sampled: &[KeptIndex]) -> Option<Rescaling> {
         filled_nonzeros: rescaler.filled().iter().map(missing).fold(0, u64::saturating_add),
         columns,
         muted,
+        warning: spike_warning(&scan),
     })
 }
 
 /// Chooses the tiny columns that are to be muted, and adds those of them that `columns` lacks.
 ///
 /// Rescaling makes a tiny column as large as the usual ones. One that is only noise gets back the
-/// size that it had beside them in the user's units. One that has rare large values is lowered until
-/// those are harmless, even if most columns are as tiny as it is.
+/// size that it had beside them in the user's units. A doubtful one that has rare large values is
+/// lowered until those are harmless, even if most columns are as tiny as it is.
 fn mute(scan: &ColumnScan, scale: &Scale, columns: &mut Vec<Column>) -> Option<MutedColumns> {
-    let varied = Vec::from_iter(scan.profiles.iter().filter(|profile| profile.is_varied()));
-    let sizes = Vec::from_iter(varied.iter().map(|profile| profile.variation()));
-    let values_of = |place: usize| varied[place].clamped(scan.cells.of(varied[place].index));
-    let labels =
-        SampledLabels::new(scan.cells.labels(), scan.summary.rows(), scan.summary.labels.len())?;
-    let (ordinary_size, verdicts) = labels.judge(&sizes, values_of)?;
-    let judged = || varied.iter().copied().zip(verdicts.iter().copied());
-    let large = judged().filter(|&(_, verdict)| verdict == Verdict::NotTiny);
-    let rare_reach = rare_reach(large.map(|(profile, _)| profile), scan.summary.rows());
-    let least_factor = (scale.usual_value / ordinary_size).max(LEAST_FACTOR);
-
-    let mut muted = Vec::new();
-    for (profile, verdict) in judged().filter(|&(_, verdict)| verdict != Verdict::NotTiny) {
-        let (column, harmless) = (scale.column(profile), rare_reach / profile.full_reach);
-        let has_spikes = harmless * profile.spread < SMALL_SHARE;
-        let wanted = if verdict == Verdict::Noise { 0.0 } else { harmless * scale.usual_value };
+    let least_factor = (scale.usual_value / scan.ordinary_size?).max(LEAST_FACTOR);
+    let rare_reach = scan.rare_reach();
+    let mut ratios = Vec::new();
+    for profile in &scan.profiles {
+        let wanted = match profile.verdict {
+            Verdict::NotTiny | Verdict::Useful => continue,
+            Verdict::Doubtful => rare_reach * scale.usual_value / profile.full_reach,
+            Verdict::Noise => least_factor,
+        };
+        let column = scale.column(profile);
         let ratio = nearest_power_of_two(wanted.max(least_factor)) / column.factor;
-        if has_spikes || f64::from(ratio) <= SMALL_SHARE {
-            let ratio = ratio.clamp(f32::MIN_POSITIVE, 1.0);
-            muted.push(MutedColumn { feature: column.feature, ratio, has_spikes });
+        if f64::from(ratio) <= SMALL_SHARE {
+            ratios.push((column.feature, ratio.max(f32::MIN_POSITIVE)));
             // A column that is neither centred nor scaled is not yet in the list.
             columns.extend(Some(column).filter(|it| it.factor == 1.0 && it.centre == 0.0));
         }
     }
-    if muted.is_empty() {
+    if ratios.is_empty() {
         return None;
     }
     columns.sort_unstable_by_key(|column| column.feature);
     let mut lowered = columns.clone();
-    for MutedColumn { feature, ratio, .. } in &muted {
-        lowered[columns.partition_point(|column| column.feature < *feature)].factor *= ratio;
+    for &(feature, ratio) in &ratios {
+        lowered[columns.partition_point(|column| column.feature < feature)].factor *= ratio;
     }
     let RowNorms { typical, long } = scan.row_norms(&lowered);
-    Some(MutedColumns { columns: muted, typical_norm: typical, long_norm: long })
+    Some(MutedColumns { ratios, typical_norm: typical, long_norm: long })
+}
+
+/// Tells the user of the useful tiny columns that have rare large values.
+fn spike_warning(scan: &ColumnScan) -> Option<String> {
+    let far = scan.rare_reach() / SMALL_SHARE;
+    let useful = scan.profiles.iter().filter(|profile| profile.verdict == Verdict::Useful);
+    let mut spiked = useful.filter(|profile| profile.full_reach > far * profile.spread);
+    let Profile { index, spread, full_reach, .. } = spiked.next()?;
+    let others = match spiked.count() {
+        0 => String::new(),
+        count => format!(", and {count} more features are like it"),
+    };
+    Some(format!(
+        "feature {index} usually varies by only {spread:.0e}, but some value is about \
+         {full_reach:.0e} away{others}. Such values get extreme scores, or keep the feature \
+         from being learnt; remove or clip them"
+    ))
 }
 
 /// How many times the usual value a tiny column's furthest value may be, once it is rescaled.
@@ -307,6 +319,8 @@ struct ColumnScan<'a> {
     cells: SampleColumns,
     /// The statistics of each of those features that has some `cells`, in order.
     profiles: Vec<Profile>,
+    /// The size beside which some columns are tiny, if any are. See [`SampledLabels::judge`].
+    ordinary_size: Option<f64>,
 }
 
 impl<'a> ColumnScan<'a> {
@@ -320,7 +334,27 @@ impl<'a> ColumnScan<'a> {
         by_index.sort_unstable_by_key(|&place| sampled[place as usize].index);
         let mut profiles = Vec::with_capacity(sampled.len());
         profiles.extend(sampled.iter().filter_map(profile));
-        Self { summary, sampled, by_index, cells, profiles }
+        let mut scan = Self { summary, sampled, by_index, cells, profiles, ordinary_size: None };
+        scan.ordinary_size = scan.judge();
+        scan
+    }
+
+    /// Gives the tiny columns their verdicts, and returns the size beside which they are tiny.
+    fn judge(&mut self) -> Option<f64> {
+        let Self { summary, cells, profiles, .. } = self;
+        let labels = SampledLabels::new(cells.labels(), summary.rows(), summary.labels.len())?;
+        let varied = Vec::from_iter(profiles.iter_mut().filter(|profile| profile.is_varied()));
+        let sizes = Vec::from_iter(varied.iter().map(|profile| profile.variation()));
+        let values_of = |place: usize| varied[place].clamped(cells.of(varied[place].index));
+        let (ordinary_size, verdicts) = labels.judge(&sizes, values_of)?;
+        varied.into_iter().zip(verdicts).for_each(|(profile, verdict)| profile.verdict = verdict);
+        Some(ordinary_size)
+    }
+
+    /// The [`rare_reach`] of the columns that the labels were asked about.
+    fn rare_reach(&self) -> f64 {
+        let is_large = |it: &&Profile| it.is_varied() && it.verdict == Verdict::NotTiny;
+        rare_reach(self.profiles.iter().filter(is_large), self.summary.rows())
     }
 
     /// The feature that a sampled index has become, if it is kept.
@@ -380,7 +414,8 @@ struct Profile {
     /// How far any value of the whole data set lies, as far as the size of the largest shows.
     full_reach: f64,
     /// The number of its values that the sample has.
-    sampled: usize,
+    sampled: u32,
+    verdict: Verdict,
 }
 
 impl Profile {
@@ -410,7 +445,8 @@ impl Profile {
             spread,
             reach: distances[sampled.saturating_sub(2)],
             full_reach: distances[sampled - 1].max(kept.largest.get() - centre.abs()),
-            sampled,
+            sampled: sampled as u32,
+            verdict: Verdict::NotTiny,
         }
     }
 
@@ -503,12 +539,16 @@ impl Scale {
     fn column(&self, profile: &Profile) -> Column {
         let to_reach =
             |size: f64| (size / profile.spread).min((self.most_energy / profile.energy()).sqrt());
-        let wanted = if profile.exceeds(self.usual_size) {
-            to_reach(self.usual_size).clamp(LEAST_FACTOR, 1.0)
-        } else if profile.is_small(self.usual_value) {
-            let most =
-                (LARGEST_RAISED_VALUE / profile.reach).min(self.rare_reach / profile.full_reach);
+        // A column that is far from zero may still be small once it is centred.
+        let wanted = if profile.is_small(self.usual_value) {
+            let mut most = LARGEST_RAISED_VALUE / profile.reach;
+            // To give up a useful column would cost every row more than its few outliers do.
+            if profile.verdict != Verdict::Useful {
+                most = most.min(self.rare_reach / profile.full_reach);
+            }
             to_reach(self.usual_value).min(most * self.usual_value).clamp(1.0, 1.0 / LEAST_FACTOR)
+        } else if profile.exceeds(self.usual_size) {
+            to_reach(self.usual_size).clamp(LEAST_FACTOR, 1.0)
         } else {
             1.0
         };

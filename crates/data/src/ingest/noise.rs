@@ -22,6 +22,9 @@ const SUSPICIOUS: f64 = 3.0;
 const MARGIN: f64 = 2.0;
 /// A sum of shares that is too small to matter. It stands for a log-loss of about half as much.
 const NEGLIGIBLE: f64 = 0.02;
+/// That holds only if the sample has this many rows of every class, for a column may be all that tells
+/// a rare class from the others.
+const LEAST_CLASS_ROWS: f64 = 16.0;
 /// A tiny column is checked for a correlation with this many of the larger ones.
 const MOST_PARTNERS: usize = 32;
 
@@ -29,8 +32,10 @@ const MOST_PARTNERS: usize = 32;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Verdict {
     NotTiny,
+    /// The column is tiny, and clearly useful.
+    Useful,
     /// The column is tiny, and may be useful.
-    Tiny,
+    Doubtful,
     Noise,
 }
 
@@ -45,6 +50,8 @@ pub(crate) struct SampledLabels {
     error: f64,
     /// The share that a model of the whole data set would find in a column of noise.
     chance_share: f64,
+    /// The sum of shares that does not matter to these classes.
+    negligible: f64,
 }
 
 impl SampledLabels {
@@ -65,12 +72,17 @@ impl SampledLabels {
         // Taking out a column's mean uses up one degree of freedom.
         let error = (2.0 * (paired - 1.0).max(paired / 2.0)).sqrt() / repeats;
         let chance_share = (all_classes - 1) as f64 / all_rows as f64;
+        // If nearly all rows have one label, a small loss is a large part of what there is to learn.
+        let impurity = 1.0 - class_rows.iter().map(|it| it * it).sum::<f64>() / (rows * rows);
+        let known_classes = class_rows.iter().filter(|&&rows| rows >= LEAST_CLASS_ROWS).count();
+        let negligible = if known_classes == all_classes { NEGLIGIBLE * impurity } else { 0.0 };
         (repeats >= LEAST_REPEATS).then_some(Self {
             classes,
             class_rows,
             rows,
             error,
             chance_share,
+            negligible,
         })
     }
 
@@ -98,7 +110,9 @@ impl SampledLabels {
         let (large, tiny) = by_size
             .split_at(by_size.partition_point(|&it| sizes[it] >= TINY_SHARE * ordinary_size));
         let mut verdicts = vec![Verdict::NotTiny; sizes.len()];
-        tiny.iter().for_each(|&place| verdicts[place] = Verdict::Tiny);
+        for &place in tiny {
+            verdicts[place] = if is_clear(place) { Verdict::Useful } else { Verdict::Doubtful };
+        }
 
         // A column that says nothing alone may still correct the errors of another.
         let mut suspects = Vec::from_iter(tiny.iter().copied().filter(|&place| !is_clear(place)));
@@ -134,10 +148,7 @@ impl SampledLabels {
         // these columns can add, and takes away from what the others do.
         let (gain, harm) =
             (at_most * at_most / (at_most + noise), others * noise / (others + noise));
-        // If nearly all rows have one label, a small loss is a large part of what there is to learn.
-        let agreement: f64 = self.class_rows.iter().map(|it| it * it).sum();
-        let impurity = 1.0 - agreement / (self.rows * self.rows);
-        sum < SUSPICIOUS * error && gain < harm.max(NEGLIGIBLE * impurity)
+        sum < SUSPICIOUS * error && gain < harm.max(self.negligible)
     }
 
     /// The mean and the variance of the column that has these non-zeros.

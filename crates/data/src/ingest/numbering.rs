@@ -483,7 +483,7 @@ impl NumberedFeatures {
         let classes = labels.iter().map(|(it, sum)| ClassStats::new(it, sum.rows, sum.weight()));
         let classes = Vec::from_iter(classes);
         check_label_keys(&classes)?;
-        let Rescaling { columns, norms, filled_nonzeros, muted } =
+        let Rescaling { columns, norms, filled_nonzeros, muted, warning } =
             search.finish().unwrap_or_else(|| Rescaling {
                 columns: Vec::new(),
                 // The rows of text and of tables are scaled to much the same length.
@@ -493,6 +493,7 @@ impl NumberedFeatures {
                 }),
                 filled_nonzeros: 0,
                 muted: None,
+                warning: None,
             });
         let nonzeros = chosen.nonzeros.saturating_add(filled_nonzeros);
         let is_characters = |group| groups.as_ref().is_some_and(|it| it.is_characters(group));
@@ -515,7 +516,7 @@ impl NumberedFeatures {
         let terms_per_kib = crate::ReadingNeeds::terms_per_kib(options);
         let mut report = summary.report();
         report.chosen_features = options.features_were_chosen.then(|| options.text_feature_flags());
-        report.warnings.extend(counts.limit_warning(&chosen));
+        report.warnings.extend(counts.limit_warning(&chosen).into_iter().chain(warning));
         let contents = Contents {
             stats: stats.clone(),
             labels: labels.into_iter().map(|(label, _)| label.to_owned()).collect(),

@@ -251,48 +251,84 @@ fn spikes_in_tiny_columns_of_noise_do_no_harm() {
     }
 }
 
-/// Writes a value in the place of the last column's, in one row of 10,000.
-fn with_spikes(drawn: Drawn, spike: f64) -> Drawn {
+/// Writes a value in the place of the last column's, in one row.
+fn with_outlier(drawn: Drawn, spike: f64) -> Drawn {
     let text = std::fs::read_to_string(&drawn.fixture.data[0]).unwrap();
     let spiked = text.lines().zip(0..).map(|(line, number)| match line.rsplit_once(':') {
-        Some((start, _)) if number % 10_000 == 7 => format!("{start}:{spike}\n"),
+        Some((start, _)) if number == 7 => format!("{start}:{spike}\n"),
         _ => format!("{line}\n"),
     });
     Drawn { fixture: Fixture::of(&String::from_iter(spiked)), ..drawn }
 }
 
-/// No linear model can use such a column without giving extreme scores to its spikes, unless they
-/// are moderate.
 #[test]
-fn a_useful_tiny_column_is_scaled_up_only_as_far_as_its_spikes_allow() {
+fn one_outlier_does_not_keep_a_useful_tiny_column_from_being_learnt() {
     let row = |row| with_columns(dense(30)(row), 1, |index| 3.0 * normal(&[5, row, index]));
-    for (unit, spike, is_moderate) in [(1e-6, 0.5, false), (1e-6, -500.0, false), (3e-3, 1.0, true)]
-    {
-        let unit = |index| if index > 100 { unit } else { 1.0 };
-        let truth = Truth { unit: &unit, ..Truth::new(5, 0.4, &row) };
-        let [train, test] =
-            [0..40_000, 40_000..50_000].map(|rows| with_spikes(truth.draw(rows), spike));
-        for config in [epochs(10), Config { c: Some(1e12), ..epochs(10) }] {
-            let (top1, log_loss) = quality(&train, &test, &config);
-            assert!(log_loss < 1.5 * test.log_loss, "{log_loss} with spikes of {spike}");
-            assert!(!is_moderate || top1 > test.top1 - 0.02, "{top1} against {}", test.top1);
-        }
+    let unit = |index| if index > 100 { 1e-4 } else { 1.0 };
+    let truth = Truth { unit: &unit, ..Truth::new(5, 0.4, &row) };
+    let (train, test) = (with_outlier(truth.draw(0..40_000), -999.0), truth.draw(40_000..50_000));
+    assert_close(&train, &test, &epochs(10), 1.1);
+    let warnings = train.fixture.train(&epochs(1), &Options::default()).unwrap().warnings;
+    assert!(warnings.iter().any(|it| it.starts_with("feature 101 usually")), "{warnings:?}");
+
+    let parent = truth.draw(50_000..55_000).fixture;
+    parent.train(&epochs(10), &parent.saving("model")).unwrap();
+    let warm = Options { warm_start: Some(parent.path("model")), ..Options::default() };
+    let (top1, _) = quality_with(&train, &test, &epochs(10), warm);
+    assert!(top1 > test.top1 - 0.02, "{top1} against {}", test.top1);
+}
+
+/// The classes are too many for the sample to show that the tiny columns are noise.
+#[test]
+fn spikes_do_no_harm_in_tiny_columns_that_may_be_useful() {
+    let row = |row: u64| {
+        let value =
+            |index| if row % 10_000 == index { 0.5 } else { 1e-6 * normal(&[5, row, index]) };
+        with_columns(dense(20)(row), 5, |index| value(index) / UNSEEN)
+    };
+    let truth = Truth { unit: &unseen_unit, ..Truth::new(200, 0.6, &row) };
+    let (train, test) = (truth.draw(0..40_000), truth.draw(40_000..50_000));
+    for config in [epochs(10), Config { c: Some(1e12), ..exact(10) }] {
+        assert_close(&train, &test, &config, 1.1);
     }
 }
 
-/// The parent's weights for the column are a million times the others'.
+/// The sample has next to no rows of the class.
 #[test]
-fn a_warm_start_drops_the_weights_of_a_tiny_column_that_now_has_spikes() {
-    let row = |row| with_columns(dense(30)(row), 1, |index| 3.0 * normal(&[5, row, index]));
-    let unit = |index| if index > 100 { 1e-6 } else { 1.0 };
-    let truth = Truth { unit: &unit, ..Truth::new(5, 0.4, &row) };
-    let parent = truth.draw(50_000..55_000).fixture;
-    parent.train(&epochs(10), &parent.saving("model")).unwrap();
-    let [train, test] = [0..40_000, 40_000..50_000].map(|rows| with_spikes(truth.draw(rows), 0.5));
-    let warm = Options { warm_start: Some(parent.path("model")), ..Options::default() };
-    let (cold, warm) =
-        (quality(&train, &test, &epochs(10)), quality_with(&train, &test, &epochs(10), warm));
-    assert!(warm.0 > cold.0 - 0.01 && warm.1 < 1.02 * cold.1, "{warm:?} against {cold:?}");
+fn a_tiny_column_that_marks_only_a_rare_class_is_learnt() {
+    let row = dense(40);
+    let truth = Truth::new(4, 0.4, &row);
+    let marked = |rows: std::ops::Range<u64>, rare_every: u64| {
+        let drawn = truth.draw(rows.clone());
+        let text = std::fs::read_to_string(&drawn.fixture.data[0]).unwrap();
+        let lines = text.lines().zip(rows).map(|(line, number)| {
+            let (label, shift) =
+                if number % rare_every == 0 { ("9", 8.0) } else { (&line[..1], 0.0) };
+            format!("{label}{} 41:{:e}\n", &line[1..], 1e-3 * (shift + normal(&[5, number])))
+        });
+        Drawn { fixture: Fixture::of(&String::from_iter(lines)), ..drawn }
+    };
+    let (recall, _) = quality(&marked(0..100_000, 4000), &marked(0..500, 1), &epochs(10));
+    assert!(recall > 0.5, "{recall}");
+}
+
+/// They are like the latitudes within one town.
+#[test]
+fn columns_that_vary_little_around_a_large_value() {
+    let row = dense(8);
+    let truth = Truth::new(4, 1.0, &row);
+    let [train, test] = [0..10_000, 10_000..20_000].map(|rows| {
+        let drawn = truth.draw(rows.clone());
+        let text = std::fs::read_to_string(&drawn.fixture.data[0]).unwrap();
+        let cell = |(index, x): (u64, f64)| {
+            format!(" {index}:{}", if index < 3 { 48.85 + 1e-3 * x } else { x })
+        };
+        let lines = text.lines().zip(rows).map(|(line, number)| {
+            format!("{}{}\n", &line[..1], String::from_iter(row(number).into_iter().map(cell)))
+        });
+        Drawn { fixture: Fixture::of(&String::from_iter(lines)), ..drawn }
+    });
+    assert_nearly_true(&train, &test, &epochs(10));
 }
 
 /// The noise is the smaller or the larger part of the columns. In the second truth, two of the real

@@ -17,7 +17,8 @@ fn large_job() -> JobPlan {
 #[test]
 fn a_slow_link_carries_an_upload_a_query_and_a_download() {
     let regression_test = async {
-        let cluster = Cluster::start(NodePlan::large(6)).await;
+        let roomy = |plan| NodePlan { slice_budget: 64 << 20, ..plan };
+        let cluster = Cluster::start(NodePlan::large(6).into_iter().map(roomy).collect()).await;
         let (job, began) = (large_job().prepare(), now());
         let job = cluster.over_slow_link(BYTES_PER_SECOND).submit(&job).await.unwrap();
         assert!(now() - began > seconds(10), "the upload took only {:?}", now() - began);

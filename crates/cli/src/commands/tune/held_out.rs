@@ -56,6 +56,13 @@ impl HeldOutSource {
         };
         let rows = match LabelledRows::read_within(self.open(catalogue)?, check) {
             Err(error) if error.kind == ErrorKind::NoCapacity && !has_pipe => None,
+            // The user has not given that option.
+            Err(error) if matches!(self, Self::PartOf(..)) => {
+                return Err(Error::new(
+                    error.kind,
+                    error.message.trim_start_matches("--validation: "),
+                ));
+            }
             rows => Some(rows?),
         };
         if let (Self::PartOf(..), Some(rows)) = (self, &rows)
