@@ -13,7 +13,8 @@ and a failure is tried again up to eight times. One fast transfer turns all that
 one node's.
 
 Watching only completed steps was not enough: 48 transfers on 1 Mbit/s complete none. So a transfer that stalls among
-others, just after its node has answered, also lowers the limit. Starting with few transfers was rejected, because a
+others, just after its node has answered, also lowers the limit. A limit of one left three quarters of a lossy link
+idle, so it is at least four unless those stall too. Starting with few transfers was rejected, because a
 query's time to score cannot be told from its time on the link, and a large cluster would have been asked in turn.
 
 **The tests.** `a_slow_link_carries_an_upload_a_query_and_a_download` and

@@ -13,9 +13,11 @@ use std::{
 use rotamax_base::Result;
 use rotamax_runtime::{PROGRESS_INTERVAL, Runtime, STEP_BYTES};
 
-/// Transfers are limited so that each moves a step of [`STEP_BYTES`] in about this time, which is far
+/// Transfers are limited so that each moves a step of [`STEP_BYTES`] in about this time, which is well
 /// under their timeout. They are too many if a step takes twice as long.
-const WANTED_STEP_TIME: Duration = Duration::from_millis(125);
+const WANTED_STEP_TIME: Duration = Duration::from_millis(400);
+/// This many run unless they too stall. A lone connection can leave a link idle while it recovers from a loss.
+const FEWEST_TRANSFERS: usize = 4;
 /// The link counts as busy for this long after a slow transfer has moved.
 const BUSY_TIME: Duration = Duration::from_millis(1000);
 /// A transfer shows that the link is fast if it has this many bytes, and moves them at this rate.
@@ -45,11 +47,19 @@ struct State {
     fast_until: Duration,
 }
 
+impl State {
+    fn lower_limit(&mut self, most: usize) {
+        self.limit = Some(self.limit.map_or(most, |limit| limit.min(most)));
+    }
+}
+
 /// One transfer's place on the link, which it keeps until this is dropped.
 pub struct Transfer<'a> {
     link: &'a Link,
     bytes: u64,
     began: Duration,
+    /// Whether the limit was [`FEWEST_TRANSFERS`] or less then.
+    began_among_few: bool,
     /// When it last moved, and whether it has ever taken too long for a step.
     progress: Mutex<(Option<Duration>, bool)>,
 }
@@ -71,8 +81,10 @@ impl Link {
                 self.runtime.sleep(TURN_CHECK).await;
             }
         }
-        self.state.lock().unwrap().running += 1;
-        Transfer { link: self, bytes, began: self.runtime.now(), progress: Mutex::default() }
+        let (began, mut state) = (self.runtime.now(), self.state.lock().unwrap());
+        state.running += 1;
+        let began_among_few = state.limit.is_some_and(|limit| limit <= FEWEST_TRANSFERS);
+        Transfer { link: self, bytes, began, began_among_few, progress: Mutex::default() }
     }
 
     /// Transfers that do not move, because their nodes are paused or at work, hold no other up for
@@ -104,8 +116,8 @@ impl Link {
             return false;
         }
         excuses.0 += 1;
-        let half = (state.running / 2).max(1);
-        state.limit = Some(state.limit.map_or(half, |limit| limit.min(half)));
+        let half = (state.running / 2).max(FEWEST_TRANSFERS);
+        state.lower_limit(half);
         true
     }
 }
@@ -124,8 +136,8 @@ impl Transfer<'_> {
         if step_time > 2 * WANTED_STEP_TIME {
             *has_crawled = true;
             let share = WANTED_STEP_TIME.div_duration_f64(step_time);
-            let wanted = ((state.running as f64 * share) as usize).max(1);
-            state.limit = Some(state.limit.map_or(wanted, |limit| limit.min(wanted)));
+            let wanted = ((state.running as f64 * share) as usize).max(FEWEST_TRANSFERS);
+            state.lower_limit(wanted);
         }
     }
 
@@ -141,14 +153,16 @@ impl Transfer<'_> {
     }
 
     /// A link can be so crowded that no transfer completes a step. If one stalls among others
-    /// although its node has just answered, they start again from one at a time.
+    /// although its node has just answered, they start again with the fewest.
     fn fail(&self, answered_at: Duration) {
         let now = self.link.runtime.now();
         let heard_at = self.progress.lock().unwrap().0.unwrap_or(answered_at);
         let mut state = self.link.state.lock().unwrap();
         let is_crowded = state.running > 1 && self.bytes > STEP_BYTES as u64;
         if is_crowded && now >= heard_at + BUSY_TIME && now >= state.fast_until {
-            (state.limit, state.busy_until) = (Some(1), now + BUSY_TIME);
+            let wanted = if self.began_among_few { 1 } else { FEWEST_TRANSFERS };
+            state.lower_limit(wanted);
+            state.busy_until = now + BUSY_TIME;
         }
     }
 
