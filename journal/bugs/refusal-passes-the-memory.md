@@ -8,6 +8,6 @@ be 130,000 of them. Numbering the features did not count that memory, on one mac
 
 **The fix.** It is counted, and the search has lost its hash tables and its spare capacity.
 
-**The test.** `too_many_numbered_features_are_refused_within_the_memory`, in `crates/cli/tests/train.rs`.
+**The test.** `too_many_numbered_features_are_refused_within_the_memory`, in `crates/cli/tests/least_memory.rs`.
 
 **The cost.** Such data must have up to 120 more bytes for each sampled feature, which is about 15 MiB.

@@ -17,8 +17,11 @@ others, just after its node has answered, also lowers the limit. A limit of one 
 idle, so it is at least four unless those stall too. Starting with few transfers was rejected, because a
 query's time to score cannot be told from its time on the link, and a large cluster would have been asked in turn.
 
+A connection also stuck at 36 KB/s on a link of 4 Mbit/s, because Linux sent bursts that were longer than the link's
+queue. With shorter bursts it carried 480 KB/s, so a client's sockets now send at most 24 KiB at a time.
+
 **The tests.** `a_slow_link_carries_an_upload_a_query_and_a_download` and
 `a_paused_node_is_still_passed_over_on_a_slow_link`, in `crates/sim/tests/regressions/slow_links.rs`.
 
-**The cost.** The protocol has the repeated go-ahead. A user can hold their own share of a node with an eighth of the
+**The cost.** A client makes more system calls, and the protocol has the repeated go-ahead. A user can hold their own share of a node with an eighth of the
 traffic that it took before, and a client that stops reading is dropped after 24 s in place of 3 s.

@@ -14,7 +14,8 @@ which `a_small_column_with_rare_ordinary_values_does_no_harm` checks. Large valu
 large weight, which was the bug [unsampled-spikes-give-extreme-scores](unsampled-spikes-give-extreme-scores.md).
 
 A column of 48.85 ± 0.001 was still not learnt. It counted as constant under a 4,096th of its size, and as large above
-that. The limit is now a 131,072th, and a column is small or large by its spread first.
+that. A column is now small by its spread first, and the limit is a 131,072th if it is tiny and clearly useful. With that
+limit for all columns, a day's timestamps were learnt as noise, and rows from a week later lost up to 14 points.
 
 **The tests.** `columns_that_are_far_smaller_than_the_rest` and `columns_that_vary_little_around_a_large_value`, in `crates/local/tests/local/known_truth.rs`.
 

@@ -141,20 +141,6 @@ fn it_keeps_to_its_memory_whatever_its_files_hold() {
     }
 }
 
-/// Nearly every value in the sample of the rows is of another feature.
-#[test]
-fn too_many_numbered_features_are_refused_within_the_memory() {
-    let folder = Folder(TempDir::new().unwrap());
-    let cell = |index: u32| format!(" {}:{}", index + 1, 1 + index % 3);
-    let row = |row: u32| {
-        format!("{}{}\n", row % 64, String::from_iter((40 * row..40 * row + 40).map(cell)))
-    };
-    fs::write(folder.0.path().join("wide.svm"), String::from_iter((0..50_000).map(row))).unwrap();
-    for mebibytes in [32, 36, 56, 64] {
-        assert_eq!(run_within(&folder, "train wide.svm --threads 4 --no-save", mebibytes), Err(3));
-    }
-}
-
 #[test]
 fn tune_keeps_to_its_memory_however_many_rows_are_held_out() {
     let folder = Folder(TempDir::new().unwrap());

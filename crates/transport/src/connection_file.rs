@@ -58,6 +58,6 @@ impl ConnectionFile {
     /// Returns a network that connects with this file's credentials. It must be used on a tokio
     /// runtime.
     pub fn network(&self) -> Result<Arc<dyn Network>> {
-        Ok(Arc::new(TcpNetwork::new(self.tls.as_ref(), Link::new(None))?))
+        Ok(Arc::new(TcpNetwork::new(self.tls.as_ref(), Link::of_client())?))
     }
 }

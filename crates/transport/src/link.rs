@@ -61,12 +61,21 @@ impl fmt::Display for BitRate {
 pub struct Link {
     pub(crate) outgoing: Direction,
     pub(crate) incoming: Direction,
+    /// Whether the link may be slow, so that its sockets must not send long bursts.
+    pub(crate) may_be_slow: bool,
 }
 
 impl Link {
     /// Makes a link that carries at most `rate` in each direction, or is unlimited without one.
     pub fn new(rate: Option<BitRate>) -> Arc<Self> {
-        Arc::new(Self { outgoing: Direction::new(rate), incoming: Direction::new(rate) })
+        let [outgoing, incoming] = [rate; 2].map(Direction::new);
+        Arc::new(Self { outgoing, incoming, may_be_slow: false })
+    }
+
+    /// Makes the link of a client, which has no limit here but may be slow.
+    pub(crate) fn of_client() -> Arc<Self> {
+        let [outgoing, incoming] = [None; 2].map(Direction::new);
+        Arc::new(Self { outgoing, incoming, may_be_slow: true })
     }
 
     /// Returns how many bytes all the sockets have sent, including the overhead of TLS.

@@ -9,7 +9,7 @@ use std::{
 };
 
 use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
+    io::{AsyncRead, AsyncWrite, Interest, ReadBuf},
     net::TcpStream,
     time::{Instant, Sleep, sleep_until},
 };
@@ -22,6 +22,10 @@ const READ_AHEAD_BYTES: usize = 64 << 10;
 /// The most that a peer may send before it is authenticated, which bounds what an attacker can make
 /// rustls buffer. An honest handshake takes under 3 KiB.
 const HANDSHAKE_BYTES: usize = 8 << 10;
+
+/// The longest burst on a link that may be slow. Linux joins writes into bursts of 64 KiB, and a queue
+/// that is shorter than that drops each of them whole.
+const BURST_BYTES: usize = 24 << 10;
 
 /// The wait for a socket's next turn in one direction of the [`Link`].
 #[derive(Default)]
@@ -124,6 +128,32 @@ fn retransmit_sooner(stream: &TcpStream) {
     };
 }
 
+/// Writes bytes that the kernel will not join with later ones.
+fn poll_send_burst(
+    stream: &TcpStream,
+    cx: &mut Context<'_>,
+    slices: &[IoSlice<'_>],
+) -> Poll<io::Result<usize>> {
+    let send = || {
+        // SAFETY: zeros are a valid `msghdr`, and an `IoSlice` has the layout of an `iovec`. The
+        // descriptor is open, and the call only reads the slices.
+        let sent = unsafe {
+            let mut message = std::mem::zeroed::<libc::msghdr>();
+            message.msg_iov = slices.as_ptr().cast_mut().cast();
+            message.msg_iovlen = slices.len() as _;
+            libc::sendmsg(stream.as_raw_fd(), &message, libc::MSG_EOR | libc::MSG_NOSIGNAL)
+        };
+        usize::try_from(sent).map_err(|_| io::Error::last_os_error())
+    };
+    loop {
+        ready!(stream.poll_write_ready(cx))?;
+        match stream.try_io(Interest::WRITABLE, send) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            result => return Poll::Ready(result),
+        }
+    }
+}
+
 impl AsyncRead for Socket {
     fn poll_read(
         mut self: Pin<&mut Self>,
@@ -159,13 +189,17 @@ impl AsyncWrite for Socket {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         ready!(self.writing.poll(cx));
-        let mut room = self.link.outgoing.quantum_bytes();
+        let may_be_slow = self.link.may_be_slow;
+        let mut room = if may_be_slow { BURST_BYTES } else { self.link.outgoing.quantum_bytes() };
         let mut turn = [IoSlice::new(&[]); 16];
         for (taken, slice) in turn.iter_mut().zip(slices) {
             *taken = IoSlice::new(&slice[..slice.len().min(room)]);
             room -= taken.len();
         }
-        let bytes = ready!(Pin::new(&mut self.stream).poll_write_vectored(cx, &turn))?;
+        let bytes = ready!(match may_be_slow {
+            true => poll_send_burst(&self.stream, cx, &turn),
+            false => Pin::new(&mut self.stream).poll_write_vectored(cx, &turn),
+        })?;
         self.writing = ThrottleWait::until(self.link.outgoing.pay(bytes));
         Poll::Ready(Ok(bytes))
     }

@@ -40,7 +40,9 @@ const WORTHWHILE_SHARE: f64 = 0.005;
 /// A column that varies by less than this share of its size is treated as constant. Scaling it up
 /// further would give it weights so large that they and the intercepts would cancel beyond an
 /// `f32`'s precision.
-const LEAST_SPREAD: f64 = 1.0 / 131_072.0;
+const LEAST_SPREAD: f64 = 1.0 / 4096.0;
+/// A tiny column that is clearly useful is worth that risk down to this share.
+const LEAST_USEFUL_SPREAD: f64 = 1.0 / 131_072.0;
 /// A factor is an `f32`, and must be a normal one.
 const LEAST_FACTOR: f64 = f32::MIN_POSITIVE as f64;
 /// A column is scaled up if its values are under this share of the usual value, and the sample has at
@@ -336,6 +338,9 @@ impl<'a> ColumnScan<'a> {
         profiles.extend(sampled.iter().filter_map(profile));
         let mut scan = Self { summary, sampled, by_index, cells, profiles, ordinary_size: None };
         scan.ordinary_size = scan.judge();
+        for constant in scan.profiles.iter_mut().filter(|profile| !profile.is_varied()) {
+            (constant.spread, constant.verdict) = (constant.size * LEAST_SPREAD, Verdict::NotTiny);
+        }
         scan
     }
 
@@ -343,7 +348,8 @@ impl<'a> ColumnScan<'a> {
     fn judge(&mut self) -> Option<f64> {
         let Self { summary, cells, profiles, .. } = self;
         let labels = SampledLabels::new(cells.labels(), summary.rows(), summary.labels.len())?;
-        let varied = Vec::from_iter(profiles.iter_mut().filter(|profile| profile.is_varied()));
+        let may_vary = |it: &&mut Profile| it.spread > it.size * LEAST_USEFUL_SPREAD;
+        let varied = Vec::from_iter(profiles.iter_mut().filter(may_vary));
         let sizes = Vec::from_iter(varied.iter().map(|profile| profile.variation()));
         let values_of = |place: usize| varied[place].clamped(cells.of(varied[place].index));
         let (ordinary_size, verdicts) = labels.judge(&sizes, values_of)?;
@@ -432,7 +438,7 @@ impl Profile {
             let centre = density * sum / sampled as f64;
             let variance =
                 density * mean_square(values, centre) + (1.0 - density) * centre * centre;
-            (centre, variance.sqrt().max(size * LEAST_SPREAD))
+            (centre, variance.sqrt().max(size * LEAST_USEFUL_SPREAD))
         };
         let mut distances = Vec::from_iter(values.iter().map(|value| (value - centre).abs()));
         distances.sort_unstable_by(f64::total_cmp);
@@ -455,7 +461,7 @@ impl Profile {
     }
 
     fn is_varied(&self) -> bool {
-        self.spread > self.size * LEAST_SPREAD
+        self.spread > self.size * LEAST_SPREAD || self.verdict == Verdict::Useful
     }
 
     /// How far apart its values lie. A flag that nearly every row has varies much, because its zeros
