@@ -8,8 +8,8 @@ use std::{collections::BTreeSet, time::Duration};
 use rotamax_base::Variant;
 use rotamax_planner::Metadata;
 use rotamax_wire::{
-    Destination, Durability, Located, MakeCopy, NodeName, NormalizerShard, Object, StoredCopy,
-    Task, Term, Timeouts, limits::MAX_STORAGE_NODES, record::Key,
+    Command, Defect, Destination, Durability, Located, MakeCopy, NodeName, NormalizerShard, Object,
+    StoredCopy, Task, Term, Timeouts, limits::MAX_STORAGE_NODES, record::Key,
 };
 
 use crate::{
@@ -126,6 +126,31 @@ impl Cluster {
         self.members.add_stored_bytes(node, self.replicas.add(node, copies));
     }
 
+    /// Leaves some of a node's copies unlisted for now, and returns the command that tells it so. Each
+    /// is given by its number and its object.
+    pub fn defer_copies(&mut self, node: &NodeName, copies: Vec<(u64, Object)>) -> Command {
+        let bytes = copies.iter().map(|(_, object)| object.file_bytes()).sum();
+        self.members.add_stored_bytes(node, bytes);
+        self.replicas.deferred_mut().add(node, copies.len(), bytes);
+        Command::Defer(copies.into_iter().map(|(number, _)| number).collect())
+    }
+
+    /// Lists the copies with which a node has answered a request for `count` deferred ones.
+    pub fn add_deferred_copies(
+        &mut self,
+        node: &NodeName,
+        count: u32,
+        copies: Vec<(StoredCopy, Option<Defect>)>,
+    ) {
+        let bytes = copies.iter().map(|(copy, _)| copy.object.file_bytes()).sum();
+        let bytes = self.replicas.deferred_mut().note_reply(node, count as usize, bytes);
+        self.members.subtract_stored_bytes(node, bytes);
+        self.add_copies(node, copies.iter().map(|&(copy, _)| copy).collect());
+        for (copy, defect) in copies {
+            defect.into_iter().for_each(|defect| self.replicas.put_aside(node, copy, defect));
+        }
+    }
+
     /// Forgets copies that a node has lost, or is about to be told to remove.
     pub fn drop_copies(&mut self, node: &NodeName, copies: &[StoredCopy]) {
         self.members.subtract_stored_bytes(node, self.replicas.remove(node, copies));
@@ -157,10 +182,11 @@ impl Cluster {
     }
 
     /// Whether it is certain that no member has a copy of the object. One could if it is down, if
-    /// its reports are delayed, if a copy was being made when the last one was lost, or if its copy
+    /// its reports are delayed or deferred, if a copy was being made when the last one was lost, or if its copy
     /// is only unreadable.
     pub fn is_missing(&self, object: &Object) -> bool {
         self.replicas.is_lost(object)
+            && self.replicas.deferred().is_empty()
             && !self.replicas.is_being_copied(object)
             && !self.replicas.set_aside().may_return(&object.digest)
             && self.members.iter().all(|member| member.up && !member.is_suspected())

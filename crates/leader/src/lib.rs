@@ -13,6 +13,7 @@
 //! | `tasks` | `Tasks` | The fencing tokens, and the memory that each node's tasks hold |
 //! | `write_log` | `WriteLog` | The writes that etcd has not confirmed, and the actions that wait for them |
 //! | `repair` | `Repair` | The copies that are waiting to be made, and those that are being verified |
+//! | `copy_limit` | `CopyLimit` | How many copies that no job needs may be listed |
 //! | `accounts` | `Accounts` | The users, the policy and the audit events |
 //! | `queue` | `JobQueue` | The jobs, each of which drives its own `ingest` and `training` |
 //! | `own_memory` | `OwnMemory` | Whether this node has the memory to lead |
@@ -28,6 +29,7 @@
 mod accounts;
 mod cluster;
 mod committed_epochs;
+mod copy_limit;
 mod destinations;
 mod events;
 mod ingest;
@@ -52,17 +54,18 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rotamax_base::{Caller, Error, Result};
 use rotamax_wire::{
-    ClientRequest, Defect, Hello, NodeName, Report, Term, Timeouts, Welcome,
+    ClientRequest, Command, Defect, Hello, NodeName, Report, Term, Timeouts, Welcome,
     record::{ClusterRecord, Key},
 };
 
 use self::{
     accounts::Accounts,
     cluster::Cluster,
+    copy_limit::CopyLimit,
     job::Job,
     own_memory::OwnMemory,
     queue::{JobQueue, MetadataTotals},
-    repair::Repair,
+    repair::{Repair, Sweep},
     requests::{RequestHandler, Waiters},
     restore::{Restored, restore},
 };
@@ -96,6 +99,9 @@ pub struct Leader {
     jobs: JobQueue,
     accounts: Accounts,
     repair: Repair,
+    /// It takes the place of `repair` while this leader is overfull.
+    sweep: Sweep,
+    copy_limit: CopyLimit,
     /// The cluster's identity and the next job's number, as they are stored in etcd.
     record: ClusterRecord,
     memory: OwnMemory,
@@ -130,6 +136,8 @@ impl Leader {
             jobs,
             accounts,
             repair: Repair::default(),
+            sweep: Sweep::default(),
+            copy_limit: CopyLimit::default(),
             record,
             memory,
             waiters,
@@ -250,17 +258,23 @@ impl Leader {
         std::mem::take(&mut cluster.actions)
     }
 
+    /// Returns the commands to send in place of a [`Command::Remove`] that the caller has held back.
+    /// Call it at the last moment, because a copy that was garbage may have become worth keeping.
+    pub fn check_removal(&mut self, session: SessionId, numbers: Vec<u64>) -> Vec<Command> {
+        self.repair.check_removal(&mut self.cluster, session, &numbers)
+    }
+
     fn advance_jobs(&mut self, review_is_due: bool) {
         self.repair.advance(&mut self.cluster);
-        if review_is_due {
-            let totals = self.set_overhead();
+        let totals = review_is_due.then(|| self.set_overhead());
+        if let Some(totals) = totals {
             self.memory.review(&mut self.cluster, totals);
         }
         self.jobs.collect(&mut self.cluster);
         let quota_bytes = |user: &str| self.accounts.quota_bytes(user);
         self.dirty = self.jobs.admit(&mut self.cluster, review_is_due, quota_bytes);
-        if review_is_due {
-            self.review();
+        if let Some(totals) = totals {
+            self.review(totals);
         }
         self.jobs.dispatch(&mut self.cluster);
         if review_is_due {
@@ -270,13 +284,15 @@ impl Leader {
 
     /// Does the periodic work that looks at every node, job or object. It runs twice in each
     /// heartbeat interval, and less often if there are many objects.
-    fn review(&mut self) {
+    fn review(&mut self, totals: MetadataTotals) {
         self.cluster.members.find_slow_links();
         self.cluster.members.age_incoming_bytes();
         self.request_handler().expire_jobs();
         let desired = self.jobs.review(&mut self.cluster);
         self.request_handler().end_unfinished_uploads();
         let objects = self.repair.reconcile(&mut self.cluster, desired);
+        let is_full = self.memory.is_full(&self.cluster, totals);
+        self.copy_limit.review(&mut self.cluster, objects, self.repair.copies_to_remove(), is_full);
         let least_interval = self.cluster.timeouts.heartbeat() / 2;
         self.next_review =
             self.cluster.now + least_interval.max(REVIEW_INTERVAL_PER_OBJECT * objects as u32);
@@ -288,10 +304,18 @@ impl Leader {
 
     /// All that a leader does by itself while it has no memory for the lists of copies.
     fn review_overfull(&mut self) {
-        if std::mem::take(&mut self.dirty) || self.cluster.now >= self.next_review {
+        let review_is_due = self.cluster.now >= self.next_review;
+        if std::mem::take(&mut self.dirty) || review_is_due {
+            self.sweep.advance(&mut self.cluster);
             let totals = self.set_overhead();
             self.memory.review(&mut self.cluster, totals);
             self.jobs.hold_up_all("a leader with more memory, or for old jobs to be deleted");
+        }
+        if review_is_due {
+            if self.cluster.members.is_settled() {
+                let kept = || self.jobs.iter().flat_map(Job::kept_objects);
+                self.sweep.review(&mut self.cluster, kept);
+            }
             self.next_review = self.cluster.now + self.cluster.timeouts.heartbeat();
         }
     }
@@ -383,6 +407,7 @@ impl Leader {
             cluster.tasks.end_session(session);
             cluster.replicas.forget(&node);
             self.repair.note_loss();
+            self.copy_limit.note_loss();
         }
     }
 
@@ -397,7 +422,13 @@ impl Leader {
                 cluster.tasks.release_postponed(session, &node, &mut cluster.actions);
             }
             Report::Clock(unix_time) => cluster.members.note_clock(&node, unix_time),
-            Report::Stored(_) if self.memory.is_overfull() => {}
+            Report::Stored(copies) if self.memory.is_overfull() => {
+                self.sweep.add_copies(cluster, &node, copies)
+            }
+            Report::Stored(copies) if !cluster.members.is_up(&node) => {
+                self.copy_limit.add_inventory(cluster, &self.jobs, &node, copies)
+            }
+            Report::Deferred(count, copies) => cluster.add_deferred_copies(&node, count, copies),
             Report::Stored(copies) => cluster.add_copies(&node, copies),
             Report::InventoryDone => {
                 cluster.replicas.mark_up(&node, &cluster.members[&node].spec.host);

@@ -5,12 +5,13 @@
 //! next one will need, and resigns if it has too little itself while a larger node is up.
 //!
 //! If there is no larger node, it leads **overfull**. It then keeps no list of copies, which is most
-//! of the metadata, and so runs no job and removes no file. It still lists and deletes jobs, and
-//! resigns when the rest fits.
+//! of the metadata, and so runs no job and removes no file. It still repairs, a few objects at a time.
+//! It also lists and deletes jobs, and resigns when the rest fits.
 
 use std::time::Duration;
 
 use rotamax_base::{ByteSize, Error, Result};
+use rotamax_planner::Metadata;
 use rotamax_wire::record::{Key, LeaderMemory};
 
 use crate::{
@@ -97,6 +98,12 @@ impl OwnMemory {
                  shortly",
             )),
         }
+    }
+
+    /// Whether the objects that are listed have taken all the memory, whether or not jobs want them.
+    pub fn is_full(&self, cluster: &Cluster, totals: MetadataTotals) -> bool {
+        let listed = Metadata::of_objects(cluster.replicas.object_count() as u64, 1);
+        !totals.stored.max(listed).fits_leader(self.bytes, cluster.members.len())
     }
 
     /// Keeps the record for the next leader up to date, and decides whether to resign.

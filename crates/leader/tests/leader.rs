@@ -1,5 +1,6 @@
 //! The leader alone, given records and events that a simulated cluster would take too long to reach.
 
+mod lists;
 mod timing;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -445,7 +446,7 @@ fn an_overfull_leader_lists_no_copies_but_deletes_jobs_and_then_starts_again() {
     let mut leader = leader_with_memory(&etcd, 96 << 20, true);
     let error = ask(&mut leader, GetModel { job: 1, epoch: None }).unwrap_err();
     assert!(error.message.contains("delete some jobs"), "{error}");
-    assert_eq!(ask(&mut leader, GetCluster).unwrap().nodes[0].stored_bytes, 0);
+    assert_eq!(ask(&mut leader, GetCluster).unwrap().copies_to_repair, None);
     assert_eq!(ask(&mut leader, ListJobs).unwrap()[0].error, None);
     ask(&mut leader, DeleteJob { job: 1 }).unwrap();
     run_for(&mut leader, 0..5, &mut etcd);

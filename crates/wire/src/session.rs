@@ -71,7 +71,16 @@ pub enum Command {
     LogPosition(LogPosition),
     /// The users to serve from now on. It is sent when a session begins, and at every change.
     Users(Arc<Users>),
+    /// The leader has not listed the copies that have these numbers, or lists them no longer. Keep
+    /// them, and add them to the queue of **deferred** copies, which starts empty in each session.
+    Defer(Vec<u64>),
+    /// Take this many copies from the front of that queue, and send one [`Report::Deferred`].
+    ReportDeferred(u32),
 }
+
+/// A list of the copies on a node's disk is cut into reports of this many. The leader may have to
+/// hold one for each session.
+pub const COPIES_PER_REPORT: usize = 128;
 
 /// What a node sends to the leader in a session.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -94,6 +103,9 @@ pub enum Report {
     SetAside(StoredCopy, Defect),
     /// This copy was set aside, but has now been read in full and matches its hash.
     Readable(StoredCopy),
+    /// The reply to a [`Command::ReportDeferred`] for this many copies. It has those that are still
+    /// on the disk, each with its defect if it is set aside.
+    Deferred(u32, Vec<(StoredCopy, Option<Defect>)>),
 }
 
 /// Why a copy has been set aside.

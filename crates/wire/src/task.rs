@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BlockRun, Destination, Durability, FencingToken, IngestStep, JobId, Located, NodeName, Object,
-    Peer, StepOutput,
+    Peer, StepOutput, StoredCopy,
 };
 
 request_enum! {
@@ -29,6 +29,7 @@ request_enum! {
         MakeCopy -> (),
         VerifyCopies -> (),
         RemakeShard -> (),
+        ListCopies -> Vec<StoredCopy>,
     }
 }
 
@@ -279,6 +280,13 @@ pub struct MakeCopy {
 pub struct VerifyCopies {
     /// The copies' [numbers](crate::StoredCopy::number).
     pub numbers: Vec<u64>,
+}
+
+/// List the node's readable copies of the objects whose hashes lie in a range.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListCopies {
+    /// The lowest and the highest hash.
+    pub digests: [Digest; 2],
 }
 
 /// Make a lost shard of normalizers again on the node's own disk, from shards that have the same

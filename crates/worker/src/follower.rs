@@ -393,6 +393,8 @@ impl Follower {
                     peers.iter().for_each(|it| self.peers.note_back(it))
                 }
                 Command::Remove(numbers) => self.store.remove(&numbers),
+                Command::Defer(numbers) => self.store.defer(numbers),
+                Command::ReportDeferred(count) => self.store.report_deferred(count),
             }
         }
     }

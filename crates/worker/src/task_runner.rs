@@ -134,6 +134,7 @@ impl TaskRunner {
                 let reply = replier(&it, token, reports);
                 reply(Box::pin(remake_shard(store, peers, token, it)).await?);
             }
+            Task::ListCopies(it) => replier(&it, token, reports)(store.copies_between(it.digests)),
             Task::VerifyCopies(it) => {
                 let reply = replier(&it, token, reports);
                 Box::pin(store.verify(&it.numbers)).await;

@@ -40,11 +40,17 @@ pub(super) struct Damage {
     objects: Vec<Object>,
     /// The sessions whose copies have been looked through.
     sessions: BTreeSet<SessionId>,
+    /// How many reports of deferred copies had arrived by then. Nodes have brought those too.
+    deferred_replies: u64,
 }
 
 impl Damage {
     pub fn objects(&self) -> &[Object] {
         &self.objects
+    }
+
+    pub fn named(&self) -> &BTreeSet<Digest> {
+        &self.named
     }
 }
 
@@ -93,6 +99,7 @@ impl Job {
             named: records.values().flat_map(|json| digests_in(json)).collect(),
             objects: Vec::new(),
             sessions: BTreeSet::new(),
+            deferred_replies: 0,
         };
         let job = Self::restored(id, JobRecords::new(submission, progress), cluster);
         Self { damage: Some(Box::new(damage)), ..job }
@@ -116,10 +123,11 @@ impl Job {
         let sessions = BTreeSet::from_iter(cluster.members.up().filter_map(|it| it.session));
         let (replicas, unreadable) = (&cluster.replicas, cluster.replicas.set_aside());
         damage.brought.extend(unreadable.iter().map(|it| it.copy.object.digest));
-        if !sessions.is_subset(&damage.sessions) {
+        let replies = replicas.deferred().replies();
+        if !sessions.is_subset(&damage.sessions) || replies != damage.deferred_replies {
             let saved = replicas.by_object().filter(|(_, all)| all.iter().any(Replica::is_fsynced));
             damage.brought.extend(saved.map(|(digest, _)| digest));
-            damage.sessions = sessions;
+            (damage.sessions, damage.deferred_replies) = (sessions, replies);
         }
         let object = |digest| {
             let readable = replicas.of(digest).iter().map(|it| it.copy.object);

@@ -393,10 +393,7 @@ impl Job {
         let uploader = self.progress.submitted_by.as_ref().unwrap_or(&self.submission.user);
         cluster.replicas.uploads_mut().hand_over(upload_key(uploader, self.submission.key));
         let replicas = self.submission.replicas;
-        let stored = (self.schedule.iter().chain(self.uploads()))
-            .chain(self.data.iter().flat_map(|data| data.objects()))
-            .chain(self.parent.iter().flat_map(ParentRecord::objects));
-        desired.add(stored, DesiredReplicas::saved(replicas));
+        desired.add(self.inputs(), DesiredReplicas::saved(replicas));
         desired.add(self.borrowed_objects(), DesiredReplicas::urgently(replicas));
         if self.is_halted() || self.is_preempted() {
             self.loss = Loss::None;

@@ -422,6 +422,30 @@ impl Job {
         pieces.iter().chain(held_out).map(|(_, object)| object)
     }
 
+    /// The objects that it keeps besides those of its epochs.
+    fn inputs(&self) -> impl Iterator<Item = &Object> {
+        (self.schedule.iter().chain(self.uploads()))
+            .chain(self.data.iter().flat_map(|data| data.objects()))
+            .chain(self.parent.iter().flat_map(ParentRecord::objects))
+    }
+
+    /// The objects that its records say must stay on the disks, each with its number of copies.
+    pub fn kept_objects(&self) -> impl Iterator<Item = (&Object, u8)> {
+        let objects = self.inputs().chain(self.committed_epochs.kept_objects());
+        objects.map(|object| (object, self.submission.replicas))
+    }
+
+    /// The hashes of those objects and of the old epochs that are being read, or, if its records are
+    /// damaged, all that can be found in them.
+    pub fn named_digests(&self) -> impl Iterator<Item = &Digest> {
+        let epochs = &self.committed_epochs;
+        let pinned = epochs.read_pins.keys().filter(|&&epoch| !epochs.keeps(epoch));
+        let pinned = pinned.filter_map(|&epoch| epochs.epoch(epoch)).flat_map(|it| &it.blocks);
+        (self.kept_objects().map(|(object, _)| &object.digest))
+            .chain(pinned.map(|block| &block.object.digest))
+            .chain(self.damage.iter().flat_map(|damage| damage.named()))
+    }
+
     /// Its model with this fingerprint, as the parent of a warm start.
     pub fn model_as_parent(&self, cluster: &Cluster, fingerprint: Digest) -> Result<ParentRecord> {
         self.check_undamaged()?;

@@ -46,6 +46,14 @@ impl CopyQueues {
         in_one_zone
     }
 
+    /// Starts the next copies in place of those that have succeeded. One that has failed keeps its
+    /// place until the next review, so that it is not retried at once.
+    pub fn advance(&mut self, cluster: &mut Cluster) {
+        let Cluster { replicas, tasks, .. } = cluster;
+        replicas.retain_transfers(|_, handle| !matches!(tasks.poll(handle), Ok(Some(_))));
+        self.start_next(cluster);
+    }
+
     /// Starts as many of the queued copies as their nodes can take, unless they are no longer needed.
     pub fn start_next(&mut self, cluster: &mut Cluster) {
         self.0.retain(|node, queue| !queue.is_empty() && cluster.members.is_up(node));

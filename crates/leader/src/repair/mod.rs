@@ -4,20 +4,24 @@
 //! [`Repair::reconcile`] has more copies made where there are too few or they are badly placed
 //! (`copying`), and removes the copies that nothing wants or pins. A copy of an object that a job
 //! wants is removed only once the copies that stay have been read and found good (`verification`).
+//! `removals` sends the commands. A leader that has no memory to list all copies uses `sweep` instead.
 
 mod copying;
+mod removals;
+mod sweep;
 #[cfg(test)]
 mod tests;
 mod verification;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use rotamax_base::Digest;
 use rotamax_wire::{Command, NodeName, Object, Pin, StoredCopy};
 
-use self::{copying::CopyQueues, verification::Verifications};
+pub(crate) use self::sweep::Sweep;
+use self::{copying::CopyQueues, removals::Removals, verification::Verifications};
 use crate::{
-    Action,
+    SessionId,
     cluster::Cluster,
     replicas::{BadCopy, Replica, are_enough},
 };
@@ -96,7 +100,10 @@ impl DesiredObjects {
 pub(crate) struct Repair {
     queues: CopyQueues,
     verifications: Verifications,
+    removals: Removals,
     objects_to_repair: Option<u64>,
+    /// How many copies the last review found to be surplus, and could not remove yet.
+    surplus_copies: usize,
 }
 
 impl Repair {
@@ -106,44 +113,63 @@ impl Repair {
         self.objects_to_repair
     }
 
+    /// How many copies the leader holds in memory only because their removal is not complete.
+    pub fn copies_to_remove(&self) -> usize {
+        self.surplus_copies + self.removals.copies()
+    }
+
+    /// See [`Leader::check_removal`](crate::Leader::check_removal).
+    pub fn check_removal(
+        &mut self,
+        cluster: &mut Cluster,
+        session: SessionId,
+        numbers: &[u64],
+    ) -> Vec<Command> {
+        self.removals.check(cluster, session, numbers)
+    }
+
     /// Notes that a node or a copy has been lost, so that the last count may be too low.
     pub fn note_loss(&mut self) {
         self.objects_to_repair = None;
     }
 
-    /// Starts the next copies in place of those that have succeeded. One that has failed keeps its
-    /// place until the next review, so that it is not retried at once.
+    /// Starts the next copies in place of those that have succeeded.
     pub fn advance(&mut self, cluster: &mut Cluster) {
-        let Cluster { replicas, tasks, .. } = cluster;
-        replicas.retain_transfers(|_, handle| !matches!(tasks.poll(handle), Ok(Some(_))));
-        self.queues.start_next(cluster);
+        self.queues.advance(cluster);
     }
 
     /// Starts repairs and removals. Returns the number of different objects that are desired.
     pub fn reconcile(&mut self, cluster: &mut Cluster, desired: DesiredObjects) -> usize {
-        let mut failed = BTreeSet::new();
-        cluster.replicas.retain_transfers(|digest, handle| match cluster.tasks.poll(handle) {
-            Ok(reply) => reply.is_none(),
-            Err(fault) => {
-                cluster.members.blame(&fault.node, &fault.failure);
-                failed.insert(*digest);
-                false
-            }
-        });
-        cluster.release_retired();
+        let failed = collect_transfers(cluster);
         let desired = desired.merged();
         let Difference { short, mut garbage, mut excess } = compare(cluster, &desired);
         garbage
             .extend(excess.iter_mut().flat_map(|it| self.verifications.take_cleared(cluster, it)));
         excess.retain(|it| !it.surplus.is_empty());
+        self.surplus_copies = excess.iter().map(|it| it.surplus.len()).sum();
         self.verifications.start(cluster, excess);
         let short_count = short.len();
         let in_one_zone = self.queues.plan(cluster, short, &failed, &desired);
         self.objects_to_repair = Some((short_count + in_one_zone) as u64);
         self.queues.start_next(cluster);
-        remove(cluster, garbage);
+        self.removals.start(cluster, garbage);
         desired.len()
     }
+}
+
+/// Forgets the copies that have been made or have failed, and returns the objects of the latter.
+fn collect_transfers(cluster: &mut Cluster) -> BTreeSet<Digest> {
+    let mut failed = BTreeSet::new();
+    cluster.replicas.retain_transfers(|digest, handle| match cluster.tasks.poll(handle) {
+        Ok(reply) => reply.is_none(),
+        Err(fault) => {
+            cluster.members.blame(&fault.node, &fault.failure);
+            failed.insert(*digest);
+            false
+        }
+    });
+    cluster.release_retired();
+    failed
 }
 
 /// A copy, and the node that has it.
@@ -172,7 +198,12 @@ fn compare(cluster: &Cluster, objects: &[(Object, DesiredReplicas)]) -> Differen
     let Difference { mut short, mut garbage, mut excess } = Difference::default();
     let mut stored = cluster.replicas.by_object().peekable();
     let mut note_unwanted = |replicas: &[Replica]| {
-        let unpinned = replicas.iter().filter(|it| !is_pinned(cluster, &it.copy));
+        // An object that is being saved again may be committed before a removal is carried out.
+        let is_being_saved =
+            replicas.iter().any(|it| it.is_fsynced() && is_pinned(cluster, &it.copy));
+        let is_kept =
+            |it: &Replica| is_pinned(cluster, &it.copy) || (is_being_saved && it.is_fsynced());
+        let unpinned = replicas.iter().filter(|it| !is_kept(it));
         garbage.extend(unpinned.map(|it| (it.node.clone(), it.copy)));
     };
     for &(object, desired) in objects {
@@ -262,17 +293,4 @@ fn excess_of(
     }
     surplus.retain(|(_, copy)| !is_pinned(cluster, copy));
     (!surplus.is_empty()).then_some(Excess { digest, kept, surplus })
-}
-
-/// Tells the nodes to remove these copies, once etcd has confirmed that this leader still leads.
-fn remove(cluster: &mut Cluster, garbage: Vec<NodeCopy>) {
-    let mut by_node: BTreeMap<NodeName, Vec<StoredCopy>> = BTreeMap::new();
-    garbage.into_iter().for_each(|(node, copy)| by_node.entry(node).or_default().push(copy));
-    for (node, copies) in by_node {
-        // The leader stops counting the copies now, however late the node removes them.
-        cluster.drop_copies(&node, &copies);
-        let session = cluster.members[&node].session.expect("only nodes in session have copies");
-        let command = Command::Remove(copies.iter().map(|copy| copy.number).collect());
-        cluster.log.once_confirmed(Action::Command(session, command));
-    }
 }

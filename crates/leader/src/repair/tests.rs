@@ -4,7 +4,10 @@ use rotamax_base::Variant;
 use rotamax_wire::{Defect, FencingToken, MakeCopy, NodeSpec, Task, Timeouts, VerifyCopies};
 
 use super::*;
-use crate::testing::{cluster_of, confirm_all, copy, node, object, spec, start_task};
+use crate::{
+    Action,
+    testing::{cluster_of, confirm_all, copy, node, object, spec, start_task},
+};
 
 const TWO: Option<DesiredReplicas> =
     Some(DesiredReplicas { replicas: 2, keep_scratch: false, ..DesiredReplicas::KEPT });

@@ -3,6 +3,7 @@
 //! No record in etcd says where copies are. The leader knows only what each node has reported in its
 //! present session, and forgets that when the session ends.
 
+mod deferred;
 mod set_aside;
 #[cfg(test)]
 mod tests;
@@ -18,7 +19,7 @@ use rotamax_base::{Digest, Failpoint};
 use rotamax_wire::{Defect, Durability, MakeCopy, NodeName, Object, StoredCopy};
 
 pub(crate) use self::set_aside::BadCopy;
-use self::{set_aside::SetAside, uploads::Uploads};
+use self::{deferred::Deferred, set_aside::SetAside, uploads::Uploads};
 use crate::tasks::TaskHandle;
 
 /// One copy of an object, and the node that has it.
@@ -71,6 +72,7 @@ pub(crate) struct Replicas {
     /// The objects that had fewer copies than desired at the last review, and since when.
     short_since: BTreeMap<Digest, Duration>,
     set_aside: SetAside,
+    deferred: Deferred,
     losses: u64,
     uploads: Uploads,
 }
@@ -86,6 +88,7 @@ impl Replicas {
             transfers: BTreeMap::new(),
             short_since: BTreeMap::new(),
             set_aside: SetAside::default(),
+            deferred: Deferred::default(),
             losses: 0,
             uploads: Uploads::default(),
         }
@@ -170,12 +173,35 @@ impl Replicas {
         self.losses += 1;
         self.held_back.remove(node);
         self.set_aside.forget(node);
+        self.deferred.forget(node);
         if self.hosts.remove(node).is_some() {
             self.by_object.retain(|_, replicas| {
                 replicas.retain(|replica| replica.node != *node);
                 !replicas.is_empty()
             });
         }
+    }
+
+    /// Forgets every copy, and stops those that are being made. The nodes stay up.
+    pub fn clear(&mut self) {
+        self.by_object.clear();
+        self.transfers.clear();
+        self.short_since.clear();
+        self.set_aside = SetAside::default();
+    }
+
+    /// The copies that are not listed yet. No lookup includes them.
+    pub fn deferred(&self) -> &Deferred {
+        &self.deferred
+    }
+
+    pub fn deferred_mut(&mut self) -> &mut Deferred {
+        &mut self.deferred
+    }
+
+    /// How many copies have been listed for the nodes that are not up yet.
+    pub fn held_back_count(&self) -> usize {
+        self.held_back.values().map(Vec::len).sum()
     }
 
     // Looking copies up.

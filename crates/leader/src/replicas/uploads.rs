@@ -96,6 +96,11 @@ impl Uploads {
         self.0.get(&key).is_some_and(|upload| upload.pinned_until > now)
     }
 
+    /// Whether this upload's owner has renewed its pin with this leader, and it has not lapsed.
+    pub fn is_under_way(&self, key: u64, now: Duration) -> bool {
+        self.is_pinned(key, now) && self.0[&key].owner.is_some()
+    }
+
     /// The disk that a user's uploads take, counting every copy.
     pub fn bytes_of(&self, user: &str) -> u64 {
         self.owned_by(user).fold(0, |sum, upload| sum.saturating_add(upload.bytes))

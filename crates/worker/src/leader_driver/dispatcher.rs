@@ -18,7 +18,7 @@ use rotamax_wire::{
     ClientRequest, ClientResponse, Command, GuardedReply, Hello, LogPosition, NodeName, Report,
     Welcome,
 };
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use crate::records::{Alarm, Replicator};
 
@@ -31,6 +31,8 @@ pub(super) type SafePosition = Arc<Mutex<Option<LogPosition>>>;
 /// An event for the state machine, with the channel for its reply if it has one.
 pub(super) enum Message {
     Plain(Event),
+    /// A report that lists many copies, and its place among the few that may wait for the leader.
+    Long(Event, OwnedSemaphorePermit),
     Join(SessionId, Box<Hello>, SessionEnd),
     Ask(RequestId, Caller, ClientRequest, oneshot::Sender<Result<ClientResponse>>),
 }
@@ -103,6 +105,7 @@ impl Dispatcher {
                 }
                 event
             }
+            Message::Long(event, _place) => event,
             Message::Join(session, mut hello, end) => {
                 self.replicator.admit(session, &mut hello)?;
                 let (name, own) = (&hello.spec.peer.name, self.replicator.position().cluster());
@@ -144,8 +147,13 @@ impl Dispatcher {
         }
     }
 
-    /// Delivers the held actions whose records the replicas have now saved.
-    pub fn release_held(&mut self, now: Duration) {
+    /// Delivers the held actions whose records the replicas have now saved. A removal may have
+    /// been held for long, so it is replaced by the commands that `check_removal` gives for it.
+    pub fn release_held(
+        &mut self,
+        now: Duration,
+        mut check_removal: impl FnMut(SessionId, Vec<u64>) -> Vec<Command>,
+    ) {
         let safe = {
             let mut shared = self.safe_position.lock().unwrap();
             *shared = self.replicator.safe_position(now).max(*shared);
@@ -159,6 +167,12 @@ impl Dispatcher {
                 {
                     let reply = GuardedReply::OnlyInEtcd(response);
                     Action::ClientResponse(id, Ok(ClientResponse::Guarded(reply.into())))
+                }
+                Action::Command(session, Command::Remove(numbers)) => {
+                    for command in check_removal(session, numbers) {
+                        self.deliver(Action::Command(session, command));
+                    }
+                    continue;
                 }
                 action => action,
             };

@@ -11,8 +11,8 @@ use std::{
 use rotamax_base::{Caller, Error, Result};
 use rotamax_leader::{Event, SessionId};
 use rotamax_runtime::{Connection, Receiver, Responder, Sender};
-use rotamax_wire::{ClientRequest, ClientResponse, Command, Hello, Join};
-use tokio::sync::{mpsc, oneshot};
+use rotamax_wire::{ClientRequest, ClientResponse, Command, Hello, Join, Report};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use super::{
     LeaderDriver,
@@ -23,17 +23,25 @@ use crate::{
     reports::MESSAGES_AT_ONCE,
 };
 
+/// This many long reports may wait for the leader. Otherwise the nodes that join together could send
+/// it the lists of all their copies faster than it can sift them.
+const MAX_LONG_REPORTS: usize = 64;
+/// A report of more copies than this is long.
+const SHORT_REPORT_COPIES: usize = 8;
+
 /// Sends messages to the leader of one term. Once that term has ended, every call fails.
 #[derive(Clone)]
 pub(crate) struct LeaderHandle {
     messages: mpsc::Sender<Message>,
     next_id: Arc<AtomicU64>,
+    long_reports: Arc<Semaphore>,
     safe_position: SafePosition,
 }
 
 impl LeaderHandle {
     pub(super) fn new(messages: mpsc::Sender<Message>, safe_position: SafePosition) -> Self {
-        Self { messages, next_id: Arc::default(), safe_position }
+        let long_reports = Arc::new(Semaphore::new(MAX_LONG_REPORTS));
+        Self { messages, next_id: Arc::default(), long_reports, safe_position }
     }
 
     fn new_id(&self) -> u64 {
@@ -118,7 +126,20 @@ async fn take_reports(
     session: SessionId,
 ) -> Result<Infallible> {
     loop {
-        handle.send(Message::Plain(Event::Reported(session, receiver.receive().await?))).await?;
+        let report = receiver.receive().await?;
+        let copies = match &report {
+            Report::Stored(copies) => copies.len(),
+            Report::Deferred(_, copies) => copies.len(),
+            _ => 0,
+        };
+        let event = Event::Reported(session, report);
+        let message = if copies > SHORT_REPORT_COPIES {
+            let place = handle.long_reports.clone().acquire_owned().await;
+            Message::Long(event, place.expect("the semaphore is never closed"))
+        } else {
+            Message::Plain(event)
+        };
+        handle.send(message).await?;
     }
 }
 

@@ -127,7 +127,8 @@ impl LeaderDriver {
                     |update| async move { (self.records.send_update(&update).await, update) };
                 let next = dispatcher.replicator().next_updates(self.runtime.now());
                 updates.extend(next.into_iter().map(send));
-                dispatcher.release_held(self.runtime.now());
+                let check = |session, numbers| leader.check_removal(session, numbers);
+                dispatcher.release_held(self.runtime.now(), check);
             }
             *membership_summary.lock().unwrap() = leader.membership_summary();
             tokio::select! {

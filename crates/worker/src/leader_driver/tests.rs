@@ -164,12 +164,12 @@ fn responses_and_removals_wait_for_the_replicas_but_other_commands_do_not() {
     dispatcher.deliver_or_hold(Action::ClientResponse(2, Ok(ListJobs::wrap(Vec::new()))));
     dispatcher.deliver_or_hold(Action::Command(1, Command::Release(token(1))));
     let update = dispatcher.replicator().next_updates(now).remove(0);
-    dispatcher.release_held(now);
+    dispatcher.release_held(now, |_, numbers| vec![Command::Remove(numbers)]);
     assert!(matches!(sent.try_recv(), Ok(Command::Release(_))));
     assert!(sent.is_empty() && response.is_empty());
 
     dispatcher.replicator().finish(now, &update, Ok(false));
-    dispatcher.release_held(now);
+    dispatcher.release_held(now, |_, numbers| vec![Command::Remove(numbers)]);
     assert!(matches!(sent.try_recv(), Ok(Command::Remove(_))));
     assert!(matches!(response.try_recv(), Ok(Ok(_))));
 }

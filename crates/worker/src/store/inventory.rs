@@ -1,18 +1,16 @@
 //! Keeps track of the copies on the node's disk, and of how much disk they take. It does no I/O.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
     ops::Range,
     time::Duration,
 };
 
 use rotamax_base::{ByteSize, Digest, Error, Result};
-use rotamax_wire::{Defect, Report, StoredCopy};
+use rotamax_wire::{COPIES_PER_REPORT, Defect, Report, StoredCopy};
 
 use super::CopyFile;
 use crate::reports::Reports;
-
-const COPIES_PER_REPORT: usize = 4096;
 
 /// The copies, the packs that some of them share, and the disk budget.
 ///
@@ -35,6 +33,8 @@ pub(super) struct Inventory {
     packs_with_garbage: BTreeSet<u64>,
     /// The leader hears of each change before the next is made, so it sees them in order.
     reports: Option<Reports>,
+    /// The numbers of the copies that the leader wants to hear of again later.
+    deferred: VecDeque<u64>,
 }
 
 struct SetAside {
@@ -93,7 +93,27 @@ impl Inventory {
             reports.send(Report::SetAside(file.copy, *defect));
         }
         reports.send(Report::InventoryDone);
-        self.reports = Some(reports);
+        (self.reports, self.deferred) = (Some(reports), VecDeque::new());
+    }
+
+    pub fn defer(&mut self, numbers: Vec<u64>) {
+        self.deferred.extend(numbers);
+    }
+
+    /// Reports what has become of the next `count` deferred copies.
+    pub fn report_deferred(&mut self, count: u32) {
+        let numbers =
+            Vec::from_iter(self.deferred.drain(..self.deferred.len().min(count as usize)));
+        let state = |number| match self.set_aside.get(&number) {
+            Some(it) => Some((it.file.copy, Some(it.defect))),
+            None => Some((self.get(number)?.copy, None)),
+        };
+        self.report(Report::Deferred(count, numbers.into_iter().filter_map(state).collect()));
+    }
+
+    pub fn files_between(&self, [lowest, highest]: [Digest; 2]) -> impl Iterator<Item = CopyFile> {
+        let from = self.numbers.range((lowest, 0)..).take_while(move |it| it.0 <= highest);
+        from.map(|(_, number)| *self.files[number])
     }
 
     pub fn files(&self) -> impl Iterator<Item = CopyFile> {

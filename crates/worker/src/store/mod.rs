@@ -172,6 +172,21 @@ impl ObjectStore {
         self.inventory().report_to(reports);
     }
 
+    /// Notes that the leader will ask for these copies to be reported again.
+    pub fn defer(&self, numbers: Vec<u64>) {
+        self.inventory().defer(numbers);
+    }
+
+    /// Reports the next `count` of those copies.
+    pub fn report_deferred(&self, count: u32) {
+        self.inventory().report_deferred(count);
+    }
+
+    /// Returns the copies whose hashes are neither below the first of these nor above the second.
+    pub fn copies_between(&self, digests: [Digest; 2]) -> Vec<StoredCopy> {
+        self.inventory().files_between(digests).map(|file| file.copy).collect()
+    }
+
     /// Returns how many copies there are.
     pub fn copy_count(&self) -> usize {
         self.inventory().len()
