@@ -5,7 +5,10 @@ use std::{
     ptr::{NonNull, null_mut},
 };
 
-use crate::{job_memory, mapping};
+use crate::{
+    job_memory::{self, Tag},
+    mapping,
+};
 
 /// An allocation of at least this many bytes gets its own memory mapping (`mmap`).
 const MAPPED_FROM_BYTES: usize = 256 << 10;
@@ -33,10 +36,32 @@ fn pointer(start: Option<NonNull<u8>>, bytes: usize) -> *mut u8 {
     start.map_or(null_mut(), NonNull::as_ptr)
 }
 
-/// Calls the system's allocator. If that fails, releases the freed mappings and calls it again.
+/// The layout that the system is asked for. It has room at its end for the tag of the allocation's job.
 #[inline]
-fn from_heap(ask: impl Fn() -> *mut u8) -> *mut u8 {
-    pointer(mapping::with_retry(|| NonNull::new(ask())), MAPPED_FROM_BYTES)
+fn tagged(layout: Layout) -> Layout {
+    // A size that overflows is one that the system refuses anyway.
+    Layout::from_size_align(layout.size() + size_of::<Tag>(), layout.align()).unwrap_or(layout)
+}
+
+/// Calls the system's allocator. If that fails, releases the freed mappings and calls it again.
+///
+/// Safety: `ask` must return null, or an allocation with the [`tagged`] layout of `bytes`.
+#[inline]
+unsafe fn from_heap(bytes: usize, ask: impl Fn() -> *mut u8) -> *mut u8 {
+    let start = mapping::with_retry(|| NonNull::new(ask()));
+    if let Some(start) = start {
+        let tag = job_memory::add_to_heap(start.addr().get(), bytes);
+        // SAFETY: the tag is within the allocation.
+        unsafe { start.add(bytes).cast::<Tag>().write_unaligned(tag) };
+    }
+    pointer(start, bytes)
+}
+
+/// Safety: `start` must be a live allocation of `bytes` that [`from_heap`] has returned.
+#[inline]
+unsafe fn tag_of(start: *mut u8, bytes: usize) -> Tag {
+    // SAFETY: `from_heap` has written it.
+    unsafe { start.add(bytes).cast::<Tag>().read_unaligned() }
 }
 
 // SAFETY: an allocation's layout alone decides whether `mapping` or `System` made it, and it always
@@ -46,7 +71,7 @@ unsafe impl GlobalAlloc for MappingAllocator {
         match is_mapped(layout) {
             true => pointer(mapping::allocate(layout.size(), false), layout.size()),
             // SAFETY: see above.
-            false => from_heap(|| unsafe { System.alloc(layout) }),
+            false => unsafe { from_heap(layout.size(), || System.alloc(tagged(layout))) },
         }
     }
 
@@ -54,7 +79,7 @@ unsafe impl GlobalAlloc for MappingAllocator {
         match is_mapped(layout) {
             true => pointer(mapping::allocate(layout.size(), true), layout.size()),
             // SAFETY: see above.
-            false => from_heap(|| unsafe { System.alloc_zeroed(layout) }),
+            false => unsafe { from_heap(layout.size(), || System.alloc_zeroed(tagged(layout))) },
         }
     }
 
@@ -63,7 +88,15 @@ unsafe impl GlobalAlloc for MappingAllocator {
         unsafe {
             let new = Layout::from_size_align_unchecked(bytes, old.align());
             match (is_mapped(old), is_mapped(new)) {
-                (false, false) => from_heap(|| System.realloc(start, old, bytes)),
+                (false, false) => {
+                    let tag = tag_of(start, old.size());
+                    let moved =
+                        from_heap(bytes, || System.realloc(start, tagged(old), tagged(new).size()));
+                    if !moved.is_null() {
+                        job_memory::remove_from_heap(tag, old.size());
+                    }
+                    moved
+                }
                 (true, true) => {
                     let moved = mapping::resize(NonNull::new_unchecked(start), old.size(), bytes);
                     pointer(moved, bytes.saturating_sub(old.size()))
@@ -85,7 +118,10 @@ unsafe impl GlobalAlloc for MappingAllocator {
         unsafe {
             match is_mapped(layout) {
                 true => mapping::free(NonNull::new_unchecked(start), layout.size()),
-                false => System.dealloc(start, layout),
+                false => {
+                    job_memory::remove_from_heap(tag_of(start, layout.size()), layout.size());
+                    System.dealloc(start, tagged(layout))
+                }
             }
         }
     }

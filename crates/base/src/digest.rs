@@ -28,6 +28,11 @@ impl PartialOrd for Digest {
 }
 
 impl Digest {
+    /// Its first eight bytes, as a number that sorts as it does. It makes a smaller key for an index.
+    pub fn prefix(&self) -> u64 {
+        u64::from_be_bytes(*self.0.first_chunk().expect("a hash is longer"))
+    }
+
     /// Hashes bytes that are all in memory. Use a [`Hasher`] for bytes that arrive in parts.
     pub fn of(bytes: &[u8]) -> Self {
         Self(blake3::hash(bytes).into())

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use rotamax_base::{Buffer, MappingAllocator, keep_freed_mappings};
+use rotamax_base::{Buffer, JobScope, MappingAllocator, job_memory, keep_freed_mappings};
 
 #[global_allocator]
 static ALLOCATOR: MappingAllocator = MappingAllocator;
@@ -19,6 +19,7 @@ fn the_allocator_keeps_its_promises() {
     large_allocations_are_reused_and_take_little_more_than_their_length();
     kept_mappings_are_given_up_before_an_allocation_fails();
     a_forked_child_can_allocate_whatever_the_other_threads_were_doing();
+    a_refusal_is_blamed_on_the_job_that_took_the_memory_in_small_pieces_or_on_none();
 }
 
 fn large_allocations_are_reused_and_take_little_more_than_their_length() {
@@ -114,4 +115,49 @@ fn a_forked_child_can_allocate_whatever_the_other_threads_were_doing() {
         all_succeeded
     });
     assert!(all_succeeded);
+}
+
+fn a_refusal_is_blamed_on_the_job_that_took_the_memory_in_small_pieces_or_on_none() {
+    /// Takes this much memory in pieces of 100 bytes, or as much as there is.
+    fn take(bytes: usize) {
+        for _ in 0..bytes / 100 {
+            let mut piece = Vec::<u8>::new();
+            if piece.try_reserve_exact(50).and_then(|()| piece.try_reserve_exact(100)).is_err() {
+                return;
+            }
+            std::mem::forget(std::hint::black_box(piece));
+        }
+    }
+    // Who has taken nearly all the memory, who is then refused, and who is to blame. Jobs 1 and 2
+    // have permits of 8 MiB. Job 3 has ended, and the leader is looking at its 12 MiB of metadata.
+    for (taker, asker, culprit) in
+        [(Some(1), 1, Some(1)), (Some(1), 2, Some(1)), (None, 2, None), (None, 3, None)]
+    {
+        let blames_the_culprit = || {
+            job_memory::keep_accounts();
+            job_memory::set_metadata_bytes(8 << 20);
+            [1, 2].into_iter().for_each(|job| job_memory::resize_permit(job, 0, 8 << 20));
+            let for_job_3 =
+                |work: &dyn Fn()| job_memory::as_metadata(|| JobScope::enter(Some(3), work));
+            for_job_3(&|| take(6 << 20));
+            for_job_3(&|| std::mem::forget(std::hint::black_box(vec![0_u8; 6 << 20])));
+            // What has been freed does not count, whoever has freed it.
+            drop(JobScope::enter(Some(2), || vec![vec![0_u8; 1000]; 20_000]));
+            JobScope::enter(taker, || take(60 << 20));
+            let bytes = data_bytes() as u64;
+            // SAFETY: the pointer is to a whole `rlimit`.
+            unsafe {
+                libc::setrlimit(
+                    libc::RLIMIT_DATA,
+                    &libc::rlimit { rlim_cur: bytes, rlim_max: bytes },
+                )
+            };
+            match asker {
+                3 => for_job_3(&|| take(usize::MAX)),
+                _ => JobScope::enter(Some(asker), || take(usize::MAX)),
+            }
+            job_memory::last_refusal() == Some(job_memory::Refusal { culprit })
+        };
+        assert!(succeeds_in_a_child(blames_the_culprit), "{taker:?} took it, and {asker} asked");
+    }
 }

@@ -23,10 +23,6 @@ struct Named {
     listed: u8,
 }
 
-fn prefix_of(digest: &Digest) -> u64 {
-    u64::from_be_bytes(*digest.0.first_chunk().expect("a hash is longer"))
-}
-
 /// Pass what a node reports before it is up to [`Self::add_inventory`], and call [`Self::review`]
 /// after each garbage collection.
 pub(crate) struct CopyLimit {
@@ -98,7 +94,7 @@ impl CopyLimit {
 fn name_objects(jobs: &JobQueue) -> Vec<Named> {
     let of_job = |job| {
         let replicas = Job::submission(job).replicas;
-        let named = move |digest| Named { prefix: prefix_of(digest), replicas, listed: 0 };
+        let named = move |digest: &Digest| Named { prefix: digest.prefix(), replicas, listed: 0 };
         job.named_digests().map(named)
     };
     let mut named = Vec::from_iter(jobs.iter().flat_map(of_job));
@@ -117,7 +113,7 @@ fn is_in_use(cluster: &Cluster, copy: &StoredCopy) -> bool {
 
 /// Returns whether this is a copy of a named object that has too few, and if so counts it.
 fn count_if_lacking(named: &mut [Named], cluster: &Cluster, copy: &StoredCopy) -> bool {
-    let found = named.binary_search_by_key(&prefix_of(&copy.object.digest), |it| it.prefix);
+    let found = named.binary_search_by_key(&copy.object.digest.prefix(), |it| it.prefix);
     let Ok(Named { replicas, listed, .. }) = found.map(|at| &mut named[at]) else { return false };
     let is_lacking = listed < replicas && !cluster.replicas.is_saved(&copy.object, *replicas);
     *listed += u8::from(is_lacking);

@@ -50,7 +50,7 @@ mod training;
 mod wall_clock;
 mod write_log;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{borrow::Cow, collections::BTreeMap, time::Duration};
 
 use rotamax_base::{Caller, Error, Result};
 use rotamax_wire::{
@@ -120,15 +120,16 @@ impl Leader {
     ///
     /// `records` must have been read by the transaction that won the election. If they are empty,
     /// the cluster is new, and `random` becomes its identity.
-    pub fn new(
+    pub fn new<'a>(
         name: NodeName,
         term: Term,
-        records: BTreeMap<Key, Vec<u8>>,
+        records: BTreeMap<Key, impl Into<Cow<'a, [u8]>>>,
         timeouts: Timeouts,
         now: Duration,
         random: u64,
     ) -> Result<Self> {
         let mut cluster = Cluster::new(name, term, timeouts, now);
+        let records = records.into_iter().map(|(key, json)| (key, json.into())).collect();
         let Restored { record, jobs, accounts, memory } = restore(&mut cluster, records, random)?;
         let waiters = Waiters::default();
         Ok(Self {

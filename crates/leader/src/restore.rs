@@ -1,6 +1,9 @@
 //! Rebuilds a new leader's state from the records that earlier leaders wrote to etcd.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use rotamax_algorithm::fingerprint;
 use rotamax_base::{Error, Result};
@@ -21,7 +24,8 @@ use crate::{
 };
 
 /// The records that have not been read yet. Any that remain at the end are stale, and are deleted.
-struct Records(BTreeMap<Key, Vec<u8>>);
+/// They are borrowed, because the caller keeps them all in memory too.
+struct Records<'a>(BTreeMap<Key, Cow<'a, [u8]>>);
 
 fn parse<T: DeserializeOwned>(key: &Key, json: &[u8]) -> Result<T> {
     // The reference to a long record's pages has been replaced by them, if they were all there.
@@ -35,7 +39,7 @@ fn missing(key: Key) -> Error {
     Error::damaged("the record is missing").at(key)
 }
 
-impl Records {
+impl Records<'_> {
     fn take<T: DeserializeOwned>(&mut self, key: Key) -> Result<Option<T>> {
         self.0.remove(&key).map(|json| parse(&key, &json)).transpose()
     }
@@ -68,13 +72,13 @@ impl Records {
 }
 
 /// One job's records as etcd has them, and which of them have been read.
-struct StoredJob {
+struct StoredJob<'a> {
     id: JobId,
-    values: BTreeMap<JobKey, Vec<u8>>,
+    values: BTreeMap<JobKey, Cow<'a, [u8]>>,
     read: BTreeSet<JobKey>,
 }
 
-impl StoredJob {
+impl StoredJob<'_> {
     fn get<T: DeserializeOwned>(&mut self, key: JobKey) -> Result<Option<T>> {
         self.read.insert(key);
         self.values.get(&key).map(|json| parse(&Key::Job(self.id, key), json)).transpose()
@@ -98,6 +102,7 @@ impl StoredJob {
                 let Some(page) = self.get::<Vec<SavedBlock>>(key)? else { break };
                 blocks.extend(page);
             }
+            blocks.shrink_to_fit();
             let view = self.require(JobKey::Epoch(epoch))?;
             let normalizers = self.require(JobKey::Normalizers(epoch))?;
             job.epochs.push(Committed::new(view, blocks, normalizers));
@@ -155,15 +160,17 @@ pub(crate) struct Restored {
 /// cluster itself, then the cluster is new, and gets the identity `new_id`.
 pub(crate) fn restore(
     cluster: &mut Cluster,
-    mut records: BTreeMap<Key, Vec<u8>>,
+    mut records: BTreeMap<Key, Cow<'_, [u8]>>,
     new_id: u64,
 ) -> Result<Restored> {
     let keys: Vec<Key> = records.keys().cloned().collect();
     // A long record holds only a reference to its pages, which are joined here.
     for key in keys.iter().filter(|key| !matches!(key, Key::Page(..))) {
         let Some(pages) = Pages::referred_to_by(&records[key]) else { continue };
-        let Ok(value) = pages.join(|page| records.remove(page)) else { continue };
-        records.insert(key.clone(), value);
+        let Ok(value) = pages.join(|page| records.remove(page).map(Cow::into_owned)) else {
+            continue;
+        };
+        records.insert(key.clone(), value.into());
         cluster.log.adopt_pages(key.clone(), pages);
     }
     let mut records = Records(records);

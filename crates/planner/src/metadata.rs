@@ -117,9 +117,9 @@ impl Metadata {
         }
     }
 
-    /// What a node needs while it reads the records from etcd, to become the leader.
+    /// What a leader needs for the records alone, as JSON and parsed, without any list of copies.
     pub fn reading_bytes(self) -> u64 {
-        self.record_bytes * 5 / 2
+        self.record_bytes * 3 / 2 + self.other_bytes
     }
 
     /// What each of this many nodes needs for the list of its own copies. It may have twice its
@@ -128,12 +128,11 @@ impl Metadata {
         self.objects.min((2 * self.copies).div_ceil(nodes.max(1) as u64)) * NODE_COPY_BYTES
     }
 
-    /// What the node that leads this many nodes needs, besides their sessions. It keeps the records
-    /// both as JSON and parsed.
+    /// What the node that leads this many nodes needs, besides their sessions. A long record is in
+    /// memory once more while a new leader joins its pages.
     pub fn leader_bytes(self, nodes: usize) -> u64 {
         let lists = self.objects * LEADER_OBJECT_BYTES + self.copies * LEADER_COPY_BYTES;
-        let leading = self.record_bytes * 3 / 2 + lists + self.other_bytes;
-        leading.max(self.reading_bytes()) + self.node_bytes(nodes)
+        (self.reading_bytes() + lists).max(self.record_bytes * 5 / 2) + self.node_bytes(nodes)
     }
 
     /// What [`Self::leader_bytes`] becomes if only an eighth of these nodes are left, and have taken

@@ -21,6 +21,7 @@ use rotamax_runtime::{
     Compare, Etcd, KeyValue, LeaseId, Operation, Transaction, Verdict, async_trait,
 };
 use rotamax_transport::{Credentials, Identity, Role};
+use rotamax_wire::pages::MAX_VALUE_BYTES;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
@@ -41,9 +42,15 @@ const CALL_TIME: Duration = Duration::from_millis(2500);
 /// The time limit of a transaction. It is longer, because a member that is alive and has the same
 /// leader is only waiting for its disk.
 const TRANSACTION_TIME: Duration = Duration::from_secs(6);
-/// The most that etcd can send. A new leader reads every record, and if that reply were refused
-/// there could be no leader to delete any.
+/// The most that etcd can send. A reply that cannot be made shorter must not be refused.
 const MAX_REPLY_BYTES: usize = i32::MAX as usize;
+/// A reply is in memory three times over while it is decoded. So a transaction's reads, which may be
+/// of every record, come in pages of at most this size.
+const PAGE_BYTES: usize = 1 << 20;
+/// This many keys fit in a page, because longer values are split before they are stored.
+const LEAST_PAGE_KEYS: usize = PAGE_BYTES / MAX_VALUE_BYTES - 1;
+/// The second page is asked to have this many. That of each later one follows from the sizes so far.
+const USUAL_PAGE_KEYS: usize = 256;
 
 /// What a client needs to reach etcd over mutual TLS.
 #[derive(Clone)]
@@ -191,6 +198,44 @@ impl EtcdCluster {
         Ok(Contact { member, client, raft_term: reply.header().map_or(0, |h| h.raft_term()) })
     }
 
+    /// Adds `page` to `read`, and then the other keys that had this prefix at this revision.
+    async fn read_pages(
+        &self,
+        contact: &Contact,
+        prefix: &str,
+        revision: u64,
+        mut page: GetResponse,
+        read: &mut Vec<KeyValue>,
+    ) -> Result<()> {
+        let mut end = prefix.as_bytes().to_vec();
+        *end.last_mut().expect("no transaction reads all of etcd") += 1;
+        let range = GetOptions::new().with_range(end).with_revision(revision as i64);
+        let mut keys = USUAL_PAGE_KEYS;
+        while let Some(last) = page.kvs().last().filter(|_| page.more()) {
+            let from = [last.key(), &[0]].concat();
+            read.extend(key_values(page));
+            page = loop {
+                let most_bytes = if keys > LEAST_PAGE_KEYS { PAGE_BYTES } else { MAX_REPLY_BYTES };
+                let mut store = contact.client.kv_client().max_decoding_message_size(most_bytes);
+                let options = range.clone().with_serializable().with_limit(keys as i64);
+                tokio::select! {
+                    biased;
+                    reply = store.get(from.clone(), Some(options)) => match reply {
+                        Ok(page) => break page,
+                        // A reply that is too long is refused by its header, before it takes memory.
+                        Err(_) if keys > LEAST_PAGE_KEYS => keys = LEAST_PAGE_KEYS.max(keys / 8),
+                        Err(error) => return Err(self.explain(contact.member, error).at("etcd")),
+                    },
+                    error = self.until_unanswerable(contact) => return Err(error),
+                }
+            };
+            let bytes: usize = page.kvs().iter().map(|it| it.key().len() + it.value().len()).sum();
+            keys = (keys * (PAGE_BYTES / 2) / bytes.max(1)).clamp(LEAST_PAGE_KEYS, 2 * keys);
+        }
+        read.extend(key_values(page));
+        Ok(())
+    }
+
     /// Waits until a transaction that was sent through `sent` is unlikely ever to be answered, and
     /// returns why. etcd drops a proposal silently when its leader changes.
     async fn until_unanswerable(&self, sent: &Contact) -> Error {
@@ -215,6 +260,10 @@ impl Etcd for EtcdCluster {
         // The transaction has only one attempt, so first find a member that is working.
         let contact = self.contact().await?;
         let when: Vec<_> = transaction.when.into_iter().map(comparison).collect();
+        let prefixes = Vec::from_iter(transaction.then.iter().filter_map(|it| match it {
+            Operation::Read { prefix } => Some(prefix.clone()),
+            _ => None,
+        }));
         let then: Vec<_> = transaction.then.into_iter().map(operation).collect();
         let mut store = contact.client.kv_client().max_decoding_message_size(MAX_REPLY_BYTES);
         let reply = tokio::select! {
@@ -226,13 +275,14 @@ impl Etcd for EtcdCluster {
             error = self.until_unanswerable(&contact) => return Err(error),
         };
         let revision = reply.header().map_or(0, |header| header.revision() as u64);
-        let (applied, responses, mut read) = (reply.succeeded(), reply.op_responses(), Vec::new());
-        // The responses are a copy, and may have all the records.
+        let (applied, mut read) = (reply.succeeded(), Vec::new());
+        let first_pages = reply.op_responses().into_iter().filter_map(|response| match response {
+            TxnOpResponse::Get(page) => Some(page),
+            _ => None,
+        });
         drop(reply);
-        for response in responses {
-            if let TxnOpResponse::Get(found) = response {
-                read.extend(key_values(found));
-            }
+        for (prefix, page) in prefixes.iter().zip(first_pages) {
+            self.read_pages(&contact, prefix, revision, page, &mut read).await?;
         }
         Ok(Verdict { applied, revision, read })
     }
@@ -298,7 +348,10 @@ fn operation(operation: Operation) -> TxnOp {
             TxnOp::put(key, value, lease.map(|lease| PutOptions::new().with_lease(lease)))
         }
         Operation::Delete { key } => TxnOp::delete(key, None),
-        Operation::Read { prefix } => TxnOp::get(prefix, Some(GetOptions::new().with_prefix())),
+        Operation::Read { prefix } => {
+            let first_page = GetOptions::new().with_prefix().with_limit(LEAST_PAGE_KEYS as i64);
+            TxnOp::get(prefix, Some(first_page))
+        }
     }
 }
 

@@ -1,9 +1,14 @@
 //! Sets up this process to fit a hard memory budget, and reads how much memory a process uses.
 
-use std::{fs, io, time::Duration};
+use std::{
+    ffi::{c_int, c_void},
+    fs, io, ptr, slice,
+    time::Duration,
+};
 
+use libc::{PF_W, PT_LOAD};
 use rotamax_base::Result;
-use rotamax_planner::{allocator_slack_bytes, process_bytes};
+use rotamax_planner::allocator_slack_bytes;
 use rotamax_runtime::STACK_BYTES;
 use tokio::runtime::{Builder, Runtime};
 
@@ -14,13 +19,15 @@ const DISK_THREADS: usize = 6;
 /// arithmetic.
 const THREADS_PER_NETWORK_THREAD: usize = 6;
 
+/// See [`trim_heap`]. It makes ten seconds.
+const TRIMS_PER_RELEASE_OF_CODE: u32 = 20;
+
 /// Installs the crash handlers, limits the allocator, and returns a tokio runtime that suits
 /// `threads` threads of arithmetic. Call it before any thread is started.
 pub fn prepare(threads: usize, memory_bytes: u64) -> Result<Runtime> {
     crate::crash::install()?;
     rotamax_base::limit_allocator_slack(allocator_slack_bytes(memory_bytes));
-    let stack_bytes = ((threads + DISK_THREADS) * STACK_BYTES) as u64;
-    rotamax_base::job_memory::keep_accounts(process_bytes(memory_bytes) + stack_bytes);
+    rotamax_base::job_memory::keep_accounts();
     allow_many_sockets();
     let mut builder = match threads.div_ceil(THREADS_PER_NETWORK_THREAD) {
         0 | 1 => Builder::new_current_thread(),
@@ -44,8 +51,14 @@ pub(crate) fn allow_many_sockets() {
 
 /// Returns free heap memory to the system twice a second. The holes that a burst of small
 /// allocations leaves would otherwise stay resident, and count against the budget.
-pub(crate) async fn trim_heap() {
-    loop {
+///
+/// A node that uses much of its `memory_bytes` also gives back the program's own pages now and then.
+pub(crate) async fn trim_heap(memory_bytes: u64) {
+    for turn in (0..TRIMS_PER_RELEASE_OF_CODE).cycle() {
+        let is_short = |(bytes, _)| bytes > memory_bytes / 3;
+        if turn == 0 && resident_bytes(std::process::id()).is_ok_and(is_short) {
+            release_code();
+        }
         tokio::time::sleep(Duration::from_millis(500)).await;
         // SAFETY: `malloc_trim` takes no pointer, and locks the heap itself.
         #[cfg(target_env = "gnu")]
@@ -53,6 +66,30 @@ pub(crate) async fn trim_heap() {
             libc::malloc_trim(0);
         }
     }
+}
+
+/// Unmaps the pages of code and constants. Those that are used again come back from the page cache,
+/// but most have been used only to start the node or for an earlier job.
+fn release_code() {
+    unsafe extern "C" fn release(file: *mut libc::dl_phdr_info, _: usize, _: *mut c_void) -> c_int {
+        // SAFETY: the loader passes a valid list of a file's segments. One that is not writable has
+        // only the file's bytes, so it reads the same afterwards, and only its own pages are named.
+        unsafe {
+            let page_bytes = libc::sysconf(libc::_SC_PAGESIZE) as usize;
+            let segments = slice::from_raw_parts((*file).dlpi_phdr, (*file).dlpi_phnum.into());
+            for it in segments.iter().filter(|it| it.p_type == PT_LOAD && it.p_flags & PF_W == 0) {
+                let start = ((*file).dlpi_addr + it.p_vaddr) as usize;
+                let (first, end) =
+                    (start.next_multiple_of(page_bytes), start + it.p_filesz as usize);
+                let bytes = end.saturating_sub(first) / page_bytes * page_bytes;
+                libc::madvise(first as *mut c_void, bytes, libc::MADV_DONTNEED);
+            }
+        }
+        // The first file is the program itself, and the libraries are left alone.
+        1
+    }
+    // SAFETY: the callback has the signature that the loader expects, and uses no data of ours.
+    unsafe { libc::dl_iterate_phdr(Some(release), ptr::null_mut()) };
 }
 
 /// Returns a process's resident memory in bytes, including mapped files: first the present amount,

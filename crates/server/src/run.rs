@@ -104,7 +104,7 @@ async fn serve(mut settings: Settings) -> Result<Infallible> {
     let host = real_host(&settings, link, objects.clone())?;
     let node = Node::start(settings.spec(&host, &objects)?, settings.timeouts, host).await?;
     tracing::info!("{} is listening as {}", settings.name, settings.advertise);
-    tokio::spawn(process::trim_heap());
+    tokio::spawn(process::trim_heap(settings.memory_bytes));
     if let Some(web) = web {
         tokio::spawn(web::serve(web, node.clone()));
     }

@@ -45,7 +45,7 @@ struct Used {
     permit_bytes: u64,
     /// What the metadata takes from the tasks while this node leads.
     leader_bytes: u64,
-    /// What the list of this node's own copies takes from them.
+    /// What the list of this node's own copies takes, including the part that is not the tasks'.
     list_bytes: u64,
     /// How many calls of [`Memory::permit`] are waiting.
     waiting: usize,
@@ -103,11 +103,16 @@ impl Memory {
     /// Sets how many copies this node has, and evicts cached blocks to make room for their list.
     pub fn set_copies(&self, count: usize) {
         let bytes = overhead_bytes(list_bytes(count));
-        self.used.lock().unwrap().list_bytes = bytes;
+        self.used.lock().unwrap().list_bytes = list_bytes(count);
         job_memory::set_metadata_bytes(self.overhead_bytes());
         if bytes > 0 {
             self.evict_for(0);
         }
+    }
+
+    /// Returns the memory that is set aside for that list.
+    pub fn list_bytes(&self) -> u64 {
+        self.used.lock().unwrap().list_bytes
     }
 
     /// Waits until this much memory is free, and fails if it never can be. A small permit may be
@@ -158,7 +163,7 @@ impl Memory {
 
     fn overhead_bytes(&self) -> u64 {
         let used = self.used.lock().unwrap();
-        used.leader_bytes.max(used.list_bytes)
+        used.leader_bytes.max(overhead_bytes(used.list_bytes))
     }
 
     /// Evicts unused cached blocks until `bytes` more leave the node short of quite full.

@@ -5,7 +5,10 @@
 //! its records are left as they are, and every object that may be its own is kept. A later leader that
 //! can use the record takes the job up again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use rotamax_base::{Digest, Error, Result};
 use rotamax_wire::{
@@ -59,7 +62,7 @@ impl Job {
     /// is the audit log, which also knows the job's name and owner.
     pub fn damaged(
         id: JobId,
-        records: &BTreeMap<JobKey, Vec<u8>>,
+        records: &BTreeMap<JobKey, Cow<'_, [u8]>>,
         error: &Error,
         events: &[AuditEvent],
         cluster: &Cluster,
@@ -70,7 +73,7 @@ impl Job {
              {error}"
         )));
         tracing::error!("{error}");
-        let json = |key| records.get(&key).map_or(&[][..], Vec::as_slice);
+        let json = |key| records.get(&key).map_or(&[][..], |json| json);
         let submission: Option<Submission> = serde_json::from_slice(json(JobKey::Submission)).ok();
         let progress: Option<Progress> = serde_json::from_slice(json(JobKey::Progress)).ok();
         let epochs = records.keys().filter_map(|key| match key {

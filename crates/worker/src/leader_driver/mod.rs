@@ -101,8 +101,8 @@ impl LeaderDriver {
         if !self.may_stand(needed)? {
             return Ok(None);
         }
-        let started = match self.campaign(overhead_bytes(needed.reading_bytes), release_tasks).await
-        {
+        let overhead_bytes = overhead_bytes(needed.reading_bytes + self.memory.list_bytes());
+        let started = match self.campaign(overhead_bytes, release_tasks).await {
             Ok(Some(won)) => self.take_lead(won).await,
             lost => lost.map(|_| None),
         };
@@ -113,7 +113,8 @@ impl LeaderDriver {
     }
 
     /// Returns whether this node should stand for election. One that is too small to lead first
-    /// gives the others time to win. It fails if it could not even read the records.
+    /// gives the others time to win. It fails if it could not even hold the records beside the list of
+    /// its own copies.
     fn may_stand(&self, needed: LeaderMemory) -> Result<bool> {
         let (now, mut deferring) = (self.runtime.now(), self.deferring.lock().unwrap());
         if needed.leading_bytes <= self.memory_bytes {
@@ -126,7 +127,8 @@ impl LeaderDriver {
         if now < since + timeout {
             return Ok(false);
         }
-        if needed.reading_bytes > room_bytes(self.memory_bytes, 0) {
+        let least_bytes = needed.reading_bytes + self.memory.list_bytes();
+        if least_bytes > room_bytes(self.memory_bytes, 0) {
             // No digest has been checked yet, so this member's record may be a damaged one.
             self.etcd.use_next_member();
             self.abstain();
@@ -134,7 +136,7 @@ impl LeaderDriver {
                 "the jobs' records are too large for a node with {} of memory to read. Start one \
                  node with --memory {} or more, and then delete some jobs",
                 ByteSize(self.memory_bytes),
-                memory_for_task(needed.reading_bytes)
+                memory_for_task(least_bytes)
             )));
         }
         Ok(true)

@@ -7,7 +7,7 @@ use std::{
 };
 
 use futures::{FutureExt, StreamExt, future::Fuse, stream::FuturesUnordered};
-use rotamax_base::{ByteSize, Error, ErrorKind, Failpoint, Result};
+use rotamax_base::{ByteSize, Error, ErrorKind, Failpoint, Result, job_memory::as_metadata};
 use rotamax_leader::{Action, Event, Leader, MembershipSummary, Resignation};
 use rotamax_runtime::MAX_FRAME_BYTES;
 use rotamax_wire::{RecordChange, RecordLineage, limits::MAX_MESSAGE_BYTES};
@@ -106,7 +106,7 @@ impl LeaderDriver {
         let mut updates = FuturesUnordered::new();
         let mut messages = Vec::new();
         loop {
-            let actions = leader.advance(self.runtime.now());
+            let actions = as_metadata(|| leader.advance(self.runtime.now()));
             self.memory.set_leader_bytes(leader.overhead_bytes());
             if let Some(resignation) = leader.resignation() {
                 return Err(self.resign(resignation));

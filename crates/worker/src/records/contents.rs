@@ -12,9 +12,10 @@ use rotamax_wire::{
 
 use crate::etcd::{ARCHIVE_KEY, LINEAGE_KEY, STATE_PREFIX};
 
-/// A page stays below etcd's default limits of 128 operations and 1.5 MiB in one request.
+/// A page stays below etcd's default limits of 128 operations and 1.5 MiB in one request. It is far
+/// below the second, because a leader holds a page in a buffer for each replica.
 const PAGE_CHANGES: usize = 100;
-const PAGE_BYTES: usize = 1 << 20;
+const PAGE_BYTES: usize = 256 << 10;
 
 /// Cuts changes into pages that each fit in one message, and in one etcd transaction.
 pub(super) fn into_pages(
@@ -90,9 +91,9 @@ impl Records {
     }
 
     /// Returns the records in the form that a new leader reads.
-    pub fn state(&self) -> Result<BTreeMap<Key, Vec<u8>>> {
+    pub fn state(&self) -> Result<BTreeMap<Key, &[u8]>> {
         let state = self.below("");
-        state.map(|(key, value)| Ok((key.parse()?, value.to_vec()))).collect()
+        state.map(|(key, value)| Ok((key.parse()?, value))).collect()
     }
 
     /// Returns the records whose keys begin with `STATE_PREFIX` and then `prefix`. Both are removed

@@ -86,7 +86,7 @@ async fn recover(replica: &RecordReplica, force: bool) -> Result<Recovery> {
 }
 
 async fn policy_in_etcd(world: &World) -> Vec<u8> {
-    Records::from_etcd(world.etcd.peek("").await.unwrap()).state().unwrap()[&Key::Policy].clone()
+    Records::from_etcd(world.etcd.peek("").await.unwrap()).state().unwrap()[&Key::Policy].to_vec()
 }
 
 #[test]

@@ -150,10 +150,13 @@ impl ObjectStore {
                 .await;
             let store = self.clone();
             self.runtime.blocking(move || store.finish_removals()).await;
-            let copies = Vec::from_iter(self.inventory().files().map(|file| file.copy));
-            for copy in copies.into_iter().filter(|copy| copy.durability == Durability::Fsynced) {
-                if self.verify_one(copy.number).await {
-                    let seconds = copy.object.bytes as f64 / SCRUB_BYTES_PER_SECOND;
+            let saved = |CopyFile { copy, .. }| {
+                (copy.durability == Durability::Fsynced).then_some((copy.number, copy.object.bytes))
+            };
+            let copies = Vec::from_iter(self.inventory().files().filter_map(saved));
+            for (number, bytes) in copies {
+                if self.verify_one(number).await {
+                    let seconds = bytes as f64 / SCRUB_BYTES_PER_SECOND;
                     self.runtime.sleep(Duration::from_secs_f64(seconds)).await;
                     continue;
                 }

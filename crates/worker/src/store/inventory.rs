@@ -3,10 +3,11 @@
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
     ops::Range,
+    sync::Arc,
     time::Duration,
 };
 
-use rotamax_base::{ByteSize, Digest, Error, Result};
+use rotamax_base::{ByteSize, Digest, Error, Result, job_memory::as_metadata};
 use rotamax_wire::{COPIES_PER_REPORT, Defect, Report, StoredCopy};
 
 use super::CopyFile;
@@ -22,11 +23,11 @@ pub(super) struct Inventory {
     capacity_bytes: u64,
     used_bytes: u64,
     next_number: u64,
-    /// The copies that can be read, by number. The map is never iterated over. They are boxed
-    /// because the map has up to three places for each while it grows.
-    files: HashMap<u64, Box<CopyFile>>,
-    /// The same copies, by object.
-    numbers: BTreeSet<(Digest, u64)>,
+    /// The copies that can be read, by number. The map is never iterated over. They are shared with
+    /// their packs, and behind pointers because the map has up to three places for each while it grows.
+    files: HashMap<u64, Arc<CopyFile>>,
+    /// The same copies, by the prefix of their object's hash.
+    numbers: BTreeSet<(u64, u64)>,
     /// The copies that could not be read, by number. Their files are kept.
     set_aside: BTreeMap<u64, SetAside>,
     packs: BTreeMap<u64, Pack>,
@@ -48,7 +49,7 @@ struct SetAside {
 struct Pack {
     file_bytes: u64,
     /// The copies whose names are still on the disk, even if they have been withdrawn.
-    named: Vec<CopyFile>,
+    named: Vec<Arc<CopyFile>>,
     /// The bytes of copies whose names have gone, but whose disk has not been given back.
     garbage_bytes: u64,
 }
@@ -65,7 +66,11 @@ pub(super) struct Garbage {
 impl Inventory {
     /// `found` are the copies on the disk, each with the size of its whole file. New copies are
     /// numbered from `first_number`.
-    pub fn new(capacity_bytes: u64, first_number: u64, found: Vec<(CopyFile, u64)>) -> Self {
+    pub fn new(
+        capacity_bytes: u64,
+        first_number: u64,
+        found: impl IntoIterator<Item = (CopyFile, u64)>,
+    ) -> Self {
         let mut inventory = Self { capacity_bytes, next_number: first_number, ..Self::default() };
         for (file, file_bytes) in found {
             inventory.used_bytes += file.copy.object.file_bytes();
@@ -111,9 +116,13 @@ impl Inventory {
         self.report(Report::Deferred(count, numbers.into_iter().filter_map(state).collect()));
     }
 
-    pub fn files_between(&self, [lowest, highest]: [Digest; 2]) -> impl Iterator<Item = CopyFile> {
-        let from = self.numbers.range((lowest, 0)..).take_while(move |it| it.0 <= highest);
-        from.map(|(_, number)| *self.files[number])
+    pub fn files_between(
+        &self,
+        [lowest, highest]: [Digest; 2],
+    ) -> impl DoubleEndedIterator<Item = CopyFile> {
+        let files = self.numbers.range((lowest.prefix(), 0)..=(highest.prefix(), u64::MAX));
+        let files = files.map(|(_, number)| *self.files[number]);
+        files.filter(move |file| (lowest..=highest).contains(&file.copy.object.digest))
     }
 
     pub fn files(&self) -> impl Iterator<Item = CopyFile> {
@@ -131,8 +140,7 @@ impl Inventory {
     /// Returns the newest copy of an object, which is the one that the leader keeps if there are
     /// several.
     pub fn find(&self, digest: Digest) -> Option<CopyFile> {
-        let (_, number) = self.numbers.range((digest, 0)..=(digest, u64::MAX)).next_back()?;
-        self.get(*number)
+        self.files_between([digest; 2]).next_back()
     }
 
     /// Returns the copies that can be read from this pack.
@@ -162,12 +170,12 @@ impl Inventory {
     /// Adds the copies in one new file, whose bytes were reserved, and tells the leader.
     pub fn add(&mut self, files: &[CopyFile]) {
         let file_bytes = files.last().map_or(0, |last| last.range().end);
-        files.iter().for_each(|&file| self.insert(file, file_bytes));
+        as_metadata(|| files.iter().for_each(|&file| self.insert(file, file_bytes)));
         self.report(Report::Stored(files.iter().map(|file| file.copy).collect()));
     }
 
     fn insert(&mut self, file: CopyFile, file_bytes: u64) {
-        self.make_readable(file);
+        let file = self.make_readable(file);
         if let Some(pack) = file.pack {
             let pack = self.packs.entry(pack).or_default();
             pack.file_bytes = file_bytes;
@@ -175,14 +183,16 @@ impl Inventory {
         }
     }
 
-    fn make_readable(&mut self, file: CopyFile) {
-        self.files.insert(file.copy.number, Box::new(file));
-        self.numbers.insert((file.copy.object.digest, file.copy.number));
+    fn make_readable(&mut self, file: CopyFile) -> Arc<CopyFile> {
+        let file = Arc::new(file);
+        self.files.insert(file.copy.number, file.clone());
+        self.numbers.insert((file.copy.object.digest.prefix(), file.copy.number));
+        file
     }
 
     fn take_readable(&mut self, number: u64) -> Option<CopyFile> {
         let file = *self.files.remove(&number)?;
-        self.numbers.remove(&(file.copy.object.digest, number));
+        self.numbers.remove(&(file.copy.object.digest.prefix(), number));
         Some(file)
     }
 

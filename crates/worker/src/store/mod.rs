@@ -99,19 +99,22 @@ impl ObjectStore {
         let names = disk.list()?;
         check_folder_format(&Vec::from_iter(names.iter().map(|(name, _)| name)))?;
         let marked = names.iter().filter_map(|(name, _)| health::marked_by(name)).collect();
-        let (mut cluster, mut found) = (None, Vec::with_capacity(names.len()));
-        for (name, bytes) in names {
+        let mut cluster = None;
+        // A scratch copy was never fsynced, so it may be torn. A damaged pack may have lost its end.
+        let is_whole = |(file, bytes): &(CopyFile, u64)| {
+            file.copy.durability == Durability::Fsynced && file.range().end <= *bytes
+        };
+        let parse = |(name, bytes): &(String, u64)| Some((CopyFile::parse(name, *bytes)?, *bytes));
+        for entry @ (name, _) in &names {
             if let Some(number) = name.strip_prefix(CLUSTER_FILE_PREFIX) {
                 cluster = u64::from_str_radix(number, 16).ok();
             }
-            let Some(file) = CopyFile::parse(&name, bytes) else { continue };
-            // A scratch copy was never fsynced, so it may be torn. A damaged pack may have lost
-            // its end.
-            match file.copy.durability == Durability::Scratch || file.range().end > bytes {
-                true => disk.remove(&name)?,
-                false => found.push((file, bytes)),
+            if parse(entry).is_some_and(|found| !is_whole(&found)) {
+                disk.remove(name)?;
             }
         }
+        // Each name is freed as its copy is listed, so that the two lists are never both in memory.
+        let found = names.into_iter().filter_map(|entry| parse(&entry)).filter(is_whole);
         let store = Self {
             inventory: Mutex::new(Inventory::new(capacity_bytes, runtime.random() >> 1, found)),
             group_commit: GroupCommit::new(runtime.clone()),
