@@ -430,7 +430,10 @@ impl Leader {
                 self.copy_limit.add_inventory(cluster, &self.jobs, &node, copies)
             }
             Report::Deferred(count, copies) => cluster.add_deferred_copies(&node, count, copies),
-            Report::Stored(copies) => cluster.add_copies(&node, copies),
+            Report::Stored(copies) => {
+                self.repair.note_saved(&copies);
+                cluster.add_copies(&node, copies);
+            }
             Report::InventoryDone => {
                 cluster.replicas.mark_up(&node, &cluster.members[&node].spec.host);
                 cluster.members.mark_up(&node);

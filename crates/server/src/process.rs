@@ -21,6 +21,8 @@ const THREADS_PER_NETWORK_THREAD: usize = 6;
 
 /// See [`trim_heap`]. It makes ten seconds.
 const TRIMS_PER_RELEASE_OF_CODE: u32 = 20;
+/// The code takes about 20 MiB, so a node that has this much to spare gains nothing by releasing it.
+const RELEASE_CODE_WITHIN_BYTES: u64 = 48 << 20;
 
 /// Installs the crash handlers, limits the allocator, and returns a tokio runtime that suits
 /// `threads` threads of arithmetic. Call it before any thread is started.
@@ -52,10 +54,10 @@ pub(crate) fn allow_many_sockets() {
 /// Returns free heap memory to the system twice a second. The holes that a burst of small
 /// allocations leaves would otherwise stay resident, and count against the budget.
 ///
-/// A node that uses much of its `memory_bytes` also gives back the program's own pages now and then.
+/// A node that is near its `memory_bytes` also gives back the program's own pages now and then.
 pub(crate) async fn trim_heap(memory_bytes: u64) {
     for turn in (0..TRIMS_PER_RELEASE_OF_CODE).cycle() {
-        let is_short = |(bytes, _)| bytes > memory_bytes / 3;
+        let is_short = |(bytes, _)| bytes + RELEASE_CODE_WITHIN_BYTES > memory_bytes;
         if turn == 0 && resident_bytes(std::process::id()).is_ok_and(is_short) {
             release_code();
         }

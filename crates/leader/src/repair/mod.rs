@@ -118,6 +118,11 @@ impl Repair {
         self.surplus_copies + self.removals.copies()
     }
 
+    /// Notes copies that have just been written, whose objects a held removal must spare.
+    pub fn note_saved(&mut self, copies: &[StoredCopy]) {
+        self.removals.note_saved(copies);
+    }
+
     /// See [`Leader::check_removal`](crate::Leader::check_removal).
     pub fn check_removal(
         &mut self,

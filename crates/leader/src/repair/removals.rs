@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use rotamax_wire::{Command, NodeName, Object, StoredCopy};
+use rotamax_wire::{Command, Durability, NodeName, Object, StoredCopy};
 
 use super::NodeCopy;
 use crate::{Action, SessionId, cluster::Cluster};
@@ -17,11 +17,18 @@ struct Removal {
     object: Object,
     /// How many fsynced copies of the object were left when this was decided.
     others: usize,
+    /// Whether the object was saved again between then and the last review.
+    is_saved_again: bool,
 }
 
-/// The commands to remove copies that are being held, by their sessions and their first numbers.
+/// The commands to remove copies that are being held.
 #[derive(Default)]
-pub(super) struct Removals(BTreeMap<(SessionId, u64), Vec<Removal>>);
+pub(super) struct Removals {
+    /// They are filed by their sessions and their first numbers.
+    held: BTreeMap<(SessionId, u64), Vec<Removal>>,
+    /// For the prefix of each of their objects' hashes, whether it was saved since the last review.
+    saved: BTreeMap<u64, bool>,
+}
 
 fn fsynced_copies(cluster: &Cluster, object: &Object) -> usize {
     cluster.replicas.of(&object.digest).iter().filter(|it| it.is_fsynced()).count()
@@ -30,13 +37,23 @@ fn fsynced_copies(cluster: &Cluster, object: &Object) -> usize {
 impl Removals {
     /// How many copies they are for.
     pub fn copies(&self) -> usize {
-        self.0.values().map(Vec::len).sum()
+        self.held.values().map(Vec::len).sum()
+    }
+
+    /// Notes copies that have just been written.
+    pub fn note_saved(&mut self, copies: &[StoredCopy]) {
+        for copy in copies.iter().filter(|it| it.durability == Durability::Fsynced) {
+            self.saved.entry(copy.object.digest.prefix()).and_modify(|is_saved| *is_saved = true);
+        }
     }
 
     /// Queues the commands to remove these copies, until etcd has confirmed that this leader still
     /// leads. A suspected node keeps its copies for now, because it might obey only much later.
     pub fn start(&mut self, cluster: &mut Cluster, garbage: Vec<NodeCopy>) {
-        self.0.retain(|&(session, _), _| cluster.members.node_of(session).is_some());
+        self.held.retain(|&(session, _), _| cluster.members.node_of(session).is_some());
+        for removal in self.held.values_mut().flatten() {
+            removal.is_saved_again |= self.saved[&removal.object.digest.prefix()];
+        }
         let mut by_node: BTreeMap<NodeName, Vec<StoredCopy>> = BTreeMap::new();
         garbage.into_iter().for_each(|(node, copy)| by_node.entry(node).or_default().push(copy));
         by_node.retain(|node, _| !cluster.members[node].is_suspected());
@@ -49,29 +66,34 @@ impl Removals {
                 number,
                 object,
                 others: fsynced_copies(cluster, &object),
+                is_saved_again: false,
             };
-            self.0.insert((session, copies[0].number), copies.iter().map(removal).collect());
+            self.held.insert((session, copies[0].number), copies.iter().map(removal).collect());
             let command = Command::Remove(copies.iter().map(|copy| copy.number).collect());
             cluster.log.once_confirmed(Action::Command(session, command));
         }
+        self.saved =
+            self.held.values().flatten().map(|it| (it.object.digest.prefix(), false)).collect();
     }
 
     /// Returns what to send in place of the held command to remove `numbers`. A copy is deferred if
-    /// its object has gained or lost others, or its node is suspected. A review then judges it anew.
+    /// its object has been saved again or has lost another, or if its node is suspected. A later
+    /// review then judges it anew.
     pub fn check(
         &mut self,
         cluster: &mut Cluster,
         session: SessionId,
         numbers: &[u64],
     ) -> Vec<Command> {
-        let removals = self.0.remove(&(session, numbers[0]));
+        let removals = self.held.remove(&(session, numbers[0]));
         let Some((removals, node)) = removals.zip(cluster.members.node_of(session).cloned()) else {
             return Vec::new();
         };
         let (mut removed, mut spared) = (Vec::new(), Vec::new());
         let is_suspected = cluster.members[&node].is_suspected();
-        for Removal { number, object, others } in removals {
-            match is_suspected || fsynced_copies(cluster, &object) != others {
+        for Removal { number, object, others, is_saved_again } in removals {
+            let is_saved_again = is_saved_again || self.saved[&object.digest.prefix()];
+            match is_suspected || is_saved_again || fsynced_copies(cluster, &object) < others {
                 true => spared.push((number, object)),
                 false => removed.push(number),
             }

@@ -174,7 +174,7 @@ impl Bench {
 fn the_garbage_and_the_surplus_of_returning_nodes_are_listed_a_little_at_a_time() {
     // The nodes with the garbage report first, and the only copies of most objects come last.
     let disks =
-        [10_000..40_000, 40_000..70_000, 0..3000, 0..3000, 0..3000, 0..3000, 0..8000, 0..8000];
+        [10_000..40_000, 20_000..50_000, 0..3000, 0..3000, 0..3000, 0..3000, 0..8000, 0..8000];
     let mut bench = Bench::new(records_with_objects(8000), 1 << 30, &disks);
     bench.run_for(20);
     assert!(bench.most_listed < 2 * 8000 + 5000, "{} copies were listed", bench.most_listed);

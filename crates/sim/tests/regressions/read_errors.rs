@@ -123,3 +123,27 @@ fn the_only_good_copy_is_not_removed_as_surplus() {
         cluster.settle().await;
     });
 }
+
+/// The node has more garbage than the leader lists at once, and a rotten copy that is surplus.
+#[test]
+fn all_that_a_node_brings_back_is_collected_although_most_of_it_is_deferred() {
+    let regression_test = async {
+        let (cluster, kept) = finished_job(3).await;
+        let wide = JobPlan { classes: 500, rows: 500, block_width: 1, ..JobPlan::default() };
+        let plan = JobPlan { epochs: 10, keep_epochs: true, data_seed: 1, ..wide };
+        let deleted = cluster.submit(&plan.prepare()).await.unwrap();
+        cluster.settle().await;
+        assert!(disk::all_copies().len() > 2 * 4096);
+        let away = holders(catalogue_of(kept))[0];
+        cluster.crash(away);
+        disk::flip_bit(away, catalogue_of(kept));
+        let images = Vec::from_iter(cluster.nodes().into_iter().map(disk::image));
+        cluster.delete(deleted).await.unwrap();
+        sleep(seconds(30)).await;
+        cluster.nodes().into_iter().for_each(|node| cluster.crash(node));
+        cluster.nodes().into_iter().zip(images).for_each(|(node, it)| disk::replace(node, it));
+        cluster.nodes().into_iter().for_each(|node| cluster.boot(node));
+        cluster.settle().await;
+    };
+    simulate(0, regression_test).assert_clean();
+}
