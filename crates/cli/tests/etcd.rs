@@ -711,3 +711,31 @@ async fn a_member_whose_log_is_a_full_pipe_runs_and_ends_as_usual() {
         sleep(Duration::from_millis(50)).await;
     }
 }
+
+#[tokio::test]
+async fn a_read_of_many_pages_gives_each_key_once_as_it_was_at_the_transaction() {
+    let members = Members::found().await;
+    let etcd = members.client(0);
+    let value_of = |index: usize| vec![index as u8; if index % 500 < 12 { 200_000 } else { 10 }];
+    let key_of = |index: usize| format!("/a/{index:04}");
+    for indexes in Vec::from_iter(0..1200).chunks(6) {
+        let put = |&it| Operation::Put { key: key_of(it), value: value_of(it), lease: None };
+        let then = indexes.iter().map(put).collect();
+        etcd.transact(Transaction { when: Vec::new(), then }).await.unwrap();
+    }
+    write(&etcd, put("/a0", None)).await;
+    let read = || {
+        let then = vec![Operation::Read { prefix: "/a/".into() }];
+        etcd.transact(Transaction { when: Vec::new(), then })
+    };
+    let add_more = async {
+        for index in 0..20 {
+            let then = vec![put(&format!("/a/later-{index}"), None)];
+            etcd.transact(Transaction { when: Vec::new(), then }).await.unwrap();
+        }
+    };
+    let verdict = tokio::join!(read(), add_more).0.unwrap();
+    assert!(verdict.read.iter().all(|it| it.created_at <= verdict.revision));
+    let first = verdict.read.into_iter().filter(|it| !it.key.contains("later"));
+    assert!(first.map(|it| (it.key, it.value)).eq((0..1200).map(|it| (key_of(it), value_of(it)))));
+}

@@ -727,3 +727,20 @@ fn of_two_running_nodes_with_one_name_only_one_gets_sessions() {
     assert!(!is_refused(1, 3, "here"));
     assert!(is_refused(0, 4, "there") && !is_refused(0, 0, "leader"));
 }
+
+#[test]
+fn a_flood_of_long_events_is_counted_and_never_leaves_a_small_leader_overfull() {
+    for (memory_bytes, least_overhead, most_overhead) in [(1 << 30, 16, 32), (32 << 20, 0, 2)] {
+        let mut etcd = records(1, 4);
+        let name = Some("😀".repeat(100));
+        etcd.extend([record(JobKey::Submission, &Submission { name, ..submission(1) })]);
+        let mut leader = leader_with_memory(&etcd, memory_bytes, true);
+        for toggle in 0..20_000 {
+            let keep = asked(KeepJob { job: 1, kept: toggle % 2 == 0 });
+            tell_and_record(&mut leader, [keep], &mut etcd).unwrap().unwrap();
+        }
+        let mut successor = leader_with_memory(&etcd, memory_bytes, true);
+        ask(&mut successor, GetModel { job: 1, epoch: None }).unwrap();
+        assert!((least_overhead..=most_overhead).contains(&(successor.overhead_bytes() >> 20)));
+    }
+}

@@ -64,6 +64,11 @@ impl AuditLog {
         self.count
     }
 
+    /// What they would take in a message.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     /// The number that the next event must have.
     pub fn next_number(&self) -> u64 {
         self.last_number + 1
@@ -76,7 +81,12 @@ impl AuditLog {
         if self.count <= MAX_EVENTS && !has_too_many_bytes {
             return None;
         }
-        let size = |it: &Group| if has_too_many_bytes { it.bytes } else { it.events.len() };
+        self.drop_one(has_too_many_bytes)
+    }
+
+    /// Removes the oldest event of the group that has the most, or with `by_bytes` the most bytes.
+    pub fn drop_one(&mut self, by_bytes: bool) -> Option<AuditEvent> {
+        let size = |it: &Group| if by_bytes { it.bytes } else { it.events.len() };
         let groups = self.groups.values_mut().filter(|it| it.events[0].number != self.last_number);
         let largest = groups.max_by_key(|it| (size(it), Reverse(it.events[0].number)))?;
         let dropped = largest.events.pop_front()?;

@@ -21,8 +21,14 @@ use crate::{
 
 /// The number of users is limited because every node is sent the whole list at each change.
 const MAX_USERS: usize = 4000;
+/// Events beyond this many are dropped early if the accounts take more than this share of the memory
+/// that the nodes have for metadata.
+const LEAST_EVENTS: usize = 1000;
+const MOST_SHARE_OF_METADATA: f64 = 0.6;
 /// The usual size of a user's or an event's record, with its key.
 const RECORD_BYTES: u64 = 250;
+/// That allows for an event that takes this much in a message.
+const USUAL_EVENT_BYTES: u64 = 100;
 
 /// The users, the policy and the audit events. Every change to them is also written to etcd.
 ///
@@ -70,7 +76,9 @@ impl Accounts {
     /// What the users' records and the audit events take.
     pub fn metadata(&self) -> Metadata {
         let records = (self.users.iter().count() + self.audit.len()) as u64;
-        Metadata::of_records(records * RECORD_BYTES, records * RECORD_BYTES / 2)
+        let long_texts = (self.audit.bytes() as u64).saturating_sub(records * USUAL_EVENT_BYTES);
+        let bytes = records * RECORD_BYTES + long_texts;
+        Metadata::of_records(bytes, bytes.midpoint(long_texts))
     }
 
     pub fn policy(&self) -> Policy {
@@ -211,6 +219,17 @@ impl Accounts {
         self.audit.add(event);
         while let Some(dropped) = self.audit.drop_one_if_over_limit() {
             cluster.log.delete(Key::Event(dropped.number));
+        }
+        // Nobody can delete events, so they must never be what leaves a leader without memory. Two
+        // make room for any new one.
+        let nodes = Vec::from_iter(cluster.members.iter().map(|member| &member.spec));
+        for _ in 0..2 {
+            if self.audit.len() > LEAST_EVENTS
+                && self.metadata().share_of_limit(&nodes) > MOST_SHARE_OF_METADATA
+                && let Some(dropped) = self.audit.drop_one(true)
+            {
+                cluster.log.delete(Key::Event(dropped.number));
+            }
         }
     }
 

@@ -30,6 +30,8 @@ use crate::{
 /// A node that could not lead stays out of elections for this many failure timeouts, which is long
 /// enough for another node to win one.
 const ABSTAINING_TIMEOUTS: u32 = 4;
+/// The memory that an overfull leader needs besides its code, the records and its own list of copies.
+const LEAST_PROCESS_BYTES: u64 = 6 << 20;
 
 /// This node's part in elections, and its leader while it has one.
 ///
@@ -128,7 +130,16 @@ impl LeaderDriver {
             return Ok(false);
         }
         let least_bytes = needed.reading_bytes + self.memory.list_bytes();
-        if least_bytes > room_bytes(self.memory_bytes, 0) {
+        if least_bytes <= room_bytes(self.memory_bytes, 0) {
+            return Ok(true);
+        }
+        // With no leader nothing is repaired, and no job can be deleted. So as a last resort a node
+        // uses the memory that is meant for its code, which the system can read again from the disk.
+        if now < since + timeout * 5 / 4 {
+            return Ok(false);
+        }
+        // A third of what is set aside for the list is only a margin.
+        if least_bytes - self.memory.list_bytes() / 3 + LEAST_PROCESS_BYTES > self.memory_bytes {
             // No digest has been checked yet, so this member's record may be a damaged one.
             self.etcd.use_next_member();
             self.abstain();
