@@ -34,8 +34,8 @@ one failure timeout longer.
 
 **Left.** A node must still have the memory to list its own disk, and one node must be able to read the records. A leader
 is always allowed 4 MiB of metadata, even if its sessions alone are too much for it, as with 1,000 nodes of 32 MiB.
-A small node that is elected can pass its `--memory`, and the garbage of returning nodes can abort leaders. Neither has a
-test yet; `docs/known-issues.md` has the figures.
+A [small node that was elected](small-leader-passes-its-memory.md) could still pass its `--memory`, and
+[the garbage of returning nodes](returning-garbage-aborts-leaders.md) could abort leaders. Both were fixed later.
 
 Admission counts every epoch that a job asks for, even if its owner means to cancel it. At first that
 [refused a small job of 20,000 epochs](many-epochs-are-refused.md) which fits.

@@ -15,6 +15,5 @@ with the failpoint `refused-buffer`, and the tests in `job_memory.rs`.
 
 **Cost.** On a node, each allocation of 128 KiB or more takes a lock.
 
-**Left.** Allocations under that size are not traced to a job. If they have used up the memory, the abort is charged to
-the job whose thread was refused, which fails at its third. A refused allocation other than a buffer still restarts the
-node.
+**Left.** A refused allocation other than a buffer still restarts the node. Small allocations were
+[traced later](abort-blamed-on-wrong-job.md).

@@ -295,8 +295,10 @@ impl Leader {
         let is_full = self.memory.is_full(&self.cluster, totals);
         self.copy_limit.review(&mut self.cluster, objects, self.repair.copies_to_remove(), is_full);
         let least_interval = self.cluster.timeouts.heartbeat() / 2;
-        self.next_review =
-            self.cluster.now + least_interval.max(REVIEW_INTERVAL_PER_OBJECT * objects as u32);
+        // Deferred copies take disk until they are removed, and each review removes only a few.
+        let haste = if self.cluster.replicas.deferred().is_empty() { 1 } else { 4 };
+        let interval = REVIEW_INTERVAL_PER_OBJECT * objects as u32 / haste;
+        self.next_review = self.cluster.now + least_interval.max(interval);
         // Garbage takes memory too, so it may not grow to much more than an eighth of the objects.
         let stored = self.cluster.replicas.object_count();
         self.early_review = (self.cluster.now + least_interval, stored + stored / 8);
@@ -317,7 +319,7 @@ impl Leader {
                 let kept = || self.jobs.iter().flat_map(Job::kept_objects);
                 self.sweep.review(&mut self.cluster, kept);
             }
-            self.next_review = self.cluster.now + self.cluster.timeouts.heartbeat();
+            self.next_review = self.cluster.now + self.cluster.timeouts.heartbeat() / 2;
         }
     }
 

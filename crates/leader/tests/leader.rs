@@ -740,6 +740,7 @@ fn a_flood_of_long_events_is_counted_and_never_leaves_a_small_leader_overfull() 
             tell_and_record(&mut leader, [keep], &mut etcd).unwrap().unwrap();
         }
         let mut successor = leader_with_memory(&etcd, memory_bytes, true);
+        tell(&mut successor, []);
         ask(&mut successor, GetModel { job: 1, epoch: None }).unwrap();
         assert!((least_overhead..=most_overhead).contains(&(successor.overhead_bytes() >> 20)));
     }
