@@ -20,3 +20,8 @@ job with rotten data fails. It now demands that its status names the damage, and
 
 **Left.** A task that keeps failing on inputs that have passed their checksums still fails its job after a minute. Tasks
 are deterministic, so only a bug does that.
+
+**A bug in the first fix.** Rotten held-out rows left a done job's validation pending for ever, so `wait` never returned,
+and `cancel` did nothing to a done job. Those rows keep the limit of 40 repair delays, because the model is safe. And
+`cancel` now ends a validation that any unreadable input holds up. The test is
+`a_validation_whose_inputs_cannot_be_read_ends_by_itself_or_can_be_cancelled`, in `crates/leader/tests/lists`.

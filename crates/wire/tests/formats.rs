@@ -11,7 +11,7 @@ use std::{
 };
 
 use quote::ToTokens;
-use rotamax_base::FormatVersion;
+use rotamax_base::{Digest, FormatVersion};
 use rotamax_wire::versions::{NODE_FOLDER, PROTOCOL, RECORDS};
 use syn::{Attribute, Item};
 
@@ -166,7 +166,17 @@ fn records_have_the_shape_of_their_version() {
 /// Blocks and catalogues begin with versions of their own.
 #[test]
 fn objects_and_replicas_have_the_shape_of_their_version() {
-    check("node-folder", NODE_FOLDER, &shape(["DataStats", "RecordChange", "LogPosition"]));
+    let shape = shape(["DataStats", "Schedule", "RecordChange", "LogPosition"]);
+    check("node-folder", NODE_FOLDER, &shape);
+    // A version that is unreleased keeps its number, so only the marker has older folders refused.
+    let (marker, hash) = ("revision.3", "69099079e2f3");
+    assert!(
+        include_str!("../../worker/src/store/mod.rs").contains(&format!("\"{marker}\""))
+            && Digest::of(shape.as_bytes()).short() == hash,
+        "the stored objects now have the shape {}. Raise REVISION_FILE in worker/src/store/mod.rs, \
+         and put its name and that hash in this test",
+        Digest::of(shape.as_bytes()).short()
+    );
 }
 
 #[test]

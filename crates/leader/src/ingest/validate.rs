@@ -10,6 +10,10 @@ use rotamax_wire::{
 use super::steps::{BlockedStep, Slot, StepScheduler};
 use crate::{cluster::Cluster, committed_epochs::Committed};
 
+/// Held-out rows that give only wrong bytes are waited for this many repair delays. Nothing is lost by
+/// giving up on them, and whoever waits for the job is waiting for a model that is ready.
+const DELAYS_FOR_WRONG_BYTES: u32 = 40;
+
 /// Drives the step that scores the held-out rows.
 pub(crate) struct Validating {
     steps: StepScheduler,
@@ -75,6 +79,20 @@ impl Validating {
         let inputs = || rows().chain(&data.catalogue).chain([&schedule]);
         if rows().any(|it| cluster.is_gone_for_good(it)) {
             return Err(Error::not_found("every copy of some of the held-out rows is gone"));
+        }
+        let has_rotted = |it: &&Object| {
+            cluster.is_missing(it)
+                && cluster.members.absent().is_empty()
+                && cluster.replicas.is_lost_for(it, DELAYS_FOR_WRONG_BYTES)
+        };
+        let set_aside = cluster.replicas.set_aside();
+        if let Some(nodes) =
+            rows().filter(has_rotted).find_map(|it| set_aside.nodes_with(&it.digest))
+        {
+            return Err(Error::not_found(format!(
+                "every copy of some of the held-out rows is damaged, on {nodes}. The model is whole, \
+                 and `rotamax evaluate` can score it"
+            )));
         }
         let mut missing = rows().filter(|it| !cluster.replicas.has(it));
         self.unreadable_on =

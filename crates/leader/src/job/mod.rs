@@ -553,13 +553,20 @@ impl Job {
         }
     }
 
-    /// Ends the job, and keeps its committed epochs. Returns false if it had ended already.
+    /// Ends the job, and keeps its committed epochs. A job that is done only gives up a validation that
+    /// is held up by its inputs. Returns false if nothing has changed.
     pub fn cancel(&mut self, cluster: &mut Cluster) -> bool {
         let was_active = self.is_active();
         if was_active {
             self.progress.cancelled = true;
             self.save_progress(cluster);
             self.stop(cluster);
+        } else if let Phase::Validating(validating) = &self.work.phase
+            && (validating.waiting_for().is_some() || self.loss.is_beyond_help())
+        {
+            let error = Error::cancelled("it was cancelled while its inputs could not be read");
+            self.end_validation(cluster, Validation::Failed(error));
+            return true;
         }
         was_active
     }

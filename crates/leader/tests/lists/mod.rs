@@ -3,7 +3,9 @@
 use std::{collections::VecDeque, ops::Range};
 
 use rotamax_data::Piece;
-use rotamax_wire::{COPIES_PER_REPORT, ListCopies, MakeCopy};
+use rotamax_wire::{
+    COPIES_PER_REPORT, Defect, JobState, JobView, ListCopies, MakeCopy, Validation,
+};
 
 use super::*;
 
@@ -24,6 +26,7 @@ struct Bench {
     holds_removals: bool,
     /// The most copies that the leader has been told of, and has neither deferred nor removed.
     most_listed: usize,
+    response: Option<Result<ClientResponse>>,
 }
 
 fn numbered(number: u64) -> Object {
@@ -50,8 +53,16 @@ impl Bench {
         leader.set_memory(memory_bytes);
         let nodes = disks.iter().map(|_| Node::default()).collect();
         let (events, held) = Default::default();
-        let mut bench =
-            Self { leader, nodes, now, events, held, holds_removals: false, most_listed: 0 };
+        let mut bench = Self {
+            leader,
+            nodes,
+            now,
+            events,
+            held,
+            holds_removals: false,
+            most_listed: 0,
+            response: None,
+        };
         for (session, disk) in (0..).zip(disks) {
             let objects = disk.clone().map(numbered).chain([object()]);
             objects.for_each(|object| _ = bench.store(session, object));
@@ -89,6 +100,7 @@ impl Bench {
                         self.held.push((session, all))
                     }
                     Action::Command(session, command) => self.obey(session, command),
+                    Action::ClientResponse(_, response) => self.response = Some(response),
                     _ => {}
                 }
             }
@@ -150,20 +162,15 @@ impl Bench {
         objects.into_iter().collect()
     }
 
+    fn ask<R: Variant<Of = ClientRequest>>(&mut self, request: R) -> R::Reply {
+        self.events.push(asked(request));
+        self.run_for(1);
+        R::unwrap(self.response.take().unwrap().unwrap()).unwrap()
+    }
+
     fn assert_disks_are_counted(&mut self) {
-        self.leader.handle(self.now, asked(GetCluster));
-        let view = (0..3).find_map(|_| {
-            self.events.drain(..).for_each(|event| self.leader.handle(self.now, event));
-            self.leader.advance(self.now).into_iter().find_map(|action| match action {
-                Action::ClientResponse(_, Ok(ClientResponse::GetCluster(view))) => Some(view),
-                Action::Transact { .. } => {
-                    self.events.push(Event::Confirmed);
-                    None
-                }
-                _ => None,
-            })
-        });
-        for (view, node) in view.unwrap().nodes.iter().zip(&self.nodes).filter(|it| it.1.is_up) {
+        let view = self.ask(GetCluster);
+        for (view, node) in view.nodes.iter().zip(&self.nodes).filter(|it| it.1.is_up) {
             let bytes: u64 = node.copies.values().map(|copy| copy.object.file_bytes()).sum();
             assert_eq!(view.stored_bytes, bytes);
         }
@@ -234,4 +241,35 @@ fn an_overfull_leader_repairs_every_object_and_removes_none() {
     bench.run_for(60);
     assert_eq!(bench.objects_by_copies(), [(1, 10), (2, 1001)]);
     bench.assert_disks_are_counted();
+}
+
+#[test]
+fn a_validation_whose_inputs_cannot_be_read_ends_by_itself_or_can_be_cancelled() {
+    // The first object is the held-out rows, and the second is the catalogue.
+    for (bad, defect, ends) in
+        [(0, Defect::Damaged, true), (0, Defect::Unreadable, false), (1, Defect::Damaged, false)]
+    {
+        let mut records = records_of_a_wide_model(1, false);
+        let data = serde_json::from_slice(&records[&Key::Job(1, JobKey::Data)]).unwrap();
+        let validation = vec![(Piece::whole("held-out", 8), numbered(0))];
+        let source = Source::Uploaded(Vec::new());
+        records.extend([
+            record(JobKey::Data, &DataRecord { catalogue: vec![numbered(1)], ..data }),
+            record(JobKey::Submission, &Submission { validation, source, ..submission(1) }),
+        ]);
+        let mut bench = Bench::new(records, 1 << 30, &[0..2, 0..2]);
+        for session in [0, 1] {
+            let copy = bench.nodes[session as usize].copies[&bad];
+            bench.events.push(Event::Reported(session, Report::SetAside(copy, defect)));
+        }
+        let is_pending = |view: JobView| {
+            assert_eq!(view.state, JobState::Done);
+            matches!(view.validation, Some(Validation::Pending))
+        };
+        bench.run_for(60);
+        assert!(is_pending(bench.ask(GetJob { job: 1 })));
+        bench.run_for(120);
+        assert_eq!(is_pending(bench.ask(GetJob { job: 1 })), !ends);
+        assert!(!is_pending(bench.ask(CancelJob { job: 1 })));
+    }
 }
