@@ -29,3 +29,6 @@ count. Nobody can delete events, so a cluster of very small nodes drops them ear
 
 **Cost.** An election makes about one more request to etcd for each half MiB of records. A node near its budget has some
 page faults every ten seconds, whose time was not measured.
+
+The run of faults under load that had shown the 0.7% was repeated with its seed, and every node kept to its memory. Its
+timing does not repeat, so that alone is weak evidence.

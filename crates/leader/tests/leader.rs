@@ -701,7 +701,8 @@ fn a_late_repeat_never_brings_a_job_back_however_many_others_were_deleted_after_
 #[test]
 fn of_two_running_nodes_with_one_name_only_one_gets_sessions() {
     let (name, timeouts) = ("node-0".into(), Timeouts::default());
-    let mut leader = Leader::new(name, 1, BTreeMap::new(), timeouts, Duration::ZERO, 0).unwrap();
+    let mut leader =
+        Leader::new(name, 1, BTreeMap::<_, Vec<u8>>::new(), timeouts, Duration::ZERO, 0).unwrap();
     leader.set_incarnation(0);
     let mut session = 10;
     let mut is_refused = |node: u64, incarnation: u64, address: &str| {
