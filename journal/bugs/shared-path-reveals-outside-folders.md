@@ -8,6 +8,8 @@
 neither under a root nor above one. That covers links' targets too. Links outside the roots are still followed, except other
 processes' under `/proc`, because `/data` is often a link to a root. Such a link shows only that it is another name for a root.
 
-**Test.** `nothing_outside_the_roots_can_be_named`.
+At first that refused `submit ../data --shared` from a folder outside the roots. The client now removes `folder/..` itself.
 
-**Cost.** A path that makes such a detour must be written without it.
+**Test.** `nothing_outside_the_roots_can_be_named` and `a_shared_path_may_climb_out_of_the_working_folder`.
+
+**Cost.** A path that makes such a detour through a link must be written without it.

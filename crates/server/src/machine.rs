@@ -80,7 +80,9 @@ impl DataRoots {
     fn check(&self, name: &str) -> Result<CheckedPath> {
         let refusal = || {
             let advice = "not under this node's data roots; add a --data-root, or upload the files";
-            Err(Error::bad_input(advice).at(name))
+            let more =
+                if climbs(Path::new(name)) { ", or write the path without `..`" } else { "" };
+            Err(Error::bad_input(format!("{advice}{more}")).at(name))
         };
         let path = Path::new(name);
         if name.starts_with(S3) {

@@ -238,3 +238,12 @@ fn a_repeated_submission_does_not_wait_for_ever_for_its_named_pipe() {
     }
     assert!(alone.wait().unwrap().success());
 }
+
+#[test]
+fn a_shared_path_may_climb_out_of_the_working_folder() {
+    let cluster = Cluster::start(TINY, 2, "--memory 128MiB --threads 1 --data-root data");
+    fs::create_dir(cluster.path("work")).unwrap();
+    let mut submit = cluster.command("submit ../data/train --shared --epochs 1 --wait");
+    let output = submit.current_dir(cluster.path("work")).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
