@@ -15,3 +15,18 @@ saving, and so notices if they have grown.
 `a_task_may_try_to_save_though_the_estimate_of_its_output_fits_nowhere`.
 
 **Cost.** The messages that name a summary list its parts.
+
+## The seeds with `--split-laps`
+
+Seeds 81401699, 82102014, 82102629, 82102792, 82104846, 82110455 and 82114381 were reported as hangs, and so was 92000127
+after the fix above. None is one, and the disks play no part: `--tight-disks` only draws jobs of 60 class blocks. Each
+has 60 split laps in an epoch. They were combined one after another, in six of the eight on a single node, because
+the nodes have the least memory that admits the job. A result was accepted at least every 22 s, and in five of the seven
+old seeds every 5 s.
+
+The checker's estimate was wrong. It allowed a `Combine` of two parts four pieces of work, and left out reading the
+class block and its parts and saving the result. Where a piece took 250 ms, a `Combine` took 9 to 11 of them on the nodes
+that ran most. The estimate is now 9. To excuse no stall by that, the extra time has a new condition that is measured:
+some result must have been accepted in the last minute.
+
+`a_job_that_is_slow_at_combining_its_split_laps_is_not_taken_for_a_hang` fails with the old estimate.

@@ -5,6 +5,7 @@
 //!
 //! - An epoch has been committed in the last minute. If laps are split, the time that this adds to
 //!   one epoch of the slowest node is added to the minute.
+//! - A class block, or a part of one, has been accepted in the last minute, however laps are split.
 //! - Some node has been busy for at least half of the time, so the wait is for work.
 //! - No work has been repeated in the extra time, or in the minute before it.
 //! - The wait is at most twice as long as the slowest node's work should take.
@@ -35,6 +36,8 @@ pub struct Overtime {
     longest_between_commits: Duration,
     commits: u64,
     last_commit: Duration,
+    /// How many results had been accepted at the last poll, and when that number was new.
+    results: (u64, Duration),
     /// How much work had been repeated at the last poll before [`LATEST_REPEAT`].
     allowed_repeats: u64,
     is_extra_time: bool,
@@ -60,6 +63,7 @@ impl Overtime {
                 + for_splitting.max().unwrap_or_default(),
             commits: 0,
             last_commit: now(),
+            results: (0, now()),
             allowed_repeats: repeats(),
             is_extra_time: false,
         }
@@ -69,6 +73,10 @@ impl Overtime {
     pub fn poll(&mut self) {
         if now() < self.began + LATEST_REPEAT {
             self.allowed_repeats = repeats();
+        }
+        let results = trace::count_of("results accepted");
+        if results != self.results.0 {
+            self.results = (results, now());
         }
         let commits = trace::count_of("epochs committed");
         if commits != self.commits {
@@ -82,8 +90,11 @@ impl Overtime {
         let busiest = busy_times().into_iter().zip(at_first).map(|(busy, then)| busy - *then).max();
         self.is_extra_time = true;
         let next_commit = self.last_commit + self.longest_between_commits;
+        let next_result = self.results.1 + LONGEST_BETWEEN_COMMITS;
         if now() >= next_commit {
             Err("no epoch has been committed for a minute")
+        } else if now() >= next_result {
+            Err("no result has been accepted for a minute")
         } else if 2 * busiest.unwrap_or_default() < now() - self.began {
             Err("every node has been idle for most of the time")
         } else if self.has_repeated_work() {
@@ -91,7 +102,7 @@ impl Overtime {
         } else if now() >= self.deadline {
             Err("it has taken twice as long as the slowest node's work should")
         } else {
-            Ok(self.deadline.min(next_commit) - now())
+            Ok(self.deadline.min(next_commit).min(next_result) - now())
         }
     }
 
@@ -119,7 +130,8 @@ impl EpochWork {
     /// block, returning to the slice in which it began, and writing each copy.
     ///
     /// It may also be the only node with the memory to combine parts, for one lap at a time. That
-    /// takes a piece of work to begin, one for each part, and one to finish.
+    /// takes a piece of work to read the class block and one to begin, two to read and add each part,
+    /// one to finish, and two to write and sync the result.
     fn estimate(records: &JobRecords, node: &NodePlan, nodes: usize) -> Self {
         let (job, layout) = (&records.job, records.job.needs.footprint.layout());
         let once_in_a_lap = f64::from(2 + job.plan.replicas);
@@ -127,7 +139,7 @@ impl EpochWork {
         let threads = (node.slice_budget / layout.runner_bytes()).clamp(1, node.threads.into());
         let pieces_in_a_lap = (1.0 + once_in_a_lap / nodes as f64) / threads as f64;
         let parts = job.split_laps.iter().map(|&parts| f64::from(parts));
-        let pieces_for_splitting = parts.map(|n| (n - 1.0) * pieces_in_a_lap + n + 2.0);
+        let pieces_for_splitting = parts.map(|n| (n - 1.0) * pieces_in_a_lap + 2.0 * n + 5.0);
         // The mean of `random::up_to` is a third of its limit.
         let piece = node.longest_work / 3;
         Self {

@@ -16,6 +16,7 @@ use rotamax_wire::{
 use super::{
     Context,
     advice::TooLarge,
+    backlog::Standing,
     exchange::{Exchange, MAX_READING_NODES, readers_wait, reading_nodes},
     parsing::Parsing,
     steps::{Slot, part_bytes},
@@ -126,14 +127,11 @@ impl Counting {
     /// Parses the pieces whose term lists are missing. Returns whether shards may start. They may
     /// if every list exists, or if steps can wait and every missing list is being made again.
     fn require_term_lists(&mut self, cx: &mut Context, parsing: &mut Parsing) -> Result<bool> {
-        let mut may_start = true;
-        for piece in 0..parsing.piece_count() {
-            let parsed = parsing.require(cx, piece, |cluster, parsed| {
-                parsed.chunks.iter().all(|chunk| cluster.replicas.has(&chunk.term_list))
-            })?;
-            may_start &=
-                parsed.is_some() || (readers_wait(cx.cluster) && parsing.is_running(piece));
-        }
+        let standing = parsing.require_all(cx, |cluster, parsed| {
+            cluster.replicas.has_all(parsed.chunks.iter().map(|chunk| &chunk.term_list))
+        })?;
+        let may_start = standing == Standing::Done
+            || (standing == Standing::Running && readers_wait(cx.cluster));
         if !parsing.is_complete() {
             return Ok(false);
         }

@@ -19,6 +19,7 @@
 //! start whatever leads to it.
 
 mod advice;
+mod backlog;
 mod counting;
 mod excess;
 mod exchange;

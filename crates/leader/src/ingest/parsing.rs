@@ -1,6 +1,9 @@
 //! Parses a job's pieces, and merges their summaries up a tree.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_data::{Piece, ReadOptions, bucket_count};
@@ -13,6 +16,7 @@ use rotamax_wire::{
 use super::{
     Context,
     advice::TooLarge,
+    backlog::{Backlog, Standing},
     steps::{Picked, Slot, part_bytes},
 };
 use crate::{
@@ -30,6 +34,9 @@ pub(super) enum Origin {
     /// The piece is in an object that the client has sent.
     Upload(Object),
 }
+
+/// A walk over the tree of summaries ends after this many that no node is free to make.
+const MOST_WAITING_SUMMARIES: usize = 256;
 
 /// The size of a chunk that the smallest node can parse and scatter while it trains another job.
 fn small_chunk_bytes(cluster: &Cluster) -> u64 {
@@ -96,6 +103,15 @@ struct PieceState {
 /// has been lost.
 pub(super) struct Parsing {
     pieces: Vec<PieceState>,
+    /// The pieces' numbers, by the machines that have them. See [`Backlog`].
+    lanes: Arc<[BTreeSet<usize>]>,
+    /// The pieces that may lack their term lists.
+    backlog: Backlog,
+    /// The pieces that are being parsed, and the levels and places of the merges that are running.
+    running: BTreeSet<usize>,
+    merging: BTreeSet<(usize, usize)>,
+    /// The first piece that has not been parsed.
+    first_unparsed: usize,
     options: ReadOptions,
     chunk_bytes: u64,
     buckets: u32,
@@ -124,7 +140,17 @@ impl Parsing {
             first_chunks: None,
             is_too_large: false,
         };
+        let mut lanes: BTreeMap<Option<&[NodeName]>, BTreeSet<usize>> = BTreeMap::new();
+        for (index, Input { origin, .. }) in pieces.iter().enumerate() {
+            let machine = if let Origin::Machine(nodes) = origin { Some(&**nodes) } else { None };
+            lanes.entry(machine).or_default().insert(index);
+        }
         Self {
+            lanes: lanes.into_values().collect(),
+            backlog: Backlog::default(),
+            running: BTreeSet::new(),
+            merging: BTreeSet::new(),
+            first_unparsed: 0,
             merges: widths.map(|width| (0..width).map(|_| Slot::default()).collect()).collect(),
             buckets: bucket_count(pieces.iter().map(Input::bytes).sum()),
             pieces: pieces.into_iter().map(state).collect(),
@@ -150,7 +176,33 @@ impl Parsing {
 
     /// Starts parsing the pieces that have never been parsed.
     pub fn parse_all(&mut self, cx: &mut Context) -> Result<()> {
-        (0..self.pieces.len()).try_for_each(|piece| self.require(cx, piece, |_, _| true).map(drop))
+        self.require_all(cx, |_, _| true).map(drop)
+    }
+
+    /// Like [`require`](Self::require) for every piece. `is_usable` must be the same at each call.
+    /// Returns the standing of the piece that is furthest behind.
+    pub fn require_all(
+        &mut self,
+        cx: &mut Context,
+        is_usable: impl Fn(&Cluster, &Parsed) -> bool,
+    ) -> Result<Standing> {
+        let (mut backlog, lanes) = (std::mem::take(&mut self.backlog), self.lanes());
+        let standing = backlog.walk(cx, &lanes, |cx, piece| {
+            Ok(match self.require(cx, piece, &is_usable)?.is_some() {
+                true => Standing::Done,
+                // The job will be refused, once the other pieces have been tried too.
+                false if self.pieces[piece].is_too_large => Standing::Done,
+                false if self.is_running(piece) => Standing::Running,
+                false => Standing::Waiting,
+            })
+        });
+        self.backlog = backlog;
+        standing
+    }
+
+    /// The pieces' numbers, as [`Backlog::walk`] takes them.
+    pub fn lanes(&self) -> Arc<[BTreeSet<usize>]> {
+        self.lanes.clone()
     }
 
     /// The sizes that follow from the pieces that have been parsed.
@@ -194,7 +246,7 @@ impl Parsing {
 
     /// Whether every piece has been parsed at some time.
     pub fn is_complete(&self) -> bool {
-        self.pieces.iter().all(|state| state.slot.output().is_some())
+        self.first_unparsed == self.pieces.len()
     }
 
     /// The size of the pieces that have never been parsed.
@@ -219,9 +271,8 @@ impl Parsing {
 
     /// Collects the steps that have ended.
     pub fn collect(&mut self, cx: &mut Context) -> Result<()> {
-        for (index, PieceState { input, slot, first_chunks, is_too_large, .. }) in
-            self.pieces.iter_mut().enumerate()
-        {
+        for &index in &self.running {
+            let PieceState { input, slot, first_chunks, is_too_large, .. } = &mut self.pieces[index];
             if self.first_bad_piece.as_ref().is_some_and(|(bad, _)| *bad <= index) {
                 slot.cancel();
             }
@@ -250,18 +301,23 @@ impl Parsing {
                 );
             }
         }
+        self.running.retain(|&index| self.pieces[index].slot.task().is_some());
+        let later = self.pieces[self.first_unparsed..].iter();
+        self.first_unparsed += later.take_while(|state| state.slot.output().is_some()).count();
         let is_tried = |state: &PieceState| state.slot.output().is_some() || state.is_too_large;
         if let Some((bad, error)) = &self.first_bad_piece
-            && self.pieces[..*bad].iter().all(is_tried)
+            && self.pieces[self.first_unparsed.min(*bad)..*bad].iter().all(is_tried)
         {
             return Err(error.clone());
         }
-        for slot in self.merges.iter_mut().flatten() {
+        for &(level, index) in &self.merging {
+            let slot = &mut self.merges[level][index];
             if let Err(error) = cx.steps.collect(cx.cluster, slot) {
                 let bytes = cx.steps.refused_bytes(slot).ok_or_else(|| error.clone())?;
                 TooLarge { bytes, error }.note(&mut self.too_large);
             }
         }
+        self.merging.retain(|&(level, index)| self.merges[level][index].task().is_some());
         if !self.touched_files.is_empty() && self.is_complete() {
             self.read_touched_files_again();
         }
@@ -286,6 +342,8 @@ impl Parsing {
             state.slot = Slot::default();
         }
         self.merges.iter_mut().flatten().for_each(|slot| *slot = Slot::default());
+        let parsed = self.pieces.iter().take_while(|state| state.slot.output().is_some());
+        (self.first_unparsed, self.backlog) = (parsed.count(), Backlog::default());
     }
 
     /// Returns a piece's output, if `is_usable` finds that the objects which the caller needs exist.
@@ -311,7 +369,7 @@ impl Parsing {
         }
         let memory_bytes = 3 * state.most_chunk_bytes(self.chunk_bytes) + (2 << 20);
         let Some(on) = state.pick_reader(cx, memory_bytes)? else { return Ok(()) };
-        let Input { piece, origin, followers } = &state.input;
+        let Input { origin, followers, .. } = &state.input;
         let upload = if let Origin::Upload(object) = *origin { Some(object) } else { None };
         let follower = |(piece, upload): &(Piece, Option<Object>)| {
             (state.to_parse(piece), upload.map(|object| cx.cluster.locate(object)))
@@ -320,7 +378,7 @@ impl Parsing {
         let is_elsewhere =
             |it: &Object| !cx.cluster.replicas.storage_nodes(it).any(|it| *it == on.node);
         let step = Parse {
-            piece: state.to_parse(piece),
+            piece: state.to_parse(&state.input.piece),
             followers,
             upload,
             copy_from: upload.filter(is_elsewhere).map(|object| cx.cluster.locate(object)),
@@ -337,26 +395,33 @@ impl Parsing {
             to: cx.steps.scratch(cx.cluster, &on.node),
         };
         cx.steps.start(cx.cluster, &mut state.slot, on, step);
+        self.running.insert(piece);
         Ok(())
     }
 
     /// Returns the summary of all the rows if it exists. Otherwise starts the steps that lead to it.
     pub fn require_summary(&mut self, cx: &mut Context) -> Result<Option<StoredSummary>> {
-        self.require_summary_at(cx, self.merges.len(), 0)
+        self.require_summary_at(cx, self.merges.len(), 0, &mut 0)
     }
 
     /// Like [`require_summary`](Self::require_summary), for one summary of the tree. Level 0 has the
-    /// pieces' own summaries.
+    /// pieces' own summaries. `waiting` counts those that have been found not to be under way.
     fn require_summary_at(
         &mut self,
         cx: &mut Context,
         level: usize,
         index: usize,
+        waiting: &mut usize,
     ) -> Result<Option<StoredSummary>> {
+        if *waiting > MOST_WAITING_SUMMARIES {
+            return Ok(None);
+        }
         if level == 0 {
             let parsed =
                 self.require(cx, index, |cluster, it| cluster.replicas.has_all(&it.summary.parts))?;
-            return Ok(parsed.map(|parsed| parsed.summary.clone()));
+            let summary = parsed.map(|parsed| parsed.summary.clone());
+            *waiting += usize::from(summary.is_none() && !self.is_running(index));
+            return Ok(summary);
         }
         let slot = &mut self.merges[level - 1][index];
         slot.keep_output_if(|summary| cx.cluster.replicas.has_all(&summary.parts));
@@ -365,7 +430,7 @@ impl Parsing {
         }
         let below = if level == 1 { self.pieces.len() } else { self.merges[level - 2].len() };
         let children = index * SUMMARY_FAN_IN..below.min((index + 1) * SUMMARY_FAN_IN);
-        let children = children.map(|child| self.require_summary_at(cx, level - 1, child));
+        let children = children.map(|child| self.require_summary_at(cx, level - 1, child, waiting));
         let children: Vec<Option<StoredSummary>> = children.collect::<Result<_>>()?;
         let Some(children): Option<Vec<_>> = children.into_iter().collect() else {
             return Ok(None);
@@ -383,6 +448,9 @@ impl Parsing {
                 to: cx.steps.scratch(cx.cluster, &on.node),
             };
             cx.steps.start(cx.cluster, &mut self.merges[level - 1][index], on, step);
+            self.merging.insert((level - 1, index));
+        } else {
+            *waiting += 1;
         }
         Ok(None)
     }

@@ -1,7 +1,7 @@
 //! Each node scatters the chunks that it parsed into runs. The example blocks and the pages of the
 //! catalogue are then assembled from their sections of all the runs.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use rotamax_algorithm::Shape;
 use rotamax_base::{Error, Result};
@@ -14,6 +14,7 @@ use rotamax_wire::{
 
 use super::{
     Context,
+    backlog::{Backlog, Standing},
     counting::Counting,
     exchange::{Exchange, MAX_READING_NODES, is_hard_to_reach, readers_wait, reading_nodes},
     homes::Homes,
@@ -41,6 +42,13 @@ pub(super) struct Shuffled {
 pub(super) struct Shuffle {
     /// The step that scatters each piece.
     scatters: Vec<Slot<Scatter>>,
+    /// The pieces that are being scattered, and those that may lack their runs.
+    scattering: BTreeSet<usize>,
+    backlog: Backlog,
+    /// The count of lost copies when all the runs were last looked for.
+    losses: u64,
+    /// The chunks and the rows before each piece, and then in all.
+    starts: Vec<(u32, u64)>,
     runs: Exchange,
     /// The steps that are running, each with its sections of the runs.
     assembling: Vec<(Range<usize>, Slot<Assemble>)>,
@@ -76,9 +84,16 @@ impl Shuffle {
 
     /// Collects the steps that have ended, and forgets the outputs that have been lost.
     pub fn collect(&mut self, cx: &mut Context) -> Result<()> {
-        for slot in &mut self.scatters {
-            cx.steps.collect(cx.cluster, slot)?;
-            slot.keep_output_if(|runs| runs.iter().all(|run| cx.cluster.replicas.has(run)));
+        for &piece in &self.scattering {
+            cx.steps.collect(cx.cluster, &mut self.scatters[piece])?;
+            self.scatters[piece].keep_output_if(|runs| cx.cluster.replicas.has_all(runs));
+        }
+        self.scattering.retain(|&piece| self.scatters[piece].task().is_some());
+        if self.losses != cx.cluster.replicas.losses() {
+            self.losses = cx.cluster.replicas.losses();
+            for slot in &mut self.scatters {
+                slot.keep_output_if(|runs| cx.cluster.replicas.has_all(runs));
+            }
         }
         for (sections, slot) in &mut self.assembling {
             // What several sections need together says nothing about whether the job fits.
@@ -106,7 +121,7 @@ impl Shuffle {
 
     /// Stops every step. Call it if the numbering is lost, so that its nodes are free to make it again.
     pub fn cancel(&mut self) {
-        self.scatters.iter_mut().for_each(Slot::cancel);
+        self.scattering.iter().for_each(|&piece| self.scatters[piece].cancel());
         self.assembling.clear();
         self.ordering.cancel();
     }
@@ -157,39 +172,48 @@ impl Shuffle {
         counting: &mut Counting,
         data: &NumberedData,
     ) -> Result<bool> {
-        // `starts` counts the chunks and the rows before each piece. An empty piece has no runs.
-        let mut starts = vec![(0, 0)];
-        for parsed in parsing.outputs() {
-            let (chunks, rows) = starts[starts.len() - 1];
-            starts.push((chunks + parsed.chunks.len() as u32, rows + parsed.rows));
-        }
-        let lacks_runs = |&piece: &usize| {
-            self.scatters[piece].output().is_none() && starts[piece].0 < starts[piece + 1].0
-        };
-        let missing = Vec::from_iter((0..self.scatters.len()).filter(lacks_runs));
-        let shards = match missing.is_empty() {
-            true => None,
-            false => {
-                counting.require_ranks(cx, parsing, self.scatters.iter().flat_map(Slot::task))?
+        let Self { scatters, scattering, backlog, starts, .. } = self;
+        if starts.is_empty() {
+            starts.push((0, 0));
+            for parsed in parsing.outputs() {
+                let (chunks, rows) = starts[starts.len() - 1];
+                starts.push((chunks + parsed.chunks.len() as u32, rows + parsed.rows));
             }
-        };
-        let mut may_start = true;
-        for piece in missing {
-            let slot = &mut self.scatters[piece];
+        }
+        // The ranks are asked for only if a run is missing.
+        let mut shards = None;
+        let standing = backlog.walk(cx, &parsing.lanes(), |cx, piece| {
+            // An empty piece has no runs.
+            if scatters[piece].output().is_some() || starts[piece].0 == starts[piece + 1].0 {
+                return Ok(Standing::Done);
+            }
+            if shards.is_none() {
+                let readers = scattering.iter().flat_map(|&piece| scatters[piece].task());
+                shards = Some(counting.require_ranks(cx, parsing, readers)?);
+            }
             let has_rows = |cluster: &Cluster, parsed: &Parsed| {
                 parsed.chunks.iter().all(|chunk| cluster.replicas.has(&chunk.rows))
             };
+            let slot = &mut scatters[piece];
             if slot.is_idle()
-                && let Some((parsed, shards)) =
-                    parsing.require(cx, piece, has_rows)?.zip(shards.as_ref())
+                && let Some(parsed) = parsing.require(cx, piece, has_rows)?
+                && let Some(Some(shards)) = &shards
             {
                 start_scatter(cx, slot, parsed, starts[piece], (data, shards));
+                scattering.extend(slot.task().map(|_| piece));
             }
-            may_start &=
-                readers_wait(cx.cluster) && (slot.task().is_some() || parsing.is_running(piece));
+            let is_running = slot.task().is_some() || parsing.is_running(piece);
+            Ok(if is_running { Standing::Running } else { Standing::Waiting })
+        })?;
+        let has_readers = !self.assembling.is_empty() || self.ordering.readers().next().is_some();
+        if standing == Standing::Waiting && !has_readers {
+            return Ok(false);
         }
+        let may_start = standing == Standing::Done
+            || (standing == Standing::Running && readers_wait(cx.cluster));
 
-        let pieces = self.scatters.iter().zip(&starts);
+        let starts = &self.starts;
+        let pieces = self.scatters.iter().zip(starts);
         let runs =
             pieces.flat_map(|(slot, start)| (start.0..).zip(slot.output().into_iter().flatten()));
         let readers = self.assembling.iter().flat_map(|(_, slot)| slot.task());

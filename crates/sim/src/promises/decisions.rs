@@ -108,6 +108,7 @@ pub(crate) fn see_log_line(leader: &str, line: &str) -> Option<()> {
                 let parts = format!("{name} part ");
                 run.retain(|other, _| !other.starts_with(&parts));
                 run.insert(name, result);
+                trace::count("results accepted");
                 if let (["class", "block", index], Some(records)) = (piece, checker.jobs.get(&job))
                 {
                     let oracle = records.job.oracle(epoch).zip(index.parse::<usize>().ok());

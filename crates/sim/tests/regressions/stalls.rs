@@ -102,6 +102,23 @@ fn a_job_that_is_slow_for_lack_of_memory_is_not_taken_for_a_hang() {
     });
 }
 
+/// The node that trains has the memory to combine only one split lap at a time. It is never idle, and
+/// yet an epoch takes nearly three minutes.
+#[test]
+fn a_job_that_is_slow_at_combining_its_split_laps_is_not_taken_for_a_hang() {
+    on_many_seeds(|| async {
+        let plan = JobPlan { rows: 120, classes: 60, block_width: 1, ..JobPlan::default() };
+        let plan = JobPlan { epochs: 3, part_rows: Some(1), ..plan };
+        let mut nodes = nodes_for_slices(2, &plan, 1);
+        (nodes[0].threads, nodes[0].longest_work) = (4, Duration::from_millis(750));
+        nodes[1].slice_budget = 0;
+        let (cluster, job) = start_job(nodes, plan).await;
+        let began = now();
+        assert_finishes(&cluster, job).await;
+        assert!(now() - began > seconds(420), "it took only {:?}", now() - began);
+    });
+}
+
 /// The job commits epochs throughout, and there is a very slow node. But that node has no work, and
 /// the time goes in waiting for the network.
 #[test]
