@@ -10,7 +10,14 @@ That holds for uploads too, which the step fetches from wherever they are. Each 
 own summary until they are merged, so errors name the same lines, and the warnings and the model are the same. The
 32,000 files now take 3 s.
 
-**Tests.** `many_small_files_are_parsed_in_few_steps_wherever_they_are`, and
+Files of `--local-parts` that alternate between machines cannot be joined. So the leader also keeps a `Backlog` of the
+pieces that are not done, and looks only at those that are running or next. On two nodes, 2,000 such files take 3.4 ms
+each and 16,000 take 3.6 ms.
+
+The list of the files must still fit in one message. The error now says so, and what to do.
+
+**Tests.** `the_pieces_are_looked_at_a_bounded_number_of_times_and_again_after_a_loss`,
+`many_small_files_are_parsed_in_few_steps_wherever_they_are`, and
 `a_parser_of_several_pieces_has_the_rows_and_the_merged_summary_of_them_all`.
 
 **Cost.** `Parse` has a new field. A fault repeats the parsing of up to 24 MiB of small files, and not of one.

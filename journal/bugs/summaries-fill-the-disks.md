@@ -12,7 +12,8 @@ levels of the tree were kept. A job that could not save them had no size, so not
 - Once any disk is half full, a summary is removed when it has been merged. So admission counts two levels.
 - If the disks still cannot hold the counts, the files are read with nothing saved (`leader/src/ingest/sizing.rs`). That
   gives an upper bound on the data's size, and the job is refused with the disk that is enough for that bound. If the
-  bound fits, the disks were only full for the moment, and the job tries again. After a minute with no other job
+  bound fits, or `--disk` has ample space for the counts, the disks were only full for the moment, and the job tries again.
+  A first version lacked the second condition, and refused a job that fitted when the file systems were full for 25 s. After a minute with no other job
   writing, it is told to check the file systems.
 - The advice is checked on the enlarged disks. It used to be only the present shortfall, which grows if a disk is
   smaller than the part that cannot be used, or if the chunks grow with it.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rotamax_base::{ByteSize, Error};
 use rotamax_planner::{Reservation, Taken, capacity_bytes};
-use rotamax_wire::{JobId, NodeSpec, Pin, Priority, StoredCopy};
+use rotamax_wire::{JobId, Measured, NodeSpec, Pin, Priority, StoredCopy};
 
 use super::{Jobs, limits::MetadataTotals};
 use crate::{cluster::Cluster, job::Job};
@@ -162,6 +162,16 @@ pub(super) fn is_full(cluster: &Cluster, replicas: u8) -> bool {
         members.map(|member| &member.spec.host).collect::<BTreeSet<_>>().len()
     };
     hosts(true) < hosts(false).min(replicas.into())
+}
+
+/// Whether the nodes' `--disk` clearly has space for the counts of data of these sizes. If they could
+/// not be saved all the same, the cause was in the file systems.
+pub(super) fn has_space_for_counts(cluster: &Cluster, measured: Measured) -> bool {
+    // The term lists take about four times as much as the ranks, which have two copies.
+    let bytes = measured.summary_bytes + 6 * measured.rank_bytes;
+    let free = || cluster.members.up().map(|member| member.free_disk_bytes());
+    2 * bytes < free().fold(0, u64::saturating_add)
+        && free().all(|it| it > 3 * measured.header_bytes)
 }
 
 /// How much more disk the nodes that are up would need for job `id` to work while every other job

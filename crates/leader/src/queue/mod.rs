@@ -374,7 +374,7 @@ impl JobQueue {
     }
 
     /// Decides on each job whose data has only been measured, because the disks had no space to count
-    /// it. It is refused with advice, unless it should have fitted. It then tries again.
+    /// it. It is refused with advice, unless it or its counts should have fitted. It then tries again.
     fn judge_uncounted_jobs(&mut self, cluster: &mut Cluster) {
         let sizes = self.iter().filter_map(|job| Some((job.id(), job.largest_size()?)));
         for (id, size) in Vec::from_iter(sizes) {
@@ -382,15 +382,16 @@ impl JobQueue {
                 let job = &self.jobs[&id];
                 JobScope::enter(Some(id), || admission::on_disks(&self.jobs, cluster, job, size))
             });
+            let has_space = capacity::has_space_for_counts(cluster, size.1);
             let is_alone = self.iter().all(|job| job.id() == id || !job.is_writing());
             let job = self.job_mut(id);
             let lack = job.unadmitted_ingest().and_then(Ingest::end_sizing);
             let patience = REPAIR_DELAYS_FOR_A_FILE_SYSTEM * cluster.timeouts.repair_delay();
             match (verdict, lack) {
-                (Some(Verdict::Never(error)), _) => job.fail(cluster, error),
+                (Some(Verdict::Never(error)), _) if !has_space => job.fail(cluster, error),
                 (Some(_), Some((since, error))) if is_alone && cluster.now > since + patience => {
                     let error = Error::no_capacity(format!(
-                        "the job should fit on the nodes' --disk, but they cannot save its files \
+                        "the nodes' --disk has space to read the job, but they cannot save its files \
                          ({error}). Check that their file systems have that much space"
                     ));
                     job.fail(cluster, error)

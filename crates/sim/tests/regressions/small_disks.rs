@@ -72,10 +72,11 @@ fn the_disk_that_a_refusal_advises_is_enough_even_if_the_files_could_not_be_coun
 #[test]
 fn a_job_that_fits_outlasts_file_systems_that_are_full_for_a_while_and_is_told_if_they_stay_so() {
     on_a_few_seeds(|| async {
-        let cluster = Cluster::start(NodePlan::large(3)).await;
+        // The job fits on these disks, but the upper bound on its size does not.
+        let cluster = Cluster::start(least_disks(&table(200, 3).prepare(), 3)).await;
         let set = |kind| cluster.nodes().into_iter().for_each(|it| disk::fail_writes(it, kind));
         let submit = async || {
-            let job = JobPlan::default().prepare();
+            let job = table(190, 3).prepare();
             cluster.submit_with(&job, Some(cluster.share(&job)), None).await
         };
         set(Some(ErrorKind::NoCapacity));

@@ -11,6 +11,7 @@ use rotamax_data::{
     Chunk, ExcessSearch, FeatureChoice, Holding, Parser, Part, Piece, StoredBytes, SummarySketch,
     list_parts_through,
 };
+use rotamax_runtime::check_message_size;
 use rotamax_wire::{
     Durability, Failure, Keep, ListParts, Object, Parse, Parsed, PieceLimits, StoredChunk,
     StoredCopy, StoredSummary,
@@ -63,7 +64,15 @@ fn unreadable(error: Error) -> Error {
 pub(super) async fn list(cx: &StepContext<'_>, step: &ListParts) -> Result<Vec<Part>, Failure> {
     let (machine, paths) = (cx.ingester.machine.clone(), step.paths.clone());
     let list = move || list_parts_through(&paths, &|name| machine.readable(name));
-    Ok(cx.read(step.users_path(), list).await?.map_err(unreadable)?)
+    let parts = cx.read(step.users_path(), list).await?.map_err(unreadable)?;
+    check_message_size(&parts).map_err(|error| {
+        Error::bad_input(format!(
+            "the list of the {} files is too long to send ({error}). Join them into fewer files, or \
+             give them shorter paths",
+            parts.len()
+        ))
+    })?;
+    Ok(parts)
 }
 
 /// Parses one piece, and saves its chunks and its summary. If the step has an `excess`, it only
