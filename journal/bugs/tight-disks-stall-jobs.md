@@ -31,3 +31,7 @@ allowed. So the time for splitting counts twice, as it already did for the whole
 some result must have been accepted in the last minute.
 
 `a_job_that_is_slow_at_combining_its_split_laps_is_not_taken_for_a_hang` fails with the old estimate.
+
+Seed 93001547 then showed work that was repeated with no fault. A part's only copy had gone to another node's disk, the
+writer's report overtook that node's, and the leader took the part for lost. A result now gets one heartbeat for its
+copy to be reported (`a_class_block_keeps_its_first_writer_until_that_result_is_lost`).

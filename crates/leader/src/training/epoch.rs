@@ -368,12 +368,15 @@ impl EpochDriver {
     }
 
     fn poll_saves(&mut self, cluster: &Cluster, faults: &mut Vec<Fault>) {
+        let until = cluster.now + cluster.timeouts.heartbeat();
         self.saves.retain(|&batch, (replica, handle)| {
             match cluster.tasks.poll(handle) {
                 Ok(Some(objects)) => {
                     let writer =
                         Writer { task: handle.token, hold: self.accumulators[replica].hold };
                     self.results.add_batch(&self.stages.batches()[batch], &objects, writer);
+                    let unreported = objects.iter().filter(|it| !cluster.replicas.has(it));
+                    self.results.await_copies(unreported, until);
                     self.stages.saved(batch);
                 }
                 Ok(None) => return true,
@@ -387,6 +390,8 @@ impl EpochDriver {
                     let writer =
                         Writer { task: handle.token, hold: self.accumulators[replica].hold };
                     self.results.add_block(class_block, object, writer);
+                    let unreported = Some(&object).filter(|it| !cluster.replicas.has(it));
+                    self.results.await_copies(unreported.into_iter(), until);
                 }
                 Ok(None) => return true,
                 Err(fault) => faults.push(fault),
@@ -399,7 +404,7 @@ impl EpochDriver {
     /// Forgets the results that have no copy on any node that is up. Running their laps again is
     /// quicker than waiting for a node that may not return.
     fn forget_lost_results(&mut self, cluster: &Cluster) {
-        self.results.retain(|object| cluster.replicas.has(object));
+        self.results.retain(cluster.now, |object| cluster.replicas.has(object));
         self.merges.forget_lost(cluster);
         for batch in 0..self.stages.batches().len() {
             let lacks = self.results.lacks(&self.stages.batches()[batch]);

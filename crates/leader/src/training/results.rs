@@ -1,7 +1,11 @@
 //! The class blocks that an epoch has saved, and the parts of split laps that wait to be combined.
 
-use std::collections::{BTreeMap, btree_map::Entry};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    time::Duration,
+};
 
+use rotamax_base::Digest;
 use rotamax_wire::{LapTiles, Object, SavedBlock};
 
 use super::{
@@ -16,12 +20,15 @@ pub(super) struct Results {
     /// The saved parts of split laps, by class block and then by part. Each has only one copy,
     /// which is not fsynced.
     parts: BTreeMap<u32, BTreeMap<u32, Object>>,
+    /// The results whose copies had not been reported when they were accepted, and how long each is
+    /// waited for. Another node's report can be overtaken by the writer's.
+    awaited: BTreeMap<Digest, Duration>,
     log: DecisionLog,
 }
 
 impl Results {
     pub fn new(log: DecisionLog) -> Self {
-        Self { blocks: BTreeMap::new(), parts: BTreeMap::new(), log }
+        Self { blocks: BTreeMap::new(), parts: BTreeMap::new(), awaited: BTreeMap::new(), log }
     }
 
     pub fn blocks(&self) -> impl ExactSizeIterator<Item = (u32, &SavedBlock)> {
@@ -72,10 +79,16 @@ impl Results {
         })
     }
 
+    /// Keeps these objects until this time, even if they have no copy.
+    pub fn await_copies<'a>(&mut self, objects: impl Iterator<Item = &'a Object>, until: Duration) {
+        self.awaited.extend(objects.map(|object| (object.digest, until)));
+    }
+
     /// Forgets every object for which `is_there` is false, so that its lap is run again.
-    pub fn retain(&mut self, is_there: impl Fn(&Object) -> bool) {
+    pub fn retain(&mut self, now: Duration, is_there: impl Fn(&Object) -> bool) {
+        self.awaited.retain(|_, until| now < *until);
         let keeps = |result: ResultOf, object: &Object| {
-            let is_kept = is_there(object);
+            let is_kept = is_there(object) || self.awaited.contains_key(&object.digest);
             if !is_kept {
                 self.log.dropped(result);
             }
@@ -115,7 +128,10 @@ mod tests {
         results.add_batch(&batch, &[object], writer(2));
         assert_eq!((writers(&results), results.lacks(&batch)), (vec![1], false));
 
-        results.retain(|_| false);
+        results.await_copies([object].iter(), Duration::from_secs(1));
+        results.retain(Duration::ZERO, |_| false);
+        assert!(!results.lacks(&batch), "the report of its copy may be on its way");
+        results.retain(Duration::from_secs(1), |_| false);
         assert!(results.lacks(&batch));
         results.add_batch(&batch, &[object], writer(3));
         assert_eq!(writers(&results), [3]);
