@@ -73,7 +73,7 @@ fn the_disk_that_a_refusal_advises_is_enough_even_if_the_files_could_not_be_coun
 fn a_job_that_fits_outlasts_file_systems_that_are_full_for_a_while_and_is_told_if_they_stay_so() {
     on_a_few_seeds(|| async {
         // The job fits on these disks, but the upper bound on its size does not.
-        let cluster = Cluster::start(least_disks(&table(200, 3).prepare(), 3)).await;
+        let cluster = Cluster::start(with_disks(3, 330 << 10)).await;
         let set = |kind| cluster.nodes().into_iter().for_each(|it| disk::fail_writes(it, kind));
         let submit = async || {
             let job = table(190, 3).prepare();
