@@ -102,3 +102,15 @@ fn plan_knows_from_an_earlier_job_how_much_disk_long_labels_take() {
     cluster.restart_empty(&options(disk_bytes - 1));
     cluster.error(3, submit);
 }
+
+#[test]
+fn a_list_of_files_that_is_too_long_for_a_message_is_refused_with_advice() {
+    let cluster = Cluster::start(TINY, 2, "--memory 256MiB");
+    let folder = cluster.path(&format!("parts{}", format!("/{}", "x".repeat(200)).repeat(18)));
+    fs::create_dir_all(&folder).unwrap();
+    for part in 0..2400 {
+        fs::write(folder.join(format!("{part}.svm")), "1 1:1\n2 2:1\n").unwrap();
+    }
+    let error = cluster.error(2, "submit parts --shared");
+    assert!(error.contains("2400 files") && error.contains("Join them"), "{error}");
+}
