@@ -272,7 +272,8 @@ impl Parsing {
     /// Collects the steps that have ended.
     pub fn collect(&mut self, cx: &mut Context) -> Result<()> {
         for &index in &self.running {
-            let PieceState { input, slot, first_chunks, is_too_large, .. } = &mut self.pieces[index];
+            let PieceState { input, slot, first_chunks, is_too_large, .. } =
+                &mut self.pieces[index];
             if self.first_bad_piece.as_ref().is_some_and(|(bad, _)| *bad <= index) {
                 slot.cancel();
             }
