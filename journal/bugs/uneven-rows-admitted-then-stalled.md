@@ -11,6 +11,8 @@ at that bound is admitted at once. One that fits only if they are even goes *on 
 admitted, and is then judged by the real sizes, like a job with `--data-of`. The data's record has each block's rows and
 non-zeros, unless the rows are too few and short to matter. Refusing by the bound alone would refuse jobs that fit.
 
+At first a job whose worst case fitted only with a member that was down waited for that member. It now goes on trial too.
+
 **Test.** `a_job_with_a_few_very_long_rows_is_refused_or_finishes_on_any_memory`, in
 `crates/cli/tests/retrain/advice.rs`.
 

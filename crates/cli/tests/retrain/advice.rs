@@ -1,10 +1,10 @@
 //! Data that is hard to judge is refused or finishes, and the memory that a refusal advises is enough.
 
-use std::fs;
+use std::{fs, process::Stdio};
 
 use rotamax_base::Digest;
 
-use crate::harness::{Cluster, TINY, size_after};
+use crate::harness::{Cluster, TINY, eventually, size_after};
 
 const MIB: u64 = 1 << 20;
 
@@ -80,6 +80,25 @@ fn a_job_with_a_few_very_long_rows_is_refused_or_finishes_on_any_memory() {
         *if is_refused { &mut too_little } else { &mut enough } = memory;
     }
     assert!(too_little > 96 * MIB && enough < 160 * MIB, "the limit is at {enough}");
+
+    // Only its worst case needs the large node, so it does not wait for that.
+    let nodes = format!("--nodes 4 --memory {} --threads 1", enough + MIB);
+    cluster.restart_empty(&format!("{nodes} --set node-3:memory=256MiB"));
+    cluster.signal("KILL", 3);
+    let up = || cluster.nodes().iter().filter(|node| node["state"] == "up").count();
+    eventually(|| (up() == 3).then_some(()).ok_or("the large node is up".into()));
+    let mut client = cluster
+        .command("submit uneven.svm --shared --epochs 1")
+        .stdout(Stdio::null())
+        .stderr(Stdio::null())
+        .spawn()
+        .unwrap();
+    let state = eventually(|| {
+        let state = cluster.json("jobs")["jobs"][0]["state"].as_str().unwrap_or("").to_owned();
+        if ["done", "failed", "stalled"].contains(&&*state) { Ok(state) } else { Err(state) }
+    });
+    client.kill().and_then(|()| client.wait()).unwrap();
+    assert_eq!(state, "done");
 }
 
 /// Long texts of ideographs get no character n-grams, which would make four times the terms.

@@ -191,8 +191,8 @@ impl Ingest {
 
     /// Has the data stored before the job is admitted. That is for a job which fits if its example
     /// blocks and pages come out even, but not if they are as uneven as they can be. If one of them
-    /// cannot even be made, the job fails with this `refusal`.
-    pub fn put_on_trial(&mut self, refusal: Error) {
+    /// cannot even be made, the job fails with this `refusal`, or else with that step's error.
+    pub fn put_on_trial(&mut self, refusal: Option<Error>) {
         self.steps.put_on_trial(refusal);
     }
 

@@ -117,6 +117,7 @@ pub(super) struct StepScheduler {
     /// An admitted job has been promised that it fits, so it waits for memory and disk, and does
     /// not fail for lack of them.
     is_admitted: bool,
+    is_on_trial: bool,
     /// For a job on trial, its refusal in case a step has too little memory on every member.
     refusal_on_trial: Option<Error>,
     /// No step gets less memory than this. It rises when one runs out.
@@ -143,6 +144,7 @@ impl StepScheduler {
     pub fn new(is_admitted: bool) -> Self {
         Self {
             is_admitted,
+            is_on_trial: false,
             refusal_on_trial: None,
             least_memory_bytes: 1 << 20,
             scratch: Scratch::OwnDisk,
@@ -163,12 +165,12 @@ impl StepScheduler {
 
     /// See [`super::Ingest::put_on_trial`]. Admission has found the disk for the job, so it waits
     /// for that as an admitted one does.
-    pub fn put_on_trial(&mut self, refusal: Error) {
-        (self.is_admitted, self.refusal_on_trial) = (true, Some(refusal));
+    pub fn put_on_trial(&mut self, refusal: Option<Error>) {
+        (self.is_admitted, self.is_on_trial, self.refusal_on_trial) = (true, true, refusal);
     }
 
     pub fn is_on_trial(&self) -> bool {
-        self.refusal_on_trial.is_some()
+        self.is_on_trial
     }
 
     /// What the job is waiting for, if the last step to end has failed.
@@ -360,7 +362,7 @@ impl StepScheduler {
             if wanted_bytes > cluster.members.largest_known_task_bytes() {
                 if let Some(refusal) = &self.refusal_on_trial {
                     return Err(refusal.clone());
-                } else if !self.is_admitted {
+                } else if !self.is_admitted || self.is_on_trial {
                     return Err(error.clone().at(CANNOT_FIT));
                 }
             }

@@ -502,7 +502,7 @@ impl Job {
     }
 
     /// Has its data stored before it is judged again. See [`crate::ingest::Ingest::put_on_trial`].
-    pub fn put_on_trial(&mut self, refusal: Error) {
+    pub fn put_on_trial(&mut self, refusal: Option<Error>) {
         self.waiting_for = None;
         match &mut self.work.phase {
             Phase::Ingesting(ingest) => ingest.put_on_trial(refusal),

@@ -23,8 +23,9 @@ pub(super) enum Judgement {
     /// The verdict holds if the job is kept to this many nodes, or with `None` on any number.
     Verdict(Verdict, Option<u32>),
     /// Only the real sizes of its example blocks and pages can tell whether it fits, and there is
-    /// disk to make them now. The error is its refusal if they were at their worst.
-    Trial(Error),
+    /// disk to make them now. The error is its refusal if they were at their worst, unless it would
+    /// then only wait.
+    Trial(Option<Error>),
 }
 
 /// Judges jobs. It remembers what the other jobs take, so make a new one whenever that has changed.
@@ -56,11 +57,19 @@ impl Judge {
             // The advice of the worst case is given, because only that is sure to be enough.
             (Verdict::Never(refusal), _) if worst.is_some() => match judge(&needs).0 {
                 Verdict::Never(_) => Judgement::Verdict(Verdict::Never(refusal), None),
-                Verdict::Fits => Judgement::Trial(refusal),
+                Verdict::Fits => Judgement::Trial(Some(refusal)),
                 Verdict::Later(why) | Verdict::Undecided(why) => {
                     Judgement::Verdict(Verdict::Undecided(why), None)
                 }
             },
+            // It may not need the members that are down, although its worst case does.
+            (Verdict::Undecided(_), _)
+                if worst.is_some()
+                    && !cluster.members.are_all_up()
+                    && judge(&needs).0 == Verdict::Fits =>
+            {
+                Judgement::Trial(None)
+            }
             (verdict, most_nodes) => Judgement::Verdict(verdict, most_nodes),
         };
         // Adding up a user's disk is slow, so it is not repeated for a job that goes on waiting.
