@@ -118,7 +118,8 @@ default options and one run. Before is 1be4038, and scikit-learn has `C` = 1.
 | 20 real columns, 10 of noise at 1e-6 with spikes of 0.5 | 71.0, 31.5 | 70.9, 0.74 | 71.3, 0.74 |
 | … spikes only in the test rows | 70.8, 44.2 | 71.0, 0.74 | 71.3, 0.74 |
 | … 30 of noise | 41.8, 2.62 | 72.1, 0.71 | 72.2, 0.70 |
-| … real, at 0.01, and one row has spikes of 1 | 79.5, 0.51 | 79.7, 0.51 | 67.0, 0.84 |
+| … the 10 are real | 79.5, 887 | 78.9, 892 | 61.8, 0.95 |
+| … real, at 0.01, and one row has spikes of 1 | 79.5, 0.51 | 79.5, 0.51 | 67.0, 0.84 |
 
 Real text keeps its bits. The fingerprints are the same before and after on `countries`, `german`, `places`, `sections`,
 `wordnet` and `wordnet-topics` as raw text, on WordNet's counts, and on `wordnet`, `lopsided`, `uneven`, `overfit` and

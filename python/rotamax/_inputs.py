@@ -170,8 +170,11 @@ def _add_labels_and_weights(
     features = features or ["text"]
     table.require(features)
     if y is not None:
+        while label in features:
+            label += "_"
         table.columns[label] = y if options.get("max_bad_rows") else _data.checked_labels(y)
     options["label_column"] = label
+    table.check_labels(label)
 
     weight = options.get("weight_column") or inherited.get("weight_column")
     is_inherited = sample_weight is None and "weight_column" not in options
@@ -235,6 +238,7 @@ def test_files(
         if y is None:
             table.require([given])
         table.columns[label] = table.columns[given] if y is None else _data.checked_labels(y)
+        table.check_labels(label)
         with _temporary_file("table.csv") as path:
             table.write_csv(list(dict.fromkeys([*model.columns, label])), path)
             yield [str(path)]

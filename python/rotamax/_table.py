@@ -7,6 +7,7 @@ file would hold. It gives every value one spelling, so a table and its file give
 import csv
 import json
 import numbers
+import re
 import warnings
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import timedelta
@@ -24,6 +25,7 @@ _MOST_NAMES_SHOWN = 30
 _FLOAT32_NAMES = "float32", "float", "float[pyarrow]"
 # Line breaks become spaces, which every kind of column treats alike, so row N is on line N + 2.
 _ON_ONE_LINE = str.maketrans("\r\n\0", "   ")
+_NOT_IN_A_LABEL = re.compile("[\r\n\0]")
 
 
 class Table:
@@ -58,6 +60,19 @@ class Table:
             lengths[name] = len(column)
         if len(set(lengths.values())) > 1:
             raise BadInputError(f"the columns have different numbers of rows: {lengths}")
+
+    def check_labels(self, name: str) -> None:
+        """Refuses a label that would become another when its row is written on one line."""
+        self.require([name])
+        column = self.columns[name]
+        for start in range(0, len(column), _ROWS_AT_ONCE):
+            for row, label in enumerate(_values(column, start, start + _ROWS_AT_ONCE), start):
+                text = label.decode(errors="replace") if isinstance(label, bytes) else label
+                if isinstance(text, str) and _NOT_IN_A_LABEL.search(text.strip()):
+                    raise BadInputError(
+                        f"row {row}: the label {text!r} has a line break or a NUL in it; replace "
+                        "that with a space"
+                    )
 
     def names(self) -> str:
         """Lists the names of the columns, for a message."""

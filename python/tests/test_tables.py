@@ -274,3 +274,15 @@ def test_a_warm_start_reads_the_column_sample_weight_only_if_it_held_the_weights
         parent = rotamax.train(frame, y, sample_weight=weights, **reading)
         told = rotamax.train(frame, y, warm_start=parent, sample_weight=expected)
         assert rotamax.train(frame, y, warm_start=parent).fingerprint == told.fingerprint
+
+
+def test_a_feature_may_be_called_label_if_the_labels_are_given_apart():
+    records, y = pd.DataFrame({"label": ["Verve", "Motown"] * 20}), ["jazz", "soul"] * 20
+    assert SoftmaxClassifier(category_column="label").fit(records, y).score(records, y) == 1
+
+
+@pytest.mark.parametrize("label", ["a\nb", "a\0b"])
+def test_a_label_of_texts_is_not_rewritten_to_fit_on_a_line(label):
+    texts = ["red cup", "blue pan"] * 20
+    with pytest.raises(BadInputError, match=r"row 1: the label .* has a line break or a NUL"):
+        rotamax.train(texts, ["a b", label] * 20)

@@ -4,7 +4,12 @@ import json
 from pathlib import Path
 
 import numpy as np
+import pandas as pd
+import pytest
 from sklearn.datasets import dump_svmlight_file
+
+import rotamax
+from rotamax.errors import BadInputError
 
 from . import known_issue, symptom
 from .clusters import attempt, run, write_table
@@ -24,6 +29,74 @@ def test_first_loss_is_low_on_rows_of_another_scale():
     report = run("train", "new.svm", *options, "--warm-start", "parent", "--no-save")
     first = report["epochs"][0]["loss"]
     symptom(first < 0.9 * true, f"the first loss is {first:.2f}, and the parent's is {true:.2f}")
+
+
+def _draw(random, scores):
+    """Draws each row's class from the softmax of its scores."""
+    return (scores + random.gumbel(size=scores.shape)).argmax(axis=1)
+
+
+def _log_loss(x, y) -> float:
+    """Trains on all but the first 4,000 rows, and tests on those."""
+    return rotamax.train(x[4000:], y[4000:], threads=2).evaluate(x[:4000], y[:4000])["log_loss"]
+
+
+@known_issue("spikes-in-a-useful-tiny-column-give-extreme-scores")
+@pytest.mark.parametrize("training_spikes", [0, 1])
+def test_spikes_in_a_useful_tiny_column_give_extreme_scores(training_spikes):
+    random = np.random.default_rng(1)
+    x = random.normal(size=(14_000, 10))
+    y = _draw(random, x @ random.normal(size=(10, 5)))
+    x[:, 9] *= 1e-6
+    x[: 4000 + training_spikes : 1000, 9] = 0.5
+    without, with_it = _log_loss(x[:, :9], y), _log_loss(x, y)
+    symptom(with_it > 1.5 * without, f"log-loss rises from {without:.2f} to {with_it:.2f}")
+
+
+@known_issue("tiny-column-beside-unit-rows-is-not-learnt")
+def test_tiny_column_beside_unit_rows_is_not_learnt():
+    random = np.random.default_rng(1)
+    words, rate = random.normal(size=(14_000, 20)), random.normal(size=(14_000, 1))
+    words /= np.linalg.norm(words, axis=1, keepdims=True)
+    y = _draw(random, words @ random.normal(size=(20, 3)) + rate * [-3, 0, 3])
+    large, tiny = (_log_loss(np.hstack([words, rate * unit]), y) for unit in (0.3, 1e-4))
+    symptom(tiny > 1.1 * large, f"log-loss is {tiny:.2f}, and {large:.2f} in other units")
+
+
+@known_issue("warm-start-on-a-matrix-drops-the-names")
+def test_warm_start_on_a_matrix_drops_the_names():
+    random = np.random.default_rng(1)
+    y = random.integers(3, size=300)
+    x = random.normal(size=(300, 5)) + 4 * np.eye(5)[y]
+    frame = pd.DataFrame(x, columns=list("abcde"))
+    parent = rotamax.train(frame, y, threads=2)
+    child = rotamax.train(x, y, warm_start=parent, threads=2)
+    old, new = (model.evaluate(frame[list("edcba")], y)["top1"] for model in (parent, child))
+    assert old > 0.9
+    symptom(new < 0.8, f"top-1 falls from {old:.2f} to {new:.2f}")
+
+
+def _refusal(*data, **options) -> str:
+    try:
+        rotamax.train(*data, threads=2, **options)
+    except BadInputError as error:
+        return str(error)
+    return ""
+
+
+@known_issue("parent-of-strings-refuses-raw-text-files")
+def test_parent_of_strings_refuses_raw_text_files():
+    parent = rotamax.train(["red cup", "blue pan"] * 20, ["cup", "pan"] * 20, threads=2)
+    Path("rows.tsv").write_text("cup\tred cup\npan\tblue pan\n" * 20)
+    refusal = _refusal("rows.tsv", warm_start=parent)
+    symptom("no column" in refusal, refusal)
+
+
+@known_issue("padded-column-name-is-refused")
+def test_padded_column_name_is_refused():
+    frame = pd.DataFrame({" title": ["red cup", "blue pan"] * 20})
+    refusal = _refusal(frame, ["cup", "pan"] * 20, text_column=" title")
+    symptom("no column" in refusal, refusal)
 
 
 @known_issue("stray-quote-swallows-a-few-rows")

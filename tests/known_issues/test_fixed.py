@@ -1,0 +1,68 @@
+"""Ordinary tests of bugs that are fixed, which need the real clusters of this folder."""
+
+import select
+import socket
+import threading
+from contextlib import suppress
+from pathlib import Path
+
+from .clusters import attempt, write_connection
+
+
+class _FailingRelay:
+    """Stands in for a node that is out of reach, then answers, and then hears nothing more.
+
+    It drops all that clients send once the node has sent `last_words`.
+    """
+
+    def __init__(self, node: str, away_seconds: float, last_words: bytes):
+        host, port = node.split(":")
+        self._node, self._last_words = (host, int(port)), last_words
+        self._listener = socket.socket()
+        self._listener.bind(("127.0.0.1", 0))
+        self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
+        self.has_answered = False
+        self._closed = threading.Event()
+        self._thread = threading.Thread(target=self._serve, args=[away_seconds])
+        self._thread.start()
+
+    def close(self):
+        self._closed.set()
+        self._thread.join()
+
+    def _serve(self, away_seconds: float):
+        self._closed.wait(away_seconds)
+        self._listener.listen()
+        other_end, heard = {}, {}
+        while not self._closed.is_set():
+            for ready in select.select([self._listener, *other_end], [], [], 0.1)[0]:
+                if ready is self._listener:
+                    client, node = ready.accept()[0], socket.create_connection(self._node)
+                    other_end |= {client: node, node: client}
+                    heard[node] = b""
+                    continue
+                data = b""
+                with suppress(OSError):
+                    data = ready.recv(1 << 16)
+                    if ready in heard:
+                        heard[ready] += data
+                        self.has_answered |= self._last_words in heard[ready]
+                    if ready in heard or not self.has_answered:
+                        other_end[ready].sendall(data)
+                if not data:
+                    del other_end[ready]
+        self._listener.close()
+
+
+def test_a_command_by_name_gives_up_in_time(plain_cluster, rows, clean_up):
+    cluster, name = plain_cluster(), "weekly-model"
+    cluster.run("submit", rows, "--epochs", 1, "--name", name, "--wait")
+    leader = cluster.run("cluster", "status")["leader"]
+    address = cluster.addresses[int(leader.removeprefix("node-"))]
+    relay = _FailingRelay(address, away_seconds=11, last_words=name.encode())
+    clean_up.callback(relay.close)
+
+    connection = write_connection(Path("relay.toml"), [relay.address])
+    outcome = attempt("status", name, "--cluster", connection)
+    assert relay.has_answered and outcome.status in (0, 1), outcome
+    assert outcome.seconds <= 30, f"`status NAME` gave up after {outcome.seconds:.0f} s"
