@@ -20,7 +20,8 @@ about 5 MiB of it stays out. The same case now peaks at 45 MiB. Admission's figu
 jobs are admitted, and what was saved is a margin.
 
 The audit log was counted at a fixed size for each event, which left out most of a log of long names. Its texts now
-count. Nobody can delete events, so a cluster of very small nodes drops them early rather than become overfull.
+count. Nobody can delete events, so the log stops growing before the leader would be overfull. The first limit looked at
+the log alone, and a flood of events beside jobs that nearly filled the memory still stopped every query.
 
 **Tests.** `a_leader_that_is_too_small_for_the_lists_keeps_to_its_memory_and_still_repairs` in
 `crates/cli/tests/retrain/metadata.rs`, `a_read_of_many_pages_gives_each_key_once_as_it_was_at_the_transaction` in

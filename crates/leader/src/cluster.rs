@@ -36,6 +36,8 @@ pub(crate) struct Cluster {
     pub actions: Vec<Action>,
     /// The metadata that belongs to no job, as of the last review.
     pub other_metadata: Metadata,
+    /// The metadata that the jobs have or have been promised, as of the last review or admission.
+    pub jobs_metadata: Metadata,
     pub term: Term,
     pub timeouts: Timeouts,
     /// The time of the event that is being handled. Change it only with [`Self::set_time`].
@@ -54,6 +56,7 @@ impl Cluster {
             log: WriteLog::default(),
             actions: Vec::new(),
             other_metadata: Metadata::default(),
+            jobs_metadata: Metadata::default(),
             term,
             timeouts,
             now,

@@ -731,10 +731,15 @@ fn of_two_running_nodes_with_one_name_only_one_gets_sessions() {
 
 #[test]
 fn a_flood_of_long_events_is_counted_and_never_leaves_a_small_leader_overfull() {
-    for (memory_bytes, least_overhead, most_overhead) in [(1 << 30, 16, 32), (32 << 20, 0, 2)] {
-        let mut etcd = records(1, 4);
+    // In the last case the job has taken most of the memory for metadata.
+    for (memory_bytes, epochs, least_overhead, most_overhead) in
+        [(1 << 30, 0, 16, 32), (32 << 20, 0, 0, 2), (64 << 20, 8, 32, 42)]
+    {
+        let mut etcd =
+            if epochs > 0 { records_of_a_wide_model(epochs, true) } else { records(1, 4) };
         let name = Some("😀".repeat(100));
-        etcd.extend([record(JobKey::Submission, &Submission { name, ..submission(1) })]);
+        let stored = serde_json::from_slice(&etcd[&Key::Job(1, JobKey::Submission)]).unwrap();
+        etcd.extend([record(JobKey::Submission, &Submission { name, ..stored })]);
         let mut leader = leader_with_memory(&etcd, memory_bytes, true);
         for toggle in 0..20_000 {
             let keep = asked(KeepJob { job: 1, kept: toggle % 2 == 0 });

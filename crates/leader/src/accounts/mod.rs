@@ -22,7 +22,7 @@ use crate::{
 /// The number of users is limited because every node is sent the whole list at each change.
 const MAX_USERS: usize = 4000;
 /// Events beyond this many are dropped early if the accounts take more than this share of the memory
-/// that the nodes have for metadata.
+/// that the nodes have for metadata, or more than the jobs leave.
 const LEAST_EVENTS: usize = 1000;
 const MOST_SHARE_OF_METADATA: f64 = 0.6;
 /// The usual size of a user's or an event's record, with its key.
@@ -216,20 +216,23 @@ impl Accounts {
         let (time, user) = (cluster.unix_seconds(), user.map(str::to_owned));
         let event = AuditEvent { number, time, user, action, job, detail };
         cluster.log.put_beside(&changed, put(Key::Event(number), &event));
+        let bytes_before = self.metadata().reading_bytes();
         self.audit.add(event);
         while let Some(dropped) = self.audit.drop_one_if_over_limit() {
             cluster.log.delete(Key::Event(dropped.number));
         }
-        // Nobody can delete events, so they must never be what leaves a leader without memory. Two
-        // make room for any new one.
+        // Nobody can delete events, so the log stops growing before it leaves a leader without memory.
         let nodes = Vec::from_iter(cluster.members.iter().map(|member| &member.spec));
-        for _ in 0..2 {
-            if self.audit.len() > LEAST_EVENTS
-                && self.metadata().share_of_limit(&nodes) > MOST_SHARE_OF_METADATA
-                && let Some(dropped) = self.audit.drop_one(true)
-            {
-                cluster.log.delete(Key::Event(dropped.number));
-            }
+        let is_too_much = |own: Metadata| {
+            own.reading_bytes() > bytes_before
+                && (own.share_of_limit(&nodes) > MOST_SHARE_OF_METADATA
+                    || !(own + cluster.jobs_metadata).fits(&nodes))
+        };
+        while self.audit.len() > LEAST_EVENTS
+            && is_too_much(self.metadata())
+            && let Some(dropped) = self.audit.drop_one(true)
+        {
+            cluster.log.delete(Key::Event(dropped.number));
         }
     }
 

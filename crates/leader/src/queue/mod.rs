@@ -339,6 +339,7 @@ impl JobQueue {
     /// totals. Call it when they may have grown.
     pub fn set_overhead(&self, cluster: &mut Cluster) -> MetadataTotals {
         let totals = self.metadata(cluster);
+        cluster.jobs_metadata = totals.now.without(cluster.other_metadata);
         cluster.members.set_overhead((totals.now + totals.pinned).overhead(cluster.members.len()));
         totals
     }
