@@ -27,7 +27,7 @@ old seeds every 5 s.
 The checker's estimate was wrong. It allowed a `Combine` of two parts four pieces of work, and left out reading the
 class block and its parts and saving the result. Where a piece took 250 ms, a `Combine` took 9 to 11 of them on the nodes
 that ran most. The estimate is now 9. That alone left no margin over the mean, and an epoch of 242 s failed where 240 s were
-allowed. So the time for splitting counts twice, as it already did for the whole wait. To excuse no stall by that, the extra time has a new condition that is measured:
+allowed. So a quarter is added. In that case the limit between two commits has gone from 165 s to 285 s. To excuse no stall by that, the extra time has a new condition that is measured:
 some result must have been accepted in the last minute.
 
 `a_job_that_is_slow_at_combining_its_split_laps_is_not_taken_for_a_hang` fails with the old estimate.

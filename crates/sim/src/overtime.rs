@@ -3,8 +3,8 @@
 //! A few scenarios have so much work for a slow node that no scheduler could finish within the usual
 //! timeout. Their jobs get extra time, but only while all of these hold:
 //!
-//! - An epoch has been committed in the last minute. If laps are split, twice the time that this should
-//!   add to one epoch of the slowest node is added to the minute.
+//! - An epoch has been committed in the last minute. If laps are split, the time that this should add
+//!   to one epoch of the slowest node is added to the minute, and a quarter more for chance.
 //! - A class block, or a part of one, has been accepted in the last minute, however laps are split.
 //! - Some node has been busy for at least half of the time, so the wait is for work.
 //! - No work has been repeated in the extra time, or in the minute before it.
@@ -60,7 +60,7 @@ impl Overtime {
             busy_at_first: busy_times(),
             deadline: now() + 2 * nodes.iter().map(work_left).max().unwrap_or(Duration::ZERO),
             longest_between_commits: LONGEST_BETWEEN_COMMITS
-                + 2 * for_splitting.max().unwrap_or_default(),
+                + for_splitting.max().unwrap_or_default() * 5 / 4,
             commits: 0,
             last_commit: now(),
             results: (0, now()),

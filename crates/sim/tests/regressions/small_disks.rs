@@ -71,25 +71,28 @@ fn the_disk_that_a_refusal_advises_is_enough_even_if_the_files_could_not_be_coun
 
 #[test]
 fn a_job_that_fits_outlasts_file_systems_that_are_full_for_a_while_and_is_told_if_they_stay_so() {
-    on_a_few_seeds(|| async {
-        // The job fits on these disks, but the upper bound on its size does not.
-        let cluster = Cluster::start(with_disks(3, 330 << 10)).await;
-        let set = |kind| cluster.nodes().into_iter().for_each(|it| disk::fail_writes(it, kind));
-        let submit = async || {
-            let job = table(190, 3).prepare();
-            cluster.submit_with(&job, Some(cluster.share(&job)), None).await
-        };
-        set(Some(ErrorKind::NoCapacity));
-        let refused = submit().await.unwrap();
-        cluster.finish_jobs().await;
-        let error = cluster.status(refused).await.unwrap().error.unwrap();
-        assert!(error.message.contains("Check that their file systems"), "{error}");
+    on_a_few_seeds(|| fill_the_file_systems(NodePlan::large(3)));
+    // The job fits on these disks, but the upper bound on its size does not.
+    on_a_few_seeds(|| fill_the_file_systems(with_disks(3, 330 << 10)));
+}
 
-        let job = submit().await.unwrap();
-        sleep(seconds(40)).await;
-        set(None);
-        assert_finishes(&cluster, job).await;
-    });
+async fn fill_the_file_systems(nodes: Vec<NodePlan>) {
+    let cluster = Cluster::start(nodes).await;
+    let set = |kind| cluster.nodes().into_iter().for_each(|it| disk::fail_writes(it, kind));
+    let submit = async || {
+        let job = table(190, 3).prepare();
+        cluster.submit_with(&job, Some(cluster.share(&job)), None).await
+    };
+    set(Some(ErrorKind::NoCapacity));
+    let refused = submit().await.unwrap();
+    cluster.finish_jobs().await;
+    let error = cluster.status(refused).await.unwrap().error.unwrap();
+    assert!(error.message.contains("Check that their file systems"), "{error}");
+
+    let job = submit().await.unwrap();
+    sleep(seconds(40)).await;
+    set(None);
+    assert_finishes(&cluster, job).await;
 }
 
 #[test]
