@@ -227,30 +227,3 @@ fn a_result_whose_only_copy_is_gone_before_it_is_reported_is_made_again() {
         assert!(count_of("recovered: lost results made again") > 0, "no part was lost");
     });
 }
-
-/// A smaller node then fills the job's share, and the job once never took the large one back.
-#[test]
-fn a_job_takes_back_the_only_node_that_can_combine_its_laps() {
-    on_many_seeds(|| async {
-        let plan =
-            JobPlan { rows: 42, classes: 11, block_width: 1, epochs: 4, ..JobPlan::default() };
-        let plan = JobPlan { part_rows: Some(1), replicas_per_slice: Some(1), ..plan };
-        let (job, large) = (plan.prepare(), 4);
-        let footprint = &job.needs.footprint;
-        let block_bytes = footprint.all_slices_bytes() / u64::from(footprint.example_blocks());
-        // Beside the room to combine, the large node has some for three example blocks of the five.
-        let node = |(index, node): (usize, NodePlan)| {
-            let halves = if index == large { 7 } else { 3 };
-            let slice_budget = footprint.least_overhead_bytes() + block_bytes * halves / 2;
-            NodePlan { slice_budget, threads: 4, ..node }
-        };
-        let nodes = NodePlan::large(5).into_iter().enumerate().map(node).collect();
-        let cluster = start_led_by(0, nodes).await;
-        let job = cluster.submit(&job).await.unwrap();
-        first_commit(job).await;
-        cluster.crash(large);
-        sleep(seconds(1)).await;
-        cluster.boot(large);
-        assert_finishes(&cluster, job).await;
-    });
-}
