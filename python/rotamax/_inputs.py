@@ -111,7 +111,10 @@ def training_data(
         table = None
 
     if table is None and y is not None:
-        yield Prepared(_data.matrix(data, y, sample_weight, feature_names), options)
+        rows = _data.matrix(data, y, sample_weight, feature_names)
+        if feature_names is None and parent and _has_columns_of(parent, data, rows, options):
+            rows = _data.matrix(data, y, sample_weight, parent.features.names)
+        yield Prepared(rows, options)
     elif feature_names is not None:
         raise BadInputError("feature_names is for the columns of a matrix")
     elif table is None:
@@ -123,6 +126,19 @@ def training_data(
         with _temporary_file("table.csv") as path:
             table.write_csv(names, path)
             yield Prepared([str(path)], options, path)
+
+
+def _has_columns_of(parent: Reading, X: Any, rows: Matrix, options: Mapping[str, Any]) -> bool:
+    """Whether a matrix without names can be given those of its parent's columns.
+
+    Names would turn off the check that rare columns have not been renumbered. So the user must have
+    turned it off already, or no column may be rare.
+    """
+    height, width = np.shape(X)
+    if not width or width != len(parent.features.names):
+        return False
+    counts = np.bincount(rows.indices, minlength=width)
+    return bool(options.get("same_indices") or 2 * counts.min() >= height)
 
 
 def is_numbered_as(parent: Reading, table: Table) -> bool:

@@ -234,3 +234,13 @@ def test_compare_lets_models_without_names_number_a_table_differently(tmp_path):
     top1 = old.compare(new, frame, Y)["test"]["top1"]
     assert top1["old"]["value"] == old.evaluate(frame, Y)["top1"]
     assert top1["new"]["value"] == new.evaluate(frame, Y)["top1"]
+
+
+@pytest.mark.parametrize(
+    ("rows", "options"),
+    [(X, {}), (pd.DataFrame(X), {}), (np.where(X > 0.3, X, 0), {"same_indices": True})],
+)
+def test_a_warm_start_on_a_bare_matrix_keeps_its_parents_names(rows, options):
+    frame = pd.DataFrame(X, columns=NAMES)
+    child = rotamax.train(rows, Y, warm_start=rotamax.train(frame, Y), **options)
+    assert child.evaluate(frame[NAMES[::-1]], Y)["top1"] == child.evaluate(X, Y)["top1"] > 0.8

@@ -70,7 +70,8 @@ def test_warm_start_on_a_matrix_drops_the_names():
     x = random.normal(size=(300, 5)) + 4 * np.eye(5)[y]
     frame = pd.DataFrame(x, columns=list("abcde"))
     parent = rotamax.train(frame, y, threads=2)
-    child = rotamax.train(x, y, warm_start=parent, threads=2)
+    dump_svmlight_file(x, y, "rows.svm")
+    child = rotamax.train("rows.svm", warm_start=parent, threads=2)
     old, new = (model.evaluate(frame[list("edcba")], y)["top1"] for model in (parent, child))
     assert old > 0.9
     symptom(new < 0.8, f"top-1 falls from {old:.2f} to {new:.2f}")
