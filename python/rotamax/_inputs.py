@@ -84,7 +84,8 @@ def training_data(
     options = {key: value for key, value in options.items() if value is not None}
     table = as_table(data)
     names_columns = any(key in options for key in FEATURE_KEYS)
-    if table is None and y is not None and is_texts(data):
+    is_list = table is None and y is not None and is_texts(data)
+    if is_list:
         if names_columns:
             raise BadInputError("a list of strings has no columns to name; give a table")
         name = _only_text_column(parent) if parent and parent.columns else "text"
@@ -123,6 +124,11 @@ def training_data(
         yield Prepared(_paths(data), options)
     else:
         names = _add_labels_and_weights(table, y, sample_weight, options, parent)
+        names_a_column = parent and any(map(parent.options.get, (*FEATURE_KEYS, "label_column")))
+        if is_list and not names_a_column and names == ["text", "label"]:
+            # These are the default columns. If the model named them, its children could not read
+            # files that have no header.
+            del options["text_column"], options["label_column"]
         with _temporary_file("table.csv") as path:
             table.write_csv(names, path)
             yield Prepared([str(path)], options, path)

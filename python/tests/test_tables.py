@@ -286,3 +286,13 @@ def test_a_label_of_texts_is_not_rewritten_to_fit_on_a_line(label):
     texts = ["red cup", "blue pan"] * 20
     with pytest.raises(BadInputError, match=r"row 1: the label .* has a line break or a NUL"):
         rotamax.train(texts, ["a b", label] * 20)
+
+
+def test_a_model_of_strings_can_start_a_job_on_raw_text_files(tmp_path):
+    texts, y = ["red cup", "blue pan"] * 20, ["cup", "pan"] * 20
+    (tmp_path / "rows.tsv").write_text("cup\tred cup\npan\tblue pan\n" * 20)
+    parent = rotamax.train(texts, y)
+    for model in parent, rotamax.train(texts, y, warm_start=parent):
+        assert (
+            rotamax.train(tmp_path / "rows.tsv", warm_start=model).evaluate(texts, y)["top1"] == 1
+        )

@@ -85,14 +85,6 @@ def _refusal(*data, **options) -> str:
     return ""
 
 
-@known_issue("parent-of-strings-refuses-raw-text-files")
-def test_parent_of_strings_refuses_raw_text_files():
-    parent = rotamax.train(["red cup", "blue pan"] * 20, ["cup", "pan"] * 20, threads=2)
-    Path("rows.tsv").write_text("cup\tred cup\npan\tblue pan\n" * 20)
-    refusal = _refusal("rows.tsv", warm_start=parent)
-    symptom("no column" in refusal, refusal)
-
-
 @known_issue("padded-column-name-is-refused")
 def test_padded_column_name_is_refused():
     frame = pd.DataFrame({" title": ["red cup", "blue pan"] * 20})
