@@ -19,18 +19,21 @@ saving, and so notices if they have grown.
 ## The seeds with `--split-laps`
 
 Seeds 81401699, 82102014, 82102629, 82102792, 82104846, 82110455 and 82114381 were reported as hangs, and so was 92000127
-after the fix above. None is one, and the disks play no part: `--tight-disks` only draws jobs of 60 class blocks. Each
+after the fix above. None stands still, and the disks play no part: `--tight-disks` only draws jobs of 60 class blocks. Each
 has 60 split laps in an epoch. They were combined one after another, in six of the eight on a single node, because
 the nodes have the least memory that admits the job. A result was accepted at least every 22 s, and in five of the seven
 old seeds every 5 s.
 
-The checker's estimate was wrong. It allowed a `Combine` of two parts four pieces of work, and left out reading the
-class block and its parts and saving the result. Where a piece took 250 ms, a `Combine` took 9 to 11 of them on the nodes
-that ran most. The estimate is now 9. That alone left no margin over the mean, and an epoch of 242 s failed where 240 s were
-allowed. So a quarter is added. In that case the limit between two commits has gone from 165 s to 285 s. To excuse no stall by that, the extra time has a new condition that is measured:
+The checker allows a `Combine` of two parts four pieces of work. Where a piece took 250 ms, a `Combine` took 9 to 11 of
+them on the nodes that ran most, because it also reads the class block and its parts and saves the result.
+
+**A failed attempt.** The estimate was raised to 9, and a quarter was added when an epoch of 242 s failed where 240 s
+were allowed. That took one case's limit between two commits from 165 s to 285 s. A second reader found that a scheduler
+that is slow at combining would then pass, so the limit was put back. What stays is one more condition on extra time:
 some result must have been accepted in the last minute.
 
-`a_job_that_is_slow_at_combining_its_split_laps_is_not_taken_for_a_hang` fails with the old estimate.
+So this part is open, as [`split-laps-combine-too-slowly`](../../docs/known-issues.md#shown-in-the-simulator).
+`split_laps_are_combined_in_time_on_a_node_with_the_least_memory` shows it, and is expected to fail.
 
 Seed 93001547 then showed work that was repeated with no fault. A part's only copy had gone to another node's disk, the
 writer's report overtook that node's, and the leader took the part for lost. A result now gets one heartbeat for its

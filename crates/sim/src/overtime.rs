@@ -3,8 +3,8 @@
 //! A few scenarios have so much work for a slow node that no scheduler could finish within the usual
 //! timeout. Their jobs get extra time, but only while all of these hold:
 //!
-//! - An epoch has been committed in the last minute. If laps are split, the time that this should add
-//!   to one epoch of the slowest node is added to the minute, and a quarter more for chance.
+//! - An epoch has been committed in the last minute. If laps are split, the time that this adds to
+//!   one epoch of the slowest node is added to the minute.
 //! - A class block, or a part of one, has been accepted in the last minute, however laps are split.
 //! - Some node has been busy for at least half of the time, so the wait is for work.
 //! - No work has been repeated in the extra time, or in the minute before it.
@@ -60,7 +60,7 @@ impl Overtime {
             busy_at_first: busy_times(),
             deadline: now() + 2 * nodes.iter().map(work_left).max().unwrap_or(Duration::ZERO),
             longest_between_commits: LONGEST_BETWEEN_COMMITS
-                + for_splitting.max().unwrap_or_default() * 5 / 4,
+                + for_splitting.max().unwrap_or_default(),
             commits: 0,
             last_commit: now(),
             results: (0, now()),
@@ -130,8 +130,7 @@ impl EpochWork {
     /// block, returning to the slice in which it began, and writing each copy.
     ///
     /// It may also be the only node with the memory to combine parts, for one lap at a time. That
-    /// takes a piece of work to read the class block and one to begin, two to read and add each part,
-    /// one to finish, and two to write and sync the result.
+    /// takes a piece of work to begin, one for each part, and one to finish.
     fn estimate(records: &JobRecords, node: &NodePlan, nodes: usize) -> Self {
         let (job, layout) = (&records.job, records.job.needs.footprint.layout());
         let once_in_a_lap = f64::from(2 + job.plan.replicas);
@@ -139,7 +138,7 @@ impl EpochWork {
         let threads = (node.slice_budget / layout.runner_bytes()).clamp(1, node.threads.into());
         let pieces_in_a_lap = (1.0 + once_in_a_lap / nodes as f64) / threads as f64;
         let parts = job.split_laps.iter().map(|&parts| f64::from(parts));
-        let pieces_for_splitting = parts.map(|n| (n - 1.0) * pieces_in_a_lap + 2.0 * n + 5.0);
+        let pieces_for_splitting = parts.map(|n| (n - 1.0) * pieces_in_a_lap + n + 2.0);
         // The mean of `random::up_to` is a third of its limit.
         let piece = node.longest_work / 3;
         Self {
