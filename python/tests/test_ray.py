@@ -111,6 +111,8 @@ def test_the_example_runs_under_ray_job_submit(raylets, catalogue, tmp_path):
     (tmp_path / "retrain.py").write_text(examples("ray.md")["A whole retrain"])
     submit = [Path(sys.executable).with_name("ray"), "job", "submit"]
     submit += ["--address", f"http://{raylets.webui_url}"]
+    # Ray refuses jobs until its agents have started, which takes a while on a busy machine.
+    eventually(lambda: subprocess.run([*submit, "--", "true"], timeout=300).returncode == 0)
     script = f"cd {tmp_path} && {sys.executable} retrain.py"
     subprocess.run([*submit, "--", "sh", "-c", script], check=True, timeout=300)
     assert files(tmp_path / "model") == files(catalogue.model)
