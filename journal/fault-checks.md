@@ -531,3 +531,25 @@ The later changes, up to e374dea, were read in the same way, together with the t
 
 The random scenarios did change. They draw from 31 faults and not 22, so each old one is rarer. More jobs read shared files, and some clusters forget a node within seconds.
 So a seed from an earlier section no longer gives the run that is described there.
+
+## The review of the changes since 1be4038
+
+A second reader, who had not written it, read each changed fault test and each test that replaced an expected failure. Nobody planted a bug.
+Of the 19 removed expected failures of etcd, the queue and the disks, 17 pass unchanged, and the fixes rightly take away the set-up of the other two.
+Ten removed cases of `test_remainders.py` pass unchanged too.
+
+| The change | Is the new one as strict? |
+|---|---|
+| The crowd of silent callers sends 400 different greetings, without a valid pass | Yes, for strangers. Copies no longer take a place, so the old crowd would fill none. The 400, the 5 s and the 1 s are the same, and the oldest must still give way. But the client now goes first by its pass. No test has a crowd with valid passes, which a revoked user can make |
+| The simulator's `measure` calls admission's `Measured::of_pieces` | Nearly. It already shared `Measured::new`, and now shares the adding up of files too. So the new `admission_measures_what_the_simulator_expects` checks that a real run has the pieces that the simulator expects, but **compares the formula with itself**, and bounds the catalogue only from above. Too low a figure should still stop a job on tight disks. Too high a one would pass |
+| Committed normalizers are final, in both checkers | Stricter |
+| The test of a thousand nodes fails if its job ends before the first commit | Stricter. It used to wait for ever |
+| The simulator cancels a job that waits for an input whose copies are all damaged | Looser, as the new behaviour needs: only if the simulator knows of the damage and the status names it |
+| The tests of etcd members that return | Yes, except that they wait 60 s for all members to have a write, where the old ones waited 20 s |
+| The tests of the queue's priorities and of advised memory | Yes. Two are now unit tests with the same assertions, and one search ends at 1 MiB on three nodes, and not 0.5 MiB on two |
+| The test of full file systems | **No,** at first: it had lost its first set-up. 68c30653 added large disks to it |
+| Hung source files: 24, and not 60 | Yes. That is still more threads than the nodes may abandon, and it also checks the jobs that are left hanging |
+| Replayed greetings: 300 callers and 1 s, and not 400 and 10 s | Yes. That is well past the 0.2 s after which a handshake counts as stalled, and there are four kinds of crowd |
+| A command by name gives up in time | **No,** at first: only the library was tested. The test of the real command is back, in `test_fixed.py` |
+| A useful tiny column is scaled up | **No:** its test rows have no spikes. That case is the known issue `spikes-in-a-useful-tiny-column-give-extreme-scores` |
+| The other tests of input, learning, twin nodes, shared paths, exports, slow links and recovery | Yes, or stricter |

@@ -10,3 +10,6 @@ already saved the new nodes and started etcd.
 **Tests.** `a_node_refuses_a_folder_of_another_version_and_leaves_it_alone`.
 
 **Cost.** Each `cluster up` lists the nodes' folders once.
+
+**Left.** Without node folders only etcd's records show the version, and they are read later. That is the known issue
+`old-records-are-refused-after-the-settings-change`.

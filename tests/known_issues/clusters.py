@@ -18,8 +18,8 @@ PROGRAM = Path(os.environ.get("ROTAMAX", ROOT / "target/release/rotamax")).resol
 # No step of a set-up takes this long, even on a busy machine.
 LIMIT_SECONDS = 300
 KIB, MIB = 1 << 10, 1 << 20
-# The exit status of a job that does not fit, and that of a command which `attempt` has stopped.
-REFUSED, STOPPED = 3, 124
+# The exit status of a job that does not fit.
+REFUSED = 3
 # With these options of `cluster up`, a busy machine does not make a node look dead.
 PATIENT = ["--set", "failure-timeout=10s", "--set", "etcd-lease=10s"]
 MEMBERS = ["etcd-0", "etcd-1", "etcd-2"]
@@ -60,18 +60,12 @@ def run(*arguments) -> dict:
     return json.loads(outcome.output)
 
 
-def within(seconds: float, look):
-    """Returns the first true value of `look()`, or its last value once the time is up."""
-    deadline = time.monotonic() + seconds
-    while not (found := look()) and time.monotonic() < deadline:
-        time.sleep(0.2)
-    return found
-
-
 def eventually(that: str, look):
     """Returns the first true value of `look()`. If there is none, the set-up has failed."""
-    found = within(LIMIT_SECONDS, look)
-    assert found, f"it never happened that {that}"
+    deadline = time.monotonic() + LIMIT_SECONDS
+    while not (found := look()):
+        assert time.monotonic() < deadline, f"it never happened that {that}"
+        time.sleep(0.2)
     return found
 
 
@@ -94,12 +88,6 @@ def size_in(pattern: str, message: str) -> int:
     found = re.search(pattern.format(r"([\d.]+) ?(B|KiB|MiB|GiB)"), " ".join(message.split()))
     assert found, message
     return math.ceil(float(found[1]) * KIB ** ["B", "KiB", "MiB", "GiB"].index(found[2]))
-
-
-def describe(job: dict) -> str:
-    """A job's status in a few words."""
-    reason = job["error"]["message"] if job["error"] else job["waiting_for"]
-    return f"job {job['job']} is {job['state']} at epoch {job['committed_epoch']} ({reason})"
 
 
 def write_connection(path: Path, addresses: list[str]) -> Path:
@@ -126,7 +114,6 @@ class Cluster:
     """What both kinds of cluster share. `connection` is the value for `--cluster`."""
 
     connection: Path
-    _clean_up: ExitStack
 
     def attempt(self, *arguments, **limit) -> Outcome:
         return attempt(*arguments, "--cluster", self.connection, **limit)
@@ -139,60 +126,14 @@ class Cluster:
         that = f"{arguments} is answered"
         return json.loads(eventually(that, lambda: self.attempt(*arguments, "--json").output))
 
-    def job(self, job) -> dict:
-        return self.ask("status", job)
-
-    def begin_job(self, *arguments) -> int:
-        """Leaves `submit` running, and returns the job's number as soon as it has one."""
-        name = f"job-{time.monotonic_ns()}"
-        command = [PROGRAM, "submit", *arguments, "--name", name, "--cluster", self.connection]
-        client = self._spawn(command, Path("submit.log"))
-
-        def find():
-            has_ended = client.poll() is not None
-            found = [job["job"] for job in self.ask("jobs")["jobs"] if job["name"] == name]
-            assert found or not has_ended, Path("submit.log").read_text()
-            return found
-
-        return eventually("the job is submitted", find)[0]
-
-    def follow(self, job: int, until=lambda _: False, seconds=None) -> dict:
-        """Returns the job's status once it has ended or `until` holds of it.
-
-        With `seconds` it returns the last status after that time. Without, one of the two must
-        happen.
-        """
-        seen = []
-
-        def is_there():
-            seen[:] = [self.job(job)]
-            return seen[0]["state"] in ("done", "failed", "cancelled") or until(seen[0])
-
-        assert within(seconds or LIMIT_SECONDS, is_there) or seconds, describe(seen[0])
-        return seen[0]
-
-    def _spawn(self, command: list, log: Path, **options) -> subprocess.Popen:
-        with open(log, "a") as file:
-            process = subprocess.Popen(
-                list(map(str, command)),
-                stdin=subprocess.DEVNULL,
-                stdout=file,
-                stderr=file,
-                **options,
-            )
-        self._clean_up.callback(process.wait)
-        self._clean_up.callback(process.kill)
-        return process
-
 
 class LocalCluster(Cluster):
     """The cluster of `rotamax cluster up`, with three etcd members and TLS.
 
-    Its processes are called node-N and etcd-N. One that `kill` has ended can be started by itself.
+    Its processes are called node-N and etcd-N.
     """
 
     def __init__(self, clean_up: ExitStack, folder: Path, nodes: int, memory: str, options):
-        self._clean_up, self._commands = clean_up, {}
         self.connection = self.folder = folder
         self.nodes = [f"node-{number}" for number in range(nodes)]
         clean_up.callback(self.attempt, "cluster", "down")
@@ -207,34 +148,13 @@ class LocalCluster(Cluster):
         self.kill(*self.nodes)
         self.up(*options)
 
-    def pid(self, name: str) -> int:
-        return int((self.folder / f"pids/{name}.pid").read_text())
-
-    def disk(self, name: str) -> Path:
-        return self.folder / ("etcd" if name in MEMBERS else "nodes") / name
-
-    def logs(self) -> str:
-        """All that the nodes have logged."""
-        paths = self.folder.glob("logs/node-*.log")
-        return "".join(path.read_text(errors="replace") for path in paths)
-
-    def kill(self, *names: str):
-        """Ends running processes at once, and waits until they and their etcd have gone."""
-        pids = []
-        for name in names:
-            pids.append(self.pid(name))
-            self._commands[name] = _command_line(pids[-1])
-            assert str(self.folder) in " ".join(self._commands[name]), f"{name} is not running"
-            os.killpg(pids[-1], signal.SIGKILL)
-            if name in MEMBERS:
-                pids.append(int((self.disk(name) / "etcd.pid").read_text()))
-        eventually(f"{names} end", lambda: all(map(_has_ended, pids)))
-
-    def start(self, *names: str, options=()):
-        for name in names:
-            command, log = [*self._commands[name], *options], self.folder / f"logs/{name}.log"
-            process = self._spawn(command, log, start_new_session=True)
-            (self.folder / f"pids/{name}.pid").write_text(f"{process.pid}\n")
+    def kill(self, *nodes: str):
+        """Ends running nodes at once, and waits until they have gone."""
+        pids = [int((self.folder / f"pids/{node}.pid").read_text()) for node in nodes]
+        for node, pid in zip(nodes, pids, strict=True):
+            assert str(self.folder) in " ".join(_command_line(pid)), f"{node} is not running"
+            os.killpg(pid, signal.SIGKILL)
+        eventually(f"{nodes} end", lambda: all(map(_has_ended, pids)))
 
     def etcdctl(self, member: str, *arguments) -> str | None:
         """What one member answers, or None if the request fails."""
@@ -249,48 +169,33 @@ class LocalCluster(Cluster):
 class PlainCluster(Cluster):
     """Nodes that are started by hand without TLS, and one etcd that rotamax does not manage.
 
-    A test can read and relay its traffic, and can signal the `processes`, which are kept by name.
+    A test can read and relay its traffic.
     """
 
-    def __init__(self, clean_up: ExitStack, folder: Path, nodes: int, etcd_options, node_options):
-        self._clean_up, self.folder, self.processes, self._commands = clean_up, folder, {}, {}
+    def __init__(self, clean_up: ExitStack, folder: Path, nodes: int):
+        self._clean_up, self.folder, self.processes = clean_up, folder, {}
         folder.mkdir()
         self.etcd, peer, *self.addresses = (self.reserve_address() for _ in range(nodes + 2))
         etcd = ["etcd", "--data-dir", folder / "etcd", f"--initial-cluster=default=http://{peer}"]
         etcd += [f"--{it}-client-urls=http://{self.etcd}" for it in ("listen", "advertise")]
         etcd += [f"--{it}-peer-urls=http://{peer}" for it in ("listen", "initial-advertise")]
-        self._commands["etcd"] = [*etcd, *etcd_options]
+        self._start("etcd", etcd)
         for number, address in enumerate(self.addresses):
             name = f"node-{number}"
             node = [PROGRAM, "node", "--dir", folder / name, "--name", name, "--host", name]
             node += ["--etcd", self.etcd, "--listen", address, "--memory", "256MiB", "--threads", 1]
-            self._commands[name] = [*node, *node_options]
-        self.nodes = list(self._commands)[1:]
-        for name in self._commands:
-            self.start(name)
+            self._start(name, node)
         self.connection = write_connection(folder / "connection.toml", self.addresses)
         eventually("every node is up", lambda: self._count_nodes_up() == nodes)
 
-    def start(self, name: str, **changed):
-        """Starts a process. `changed` gives some of its options other values, as in `dir=...`."""
-        command = list(self._commands[name])
-        for option, value in changed.items():
-            command[command.index(f"--{option}") + 1] = value
-        # Like Python, the process then ignores the signal for a file that has reached its limit.
-        log = self.folder / f"{name}.log"
-        self.processes[name] = self._spawn(command, log, restore_signals=False)
-
-    def kill(self, *names: str):
-        for name in names:
-            self.processes[name].kill()
-            self.processes[name].wait()
-
-    def log(self, name: str) -> str:
-        return (self.folder / f"{name}.log").read_text(errors="replace")
-
-    def etcdctl(self, *arguments, stdin: str = "") -> subprocess.CompletedProcess:
-        command = ["etcdctl", "--endpoints", self.etcd, "--command-timeout=60s", *arguments]
-        return subprocess.run(command, input=stdin, capture_output=True, text=True)
+    def _start(self, name: str, command: list):
+        with open(self.folder / f"{name}.log", "a") as log:
+            process = subprocess.Popen(
+                list(map(str, command)), stdin=subprocess.DEVNULL, stdout=log, stderr=log
+            )
+        self._clean_up.callback(process.wait)
+        self._clean_up.callback(process.kill)
+        self.processes[name] = process
 
     def reserve_address(self) -> str:
         """Binds a port without listening on it.

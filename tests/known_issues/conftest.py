@@ -49,8 +49,8 @@ def local_cluster(folder, clean_up):
 def plain_cluster(folder, clean_up):
     """Starts a `PlainCluster` when it is called."""
 
-    def start(nodes=2, etcd_options=(), node_options=()) -> PlainCluster:
+    def start(nodes=2) -> PlainCluster:
         where = folder / f"cluster-{next(_serials)}"
-        return PlainCluster(clean_up, where, nodes, etcd_options, node_options)
+        return PlainCluster(clean_up, where, nodes)
 
     return start

@@ -1,0 +1,51 @@
+"""Open bugs that only large inputs show."""
+
+from pathlib import Path
+
+from . import known_issue, symptom
+from .clusters import MIB, PATIENT, REFUSED, attempt, size_in, write_table
+
+
+@known_issue("long-validation-text-is-refused")
+def test_long_validation_text_is_refused(local_cluster):
+    cluster = local_cluster(nodes=2, memory="256MiB", options=PATIENT)
+    rows = [(f"c{row % 2}", f"item w{row % 2}") for row in range(200)]
+    text = " ".join(f"k0w{word % 3000}" for word in range(100_000))
+    write_table("rows.csv", "label,text", [*rows, ("c0", text)])
+    job = ["submit", "rows.csv", "--epochs", 1, "--wait"]
+    cluster.run(*job)
+    outcome = cluster.attempt(*job, "--validation", "rows.csv")
+    assert outcome.status in (0, REFUSED), outcome.error
+    symptom(outcome.status == REFUSED, outcome.error)
+
+
+@known_issue("early-advice-is-not-enough")
+def test_early_advice_is_not_enough(local_cluster):
+    cluster = local_cluster(nodes=2, memory="64MiB", options=PATIENT)
+    # The long row cannot be parsed, so nothing shows yet what training needs.
+    long_row = "0" + "".join(f" {index}:1" for index in range(1, 600_000))
+    rows = [f"{row % 500} {row + 1}:1" for row in range(1000)]
+    Path("rows.svm").write_text("\n".join([*rows, long_row, long_row, ""]))
+    job = ["submit", "rows.svm", "--exact", "--block-width", 32, "--epochs", 1]
+    first = cluster.attempt(*job)
+    assert first.status == REFUSED and "to count its rows" in first.error, first.error
+    advice = size_in("cannot fit: .*--memory {}", first.error)
+    cluster.restart("--memory", f"{advice // MIB + 1}MiB")
+    second = cluster.attempt(*job)
+    assert second.status in (0, REFUSED), second.error
+    symptom(second.status == REFUSED and "--memory" in second.error, second.error)
+
+
+@known_issue("tune-does-not-warn-of-copies-in-many-rows")
+def test_tune_does_not_warn_of_copies_in_many_rows():
+    texts = [" ".join(f"k{text}x{word}" for word in range(10)) for text in range(100)]
+    write_table("rows.csv", "label,text", ((row % 2, texts[row % 100]) for row in range(100_000)))
+
+    def warns(memory: str) -> bool:
+        options = ["--try", "C=1,2", "--hold-out", 2, "--epochs", 1, "--threads", 2]
+        outcome = attempt("tune", "rows.csv", *options, "--memory", memory, "--out", memory)
+        assert outcome.status == 0, outcome.error
+        return "held out together" in " ".join(outcome.error.split())
+
+    assert warns("2GiB")
+    symptom(not warns("96MiB"), "there is no warning with less memory")

@@ -1,0 +1,38 @@
+"""Open bugs with what an earlier release has left."""
+
+import json
+import shutil
+from pathlib import Path
+
+from . import known_issue, symptom
+from .clusters import PATIENT, ROOT, attempt, eventually, run
+
+OLD_MODELS = ROOT / "crates/model/tests"
+
+
+@known_issue("warm-start-forgets-a-rounded-label")
+def test_warm_start_forgets_a_rounded_label():
+    parent, rows = OLD_MODELS / "format-3/numbers", OLD_MODELS / "format-1/numbers.svm"
+    Path("rows.svm").write_text(("\n" + rows.read_text()).replace("\n0 ", "\n3E-401 ").lstrip())
+    assert "3E-401" in Path("rows.svm").read_text()
+    old, new = (run("evaluate", parent, path)["log_loss"] for path in (rows, "rows.svm"))
+    assert old == new, "the parent does not read that label as its class 0"
+    options = ["--warm-start", parent, "--threads", 2, "--no-save"]
+    old, new = (run("train", path, *options)["epochs"][0]["loss"] for path in (rows, "rows.svm"))
+    symptom(new > 1.01 * old, f"the child starts at a loss of {new:.2f}, and not {old:.2f}")
+
+
+@known_issue("old-records-are-refused-after-the-settings-change")
+def test_old_records_are_refused_after_the_settings_change(local_cluster):
+    cluster, key = local_cluster(nodes=2, options=PATIENT), "rotamax/history"
+    cluster.kill(*cluster.nodes)
+    get = ["etcd-0", "get", key, "--print-value-only"]
+    record = json.loads(eventually("etcd answers", lambda: cluster.etcdctl(*get)))
+    old = json.dumps(record | {"version": 2})
+    eventually("etcd has the old record", lambda: cluster.etcdctl("etcd-0", "put", key, old))
+    shutil.rmtree(cluster.folder / "nodes")
+    settings = cluster.folder / "cluster.json"
+    before = settings.read_text()
+    outcome = attempt("cluster", "up", "--dir", cluster.folder, "--nodes", 3)
+    assert outcome.status != 0 and "version 2" in outcome.error, outcome.error
+    symptom(settings.read_text() != before, f"cluster.json has changed: {outcome.error}")
