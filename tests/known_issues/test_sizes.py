@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from . import known_issue, symptom
-from .clusters import MIB, PATIENT, REFUSED, attempt, size_in, write_table
+from .clusters import MIB, PATIENT, REFUSED, attempt, run, size_in, write_table
 
 
 @known_issue("long-validation-text-is-refused")
@@ -49,3 +49,18 @@ def test_tune_does_not_warn_of_copies_in_many_rows():
 
     assert warns("2GiB")
     symptom(not warns("96MiB"), "there is no warning with less memory")
+
+
+@known_issue("compact-holds-the-vocabulary")
+def test_compact_holds_the_vocabulary():
+    # The memory goes to the terms' names, so a few long terms do what many short ones do.
+    with open("rows.tsv", "w") as file:
+        for row in range(6000):
+            words = (f"w{20 * row + word:0199}" for word in range(20))
+            print(f"c{row % 4}", " ".join(words), sep="\t", file=file)
+    options = ["--ngrams", 3, "--min-count", 1, "--epochs", 1, "--threads", 2]
+    assert run("train", "rows.tsv", *options, "--out", "model")["features"] > 300_000
+    outcome = attempt("compact", "model", "--out", "model.rmx")
+    assert outcome.status == 0, outcome.error
+    peak = outcome.peak_memory_bytes
+    symptom(peak > 256 * MIB, f"`compact` took {peak // MIB} MiB")
