@@ -545,11 +545,25 @@ Ten removed cases of `test_remainders.py` pass unchanged too.
 | Committed normalizers are final, in both checkers | Stricter |
 | The test of a thousand nodes fails if its job ends before the first commit | Stricter. It used to wait for ever |
 | The simulator cancels a job that waits for an input whose copies are all damaged | Looser, as the new behaviour needs: only if the simulator knows of the damage and the status names it |
-| The tests of etcd members that return | Yes, except that they wait 60 s for all members to have a write, where the old ones waited 20 s |
-| The tests of the queue's priorities and of advised memory | Yes. Two are now unit tests with the same assertions, and one search ends at 1 MiB on three nodes, and not 0.5 MiB on two |
+| The tests of etcd members that return | At first they gave a member of another history 60 s to catch up, where the old ones gave it 20 s. 063be188 put that back |
+| The tests of the queue's priorities and of advised memory | Yes. Two are now unit tests with the same assertions, and one search runs on three nodes and not two. It ended at 1 MiB, until bbffda02 put back 0.5 MiB |
+| The simulator's limit between commits with split laps | **No:** it was wider, so it [was put back](bugs/tight-disks-stall-jobs.md#the-seeds-with---split-laps) |
 | The test of full file systems | **No,** at first: it had lost its first set-up. 68c30653 added large disks to it |
 | Hung source files: 24, and not 60 | Yes. That is still more threads than the nodes may abandon, and it also checks the jobs that are left hanging |
 | Replayed greetings: 300 callers and 1 s, and not 400 and 10 s | Yes. That is well past the 0.2 s after which a handshake counts as stalled, and there are four kinds of crowd |
 | A command by name gives up in time | **No,** at first: only the library was tested. The test of the real command is back, in `test_fixed.py` |
 | A useful tiny column is scaled up | **No:** its test rows have no spikes. That case is the known issue `spikes-in-a-useful-tiny-column-give-extreme-scores` |
 | The other tests of input, learning, twin nodes, shared paths, exports, slow links and recovery | Yes, or stricter |
+
+### What those fixes cost
+
+1be4038 and da4e80ae ran in turns on an idle machine of 32 cores, five times each. These are medians and ranges, in seconds.
+The numbered data is `synth --rows 1000000 --classes 2000 --features 100000`, and the text is the titles of
+`synth --listings --rows 500000 --classes 2000`.
+
+| | 1be4038 | da4e80ae |
+|---|---|---|
+| `train` on the numbered data | 1.88 (1.78 to 2.29) | 1.94 (1.83 to 2.11) |
+| `train` on the text | 4.50 (4.47 to 4.93) | 4.70 (4.27 to 4.81) |
+| The numbered data on four local nodes, each of 1 GiB and four threads | 3.90 (3.87 to 4.01) | 4.07 (3.88 to 4.32) |
+| Processor time of all three | 149.5 (146.3 to 155.4) | 147.8 (146.0 to 157.7) |
