@@ -25,3 +25,11 @@ queue. With shorter bursts it carried 480 KB/s, so a client's sockets now send a
 
 **The cost.** A client makes more system calls, and the protocol has the repeated go-ahead. A user can hold their own share of a node with an eighth of the
 traffic that it took before, and a client that stops reading is dropped after 24 s in place of 3 s.
+
+## What is left
+
+`evaluate JOB` failed in two later runs over a link of 4 Mbit/s with a queue of 0.1 s. Only clients' sockets have the
+limit of 24 KiB. The nodes' replies still stall at the link's queue, so the client gives up on them and sends its batches
+again. With every burst on the link capped, four runs took 17 to 20 s. Without that, they took from 28 s to over two
+minutes. The fix to try is the same limit on a node's sockets to clients. The simulator has no such queue, so its test
+needs real sockets and `tc`.
