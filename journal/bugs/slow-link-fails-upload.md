@@ -19,17 +19,13 @@ query's time to score cannot be told from its time on the link, and a large clus
 
 A connection also stuck at 36 KB/s on a link of 4 Mbit/s, because Linux sent bursts that were longer than the link's
 queue. With shorter bursts it carried 480 KB/s, so a client's sockets now send at most 24 KiB at a time.
+That was not enough: the nodes' replies stalled in the same way, and `evaluate JOB` took from 28 s to over two minutes, or
+failed. Nodes now answer clients in bursts as short, and three runs took 16 to 20 s. A node without TLS cannot tell a
+client from a node, and still sends long bursts.
 
 **The tests.** `a_slow_link_carries_an_upload_a_query_and_a_download` and
-`a_paused_node_is_still_passed_over_on_a_slow_link`, in `crates/sim/tests/regressions/slow_links.rs`.
+`a_paused_node_is_still_passed_over_on_a_slow_link`, in `crates/sim/tests/regressions/slow_links.rs`, and
+`a_node_answers_a_client_in_short_bursts`, in `crates/transport/tests/sockets.rs`.
 
-**The cost.** A client makes more system calls, and the protocol has the repeated go-ahead. A user can hold their own share of a node with an eighth of the
+**The cost.** Clients, and nodes that answer them, make more system calls, and the protocol has the repeated go-ahead. A user can hold their own share of a node with an eighth of the
 traffic that it took before, and a client that stops reading is dropped after 24 s in place of 3 s.
-
-## What is left
-
-`evaluate JOB` failed in two later runs over a link of 4 Mbit/s with a queue of 0.1 s. Only clients' sockets have the
-limit of 24 KiB. The nodes' replies still stall at the link's queue, so the client gives up on them and sends its batches
-again. With every burst on the link capped, four runs took 17 to 20 s. Without that, they took from 28 s to over two
-minutes. The fix to try is the same limit on a node's sockets to clients. The simulator has no such queue, so its test
-needs real sockets and `tc`.

@@ -183,6 +183,7 @@ impl Acceptor {
         session.set_buffer_limit(Some(WRITE_BYTES));
         if caller != Caller::Node {
             socket.limit_read_ahead(CLIENT_READ_AHEAD_BYTES);
+            socket.limit_bursts();
             session.set_buffer_limit(Some(CLIENT_WRITE_BYTES));
         }
         Ok((Box::new(stream), caller))

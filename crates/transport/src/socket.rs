@@ -55,6 +55,8 @@ pub(crate) struct Socket {
     ahead: Vec<u8>,
     consumed: usize,
     read_ahead_bytes: usize,
+    /// Whether the way to the peer may be slow, so that no burst may be long.
+    may_be_slow: bool,
     /// How many more bytes the peer may send before it is authenticated, or `None` once it is.
     allowance: Option<usize>,
 }
@@ -65,6 +67,7 @@ impl Socket {
         retransmit_sooner(&stream);
         Ok(Self {
             stream,
+            may_be_slow: link.may_be_slow,
             link,
             reading: ThrottleWait::default(),
             writing: ThrottleWait::default(),
@@ -83,6 +86,11 @@ impl Socket {
     /// Lowers how much is read at once.
     pub fn limit_read_ahead(&mut self, bytes: usize) {
         self.read_ahead_bytes = bytes;
+    }
+
+    /// Sends only short bursts from now on, because the peer's own link may be slow.
+    pub fn limit_bursts(&mut self) {
+        self.may_be_slow = true;
     }
 
     pub fn trusted(mut self) -> Self {
@@ -189,14 +197,14 @@ impl AsyncWrite for Socket {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         ready!(self.writing.poll(cx));
-        let may_be_slow = self.link.may_be_slow;
-        let mut room = if may_be_slow { BURST_BYTES } else { self.link.outgoing.quantum_bytes() };
+        let quantum = self.link.outgoing.quantum_bytes();
+        let mut room = if self.may_be_slow { quantum.min(BURST_BYTES) } else { quantum };
         let mut turn = [IoSlice::new(&[]); 16];
         for (taken, slice) in turn.iter_mut().zip(slices) {
             *taken = IoSlice::new(&slice[..slice.len().min(room)]);
             room -= taken.len();
         }
-        let bytes = ready!(match may_be_slow {
+        let bytes = ready!(match self.may_be_slow {
             true => poll_send_burst(&self.stream, cx, &turn),
             false => Pin::new(&mut self.stream).poll_write_vectored(cx, &turn),
         })?;

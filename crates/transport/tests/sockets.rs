@@ -1,6 +1,10 @@
 //! Real sockets on loopback: who gets in, what strangers can do, and whether a rate limit holds.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    os::fd::{AsRawFd, RawFd},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::future::join_all;
 use rotamax_runtime::{Connection, Network, PIECE_BYTES, Stream};
@@ -280,4 +284,62 @@ async fn a_user_who_holds_every_place_gives_one_up_to_another() {
     let held = join_all((0..20).map(|_| call(&bob, Link::new(None), &address))).await;
     assert_eq!(held.iter().flatten().count(), 8);
     assert!(call(&ann, Link::new(None), &address).await.is_some());
+}
+
+/// Returns the size of the packets in which a long answer reaches this caller. On loopback, each burst
+/// is one packet.
+async fn burst_bytes(credentials: &Credentials, caller: Role) -> u32 {
+    const ANSWER_BYTES: u32 = 16 << 20;
+    let tls = ServerTls::new(credentials).unwrap();
+    let any_port = "127.0.0.1:0".parse().unwrap();
+    let listener = Listener::bind(any_port, Some(tls), Link::new(None)).unwrap();
+    let node_address = listener.address().to_string();
+    tokio::spawn(listener.run(|mut stream, _| async move {
+        stream.write_all(&pattern(ANSWER_BYTES)).await.unwrap();
+        stream.flush().await.unwrap();
+        std::future::pending().await
+    }));
+
+    // The call goes through a relay, whose socket the test can ask.
+    let relay = tokio::net::TcpListener::bind(any_port).await.unwrap();
+    let relay_address = relay.local_addr().unwrap().to_string();
+    let mut to_node = TcpStream::connect(node_address).await.unwrap();
+    let descriptor = to_node.as_raw_fd();
+    let pass_on = async {
+        let (mut to_caller, _) = relay.accept().await.unwrap();
+        tokio::io::copy_bidirectional(&mut to_caller, &mut to_node).await
+    };
+    let read_answer = async {
+        let identity = credentials.identity(caller).unwrap();
+        let (mut stream, _) = call(&identity, Link::new(None), &relay_address).await.unwrap();
+        let (mut piece, mut longest) = (vec![0; 64 << 10], 0);
+        for _ in 1..ANSWER_BYTES as usize / piece.len() {
+            stream.read_exact(&mut piece).await.unwrap();
+            longest = longest.max(received_packet_bytes(descriptor));
+        }
+        longest
+    };
+    tokio::select! {
+        ended = pass_on => panic!("the relay ended: {ended:?}"),
+        longest = read_answer => longest,
+    }
+}
+
+fn received_packet_bytes(socket: RawFd) -> u32 {
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: zeros are a valid `tcp_info`, and the call writes at most `length` bytes to it.
+    unsafe {
+        let mut info = std::mem::zeroed::<libc::tcp_info>();
+        let place = (&raw mut info).cast();
+        assert_eq!(libc::getsockopt(socket, libc::SOL_TCP, libc::TCP_INFO, place, &mut length), 0);
+        info.tcpi_rcv_mss
+    }
+}
+
+/// A slow link's queue drops a burst that is longer than it, however often that is sent again.
+#[tokio::test]
+async fn a_node_answers_a_client_in_short_bursts() {
+    let (_folder, credentials) = credentials();
+    let bytes = burst_bytes(&credentials, Role::Client).await;
+    assert!(bytes <= 24 << 10, "a burst had {bytes} bytes");
 }
