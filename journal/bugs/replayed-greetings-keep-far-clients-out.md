@@ -8,13 +8,23 @@ never got in.
 **Options.** Thousands of places would take more memory than a small node has. Dropping copies alone does nothing against
 someone who changes a byte. Sharing by address alone fails against many addresses, and behind a proxy.
 
-**Fix.** rotamax's callers put a pass in their greeting: random bytes, and a hash of those and the authority's certificate,
-which no handshake shows. Callers with a pass go first, and callers without cannot abort them. A copy of a greeting or of a
-pass is dropped while the first is under way, so an overheard one holds one place. Within each kind, the address with most
-handshakes gives way. That protects browsers, and covers a revoked user, who can still make passes.
+**First fix.** rotamax's callers put a pass in their greeting, and went first. It was a hash of some random bytes and of the
+authority's certificate. But a revoked user still has that certificate, and any user could take every place: 300 of their
+greetings had a far caller's handshake aborted. By finishing a handshake now and then, they could also keep the others
+from ever counting as stalled, and so hold them for 10 s each.
 
-**Test.** `a_far_caller_keeps_its_place_while_strangers_replay_greetings`. The crowd in
+**Fix.** A pass is now the caller's certificate and their signature of the random bytes. The node judges it as it would
+judge the caller, so a revoked user is a stranger. Callers with a valid pass go first. Each user is one party and the nodes
+are another, and the party with the most handshakes gives way, as does the address with the most within a party. A copy of
+a greeting or of a pass is dropped while the first is under way. The web page's port ignores passes, since browsers have
+none. A hash keyed by the user's certificate would have been cheaper, but the nodes' certificate shows the first admin's.
+
+**Tests.** `a_far_caller_keeps_its_place_while_strangers_replay_greetings`,
+`a_far_caller_keeps_its_place_while_a_revoked_or_hostile_user_sends_greetings` and
+`a_user_who_finishes_some_handshakes_cannot_keep_all_the_other_places`. The crowd in
 `garbage_and_a_crowd_of_silent_callers_keep_nobody_out` now sends 400 different greetings, because copies take no place.
 
-**Cost.** A greeting has a pass of 61 bytes. A browser is not protected from a stranger at its own address or at hundreds of
-others, and if `ca.pem` is public, rotamax's callers have only that protection too.
+**Cost.** A greeting carries a certificate and a signature. Each connection costs its caller one more signature, and a
+client's costs the node two more checks of one. The certificate is masked with the authority's, so another user who
+overhears a greeting can read who is calling. A browser is not protected from a stranger at its own address or at hundreds
+of others.

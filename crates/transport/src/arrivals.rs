@@ -9,9 +9,10 @@
 //!    ready or being answered is dropped instead.
 //! 3. Its handshake runs.
 //!
-//! When there is no room, callers with a [pass](crate::greeting) come before those without, and then
-//! an address with few handshakes before one with many. Among equals the newest goes first, because
-//! a caller that has waited long has either given up or never meant to finish.
+//! When there is no room, callers with a valid [pass](crate::greeting) come before those without. Then
+//! a [`Party`] with few handshakes comes before one with many, and so does an address within a party.
+//! Among equals the newest goes first, because a caller that has waited long has either given up or
+//! never meant to finish.
 
 use std::{
     cmp::Reverse,
@@ -35,13 +36,13 @@ use tokio::{
     time::{Instant, Interval, MissedTickBehavior, interval, timeout},
 };
 
-use crate::greeting::{Greeting, MAX_GREETING_BYTES, PassKey};
+use crate::greeting::{Greeting, MAX_GREETING_BYTES, Pass, PassKey};
 
 /// The most connections that are silent or ready. A whole cluster calls a new leader at once.
 const MAX_WAITING: usize = 4096;
 const MAX_HANDSHAKES: usize = 256;
-/// A choice looks at no more origins than this, so that thousands of addresses do not slow it down.
-const ORIGINS_COMPARED: usize = MAX_HANDSHAKES;
+/// A choice looks at no more of a party's addresses than this, so that thousands do not slow it down.
+const ADDRESSES_COMPARED: usize = MAX_HANDSHAKES;
 /// The longest that a connection stays in each of the three lists.
 pub(crate) const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 /// If [`MAX_HANDSHAKES`] are under way and none has succeeded for this many pauses, they have stalled.
@@ -51,10 +52,19 @@ const PAUSE: Duration = Duration::from_millis(2);
 /// A silent connection's number, and the connection itself unless it has ended.
 type Spoken = (u64, Option<(Origin, Entry<TcpStream>)>);
 
-/// The callers that count as one. Those with passes sort last.
+/// The callers that have one share of the handshakes between them.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Party {
+    /// All who have no valid pass, such as browsers and revoked users.
+    Strangers,
+    /// The user whose name has this hash.
+    User(Digest),
+    Nodes,
+}
+
+#[derive(Clone, Copy)]
 struct Origin {
-    has_pass: bool,
+    party: Party,
     address: IpAddr,
 }
 
@@ -65,57 +75,80 @@ struct Entry<T> {
     item: T,
 }
 
-/// Some entries, by their origin and oldest first.
+/// The entries of one party, by their address and oldest first.
+struct Share<T> {
+    by_address: BTreeMap<IpAddr, VecDeque<Entry<T>>>,
+    count: usize,
+}
+
+/// Some entries, by their origin.
 struct List<T> {
-    by_origin: BTreeMap<Origin, VecDeque<Entry<T>>>,
+    shares: BTreeMap<Party, Share<T>>,
     greetings: BTreeSet<Digest>,
 }
 
 impl<T> List<T> {
     fn new() -> Self {
-        Self { by_origin: BTreeMap::new(), greetings: BTreeSet::new() }
+        Self { shares: BTreeMap::new(), greetings: BTreeSet::new() }
     }
 
     fn len(&self) -> usize {
         self.greetings.len()
     }
 
-    fn count(&self, origin: Origin) -> usize {
-        self.by_origin.get(&origin).map_or(0, VecDeque::len)
+    fn count_of(&self, party: Party) -> usize {
+        self.shares.get(&party).map_or(0, |share| share.count)
     }
 
-    fn push(&mut self, origin: Origin, entry: Entry<T>) {
+    fn count_from(&self, Origin { party, address }: Origin) -> usize {
+        let entries = self.shares.get(&party).and_then(|share| share.by_address.get(&address));
+        entries.map_or(0, VecDeque::len)
+    }
+
+    fn push(&mut self, Origin { party, address }: Origin, entry: Entry<T>) {
         self.greetings.insert(entry.greeting);
-        self.by_origin.entry(origin).or_default().push_back(entry);
+        let empty = Share { by_address: BTreeMap::new(), count: 0 };
+        let share = self.shares.entry(party).or_insert(empty);
+        share.by_address.entry(address).or_default().push_back(entry);
+        share.count += 1;
     }
 
     /// Removes the entry that `pop` takes from those of an origin, which must have one.
     fn take(
         &mut self,
-        origin: Origin,
+        Origin { party, address }: Origin,
         pop: fn(&mut VecDeque<Entry<T>>) -> Option<Entry<T>>,
     ) -> Entry<T> {
-        let entry = self.by_origin.get_mut(&origin).and_then(pop).expect("the origin has an entry");
-        if self.count(origin) == 0 {
-            self.by_origin.remove(&origin);
+        let share = self.shares.get_mut(&party).expect("the party has an entry");
+        let entry = share.by_address.get_mut(&address).and_then(pop).expect("the address has one");
+        share.count -= 1;
+        if share.count == 0 {
+            self.shares.remove(&party);
+        } else if share.by_address[&address].is_empty() {
+            share.by_address.remove(&address);
         }
         self.greetings.remove(&entry.greeting);
         entry
     }
 
     fn retain(&mut self, is_kept: impl Fn(&Entry<T>) -> bool) {
-        self.by_origin.retain(|_, entries| {
-            entries.retain(|entry| is_kept(entry) || !self.greetings.remove(&entry.greeting));
-            !entries.is_empty()
+        self.shares.retain(|_, share| {
+            share.by_address.retain(|_, entries| {
+                entries.retain(|entry| is_kept(entry) || !self.greetings.remove(&entry.greeting));
+                !entries.is_empty()
+            });
+            share.count = share.by_address.values().map(VecDeque::len).sum();
+            share.count > 0
         });
     }
 
     /// Returns the origin that is the first to give way, and the time of its oldest entry.
     fn weakest(&self) -> Option<(Origin, Instant)> {
-        let origins = self.by_origin.iter().take(ORIGINS_COMPARED);
-        let weakest =
-            origins.max_by_key(|(it, all)| (!it.has_pass, all.len(), Reverse(all[0].since)));
-        weakest.map(|(&origin, entries)| (origin, entries[0].since))
+        let (&party, share) = (self.shares.iter())
+            .max_by_key(|&(&party, it)| (party == Party::Strangers, it.count, Reverse(party)))?;
+        let (&address, entries) = (share.by_address.iter().take(ADDRESSES_COMPARED))
+            .max_by_key(|(_, entries)| (entries.len(), Reverse(entries[0].since)))?;
+        Some((Origin { party, address }, entries[0].since))
     }
 }
 
@@ -148,8 +181,15 @@ impl Arrivals {
         }
     }
 
-    /// Takes a new connection. If too many are waiting, an old one is closed.
-    pub fn add(&mut self, stream: TcpStream, address: IpAddr, key: PassKey) {
+    /// Takes a new connection. If too many are waiting, an old one is closed. `judge` is given the
+    /// pass in its greeting, if that has one.
+    pub fn add(
+        &mut self,
+        stream: TcpStream,
+        address: IpAddr,
+        key: PassKey,
+        judge: impl FnOnce(&Pass) -> Party + Send + 'static,
+    ) {
         if self.silent.len() + self.ready.len() >= self.most_waiting {
             self.close_one();
         }
@@ -157,9 +197,10 @@ impl Arrivals {
         self.next_number += 1;
         let listen = async move {
             let heard = timeout(HANDSHAKE_TIME, await_greeting(&stream, &key)).await;
-            let ready = heard.ok().and_then(Result::ok).map(|Greeting { has_pass, id }| {
+            let ready = heard.ok().and_then(Result::ok).map(|Greeting { pass, id }| {
+                let party = pass.as_ref().map_or(Party::Strangers, judge);
                 let entry = Entry { since: Instant::now(), greeting: id, item: stream };
-                (Origin { has_pass, address: network_of(address) }, entry)
+                (Origin { party, address: network_of(address) }, entry)
             });
             let _ = spoken.send((number, ready));
         };
@@ -167,10 +208,11 @@ impl Arrivals {
     }
 
     /// Closes a waiting connection. A silent one may yet show a pass, so those keep most of the room
-    /// unless all that are ready have shown one.
+    /// unless the one that would give way is a node's.
     fn close_one(&mut self) {
-        let least_silent =
-            |origin: Origin| self.most_waiting / 8 * if origin.has_pass { 1 } else { 7 };
+        let least_silent = |origin: Origin| {
+            self.most_waiting / 8 * if origin.party == Party::Nodes { 1 } else { 7 }
+        };
         match self.ready.weakest().filter(|&(origin, _)| self.silent.len() < least_silent(origin)) {
             Some((origin, _)) => drop(self.ready.take(origin, VecDeque::pop_front)),
             None => self.silent.pop_first().into_iter().for_each(|(_, oldest)| oldest.abort()),
@@ -214,13 +256,19 @@ impl Arrivals {
 
     /// Returns the origin whose turn it is, if any connection is ready.
     fn next_origin(&self) -> Option<Origin> {
-        let turn = self.ready.by_origin.iter().rev().take(ORIGINS_COMPARED).max_by_key(
-            |&(&origin, entries)| {
-                let newest = entries.back().map(|entry| entry.since);
-                (origin.has_pass, Reverse(self.handshakes.count(origin)), newest)
-            },
-        );
-        turn.map(|(&origin, _)| origin)
+        let (&party, share) = self.ready.shares.iter().max_by_key(|&(&party, share)| {
+            (
+                party != Party::Strangers,
+                Reverse(self.handshakes.count_of(party)),
+                Reverse(share.count),
+            )
+        })?;
+        let addresses = share.by_address.iter().rev().take(ADDRESSES_COMPARED);
+        let origins = addresses.map(|(&address, entries)| (Origin { party, address }, entries));
+        let turn = origins.max_by_key(|&(origin, entries)| {
+            (Reverse(self.handshakes.count_from(origin)), entries.back().map(|entry| entry.since))
+        });
+        turn.map(|(origin, _)| origin)
     }
 
     /// Returns whether a handshake may begin for this origin, and may abort another for it.
@@ -228,20 +276,26 @@ impl Arrivals {
     /// A handshake with a pass is not aborted only for being old. When a thousand nodes call at
     /// once, honest handshakes are slow because this thread is busy, and aborting them only makes
     /// more work. So a stall is counted in pauses, each of which lasts until every handshake that
-    /// can go on has had its turn.
+    /// can go on has had its turn. A user can prevent a stall by finishing a few handshakes, so one who
+    /// has more than their share gives way without it.
     fn make_room_for(&mut self, origin: Origin) -> bool {
         let is_full = self.handshakes.len() >= MAX_HANDSHAKES;
         let Some((weakest, started)) = self.handshakes.weakest().filter(|_| is_full) else {
             return true;
         };
-        let is_stalled = self.pauses_since_success.load(Relaxed) >= STALL_PAUSES
-            && started.elapsed() >= STALL_PAUSES * PAUSE;
-        let has_more = self.handshakes.count(weakest) > self.handshakes.count(origin) + 1;
-        let must_go = match (weakest.has_pass, origin.has_pass) {
-            (false, true) => true,
-            (false, false) => has_more || is_stalled,
-            (true, true) => is_stalled,
-            (true, false) => has_more && is_stalled,
+        let is_old = started.elapsed() >= STALL_PAUSES * PAUSE;
+        let is_stalled = is_old && self.pauses_since_success.load(Relaxed) >= STALL_PAUSES;
+        let [theirs, own] = [weakest, origin].map(|it| match weakest.party == origin.party {
+            true => self.handshakes.count_from(it),
+            false => self.handshakes.count_of(it.party),
+        });
+        let has_more = theirs > own + 1;
+        let must_go = match (weakest.party, origin.party) {
+            (Party::Strangers, Party::Strangers) => has_more || is_stalled,
+            (Party::Strangers, _) => true,
+            (_, Party::Strangers) => has_more && is_stalled,
+            (Party::User(_), _) => (has_more && is_old) || is_stalled,
+            (Party::Nodes, _) => is_stalled,
         };
         if must_go {
             self.handshakes.take(weakest, VecDeque::pop_front).item.abort();

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use rotamax_base::{Caller, Error, Result};
+use rotamax_base::{Caller, Digest, Error, Result};
 use rotamax_runtime::{Stream, WRITE_BYTES};
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
@@ -19,7 +19,8 @@ use tokio::{
 
 use crate::{
     Link, ServerTls,
-    arrivals::{Arrivals, HANDSHAKE_TIME},
+    arrivals::{Arrivals, HANDSHAKE_TIME, Party},
+    greeting::Pass,
     places::Places,
     socket::Socket,
 };
@@ -115,7 +116,11 @@ impl Listener {
             match accepted {
                 Ok((stream, from)) => {
                     match &acceptor.tls {
-                        Some(tls) => arrivals.add(stream, from.ip(), tls.pass_key),
+                        Some(tls) => {
+                            let judge = acceptor.clone();
+                            arrivals
+                                .add(stream, from.ip(), tls.pass_key, move |it| judge.party(it));
+                        }
                         None => drop(acceptor.clone().admit(stream, serve.clone()).await),
                     }
                     count += 1;
@@ -134,6 +139,16 @@ impl Listener {
 }
 
 impl Acceptor {
+    /// Decides in whose share the handshake of a caller with this pass counts.
+    fn party(&self, pass: &Pass) -> Party {
+        let is_welcome = |caller: &Caller| (self.standing)(caller) != Standing::Stranger;
+        match self.tls.as_ref().and_then(|tls| tls.maker_of(pass, is_welcome)) {
+            Some(Caller::Node) => Party::Nodes,
+            Some(user) => Party::User(Digest::of(user.name().as_bytes())),
+            None => Party::Strangers,
+        }
+    }
+
     /// Authenticates a caller, and serves them if they can have a place. Returns whether the
     /// handshake succeeded.
     async fn admit<F>(

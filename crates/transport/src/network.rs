@@ -9,30 +9,34 @@ use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
-use crate::{Identity, Link, Role, greeting::PassKey, socket::Socket, tls};
+use crate::{
+    Identity, Link, Role,
+    socket::Socket,
+    tls::{self, PassMaker},
+};
 
 /// When each attempt to connect begins, if no earlier one has ended by then.
 const ATTEMPTS_AT_MILLISECONDS: [u64; 3] = [0, 40, 250];
 
 /// The real [`Network`], which connects to nodes over TCP.
 pub struct TcpNetwork {
-    tls: Option<(TlsConnector, PassKey)>,
+    tls: Option<(TlsConnector, PassMaker)>,
     link: Arc<Link>,
 }
 
 impl TcpNetwork {
     /// Makes a network that uses mutual TLS if there is an `identity`, and plain TCP otherwise.
     pub fn new(identity: Option<&Identity>, link: Arc<Link>) -> Result<Self> {
-        let tls =
-            |it: &Identity| Ok::<_, Error>((tls::connector(it)?, PassKey::new(&it.authority)?));
+        let tls = |it: &Identity| Ok::<_, Error>((tls::connector(it)?, PassMaker::new(it)?));
         Ok(Self { tls: identity.map(tls).transpose()?, link })
     }
 
     async fn open(&self, address: &str) -> io::Result<Stream> {
         let socket = Socket::new(connect_hedged(address).await?, self.link.clone())?;
-        let Some((connector, key)) = &self.tls else { return Ok(Box::new(socket.trusted())) };
+        let Some((connector, passes)) = &self.tls else { return Ok(Box::new(socket.trusted())) };
         let name = ServerName::try_from(Role::Node.server_name()).expect("it is a DNS name");
-        let mut stream = connector.with_alpn(vec![key.new_pass()]).connect(name, socket).await?;
+        let pass = passes.new_pass().map_err(io::Error::other)?;
+        let mut stream = connector.with_alpn(pass).connect(name, socket).await?;
         let (socket, session) = stream.get_mut();
         socket.trust();
         session.set_buffer_limit(Some(WRITE_BYTES));

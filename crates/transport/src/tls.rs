@@ -4,18 +4,19 @@ use std::sync::Arc;
 
 use rotamax_base::{Caller, Digest, Error, Result, UserCertificate};
 use rustls::{
-    ClientConfig, RootCertStore, ServerConfig,
+    ClientConfig, RootCertStore, ServerConfig, SignatureScheme,
     client::Resumption,
     crypto::{CryptoProvider, ring},
     pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject},
     server::{NoServerSessionStorage, WebPkiClientVerifier, danger::ClientCertVerifier},
+    sign::Signer,
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::{
     Credentials, Identity, Role,
     credentials::read_user_certificate,
-    greeting::PassKey,
+    greeting::{Pass, PassKey},
     pem::{certificates, unusable},
 };
 
@@ -34,6 +35,10 @@ fn provider() -> Arc<CryptoProvider> {
 
 fn key(identity: &Identity) -> Result<PrivateKeyDer<'static>> {
     PrivateKeyDer::from_pem_slice(identity.key.as_bytes()).map_err(unusable)
+}
+
+fn leaf(identity: &Identity) -> Result<CertificateDer<'static>> {
+    CertificateDer::from_pem_slice(identity.certificate.as_bytes()).map_err(unusable)
 }
 
 fn roots(authorities: &[&str]) -> Result<RootCertStore> {
@@ -61,12 +66,57 @@ pub(crate) fn connector(identity: &Identity) -> Result<TlsConnector> {
     Ok(Arc::new(config).into())
 }
 
+/// Makes the passes that a caller puts in its greetings.
+pub(crate) struct PassMaker {
+    key: PassKey,
+    certificate: Vec<u8>,
+    signer: Box<dyn Signer>,
+}
+
+impl PassMaker {
+    pub fn new(identity: &Identity) -> Result<Self> {
+        let provider = provider();
+        let key = provider.key_provider.load_private_key(key(identity)?).map_err(unusable)?;
+        let schemes = provider.signature_verification_algorithms.supported_schemes();
+        Ok(Self {
+            key: PassKey::new(&identity.authority)?,
+            certificate: leaf(identity)?.to_vec(),
+            signer: key.choose_scheme(&schemes).ok_or_else(|| unusable("the key cannot sign"))?,
+        })
+    }
+
+    /// Returns the names of the protocols that carry a new pass.
+    pub fn new_pass(&self) -> Result<Vec<Vec<u8>>, rustls::Error> {
+        let (certificate, scheme) = (self.certificate.clone(), self.signer.scheme().into());
+        let mut pass = Pass { random: [0; _], certificate, scheme, signature: Vec::new() };
+        getrandom::fill(&mut pass.random).expect("the system has a source of randomness");
+        pass.signature = self.signer.sign(&pass.message())?;
+        Ok(self.key.write(&pass))
+    }
+}
+
+/// Returns whether the pass was signed with the key of its certificate.
+fn is_signed(pass: &Pass) -> bool {
+    let Ok((_, certificate)) = x509_parser::parse_x509_certificate(&pass.certificate) else {
+        return false;
+    };
+    let key = &certificate.public_key().subject_public_key.data;
+    let mut schemes = provider().signature_verification_algorithms.mapping.iter();
+    let scheme = schemes.find(|(scheme, _)| *scheme == SignatureScheme::from(pass.scheme));
+    (scheme.and_then(|(_, algorithms)| algorithms.first()))
+        .is_some_and(|it| it.verify_signature(key, &pass.message(), &pass.signature).is_ok())
+}
+
 /// The server side of TLS on a node. It accepts both nodes and clients, and tells them apart.
 #[derive(Clone)]
 pub struct ServerTls {
     pub(crate) acceptor: TlsAcceptor,
     pub(crate) pass_key: PassKey,
+    heeds_passes: bool,
+    /// The certificate that all nodes share.
+    own: CertificateDer<'static>,
     members: Arc<dyn ClientCertVerifier>,
+    everyone: Arc<dyn ClientCertVerifier>,
     /// The hash of the first admin's certificate.
     first_admin: Option<Digest>,
 }
@@ -82,13 +132,19 @@ impl ServerTls {
         Self::accepting(credentials, "")
     }
 
+    /// For a port whose callers cannot make passes. A user who did would go before them all.
+    #[must_use]
+    pub fn for_browsers(self) -> Self {
+        Self { heeds_passes: false, ..self }
+    }
+
     fn accepting(credentials: &Credentials, client_authority: &str) -> Result<Self> {
         let node = credentials.identity(Role::Node)?;
         let everyone = verifier(&[&node.authority, client_authority])?;
         let mut config = ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .map_err(unusable)?
-            .with_client_cert_verifier(everyone)
+            .with_client_cert_verifier(everyone.clone())
             .with_single_cert(certificates(&node.certificate)?, key(&node)?)
             .map_err(unusable)?;
         config.send_tls13_tickets = 0;
@@ -97,15 +153,35 @@ impl ServerTls {
         Ok(Self {
             acceptor: Arc::new(config).into(),
             pass_key: PassKey::new(&node.authority)?,
+            heeds_passes: true,
+            own: leaf(&node)?,
             members,
+            everyone,
             first_admin: credentials.first_admin(),
         })
     }
 
-    /// Identifies the caller. `chain` has passed the handshake, so one of the two authorities
-    /// signed it.
+    /// Returns who made the pass, if it is genuine. `is_welcome` is asked first, with whoever the pass
+    /// claims to be from, so that a revoked user's passes are cheap to dismiss.
+    pub(crate) fn maker_of(
+        &self,
+        pass: &Pass,
+        is_welcome: impl Fn(&Caller) -> bool,
+    ) -> Option<Caller> {
+        let leaf = self.heeds_passes.then(|| CertificateDer::from(&pass.certificate[..]))?;
+        let caller = self.caller(std::slice::from_ref(&leaf)).ok().filter(is_welcome)?;
+        let is_issued = caller == Caller::Node
+            || self.everyone.verify_client_cert(&leaf, &[], UnixTime::now()).is_ok();
+        (is_issued && is_signed(pass)).then_some(caller)
+    }
+
+    /// Identifies the caller. It takes for granted that one of the two authorities signed `chain`,
+    /// and that the caller has its key.
     pub(crate) fn caller(&self, chain: &[CertificateDer<'_>]) -> Result<Caller> {
         let (leaf, rest) = chain.split_first().ok_or_else(|| Error::denied("no certificate"))?;
+        if *leaf == self.own {
+            return Ok(Caller::Node);
+        }
         match self.members.verify_client_cert(leaf, rest, UnixTime::now()) {
             Ok(_) => Ok(Caller::Node),
             Err(_) => {
@@ -133,6 +209,31 @@ mod tests {
             tokio::try_join!(connector.connect(name, near), acceptor.accept(far)).unwrap();
         let group = client.get_ref().1.negotiated_key_exchange_group().unwrap();
         assert_eq!(group.name(), rustls::NamedGroup::X25519);
+    }
+
+    #[test]
+    fn a_pass_counts_only_if_the_key_of_its_certificate_signed_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let credentials = Credentials::create(folder.path(), &[]).unwrap();
+        let server = ServerTls::new(&credentials).unwrap();
+        let identities = [Role::Node, Role::Etcd, Role::Client].map(|it| credentials.identity(it));
+        let passes = identities.map(|identity| {
+            let PassMaker { certificate, signer, .. } = PassMaker::new(&identity.unwrap()).unwrap();
+            let (scheme, signature) = (signer.scheme().into(), Vec::new());
+            let pass = Pass { random: [1; _], certificate, scheme, signature };
+            Pass { signature: signer.sign(&pass.message()).unwrap(), ..pass }
+        });
+        let is_node = |pass: &Pass| server.maker_of(pass, |_| true).map(|it| it == Caller::Node);
+        assert_eq!(passes.each_ref().map(is_node), [Some(true), Some(true), Some(false)]);
+
+        let [node, _, user] = passes;
+        // Every handshake shows the nodes' certificate.
+        assert_eq!(is_node(&Pass { certificate: node.certificate, ..user.clone() }), None);
+        assert_eq!(is_node(&Pass { random: [2; _], ..user.clone() }), None);
+        assert_eq!(server.maker_of(&user, |_| false), None);
+        assert_eq!(server.clone().for_browsers().maker_of(&user, |_| true), None);
+        let probe_port = ServerTls::without_clients(&credentials).unwrap();
+        assert_eq!(probe_port.maker_of(&user, |_| true), None);
     }
 
     #[test]

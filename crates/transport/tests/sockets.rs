@@ -7,13 +7,14 @@ use std::{
 };
 
 use futures::future::join_all;
+use rotamax_base::Caller;
 use rotamax_runtime::{Connection, Network, PIECE_BYTES, Stream};
 use rotamax_transport::{
-    Credentials, Identity, Link, Listener, Role, ServerTls, TcpNetwork, TokioRuntime,
+    Credentials, Identity, Link, Listener, Role, ServerTls, Standing, TcpNetwork, TokioRuntime,
 };
 use tempfile::TempDir;
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional},
     net::TcpStream,
     time::{Instant, timeout},
 };
@@ -30,7 +31,7 @@ fn serve(credentials: &Credentials, link: Arc<Link>) -> String {
     let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), Some(tls), link).unwrap();
     let address = listener.address().to_string();
     tokio::spawn(listener.run(|mut stream, role| async move {
-        let mut answer = u8::from(role == rotamax_base::Caller::Node);
+        let mut answer = u8::from(role == Caller::Node);
         while stream.write_u8(answer).await.is_ok() && stream.flush().await.is_ok() {
             let Ok(length) = stream.read_u32().await else { return };
             let mut bytes = vec![0; length as usize];
@@ -56,15 +57,16 @@ async fn call(identity: &Identity, link: Arc<Link>, address: &str) -> Option<(St
 async fn greeting(identity: &Identity) -> Vec<u8> {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
-    let hear = async {
-        let (mut stream, _) = listener.accept().await.unwrap();
-        let mut record = vec![0; 5];
-        stream.read_exact(&mut record).await.unwrap();
-        record.resize(5 + usize::from(u16::from_be_bytes([record[3], record[4]])), 0);
-        stream.read_exact(&mut record[5..]).await.unwrap();
-        record
-    };
+    let hear = async { first_record(&mut listener.accept().await.unwrap().0).await };
     tokio::join!(hear, call(identity, Link::new(None), &address)).0
+}
+
+async fn first_record(stream: &mut TcpStream) -> Vec<u8> {
+    let mut record = vec![0; 5];
+    stream.read_exact(&mut record).await.unwrap();
+    record.resize(5 + usize::from(u16::from_be_bytes([record[3], record[4]])), 0);
+    stream.read_exact(&mut record[5..]).await.unwrap();
+    record
 }
 
 /// Returns a valid greeting that differs for each number, and whose pass is not valid.
@@ -153,6 +155,105 @@ async fn a_far_caller_keeps_its_place_while_strangers_replay_greetings() {
         }
         let closed = timeout(Duration::from_secs(1), far.read_to_end(&mut Vec::new())).await;
         assert!(closed.is_err(), "the handshake was aborted");
+    }
+}
+
+/// Serves callers as a node does that has revoked `eve`.
+fn serve_all_but_eve(tls: ServerTls) -> String {
+    let standing = |caller: &Caller| match caller {
+        Caller::Node => Standing::Node,
+        _ if caller.name() == "eve" => Standing::Stranger,
+        _ => Standing::User,
+    };
+    let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), Some(tls), Link::new(None));
+    let listener = listener.unwrap().limiting_clients(512, standing);
+    let address = listener.address().to_string();
+    tokio::spawn(listener.run(|mut stream, _| async move {
+        let _ = stream.write_u8(0).await.and(stream.flush().await);
+    }));
+    address
+}
+
+fn users<const N: usize>(credentials: &Credentials, names: [&str; N]) -> [Identity; N] {
+    names.map(|name| credentials.issue_user(name, Duration::from_secs(600)).unwrap())
+}
+
+/// Sends a greeting, and nothing after it.
+async fn greet(address: &str, bytes: &[u8]) -> TcpStream {
+    let mut caller = TcpStream::connect(address).await.unwrap();
+    caller.write_all(bytes).await.unwrap();
+    caller
+}
+
+/// Returns so many real greetings, from each of these callers in turn.
+async fn greetings(identities: &[&Identity], count: usize) -> Vec<Vec<u8>> {
+    join_all(identities.iter().cycle().take(count).map(|it| greeting(it))).await
+}
+
+async fn greet_all(address: &str, greetings: &[Vec<u8>]) -> Vec<TcpStream> {
+    join_all(greetings.iter().map(|bytes| greet(address, bytes))).await
+}
+
+async fn is_cut_off(mut caller: TcpStream) -> bool {
+    timeout(Duration::from_secs(1), caller.read_to_end(&mut Vec::new())).await.is_ok()
+}
+
+#[tokio::test]
+async fn a_far_caller_keeps_its_place_while_a_revoked_or_hostile_user_sends_greetings() {
+    let ((_a, ours), (_b, theirs)) = (credentials(), credentials());
+    let [ann, bob, eve] = &users(&ours, ["ann", "bob", "eve"]);
+    let node = &ours.identity(Role::Node).unwrap();
+    let [false_ann] = users(&theirs, ["ann"]);
+    let false_ann = &Identity { authority: ann.authority.clone(), ..false_ann };
+    for (far, attackers) in
+        [(ann, &[eve][..]), (node, &[eve]), (ann, &[bob]), (node, &[ann, bob]), (ann, &[false_ann])]
+    {
+        let address = serve_all_but_eve(ServerTls::new(&ours).unwrap());
+        let crowd = greetings(attackers, 300).await;
+        let mut far = greet(&address, &greeting(far).await).await;
+        far.read_u8().await.unwrap();
+        let _crowd = greet_all(&address, &crowd).await;
+        assert!(!is_cut_off(far).await, "the handshake was aborted");
+    }
+}
+
+/// The handshakes then never count as stalled, and each could keep its place for ten seconds.
+#[tokio::test]
+async fn a_user_who_finishes_some_handshakes_cannot_keep_all_the_other_places() {
+    let (_folder, ours) = credentials();
+    let [ann, bob, eve] = users(&ours, ["ann", "bob", "eve"]);
+    let node = ours.identity(Role::Node).unwrap();
+    for (honest, attacker) in [(&ann, &eve), (&ann, &bob), (&node, &bob)] {
+        let address = serve_all_but_eve(ServerTls::new(&ours).unwrap());
+        let (crowd, own) = (greetings(&[attacker], 300).await, greetings(&[honest], 100).await);
+        // Each of these has begun its handshake, which goes on once its relay is run.
+        let mut held = Vec::new();
+        for _ in 0..60 {
+            let relay = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let (attacker, via) = (attacker.clone(), relay.local_addr().unwrap().to_string());
+            tokio::spawn(async move { call(&attacker, Link::new(None), &via).await });
+            let (mut near, _) = relay.accept().await.unwrap();
+            let far = greet(&address, &first_record(&mut near).await).await;
+            far.readable().await.unwrap();
+            held.push((near, far));
+        }
+        let _crowd = greet_all(&address, &crowd).await;
+        let finish_one_by_one = async {
+            for (mut near, mut far) in held {
+                let relay = async move { copy_bidirectional(&mut near, &mut far).await };
+                tokio::spawn(relay);
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        };
+        let take_more_places = async {
+            for place in &mut greet_all(&address, &own).await {
+                place.read_u8().await.expect("the greeting is answered");
+            }
+        };
+        tokio::select! {
+            () = finish_one_by_one => panic!("the honest caller had to wait for the attacker"),
+            () = take_more_places => {}
+        }
     }
 }
 
@@ -272,7 +373,7 @@ async fn a_user_who_holds_every_place_gives_one_up_to_another() {
     let (_folder, ours) = credentials();
     let tls = ServerTls::new(&ours).unwrap();
     let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), Some(tls), Link::new(None));
-    let listener = listener.unwrap().limiting_clients(8, |_| rotamax_transport::Standing::User);
+    let listener = listener.unwrap().limiting_clients(8, |_| Standing::User);
     let address = listener.address().to_string();
     tokio::spawn(listener.run(|mut stream, _| async move {
         stream.write_u8(0).await.unwrap();
@@ -307,7 +408,7 @@ async fn burst_bytes(credentials: &Credentials, caller: Role) -> u32 {
     let descriptor = to_node.as_raw_fd();
     let pass_on = async {
         let (mut to_caller, _) = relay.accept().await.unwrap();
-        tokio::io::copy_bidirectional(&mut to_caller, &mut to_node).await
+        copy_bidirectional(&mut to_caller, &mut to_node).await
     };
     let read_answer = async {
         let identity = credentials.identity(caller).unwrap();

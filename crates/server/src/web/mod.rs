@@ -55,7 +55,8 @@ pub struct Port {
 /// open it.
 pub fn bind(address: SocketAddr, tls: Option<ServerTls>, link: Arc<Link>) -> Result<Port> {
     let is_loopback = address.ip().is_loopback();
-    Ok(Port { listener: Listener::bind(address, tls.filter(|_| !is_loopback), link)?, is_loopback })
+    let tls = tls.filter(|_| !is_loopback).map(ServerTls::for_browsers);
+    Ok(Port { listener: Listener::bind(address, tls, link)?, is_loopback })
 }
 
 /// Serves the page for ever.
