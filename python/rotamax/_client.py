@@ -207,7 +207,7 @@ class Client:
         with (
             given as prepared,
             _inputs.validation_files(
-                validation, validation_y, prepared, inherited, stored
+                validation, validation_y, prepared, inherited, stored, reading
             ) as files,
             progress_bar(progress) as show,
         ):

@@ -323,8 +323,8 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
 
     def _features(self, names: Sequence[str]) -> _numbers.Features:
         """Describes the columns of `fit`. Unlike the model, it counts those that were all 0."""
-        had_numbers = self.model_._reading.features.had_numbers
-        return _numbers.Features(names, lambda: np.arange(self.n_features_in_), had_numbers)
+        own = self.model_._reading.features
+        return own._replace(names=names, indices=lambda: np.arange(self.n_features_in_))
 
     def _threads(self) -> int:
         return 0 if self.n_jobs == -1 else int(effective_n_jobs(self.n_jobs))

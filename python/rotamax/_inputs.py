@@ -115,6 +115,8 @@ def training_data(
         rows = _data.matrix(data, y, sample_weight, feature_names)
         if feature_names is None and parent and _has_columns_of(parent, data, rows, options):
             rows = _data.matrix(data, y, sample_weight, parent.features.names)
+        if parent:
+            options |= _options_for_child(parent.features, rows, np.shape(data)[1], options)
         yield Prepared(rows, options)
     elif feature_names is not None:
         raise BadInputError("feature_names is for the columns of a matrix")
@@ -135,16 +137,27 @@ def training_data(
 
 
 def _has_columns_of(parent: Reading, X: Any, rows: Matrix, options: Mapping[str, Any]) -> bool:
-    """Whether a matrix without names can be given those of its parent's columns.
+    """Whether a matrix without names can be given those of its parent's columns as its own.
 
-    Names would turn off the check that rare columns have not been renumbered. So the user must have
-    turned it off already, or no column may be rare.
+    Those would turn off the check that rare columns have not been renumbered. So the user must have
+    turned it off already, or no column may be rare. Other matrices inherit the names in training.
     """
     height, width = np.shape(X)
     if not width or width != len(parent.features.names):
         return False
     counts = np.bincount(rows.indices, minlength=width)
     return bool(options.get("same_indices") or 2 * counts.min() >= height)
+
+
+def _options_for_child(
+    parent: Features, rows: Matrix, width: int, options: Mapping[str, Any]
+) -> dict[str, bool]:
+    """Checks a warm start's matrix, and says if it must not take the names of its parent's."""
+    if not options.get("same_indices"):
+        advice = "put the columns in that order, or pass same_indices=True if they are right"
+        _numbers.check_order(rows.index_names, parent.parents_columns, advice)
+    is_other = parent.names and not rows.index_names and width != len(parent.names)
+    return {"has_other_width": True} if is_other else {}
 
 
 def is_numbered_as(parent: Reading, table: Table) -> bool:
@@ -294,13 +307,15 @@ def validation_files(
     training: Prepared,
     inherited: Mapping[str, Any],
     stored: Reading | None,
+    parent: Reading | None,
 ) -> Iterator[list[str]]:
     """Yields labelled rows as files that the model will be able to read once it is trained.
 
     `inherited` has the options of the job or model that fills in what `training` leaves open.
     `stored` says how another job read the training data, if that job's data is used.
+    `parent` describes the model that a warm start begins from.
     """
-    options = dict(inherited)
+    options = {**inherited, "has_other_width": False}
     if any(key in training.options for key in FEATURE_KEYS):
         options |= dict.fromkeys(FEATURE_KEYS, ())
     options = {"label_column": None, **options, **training.options}
@@ -316,6 +331,16 @@ def validation_files(
         table = as_table(data)
         has_text = is_texts(data) or (table is not None and "text" in table.columns)
         model = Reading(options, columns or (["text"] if has_text else []))
+    if parent and not model.columns and not model.features.names:
+        # Only ingest finds out whether the parent's names are true of a file.
+        names, own = parent.features.names, model.features
+        is_other = options["has_other_width"] or (parent.features.has_other_width and not names)
+        if names and isinstance(training.rows, Matrix) and not is_other:
+            own = own._replace(names=names, are_inherited=True)
+        else:
+            earlier = names or parent.features.parents_columns
+            own = own._replace(parents_columns=earlier, has_other_width=is_other)
+        model = model._replace(features=own)
     with test_files(data, y, model) as files:
         yield files
 
@@ -349,7 +374,7 @@ def _matrix_for(X: Any, y: ArrayLike | None, model: Reading) -> Matrix:
     if table:
         X = _numbers.matrix_of(table, model.features)
     rows = _data.matrix(X, y)
-    if names and np.shape(X)[1] != len(names):
+    if names and not model.features.are_inherited and np.shape(X)[1] != len(names):
         raise BadInputError(f"X has {np.shape(X)[1]} columns, but the model has {len(names)}")
     return rows
 

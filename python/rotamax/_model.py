@@ -148,7 +148,13 @@ class Model:
         options = json.loads(native.read_options())
         # A feature that has no name is called by its index.
         indices = cache(lambda: np.array(native.feature_names(), np.uint64))
-        features = Features(native.index_names(), indices, options["had_numbered_columns"])
+        features = Features(
+            native.index_names(),
+            indices,
+            options["had_numbered_columns"],
+            *native.inheritance(),
+            options["has_other_width"],
+        )
         return _inputs.Reading(options, native.input_columns(), features)
 
     def predict(

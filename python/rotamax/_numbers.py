@@ -14,6 +14,8 @@ from scipy import sparse
 from ._table import Table
 from .errors import BadInputError
 
+_GIVE_A_MATRIX = "give a matrix in the order of training, such as `X.to_numpy()`"
+
 
 class Features(NamedTuple):
     """What a model knows of the columns of the matrix that it was trained on."""
@@ -24,6 +26,12 @@ class Features(NamedTuple):
     """Lists the indices that the model has learnt from. It is None if they are not known yet."""
     had_numbers: bool = False
     """Whether the names replaced numbers that were not the columns' positions."""
+    are_inherited: bool = False
+    """Whether the names are those of its parent. Its own matrix may then have been narrower."""
+    parents_columns: Sequence[str] = ()
+    """The names of its parent's columns, if they may not be true of its own."""
+    has_other_width: bool = False
+    """Whether its matrix is known to have had more or fewer columns than that."""
 
 
 def stacked(table: Table, names: Sequence[str]) -> Any:
@@ -53,7 +61,7 @@ def renaming_options(columns: Sequence[Any] | None, feature_names: Any) -> dict[
 
 def matrix_of(table: Table, features: Features, least_width: int = 0) -> Any:
     """Returns the table as a matrix that has each column at the index of its feature."""
-    if features.names:
+    if features.names and not (features.are_inherited and _has_only_indices(table, features)):
         places = _places_by_name(table, features)
     else:
         places = _places_by_index(table, features)
@@ -73,9 +81,31 @@ def matrix_of(table: Table, features: Features, least_width: int = 0) -> Any:
     return sparse.csr_array((found.data, (found.row, indices)), (len(values), width))
 
 
+def check_order(columns: Sequence[str], parents_columns: Sequence[str], advice: str) -> None:
+    """Refuses to take columns by position if an earlier model had the same names elsewhere."""
+    before = {name: index for index, name in enumerate(parents_columns)}
+    if all(name in before for name in columns):
+        # Some may have been left out.
+        indices = [before[name] for name in columns]
+        if indices == sorted(indices):
+            return
+    for position, name in enumerate(columns):
+        if before.get(name, position) != position:
+            raise BadInputError(
+                f"the model has no names for its columns, but it was started from one that had "
+                f"{name!r} as column {before[name]}, and here that is column {position}; {advice}"
+            )
+
+
 def differ_on(table: Table | None, old: Features, new: Features) -> bool:
     """Whether two models without names give a table's columns different indices."""
     return table is not None and _places_by_index(table, old) != _places_by_index(table, new)
+
+
+def _has_only_indices(table: Table, features: Features) -> bool:
+    """Whether the table's columns are called by numbers that can only be indices."""
+    is_in_doubt = features.had_numbers or any(_index(name) is not None for name in features.names)
+    return is_numbered(table) and not is_in_doubt
 
 
 def _places_by_name(table: Table, features: Features) -> dict[str, int]:
@@ -121,6 +151,7 @@ def _places_by_index(table: Table, features: Features) -> dict[str, int]:
     if is_all_numbered and (is_complete or table.records is not None or not features.indices):
         return _each_once(numbers)
     if not features.indices:
+        check_order(list(positions), features.parents_columns, _GIVE_A_MATRIX)
         return positions
 
     learnt = features.indices()
@@ -139,6 +170,13 @@ def _places_by_index(table: Table, features: Features) -> dict[str, int]:
             f"the model's features have no names, and the table's columns ({table.names()}) could "
             "be meant by position or by index; give a matrix, such as `X.to_numpy()`, for the "
             "first, or a list of dictionaries from index to value for the second"
+        )
+    earlier = features.parents_columns
+    check_order(list(positions), earlier, _GIVE_A_MATRIX)
+    if features.has_other_width and width < len(earlier) and positions.keys() >= set(earlier):
+        raise BadInputError(
+            f"the model was trained on fewer than its parent's {len(earlier)} columns, and does "
+            "not know which; give only those, in the order of training"
         )
     return positions
 

@@ -8,9 +8,11 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pandas as pd
 import pytest
 from conftest import COMMAND, command, eventually, examples, files
 from scipy import sparse
+from sklearn.datasets import dump_svmlight_file
 from sklearn.model_selection import cross_val_score
 
 import rotamax
@@ -76,6 +78,32 @@ def test_a_warm_start_from_a_folder_has_the_same_bits_there(client, catalogue, t
     assert there.validation.items() <= here.evaluate(catalogue.test).items()
     with pytest.raises(errors.BadInputError, match="not a model"):
         client.submit(catalogue.test, warm_start=parent.compact(tmp_path / "small"))
+
+
+def test_a_warm_start_there_has_its_parents_names_and_its_data_has_none(client, tmp_path):
+    X = np.random.default_rng(0).normal(size=(600, 4)).astype(np.float32)
+    y, frame, file = X.argmax(axis=1), pd.DataFrame(X, columns=list("abcd")), tmp_path / "rows.svm"
+    backwards = frame[list("dcba")]
+    dump_svmlight_file(X, y, str(file))
+    parent, parent_here = client.submit(frame, y, wait=True), rotamax.train(frame, y)
+    here = rotamax.train(file, warm_start=parent_here, out=tmp_path / "here")
+    child = client.submit(file, warm_start=parent, wait=True)
+    cold = client.submit(data_of=child, wait=True)
+    assert cold.fingerprint == rotamax.train(file).fingerprint
+    again = client.submit(data_of=cold, warm_start=parent_here, wait=True)
+    assert child.fingerprint == again.fingerprint == here.fingerprint
+    grandchild = client.submit(file, warm_start=child, wait=True)
+    assert grandchild.fingerprint == rotamax.train(file, warm_start=here).fingerprint
+    for model in map(client.model, (child, grandchild)):
+        assert model.evaluate(backwards, y)["top1"] == model.evaluate(X, y)["top1"] > 0.8
+    client.model(child).save(tmp_path / "there")
+    command("audit", tmp_path / "there", file, "--warm-start", parent_here._folder)
+
+    held_out = {"validation": backwards, "validation_y": y, "warm_start": parent, "wait": True}
+    assert client.submit(np.where(X > 0.3, X, 0), y, **held_out).validation["top1"] > 0.8
+    narrower = client.model(client.submit(X[:, :3], y, warm_start=parent, wait=True))
+    with pytest.raises(errors.BadInputError, match="started from one that had"):
+        narrower.predict(frame[list("cba")])
 
 
 def test_submit_has_every_option_of_the_command(client, catalogue, tmp_path):

@@ -244,3 +244,64 @@ def test_a_warm_start_on_a_bare_matrix_keeps_its_parents_names(rows, options):
     frame = pd.DataFrame(X, columns=NAMES)
     child = rotamax.train(rows, Y, warm_start=rotamax.train(frame, Y), **options)
     assert child.evaluate(frame[NAMES[::-1]], Y)["top1"] == child.evaluate(X, Y)["top1"] > 0.8
+
+
+def file_of(rows, folder, **options):
+    dump_svmlight_file(rows, Y, str(folder / "rows.svm"), **options)
+    return folder / "rows.svm"
+
+
+@pytest.fixture(scope="module")
+def named():
+    return rotamax.train(pd.DataFrame(X, columns=NAMES), Y)
+
+
+def test_a_warm_start_on_a_file_or_a_sparse_matrix_keeps_its_parents_names(named, tmp_path):
+    backwards = pd.DataFrame(X, columns=NAMES)[NAMES[::-1]]
+    file, mostly_zeros = file_of(X, tmp_path), np.where(X > 0.3, X, 0)
+    for data in (file,), (mostly_zeros, Y):
+        child = rotamax.train(*data, warm_start=named)
+        for model in child, rotamax.train(file, warm_start=child, out=tmp_path / "grandchild"):
+            assert sorted(model.feature_names) == NAMES
+            assert model.evaluate(backwards, Y)["top1"] == model.evaluate(X, Y)["top1"] > 0.8
+    # A file does not say how wide it is, so these are read as they are without names.
+    for narrower in X[:, :3], pd.DataFrame(X[:, :3]):
+        assert child.evaluate(narrower, Y) == child.evaluate(X * [1, 1, 1, 0], Y)
+
+
+def test_inherited_names_do_not_hide_that_the_columns_have_moved():
+    # Only the even words are common.
+    rows = np.zeros((600, 80), np.float32)
+    rows[np.arange(600), np.arange(600) % 40 * 2] = 1
+    parent = rotamax.train(rows, Y, feature_names=[f"w{index}" for index in range(80)])
+    with pytest.raises(BadInputError, match="number their features differently"):
+        rotamax.train(np.roll(rows, 1, axis=1), Y, warm_start=parent)
+
+
+@pytest.mark.parametrize("columns", ["abcde", "abc", "abd", "bcd"])
+@pytest.mark.parametrize("is_file", [False, True])
+def test_a_warm_start_of_another_width_takes_no_names(named, columns, is_file, tmp_path):
+    whole = pd.DataFrame(X, columns=NAMES).assign(e=X[::-1, 0])
+    frame = whole[list(columns)]
+    rows = frame.to_numpy()
+    data = (file_of(rows, tmp_path),) if is_file else (rows, Y)
+    child = rotamax.train(*data, warm_start=named)
+    backwards = frame[list(columns[::-1])]
+    for model in child, rotamax.train(*data, warm_start=child):
+        assert all(name.isdigit() for name in model.feature_names)
+        assert model.evaluate(frame, Y) == model.evaluate(rows, Y)
+        with pytest.raises(BadInputError, match="started from one that had"):
+            model.predict(backwards)
+        if len(columns) < 4 and not is_file:
+            with pytest.raises(BadInputError, match="does not know which"):
+                model.predict(whole[NAMES])
+    with pytest.raises(BadInputError, match="same_indices"):
+        rotamax.train(backwards, Y, warm_start=child)
+
+
+def test_a_warm_start_on_a_file_that_counts_from_one_takes_no_names(named, tmp_path):
+    child = rotamax.train(file_of(X, tmp_path, zero_based=False), warm_start=named, epochs=30)
+    assert sorted(child.feature_names) == ["1", "2", "3", "4"]
+    assert child.evaluate(frame_of([1, 2, 3, 4]), Y)["top1"] > 0.8
+    with pytest.raises(BadInputError):
+        child.predict(pd.DataFrame(X, columns=NAMES))

@@ -63,20 +63,6 @@ def test_tiny_column_beside_unit_rows_is_not_learnt():
     symptom(tiny > 1.1 * large, f"log-loss is {tiny:.2f}, and {large:.2f} in other units")
 
 
-@known_issue("warm-start-on-a-matrix-drops-the-names")
-def test_warm_start_on_a_matrix_drops_the_names():
-    random = np.random.default_rng(1)
-    y = random.integers(3, size=300)
-    x = random.normal(size=(300, 5)) + 4 * np.eye(5)[y]
-    frame = pd.DataFrame(x, columns=list("abcde"))
-    parent = rotamax.train(frame, y, threads=2)
-    dump_svmlight_file(x, y, "rows.svm")
-    child = rotamax.train("rows.svm", warm_start=parent, threads=2)
-    old, new = (model.evaluate(frame[list("edcba")], y)["top1"] for model in (parent, child))
-    assert old > 0.9
-    symptom(new < 0.8, f"top-1 falls from {old:.2f} to {new:.2f}")
-
-
 def _refusal(*data, **options) -> str:
     try:
         rotamax.train(*data, threads=2, **options)

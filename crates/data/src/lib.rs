@@ -55,6 +55,7 @@ pub use catalogue::{
     Catalogue, CatalogueHeader, CataloguePages, Feature, FeatureMatcher, NO_MATCH, PagedEncoder,
     Pages, UnseenValues, catalogue_digest, data_hash,
     row_reader::{QueryOptions, RowReader},
+    width_of_page,
 };
 pub use ingest::{
     IngestOptions, Spill, Step,

@@ -148,6 +148,7 @@ fn read_schedule(task: &Task) -> Option<Outcome> {
     let layout = Layout::estimate(&submission(1).config, shape(4)).into();
     matches!(*ingest.step, IngestStep::ReadSchedule(_)).then(|| {
         Ingest::wrap(ReadSchedule::wrap(Scheduled {
+            header: None,
             schedule: object(),
             layout,
             parent_blocks: Vec::new(),
@@ -256,8 +257,12 @@ fn chunks_are_large_on_idle_nodes_and_are_made_smaller_if_another_job_takes_the_
     let part = Part { name: "/data/a.svm.gz".into(), bytes: 1 << 30, ..Part::default() };
     assert_eq!(chunk_sizes_after(listing, ListParts::wrap(vec![part])), [32 << 20]);
     let layout = Layout::estimate(&submission(1).config, shape).into();
-    let scheduled =
-        ReadSchedule::wrap(Scheduled { schedule: object(), layout, parent_blocks: Vec::new() });
+    let scheduled = ReadSchedule::wrap(Scheduled {
+        header: None,
+        schedule: object(),
+        layout,
+        parent_blocks: Vec::new(),
+    });
     assert_eq!(chunk_sizes_after(scheduling, scheduled), [16 << 20]);
 }
 
@@ -280,6 +285,7 @@ fn nodes_taken_beside(other: Shape) -> usize {
     let (session, token, _) = started_steps(&mut leader, (0..8).flat_map(joining).collect())[0];
     let layout = Layout::estimate(&submission.config, shape).into();
     let output = Ingest::wrap(ReadSchedule::wrap(Scheduled {
+        header: None,
         schedule: object(),
         layout,
         parent_blocks: Vec::new(),

@@ -111,7 +111,7 @@ fn check(
 
     let (budget, scratch) = (Budget::new(options.machine.memory_bytes)?, std::env::temp_dir());
     let read = ReadOptions { format: options.format, ..folder.catalogue().options().clone() };
-    let data = source.ingest(&read, Default::default(), &budget, &scratch, progress)?;
+    let data = source.ingest((&read, None), Default::default(), &budget, &scratch, progress)?;
     check_data(&folder, &data)?;
     let parent = parent.map(|folder| Parent::new(folder, data.catalogue())).transpose()?;
     let schedule = Arc::new(make_schedule(&provenance.config, &data, parent.as_ref())?);

@@ -10,7 +10,7 @@ use std::{
 use rotamax_algorithm::{Config, Kernel, Schedule, reference};
 use rotamax_base::{Result, guard};
 use rotamax_data::{Bounds, CsrRows, Dataset, IngestOptions, ReadOptions, ingest, ingest_rows};
-use rotamax_model::{StoredBlock, files_of};
+use rotamax_model::{Folder, StoredBlock, files_of};
 
 use crate::{
     EpochReport, Event, Options, Progress, Report, at,
@@ -36,7 +36,7 @@ pub enum Source<'a> {
 impl Source<'_> {
     pub(crate) fn ingest(
         self,
-        read: &ReadOptions,
+        (read, parent): (&ReadOptions, Option<&Folder>),
         bounds: Bounds,
         budget: &Budget,
         scratch: &Path,
@@ -48,11 +48,12 @@ impl Source<'_> {
             spill: Some(budget.spill(scratch)),
             progress: Some(&|step, share| progress(Event::Ingest(step, share))),
         };
-        let data = match self {
+        let mut data = match self {
             Self::Files(paths) => ingest(paths, &options)?,
             Self::Rows(rows) => ingest_rows(rows, &options)?,
             Self::Read(data) => return Ok(data.clone()),
         };
+        parent.map_or(Ok(()), |parent| data.inherit_names(parent.catalogue()))?;
         data.report().lines().for_each(|line| tracing::warn!("{line}"));
         Ok(Arc::new(data))
     }
@@ -86,7 +87,8 @@ pub fn train(
 
     options.machine.thread_pool()?.install(|| {
         let started = Instant::now();
-        let data = source.ingest(read, options.bounds, &budget, &scratch, progress)?;
+        let data =
+            source.ingest((read, parent.as_ref()), options.bounds, &budget, &scratch, progress)?;
         let ingest_seconds = started.elapsed().as_secs_f64();
         let parent = parent.map(|folder| Parent::new(folder, data.catalogue())).transpose()?;
         let schedule = Arc::new(make_schedule(&config, &data, parent.as_ref())?);
@@ -118,11 +120,13 @@ pub fn train(
 pub fn read_data(source: Source, options: &Options, progress: Progress) -> Result<Arc<Dataset>> {
     let options = &options.checked()?;
     let (budget, scratch) = (Budget::new(options.machine.memory_bytes)?, scratch_folder(options)?);
-    let read = match open_parent(options.warm_start.as_deref(), None)? {
+    let parent = open_parent(options.warm_start.as_deref(), None)?;
+    let read = match &parent {
         Some(parent) => options.read.inheriting(parent.catalogue().options()),
         None => options.read.clone(),
     };
-    let ingest = || source.ingest(&read, options.bounds, &budget, &scratch, progress);
+    let ingest =
+        || source.ingest((&read, parent.as_ref()), options.bounds, &budget, &scratch, progress);
     options.machine.thread_pool()?.install(ingest)
 }
 

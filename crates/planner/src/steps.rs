@@ -89,7 +89,7 @@ impl StepMemory {
             + Inheritance::working_bytes(parent.most_block_rows);
         Self {
             headers_bytes,
-            scheduling_bytes: headers_bytes.max(held_bytes + describing_bytes),
+            scheduling_bytes: (headers_bytes + page_bytes).max(held_bytes + describing_bytes),
             inheriting_bytes: matching_bytes.max(held_bytes + converting_bytes),
             ..self
         }

@@ -103,6 +103,11 @@ impl Model {
         self.catalogue().index_names().collect()
     }
 
+    /// Returns whether those names are its parent's, and the parent's names if it could not take them.
+    fn inheritance(&self) -> (bool, Vec<&str>) {
+        (self.catalogue().has_inherited_names(), self.catalogue().parents_columns().collect())
+    }
+
     fn feature_names(&self) -> Vec<String> {
         let catalogue = self.catalogue();
         (0..catalogue.shape().features).map(|feature| catalogue.feature_name(feature)).collect()

@@ -13,8 +13,8 @@ use serde_json::{Map, Value};
 use crate::{data::TrainingData, from_json, task::Task, to_json};
 
 const BOUNDS: [&str; 3] = ["rows", "features", "classes"];
-/// A reading option that the package works out for itself, and that no error offers to the user.
-const SET_BY_PACKAGE: &str = "had_numbered_columns";
+/// Reading options that the package works out for itself, and that no error offers to the user.
+const SET_BY_PACKAGE: [&str; 2] = ["had_numbered_columns", "has_other_width"];
 
 /// Returns the keys of a job file, as JSON. They are checked later, with the keywords that override
 /// them.
@@ -30,7 +30,7 @@ pub fn read_job_file(path: PathBuf) -> PyResult<String> {
 pub fn parse_options(json: &str) -> Result<(Config, ReadOptions, Bounds)> {
     let (read, config): (Map<_, _>, Map<_, _>) = from_json::<Map<String, Value>>(json)?
         .into_iter()
-        .partition(|(key, _)| ReadOptions::KEYS.contains(&key.as_str()) || key == SET_BY_PACKAGE);
+        .partition(|(key, _)| ReadOptions::KEYS.iter().chain(&SET_BY_PACKAGE).any(|it| it == key));
     let (bounds, config): (Map<_, _>, Map<_, _>) =
         config.into_iter().partition(|(key, _)| BOUNDS.contains(&key.as_str()));
     let config = from_json(&to_json(&config)).map_err(|error| match &error.message {

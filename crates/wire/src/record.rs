@@ -238,6 +238,23 @@ pub struct Progress {
     /// epoch. A client that is paused cannot tell a new leader.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub readers: Vec<(u64, u32)>,
+    /// The header of its models, if that is not its data set's. It is made and recorded with the
+    /// schedule.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub model_header: Option<crate::ModelHeader>,
+}
+
+impl Progress {
+    /// The parts of the catalogue of the job's models, given its data set.
+    pub fn catalogue(&self, data: &DataRecord) -> Vec<Object> {
+        let header = self.model_header.map_or(data.catalogue[0], |header| header.object);
+        [&[header], &data.catalogue[1..]].concat()
+    }
+
+    /// That catalogue's part of their fingerprints.
+    pub fn catalogue_digest(&self, data: &DataRecord) -> Digest {
+        self.model_header.map_or(data.catalogue_digest, |header| header.catalogue_digest)
+    }
 }
 
 /// A data set that ingest has stored. Several jobs may share its objects.
@@ -251,7 +268,8 @@ pub struct DataRecord {
     pub scaled_columns: u32,
     /// The parts of the catalogue, which are read end to end.
     pub catalogue: Vec<Object>,
-    /// The catalogue's part of the fingerprint of every model that is trained on this data.
+    /// The catalogue's part of the fingerprint of the models that are trained on this data,
+    /// unless they have a [`Progress::model_header`].
     pub catalogue_digest: Digest,
     /// The statistics of the data that training needs.
     pub stats: Object,

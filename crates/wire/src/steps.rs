@@ -382,6 +382,18 @@ pub struct Scheduled {
     /// For each class block of a warm start, the number of the parent's block that had its classes.
     /// The list ends where the blocks of new classes begin.
     pub parent_blocks: Vec<u32>,
+    /// The header that [`MakeSchedule`] has saved for the job's models, if they need their own.
+    pub header: Option<Box<ModelHeader>>,
+}
+
+/// The header of the catalogue of a warm start that has the names of its parent's columns. It is not
+/// part of the data set, because jobs with other parents may share that.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ModelHeader {
+    /// It takes the place of the first part of the data set's catalogue.
+    pub object: Object,
+    /// The catalogue's part of the fingerprint, with this header.
+    pub catalogue_digest: Digest,
 }
 
 impl IngestStep {

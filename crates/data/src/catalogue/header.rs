@@ -27,6 +27,10 @@ pub(super) const VERSION: FormatVersion =
 /// This key is added to the stored options of every model that does not have
 /// [`ReadOptions::rounds_numbers`]. Earlier models have that without saying so.
 const EXACT_NUMBERS: &str = "exact_numbers";
+/// This key is added to the stored options if the stored names are [`Inherited`].
+const INHERITED: &str = "inherited";
+/// These options are stored only if they are set, so that an earlier catalogue keeps its bytes.
+const OMITTED_OPTIONS: [&str; 1] = ["\"has_other_width\":false,"];
 
 /// A page has this many features, unless that would make more than [`MOST_PAGES`] pages.
 const PAGE_FEATURES: u32 = 1 << 16;
@@ -44,7 +48,19 @@ pub struct CatalogueHeader {
     pub(crate) options: ReadOptions,
     /// The name of each index, if the rows came from a matrix whose columns have names.
     pub(crate) index_names: Names,
+    pub(crate) inherited: Inherited,
     pub(crate) contents: Contents,
+}
+
+/// What a model has taken from the names of its parent's columns.
+#[derive(Clone, Debug, Default)]
+pub(crate) enum Inherited {
+    #[default]
+    Nothing,
+    /// They are its own `index_names`.
+    Names,
+    /// They may not be true of its indices. A table that has them must have them in this order.
+    Order(Names),
 }
 
 /// The part of a header that depends only on the rows, and not on the files that they came in.
@@ -111,18 +127,38 @@ impl CatalogueHeader {
         if !self.options.rounds_numbers {
             options.insert_str(1, &format!("\"{EXACT_NUMBERS}\":true,"));
         }
+        match self.inherited {
+            Inherited::Nothing => {}
+            Inherited::Names => options.insert_str(1, &format!("\"{INHERITED}\":\"names\",")),
+            Inherited::Order(_) => options.insert_str(1, &format!("\"{INHERITED}\":\"order\",")),
+        }
+        let options = OMITTED_OPTIONS.iter().fold(options, |all, unset| all.replace(unset, ""));
         let start = [MARK, &[VERSION.number() as u8]].concat();
-        postcard::to_extend(&(options, &self.index_names, &self.contents), start)
+        postcard::to_extend(&(options, self.stored_names(), &self.contents), start)
             .expect("a header is plain data")
+    }
+
+    /// The names of its indices, or else those of its parent's columns.
+    pub(super) fn stored_names(&self) -> &Names {
+        match &self.inherited {
+            Inherited::Order(names) => names,
+            Inherited::Nothing | Inherited::Names => &self.index_names,
+        }
     }
 
     /// Reads what follows the version in [`to_bytes`](Self::to_bytes), and returns what is left.
     pub(super) fn take(bytes: &[u8]) -> Option<(Self, &[u8])> {
-        let ((options, index_names, contents), rest) = postcard::take_from_bytes(bytes).ok()?;
+        let ((options, names, contents), rest) = postcard::take_from_bytes(bytes).ok()?;
         let mut keys: serde_json::Map<_, _> = serde_json::from_str(options).ok()?;
         let rounds_numbers = keys.remove(EXACT_NUMBERS).is_none();
+        let (index_names, inherited) = match keys.remove(INHERITED) {
+            None => (names, Inherited::Nothing),
+            Some(kind) if kind == "names" => (names, Inherited::Names),
+            Some(kind) if kind == "order" => (Names::default(), Inherited::Order(names)),
+            Some(_) => return None,
+        };
         let options = ReadOptions { rounds_numbers, ..serde_json::from_value(keys.into()).ok()? };
-        Some((Self { options, index_names, contents }, rest))
+        Some((Self { options, index_names, inherited, contents }, rest))
     }
 
     /// Reads what [`to_bytes`](Self::to_bytes) wrote.
@@ -203,7 +239,7 @@ impl CatalogueHeader {
     /// The memory that the whole catalogue takes, except for its pages.
     pub(crate) fn memory_bytes(&self) -> usize {
         let Contents { stats, labels, runs, .. } = &self.contents;
-        let names = labels.iter().map(|label| &**label).chain(self.index_names.iter());
+        let names = labels.iter().map(|label| &**label).chain(self.stored_names().iter());
         let labels: usize = names.map(|name| name.len() + LABEL_BYTES).sum();
         let tables = size_of_val(&runs[..]) + size_of_val(&stats.columns[..]);
         labels + tables + FEATURE_BYTES * stats.shape.features as usize

@@ -14,7 +14,7 @@ use rotamax_base::{Error, Result};
 
 use super::{
     Catalogue, CatalogueHeader,
-    header::{PageReader, damaged, index_named},
+    header::{Inherited, PageReader, damaged, index_named},
 };
 
 /// Stands for a feature of the parent model that the new data does not have.
@@ -22,7 +22,7 @@ pub const NO_MATCH: u32 = u32::MAX;
 
 /// When two numberings are compared, a feature counts only if both data sets should have it in at
 /// least this many rows.
-const LEAST_EXPECTED_ROWS: f64 = 8.0;
+pub(super) const LEAST_EXPECTED_ROWS: f64 = 8.0;
 /// A feature has *moved* if its index is this many times rarer in the other data set than expected.
 const MOVED_RATIO: f64 = 4.0;
 /// With fewer features that count than this, two numberings are assumed to agree.
@@ -82,7 +82,10 @@ impl<H: Borrow<CatalogueHeader>> FeatureMatcher<H> {
     /// Starts to match the catalogues that have these headers.
     pub fn new(child: H, parent: H) -> Self {
         let (names, parent_names) = (&child.borrow().index_names, &parent.borrow().index_names);
-        let by_name = parent_names.len() > 0 && !child.borrow().options.same_indices;
+        // Names that the child has from its parent are no evidence that their indices agree.
+        let by_name = parent_names.len() > 0
+            && !child.borrow().options.same_indices
+            && matches!(child.borrow().inherited, Inherited::Nothing);
         let named = if by_name { names.len() } else { 0 };
         let (mut child_indices, hash_name) =
             (HashTable::with_capacity(named), |&index: &u32| hash(names.get(index as usize)));

@@ -3,6 +3,7 @@
 
 mod feature;
 mod header;
+mod inherited_names;
 mod matching;
 mod old_versions;
 mod paged;
@@ -23,6 +24,7 @@ use self::header::{MARK, VERSION, damaged};
 pub use self::{
     feature::{CataloguePages, Feature},
     header::{CatalogueHeader, Pages, catalogue_digest},
+    inherited_names::width_of_page,
     matching::{FeatureMatcher, NO_MATCH},
     paged::PagedEncoder,
     unseen::UnseenValues,
@@ -273,7 +275,7 @@ impl Catalogue {
         is_bin.then(|| earlier.iter().rev().take_while(|&&other| other == run).count() as u32)
     }
 
-    /// Whether the model was trained on a matrix whose columns have names.
+    /// Whether the model was trained on a matrix whose columns have names, or has its parent's.
     pub fn has_index_names(&self) -> bool {
         self.header.has_index_names()
     }
@@ -394,6 +396,7 @@ mod tests {
         let header = CatalogueHeader {
             options: Default::default(),
             index_names: Default::default(),
+            inherited: Default::default(),
             contents,
         };
         assert_eq!(Catalogue::from_bytes(&header.to_bytes()).unwrap().shape(), shape);

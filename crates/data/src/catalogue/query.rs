@@ -62,7 +62,7 @@ impl Catalogue {
     /// Makes the features of one row of a dense matrix. A value's place is its feature's index.
     pub fn encode_dense(&self, values: &[f32]) -> Result<EncodedRow> {
         let (given, named) = (values.len(), self.header.index_names.len());
-        if self.has_index_names() && given != named {
+        if self.has_index_names() && !self.has_inherited_names() && given != named {
             let problem = format!("the matrix has {given} columns, but the model has {named}");
             return Err(Error::bad_input(problem));
         }

@@ -528,7 +528,8 @@ impl NumberedFeatures {
         options.nan_is_missing = counts.summary.has_number_labels();
         options.had_header =
             summary.has_tables && counts.is_text() && !options.has_feature_columns();
-        let header = CatalogueHeader { options, index_names: counts.summary.index_names, contents };
+        let (index_names, inherited) = (counts.summary.index_names, Default::default());
+        let header = CatalogueHeader { options, index_names, inherited, contents };
         for kept in &mut chosen.shards {
             // A number column's place among the features is not its place among the ranks.
             kept.sort_unstable_by_key(|ranks| ranks.first_rank);

@@ -136,6 +136,9 @@ pub struct ReadOptions {
     pub untyped_cells: bool,
     /// Whether the label `nan` is a missing value, as it is if all the other labels are numbers.
     pub nan_is_missing: bool,
+    /// Whether Python was given a matrix without names, which is not as wide as that of the warm
+    /// start's parent. The parent's names may then not be true of its columns.
+    pub has_other_width: bool,
     /// Whether Python's `feature_names` replaced names that were numbers, and not the columns'
     /// positions. In a query, a number could then mean either, so it cannot stand for a name.
     pub had_numbered_columns: bool,

@@ -2,7 +2,7 @@
 //!
 //! The schedule follows from the configuration, the data and the parent model. It is saved as an
 //! object, and is made again if every copy is lost. Its layout is too large for a record, so a new
-//! leader has a node read it.
+//! leader has a node read it. A warm start's [`rotamax_wire::ModelHeader`] is made by the same step.
 
 use rotamax_base::{Error, Result};
 use rotamax_planner::StepMemory;
@@ -42,35 +42,36 @@ impl Scheduling {
         }
     }
 
-    /// Returns the schedule and its layout once they are known. `recorded` is the schedule that the
-    /// job has already, if it has one. A new one is returned only when it is saved.
+    /// Returns the schedule and its layout once they are known. `recorded` has the schedule that
+    /// the job has already, if it has one, and then any header. New ones are returned only when they
+    /// are saved.
     pub fn advance(
         &mut self,
         cluster: &mut Cluster,
         submission: &Submission,
         (data, parent): (&DataRecord, Option<&ParentRecord>),
-        recorded: Option<Object>,
+        recorded: &[Object],
     ) -> Result<Option<Scheduled>> {
         self.steps.collect(cluster, &mut self.making)?;
         self.steps.collect(cluster, &mut self.reading)?;
-        if self.output().zip(recorded).is_some_and(|(made, recorded)| made.schedule != recorded) {
+        if self.output().is_some_and(|made| objects(made).zip(recorded).any(|(a, b)| a != b)) {
             return Err(Error::damaged(
                 "the job's schedule was lost, and came out different when it was made again. \
                  Submit the job again",
             ));
         }
-        self.making.keep_output_if(|made| cluster.replicas.has(&made.schedule));
-        self.reading.keep_output_if(|read| cluster.replicas.has(&read.schedule));
-        if let Some(scheduled @ Scheduled { schedule, .. }) = self.output() {
-            let is_ready =
-                recorded.is_some() || cluster.replicas.is_saved(schedule, submission.replicas);
+        self.making.keep_output_if(|made| cluster.replicas.has_all(objects(made)));
+        self.reading.keep_output_if(|_| cluster.replicas.has_all(recorded));
+        if let Some(scheduled) = self.output() {
+            let is_ready = !recorded.is_empty()
+                || objects(scheduled).all(|it| cluster.replicas.is_saved(it, submission.replicas));
             return Ok(is_ready.then(|| scheduled.clone()));
         }
         if !self.is_idle() {
             return Ok(None);
         }
-        match recorded.filter(|schedule| cluster.replicas.has(schedule)) {
-            Some(schedule) => self.start_reading(cluster, schedule),
+        match recorded.first().filter(|_| cluster.replicas.has_all(recorded)) {
+            Some(&schedule) => self.start_reading(cluster, schedule),
             None => self.start_making(cluster, submission, data, parent),
         }
         Ok(None)
@@ -107,7 +108,8 @@ impl Scheduling {
         else {
             return;
         };
-        let bytes = data.stats.bytes + data.order.bytes;
+        let header = parent.and_then(|parent| parent.catalogue.first());
+        let bytes = data.stats.bytes + data.order.bytes + header.map_or(0, |it| it.bytes);
         let step = MakeSchedule {
             config: submission.config.clone(),
             stats: cluster.locate(data.stats),
@@ -128,7 +130,8 @@ impl Scheduling {
 
     /// Asks for the schedule to be saved.
     pub fn add_desired(&self, desired: &mut DesiredObjects, replicas: u8) {
-        desired.add(self.output().map(|it| &it.schedule), DesiredReplicas::urgently(replicas));
+        desired
+            .add(self.output().into_iter().flat_map(objects), DesiredReplicas::urgently(replicas));
     }
 
     /// What the job is waiting for, if the step is not simply running.
@@ -136,4 +139,9 @@ impl Scheduling {
         let idle = || self.is_idle().then(|| "its schedule to be made and saved".into());
         self.steps.last_fault().or_else(idle)
     }
+}
+
+/// The objects that the step has saved or read.
+fn objects(scheduled: &Scheduled) -> impl Iterator<Item = &Object> {
+    [&scheduled.schedule].into_iter().chain(scheduled.header.as_ref().map(|it| &it.object))
 }

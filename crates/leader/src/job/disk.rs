@@ -125,7 +125,7 @@ impl Job {
     pub fn stored(&self, nodes: &[&NodeSpec], counted: &mut BTreeSet<Digest>) -> Reservation {
         let objects = (self.committed_epochs.kept_objects())
             .chain(self.data.iter().flat_map(|data| data.objects()))
-            .chain(&self.schedule)
+            .chain(self.scheduled_objects())
             .chain(self.damage.iter().flat_map(|damage| damage.objects()))
             .chain(self.uploads().filter(|_| self.is_deferred()));
         let may_rebuild = self.progress.failure.is_none() && self.progress.committed_epoch > 0;

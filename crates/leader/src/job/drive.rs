@@ -55,7 +55,9 @@ impl Job {
     /// Returns `None` until the job has its data, its schedule and the schedule's layout.
     pub(super) fn new_laps(&self) -> Option<Box<Laps>> {
         self.layout.as_ref()?;
-        let (data, schedule) = (self.data.clone()?, self.schedule?);
+        let (mut data, schedule) = (self.data.clone()?, self.schedule?);
+        // Its fingerprints cover the header of its models.
+        data.catalogue_digest = self.progress.catalogue_digest(&data);
         let footprint = self.needs(data.shape).footprint;
         let mut training = Training::new(self.id, &self.submission, data, schedule, footprint);
         training.set_next_epoch(self.next_epoch());
@@ -143,14 +145,21 @@ impl Job {
 
     fn advance_schedule(&mut self, cluster: &mut Cluster) -> Result<()> {
         self.recover_schedule(cluster);
+        let recorded = Vec::from_iter(self.scheduled_objects().copied());
         let (Some(scheduling), Some(data)) = (self.work.scheduling_mut(), &self.data) else {
             return Ok(());
         };
         let inputs = (data, self.parent.as_ref());
-        let made = scheduling.advance(cluster, &self.submission, inputs, self.schedule)?;
+        let made = scheduling.advance(cluster, &self.submission, inputs, &recorded)?;
         self.waiting_for = scheduling.waiting_for();
-        let Some(Scheduled { schedule, layout, parent_blocks }) = made else { return Ok(()) };
+        let Some(Scheduled { schedule, layout, parent_blocks, header }) = made else {
+            return Ok(());
+        };
         if self.schedule.replace(schedule).is_none() {
+            if let Some(header) = header {
+                self.progress.model_header = Some(*header);
+                self.save_progress(cluster);
+            }
             cluster.log.put(self.key(JobKey::Schedule), &schedule);
         }
         (self.layout, self.parent_blocks, self.waiting_for) = (Some(layout), parent_blocks, None);

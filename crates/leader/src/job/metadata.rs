@@ -31,7 +31,8 @@ impl Job {
         let text_bytes: u64 = texts.map(|text| text.len() as u64 + TEXT_BYTES).sum();
         let text_bytes = text_bytes + progress.readers.len() as u64 * TEXT_BYTES;
         let parent = self.parent.iter().map(|it| it.catalogue.len() + it.blocks.len() + 1);
-        let objects = self.uploads().count() + parent.sum::<usize>();
+        let header = usize::from(progress.model_header.is_some());
+        let objects = self.uploads().count() + parent.sum::<usize>() + header;
         self.submission_metadata
             + Metadata::of_records(PROGRESS_BYTES + text_bytes, JOB_BYTES + text_bytes / 2)
             + Metadata::of_objects(objects as u64, self.submission.replicas)

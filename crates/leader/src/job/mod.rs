@@ -422,9 +422,15 @@ impl Job {
         pieces.iter().chain(held_out).map(|(_, object)| object)
     }
 
+    /// Its schedule once it has one, and then the header that was made with it, if one was.
+    fn scheduled_objects(&self) -> impl Iterator<Item = &Object> {
+        let header = self.progress.model_header.iter().filter(|_| self.schedule.is_some());
+        self.schedule.iter().chain(header.map(|header| &header.object))
+    }
+
     /// The objects that it keeps besides those of its epochs.
     fn inputs(&self) -> impl Iterator<Item = &Object> {
-        (self.schedule.iter().chain(self.uploads()))
+        (self.scheduled_objects().chain(self.uploads()))
             .chain(self.data.iter().flat_map(|data| data.objects()))
             .chain(self.parent.iter().flat_map(ParentRecord::objects))
     }
@@ -469,8 +475,8 @@ impl Job {
             shape: data.shape,
             most_block_rows: u64::from(most_rows.unwrap_or(0)).min(stored_rows.unwrap_or(0)) as u32,
             schedule,
-            catalogue: data.catalogue.clone(),
-            catalogue_digest: Some(data.catalogue_digest),
+            catalogue: self.progress.catalogue(data),
+            catalogue_digest: Some(self.progress.catalogue_digest(data)),
             blocks: model.blocks.iter().map(|block| block.object).collect(),
         })
     }

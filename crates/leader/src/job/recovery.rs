@@ -45,6 +45,7 @@ enum Part {
     Statistics,
     ExampleBlock(usize),
     Parent,
+    /// The schedule, or the header that is made with it.
     Schedule,
     ClassBlock {
         epoch: u32,
@@ -136,7 +137,7 @@ impl Job {
                 blocks.map(move |(index, it)| (Part::ClassBlock { epoch, index }, &it.object))
             });
             (data.catalogue.iter().map(|object| (Part::Catalogue, object)))
-                .chain(self.schedule.iter().map(|object| (Part::Schedule, object)))
+                .chain(self.scheduled_objects().map(|object| (Part::Schedule, object)))
                 .chain(class_blocks)
                 .chain(example_blocks.map(|(index, object)| (Part::ExampleBlock(index), object)))
                 .chain([&data.stats, &data.order].map(|object| (Part::Statistics, object)))
@@ -209,8 +210,8 @@ impl Job {
             return Vec::new();
         }
         let first_epoch = replayed_epoch.or(self.next_epoch());
-        let lacks_schedule =
-            self.schedule.map_or(self.is_active(), |it| cluster.replicas.is_lost(&it));
+        let lacks_schedule = (self.schedule.is_none() && self.is_active())
+            || self.scheduled_objects().any(|it| cluster.replicas.is_lost(it));
         let lacks_first_weights =
             first_epoch == Some(1) && self.committed_epochs.inherited.is_empty();
         // The first commit waits for what is borrowed, unless no member has it.
@@ -234,7 +235,7 @@ impl Job {
     /// Starts or stops getting the schedule outside [`Phase::Scheduling`]. That is needed if it is
     /// lost, or if a replay is waiting for its layout.
     pub(super) fn recover_schedule(&mut self, cluster: &Cluster) {
-        let is_lost = self.schedule.is_some_and(|schedule| cluster.replicas.is_lost(&schedule));
+        let is_lost = self.scheduled_objects().any(|it| cluster.replicas.is_lost(it));
         let lacks_layout = self.has_laps_to_run() && self.layout.is_none();
         let is_needed = (is_lost || lacks_layout)
             && !self.is_halted()

@@ -212,7 +212,7 @@ impl Job {
             config: self.submission.config.clone(),
             shape: data.shape,
             data_hash: data.hash,
-            catalogue: cluster.locate_all(&data.catalogue),
+            catalogue: cluster.locate_all(&self.progress.catalogue(data)),
             schedule: cluster.locate(*schedule),
             blocks: committed.blocks.iter().map(|block| cluster.locate(block.object)).collect(),
             epochs: past.iter().map(|past| past.view.clone()).collect(),

@@ -392,8 +392,12 @@ impl Bench {
                         IngestStep::MakeSchedule(_) => {
                             let job = &queue.jobs[&job.unwrap()];
                             let layout = job.needs(job.shape().unwrap()).footprint.layout().clone();
-                            let made =
-                                Scheduled { schedule: object(), layout, parent_blocks: vec![] };
+                            let made = Scheduled {
+                                schedule: object(),
+                                layout,
+                                parent_blocks: vec![],
+                                header: None,
+                            };
                             Ok(Ingest::wrap(MakeSchedule::wrap(made)))
                         }
                         IngestStep::ListParts(_) => Ok(Ingest::wrap(ListParts::wrap(vec![Part {

@@ -139,6 +139,7 @@ impl Node {
             Task::Ingest(_) => {
                 let layout = job.layout.clone();
                 Ingest::wrap(ReadSchedule::wrap(Scheduled {
+                    header: None,
                     schedule: object(),
                     layout,
                     parent_blocks: Vec::new(),

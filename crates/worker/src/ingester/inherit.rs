@@ -7,20 +7,22 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use rotamax_algorithm::{ClassBlock, ParentBlock, Schedule};
 use rotamax_base::Error;
-use rotamax_data::{CatalogueHeader, FeatureMatcher};
+use rotamax_data::{CatalogueHeader, FeatureMatcher, catalogue_digest, width_of_page};
 use rotamax_model::Inheritance;
 use rotamax_planner::PAGES_AT_ONCE;
-use rotamax_wire::{Failure, Inherit, Located, Object, ParentModel};
+use rotamax_wire::{Destination, Failure, Inherit, Located, ModelHeader, Object, ParentModel};
 
 use super::StepContext;
 
-/// Describes the parent's class blocks for the child's [`Schedule::new`].
-pub(super) async fn parent_blocks(
+/// Describes the parent's class blocks for the child's [`Schedule::new`], and saves the child's
+/// [`ModelHeader`] if it needs one.
+pub(super) async fn read_parent(
     cx: &StepContext<'_>,
-    parent: &ParentModel,
-    blocks: &[Located],
-) -> Result<Vec<ParentBlock>, Failure> {
-    let (inheritance, _) = match_classes(cx, parent).await?;
+    (parent, blocks): &(ParentModel, Vec<Located>),
+    to: &Destination,
+) -> Result<(Vec<ParentBlock>, Option<ModelHeader>), Failure> {
+    let (inheritance, headers) = match_classes(cx, parent).await?;
+    let header = save_model_header(cx, parent, headers, to).await?;
     // A schedule takes a few times its stored size once it is read, and so does the result.
     let held_bytes = inheritance.memory_bytes() as u64 + 4 * parent.schedule.object.bytes;
     // All blocks have the same calibration, so the smallest one is read to find it.
@@ -41,7 +43,34 @@ pub(super) async fn parent_blocks(
         };
         Ok(classes.into_iter().zip(sizes).map(block).collect())
     };
-    Ok(cx.compute(describe).await?)
+    Ok((cx.compute(describe).await?, header))
+}
+
+/// Gives the child's header the names of the parent's columns and saves it, if it lacks them.
+async fn save_model_header(
+    cx: &StepContext<'_>,
+    model: &ParentModel,
+    [mut child, parent]: [CatalogueHeader; 2],
+    to: &Destination,
+) -> Result<Option<ModelHeader>, Failure> {
+    if !child.lacks_names_of(&parent) {
+        return Ok(None);
+    }
+    let (pages, mut width) = (&model.child_catalogue[1..], 0);
+    let page_bytes = pages.iter().map(|page| page.object.bytes).max().unwrap_or(0);
+    cx.reserve(model.headers_bytes + page_bytes)?;
+    for page in pages {
+        let page = cx.fetch(page).await?;
+        width = cx.compute(move || width_of_page(&page)).await?.max(width);
+    }
+    let name = move || {
+        child.inherit_names(&parent, width);
+        drop(parent);
+        (child.prediction_digest(), child.to_bytes())
+    };
+    let (digest, bytes) = cx.compute(name).await;
+    let catalogue_digest = catalogue_digest(digest, pages.iter().map(|page| page.object.digest));
+    Ok(Some(ModelHeader { object: cx.save(bytes, to).await?, catalogue_digest }))
 }
 
 /// Makes and saves the step's class blocks, and returns them in order.

@@ -7,13 +7,13 @@ use rotamax_algorithm::{ClassOrder, DataStats, Schedule};
 use rotamax_base::{Error, Result};
 use rotamax_wire::{Failure, MakeSchedule, Object, ReadSchedule, Scheduled};
 
-use super::{StepContext, inherit::parent_blocks};
+use super::{StepContext, inherit::read_parent};
 
 /// Makes and saves the schedule. For a warm start, it follows the parent's class blocks.
 pub(super) async fn make(cx: &StepContext<'_>, step: &MakeSchedule) -> Result<Scheduled, Failure> {
-    let parent = match &step.parent {
-        Some((parent, blocks)) => parent_blocks(cx, parent, blocks).await?,
-        None => Vec::new(),
+    let (parent, header) = match &step.parent {
+        Some(parent) => read_parent(cx, parent, &step.to).await?,
+        None => (Vec::new(), None),
     };
     let (stats, order) = futures::try_join!(cx.fetch(&step.stats), cx.fetch(&step.order))?;
     let config = step.config.clone();
@@ -23,10 +23,13 @@ pub(super) async fn make(cx: &StepContext<'_>, step: &MakeSchedule) -> Result<Sc
         Ok((schedule.to_bytes(), schedule))
     };
     let (bytes, schedule) = cx.compute(make).await?;
-    Ok(reply(cx.save(bytes, &step.to).await?, &schedule))
+    Ok(Scheduled {
+        header: header.map(Box::new),
+        ..reply(cx.save(bytes, &step.to).await?, &schedule)
+    })
 }
 
-/// Returns what [`make`] does, for a schedule that is saved already.
+/// Returns what [`make`] does, for a schedule that is saved already, but without the header.
 pub(super) async fn describe(
     cx: &StepContext<'_>,
     step: &ReadSchedule,
@@ -37,5 +40,5 @@ pub(super) async fn describe(
 fn reply(stored: Object, schedule: &Schedule) -> Scheduled {
     let layout = Arc::new(schedule.layout().clone());
     let parent_blocks = (0..layout.class_blocks()).map_while(|block| schedule.parent_block(block));
-    Scheduled { schedule: stored, parent_blocks: parent_blocks.collect(), layout }
+    Scheduled { schedule: stored, parent_blocks: parent_blocks.collect(), layout, header: None }
 }
