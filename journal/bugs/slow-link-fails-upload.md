@@ -20,12 +20,17 @@ query's time to score cannot be told from its time on the link, and a large clus
 A connection also stuck at 36 KB/s on a link of 4 Mbit/s, because Linux sent bursts that were longer than the link's
 queue. With shorter bursts it carried 480 KB/s, so a client's sockets now send at most 24 KiB at a time.
 That was not enough: the nodes' replies stalled in the same way, and `evaluate JOB` took from 28 s to over two minutes, or
-failed. Nodes now answer clients in bursts as short, and three runs took 16 to 20 s. A node without TLS cannot tell a
-client from a node, and still sends long bursts.
+failed. Nodes now answer clients in bursts as short, and three runs took 16 to 20 s.
+
+Without TLS a node took every client for a node, so it sent long bursts, and dropped a client that took over 2 s to read
+128 KiB. Of two runs of `evaluate JOB`, one took 29 s and the other over two minutes. Such a node now answers everyone in
+short bursts, and a client says in its handshake that its link may be slow. Two runs then took 19 and 22 s.
 
 **The tests.** `a_slow_link_carries_an_upload_a_query_and_a_download` and
 `a_paused_node_is_still_passed_over_on_a_slow_link`, in `crates/sim/tests/regressions/slow_links.rs`, and
-`a_node_answers_a_client_in_short_bursts`, in `crates/transport/tests/sockets.rs`.
+`a_node_answers_a_client_in_short_bursts` and `a_node_without_tls_answers_in_short_bursts`, in
+`crates/transport/tests/sockets.rs`. The simulator's connections never fill, so
+`a_client_without_tls_may_read_slowly_but_a_node_may_not` is in `crates/worker/src/node/tests.rs`.
 
-**The cost.** Clients, and nodes that answer them, make more system calls, and the protocol has the repeated go-ahead. A user can hold their own share of a node with an eighth of the
+**The cost.** Clients, and nodes that answer them, make more system calls, as do nodes without TLS when they answer each other, and the protocol has the repeated go-ahead. A user can hold their own share of a node with an eighth of the
 traffic that it took before, and a client that stops reading is dropped after 24 s in place of 3 s.

@@ -99,7 +99,10 @@ impl Dialer {
     pub async fn connect(&self, address: &str) -> Result<Connection> {
         let stream = self.runtime.within(self.timeout(), self.network.connect(address)).await?;
         let mut connection = Connection::new(stream, self.runtime.clone(), self.timeout());
-        connection.offer_version(self.protocol);
+        match self.has_slow_link {
+            true => connection.offer_version_over_slow_link(self.protocol),
+            false => connection.offer_version(self.protocol),
+        }
         Ok(connection)
     }
 

@@ -29,8 +29,11 @@ pub const WRITE_BYTES: usize = PIECE_BYTES + CHECKSUM_BYTES;
 /// slow, and this is the most that TLS holds back before it hands any bytes over.
 pub const STEP_BYTES: usize = 16 << 10;
 
-/// The handshake is these bytes and then the version.
+/// The handshake is these bytes and then the version. Every version ignores bytes after that which it
+/// does not know.
 const HANDSHAKE_MAGIC: [u8; 7] = *b"rotamax";
+/// This byte follows the version if the caller's link may be slow.
+const SLOW_LINK: u8 = 1;
 const MAX_HANDSHAKE_BYTES: usize = 64;
 /// The protocol version that is assumed for a caller that sends no handshake.
 const UNNUMBERED_VERSION: u32 = 1;
@@ -367,24 +370,31 @@ impl Connection {
         self.sender.unsent = frame.expect("a handshake is small");
     }
 
+    /// Like [`Self::offer_version`], and also says that the caller's link may be slow. Without TLS,
+    /// nothing else tells a node that the caller is a client.
+    pub(crate) fn offer_version_over_slow_link(&mut self, protocol: FormatVersion) {
+        let frame = append_frame(Vec::new(), &(HANDSHAKE_MAGIC, protocol.number(), SLOW_LINK));
+        self.sender.unsent = frame.expect("a handshake is small");
+    }
+
     /// Does the server's side of the handshake, and waits up to `failure_timeout` for the caller to
     /// begin. A caller with another version is told both versions, in the reply to its first
-    /// request.
+    /// request. Returns whether the caller says that its link may be slow.
     pub async fn accept_version(
         &mut self,
         protocol: FormatVersion,
         failure_timeout: Duration,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let frame = self.receiver.receive_header(failure_timeout).await?;
         let body = match frame.bytes {
             ..=MAX_HANDSHAKE_BYTES => self.receiver.receive_body(frame).await?,
             _ => self.receiver.skip_rest(frame).await.map(|()| Vec::new())?,
         };
-        let version = match postcard::from_bytes(&body) {
-            Ok((HANDSHAKE_MAGIC, version)) => version,
-            _ => UNNUMBERED_VERSION,
+        let (version, may_be_slow) = match postcard::take_from_bytes(&body) {
+            Ok(((HANDSHAKE_MAGIC, version), rest)) => (version, rest.first() == Some(&SLOW_LINK)),
+            _ => (UNNUMBERED_VERSION, false),
         };
-        let Err(refusal) = protocol.check(version) else { return Ok(()) };
+        let Err(refusal) = protocol.check(version) else { return Ok(may_be_slow) };
         self.reply::<()>(Err(refusal.clone().at("the node refuses this program"))).await?;
         // Closing a socket that has unread bytes resets it, and the caller could lose the refusal.
         if let Ok(request) = self.receiver.receive_header(self.receiver.timeout.limit).await {

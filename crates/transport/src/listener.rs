@@ -188,8 +188,12 @@ impl Acceptor {
     }
 
     async fn handshake(&self, stream: TcpStream) -> io::Result<(Stream, Caller)> {
-        let socket = Socket::new(stream, self.link.clone())?;
-        let Some(tls) = &self.tls else { return Ok((Box::new(socket.trusted()), Caller::Node)) };
+        let mut socket = Socket::new(stream, self.link.clone())?;
+        let Some(tls) = &self.tls else {
+            // Nothing shows yet whether the caller is a client.
+            socket.limit_bursts();
+            return Ok((Box::new(socket.trusted()), Caller::Node));
+        };
         let mut stream = tls.acceptor.accept(socket).await?;
         let (socket, session) = stream.get_mut();
         let caller = tls.caller(session.peer_certificates().unwrap_or_default());

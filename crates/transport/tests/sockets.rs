@@ -389,11 +389,11 @@ async fn a_user_who_holds_every_place_gives_one_up_to_another() {
 
 /// Returns the size of the packets in which a long answer reaches this caller. On loopback, each burst
 /// is one packet.
-async fn burst_bytes(credentials: &Credentials, caller: Role) -> u32 {
+async fn burst_bytes(credentials: Option<&Credentials>) -> u32 {
     const ANSWER_BYTES: u32 = 16 << 20;
-    let tls = ServerTls::new(credentials).unwrap();
+    let tls = credentials.map(|it| ServerTls::new(it).unwrap());
     let any_port = "127.0.0.1:0".parse().unwrap();
-    let listener = Listener::bind(any_port, Some(tls), Link::new(None)).unwrap();
+    let listener = Listener::bind(any_port, tls, Link::new(None)).unwrap();
     let node_address = listener.address().to_string();
     tokio::spawn(listener.run(|mut stream, _| async move {
         stream.write_all(&pattern(ANSWER_BYTES)).await.unwrap();
@@ -411,8 +411,9 @@ async fn burst_bytes(credentials: &Credentials, caller: Role) -> u32 {
         copy_bidirectional(&mut to_caller, &mut to_node).await
     };
     let read_answer = async {
-        let identity = credentials.identity(caller).unwrap();
-        let (mut stream, _) = call(&identity, Link::new(None), &relay_address).await.unwrap();
+        let identity = credentials.map(|it| it.identity(Role::Client).unwrap());
+        let network = TcpNetwork::new(identity.as_ref(), Link::new(None)).unwrap();
+        let mut stream = network.connect(&relay_address).await.unwrap();
         let (mut piece, mut longest) = (vec![0; 64 << 10], 0);
         for _ in 1..ANSWER_BYTES as usize / piece.len() {
             stream.read_exact(&mut piece).await.unwrap();
@@ -441,6 +442,12 @@ fn received_packet_bytes(socket: RawFd) -> u32 {
 #[tokio::test]
 async fn a_node_answers_a_client_in_short_bursts() {
     let (_folder, credentials) = credentials();
-    let bytes = burst_bytes(&credentials, Role::Client).await;
+    let bytes = burst_bytes(Some(&credentials)).await;
+    assert!(bytes <= 24 << 10, "a burst had {bytes} bytes");
+}
+
+#[tokio::test]
+async fn a_node_without_tls_answers_in_short_bursts() {
+    let bytes = burst_bytes(None).await;
     assert!(bytes <= 24 << 10, "a burst had {bytes} bytes");
 }

@@ -100,11 +100,12 @@ impl Node {
         let mut connection = Connection::new(stream, self.runtime.clone(), timeout);
         let is_admitted = self.admit(&caller).is_ok();
         let idle_limit = if is_admitted { IDLE_LIMIT } else { timeout };
-        if is_admitted && caller != Caller::Node {
+        let may_be_slow = match connection.accept_version(PROTOCOL, idle_limit).await {
+            Ok(says_so) => says_so || caller != Caller::Node,
+            Err(error) => return tracing::debug!("a handshake failed: {error}"),
+        };
+        if is_admitted && may_be_slow {
             connection.allow_slow_link();
-        }
-        if let Err(error) = connection.accept_version(PROTOCOL, idle_limit).await {
-            return tracing::debug!("a handshake failed: {error}");
         }
         while let Ok(frame) = connection.receiver.receive_start(idle_limit).await {
             let admitted = self.admit(&caller);

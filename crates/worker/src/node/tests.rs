@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 
 use futures::{FutureExt, future::join_all};
 use rotamax_base::{Digest, ErrorKind, UserCertificate};
-use rotamax_runtime::{Network, PIECE_BYTES, async_trait};
+use rotamax_runtime::{Dialer, Network, PIECE_BYTES, STEP_BYTES, async_trait};
 use rotamax_wire::{
     AdminChange, Durability, ListUsers, Object, PlaceUpload, ReadRanges, Score, ScoreWork, Source,
     Submission, SubmitJob,
@@ -210,6 +210,30 @@ fn one_users_slow_transfers_and_queries_leave_room_for_others() {
         }
         let refusal = alone.begin("bob", query(70 << 20)).await.map(drop).unwrap_err();
         assert_eq!(refusal.kind, ErrorKind::NoCapacity);
+    });
+}
+
+/// Without TLS, a client reaches a node as another node does.
+#[test]
+fn a_client_without_tls_may_read_slowly_but_a_node_may_not() {
+    World::run(async |world| {
+        let alone = Alone::start(world).await;
+        let (store, bytes) = (&alone.node.get().unwrap().store, [0; 3 * PIECE_BYTES]);
+        let object = Object::of(&bytes);
+        let mut writer =
+            store.begin_write(object, Durability::Fsynced, Pin::Upload(1)).await.unwrap();
+        writer.append(&bytes).unwrap();
+        writer.finish().unwrap();
+        let dialer = || Dialer::new(alone.clone(), world.runtime.clone(), PROTOCOL, TIMEOUT);
+        for (dialer, is_client) in [(dialer().allowing_slow_link(), true), (dialer(), false)] {
+            let download = ReadRanges { ranges: vec![(object.digest, 0..object.bytes)] };
+            let (mut call, _) = dialer.open("a", download).await.unwrap();
+            call.next_reply().await.unwrap();
+            // On a slow link, half of a piece may take this long.
+            world.runtime.sleep(TIMEOUT * (PIECE_BYTES / STEP_BYTES / 2) as u32).await;
+            let received = call.receiver.receive_bytes(&mut [0; PIECE_BYTES]).await;
+            assert_eq!(received.is_ok(), is_client, "{received:?}");
+        }
     });
 }
 
