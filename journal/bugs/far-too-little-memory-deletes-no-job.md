@@ -8,9 +8,9 @@
 **Fix.** [Both are smaller](small-leader-passes-its-memory.md). If no node can lead within its memory, then after a
 further wait one leads whose data fits, without its code. The job of that case can now be deleted.
 
-**Test.** `test_last_resort_leader_passes_its_memory`, in `tests/known_issues`, asserts that it is.
+**Test.** `test_the_leader_of_far_too_small_nodes_deletes_a_job_within_its_memory`, in `tests/known_issues`, asserts that it is.
 
-**Cost and what is left.** That node used 42 MiB, which is the open bug `last-resort-leader-passes-its-memory`. Having no
+**Cost and what is left.** That node used 42 MiB, which was [fixed later](last-resort-leader-passes-its-memory.md). Having no
 leader was tried first, and is worse, because nothing is then repaired or deleted. A node that only follows takes 30 MiB
 there, so no smaller copy of the records would do. The leader would have to give up its own node's list, and stream the
 records to their replicas from etcd, which has not been tried.

@@ -126,6 +126,7 @@ impl Cluster {
 
     /// Records copies that a node has stored.
     pub fn add_copies(&mut self, node: &NodeName, copies: Vec<StoredCopy>) {
+        self.members.count_copies(node, copies.len(), 0);
         self.members.add_stored_bytes(node, self.replicas.add(node, copies));
     }
 
@@ -134,6 +135,7 @@ impl Cluster {
     pub fn defer_copies(&mut self, node: &NodeName, copies: Vec<(u64, Object)>) -> Command {
         let bytes = copies.iter().map(|(_, object)| object.file_bytes()).sum();
         self.members.add_stored_bytes(node, bytes);
+        self.members.count_copies(node, copies.len(), 0);
         self.replicas.deferred_mut().add(node, copies.len(), bytes);
         Command::Defer(copies.into_iter().map(|(number, _)| number).collect())
     }
@@ -148,6 +150,7 @@ impl Cluster {
         let bytes = copies.iter().map(|(copy, _)| copy.object.file_bytes()).sum();
         let bytes = self.replicas.deferred_mut().note_reply(node, count as usize, bytes);
         self.members.subtract_stored_bytes(node, bytes);
+        self.members.count_copies(node, 0, count as usize);
         self.add_copies(node, copies.iter().map(|&(copy, _)| copy).collect());
         for (copy, defect) in copies {
             defect.into_iter().for_each(|defect| self.replicas.put_aside(node, copy, defect));
@@ -156,7 +159,9 @@ impl Cluster {
 
     /// Forgets copies that a node has lost, or is about to be told to remove.
     pub fn drop_copies(&mut self, node: &NodeName, copies: &[StoredCopy]) {
-        self.members.subtract_stored_bytes(node, self.replicas.remove(node, copies));
+        let (count, bytes) = self.replicas.remove(node, copies);
+        self.members.count_copies(node, 0, count);
+        self.members.subtract_stored_bytes(node, bytes);
     }
 
     /// Changes the set of [absent](Membership::absent) nodes, and records it if it has changed.

@@ -50,12 +50,12 @@ mod training;
 mod wall_clock;
 mod write_log;
 
-use std::{borrow::Cow, collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use rotamax_base::{Caller, Error, Result};
 use rotamax_wire::{
     ClientRequest, Command, Defect, Hello, NodeName, Report, Term, Timeouts, Welcome,
-    record::{ClusterRecord, Key},
+    record::{ClusterRecord, Key, StoredRecord},
 };
 
 use self::{
@@ -120,16 +120,16 @@ impl Leader {
     ///
     /// `records` must have been read by the transaction that won the election. If they are empty,
     /// the cluster is new, and `random` becomes its identity.
-    pub fn new<'a>(
+    pub fn new(
         name: NodeName,
         term: Term,
-        records: BTreeMap<Key, impl Into<Cow<'a, [u8]>>>,
+        records: BTreeMap<Key, impl StoredRecord + 'static>,
         timeouts: Timeouts,
         now: Duration,
         random: u64,
     ) -> Result<Self> {
         let mut cluster = Cluster::new(name, term, timeouts, now);
-        let records = records.into_iter().map(|(key, json)| (key, json.into())).collect();
+        let records = records.into_iter().map(|(key, json)| (key, Box::new(json) as _)).collect();
         let Restored { record, jobs, accounts, memory } = restore(&mut cluster, records, random)?;
         let waiters = Waiters::default();
         Ok(Self {

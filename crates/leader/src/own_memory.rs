@@ -111,14 +111,16 @@ impl OwnMemory {
         let nodes = Vec::from_iter(cluster.members.iter().map(|member| &member.spec));
         self.spare_copies = totals.now.spare_copies(&nodes);
         let leading_bytes = totals.now.least_leader_memory_bytes(cluster.members.len());
-        let reading_bytes = if leading_bytes > 0 { totals.stored.reading_bytes() } else { 0 };
+        let stored = if leading_bytes > 0 { totals.stored } else { Metadata::default() };
+        let (reading_bytes, compressed_bytes) = (stored.reading_bytes(), stored.compressed_bytes());
         let differs = |old: u64, new: u64| old.abs_diff(new) > old / RECORDED_PRECISION;
         let is_too_small = leading_bytes > self.bytes;
         if differs(self.recorded.leading_bytes, leading_bytes)
             || differs(self.recorded.reading_bytes, reading_bytes)
+            || differs(self.recorded.compressed_bytes, compressed_bytes)
             || is_too_small != (self.recorded.leading_bytes > self.bytes)
         {
-            self.recorded = LeaderMemory { leading_bytes, reading_bytes };
+            self.recorded = LeaderMemory { leading_bytes, reading_bytes, compressed_bytes };
             cluster.log.put(Key::LeaderMemory, &self.recorded);
         }
         let lack = self.lack(cluster, totals);

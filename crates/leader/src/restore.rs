@@ -1,16 +1,13 @@
 //! Rebuilds a new leader's state from the records that earlier leaders wrote to etcd.
 
-use std::{
-    borrow::Cow,
-    collections::{BTreeMap, BTreeSet},
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use rotamax_algorithm::fingerprint;
 use rotamax_base::{Error, Result};
 use rotamax_wire::{
     AuditEvent, JobId, Policy, SavedBlock, Source, Users,
     pages::Pages,
-    record::{ClusterRecord, JobKey, Key, Progress},
+    record::{ClusterRecord, JobKey, Key, Progress, StoredRecord},
 };
 use serde::de::DeserializeOwned;
 
@@ -24,8 +21,7 @@ use crate::{
 };
 
 /// The records that have not been read yet. Any that remain at the end are stale, and are deleted.
-/// They are borrowed, because the caller keeps them all in memory too.
-struct Records<'a>(BTreeMap<Key, Cow<'a, [u8]>>);
+struct Records(BTreeMap<Key, Box<dyn StoredRecord>>);
 
 fn parse<T: DeserializeOwned>(key: &Key, json: &[u8]) -> Result<T> {
     // The reference to a long record's pages has been replaced by them, if they were all there.
@@ -39,9 +35,9 @@ fn missing(key: Key) -> Error {
     Error::damaged("the record is missing").at(key)
 }
 
-impl Records<'_> {
+impl Records {
     fn take<T: DeserializeOwned>(&mut self, key: Key) -> Result<Option<T>> {
-        self.0.remove(&key).map(|json| parse(&key, &json)).transpose()
+        self.0.remove(&key).map(|json| parse(&key, &json.json())).transpose()
     }
 
     fn require<T: DeserializeOwned>(&mut self, key: Key) -> Result<T> {
@@ -72,16 +68,16 @@ impl Records<'_> {
 }
 
 /// One job's records as etcd has them, and which of them have been read.
-struct StoredJob<'a> {
+struct StoredJob {
     id: JobId,
-    values: BTreeMap<JobKey, Cow<'a, [u8]>>,
+    values: BTreeMap<JobKey, Box<dyn StoredRecord>>,
     read: BTreeSet<JobKey>,
 }
 
-impl StoredJob<'_> {
+impl StoredJob {
     fn get<T: DeserializeOwned>(&mut self, key: JobKey) -> Result<Option<T>> {
         self.read.insert(key);
-        self.values.get(&key).map(|json| parse(&Key::Job(self.id, key), json)).transpose()
+        self.values.get(&key).map(|it| parse(&Key::Job(self.id, key), &it.json())).transpose()
     }
 
     fn require<T: DeserializeOwned>(&mut self, key: JobKey) -> Result<T> {
@@ -161,17 +157,17 @@ pub(crate) struct Restored {
 /// cluster itself, then the cluster is new, and gets the identity `new_id`.
 pub(crate) fn restore(
     cluster: &mut Cluster,
-    mut records: BTreeMap<Key, Cow<'_, [u8]>>,
+    mut records: BTreeMap<Key, Box<dyn StoredRecord>>,
     new_id: u64,
 ) -> Result<Restored> {
     let keys: Vec<Key> = records.keys().cloned().collect();
     // A long record holds only a reference to its pages, which are joined here.
     for key in keys.iter().filter(|key| !matches!(key, Key::Page(..))) {
-        let Some(pages) = Pages::referred_to_by(&records[key]) else { continue };
-        let Ok(value) = pages.join(|page| records.remove(page).map(Cow::into_owned)) else {
+        let Some(pages) = Pages::referred_to_by(&records[key].json()) else { continue };
+        let Ok(value) = pages.join(|page| Some(records.remove(page)?.json().into_owned())) else {
             continue;
         };
-        records.insert(key.clone(), value.into());
+        records.insert(key.clone(), Box::new(value));
         cluster.log.adopt_pages(key.clone(), pages);
     }
     let mut records = Records(records);

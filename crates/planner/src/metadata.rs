@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, iter::Sum, ops::Add};
 
 use rotamax_base::ByteSize;
 use rotamax_data::Pages;
-use rotamax_wire::NodeSpec;
+use rotamax_wire::{NodeSpec, record::LeaderMemory};
 
 use crate::{Needs, footprint::rounded_up, lack::Lack, task_budget_bytes};
 
@@ -34,8 +34,10 @@ const SESSION_BYTES: u64 = 20_000;
 /// What the leader holds for each object and for each copy, while it looks for those to repair.
 const LEADER_OBJECT_BYTES: u64 = 280;
 const LEADER_COPY_BYTES: u64 = 130;
-/// What a node holds for each copy on its own disk, while it reports them all to a new leader.
+/// The most that a node holds for each copy on its own disk.
 const NODE_COPY_BYTES: u64 = 450;
+/// What it holds for each while no job writes or removes any.
+const SETTLED_COPY_BYTES: u64 = 160;
 /// What the leader holds for each class block in a job's layout, and for each lap of an epoch.
 const LAYOUT_BLOCK_BYTES: u64 = 32;
 const LAP_BYTES: u64 = 300;
@@ -52,6 +54,8 @@ const OBJECT_BYTES: u64 = 100;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Metadata {
     record_bytes: u64,
+    /// The part of `record_bytes` that is lists of objects.
+    listed_bytes: u64,
     objects: u64,
     copies: u64,
     /// Whatever else the leader holds.
@@ -66,7 +70,7 @@ impl Metadata {
 
     fn of_listed(objects: u64, bytes_each: u64, replicas: u8) -> Self {
         let (record_bytes, copies) = (objects * bytes_each, objects * u64::from(replicas));
-        Self { record_bytes, objects, copies, other_bytes: 0 }
+        Self { record_bytes, listed_bytes: record_bytes, objects, copies, other_bytes: 0 }
     }
 
     /// The objects of a data set or of a parent model.
@@ -111,6 +115,7 @@ impl Metadata {
     fn with(self, other: Self, join: fn(u64, u64) -> u64) -> Self {
         Self {
             record_bytes: join(self.record_bytes, other.record_bytes),
+            listed_bytes: join(self.listed_bytes, other.listed_bytes),
             objects: join(self.objects, other.objects),
             copies: join(self.copies, other.copies),
             other_bytes: join(self.other_bytes, other.other_bytes),
@@ -120,6 +125,12 @@ impl Metadata {
     /// What a leader needs for the records alone, as JSON and parsed, without any list of copies.
     pub fn reading_bytes(self) -> u64 {
         self.record_bytes * 3 / 2 + self.other_bytes
+    }
+
+    /// What [`Self::reading_bytes`] becomes if the JSON is kept compressed. Only a list of objects is
+    /// sure to shrink.
+    pub fn compressed_bytes(self) -> u64 {
+        self.reading_bytes().saturating_sub(self.listed_bytes * 7 / 10)
     }
 
     /// What each of this many nodes needs for the list of its own copies. It may have twice its
@@ -268,6 +279,13 @@ pub fn overhead_bytes(held_bytes: u64) -> u64 {
 /// The memory for the list of this many copies on a node's own disk.
 pub fn list_bytes(copies: usize) -> u64 {
     copies as u64 * NODE_COPY_BYTES
+}
+
+/// What a leader holds that lists no other node's copies, and whose own have this [`list_bytes`].
+pub fn overfull_bytes(needed: LeaderMemory, list_bytes: u64) -> u64 {
+    // An earlier build did not record the figure, which is never under this.
+    let records_bytes = needed.compressed_bytes.max(needed.reading_bytes / 15 * 8);
+    records_bytes + list_bytes / NODE_COPY_BYTES * SETTLED_COPY_BYTES
 }
 
 /// The most metadata that a node can hold, if it has this many sessions and runs no task.

@@ -14,6 +14,18 @@ pub trait Etcd: Send + Sync + 'static {
     /// applied, or may yet be applied later.
     async fn transact(&self, transaction: Transaction) -> Result<Verdict>;
 
+    /// Like [`Self::transact`], but gives the keys that it reads to `take`, and not to the verdict.
+    /// They then need not all be in memory at once. Discard them if there is an error.
+    async fn transact_reading(
+        &self,
+        transaction: Transaction,
+        take: &mut (dyn FnMut(KeyValue) + Send),
+    ) -> Result<Verdict> {
+        let mut verdict = self.transact(transaction).await?;
+        verdict.read.drain(..).for_each(take);
+        Ok(verdict)
+    }
+
     /// Reads the keys under a prefix without asking a quorum. The result may be stale, so use it
     /// only as a hint.
     async fn peek(&self, prefix: &str) -> Result<Vec<KeyValue>>;

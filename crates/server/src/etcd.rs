@@ -198,14 +198,14 @@ impl EtcdCluster {
         Ok(Contact { member, client, raft_term: reply.header().map_or(0, |h| h.raft_term()) })
     }
 
-    /// Adds `page` to `read`, and then the other keys that had this prefix at this revision.
+    /// Gives `take` the keys in `page`, and then the other keys that had this prefix at this revision.
     async fn read_pages(
         &self,
         contact: &Contact,
         prefix: &str,
         revision: u64,
         mut page: GetResponse,
-        read: &mut Vec<KeyValue>,
+        take: &mut (dyn FnMut(KeyValue) + Send),
     ) -> Result<()> {
         let mut end = prefix.as_bytes().to_vec();
         *end.last_mut().expect("no transaction reads all of etcd") += 1;
@@ -213,7 +213,7 @@ impl EtcdCluster {
         let mut keys = USUAL_PAGE_KEYS;
         while let Some(last) = page.kvs().last().filter(|_| page.more()) {
             let from = [last.key(), &[0]].concat();
-            read.extend(key_values(page));
+            key_values(page).for_each(&mut *take);
             page = loop {
                 let most_bytes = if keys > LEAST_PAGE_KEYS { PAGE_BYTES } else { MAX_REPLY_BYTES };
                 let mut store = contact.client.kv_client().max_decoding_message_size(most_bytes);
@@ -232,7 +232,7 @@ impl EtcdCluster {
             let bytes: usize = page.kvs().iter().map(|it| it.key().len() + it.value().len()).sum();
             keys = (keys * (PAGE_BYTES / 2) / bytes.max(1)).clamp(LEAST_PAGE_KEYS, 2 * keys);
         }
-        read.extend(key_values(page));
+        key_values(page).for_each(take);
         Ok(())
     }
 
@@ -257,6 +257,16 @@ impl EtcdCluster {
 #[async_trait]
 impl Etcd for EtcdCluster {
     async fn transact(&self, transaction: Transaction) -> Result<Verdict> {
+        let mut read = Vec::new();
+        let verdict = self.transact_reading(transaction, &mut |found| read.push(found)).await?;
+        Ok(Verdict { read, ..verdict })
+    }
+
+    async fn transact_reading(
+        &self,
+        transaction: Transaction,
+        take: &mut (dyn FnMut(KeyValue) + Send),
+    ) -> Result<Verdict> {
         // The transaction has only one attempt, so first find a member that is working.
         let contact = self.contact().await?;
         let when: Vec<_> = transaction.when.into_iter().map(comparison).collect();
@@ -275,16 +285,16 @@ impl Etcd for EtcdCluster {
             error = self.until_unanswerable(&contact) => return Err(error),
         };
         let revision = reply.header().map_or(0, |header| header.revision() as u64);
-        let (applied, mut read) = (reply.succeeded(), Vec::new());
+        let applied = reply.succeeded();
         let first_pages = reply.op_responses().into_iter().filter_map(|response| match response {
             TxnOpResponse::Get(page) => Some(page),
             _ => None,
         });
         drop(reply);
         for (prefix, page) in prefixes.iter().zip(first_pages) {
-            self.read_pages(&contact, prefix, revision, page, &mut read).await?;
+            self.read_pages(&contact, prefix, revision, page, take).await?;
         }
-        Ok(Verdict { applied, revision, read })
+        Ok(Verdict { applied, revision, read: Vec::new() })
     }
 
     async fn peek(&self, prefix: &str) -> Result<Vec<KeyValue>> {

@@ -23,6 +23,8 @@ const THREADS_PER_NETWORK_THREAD: usize = 6;
 const TRIMS_PER_RELEASE_OF_CODE: u32 = 20;
 /// The code takes about 20 MiB, so a node that has this much to spare gains nothing by releasing it.
 const RELEASE_CODE_WITHIN_BYTES: u64 = 48 << 20;
+/// With only this much to spare, a node releases its code at every trim.
+const RELEASE_CODE_ALWAYS_WITHIN_BYTES: u64 = 6 << 20;
 
 /// Installs the crash handlers, limits the allocator, and returns a tokio runtime that suits
 /// `threads` threads of arithmetic. Call it before any thread is started.
@@ -57,8 +59,10 @@ pub(crate) fn allow_many_sockets() {
 /// A node that is near its `memory_bytes` also gives back the program's own pages now and then.
 pub(crate) async fn trim_heap(memory_bytes: u64) {
     for turn in (0..TRIMS_PER_RELEASE_OF_CODE).cycle() {
-        let is_short = |(bytes, _)| bytes + RELEASE_CODE_WITHIN_BYTES > memory_bytes;
-        if turn == 0 && resident_bytes(std::process::id()).is_ok_and(is_short) {
+        let margin_bytes =
+            if turn == 0 { RELEASE_CODE_WITHIN_BYTES } else { RELEASE_CODE_ALWAYS_WITHIN_BYTES };
+        let is_short = |(bytes, _)| bytes + margin_bytes > memory_bytes;
+        if resident_bytes(std::process::id()).is_ok_and(is_short) {
             release_code();
         }
         tokio::time::sleep(Duration::from_millis(500)).await;

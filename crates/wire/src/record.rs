@@ -2,7 +2,7 @@
 //!
 //! No record says where copies are. A new leader learns that from the nodes themselves.
 
-use std::{collections::VecDeque, fmt, str::FromStr};
+use std::{borrow::Cow, collections::VecDeque, fmt, str::FromStr};
 
 use rotamax_algorithm::Shape;
 use rotamax_base::{Digest, Error};
@@ -169,6 +169,21 @@ pub struct LeaderMemory {
     pub leading_bytes: u64,
     /// The memory that reading the records takes.
     pub reading_bytes: u64,
+    /// What it takes if their JSON is kept compressed.
+    #[serde(default)]
+    pub compressed_bytes: u64,
+}
+
+/// A record as a new leader is given it. Its JSON need be in memory only while it is parsed.
+pub trait StoredRecord {
+    /// The bytes that etcd has.
+    fn json(&self) -> Cow<'_, [u8]>;
+}
+
+impl StoredRecord for Vec<u8> {
+    fn json(&self) -> Cow<'_, [u8]> {
+        Cow::Borrowed(self)
+    }
 }
 
 /// How far a job has got. It is the part of a job's records that changes.

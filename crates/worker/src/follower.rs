@@ -14,7 +14,6 @@ use rotamax_wire::{
     Ask, ChargeUpload, ClientRequest, ClientResponse, Command, FencingToken, Hello, Join,
     ListUsers, NodeMetrics, NodeSpec, Peer, Report, Term, Timeouts, Users,
 };
-use tokio::sync::mpsc;
 
 use crate::{
     etcd::Revision,
@@ -24,7 +23,7 @@ use crate::{
     metrics::Counters,
     peer_client::PeerClient,
     records::RecordReplica,
-    reports::{MESSAGES_AT_ONCE, Reports},
+    reports::{MESSAGES_AT_ONCE, Reports, Unsent},
     slice_executor::SliceExecutor,
     store::ObjectStore,
     task_runner::TaskRunner,
@@ -423,14 +422,11 @@ impl Follower {
     }
 }
 
-async fn send_reports(
-    mut sender: Sender,
-    mut unsent: mpsc::UnboundedReceiver<Report>,
-) -> Result<Infallible> {
-    let mut reports = Vec::new();
-    while unsent.recv_many(&mut reports, MESSAGES_AT_ONCE).await > 0 {
+async fn send_reports(mut sender: Sender, mut unsent: Unsent) -> Result<Infallible> {
+    while let Some(first) = unsent.next().await {
+        let others = std::iter::from_fn(|| unsent.try_next()).take(MESSAGES_AT_ONCE - 1);
+        let reports = Vec::from_iter([first].into_iter().chain(others));
         sender.send_all(&reports).await?;
-        reports.clear();
     }
     Err(Error::cancelled("the node is stopping"))
 }

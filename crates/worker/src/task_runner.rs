@@ -190,7 +190,7 @@ mod tests {
     ) -> Option<ErrorKind> {
         let (reports, mut sent) = Reports::channel();
         runner.start(token(serial), Some(1), Box::new(task.into()), reports);
-        let Some(Report::Finished(finished, result)) = sent.recv().await else { unreachable!() };
+        let Some(Report::Finished(finished, result)) = sent.next().await else { unreachable!() };
         assert_eq!(finished, token(serial));
         result.err().map(|failure| failure.error.kind)
     }
@@ -237,7 +237,7 @@ mod tests {
             runner.start(token(1), None, Box::new(task.into()), reports);
             world.runtime.sleep(TIMEOUT / 2).await;
             runner.release(token(1));
-            assert!(sent.recv().await.is_none());
+            assert!(sent.next().await.is_none());
         });
     }
 

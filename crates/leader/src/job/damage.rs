@@ -14,7 +14,7 @@ use rotamax_base::{Digest, Error, Result};
 use rotamax_wire::{
     AuditAction, AuditEvent, JobId, JobState, Object, Source, Submission,
     limits::printable,
-    record::{JobKey, Progress},
+    record::{JobKey, Progress, StoredRecord},
 };
 
 use super::{Job, JobRecords};
@@ -62,7 +62,7 @@ impl Job {
     /// is the audit log, which also knows the job's name and owner.
     pub fn damaged(
         id: JobId,
-        records: &BTreeMap<JobKey, Cow<'_, [u8]>>,
+        records: &BTreeMap<JobKey, Box<dyn StoredRecord>>,
         error: &Error,
         events: &[AuditEvent],
         cluster: &Cluster,
@@ -73,9 +73,9 @@ impl Job {
              {error}"
         )));
         tracing::error!("{error}");
-        let json = |key| records.get(&key).map_or(&[][..], |json| json);
-        let submission: Option<Submission> = serde_json::from_slice(json(JobKey::Submission)).ok();
-        let progress: Option<Progress> = serde_json::from_slice(json(JobKey::Progress)).ok();
+        let json = |key| records.get(&key).map_or(Cow::default(), |record| record.json());
+        let submission: Option<Submission> = serde_json::from_slice(&json(JobKey::Submission)).ok();
+        let progress: Option<Progress> = serde_json::from_slice(&json(JobKey::Progress)).ok();
         let epochs = records.keys().filter_map(|key| match key {
             JobKey::Epoch(epoch) => Some(*epoch),
             _ => None,
@@ -93,13 +93,16 @@ impl Job {
         let progress =
             Progress { committed_epoch, failure, kept, submitted_at, ..Progress::default() };
         let submission =
-            submission.unwrap_or_else(|| stand_in(id, json(JobKey::Submission), events));
+            submission.unwrap_or_else(|| stand_in(id, &json(JobKey::Submission), events));
         let damage = Damage {
             error,
             state,
             keys: records.keys().copied().collect(),
             brought: BTreeSet::new(),
-            named: records.values().flat_map(|json| digests_in(json)).collect(),
+            named: records
+                .values()
+                .flat_map(|record| Vec::from_iter(digests_in(&record.json())))
+                .collect(),
             objects: Vec::new(),
             sessions: BTreeSet::new(),
             deferred_replies: 0,

@@ -44,6 +44,8 @@ pub(crate) struct Member {
     pub link_failures: BTreeMap<NodeName, LinkFailures>,
     /// The disk space that its copies take.
     pub stored_bytes: u64,
+    /// How many copies it has.
+    pub copies: u64,
     /// About how much tasks have been told to save on it, and have not saved yet.
     pub(super) incoming_bytes: u64,
     /// The example blocks that it has in memory, with the digest of their job's schedule.
@@ -76,6 +78,7 @@ impl Member {
             has_slow_link: false,
             link_failures: BTreeMap::new(),
             stored_bytes: 0,
+            copies: 0,
             incoming_bytes: 0,
             slice: None,
         }

@@ -558,6 +558,12 @@ impl Membership {
         member.incoming_bytes = member.incoming_bytes.saturating_sub(bytes);
     }
 
+    /// Notes how many copies a node has gained, and how many it has lost.
+    pub fn count_copies(&mut self, node: &NodeName, gained: usize, lost: usize) {
+        let member = self.get_mut(node);
+        member.copies = (member.copies + gained as u64).saturating_sub(lost as u64);
+    }
+
     /// Notes that a task has been told to save about this much on a node.
     pub fn add_incoming_bytes(&mut self, node: &NodeName, bytes: u64) {
         let member = self.get_mut(node);

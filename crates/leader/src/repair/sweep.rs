@@ -52,6 +52,7 @@ impl Sweep {
     pub fn add_copies(&self, cluster: &mut Cluster, node: &NodeName, mut copies: Vec<StoredCopy>) {
         let bytes = copies.iter().map(|copy| copy.object.file_bytes()).sum();
         cluster.members.add_stored_bytes(node, bytes);
+        cluster.members.count_copies(node, copies.len(), 0);
         copies.retain(|copy| cluster.replicas.is_being_copied_to(&copy.object, node));
         cluster.replicas.add(node, copies);
     }
@@ -84,7 +85,10 @@ impl Sweep {
         }
         self.window = None;
         cluster.replicas.clear();
-        let windows = kept().count().div_ceil(OBJECTS_PER_WINDOW).max(1) as u64;
+        // A node's list of a window has its garbage too, which may be far more than the jobs keep.
+        let most_copies = cluster.members.up().map(|member| member.copies as usize).max();
+        let objects = kept().count().max(most_copies.unwrap_or(0));
+        let windows = objects.div_ceil(OBJECTS_PER_WINDOW).max(1) as u64;
         let last = self.next.saturating_add(u64::MAX / windows);
         let digests = [digest_from(self.next, 0), digest_from(last, u8::MAX)];
         self.next = last.wrapping_add(1);

@@ -119,14 +119,15 @@ impl Replicas {
         }
     }
 
-    /// Forgets some of a node's copies, and returns the disk space that this frees.
+    /// Forgets some of a node's copies, and returns how many those are, and the disk space that
+    /// this frees.
     ///
     /// A copy that is unknown frees nothing. That happens if the node finds a copy damaged while
     /// the command to remove it is on its way.
-    pub fn remove(&mut self, node: &NodeName, copies: &[StoredCopy]) -> u64 {
+    pub fn remove(&mut self, node: &NodeName, copies: &[StoredCopy]) -> (usize, u64) {
         self.losses += 1;
         let known = copies.iter().filter(|copy| self.remove_one(node, copy));
-        known.map(|copy| copy.object.file_bytes()).sum()
+        known.fold((0, 0), |(count, bytes), copy| (count + 1, bytes + copy.object.file_bytes()))
     }
 
     fn remove_one(&mut self, node: &NodeName, copy: &StoredCopy) -> bool {

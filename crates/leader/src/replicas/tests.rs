@@ -13,12 +13,12 @@ fn only_fsynced_copies_on_different_machines_that_are_up_count() {
     }
     let scratch = StoredCopy { durability: Durability::Scratch, ..copy(3) };
     replicas.add(&c, vec![scratch, copy(1), copy(2)]);
-    assert_eq!(replicas.remove(&c, &[copy(1)]), object.file_bytes());
+    assert_eq!(replicas.remove(&c, &[copy(1)]), (1, object.file_bytes()));
     assert!(replicas.is_saved(&object, 1) && !replicas.is_saved(&object, 2));
 
     replicas.mark_up(&c, "own");
     assert!(replicas.is_saved(&object, 2));
-    assert_eq!(replicas.remove(&c, &[copy(2), copy(2)]), object.file_bytes());
+    assert_eq!(replicas.remove(&c, &[copy(2), copy(2)]), (1, object.file_bytes()));
     assert!(!replicas.is_saved(&object, 2));
 
     [a, b, c].iter().for_each(|node| replicas.forget(node));

@@ -26,6 +26,8 @@ struct Bench {
     holds_removals: bool,
     /// The most copies that the leader has been told of, and has neither deferred nor removed.
     most_listed: usize,
+    /// The most copies with which a node has answered one [`ListCopies`].
+    longest_list: usize,
     response: Option<Result<ClientResponse>>,
 }
 
@@ -61,6 +63,7 @@ impl Bench {
             held,
             holds_removals: false,
             most_listed: 0,
+            longest_list: 0,
             response: None,
         };
         for (session, disk) in (0..).zip(disks) {
@@ -132,7 +135,9 @@ impl Bench {
                     Task::VerifyCopies(_) => VerifyCopies::wrap(()),
                     Task::ListCopies(ListCopies { digests: [low, high] }) => {
                         let is_in = |it: &&StoredCopy| (low..=high).contains(&it.object.digest);
-                        ListCopies::wrap(node.copies.values().filter(is_in).copied().collect())
+                        let list = Vec::from_iter(node.copies.values().filter(is_in).copied());
+                        self.longest_list = self.longest_list.max(list.len());
+                        ListCopies::wrap(list)
                     }
                     Task::MakeCopy(MakeCopy { from, .. }) => {
                         let made = Report::Stored(vec![self.store(session, from.object)]);
@@ -241,6 +246,14 @@ fn an_overfull_leader_repairs_every_object_and_removes_none() {
     bench.run_for(60);
     assert_eq!(bench.objects_by_copies(), [(1, 10), (2, 1001)]);
     bench.assert_disks_are_counted();
+}
+
+#[test]
+fn an_overfull_leader_asks_for_short_lists_even_if_most_copies_are_garbage() {
+    let mut bench = Bench::new(records_of_a_wide_model(25, true), 96 << 20, &[0..40_000, 0..10]);
+    bench.run_for(2);
+    bench.ask(DeleteJob { job: 1 });
+    assert!((1000..3000).contains(&bench.longest_list), "{}", bench.longest_list);
 }
 
 #[test]

@@ -56,10 +56,12 @@ impl LeaderDriver {
     /// winning transaction also reads the records, so they cannot be out of date.
     ///
     /// If reading them takes `overhead_bytes` from this node's tasks, the winner first frees that
-    /// memory. It then reads them in a transaction that checks its term, which is as good.
+    /// memory. It then reads them in a transaction that checks its term, which is as good. With
+    /// `compresses`, it keeps their JSON compressed.
     pub(super) async fn campaign(
         &self,
         overhead_bytes: u64,
+        compresses: bool,
         release_tasks: impl FnOnce(),
     ) -> Result<Option<ElectionResult>> {
         let lease = self.etcd.grant(self.timeouts.etcd_lease.as_secs_f64().ceil() as u64).await?;
@@ -72,7 +74,9 @@ impl LeaderDriver {
         ];
         then.extend(read_records().into_iter().filter(|_| overhead_bytes == 0));
         let win = async {
-            let mut verdict = self.etcd.transact(Transaction { when, then }).await?;
+            let mut records = Records::default();
+            let take = &mut |found| records.add_from_etcd(found, compresses);
+            let mut verdict = self.etcd.transact_reading(Transaction { when, then }, take).await?;
             let fence = Fence::new(LEADER_KEY, verdict.revision, owner);
             if verdict.applied && overhead_bytes > 0 {
                 release_tasks();
@@ -81,10 +85,9 @@ impl LeaderDriver {
                     when: fence.is_held(),
                     then: read_records().into_iter().collect(),
                 };
-                verdict = self.etcd.transact(read).await?;
+                verdict = self.etcd.transact_reading(read, take).await?;
             }
-            let records = verdict.applied.then(|| Records::from_etcd(verdict.read));
-            Ok(records.map(|records| ElectionResult { fence, lease, records }))
+            Ok(verdict.applied.then_some(ElectionResult { fence, lease, records }))
         };
         // Reading many records can take longer than the lease lasts, so the lease is renewed
         // meanwhile. A node that loses has its answer before the first renewal.

@@ -18,7 +18,7 @@ use std::{
 };
 
 use rotamax_base::{ByteSize, Error, ErrorKind, Result};
-use rotamax_planner::{memory_for_task, overhead_bytes, room_bytes};
+use rotamax_planner::{memory_for_task, overfull_bytes, overhead_bytes, room_bytes};
 use rotamax_runtime::{Etcd, Runtime};
 use rotamax_wire::{Peer, Timeouts, record::LeaderMemory};
 
@@ -30,8 +30,6 @@ use crate::{
 /// A node that could not lead stays out of elections for this many failure timeouts, which is long
 /// enough for another node to win one.
 const ABSTAINING_TIMEOUTS: u32 = 4;
-/// The memory that an overfull leader needs besides its code, the records and its own list of copies.
-const LEAST_PROCESS_BYTES: u64 = 6 << 20;
 
 /// This node's part in elections, and its leader while it has one.
 ///
@@ -104,7 +102,8 @@ impl LeaderDriver {
             return Ok(None);
         }
         let overhead_bytes = overhead_bytes(needed.reading_bytes + self.memory.list_bytes());
-        let started = match self.campaign(overhead_bytes, release_tasks).await {
+        let is_too_small = needed.leading_bytes > self.memory_bytes;
+        let started = match self.campaign(overhead_bytes, is_too_small, release_tasks).await {
             Ok(Some(won)) => self.take_lead(won).await,
             lost => lost.map(|_| None),
         };
@@ -115,8 +114,8 @@ impl LeaderDriver {
     }
 
     /// Returns whether this node should stand for election. One that is too small to lead first
-    /// gives the others time to win. It fails if it could not even hold the records beside the list of
-    /// its own copies.
+    /// gives the others time to win. It fails if it could not even hold the compressed records beside
+    /// the list of its own copies.
     fn may_stand(&self, needed: LeaderMemory) -> Result<bool> {
         let (now, mut deferring) = (self.runtime.now(), self.deferring.lock().unwrap());
         if needed.leading_bytes <= self.memory_bytes {
@@ -129,17 +128,8 @@ impl LeaderDriver {
         if now < since + timeout {
             return Ok(false);
         }
-        let least_bytes = needed.reading_bytes + self.memory.list_bytes();
-        if least_bytes <= room_bytes(self.memory_bytes, 0) {
-            return Ok(true);
-        }
-        // With no leader nothing is repaired, and no job can be deleted. So as a last resort a node
-        // uses the memory that is meant for its code, which the system can read again from the disk.
-        if now < since + timeout * 5 / 4 {
-            return Ok(false);
-        }
-        // A third of what is set aside for the list is only a margin.
-        if least_bytes - self.memory.list_bytes() / 3 + LEAST_PROCESS_BYTES > self.memory_bytes {
+        let least_bytes = overfull_bytes(needed, self.memory.list_bytes());
+        if least_bytes > room_bytes(self.memory_bytes, 0) {
             // No digest has been checked yet, so this member's record may be a damaged one.
             self.etcd.use_next_member();
             self.abstain();

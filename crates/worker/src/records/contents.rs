@@ -6,10 +6,11 @@ use rotamax_base::{Error, Result};
 use rotamax_runtime::KeyValue;
 use rotamax_wire::{
     JobId, LogPosition, RecordChange, RecordLineage, RecordSum,
-    record::{ClusterRecord, Key},
+    record::{ClusterRecord, Key, StoredRecord},
     versions::RECORDS,
 };
 
+use super::value::Value;
 use crate::etcd::{ARCHIVE_KEY, LINEAGE_KEY, STATE_PREFIX};
 
 /// A page stays below etcd's default limits of 128 operations and 1.5 MiB in one request. It is far
@@ -21,9 +22,17 @@ const PAGE_BYTES: usize = 256 << 10;
 pub(super) fn into_pages(
     changes: impl IntoIterator<Item = RecordChange>,
 ) -> Vec<Vec<RecordChange>> {
-    let (mut pages, mut page_bytes) = (Vec::<Vec<RecordChange>>::new(), 0);
+    into_pages_by(changes, |value| value.len())
+}
+
+/// Like [`into_pages`], for values in any form. `length` gives the size that one has in etcd.
+pub(super) fn into_pages_by<V>(
+    changes: impl IntoIterator<Item = (String, Option<V>)>,
+    length: fn(&V) -> usize,
+) -> Vec<Vec<(String, Option<V>)>> {
+    let (mut pages, mut page_bytes) = (Vec::<Vec<_>>::new(), 0);
     for change in changes {
-        let bytes = change.1.as_ref().map_or(0, |value| value.len());
+        let bytes = change.1.as_ref().map_or(0, length);
         let has_capacity = page_bytes + bytes <= PAGE_BYTES;
         match pages.last_mut().filter(|page| has_capacity && page.len() < PAGE_CHANGES) {
             Some(page) => {
@@ -41,26 +50,38 @@ pub(super) fn into_pages(
 
 /// The leader's state and its lineage, by their etcd keys.
 #[derive(Default)]
-pub(crate) struct Records(pub(super) BTreeMap<String, Arc<[u8]>>);
+pub(crate) struct Records(pub(super) BTreeMap<String, Value>);
 
 impl Records {
     /// Keeps those of `found` that are records.
     pub fn from_etcd(found: Vec<KeyValue>) -> Self {
-        let is_record = |it: &KeyValue| {
-            it.key.starts_with(STATE_PREFIX) || [LINEAGE_KEY, ARCHIVE_KEY].contains(&&*it.key)
-        };
-        Self(found.into_iter().filter(is_record).map(|it| (it.key, it.value.into())).collect())
+        let mut records = Self::default();
+        found.into_iter().for_each(|it| records.add_from_etcd(it, false));
+        records
+    }
+
+    /// Keeps `found` if it is a record. With `compresses`, that takes less memory and more time.
+    pub fn add_from_etcd(&mut self, KeyValue { key, value, .. }: KeyValue, compresses: bool) {
+        if key.starts_with(STATE_PREFIX) || [LINEAGE_KEY, ARCHIVE_KEY].contains(&&*key) {
+            let value =
+                if compresses { Value::compressed(value) } else { Value::Plain(value.into()) };
+            self.0.insert(key, value);
+        }
+    }
+
+    pub(super) fn get(&self, key: &str) -> Option<Arc<[u8]>> {
+        self.0.get(key).map(Value::to_plain)
     }
 
     /// Returns the lineage, or `None` if there are no records. Records of another version are an
     /// error of the kind `BadInput`, and records that do not match their digest one of `Damaged`.
     pub fn lineage(&self) -> Result<Option<RecordLineage>> {
-        match self.0.get(LINEAGE_KEY) {
+        match self.get(LINEAGE_KEY) {
             Some(json) => {
-                let lineage = RecordLineage::from_json(json)?;
+                let lineage = RecordLineage::from_json(&json)?;
                 lineage.check(self.sum())?;
-                match self.0.get(ARCHIVE_KEY) {
-                    Some(archive) => lineage.with_archive(archive).map(Some),
+                match self.get(ARCHIVE_KEY) {
+                    Some(archive) => lineage.with_archive(&archive).map(Some),
                     None => Ok(Some(lineage)),
                 }
             }
@@ -72,28 +93,28 @@ impl Records {
 
     /// Returns the position that the lineage gives, even if the records are damaged.
     pub(super) fn unchecked_position(&self) -> Option<LogPosition> {
-        Some(RecordLineage::from_json(self.0.get(LINEAGE_KEY)?).ok()?.position())
+        Some(RecordLineage::from_json(&self.get(LINEAGE_KEY)?).ok()?.position())
     }
 
     /// Returns the sum of all the records but the lineage.
     pub(super) fn sum(&self) -> RecordSum {
         let mut sum = RecordSum::default();
         let state = self.0.iter().filter(|(key, _)| *key != LINEAGE_KEY);
-        state.for_each(|(key, value)| sum.toggle(key, value));
+        state.for_each(|(key, value)| sum.toggle(key, &value.json()));
         sum
     }
 
     /// Returns the changes that turn these records into `other`.
     pub(super) fn changes_to(&self, other: &Self) -> Vec<RecordChange> {
         let gone = self.0.keys().filter(|key| !other.0.contains_key(*key));
-        let differing = other.all().filter(|(key, value)| self.0.get(key) != value.as_ref());
+        let differing = other.all().filter(|(key, value)| self.get(key) != *value);
         gone.map(|key| (key.clone(), None)).chain(differing).collect()
     }
 
     /// Returns the records in the form that a new leader reads.
-    pub fn state(&self) -> Result<BTreeMap<Key, &[u8]>> {
+    pub fn state(&self) -> Result<BTreeMap<Key, Value>> {
         let state = self.below("");
-        state.map(|(key, value)| Ok((key.parse()?, value))).collect()
+        state.map(|(key, value)| Ok((key.parse()?, value.clone()))).collect()
     }
 
     /// Returns the records whose keys begin with `STATE_PREFIX` and then `prefix`. Both are removed
@@ -101,32 +122,32 @@ impl Records {
     pub(super) fn below<'a>(
         &'a self,
         prefix: &str,
-    ) -> impl Iterator<Item = (&'a str, &'a [u8])> + use<'a> {
+    ) -> impl Iterator<Item = (&'a str, &'a Value)> + use<'a> {
         let prefix = format!("{STATE_PREFIX}{prefix}");
         let rest = self.0.range(prefix.clone()..);
-        rest.map_while(move |(key, value)| Some((key.strip_prefix(&prefix)?, &**value)))
+        rest.map_while(move |(key, value)| Some((key.strip_prefix(&prefix)?, value)))
     }
 
     pub(super) fn apply(&mut self, (key, value): RecordChange) {
         match value {
-            Some(value) => self.0.insert(key, value),
+            Some(value) => self.0.insert(key, Value::Plain(value)),
             None => self.0.remove(&key),
         };
     }
 
     pub(super) fn all(&self) -> impl Iterator<Item = RecordChange> {
-        self.0.iter().map(|(key, value)| (key.clone(), Some(value.clone())))
+        self.0.iter().map(|(key, value)| (key.clone(), Some(value.to_plain())))
     }
 
     pub(super) fn cluster_record(&self) -> Result<Option<ClusterRecord>> {
-        let json = self.0.get(&format!("{STATE_PREFIX}{}", Key::Cluster));
-        json.map(|json| serde_json::from_slice(json).map_err(Error::damaged)).transpose()
+        let json = self.get(&format!("{STATE_PREFIX}{}", Key::Cluster));
+        json.map(|json| serde_json::from_slice(&json).map_err(Error::damaged)).transpose()
     }
 
     /// Returns the records, other than the lineage, that a recovery may alter.
     pub(super) fn altered_by_recovery(&self) -> impl Iterator<Item = RecordChange> {
         let keys = [format!("{STATE_PREFIX}{}", Key::Cluster), ARCHIVE_KEY.to_owned()];
-        keys.into_iter().filter_map(|key| Some((key.clone(), Some(self.0.get(&key)?.clone()))))
+        keys.into_iter().filter_map(|key| Some((key.clone(), Some(self.get(&key)?))))
     }
 
     /// Returns whether a job has ever been submitted. If none has, the records are safe to
@@ -145,7 +166,7 @@ impl Records {
         if let Some(mut record) = self.cluster_record()?.filter(|it| it.next_job < next_job) {
             record.next_job = next_job;
             let json = serde_json::to_vec(&record).expect("records are plain data");
-            self.0.insert(format!("{STATE_PREFIX}{}", Key::Cluster), json.into());
+            self.apply((format!("{STATE_PREFIX}{}", Key::Cluster), Some(json.into())));
         }
         Ok(())
     }

@@ -6,7 +6,7 @@
 
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_runtime::Transaction;
-use rotamax_wire::{NodeSpec, RecordLineage};
+use rotamax_wire::{NodeSpec, RecordLineage, record::StoredRecord};
 
 use super::{Alarm, RecordReplica, Records, contents::into_pages};
 use crate::etcd::{Fence, LINEAGE_KEY, read_records};
@@ -69,11 +69,12 @@ impl RecordReplica {
         for _ in 0..OTHER_MEMBERS_TRIED {
             self.etcd.use_next_member();
             let read = Transaction { when: fence.is_held(), then: read_records().into() };
-            let verdict = self.etcd.transact(read).await?;
-            if !verdict.applied {
+            // The damaged records are in memory too.
+            let mut records = Records::default();
+            let take = &mut |found| records.add_from_etcd(found, true);
+            if !self.etcd.transact_reading(read, take).await?.applied {
                 return Err(Error::fenced("the term ended while the records were being read"));
             }
-            let records = Records::from_etcd(verdict.read);
             if matches!(records.lineage(), Ok(Some(_))) {
                 return Ok(Some(records));
             }
@@ -84,13 +85,13 @@ impl RecordReplica {
     /// Returns a replica of exactly the records that etcd should have, and its node's address.
     async fn read_matching_replica(&self, damaged: &Records) -> Option<(Records, String)> {
         let position = damaged.unchecked_position()?;
-        let nodes = damaged.below("nodes/").flat_map(|(_, json)| serde_json::from_slice(json));
+        let nodes = damaged.below("nodes/").flat_map(|(_, it)| serde_json::from_slice(&it.json()));
         let others = nodes.map(|node: NodeSpec| node.peer.address.to_string());
         let addresses = [self.spec.peer.address.to_string()].into_iter().chain(others).collect();
         for (address, answer) in self.scan_all(addresses).await {
             if answer.is_ok_and(|(_, positions)| positions.replica == Some(position))
                 && let Ok(replica) = self.read_replica(&address).await
-                && replica.0.get(LINEAGE_KEY) == damaged.0.get(LINEAGE_KEY)
+                && replica.get(LINEAGE_KEY) == damaged.get(LINEAGE_KEY)
                 && replica.lineage().is_ok()
             {
                 return Some((replica, address));

@@ -16,6 +16,7 @@ mod replicator;
 #[cfg(test)]
 mod tests;
 mod transfer;
+mod value;
 
 use std::sync::Arc;
 

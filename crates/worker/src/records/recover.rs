@@ -16,6 +16,7 @@ use super::{
     RecordReplica,
     alarm::{Alarm, ReplacedCluster, is_stranger},
     contents::{Records, into_pages},
+    value::Value,
 };
 use crate::etcd::{
     ALARM_KEY, ARCHIVE_KEY, Fence, KEY_PREFIX, LINEAGE_KEY, STRANGERS_PREFIX, WAITING_PREFIX,
@@ -71,7 +72,8 @@ struct Source {
 }
 
 fn nodes_in(records: &Records) -> Result<Vec<NodeSpec>> {
-    let parse = |(_, json)| serde_json::from_slice(json).map_err(Error::damaged);
+    let parse =
+        |(_, it): (_, &Value)| serde_json::from_slice(&it.to_plain()).map_err(Error::damaged);
     records.below("nodes/").map(parse).collect()
 }
 
@@ -216,7 +218,7 @@ impl RecordReplica {
             let replaced = alarm.replaced.map(|it| it.position);
             let next = lineage.recovered(known(), &absent, self.runtime.random(), replaced);
             if let Some(archive) = next.archive_since(&lineage) {
-                records.0.insert(ARCHIVE_KEY.to_owned(), archive.into());
+                records.apply((ARCHIVE_KEY.to_owned(), Some(archive.into())));
             }
             last.push((LINEAGE_KEY.to_owned(), Some(next.to_json(records.sum()).into())));
             records.0.remove(LINEAGE_KEY);

@@ -20,7 +20,8 @@ use rotamax_wire::{
 
 use super::{
     alarm::Alarm,
-    contents::{Records, into_pages},
+    contents::{Records, into_pages_by},
+    value::Value,
 };
 use crate::etcd::{ARCHIVE_KEY, LINEAGE_KEY, STATE_PREFIX};
 
@@ -40,7 +41,7 @@ pub(crate) struct Update {
     /// The position that the changes start from, or `None` if the pages have every record.
     pub(super) after: Option<LogPosition>,
     pub(super) position: LogPosition,
-    pub(super) pages: Vec<Vec<RecordChange>>,
+    pub(super) pages: Vec<Vec<(String, Option<Value>)>>,
 }
 
 /// A node in session, which may be chosen to hold a replica.
@@ -118,8 +119,8 @@ impl Replicator {
             changes.extend(archive.map(|json| (ARCHIVE_KEY.to_owned(), Some(json.into()))));
             // A transaction never writes a key twice.
             for (key, value) in &changes {
-                let old_and_new = self.records.0.get(key).into_iter().chain(value);
-                old_and_new.for_each(|value| self.sum.toggle(key, value));
+                let old = self.records.get(key);
+                old.iter().chain(value).for_each(|value| self.sum.toggle(key, value));
             }
             changes.push((LINEAGE_KEY.to_owned(), Some(lineage.to_json(self.sum).into())));
             self.unconfirmed = Some((changes.clone(), lineage));
@@ -221,16 +222,12 @@ impl Replicator {
     fn update_for(&self, session: SessionId, candidate: &Candidate) -> Update {
         let after = candidate.replica.filter(|_| !candidate.needs_all);
         let first = self.recent.iter().rposition(|(before, _)| Some(*before) == after);
-        let pages = match first {
-            Some(first) => {
-                let keys: BTreeSet<&String> =
-                    self.recent.range(first..).flat_map(|it| &it.1).collect();
-                into_pages(
-                    keys.into_iter().map(|key| (key.clone(), self.records.0.get(key).cloned())),
-                )
-            }
-            None => into_pages(self.records.all()),
+        let keys: BTreeSet<&String> = match first {
+            Some(first) => self.recent.range(first..).flat_map(|it| &it.1).collect(),
+            None => self.records.0.keys().collect(),
         };
+        let changes = keys.into_iter().map(|key| (key.clone(), self.records.0.get(key).cloned()));
+        let pages = into_pages_by(changes, Value::len);
         Update {
             session,
             address: candidate.spec.peer.address.clone(),

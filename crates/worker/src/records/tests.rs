@@ -1,12 +1,12 @@
 use futures::FutureExt;
 use rotamax_base::ErrorKind;
-use rotamax_runtime::{Disk, Responder, Transaction};
+use rotamax_runtime::{Disk, KeyValue, Responder, Transaction};
 use rotamax_wire::{
-    RecordLineage, RecoverOptions, Recovery, Request,
-    record::{ClusterRecord, Key},
+    Object, RecordLineage, RecoverOptions, Recovery, Request,
+    record::{ClusterRecord, JobKey, Key, StoredRecord},
 };
 
-use super::*;
+use super::{value::Value, *};
 use crate::{
     etcd::{Fence, LEADER_KEY, LINEAGE_KEY, put},
     testing::{MemoryDisk, TIMEOUT, World, hello},
@@ -86,7 +86,9 @@ async fn recover(replica: &RecordReplica, force: bool) -> Result<Recovery> {
 }
 
 async fn policy_in_etcd(world: &World) -> Vec<u8> {
-    Records::from_etcd(world.etcd.peek("").await.unwrap()).state().unwrap()[&Key::Policy].to_vec()
+    Records::from_etcd(world.etcd.peek("").await.unwrap()).state().unwrap()[&Key::Policy]
+        .to_plain()
+        .to_vec()
 }
 
 #[test]
@@ -183,6 +185,29 @@ fn a_history_does_not_win_in_silence_because_it_has_been_recovered() {
             assert!(lineage.position().term_at(1) > rehearsal.position().term_at(1_000_000));
         });
     }
+}
+
+#[test]
+fn compressed_records_are_the_same_records() {
+    let list =
+        |first: u64| Vec::from_iter((first..first + 1000).map(|it| Object::of(&it.to_le_bytes())));
+    let write =
+        |first| (Key::Job(1, JobKey::Data), Some(serde_json::to_vec(&list(first)).unwrap()));
+    let lead = |records: Records| {
+        let lineage = records.lineage().unwrap().unwrap_or(RecordLineage::new(CLUSTER));
+        Replicator::new(records, lineage, 1, 1, Timeouts::default())
+    };
+    let [mut plain, mut compressed] = [(); 2].map(|()| Records::default());
+    for (key, value) in lead(Records::default()).begin(vec![write(0)]) {
+        let found = KeyValue { key, value: value.unwrap().to_vec(), created_at: 1 };
+        plain.add_from_etcd(found.clone(), false);
+        compressed.add_from_etcd(found, true);
+    }
+    let value = &compressed.state().unwrap()[&write(0).0];
+    assert!(matches!(value, Value::Compressed(bytes, length) if 2 * bytes.len() < *length));
+    assert_eq!(Some(value.json().into_owned()), write(0).1);
+    assert_eq!(plain.changes_to(&compressed), []);
+    assert_eq!(lead(plain).begin(vec![write(7)]), lead(compressed).begin(vec![write(7)]));
 }
 
 /// etcd was restored from a snapshot while a node with later changes was down, and has run on.

@@ -6,7 +6,7 @@ use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_runtime::Responder;
 use rotamax_wire::{DiskPositions, NodeName, ReadRecords, RecordChange, SaveRecords, ScanRecords};
 
-use super::{RecordReplica, Records, replicator::Update};
+use super::{RecordReplica, Records, replicator::Update, value::Value};
 use crate::call::{CallError, Served, reply_with, wait_for};
 
 impl RecordReplica {
@@ -16,7 +16,13 @@ impl RecordReplica {
         let &Update { incarnation, after, position, .. } = update;
         let request = SaveRecords { incarnation, after, position };
         let mut call = self.peers.dialer().open_to_send(&update.address, request).await?;
-        call.sender.send_all(&update.pages).await?;
+        for page in &update.pages {
+            let plain = |(key, value): &(String, Option<Value>)| {
+                (key.clone(), value.as_ref().map(Value::to_plain))
+            };
+            let page: Vec<RecordChange> = page.iter().map(plain).collect();
+            call.sender.send(&page).await?;
+        }
         call.sender.send(&Vec::<RecordChange>::new()).await?;
         let wants_all = call.next_reply().await?;
         call.end();

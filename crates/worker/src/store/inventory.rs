@@ -1,17 +1,18 @@
 //! Keeps track of the copies on the node's disk, and of how much disk they take. It does no I/O.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
-    sync::Arc,
     time::Duration,
 };
 
 use rotamax_base::{ByteSize, Digest, Error, Result, job_memory::as_metadata};
-use rotamax_wire::{COPIES_PER_REPORT, Defect, Report, StoredCopy};
+use rotamax_wire::{Defect, Report, StoredCopy};
 
-use super::CopyFile;
+use super::{CopyFile, copy_list::CopyList};
 use crate::reports::Reports;
+
+const ALL_HASHES: [Digest; 2] = [Digest([0; 32]), Digest([u8::MAX; 32])];
 
 /// The copies, the packs that some of them share, and the disk budget.
 ///
@@ -23,11 +24,8 @@ pub(super) struct Inventory {
     capacity_bytes: u64,
     used_bytes: u64,
     next_number: u64,
-    /// The copies that can be read, by number. The map is never iterated over. They are shared with
-    /// their packs, and behind pointers because the map has up to three places for each while it grows.
-    files: HashMap<u64, Arc<CopyFile>>,
-    /// The same copies, by the prefix of their object's hash.
-    numbers: BTreeSet<(u64, u64)>,
+    /// The copies that can be read.
+    readable: CopyList,
     /// The copies that could not be read, by number. Their files are kept.
     set_aside: BTreeMap<u64, SetAside>,
     packs: BTreeMap<u64, Pack>,
@@ -48,10 +46,20 @@ struct SetAside {
 #[derive(Default)]
 struct Pack {
     file_bytes: u64,
-    /// The copies whose names are still on the disk, even if they have been withdrawn.
-    named: Vec<Arc<CopyFile>>,
+    /// The numbers of its copies that can be read.
+    readable: Vec<u64>,
+    /// The others whose names are still on the disk, even if they have been withdrawn.
+    unreadable: Vec<CopyFile>,
     /// The bytes of copies whose names have gone, but whose disk has not been given back.
     garbage_bytes: u64,
+}
+
+impl Pack {
+    /// The copies whose names are on the disk.
+    fn named(&self, list: &CopyList) -> impl Iterator<Item = CopyFile> {
+        let readable = self.readable.iter().map(|&it| list.get(it).expect("it is in the list"));
+        readable.chain(self.unreadable.iter().copied())
+    }
 }
 
 /// The parts of a pack that no name refers to.
@@ -72,13 +80,28 @@ impl Inventory {
         found: impl IntoIterator<Item = (CopyFile, u64)>,
     ) -> Self {
         let mut inventory = Self { capacity_bytes, next_number: first_number, ..Self::default() };
-        for (file, file_bytes) in found {
+        let note = |(file, file_bytes): (CopyFile, u64)| {
             inventory.used_bytes += file.copy.object.file_bytes();
-            inventory.insert(file, file_bytes);
+            let pack = file.pack.map(|pack| inventory.packs.entry(pack).or_default());
+            pack.into_iter().for_each(|pack| pack.file_bytes = file_bytes);
+            file
+        };
+        // Only a damaged name can have the number of another.
+        let (readable, doubles) = CopyList::new(found.into_iter().map(note));
+        for file in readable.between(ALL_HASHES) {
+            let pack = file.pack.and_then(|pack| inventory.packs.get_mut(&pack));
+            pack.into_iter().for_each(|pack| pack.readable.push(file.copy.number));
         }
+        for file in doubles {
+            let pack = file.pack.and_then(|pack| inventory.packs.get_mut(&pack));
+            pack.into_iter().for_each(|pack| pack.unreadable.push(file));
+        }
+        inventory.readable = readable;
         // The last process may have died between removing a name and trimming its pack.
         for (&number, pack) in &mut inventory.packs {
-            let named_bytes = pack.named.iter().map(|file| file.copy.object.file_bytes()).sum();
+            pack.readable.shrink_to_fit();
+            let named = pack.named(&inventory.readable);
+            let named_bytes = named.map(|file| file.copy.object.file_bytes()).sum();
             pack.garbage_bytes = pack.file_bytes.saturating_sub(named_bytes);
             inventory.used_bytes += pack.garbage_bytes;
             inventory.packs_with_garbage.extend((pack.garbage_bytes > 0).then_some(number));
@@ -88,11 +111,7 @@ impl Inventory {
 
     /// Reports every copy to a new session, and then every change as it happens.
     pub fn report_to(&mut self, reports: Reports) {
-        let mut copies = self.files().map(|file| file.copy).peekable();
-        while copies.peek().is_some() {
-            reports.send(Report::Stored(copies.by_ref().take(COPIES_PER_REPORT).collect()));
-        }
-        drop(copies);
+        self.readable.report_to(&reports);
         for SetAside { file, defect, .. } in self.set_aside.values() {
             reports.send(Report::Stored(vec![file.copy]));
             reports.send(Report::SetAside(file.copy, *defect));
@@ -116,25 +135,20 @@ impl Inventory {
         self.report(Report::Deferred(count, numbers.into_iter().filter_map(state).collect()));
     }
 
-    pub fn files_between(
-        &self,
-        [lowest, highest]: [Digest; 2],
-    ) -> impl DoubleEndedIterator<Item = CopyFile> {
-        let files = self.numbers.range((lowest.prefix(), 0)..=(highest.prefix(), u64::MAX));
-        let files = files.map(|(_, number)| *self.files[number]);
-        files.filter(move |file| (lowest..=highest).contains(&file.copy.object.digest))
+    pub fn files_between(&self, digests: [Digest; 2]) -> impl DoubleEndedIterator<Item = CopyFile> {
+        self.readable.between(digests)
     }
 
     pub fn files(&self) -> impl Iterator<Item = CopyFile> {
-        self.numbers.iter().map(|(_, number)| *self.files[number])
+        self.files_between(ALL_HASHES)
     }
 
     pub fn len(&self) -> usize {
-        self.files.len()
+        self.readable.len()
     }
 
     pub fn get(&self, number: u64) -> Option<CopyFile> {
-        self.files.get(&number).map(|file| **file)
+        self.readable.get(number)
     }
 
     /// Returns the newest copy of an object, which is the one that the leader keeps if there are
@@ -145,8 +159,8 @@ impl Inventory {
 
     /// Returns the copies that can be read from this pack.
     pub fn files_in(&self, pack: u64) -> Vec<CopyFile> {
-        let named = self.packs.get(&pack).into_iter().flat_map(|pack| &pack.named);
-        named.filter_map(|file| self.get(file.copy.number)).collect()
+        let named = self.packs.get(&pack).into_iter().flat_map(|pack| &pack.readable);
+        named.filter_map(|&number| self.get(number)).collect()
     }
 
     /// Sets `bytes` aside for `count` new copies, and returns the first of their numbers.
@@ -175,25 +189,31 @@ impl Inventory {
     }
 
     fn insert(&mut self, file: CopyFile, file_bytes: u64) {
-        let file = self.make_readable(file);
         if let Some(pack) = file.pack {
-            let pack = self.packs.entry(pack).or_default();
-            pack.file_bytes = file_bytes;
-            pack.named.push(file);
+            self.packs.entry(pack).or_default().file_bytes = file_bytes;
         }
+        self.make_readable(file);
     }
 
-    fn make_readable(&mut self, file: CopyFile) -> Arc<CopyFile> {
-        let file = Arc::new(file);
-        self.files.insert(file.copy.number, file.clone());
-        self.numbers.insert((file.copy.object.digest.prefix(), file.copy.number));
-        file
+    fn make_readable(&mut self, file: CopyFile) {
+        as_metadata(|| {
+            self.readable.insert(file);
+            if let Some(pack) = file.pack.and_then(|pack| self.packs.get_mut(&pack)) {
+                pack.unreadable.retain(|other| *other != file);
+                pack.readable.push(file.copy.number);
+            }
+        })
     }
 
     fn take_readable(&mut self, number: u64) -> Option<CopyFile> {
-        let file = *self.files.remove(&number)?;
-        self.numbers.remove(&(file.copy.object.digest.prefix(), number));
-        Some(file)
+        as_metadata(|| {
+            let file = self.readable.remove(number)?;
+            if let Some(pack) = file.pack.and_then(|pack| self.packs.get_mut(&pack)) {
+                pack.readable.retain(|&other| other != number);
+                pack.unreadable.push(file);
+            }
+            Some(file)
+        })
     }
 
     /// Makes a copy unreadable for good, and returns it unless that had been done already.
@@ -253,9 +273,12 @@ impl Inventory {
         let bytes = file.copy.object.file_bytes();
         let Some(number) = file.pack else { return self.release(bytes) };
         let pack = self.packs.get_mut(&number).expect("a pack is known while it has a name");
-        pack.named.retain(|other| other.copy.number != file.copy.number);
+        pack.unreadable.retain(|other| other != file);
         pack.garbage_bytes += bytes;
-        if pack.named.is_empty() {
+        if pack.unreadable.is_empty() {
+            pack.unreadable.shrink_to_fit();
+        }
+        if pack.readable.is_empty() && pack.unreadable.is_empty() {
             self.used_bytes -= pack.garbage_bytes;
             self.packs.remove(&number);
             self.packs_with_garbage.remove(&number);
@@ -268,14 +291,15 @@ impl Inventory {
     pub fn take_garbage(&mut self) -> Vec<Garbage> {
         let garbage_of = |number| {
             let pack = self.packs.get_mut(&number).expect("a pack with garbage has a name");
-            pack.named.sort_by_key(|file| (file.offset, file.copy.object.bytes));
-            let ends = [0].into_iter().chain(pack.named.iter().map(|file| file.range().end));
-            let starts = pack.named.iter().map(|file| file.offset).chain([pack.file_bytes]);
+            let mut named = Vec::from_iter(pack.named(&self.readable));
+            named.sort_by_key(|file| (file.offset, file.copy.object.bytes));
+            let ends = [0].into_iter().chain(named.iter().map(|file| file.range().end));
+            let starts = named.iter().map(|file| file.offset).chain([pack.file_bytes]);
             let gaps = ends.zip(starts).map(|(end, next_start)| end..next_start);
             Garbage {
                 pack: number,
                 bytes: std::mem::take(&mut pack.garbage_bytes),
-                name: pack.named[0].name(),
+                name: named[0].name(),
                 ranges: gaps.filter(|gap| !gap.is_empty()).collect(),
             }
         };

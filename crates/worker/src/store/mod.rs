@@ -12,6 +12,7 @@
 
 mod access;
 mod copy_file;
+mod copy_list;
 mod group_commit;
 mod health;
 mod inventory;
@@ -96,7 +97,7 @@ impl ObjectStore {
     ) -> Result<Arc<Self>> {
         let watchdog = Watchdog::new(runtime.clone(), timeouts);
         let disk = watchdog.watch(disk);
-        let names = disk.list()?;
+        let mut names = disk.list()?;
         check_folder_format(&Vec::from_iter(names.iter().map(|(name, _)| name)))?;
         let marked = names.iter().filter_map(|(name, _)| health::marked_by(name)).collect();
         let mut cluster = None;
@@ -113,6 +114,7 @@ impl ObjectStore {
                 disk.remove(name)?;
             }
         }
+        names.sort_by_cached_key(|entry| parse(entry).map_or(0, |(file, _)| file.copy.number));
         // Each name is freed as its copy is listed, so that the two lists are never both in memory.
         let found = names.into_iter().filter_map(|entry| parse(&entry)).filter(is_whole);
         let store = Self {

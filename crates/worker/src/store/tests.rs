@@ -177,12 +177,12 @@ fn damage_to_one_copy_has_the_rest_of_its_pack_checked() {
     assert_eq!(bench.lose_power().ids(), [2, 4]);
 }
 
-fn set_aside(sent: &mut tokio::sync::mpsc::UnboundedReceiver<Report>) -> Vec<(StoredCopy, Defect)> {
+fn set_aside(sent: &mut crate::reports::Unsent) -> Vec<(StoredCopy, Defect)> {
     let copy = |report| match report {
         Report::SetAside(copy, defect) => Some((copy, defect)),
         _ => None,
     };
-    std::iter::from_fn(|| sent.try_recv().ok()).filter_map(copy).collect()
+    std::iter::from_fn(|| sent.try_next()).filter_map(copy).collect()
 }
 
 #[test]
@@ -231,7 +231,7 @@ fn a_copy_that_fails_in_any_way_keeps_its_file_and_is_served_again_once_it_reads
         bench.remove(&[2]);
         let due = bench.store.inventory().due_for_retry(Duration::from_secs(1), Duration::ZERO);
         due.into_iter().for_each(|file| bench.store.retry(file));
-        assert!(matches!(sent.try_recv(), Ok(Report::Readable(copy)) if copy == file.copy));
+        assert!(matches!(sent.try_next(), Some(Report::Readable(copy)) if copy == file.copy));
         assert_eq!(bench.ids(), [1, 3]);
     }
 }
