@@ -3,6 +3,8 @@
 It needs `pip install rotamax[mlflow]`.
 """
 
+import io
+import sys
 import tempfile
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
@@ -27,6 +29,8 @@ _PARAMETERS = [
     ParamSpec("min_probability", "double", 0.0),
     ParamSpec("label_separator", "string", ""),
 ]
+_CSV_TEXT = "rotamax_csv_text"
+"""The key under which a frame that MLflow's server has parsed from CSV carries that text."""
 
 
 def log_model(model: Model, name: str = "model", *, compact: bool = True, **more: Any) -> ModelInfo:
@@ -79,6 +83,8 @@ class _Pyfunc:
     def predict(self, data: Any, params: Mapping[str, Any] | None = None) -> pd.DataFrame:
         """Returns what `Model.predict_frame` does."""
         params = params or {}
+        if self._model._reading.columns and (text := getattr(data, "attrs", {}).get(_CSV_TEXT)):
+            data = pd.read_csv(io.StringIO(text), dtype=str, keep_default_na=False)
         least, separator = params.get("min_probability"), params.get("label_separator")
         frame: pd.DataFrame = self._model.predict_frame(
             _rows(data),
@@ -96,15 +102,43 @@ def _rows(data: Any) -> Any:
         return data.tolist()
     if isinstance(data, pd.DataFrame) and list(data.columns) == [0]:
         return data if pd.api.types.is_numeric_dtype(data[0]) else data[0].tolist()
+    if type(data) is dict:
+        return {name: _column(values) for name, values in data.items()}
     if isinstance(data, list) and all(isinstance(row, Mapping) for row in data):
         return [{name: _scalar(value) for name, value in row.items()} for row in data]
     return data
+
+
+def _column(values: Any) -> Any:
+    is_mixed = isinstance(values, np.ndarray) and values.ndim == 1 and values.dtype == object
+    return list(map(_scalar, values)) if is_mixed else values
 
 
 def _scalar(value: Any) -> Any:
     return value.item() if isinstance(value, np.ndarray) and value.ndim == 0 else value
 
 
+def _keep_csv_texts() -> None:
+    """Has MLflow's server, if this process is one, attach a CSV request's text to its frame.
+
+    The server lets pandas guess each column's type, so that `007` becomes 7 and `NA` is missing.
+    An input schema would not stop the second, and MLflow would enforce it on all other requests.
+    """
+    server: Any = sys.modules.get("mlflow.pyfunc.scoring_server")
+    parse = getattr(server, "parse_csv_input", None)
+    if parse is None or parse.__module__ == __name__:
+        return
+
+    def parse_and_keep(csv_input: Any, schema: Any = None) -> Any:
+        frame = parse(csv_input, schema)
+        if schema is None and isinstance(csv_input, io.StringIO):
+            frame.attrs[_CSV_TEXT] = csv_input.getvalue()
+        return frame
+
+    server.parse_csv_input = parse_and_keep
+
+
 def _load_pyfunc(path: str) -> _Pyfunc:
     """Loads a logged model. MLflow calls this function by its name."""
+    _keep_csv_texts()
     return _Pyfunc(Model.load(path))

@@ -53,7 +53,10 @@ def test_mlflow_serves_a_model_of_a_table(tmp_path):
         "price": [2, 900, None],
     }
     table = pd.DataFrame(rows)
-    pd.concat([table] * 40).to_csv(tmp_path / "t.csv", index=False)
+    # pandas would take these titles for numbers and for a missing value.
+    codes = {"007": "spy", "7": "dwarf", "NA": "country"}
+    others = pd.DataFrame({"kind": codes.values(), "title": codes.keys(), "price": 2})
+    pd.concat([table, others] * 40).to_csv(tmp_path / "t.csv", index=False)
     columns = "--label-column=kind", "--text-column=title", "--number-column=price"
     command("train", tmp_path / "t.csv", *columns, "--out", tmp_path / "m")
     with mlflow.start_run():
@@ -62,8 +65,10 @@ def test_mlflow_serves_a_model_of_a_table(tmp_path):
         port = free.getsockname()[1]
 
     def invoke(request):
-        url, headers = f"http://127.0.0.1:{port}/invocations", {"Content-Type": "application/json"}
-        request = urllib.request.Request(url, json.dumps(request).encode(), headers)
+        is_csv = isinstance(request, str)
+        body, kind = (request, "text/csv") if is_csv else (json.dumps(request), "application/json")
+        url, headers = f"http://127.0.0.1:{port}/invocations", {"Content-Type": kind}
+        request = urllib.request.Request(url, body.encode(), headers)
         with urllib.request.urlopen(request, timeout=60) as response:
             return json.load(response)["predictions"]
 
@@ -77,9 +82,17 @@ def test_mlflow_serves_a_model_of_a_table(tmp_path):
         try:
             eventually(is_listening)
             records = json.loads(table[["title", "price"]].to_json(orient="records"))
-            for request in {"dataframe_records": records}, {"inputs": records}:
+            for request in (
+                {"dataframe_records": records},
+                {"inputs": records},
+                {"instances": records},
+            ):
                 answers = invoke(request | {"params": {"top": 2}})
                 assert [answer["label"] for answer in answers] == rows["kind"]
                 assert all(it["probability"] >= it["probability_2"] for it in answers)
+            for title, kind in codes.items():
+                [answer] = invoke(f"title,price\n{title},2\n")
+                assert [answer] == invoke({"inputs": [{"title": title, "price": 2}]})
+                assert answer["label"] == kind
         finally:
             os.killpg(server.pid, signal.SIGKILL)
