@@ -24,5 +24,5 @@ address, price list and track of coordinates, as the first attempt did. So that 
 
 **Test.** `a_few_swallowed_rows_are_known_by_their_labels`.
 
-**Cost.** A true value whose lines start with labels needs `--format multiline-csv`, in `predict` too. Python's `evaluate`
-takes no format, so it needs such a file as a data frame.
+**Cost.** A true value whose lines start with labels needs `--format multiline-csv`, which
+[the model remembers](model-forgets-multiline-csv.md).

@@ -127,6 +127,9 @@ pub struct ReadOptions {
     /// Whether the model was trained on a table with a header, although no option named its feature
     /// columns.
     pub had_header: bool,
+    /// Whether the model, or one that it was started from, was trained with [`Format::MultilineCsv`].
+    /// Unless a format is given, a quoted value whose lines look like rows then only gives a warning.
+    pub had_multiline_values: bool,
     /// Whether the features of some text columns were chosen from the data, in which case the user
     /// is told the choice.
     pub features_were_chosen: bool,
@@ -268,6 +271,7 @@ impl ReadOptions {
             options.values_column.clone_from(&parent.values_column);
         }
         options.had_numbered_columns |= parent.had_numbered_columns;
+        options.had_multiline_values |= parent.had_multiline_values && self.format != Format::Csv;
         options.label_column = options.label_column.or_else(|| parent.label_column.clone());
         options.weight_column = options.weight_column.or_else(|| parent.weight_column.clone());
         if options.reads_text() {
@@ -303,6 +307,7 @@ impl ReadOptions {
         // The format was that of the training files. Later files may have another.
         let mut options = Self {
             format: Format::Auto,
+            had_multiline_values: self.had_multiline_values || self.format == Format::MultilineCsv,
             remembered: true,
             features_were_chosen: false,
             ..self.clone()

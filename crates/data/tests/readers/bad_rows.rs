@@ -175,6 +175,35 @@ fn a_quote_that_a_later_inch_mark_closes_does_not_swallow_the_rows_between() {
 }
 
 #[test]
+fn a_model_remembers_that_its_values_may_look_like_rows() {
+    let folder = Folder::new();
+    let path = folder.write("a.csv", "label,text\nb,red\na,\"big\nb,nail 5\"\n");
+    let read = options(json!({"ngrams": 1, "min_count": 1, "format": "multiline-csv"}));
+    let data = load_with(&path, &read).unwrap();
+    let model = rotamax_data::Catalogue::from_bytes(&data.catalogue().to_bytes()).unwrap();
+    let answers = |format: Format| -> Result<_> {
+        let mut reader = RowReader::open(&[&path], &model)?.with_options(format);
+        let rows = std::iter::from_fn(|| reader.next_row().transpose());
+        Ok((rows.collect::<Result<Vec<_>>>()?.len(), reader.format_warning().is_some()))
+    };
+    // The user has not vouched for this file, so there is a warning.
+    assert_eq!(answers(Format::Auto), Ok((2, true)));
+    assert_eq!(answers(Format::MultilineCsv), Ok((2, false)));
+    assert!(answers(Format::Csv).is_err());
+
+    let for_child = ReadOptions::default().inheriting(model.options());
+    let child = load_with(&path, &for_child).unwrap();
+    assert_eq!(upload(&path, 9, 99, &for_child), Ok(data.hash()));
+    let for_grandchild = ReadOptions::default().inheriting(child.catalogue().options());
+    for read in [&for_grandchild, model.options()] {
+        assert_eq!(load_with(&path, read).unwrap().hash(), data.hash());
+    }
+    assert!(load_with(folder.write("a.tsv", "a\tbig\nb\tred\n"), &for_child).is_ok());
+    let strict = ReadOptions { format: Format::Csv, ..ReadOptions::default() };
+    assert!(load_with(&path, &strict.inheriting(model.options())).is_err());
+}
+
+#[test]
 fn a_few_swallowed_rows_are_known_by_their_labels() {
     let (folder, read) = (Folder::new(), options(json!({"ngrams": 1, "min_count": 1})));
     let trusting = ReadOptions { format: Format::MultilineCsv, ..read.clone() };

@@ -49,6 +49,50 @@ fn queries(catalogue: &Catalogue, name: &str, text: &str) -> Result<Vec<Vec<Stri
 }
 
 #[test]
+fn a_columns_name_may_have_spaces_tabs_and_line_breaks() {
+    let folder = Folder::new();
+    let rows = "x,\"red\ncup\",blue\ny,blue,red\n".repeat(3);
+    let read = |first: &str, second: &str| {
+        let keys = json!({"text_column": first, "category_column": second, "ngrams": 1});
+        options(keys)
+    };
+    for (header, first, second) in [
+        ("label, a,a", " a", "a"),
+        ("label,\"a \", a", "a ", "a"),
+        ("label,a\tb,c", "a\tb", "c"),
+        ("label,\"a\tb\",c", "a\tb", "c"),
+        ("label,\"a\nb\",\"\n\nc\"", "a\nb", "\n\nc"),
+        ("label,\"a\r\nb\",c", "a\r\nb", "c"),
+    ] {
+        let (table, read) = (format!("{header}\n{rows}"), read(first, second));
+        let path = folder.write("a.csv", &table);
+        let data = load_with(&path, &read).unwrap();
+        for piece_bytes in 1..40 {
+            assert_eq!(upload(&path, piece_bytes, 99, &read), Ok(data.hash()), "{header}");
+        }
+        let catalogue = data.catalogue();
+        let row = catalogue.encode_json(&json!({first: "red cup", second: "blue"})).unwrap();
+        assert_eq!(row.features.len(), 3, "{header}");
+        assert_eq!(queries(catalogue, "q.csv", &table).unwrap()[0], named(catalogue, &row));
+        let refusal = queries(catalogue, "q.csv", &format!("{table}1,2\n")).unwrap_err();
+        assert!(refusal.starts_with(&format!("q.csv:{}:", table.lines().count() + 1)), "{refusal}");
+    }
+    // One column must not be read for both.
+    let both = catalogue_of(&format!("label, a,a\n{rows}"), &read(" a", "a"));
+    assert!(queries(&both, "q.csv", "label, a\nx,red\n").unwrap_err().contains("a column `a`"));
+    let flat = folder.write("a.csv", format!("label,a b,c\n{rows}"));
+    assert!(folder.refusal(load_with(flat, &read("a\nb", "a b"))).contains("rename"));
+    // A header is not answered as a line of text, whatever the file is called.
+    for name in [" a", "a\tb"] {
+        let table = format!("label,{name}\n{}", "x,red\ny,blue\n".repeat(2));
+        let one = catalogue_of(&table, &options(json!({"text_column": name})));
+        assert_eq!(queries(&one, "q.txt", &table).unwrap().len(), 4, "{name}");
+    }
+    let stray = folder.write("a.csv", "label,text,\"size\nx,nail,5\"\nx,cup,1\ny,cup,2\n");
+    assert!(folder.refusal(load(stray)).contains("a quote opens in the header"));
+}
+
+#[test]
 fn each_kind_of_column_gives_its_features() {
     let catalogue = catalogue_of(LISTINGS, &listing_options());
     let row = |object| named(&catalogue, &catalogue.encode_json(&object).unwrap());

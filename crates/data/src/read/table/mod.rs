@@ -9,7 +9,7 @@ mod stray_quote;
 use rotamax_base::{Error, Result};
 
 pub(crate) use self::cut::{open_range, record_start};
-use self::records::{Records, Rules};
+use self::records::{Records, RowLikeValues, Rules};
 pub(super) use self::{cut::LONGEST_HEADER_BYTES, record::read_header};
 use super::{
     Decoder, IsLabel, LONGEST_LINE_BYTES, Position, Purpose, ReadError,
@@ -81,7 +81,7 @@ pub(super) fn most_further_bytes(name: &str, stream: Stream, options: &ReadOptio
         keeps_blank_lines: false,
         skips_bad_rows: options.bad_row_limit() > 0,
         is_cut: false,
-        trusts_quotes: options.format == Format::MultilineCsv,
+        row_like_values: RowLikeValues::with(options),
     };
     let (mut records, mut most) = (Records::new(lines, record, rules), 0);
     while let Ok(true) | Err(ReadError::BadRow(_)) = records.next(LONGEST_LINE_BYTES) {
@@ -151,7 +151,7 @@ impl<'a> Table<'a> {
             keeps_blank_lines: !training && header.len() == 1,
             skips_bad_rows: options.bad_row_limit() > 0,
             is_cut: piece.range.is_some(),
-            trusts_quotes: options.format == Format::MultilineCsv,
+            row_like_values: RowLikeValues::with(options),
         };
         let (records, added_lines) =
             (Records::new(lines, record, rules), (piece.start() > 0).into());

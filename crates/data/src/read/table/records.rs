@@ -9,7 +9,7 @@ use super::{
     stray_quote::RowLikeLines,
 };
 use crate::{
-    MemoryLimit,
+    Format, MemoryLimit, ReadOptions,
     read::{
         bad_rows::ReadError,
         lines::{Lines, check_line_ends},
@@ -40,8 +40,28 @@ pub(super) struct Rules {
     pub skips_bad_rows: bool,
     /// Whether the piece is only a part of its file.
     pub is_cut: bool,
-    /// Whether the user has said that no quote was opened by mistake.
-    pub trusts_quotes: bool,
+    pub row_like_values: RowLikeValues,
+}
+
+/// What becomes of a quoted value whose lines look like rows.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum RowLikeValues {
+    /// It is refused if the evidence is strong, and otherwise gives a warning.
+    Judged,
+    /// It gives a warning, because the model was trained on files that may have such values.
+    Noted,
+    /// The user has said that no quote was opened by mistake.
+    Trusted,
+}
+
+impl RowLikeValues {
+    pub fn with(options: &ReadOptions) -> Self {
+        match options.format {
+            Format::MultilineCsv => Self::Trusted,
+            Format::Auto if options.had_multiline_values => Self::Noted,
+            _ => Self::Judged,
+        }
+    }
 }
 
 impl<'a> Records<'a> {
@@ -73,7 +93,11 @@ impl<'a> Records<'a> {
 
     /// See [`RowLikeLines::judge`].
     pub fn hidden_rows(&self, label: Option<usize>) -> Result<Option<HiddenRows>> {
-        self.row_like.as_ref().map_or(Ok(None), |lines| lines.judge(&self.record, label))
+        let is_judged = self.rules.row_like_values == RowLikeValues::Judged;
+        self.row_like
+            .as_ref()
+            .filter(|_| is_judged)
+            .map_or(Ok(None), |lines| lines.judge(&self.record, label))
     }
 
     /// Reads lines until they make a whole record. Returns false at the end of the data.
@@ -140,7 +164,7 @@ impl<'a> Records<'a> {
             }
         }
         self.check_field_count().map_err(ReadError::BadRow)?;
-        self.row_like = (!self.rules.trusts_quotes).then_some(row_like);
+        self.row_like = (self.rules.row_like_values != RowLikeValues::Trusted).then_some(row_like);
         Ok(())
     }
 
