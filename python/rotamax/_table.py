@@ -112,7 +112,8 @@ class Table:
         """Writes these columns as a file that the command could read."""
         with path.open("w", encoding="utf-8", errors="replace", newline="") as file:
             writer = csv.writer(file, lineterminator="\n")
-            writer.writerow(names)
+            # The reader finds a name that has line breaks under this spelling.
+            writer.writerow(name.replace("\r\n", " ").translate(_ON_ONE_LINE) for name in names)
             writer.writerows(self.rows(names))
 
     def json_rows(self, names: Sequence[str]) -> list[str]:

@@ -296,3 +296,17 @@ def test_a_model_of_strings_can_start_a_job_on_raw_text_files(tmp_path):
         assert (
             rotamax.train(tmp_path / "rows.tsv", warm_start=model).evaluate(texts, y)["top1"] == 1
         )
+
+
+@pytest.mark.parametrize("name", [" title", "title ", "ti\ttle", "ti\ntle", "title\n", " "])
+def test_a_columns_name_may_have_spaces_tabs_and_line_breaks(name, tmp_path):
+    columns = {name: ["red cup", "blue pan"] * 20, "title": ["pan", "cup"] * 20}
+    frame = pd.DataFrame(columns | {" kind": ["cup", "pan"] * 20})
+    options = {"text_column": name, "category_column": "title", "label_column": " kind"}
+    model = rotamax.train(frame, **options)
+    assert model.predict(frame, top=1).labels[:, 0].tolist() == frame[" kind"].tolist()
+    frame.to_csv(tmp_path / "rows.csv", index=False)
+    frame.to_parquet(tmp_path / "rows.parquet")
+    for file in tmp_path / "rows.csv", tmp_path / "rows.parquet":
+        assert rotamax.train(file, **options).fingerprint == model.fingerprint
+        assert model.evaluate(file) == model.evaluate(frame)

@@ -4,12 +4,10 @@ import json
 from pathlib import Path
 
 import numpy as np
-import pandas as pd
 import pytest
 from sklearn.datasets import dump_svmlight_file
 
 import rotamax
-from rotamax.errors import BadInputError
 
 from . import known_issue, symptom
 from .clusters import attempt, run, write_table
@@ -61,21 +59,6 @@ def test_tiny_column_beside_unit_rows_is_not_learnt():
     y = _draw(random, words @ random.normal(size=(20, 3)) + rate * [-3, 0, 3])
     large, tiny = (_log_loss(np.hstack([words, rate * unit]), y) for unit in (0.3, 1e-4))
     symptom(tiny > 1.1 * large, f"log-loss is {tiny:.2f}, and {large:.2f} in other units")
-
-
-def _refusal(*data, **options) -> str:
-    try:
-        rotamax.train(*data, threads=2, **options)
-    except BadInputError as error:
-        return str(error)
-    return ""
-
-
-@known_issue("padded-column-name-is-refused")
-def test_padded_column_name_is_refused():
-    frame = pd.DataFrame({" title": ["red cup", "blue pan"] * 20})
-    refusal = _refusal(frame, ["cup", "pan"] * 20, text_column=" title")
-    symptom("no column" in refusal, refusal)
 
 
 @known_issue("stray-quote-swallows-a-few-rows")

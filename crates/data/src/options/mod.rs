@@ -477,6 +477,11 @@ impl ReadOptions {
         self.column_flag().filter(|_| !self.remembered)
     }
 
+    /// The names of all the columns that may be looked for in a table.
+    pub(crate) fn column_names(&self) -> impl Iterator<Item = &str> {
+        self.named_columns().map(|(_, name)| name).chain(self.id_column.as_deref())
+    }
+
     /// Every column that is named, with the flag that names it.
     fn named_columns(&self) -> impl Iterator<Item = (&'static str, &str)> {
         let by_flag = [

@@ -19,14 +19,17 @@ use std::{
 
 use rotamax_base::Result;
 
-use super::record::{Closing, Quoting, WINDOW_BYTES, closing_quote, read_header, separator_of};
+use super::{
+    header::{LONGEST_HEADER_BYTES, join_lines, separator_besides_tab},
+    record::{Closing, Quoting, WINDOW_BYTES, closing_quote, separator_of, split_header},
+};
 use crate::read::{
     lines::{BYTE_ORDER_MARK, without_ending},
     read_error,
     store::{OpenFile, Stream, shortened},
 };
+use crate::support::file_name::extension;
 
-pub(in crate::read) const LONGEST_HEADER_BYTES: usize = 1 << 20;
 /// The readings first get this many bytes in which to fall into step.
 const MARGIN_BYTES: u64 = 32 << 10;
 
@@ -54,8 +57,11 @@ pub(crate) fn record_start(name: &str, file: &OpenFile, offset: u64) -> io::Resu
 /// Finds the starts of records in one file.
 struct Cutter<'a> {
     file: &'a OpenFile,
-    /// The file's first line, with a line feed. One that is too long for a header is cut short.
+    /// The file's first line, with a line feed. One that is too long for a header is cut short. A
+    /// header of several lines is put on one.
     header: Vec<u8>,
+    /// How many lines of the file that is, and how many bytes.
+    header_size: (usize, u64),
     separator: u8,
     /// The number of the header's fields, or `None` if no record can have several lines.
     columns: Option<usize>,
@@ -63,16 +69,34 @@ struct Cutter<'a> {
 
 impl<'a> Cutter<'a> {
     fn new(name: &str, file: &'a OpenFile) -> io::Result<Self> {
+        let mut head = BufReader::new(file.stream_from(0).take(LONGEST_HEADER_BYTES as u64 + 1));
         let mut header = Vec::new();
-        let head = file.stream_from(0).take(LONGEST_HEADER_BYTES as u64 + 1);
-        BufReader::new(head).read_until(b'\n', &mut header)?;
+        let mut header_size = (1, head.read_until(b'\n', &mut header)? as u64);
+        let (mut joined, mut size, mut failure) =
+            (without_ending(&header).to_vec(), header_size, None);
+        let next = || {
+            let mut line = Vec::new();
+            let read = head.read_until(b'\n', &mut line);
+            let bytes = read.map_err(|error| failure = Some(error)).unwrap_or(0);
+            size = (size.0 + 1, size.1 + bytes as u64);
+            Ok((bytes > 0).then_some(line))
+        };
+        if join_lines(name, &mut joined, next).is_ok() && size != header_size {
+            (header, header_size) = (joined, size);
+        }
+        failure.map_or(Ok(()), Err)?;
         if !header.ends_with(b"\n") {
             header.push(b'\n');
         }
-        let (line, separator) = (without_ending(&header), separator_of(name, &header));
+        let (line, mut separator) = (without_ending(&header), separator_of(name, &header));
+        // A tab may be part of a name. If it is the separator, then any line starts a record.
+        let may_be_other = separator == b'\t' && extension(name) != "tsv";
+        if may_be_other && line.contains(&separator_besides_tab(line)) {
+            separator = separator_besides_tab(line);
+        }
         // A file whose header cannot be read is either refused or read as plain lines.
-        let names = read_header(name, line).ok().filter(|_| separator != b'\t');
-        Ok(Self { file, separator, columns: names.map(|(_, names)| names.len()), header })
+        let names = split_header(separator, line).ok().filter(|_| separator != b'\t');
+        Ok(Self { file, separator, columns: names.map(|it| it.len()), header, header_size })
     }
 
     /// Returns the start of a record at or soon after `offset`. A greater offset never gives an
@@ -108,8 +132,10 @@ impl<'a> Cutter<'a> {
     /// Reads from `from` in every way that could be right, and returns the first start at or after
     /// `offset` if they all give the same. From the top of the file there is only one way.
     fn agreed_start(&self, from: u64, offset: u64, columns: usize) -> io::Result<Option<u64>> {
+        let (header_lines, header_bytes) = self.header_size;
+        let (from, lines) = if from < header_bytes { (0, header_lines) } else { (from, 1) };
         let mut window = Window::new(self.file, from);
-        window.take_line(self.separator)?;
+        (0..lines).try_for_each(|_| window.take_line(self.separator).map(drop))?;
         let last_candidate = window.position + if from > 0 { WINDOW_BYTES as u64 } else { 0 };
         // Where each reading starts its next record.
         let mut starts = BTreeSet::new();

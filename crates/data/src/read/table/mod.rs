@@ -2,6 +2,7 @@
 //! row.
 
 mod cut;
+mod header;
 mod record;
 mod records;
 mod stray_quote;
@@ -9,8 +10,11 @@ mod stray_quote;
 use rotamax_base::{Error, Result};
 
 pub(crate) use self::cut::{open_range, record_start};
-use self::records::{Records, RowLikeValues, Rules};
-pub(super) use self::{cut::LONGEST_HEADER_BYTES, record::read_header};
+pub(super) use self::{header::LONGEST_HEADER_BYTES, record::read_header};
+use self::{
+    header::{Header, on_one_line},
+    records::{Records, RowLikeValues, Rules},
+};
 use super::{
     Decoder, IsLabel, LONGEST_LINE_BYTES, Position, Purpose, ReadError,
     lines::{Lines, first_line_ends_in_return, mixed_line_ends},
@@ -73,11 +77,12 @@ pub(super) fn decoder<'a>(
 /// stops at the first fatal error, which the real reader will report.
 pub(super) fn most_further_bytes(name: &str, stream: Stream, options: &ReadOptions) -> usize {
     let mut lines = Lines::new(stream, true);
-    let Ok(Some(line)) = lines.next(LONGEST_HEADER_BYTES) else { return 0 };
-    let Ok((record, header)) = read_header(name, line) else { return 0 };
-    let label = header.iter().position(|name| name == options.label_name().as_bytes());
+    let Ok((record, header)) = Header::read(name, &mut lines, options, |_| Ok(())) else {
+        return 0;
+    };
+    let label = header.find(options.label_name()).unwrap_or_default();
     let rules = Rules {
-        columns: header.len(),
+        columns: header.names().len(),
         keeps_blank_lines: false,
         skips_bad_rows: options.bad_row_limit() > 0,
         is_cut: false,
@@ -97,7 +102,7 @@ pub(super) fn most_further_bytes(name: &str, stream: Stream, options: &ReadOptio
 /// those.
 struct Table<'a> {
     records: Records<'a>,
-    header: Vec<Vec<u8>>,
+    header: Header,
     label: Option<usize>,
     weight: Option<usize>,
     id: Option<usize>,
@@ -121,22 +126,19 @@ impl<'a> Table<'a> {
             return Err(mixed_line_ends());
         }
         let memory_limit = lines.memory_limit().cloned();
-        let line = lines.next(LONGEST_HEADER_BYTES).map_err(ReadError::into_error)?;
-        let names = memchr::memchr3_iter(b'\t', b',', b';', line.unwrap_or_default()).count();
-        ask(memory_limit.as_ref(), Holding::Fields, NAME_BYTES * names)?;
-        let (record, header) = read_header(&piece.name, line.unwrap_or_default())?;
-        let find = |name: &str, flag: &str, required: bool| {
-            let mut places = (0..header.len()).filter(|&field| header[field] == name.as_bytes());
-            match (places.next(), places.next()) {
-                (Some(_), Some(_)) => Err(Error::bad_input(format!(
-                    "the header has two columns called `{name}`; rename one of them"
-                ))),
-                (None, _) if required => {
-                    let present = header.iter().map(|name| String::from_utf8_lossy(name));
-                    Err(no_such_column(name, flag, present, purpose))
-                }
-                (place, _) => Ok(place),
-            }
+        let ask_for_names = |line: &[u8]| {
+            let names = memchr::memchr3_iter(b'\t', b',', b';', line).count();
+            ask(memory_limit.as_ref(), Holding::Fields, NAME_BYTES * names)
+        };
+        let (record, header) = Header::read(&piece.name, &mut lines, options, ask_for_names)?;
+        let find = |name: &str, flag: &str, required: bool| match header.find(name)? {
+            None if required => Err(no_such_column(
+                name,
+                flag,
+                header.names().map(String::from_utf8_lossy),
+                purpose,
+            )),
+            place => Ok(place),
         };
         let (featuriser, training) = (Featuriser::new(options), purpose == Purpose::Training);
         let label = find(options.label_name(), "--label-column", training)?;
@@ -147,8 +149,8 @@ impl<'a> Table<'a> {
         let inputs = featuriser.inputs().iter().map(|it| find(&it.name, it.kind.flag(), true));
         let inputs = inputs.filter_map(Result::transpose).collect::<Result<_>>()?;
         let rules = Rules {
-            columns: header.len(),
-            keeps_blank_lines: !training && header.len() == 1,
+            columns: header.names().len(),
+            keeps_blank_lines: !training && header.names().len() == 1,
             skips_bad_rows: options.bad_row_limit() > 0,
             is_cut: piece.range.is_some(),
             row_like_values: RowLikeValues::with(options),
@@ -166,8 +168,8 @@ impl<'a> Table<'a> {
         }
         self.records.check_field_count()?;
         row.may_hide_rows = self.records.may_hide_rows();
-        let repeats_header = |field: usize| record.field(field).trim_ascii() == self.header[field];
-        if record.len() > 1 && (0..record.len()).all(repeats_header) {
+        let fields = (0..record.len()).map(|field| record.field(field).trim_ascii());
+        if record.len() > 1 && fields.eq(self.header.names()) {
             return Err(text::repeated_header());
         }
         if let Some(field) = self.label {
@@ -230,12 +232,20 @@ fn has_header(
     {
         return Ok(true);
     }
-    let Ok((_, names)) = read_header(file_name, first_line) else { return Ok(false) };
+    let known = [options.label_name(), &featuriser.inputs()[0].name];
+    let Ok((_, header)) = Header::of_line(file_name, first_line, options) else {
+        // It is the first line of a header if it ends where one of the model's names has a break.
+        let mut starts = known.iter().filter_map(|name| Some(name.split_once('\n')?.0.trim_end()));
+        let line = first_line.trim_ascii_end();
+        return Ok(starts.any(|start| line.ends_with(format!("\"{start}").as_bytes())));
+    };
+    let names = Vec::from_iter(header.names().map(<[u8]>::to_vec));
+    let known = known.map(on_one_line);
+    let known = known.each_ref().map(|name| name.trim_ascii());
     // Raw text may start with this line, and its texts may then hold tabs.
     if text::is_usual_header(first_line.trim_ascii_end()) && !options.has_feature_columns() {
         return Ok(false);
     }
-    let known = [options.label_name(), &featuriser.inputs()[0].name];
     let has_known = names.iter().any(|name| known.iter().any(|it| it.as_bytes() == name));
     // A label or a short text may be the word `text`, so another name must look like a column's.
     let (of_text, others): (Vec<_>, Vec<_>) =

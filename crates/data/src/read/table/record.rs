@@ -14,13 +14,24 @@ pub(super) const WINDOW_BYTES: usize = 256 << 10;
 
 /// The names in a header line, and a record that is set up to read the lines after it.
 pub(in crate::read) fn read_header(file_name: &str, line: &[u8]) -> Result<(Record, Vec<Vec<u8>>)> {
-    let mut record = Record::new(separator_of(file_name, line));
-    record.push_line(line)?;
-    if record.is_open() {
-        return Err(Error::bad_input("a quote opens in the header and is not closed on its line"));
-    }
-    let names = (0..record.len()).map(|field| record.field(field).trim_ascii().to_vec()).collect();
+    let record = split_header(separator_of(file_name, line), line)?;
+    let names = names_in(&record).map(|name| name.trim_ascii().to_vec()).collect();
     Ok((record, names))
+}
+
+/// A record that has read this header line.
+pub(super) fn split_header(separator: u8, line: &[u8]) -> Result<Record> {
+    let mut record = Record::new(separator);
+    record.push_line(line)?;
+    if record.is_open() { Err(open_header()) } else { Ok(record) }
+}
+
+pub(super) fn names_in(header: &Record) -> impl Iterator<Item = &[u8]> {
+    (0..header.len()).map(|field| header.field(field))
+}
+
+pub(super) fn open_header() -> Error {
+    Error::bad_input("a quote opens in the header and is not closed on its line")
 }
 
 /// The separator of a table with this header line.
