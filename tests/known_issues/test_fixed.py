@@ -6,7 +6,7 @@ import threading
 from contextlib import suppress
 from pathlib import Path
 
-from .clusters import attempt, write_connection
+from .clusters import attempt, write_connection, write_table
 
 
 class _FailingRelay:
@@ -66,3 +66,13 @@ def test_a_command_by_name_gives_up_in_time(plain_cluster, rows, clean_up):
     outcome = attempt("status", name, "--cluster", connection)
     assert relay.has_answered and outcome.status in (0, 1), outcome
     assert outcome.seconds <= 30, f"`status NAME` gave up after {outcome.seconds:.0f} s"
+
+
+def test_tune_warns_of_copies_in_rows_that_it_does_not_keep():
+    texts = [" ".join(f"k{text}x{word}" for word in range(10)) for text in range(100)]
+    write_table("rows.csv", "label,text", ((row % 2, texts[row % 100]) for row in range(100_000)))
+    for memory in "2GiB", "96MiB":
+        options = ["--try", "C=1,2", "--hold-out", 2, "--epochs", 1, "--threads", 2]
+        outcome = attempt("tune", "rows.csv", *options, "--memory", memory, "--out", memory)
+        assert outcome.status == 0, outcome.error
+        assert "held out together" in " ".join(outcome.error.split()), memory

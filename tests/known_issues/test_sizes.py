@@ -36,21 +36,6 @@ def test_early_advice_is_not_enough(local_cluster):
     symptom(second.status == REFUSED and "--memory" in second.error, second.error)
 
 
-@known_issue("tune-does-not-warn-of-copies-in-many-rows")
-def test_tune_does_not_warn_of_copies_in_many_rows():
-    texts = [" ".join(f"k{text}x{word}" for word in range(10)) for text in range(100)]
-    write_table("rows.csv", "label,text", ((row % 2, texts[row % 100]) for row in range(100_000)))
-
-    def warns(memory: str) -> bool:
-        options = ["--try", "C=1,2", "--hold-out", 2, "--epochs", 1, "--threads", 2]
-        outcome = attempt("tune", "rows.csv", *options, "--memory", memory, "--out", memory)
-        assert outcome.status == 0, outcome.error
-        return "held out together" in " ".join(outcome.error.split())
-
-    assert warns("2GiB")
-    symptom(not warns("96MiB"), "there is no warning with less memory")
-
-
 @known_issue("compact-holds-the-vocabulary")
 def test_compact_holds_the_vocabulary():
     # The memory goes to the terms' names, so a few long terms do what many short ones do.

@@ -1,6 +1,6 @@
 //! Held-out rows that are kept in memory, and scored on a model as its class blocks pass by.
 
-use std::{collections::HashSet, sync::Arc};
+use std::sync::Arc;
 
 use rotamax_algorithm::ClassBlock;
 use rotamax_base::{Digest, Error, Hasher, Result};
@@ -65,12 +65,9 @@ impl LabelledRows {
         hasher.update(&self.bad_rows.to_le_bytes()).finish()
     }
 
-    /// Returns the mean number of rows that have the same features, whatever their labels.
-    pub fn mean_copies(&self) -> f64 {
-        let bits =
-            |query: &Query| Vec::from_iter(query.nonzeros.iter().map(|it| (it.0, it.1.to_bits())));
-        self.queries.len() as f64
-            / HashSet::<_>::from_iter(self.queries.iter().map(bits)).len() as f64
+    /// Returns each row's features.
+    pub fn queries(&self) -> &[Query] {
+        &self.queries
     }
 
     /// Returns about how much memory the rows take, together with their answers.

@@ -1,21 +1,27 @@
 //! The rows that every trial is judged on. They are kept in memory if they take little of it.
 
-use std::{collections::BTreeSet, path::PathBuf};
+use std::{
+    collections::BTreeSet,
+    hash::{DefaultHasher, Hash, Hasher},
+    path::PathBuf,
+};
 
 use rotamax_base::{ByteSize, Error, ErrorKind, Result};
 use rotamax_data::{Catalogue, Format, RowReader};
 use rotamax_model::{
-    Answers, Batches, EVALUATED_TOP, Evaluation, LabelledRows, Metrics, Scorer, is_pipe,
+    Answers, Batches, EVALUATED_TOP, Evaluation, LabelledRows, Metrics, Query, Scorer, is_pipe,
 };
 
 use super::grid::Trial;
 
-/// The memory for rows while they are searched for labels.
+/// The memory for rows while they are searched for labels and copies.
 const BATCH_BYTES: usize = 1 << 20;
 
 /// If rows have this many copies on average, most future rows will be ones that the model was
 /// trained on. The held-out rows never are, so their figures are too low.
 const MANY_COPIES: f64 = 4.0;
+/// Up to this many distinct rows are counted exactly, and more with an error of about 1%.
+const MOST_HASHES: usize = 1 << 14;
 
 /// Where the held-out rows are.
 pub enum HeldOutSource {
@@ -65,8 +71,8 @@ impl HeldOutSource {
             }
             rows => Some(rows?),
         };
-        if let (Self::PartOf(..), Some(rows)) = (self, &rows)
-            && let copies @ MANY_COPIES.. = rows.mean_copies()
+        if let Self::PartOf(..) = self
+            && let copies @ MANY_COPIES.. = self.mean_copies(catalogue, rows.as_ref())?
         {
             tracing::warn!(
                 "each held-out row has the same features as {:.0} others on average, and such rows \
@@ -81,6 +87,21 @@ impl HeldOutSource {
         let (Self::Files(paths, format) | Self::PartOf(paths, format)) = self;
         let reader = RowReader::open(paths, catalogue)?.with_options(*format);
         Ok(if let Self::Files(..) = self { reader } else { reader.only_held_out() })
+    }
+
+    /// The mean number of rows that have the same features, whatever their labels. The rows are read
+    /// again unless they were `kept`.
+    fn mean_copies(&self, catalogue: &Catalogue, kept: Option<&LabelledRows>) -> Result<f64> {
+        let mut copies = Copies::default();
+        if let Some(rows) = kept {
+            copies.add(rows.queries());
+        } else {
+            let mut batches = Batches::new(self.open(catalogue)?).labelled();
+            while let Some(batch) = batches.next_batch(BATCH_BYTES, 1)? {
+                copies.add(&batch.queries);
+            }
+        }
+        Ok(copies.mean())
     }
 
     fn absent_labels(&self, catalogue: &Catalogue, trials: &[Trial]) -> Result<BTreeSet<String>> {
@@ -123,5 +144,50 @@ impl HeldOut<'_> {
             evaluation.add(answer);
         }
         evaluation.finish(0.0)
+    }
+}
+
+/// Counts rows, and estimates in a fixed memory how many are distinct, from their smallest hashes.
+#[derive(Default)]
+struct Copies {
+    rows: u64,
+    smallest: BTreeSet<u64>,
+}
+
+impl Copies {
+    fn add(&mut self, rows: &[Query]) {
+        self.rows += rows.len() as u64;
+        for row in rows {
+            let mut hasher = DefaultHasher::new();
+            row.nonzeros.iter().for_each(|it| (it.0, it.1.to_bits()).hash(&mut hasher));
+            self.smallest.insert(hasher.finish());
+            if self.smallest.len() > MOST_HASHES {
+                self.smallest.pop_last();
+            }
+        }
+    }
+
+    fn mean(&self) -> f64 {
+        let covered = match self.smallest.last() {
+            Some(&last) if self.smallest.len() == MOST_HASHES => last as f64 / u64::MAX as f64,
+            _ => 1.0,
+        };
+        self.rows as f64 * covered / self.smallest.len().max(1) as f64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn copies_are_counted_in_a_fixed_memory() {
+        for (distinct, each) in [(100, 7), (100_000, 1), (100_000, 5)] {
+            let row = |feature| Query { class: None, nonzeros: vec![(feature, 1.0)] };
+            let (rows, mut copies) = (Vec::from_iter((0..distinct).map(row)), Copies::default());
+            (0..each).for_each(|_| copies.add(&rows));
+            assert!((copies.mean() / f64::from(each) - 1.0).abs() < 0.03, "{}", copies.mean());
+            assert!(copies.smallest.len() <= MOST_HASHES);
+        }
     }
 }
