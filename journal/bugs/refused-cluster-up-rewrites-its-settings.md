@@ -11,5 +11,5 @@ already saved the new nodes and started etcd.
 
 **Cost.** Each `cluster up` lists the nodes' folders once.
 
-**Left.** Without node folders only etcd's records show the version, and they are read later. That is the known issue
-`old-records-are-refused-after-the-settings-change`.
+**Left.** Without node folders only etcd's records show the version, and they are read later. That was
+[fixed too](old-records-are-refused-after-the-settings-change.md).

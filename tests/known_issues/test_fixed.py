@@ -1,12 +1,14 @@
 """Ordinary tests of bugs that are fixed, which need the real clusters of this folder."""
 
+import json
 import select
+import shutil
 import socket
 import threading
 from contextlib import suppress
 from pathlib import Path
 
-from .clusters import attempt, write_connection, write_table
+from .clusters import PATIENT, attempt, eventually, run, write_connection, write_table
 
 
 class _FailingRelay:
@@ -76,3 +78,29 @@ def test_tune_warns_of_copies_in_rows_that_it_does_not_keep():
         outcome = attempt("tune", "rows.csv", *options, "--memory", memory, "--out", memory)
         assert outcome.status == 0, outcome.error
         assert "held out together" in " ".join(outcome.error.split()), memory
+
+
+def test_old_records_are_refused_before_anything_changes(local_cluster):
+    cluster, key = local_cluster(nodes=2, options=PATIENT), "rotamax/history"
+    cluster.kill(*cluster.nodes)
+    get = ["etcd-0", "get", key, "--print-value-only"]
+    record = json.loads(eventually("etcd answers", lambda: cluster.etcdctl(*get)))
+    old = json.dumps(record | {"version": 2})
+    eventually("etcd has the old record", lambda: cluster.etcdctl("etcd-0", "put", key, old))
+    shutil.rmtree(cluster.folder / "nodes")
+    files = [path for path in cluster.folder.iterdir() if path.is_file()]
+    before = [path.read_bytes() for path in files]
+    # It leaves etcd as it finds it: first running, and then not.
+    for running in 3, 0:
+        outcome = attempt("cluster", "up", "--dir", cluster.folder, "--nodes", 3)
+        assert outcome.status != 0 and "version 2" in outcome.error, outcome.error
+        assert [path.read_bytes() for path in files] == before
+        assert not (cluster.folder / "nodes").exists()
+        assert run("cluster", "down", "--dir", cluster.folder)["ended"] == running
+
+
+def test_a_cluster_whose_nodes_have_no_folders_starts_again(local_cluster):
+    cluster = local_cluster(nodes=2, options=PATIENT)
+    run("cluster", "down", "--dir", cluster.folder)
+    shutil.rmtree(cluster.folder / "nodes")
+    assert run("cluster", "up", "--dir", cluster.folder, "--nodes", 3)["nodes"] == 3

@@ -1,11 +1,9 @@
 """Open bugs with what an earlier release has left."""
 
-import json
-import shutil
 from pathlib import Path
 
 from . import known_issue, symptom
-from .clusters import PATIENT, ROOT, attempt, eventually, run
+from .clusters import ROOT, run
 
 OLD_MODELS = ROOT / "crates/model/tests"
 
@@ -20,19 +18,3 @@ def test_warm_start_forgets_a_rounded_label():
     options = ["--warm-start", parent, "--threads", 2, "--no-save"]
     old, new = (run("train", path, *options)["epochs"][0]["loss"] for path in (rows, "rows.svm"))
     symptom(new > 1.01 * old, f"the child starts at a loss of {new:.2f}, and not {old:.2f}")
-
-
-@known_issue("old-records-are-refused-after-the-settings-change")
-def test_old_records_are_refused_after_the_settings_change(local_cluster):
-    cluster, key = local_cluster(nodes=2, options=PATIENT), "rotamax/history"
-    cluster.kill(*cluster.nodes)
-    get = ["etcd-0", "get", key, "--print-value-only"]
-    record = json.loads(eventually("etcd answers", lambda: cluster.etcdctl(*get)))
-    old = json.dumps(record | {"version": 2})
-    eventually("etcd has the old record", lambda: cluster.etcdctl("etcd-0", "put", key, old))
-    shutil.rmtree(cluster.folder / "nodes")
-    settings = cluster.folder / "cluster.json"
-    before = settings.read_text()
-    outcome = attempt("cluster", "up", "--dir", cluster.folder, "--nodes", 3)
-    assert outcome.status != 0 and "version 2" in outcome.error, outcome.error
-    symptom(settings.read_text() != before, f"cluster.json has changed: {outcome.error}")

@@ -36,6 +36,11 @@ impl Daemon {
         live_pid(&self.folder.join("etcd.pid"), &self.folder.join("data"))
     }
 
+    /// Whether it is running, or the etcd that it launched is.
+    pub(super) fn is_running(&self) -> bool {
+        self.pid().or(self.etcd_pid()).is_some()
+    }
+
     pub(super) fn spawn(&self) -> Result<Child> {
         let log = File::options().append(true).create(true).open(&self.log)?;
         let mut command = Command::new(std::env::current_exe()?);

@@ -15,8 +15,11 @@ use std::{
 };
 
 pub use daemon::Daemon;
-use rotamax_base::{ByteSize, Error, FormatVersion, Result};
+use etcd_client::{Client, GetOptions};
+use rotamax_base::{ByteSize, Error, ErrorKind, FormatVersion, Result};
 use rotamax_transport::{ConnectionFile, Credentials, Role, check_absent, write_private};
+use rotamax_wire::{RecordLineage, versions::RECORDS};
+use rotamax_worker::{LINEAGE_KEY, STATE_PREFIX};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpSocket;
 use tokio::time::{Instant, sleep, timeout};
@@ -122,6 +125,42 @@ impl LocalCluster {
         etcd_member::check_version()
     }
 
+    /// Fails if etcd's records are of another version, and no node has a folder that would show it.
+    /// It has to start etcd for that, and ends it again if it fails. Call it before anything is changed.
+    pub async fn check_records(&self) -> Result<()> {
+        let has_files =
+            |folder: PathBuf| fs::read_dir(folder).is_ok_and(|mut it| it.next().is_some());
+        let members = self.etcd_members();
+        if self.nodes().iter().any(|node| has_files(node.folder.join("objects")))
+            || !members.iter().any(|member| has_files(member.folder.join("data")))
+        {
+            return Ok(());
+        }
+        self.prepare_folder()?;
+        let were_down =
+            Vec::from_iter(self.etcd_members().into_iter().filter(|it| !it.is_running()));
+        let (tls, mut members) =
+            (EtcdTls::of(&self.credentials(), Role::Etcd)?, Starting::new(members));
+        let deadline = Instant::now() + TIMEOUT;
+        while Instant::now() < deadline {
+            members.start_missing()?;
+            if let Some(client) = etcd_member::find_quorum(&self.etcd_addresses(), Some(&tls)).await
+                && let Ok(Ok(verdict)) = timeout(TIMEOUT, version_of_records(client)).await
+            {
+                return match verdict {
+                    Err(error) if error.kind == ErrorKind::BadInput => {
+                        end(were_down).await.and(Err(error))
+                    }
+                    // The nodes can mend records that are damaged.
+                    _ => Ok(()),
+                };
+            }
+            sleep(POLL).await;
+        }
+        let (first, _) = &members.0[0];
+        Err(Error::unavailable(format!("{} is not ready; {}", first.name, first.last_log_line())))
+    }
+
     /// Adds nodes to the settings until there are `count`, and chooses their ports. It removes
     /// none.
     pub fn grow(&mut self, count: usize) -> Result<()> {
@@ -212,6 +251,19 @@ impl LocalCluster {
         if !self.folder.join(SETTINGS_FILE).exists() {
             check_absent(&self.folder.join(ConnectionFile::NAME))?;
         }
+        self.prepare_folder()?;
+        write_private(&self.folder.join(SETTINGS_FILE), &self.settings.to_json())?;
+        let nodes = self.settings.nodes.iter().take(NODES_IN_CONNECTION_FILE);
+        let file = ConnectionFile {
+            nodes: nodes.map(|node| Address::loopback(node.port).to_string()).collect(),
+            tls: Some(self.credentials().identity(Role::Client)?),
+        };
+        file.save(&self.folder.join(ConnectionFile::NAME))?;
+        Ok(file)
+    }
+
+    /// Makes what a process needs to start, if it is missing.
+    fn prepare_folder(&self) -> Result<()> {
         let credentials = self.credentials();
         if !credentials.exist() {
             Credentials::create(credentials.folder(), &[])?;
@@ -219,14 +271,7 @@ impl LocalCluster {
         for folder in ["logs", "pids"] {
             fs::create_dir_all(self.folder.join(folder))?;
         }
-        write_private(&self.folder.join(SETTINGS_FILE), &self.settings.to_json())?;
-        let nodes = self.settings.nodes.iter().take(NODES_IN_CONNECTION_FILE);
-        let file = ConnectionFile {
-            nodes: nodes.map(|node| Address::loopback(node.port).to_string()).collect(),
-            tls: Some(credentials.identity(Role::Client)?),
-        };
-        file.save(&self.folder.join(ConnectionFile::NAME))?;
-        Ok(file)
+        Ok(())
     }
 
     /// Starts every process that is down. Returns once every etcd member votes and the leader knows
@@ -268,25 +313,41 @@ impl LocalCluster {
 
     /// Ends every process, and keeps the folder. Returns how many were running.
     pub async fn down(&self) -> Result<usize> {
-        let mut left: Vec<_> = self.nodes().into_iter().chain(self.etcd_members()).collect();
-        let is_running = |daemon: &Daemon| daemon.pid().or(daemon.etcd_pid()).is_some();
-        left.retain(is_running);
-        let running = left.len();
-        let end = async {
-            while !left.is_empty() {
-                left.iter().for_each(Daemon::kill);
-                sleep(POLL).await;
-                left.retain(is_running);
-            }
-        };
-        match timeout(TIMEOUT, end).await {
-            Ok(()) => Ok(running),
-            Err(_) => Err(Error::unavailable(format!(
-                "{} is still running {TIMEOUT:?} after SIGKILL",
-                left[0].name
-            ))),
-        }
+        end(self.nodes().into_iter().chain(self.etcd_members()).collect()).await
     }
+}
+
+/// Ends these processes, and returns how many were running.
+async fn end(mut left: Vec<Daemon>) -> Result<usize> {
+    left.retain(Daemon::is_running);
+    let running = left.len();
+    let end = async {
+        while !left.is_empty() {
+            left.iter().for_each(Daemon::kill);
+            sleep(POLL).await;
+            left.retain(Daemon::is_running);
+        }
+    };
+    match timeout(TIMEOUT, end).await {
+        Ok(()) => Ok(running),
+        Err(_) => Err(Error::unavailable(format!(
+            "{} is still running {TIMEOUT:?} after SIGKILL",
+            left[0].name
+        ))),
+    }
+}
+
+/// Reads just enough of the records to say whether they are of this program's version.
+async fn version_of_records(mut etcd: Client) -> Result<Result<()>, etcd_client::Error> {
+    // The records are counted first, because a lineage is written with the first of them.
+    let count = GetOptions::new().with_prefix().with_count_only();
+    let records = etcd.get(STATE_PREFIX, Some(count)).await?.count();
+    Ok(match etcd.get(LINEAGE_KEY, None).await?.kvs() {
+        [lineage, ..] => RecordLineage::from_json(lineage.value()).map(drop),
+        // Version 1 had no lineage.
+        [] if records > 0 => RECORDS.check(1),
+        [] => Ok(()),
+    })
 }
 
 /// The daemons that `up` waits for, each with its child process if this command started it.

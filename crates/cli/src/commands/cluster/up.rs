@@ -55,6 +55,7 @@ pub fn run(args: Args, folder: &Path, global: &Global) -> Result<()> {
     }
     let (mut cluster, _lock) = LocalCluster::open_to_change(folder)?;
     cluster.check_versions()?;
+    block_on(cluster.check_records())?;
     cluster.grow(args.nodes.unwrap_or(0).into())?;
     args.apply(&mut cluster)?;
     check_nodes(&cluster)?;
