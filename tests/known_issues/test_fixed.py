@@ -8,7 +8,7 @@ import threading
 from contextlib import suppress
 from pathlib import Path
 
-from .clusters import PATIENT, attempt, eventually, run, write_connection, write_table
+from .clusters import MIB, PATIENT, attempt, eventually, run, write_connection, write_table
 
 
 class _FailingRelay:
@@ -104,3 +104,21 @@ def test_a_cluster_whose_nodes_have_no_folders_starts_again(local_cluster):
     run("cluster", "down", "--dir", cluster.folder)
     shutil.rmtree(cluster.folder / "nodes")
     assert run("cluster", "up", "--dir", cluster.folder, "--nodes", 3)["nodes"] == 3
+
+
+def test_compact_does_not_hold_the_vocabulary(local_cluster):
+    # The memory went to the terms' names, so a few long terms do what many short ones do.
+    with open("rows.tsv", "w") as file:
+        for row in range(6000):
+            words = (f"w{20 * row + word:0199}" for word in range(20))
+            print(f"c{row % 4}", " ".join(words), sep="\t", file=file)
+    options = ["rows.tsv", "--ngrams", 3, "--min-count", 1, "--epochs", 1]
+    assert run("train", *options, "--threads", 2, "--out", "model")["features"] > 300_000
+    cluster = local_cluster(nodes=2, memory="1GiB", options=PATIENT)
+    job = cluster.run("submit", *options, "--wait")["job"]
+    here = attempt("compact", "model", "--out", "here.rmx")
+    there = cluster.attempt("compact", job, "--out", "there.rmx")
+    for outcome in here, there:
+        assert outcome.status == 0, outcome.error
+        assert outcome.peak_memory_bytes < 256 * MIB
+    assert Path("here.rmx").read_bytes() == Path("there.rmx").read_bytes()

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from . import known_issue, symptom
-from .clusters import MIB, PATIENT, REFUSED, attempt, run, size_in, write_table
+from .clusters import MIB, PATIENT, REFUSED, size_in, write_table
 
 
 @known_issue("long-validation-text-is-refused")
@@ -34,18 +34,3 @@ def test_early_advice_is_not_enough(local_cluster):
     second = cluster.attempt(*job)
     assert second.status in (0, REFUSED), second.error
     symptom(second.status == REFUSED and "--memory" in second.error, second.error)
-
-
-@known_issue("compact-holds-the-vocabulary")
-def test_compact_holds_the_vocabulary():
-    # The memory goes to the terms' names, so a few long terms do what many short ones do.
-    with open("rows.tsv", "w") as file:
-        for row in range(6000):
-            words = (f"w{20 * row + word:0199}" for word in range(20))
-            print(f"c{row % 4}", " ".join(words), sep="\t", file=file)
-    options = ["--ngrams", 3, "--min-count", 1, "--epochs", 1, "--threads", 2]
-    assert run("train", "rows.tsv", *options, "--out", "model")["features"] > 300_000
-    outcome = attempt("compact", "model", "--out", "model.rmx")
-    assert outcome.status == 0, outcome.error
-    peak = outcome.peak_memory_bytes
-    symptom(peak > 256 * MIB, f"`compact` took {peak // MIB} MiB")

@@ -86,11 +86,16 @@ pub fn open(
     let cluster = global.connect()?.for_one_command();
     let job = find_model(&cluster, path)?;
     let model = cluster.open_model(job)?;
+    say_which_epoch(job, model.provenance().epoch, global);
+    Ok(Box::new(model))
+}
+
+/// Tells the user which epoch was opened, if they named only the job.
+pub fn say_which_epoch(job: ModelName, epoch: u32, global: &Global) {
     if job.epoch.is_none() && !global.json {
-        let answering = ModelName { epoch: Some(model.provenance().epoch), ..job };
+        let answering = ModelName { epoch: Some(epoch), ..job };
         let _ = writeln!(io::stderr(), "answering from {answering}");
     }
-    Ok(Box::new(model))
 }
 
 impl Global {

@@ -11,12 +11,12 @@ use std::{
 };
 
 use rotamax_base::{Error, Result};
-use rotamax_data::Catalogue;
-use rotamax_model::{BlockWeights, Partial, Parts, Provenance, Query, Scorer};
+use rotamax_data::{Catalogue, CatalogueHeader};
+use rotamax_model::{BlockWeights, CompactSource, Partial, Parts, Provenance, Query, Scorer};
 use rotamax_transport::{ConnectionFile, TokioRuntime};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::{Client, Model, ModelName};
+use crate::{Client, Model, ModelName, StoredModel};
 
 const READERS_LAST_WORD: Duration = Duration::from_millis(300);
 const INTERRUPT_CHECK: Duration = Duration::from_millis(100);
@@ -102,6 +102,11 @@ impl Blocking {
         Ok(ClusterModel { model: self.run(self.model(name))?, cluster: self.clone() })
     }
 
+    /// Opens a committed model to make a compact file of it, without downloading its features' names.
+    pub fn open_to_compact(&self, name: ModelName) -> Result<impl CompactSource + use<>> {
+        Ok(UnloadedModel { model: self.run(self.stored_model(name))?, cluster: self.clone() })
+    }
+
     async fn interruption(&self) -> Error {
         loop {
             tokio::time::sleep(INTERRUPT_CHECK).await;
@@ -144,6 +149,42 @@ impl Scorer for ClusterModel {
 
     fn score(&self, queries: &[Query], top: u32) -> Result<Vec<Partial>> {
         self.cluster.run(self.model.score(queries, top))
+    }
+
+    fn squared_norm(&self) -> Result<f64> {
+        self.cluster.run(self.model.squared_norm())
+    }
+
+    fn penalty(&self) -> f64 {
+        self.model.schedule.penalty()
+    }
+
+    fn each_block(&self, visit: &mut dyn FnMut(&BlockWeights) -> Result<()>) -> Result<()> {
+        self.cluster.run(self.model.each_block(visit))
+    }
+}
+
+/// See [`Blocking::open_to_compact`].
+struct UnloadedModel {
+    model: StoredModel,
+    cluster: Blocking,
+}
+
+impl CompactSource for UnloadedModel {
+    fn provenance(&self) -> &Provenance {
+        self.model.provenance()
+    }
+
+    fn path(&self) -> Option<&Path> {
+        None
+    }
+
+    fn header(&self) -> &CatalogueHeader {
+        self.model.header()
+    }
+
+    fn visit_names(&self, visit: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        self.cluster.run(self.model.each_page(visit))
     }
 
     fn squared_norm(&self) -> Result<f64> {

@@ -82,6 +82,14 @@ impl StoredModel {
         stream::iter(Vec::from_iter((1..parts.len()).map(fetch))).buffered(at_once as usize)
     }
 
+    /// Calls `visit` with each page of the catalogue in turn. Only one is in memory at a time.
+    pub(crate) async fn each_page(&self, visit: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        for part in 1..self.read_pin.view().catalogue.len() {
+            visit(&self.read_pin.fetch("the catalogue", |view| &view.catalogue[part]).await?)?;
+        }
+        Ok(())
+    }
+
     /// Which epoch this is, and what it was trained on and with.
     pub fn provenance(&self) -> &Provenance {
         &self.provenance

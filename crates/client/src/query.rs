@@ -15,7 +15,7 @@ use rotamax_base::{Error, Result};
 use rotamax_model::{Partial, Query, row_bytes};
 use rotamax_wire::{BATCH_BYTES, ModelView, NodeName, Peer, Score, ScoreWork, Scores};
 
-use crate::{Client, Model, read_pin::blame};
+use crate::{Client, Model, StoredModel, read_pin::blame};
 
 /// A query is retried for this long. Together with the timeouts of its last try, a query that
 /// cannot be answered fails within 5 s on a cluster with the default timeouts.
@@ -39,17 +39,6 @@ impl Model {
         stream::iter(scoring).buffered(PARALLEL_BATCHES).try_concat().await
     }
 
-    /// Returns `‖W‖²`. The nodes have to read every weight for it.
-    pub async fn squared_norm(&self) -> Result<f64> {
-        let mut norms = self.gather(ScoreWork::SquaredNorms, &[]).await?.squared_norms;
-        norms.sort_by_key(|&(block, _)| block);
-        if !norms.iter().map(|&(block, _)| block as usize).eq(0..self.read_pin.view().blocks.len())
-        {
-            return Err(not_exactly_once());
-        }
-        Ok(norms.iter().map(|&(_, norm)| norm).sum())
-    }
-
     async fn score_batch(&self, queries: &[Query], top: u32) -> Result<Vec<Partial>> {
         let body = postcard::to_stdvec(queries).map_err(Error::bad_input)?;
         let work = ScoreWork::Queries { rows: queries.len() as u32, top, bytes: body.len() as u64 };
@@ -59,6 +48,19 @@ impl Model {
             return Err(not_exactly_once());
         }
         Ok(partials)
+    }
+}
+
+impl StoredModel {
+    /// Returns `‖W‖²`. The nodes have to read every weight for it.
+    pub async fn squared_norm(&self) -> Result<f64> {
+        let mut norms = self.gather(ScoreWork::SquaredNorms, &[]).await?.squared_norms;
+        norms.sort_by_key(|&(block, _)| block);
+        if !norms.iter().map(|&(block, _)| block as usize).eq(0..self.read_pin.view().blocks.len())
+        {
+            return Err(not_exactly_once());
+        }
+        Ok(norms.iter().map(|&(_, norm)| norm).sum())
     }
 
     async fn gather(&self, work: ScoreWork, body: &[u8]) -> Result<Scores> {

@@ -27,7 +27,7 @@ mod threads;
 mod validation;
 
 pub use block_weights::{BlockWeights, Weight};
-pub use compact::{CompactModel, DEFAULT_PRUNE, compact};
+pub use compact::{CompactModel, CompactSource, DEFAULT_PRUNE, compact};
 pub use coverage::Coverage;
 use coverage::CoverageCurve;
 pub use evaluate::{
@@ -37,6 +37,7 @@ pub use explain::{Contribution, explain};
 pub use folder::{
     BlockEntry, CatalogueWriter, DenseBlock, Durability, Folder, Manifest, ModelWriter,
     NormalizerReader, NormalizerWriter, Parts, Provenance, SavedBlocks, StoredBlock,
+    UnloadedFolder,
 };
 pub use inherit::Inheritance;
 pub use local::{LocalModel, default_memory};

@@ -273,7 +273,9 @@ impl Model {
     }
 
     fn compact(&self, py: Python, file: PathBuf, prune: Option<f64>) -> PyResult<()> {
-        Task::run(py, 0, None, |_| compact(self, prune.unwrap_or(DEFAULT_PRUNE), &file).map(drop))
+        Task::run(py, 0, None, |_| {
+            compact(&(self as &dyn Scorer), prune.unwrap_or(DEFAULT_PRUNE), &file).map(drop)
+        })
     }
 
     /// Returns the model's shape, and its [`Compaction`] if it has one, as JSON.

@@ -1,9 +1,12 @@
 //! `rotamax compact`.
 
-use std::{fmt, path::PathBuf};
+use std::{
+    fmt,
+    path::{Path, PathBuf},
+};
 
 use rotamax_base::{ByteSize, Digest, Result};
-use rotamax_model::{Compaction, DEFAULT_PRUNE, Scorer, compact};
+use rotamax_model::{CompactSource, Compaction, DEFAULT_PRUNE, Scorer, UnloadedFolder, compact};
 use serde::Serialize;
 
 use crate::{Global, models};
@@ -36,14 +39,24 @@ struct Report {
 }
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
-    let file = compact(&*models::open(&args.model, None, global)?, args.prune, &args.out)?;
-    let report = Report {
-        out: args.out.display().to_string(),
-        fingerprint: file.provenance().fingerprint,
-        epoch: file.provenance().epoch,
-        compaction: file.compaction().expect("it is a compact file"),
+    let write = |source: &dyn CompactSource| {
+        let compaction = compact(source, args.prune, &args.out)?;
+        let (fingerprint, epoch) = (source.provenance().fingerprint, source.provenance().epoch);
+        let report = Report { out: args.out.display().to_string(), fingerprint, epoch, compaction };
+        global.report(&report, Report::to_string)
     };
-    global.report(&report, Report::to_string)
+    let path = Path::new(&args.model);
+    if global.names_job(path) {
+        let cluster = global.connect()?.for_one_command();
+        let job = models::find_model(&cluster, path)?;
+        let model = cluster.open_to_compact(job)?;
+        models::say_which_epoch(job, model.provenance().epoch, global);
+        return write(&model);
+    }
+    match path.is_dir().then(|| UnloadedFolder::open(path)).transpose()?.flatten() {
+        Some(folder) => write(&folder),
+        None => write(&(&*models::open(&args.model, None, global)? as &dyn Scorer)),
+    }
 }
 
 impl fmt::Display for Report {

@@ -260,6 +260,14 @@ impl CatalogueHeader {
         Digest::of(&parts.expect("names are plain data"))
     }
 
+    /// Whether queries are read as the [`prediction_digest`](Self::prediction_digest) implies. They
+    /// are read by the options, which the digest does not hold, so those must give the groups of
+    /// features that it does hold. No model that has a digest reads untyped cells.
+    pub fn reads_as_its_digest_implies(&self) -> bool {
+        let (groups, featuriser) = (&self.contents.groups, Featuriser::new(&self.options));
+        !self.options.untyped_cells && groups.as_ref().is_none_or(|it| it.are_made_by(&featuriser))
+    }
+
     /// Whether a header that was read from bytes agrees with itself.
     pub(super) fn is_sound(&self) -> bool {
         let Contents { stats, labels, groups, runs, .. } = &self.contents;

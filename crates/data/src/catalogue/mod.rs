@@ -9,6 +9,7 @@ mod old_versions;
 mod paged;
 mod query;
 pub(crate) mod row_reader;
+mod stream;
 mod unseen;
 
 use std::{iter::repeat_n, sync::OnceLock};
@@ -148,15 +149,6 @@ impl Catalogue {
     /// by which a row's cells are found: those of a table's columns, or of a matrix's.
     pub fn prediction_digest(&self) -> Digest {
         catalogue_digest(self.header.prediction_digest(), self.each_page().map(Digest::of))
-    }
-
-    /// Whether this is the [`prediction_digest`](Self::prediction_digest), and queries are read as
-    /// it implies. They are read by the options, which the digest does not hold, so those must give
-    /// the groups of features that it does hold. No model that has a digest reads untyped cells.
-    pub fn has_prediction_digest(&self, digest: Digest) -> bool {
-        self.prediction_digest() == digest
-            && !self.options().untyped_cells
-            && self.groups().is_none_or(|groups| groups.are_made_by(&self.featuriser))
     }
 
     /// The stored bytes of each page, in order.

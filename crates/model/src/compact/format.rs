@@ -3,7 +3,11 @@
 //! Classes are stored in the order of the source's class blocks, which keeps similar classes
 //! together. A class's place in that order is its **position**.
 
-use std::ops::Range;
+use std::{
+    fs::File,
+    io::{self, Read, Seek, SeekFrom, Write},
+    ops::Range,
+};
 
 use bytemuck::{Pod, Zeroable, cast_slice};
 use rayon::prelude::*;
@@ -26,6 +30,8 @@ pub(super) const LONG_STEP: u32 = 1 << (u16::BITS - WEIGHT_BITS);
 /// The vocabulary is compressed in pieces of this size, so that several threads can expand it.
 const FRAME_BYTES: usize = 1 << 20;
 const ZSTD_LEVEL: i32 = 12;
+/// Compressing a frame takes many times its size in memory.
+const FRAMES_AT_ONCE: usize = 4;
 
 /// Where the header has the checksum.
 pub(super) const CHECKSUM_BYTES: Range<usize> = 8..40;
@@ -132,19 +138,7 @@ pub(super) struct Vocabulary {
 }
 
 impl Vocabulary {
-    /// Returns Zstandard frames of the units, the lengths and the catalogue. The numbers' first
-    /// bytes come before all their second bytes and so on, which compresses better.
-    pub fn compress(&self) -> Vec<u8> {
-        let mut plain = Vec::new();
-        for numbers in [cast_slice::<_, u8>(&self.units), cast_slice(&self.lengths)] {
-            (0..4).for_each(|byte| plain.extend(numbers.iter().skip(byte).step_by(4)));
-        }
-        plain.extend(&self.catalogue);
-        let compress = |piece| zstd::bulk::compress(piece, ZSTD_LEVEL).expect("the level is valid");
-        plain.par_chunks(FRAME_BYTES).map(compress).collect::<Vec<_>>().concat()
-    }
-
-    /// Undoes [`Self::compress`]. Returns `None` if the bytes are damaged.
+    /// Reads what a [`VocabularyWriter`] wrote. Returns `None` if the bytes are damaged.
     pub fn expand(mut bytes: &[u8], features: usize) -> Option<Self> {
         let mut frames = Vec::new();
         while !bytes.is_empty() {
@@ -168,6 +162,67 @@ impl Vocabulary {
             catalogue: catalogue.to_vec(),
         })
     }
+}
+
+/// Writes a [`Vocabulary`] as Zstandard frames, with only a few of them in memory.
+pub(super) struct VocabularyWriter<W> {
+    out: W,
+    plain: Vec<u8>,
+    written_bytes: u64,
+}
+
+impl<W: Write> VocabularyWriter<W> {
+    /// Begins with the units and the lengths. The numbers' first bytes come before all their second
+    /// bytes and so on, which compresses better.
+    pub fn new(out: W, units: &[f32], lengths: &[u32]) -> io::Result<Self> {
+        let mut writer = Self { out, plain: Vec::new(), written_bytes: 0 };
+        for numbers in [cast_slice::<_, u8>(units), cast_slice(lengths)] {
+            for byte in 0..4 {
+                writer.push(&Vec::from_iter(numbers.iter().copied().skip(byte).step_by(4)))?;
+            }
+        }
+        Ok(writer)
+    }
+
+    /// Adds the next bytes of the catalogue.
+    pub fn push(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        let most_bytes = FRAMES_AT_ONCE * FRAME_BYTES;
+        while !bytes.is_empty() {
+            let (now, later) = bytes.split_at(bytes.len().min(most_bytes - self.plain.len()));
+            self.plain.extend_from_slice(now);
+            bytes = later;
+            if self.plain.len() == most_bytes {
+                self.write_frames()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes the last frames, and returns the size of them all.
+    pub fn finish(mut self) -> io::Result<u64> {
+        self.write_frames().map(|()| self.written_bytes)
+    }
+
+    fn write_frames(&mut self) -> io::Result<()> {
+        let compress = |piece| zstd::bulk::compress(piece, ZSTD_LEVEL).expect("the level is valid");
+        for frame in self.plain.par_chunks(FRAME_BYTES).map(compress).collect::<Vec<_>>() {
+            self.out.write_all(&frame)?;
+            self.written_bytes += frame.len() as u64;
+        }
+        self.plain.clear();
+        Ok(())
+    }
+}
+
+/// Like [`checksum`], but reads the file a chunk at a time.
+pub(super) fn checksum_of_file(mut file: &File) -> io::Result<Digest> {
+    let (mut hasher, mut chunk) = (Hasher::default(), Vec::new());
+    file.seek(SeekFrom::Start(CHECKSUM_BYTES.end as u64))?;
+    while file.take(CHECKSUM_CHUNK_BYTES as u64).read_to_end(&mut chunk)? > 0 {
+        hasher.update(&Digest::of(&chunk).0);
+        chunk.clear();
+    }
+    Ok(hasher.finish())
 }
 
 /// Returns the checksum of every byte after the checksum field. It is a hash of the hashes of

@@ -7,9 +7,11 @@
 mod format;
 mod reader;
 mod scoring;
+mod source;
 mod writer;
 
 pub use self::{
     reader::CompactModel,
+    source::CompactSource,
     writer::{DEFAULT_PRUNE, compact},
 };

@@ -4,12 +4,10 @@
 use std::{
     fs::File,
     io::{Read, Seek, Write},
-    ops::Deref,
     path::{Path, PathBuf},
 };
 
 use bytemuck::{cast_slice, pod_read_unaligned};
-use memmap2::Mmap;
 use rayon::prelude::*;
 use rotamax_base::{Buffer, Digest, Error, FormatVersion, Result};
 use rotamax_data::Catalogue;
@@ -24,12 +22,10 @@ use crate::{BlockWeights, Compaction, Partial, Provenance, Query, Scorer};
 /// A task scores at least this many pairs of row and class, so that it is worth handing out.
 const SCORES_PER_TASK: usize = 200_000;
 
-type Bytes = Box<dyn Deref<Target = [u8]> + Send + Sync>;
-
 /// A model in a compact file. It scores on the threads of the current rayon pool.
 pub struct CompactModel {
     path: PathBuf,
-    bytes: Bytes,
+    bytes: Buffer,
     version: u32,
     sections: Sections,
     checksum: Digest,
@@ -44,24 +40,20 @@ pub struct CompactModel {
 }
 
 impl CompactModel {
-    /// Maps the file, so that all processes that open it share one copy. The file may be replaced
-    /// by a rename, as `compact` does, but must not be overwritten while it is open.
-    pub fn map(path: &Path) -> Result<Self> {
-        Self::open(path, |file| {
-            // SAFETY: no rotamax command changes a compact file in place, and one maps only a file
-            // that it has just written.
-            Ok(Box::new(unsafe { Mmap::map(&file) }?))
-        })
-    }
-
     /// Copies the file into memory, so that nothing that later happens to it can affect the model.
     pub fn load(path: &Path) -> Result<Self> {
-        Self::open(path, |mut file| {
+        let open = || {
+            let (mut file, mut start) = (File::open(path)?, Vec::new());
+            (&file).take(MAGIC.len() as u64).read_to_end(&mut start)?;
+            if start != MAGIC {
+                return Err(Error::bad_input("it is neither a model's folder nor a compact model"));
+            }
             let mut bytes = Buffer::zeroed(file.metadata()?.len() as usize);
             file.rewind()?;
             file.read_exact(&mut bytes)?;
-            Ok(Box::new(bytes))
-        })
+            Self::parse(bytes, path)
+        };
+        open().map_err(|error| error.at(path.display()))
     }
 
     /// Writes a copy of the file, which appears whole or not at all.
@@ -69,19 +61,7 @@ impl CompactModel {
         replace(out, |mut file, _| Ok(file.write_all(&self.bytes)?))
     }
 
-    fn open(path: &Path, read: impl FnOnce(File) -> Result<Bytes>) -> Result<Self> {
-        let open = || {
-            let (file, mut start) = (File::open(path)?, Vec::new());
-            (&file).take(MAGIC.len() as u64).read_to_end(&mut start)?;
-            if start != MAGIC {
-                return Err(Error::bad_input("it is neither a model's folder nor a compact model"));
-            }
-            Self::parse(read(file)?, path)
-        };
-        open().map_err(|error| error.at(path.display()))
-    }
-
-    fn parse(bytes: Bytes, path: &Path) -> Result<Self> {
+    fn parse(bytes: Buffer, path: &Path) -> Result<Self> {
         let header = bytes.get(..size_of::<Header>()).ok_or_else(|| damaged("it is cut short"))?;
         let header: Header = pod_read_unaligned(header);
         if header.version != 1 {

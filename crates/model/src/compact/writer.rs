@@ -2,27 +2,28 @@
 //!
 //! The source is read once, into a temporary file. Three passes over that file then choose the
 //! features' units, size their lists and fill them. Memory holds one class block, and a few numbers
-//! for each feature and class.
+//! for each feature and class. The features' names only pass through it.
 
 use std::{
     fs::File,
-    io::{BufWriter, Read, Seek, Write},
+    io::{BufWriter, Read, Seek, SeekFrom, Write},
+    os::unix::fs::FileExt,
     path::Path,
 };
 
 use bytemuck::{Zeroable, bytes_of, cast_slice, cast_slice_mut};
-use memmap2::MmapMut;
+use memmap2::MmapOptions;
 use rotamax_base::{Error, Result, guard};
-use rotamax_data::Catalogue;
+use rotamax_data::CatalogueHeader;
 
 use super::{
-    CompactModel,
+    CompactSource,
     format::{
         CHECKSUM_BYTES, Description, ENTRY_BYTES, Header, LARGEST_SPARSE_WEIGHT, LONG_STEP, MAGIC,
-        VERSION, Vocabulary, checksum, entry,
+        VERSION, VocabularyWriter, checksum_of_file, entry,
     },
 };
-use crate::{Scorer, Weight};
+use crate::{Compaction, Weight};
 
 /// The default for [`compact`]'s `prune`. `journal/serving.md` has the measurements behind it.
 pub const DEFAULT_PRUNE: f64 = 0.002;
@@ -37,19 +38,21 @@ const BUCKET_SHIFT: u32 = 16;
 const UNIT_ZERO_BITS: u32 = 20;
 const SPOOL_CHUNK_WEIGHTS: usize = 1 << 16;
 
-/// Writes `source` to `out` as a compact file, which appears whole or not at all, and opens it.
+/// Writes `source` to `out` as a compact file, which appears whole or not at all.
 ///
 /// The smallest weights are dropped until their squares add up to the share `prune` of all the
 /// squared weights. The same source and `prune` always give the same bytes.
-pub fn compact(source: &dyn Scorer, prune: f64, out: &Path) -> Result<CompactModel> {
+pub fn compact(source: &dyn CompactSource, prune: f64, out: &Path) -> Result<Compaction> {
     if !(0.0..1.0).contains(&prune) {
         return Err(Error::bad_input(format!("prune is {prune}; it must be from 0 to under 1")));
     }
     guard::check_not_input(out, source.path().as_slice())?;
+    let mut compaction = None;
     replace(out, |file, folder| {
-        Spool::read(source, tempfile::tempfile_in(folder)?)?.write(source, prune, file)
+        let mut spool = Spool::read(source, tempfile::tempfile_in(folder)?)?;
+        spool.write(source, prune, file).map(|written| compaction = Some(written))
     })?;
-    CompactModel::map(out)
+    Ok(compaction.expect("the file has been written"))
 }
 
 /// Has `write` fill a new file in the folder of `out`, and then durably gives it that name.
@@ -113,9 +116,9 @@ struct Scale {
 }
 
 impl Scale {
-    fn of_each_feature(catalogue: &Catalogue) -> Vec<Self> {
+    fn of_each_feature(catalogue: &CatalogueHeader) -> Vec<Self> {
         let usual = Self { centre: 0.0, factor: 1.0 };
-        let mut scales = vec![usual; catalogue.shape().features as usize];
+        let mut scales = vec![usual; catalogue.stats().shape.features as usize];
         for column in &catalogue.stats().columns {
             scales[column.feature as usize] = Self { centre: column.centre, factor: column.factor };
         }
@@ -142,8 +145,8 @@ struct Spool {
 }
 
 impl Spool {
-    fn read(source: &dyn Scorer, file: File) -> Result<Self> {
-        let scales = Scale::of_each_feature(source.catalogue());
+    fn read(source: &dyn CompactSource, file: File) -> Result<Self> {
+        let scales = Scale::of_each_feature(source.header());
         let (mut weights, mut classes, mut intercepts) = (0, Vec::new(), Vec::new());
         let mut odds_compression = 0.0;
         let mut squares = vec![0.0; 1 << (32 - BUCKET_SHIFT)];
@@ -256,12 +259,14 @@ impl Spool {
         Ok(kept)
     }
 
-    fn write(&mut self, source: &dyn Scorer, prune: f64, file: &File) -> Result<()> {
+    fn write(
+        &mut self,
+        source: &dyn CompactSource,
+        prune: f64,
+        mut file: &File,
+    ) -> Result<Compaction> {
         let threshold = self.threshold(prune);
         let (units, lengths) = self.size_lists(threshold)?;
-        let catalogue = source.catalogue().to_bytes();
-        let vocabulary = Vocabulary { units, lengths, catalogue };
-        let (Vocabulary { units, lengths, .. }, compressed) = (&vocabulary, vocabulary.compress());
         let mut description = Description {
             source: source.provenance().clone(),
             squared_norm: source.squared_norm()?,
@@ -273,39 +278,57 @@ impl Spool {
             prune,
         };
         let json = |it: &Description| serde_json::to_vec(it).expect("it has string keys");
-        let header = Header {
+        let mut header = Header {
             magic: MAGIC,
             checksum: [0; 32],
             version: VERSION,
             classes: self.classes.len() as u32,
             features: lengths.len() as u64,
             description_bytes: json(&description).len() as u64,
-            vocabulary_bytes: compressed.len() as u64,
+            vocabulary_bytes: 0,
             list_bytes: lengths.iter().map(|&length| u64::from(length)).sum(),
         };
-        let sections = header.sections().expect("the sizes are those of real data");
+        let sections =
+            |header: &Header| header.sections().expect("the sizes are those of real data");
+
+        file.seek(SeekFrom::Start(sections(&header).vocabulary.start as u64))?;
+        let mut vocabulary = VocabularyWriter::new(file, &units, &lengths)?;
+        vocabulary.push(&source.header().to_bytes())?;
+        source.visit_names(&mut |names| Ok(vocabulary.push(names)?))?;
+        header.vocabulary_bytes = vocabulary.finish()?;
+        let sections = sections(&header);
 
         // Writing zeros reserves the space. A full disk is then an error here, and not a signal
         // when the mapping is written to.
-        let mut zeros = std::io::repeat(0).take(sections.lists.end as u64);
-        std::io::copy(&mut zeros, &mut &*file)?;
+        let mut zeros =
+            std::io::repeat(0).take((sections.lists.end - sections.vocabulary.end) as u64);
+        std::io::copy(&mut zeros, &mut file)?;
+        let mut rest = MmapOptions::new();
         // SAFETY: the file is new and has a random name, so nothing else changes it.
-        let mut bytes = unsafe { MmapMut::map_mut(file) }?;
-        description.kept_weights =
-            self.fill_lists(threshold, (units, lengths), &mut bytes[sections.lists])?;
-        let mut description = json(&description);
-        description.resize(sections.description.len(), b' ');
-        for (section, contents) in [
-            (0..size_of::<Header>(), bytes_of(&header)),
-            (sections.description, &description),
-            (sections.vocabulary, &compressed),
-            (sections.classes, cast_slice(&self.classes)),
-            (sections.intercepts, cast_slice(&self.intercepts)),
+        let mut bytes = unsafe { rest.offset(sections.classes.start as u64).map_mut(file) }?;
+        let lists = &mut bytes[sections.lists.start - sections.classes.start..];
+        description.kept_weights = self.fill_lists(threshold, (&units, &lengths), lists)?;
+        bytes.flush()?;
+        drop(bytes);
+        let mut text = json(&description);
+        text.resize(sections.description.len(), b' ');
+        for (start, contents) in [
+            (0, bytes_of(&header)),
+            (sections.description.start, &text),
+            (sections.classes.start, cast_slice(&self.classes)),
+            (sections.intercepts.start, cast_slice(&self.intercepts)),
         ] {
-            bytes[section].copy_from_slice(contents);
+            file.write_all_at(contents, start as u64)?;
         }
-        let checksum = checksum(&bytes);
-        bytes[CHECKSUM_BYTES].copy_from_slice(&checksum.0);
-        Ok(bytes.flush()?)
+        let checksum = checksum_of_file(file)?;
+        file.write_all_at(&checksum.0, CHECKSUM_BYTES.start as u64)?;
+        let Description { source_weights, kept_weights, .. } = description;
+        Ok(Compaction {
+            checksum,
+            bytes: sections.lists.end as u64,
+            source_weights,
+            kept_weights,
+            prune,
+        })
     }
 }

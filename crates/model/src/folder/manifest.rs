@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use rotamax_algorithm::{Config, Shape, fingerprint};
 use rotamax_base::{Digest, Error, Result};
-use rotamax_data::Catalogue;
+use rotamax_data::CatalogueHeader;
 use serde::{Deserialize, Serialize};
 
 use crate::{TableSize, scoring::MAX_WIDTH};
@@ -117,11 +117,16 @@ impl Manifest {
     }
 
     /// Whether this is the catalogue that the fingerprint covers. The fingerprints of formats 1 and
-    /// 2 cover none, so for them only the shape can be compared.
-    pub(super) fn belongs_with(&self, catalogue: &Catalogue) -> bool {
-        let is_covered = |digest| catalogue.has_prediction_digest(digest);
+    /// 2 cover none, so for them only the shape can be compared. `digest` gives the catalogue's
+    /// [`rotamax_data::Catalogue::prediction_digest`].
+    pub(super) fn belongs_with(
+        &self,
+        catalogue: &CatalogueHeader,
+        digest: impl FnOnce() -> Digest,
+    ) -> bool {
+        let is_covered = |recorded| recorded == digest() && catalogue.reads_as_its_digest_implies();
         let may_round = self.provenance.config.recipe < FIRST_EXACT_RECIPE;
-        catalogue.shape() == self.shape
+        catalogue.stats().shape == self.shape
             && (may_round || !catalogue.options().rounds_numbers)
             && self.catalogue_digest.map_or(self.format < 3, is_covered)
     }

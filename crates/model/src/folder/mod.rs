@@ -16,7 +16,7 @@ pub use self::{
     block::{DenseBlock, StoredBlock},
     manifest::{BlockEntry, Manifest, Provenance},
     normalizers::{NormalizerReader, NormalizerWriter},
-    reader::{Folder, SavedBlocks},
+    reader::{Folder, SavedBlocks, UnloadedFolder},
     staging::Durability,
     writer::{CatalogueWriter, ModelWriter},
 };

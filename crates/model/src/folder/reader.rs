@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    io::{self, Read},
+    io::{self, BufReader, Read, Seek, SeekFrom},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
@@ -10,7 +10,7 @@ use std::{
 use rayon::prelude::*;
 use rotamax_algorithm::{ClassBlock, ParentBlock, RECIPE, Schedule, program_with_recipe};
 use rotamax_base::{Buffer, Digest, Error, Hasher, Result};
-use rotamax_data::Catalogue;
+use rotamax_data::{Catalogue, CatalogueHeader, catalogue_digest};
 
 use super::{
     CATALOGUE, CHECKSUMS, DenseBlock, Durability, MANIFEST, Manifest, NORMALIZERS,
@@ -37,11 +37,8 @@ impl Folder {
         let saved = SavedBlocks::open(path)?;
         let SavedBlocks { files, manifest } = &saved;
         let catalogue = files.parse(CATALOGUE, |bytes| match Catalogue::from_bytes(&bytes)? {
-            catalogue if manifest.belongs_with(&catalogue) => Ok(catalogue),
-            _ => Err(Error::damaged(
-                "it does not match the model's fingerprint, so it has been changed or belongs to \
-                 another model; restore the model or train it again",
-            )),
+            it if manifest.belongs_with(it.header(), || it.prediction_digest()) => Ok(it),
+            _ => Err(another_catalogue()),
         })?;
         Ok(Self { saved, catalogue })
     }
@@ -165,6 +162,69 @@ impl Folder {
         })?;
         staging.commit()
     }
+}
+
+/// A model's folder whose features' names stay on the disk, so that it can only be copied.
+pub struct UnloadedFolder {
+    saved: SavedBlocks,
+    header: CatalogueHeader,
+    /// The catalogue's file, and where its header ends.
+    catalogue: (File, u64),
+}
+
+impl UnloadedFolder {
+    /// Opens and checks the model at `path`, as [`Folder::open`] does. Returns `None` if its
+    /// catalogue has an earlier version, which can only be read whole.
+    pub fn open(path: &Path) -> Result<Option<Self>> {
+        let saved = SavedBlocks::open(path)?;
+        let mut file = saved.files.stream(CATALOGUE, |_| Ok(()))?;
+        let read =
+            file.rewind().map_err(Error::from).and_then(|()| CatalogueHeader::read_from(&file));
+        let Some((header, end)) = read.map_err(at(&path.join(CATALOGUE)))? else { return Ok(None) };
+        let folder = Self { saved, header, catalogue: (file, end) };
+        folder.visit_names(&mut |_| Ok(())).map_err(at(&path.join(CATALOGUE)))?;
+        Ok(Some(folder))
+    }
+
+    /// Returns the path that it was opened at.
+    pub fn path(&self) -> &Path {
+        &self.saved.files.path
+    }
+
+    /// Returns the contents of `manifest.json`.
+    pub fn manifest(&self) -> &Manifest {
+        &self.saved.manifest
+    }
+
+    /// Returns all of the catalogue but the names of the features.
+    pub fn header(&self) -> &CatalogueHeader {
+        &self.header
+    }
+
+    /// See [`Folder::block`].
+    pub fn block(&self, class_block: u32) -> Result<StoredBlock> {
+        self.saved.block(class_block)
+    }
+
+    /// Passes the catalogue's pages through `visit`, in pieces. They may be used only if it succeeds,
+    /// because they are checked at the end.
+    pub fn visit_names(&self, visit: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        let (mut file, start) = (&self.catalogue.0, self.catalogue.1);
+        file.seek(SeekFrom::Start(start))?;
+        let pages = self.header.stream_pages(BufReader::with_capacity(256 << 10, file), visit)?;
+        let digest = || catalogue_digest(self.header.prediction_digest(), pages);
+        self.manifest()
+            .belongs_with(&self.header, digest)
+            .then_some(())
+            .ok_or_else(another_catalogue)
+    }
+}
+
+fn another_catalogue() -> Error {
+    Error::damaged(
+        "it does not match the model's fingerprint, so it has been changed or belongs to another \
+         model; restore the model or train it again",
+    )
 }
 
 /// The manifest and the class blocks, which a model's folder and a checkpoint both have.

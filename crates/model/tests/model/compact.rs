@@ -32,7 +32,11 @@ impl Listed {
     }
 
     fn compact(&self, prune: f64) -> CompactModel {
-        compact(self, prune, &self.scratch.path().join("model")).unwrap()
+        let path = self.scratch.path().join("model");
+        let written = compact(&(self as &dyn Scorer), prune, &path).unwrap();
+        let model = CompactModel::load(&path).unwrap();
+        assert_eq!(model.compaction(), Some(written));
+        model
     }
 
     fn exact_score(&self, query: &Query, class: u32) -> f64 {
@@ -156,7 +160,7 @@ fn pruning_drops_the_smallest_weights_whatever_their_scale() {
 #[test]
 fn a_file_of_version_1_gives_the_answers_that_it_gave() {
     let fixture = |name: &str| crate::format_1::fixture(&format!("../format-2/{name}"));
-    let model = CompactModel::map(&fixture("numbers.rmx")).unwrap();
+    let model = CompactModel::load(&fixture("numbers.rmx")).unwrap();
     let [rows, answers] = ["../format-1/numbers.svm", "numbers.predicted"]
         .map(|name| fs::read_to_string(fixture(name)).unwrap());
     assert_eq!(rows.lines().count(), answers.lines().count());
@@ -207,9 +211,13 @@ fn the_bytes_repeat_and_any_damage_is_noticed() {
 fn it_replaces_nothing_but_a_compact_file() {
     let source = Listed::new(40, 3, representable);
     for out in [source.scratch.path().join("rows.svm"), source.scratch.path().to_owned()] {
-        assert_eq!(compact(&source, 0.0, &out).err().unwrap().kind, ErrorKind::BadInput);
+        assert_eq!(
+            compact(&(&source as &dyn Scorer), 0.0, &out).err().unwrap().kind,
+            ErrorKind::BadInput
+        );
     }
-    let again = compact(&source.compact(0.0), 0.0, &source.scratch.path().join("again"));
+    let again =
+        compact(&(&source.compact(0.0) as &dyn Scorer), 0.0, &source.scratch.path().join("again"));
     assert_eq!(again.err().unwrap().kind, ErrorKind::BadInput);
     assert_eq!(fs::read_dir(source.scratch.path()).unwrap().count(), 2);
 }

@@ -1,0 +1,88 @@
+//! What a compact file is made from.
+
+use std::path::Path;
+
+use rotamax_base::Result;
+use rotamax_data::{CatalogueHeader, CataloguePages};
+
+use crate::{BlockWeights, Provenance, Scorer, UnloadedFolder};
+
+/// A model that can be read from start to end. Unlike a [`Scorer`], it need not have the names of its
+/// features in memory.
+pub trait CompactSource {
+    /// See [`Scorer::provenance`].
+    fn provenance(&self) -> &Provenance;
+    /// See [`Scorer::path`].
+    fn path(&self) -> Option<&Path>;
+    /// Returns all of the catalogue but the names of the features.
+    fn header(&self) -> &CatalogueHeader;
+    /// Shows `visit` the bytes of the catalogue's pages in order, in pieces of any size.
+    fn visit_names(&self, visit: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()>;
+    /// See [`Scorer::squared_norm`].
+    fn squared_norm(&self) -> Result<f64>;
+    /// See [`Scorer::penalty`].
+    fn penalty(&self) -> f64;
+    /// See [`Scorer::each_block`].
+    fn each_block(&self, visit: &mut dyn FnMut(&BlockWeights) -> Result<()>) -> Result<()>;
+}
+
+impl CompactSource for &dyn Scorer {
+    fn provenance(&self) -> &Provenance {
+        Scorer::provenance(*self)
+    }
+
+    fn path(&self) -> Option<&Path> {
+        Scorer::path(*self)
+    }
+
+    fn header(&self) -> &CatalogueHeader {
+        self.catalogue().header()
+    }
+
+    fn visit_names(&self, visit: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        self.catalogue().visit_pages(visit)
+    }
+
+    fn squared_norm(&self) -> Result<f64> {
+        Scorer::squared_norm(*self)
+    }
+
+    fn penalty(&self) -> f64 {
+        Scorer::penalty(*self)
+    }
+
+    fn each_block(&self, visit: &mut dyn FnMut(&BlockWeights) -> Result<()>) -> Result<()> {
+        Scorer::each_block(*self, visit)
+    }
+}
+
+impl CompactSource for UnloadedFolder {
+    fn provenance(&self) -> &Provenance {
+        &self.manifest().provenance
+    }
+
+    fn path(&self) -> Option<&Path> {
+        Some(self.path())
+    }
+
+    fn header(&self) -> &CatalogueHeader {
+        self.header()
+    }
+
+    fn visit_names(&self, visit: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        self.visit_names(visit)
+    }
+
+    fn squared_norm(&self) -> Result<f64> {
+        Ok(self.manifest().class_blocks.iter().map(|block| block.squared_norm).sum())
+    }
+
+    fn penalty(&self) -> f64 {
+        self.manifest().penalty
+    }
+
+    fn each_block(&self, visit: &mut dyn FnMut(&BlockWeights) -> Result<()>) -> Result<()> {
+        let mut blocks = 0..self.manifest().class_blocks.len() as u32;
+        blocks.try_for_each(|block| visit(&BlockWeights::of(&self.block(block)?)?))
+    }
+}
