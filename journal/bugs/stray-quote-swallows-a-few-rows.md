@@ -12,15 +12,22 @@ knows the rows of a class that is swallowed whole, and those of a table without 
 that the lines are one value. `--format csv` does not, because scripts pass it for other reasons.
 The first version refused a review that ended in the line `1,299`, and short values whose other quotes showed a real writer.
 
-**What remains.** These two lines are two rows, of which the first has a stray quote:
+**What remains.** Each case of the [known issue](../../docs/known-issues.md#stray-quote-swallows-a-few-rows) is a file that
+RFC 4180 allows, and that a CSV library writes. Its tests write each file both ways, and check that the bytes are the same.
+`⏎` is a line break.
 
-    cups,"best cup
-    lids,a width of 12"
+| Case | The bytes | As rows with a stray quote | As one valid row |
+|---|---|---|---|
+| No other row has the label | `cups,"best cup⏎lids,a width of 12"` | A cup, and the only lid | A cup whose description has two lines |
+| A few lines that read as prose | `yes,"Was it cheap?⏎no, I paid 12"` | The labels `yes` and `no`, with a space after the comma | A dialogue with the label `yes` |
+| No number before the closing quote | `5,"great⏎1,000 thanks"` | A review of 5 stars and one of 1 | A review of 5 stars that ends "1,000 thanks" |
+| One column | `"best cup⏎a lid of 12"` | Two texts | One text of two lines |
 
-They are also just what a CSV library writes for one row of the class `cups`, whose text has a line break before `lids`.
-If no other row has the label `lids`, nothing in the file favours the first reading. Refusing it would refuse every
-address, price list and track of coordinates, as the first attempt did. So that case stays a
-[known issue](../../docs/known-issues.md#stray-quote-swallows-a-few-rows).
+Whatever breaks RFC 4180 within such a value, such as a quote in the middle of a field or a wrong number of fields at its
+end, is refused already. A bare inch mark elsewhere in the file was considered as evidence that its writer never quotes. It
+is none, because a writer that quotes only for commas and line breaks leaves that too, and its files are read correctly
+today. So any further rule would refuse valid files. The first attempt did: it refused every address, price list and track
+of coordinates.
 
 **Test.** `a_few_swallowed_rows_are_known_by_their_labels`.
 

@@ -1,5 +1,7 @@
 """Open bugs that are what is left of others: the fix covers the usual case, but not these."""
 
+import csv
+import io
 import json
 from pathlib import Path
 
@@ -61,15 +63,37 @@ def test_tiny_column_beside_unit_rows_is_not_learnt():
     symptom(tiny > 1.1 * large, f"log-loss is {tiny:.2f}, and {large:.2f} in other units")
 
 
+def _write_both_ways(header, stray, valid):
+    """Writes rows of which one has a stray quote. A CSV library gives `valid` the same bytes."""
+    write_table("rows.csv", ",".join(header), stray)
+    text = io.StringIO()
+    csv.writer(text, lineterminator="\n").writerows([header, *valid])
+    assert Path("rows.csv").read_text() == text.getvalue()
+
+
 @known_issue("stray-quote-swallows-a-few-rows")
-def test_stray_quote_swallows_a_few_rows():
-    rows = [(f"c{row % 2}", f"item {row}") for row in range(200)]
-    # No other row has the label `lids`, and so these are also the bytes of one valid row.
-    rows[100:100] = [("c0", '"best cup'), ("lids", 'a width of 12"')]
-    write_table("rows.csv", "label,text", rows)
+@pytest.mark.parametrize(
+    ("label", "text"),
+    [("lids", "a width of 12"), ("c1", " I paid 12"), ("c1", "he said hello")],
+    ids=["unknown label", "prose", "no number"],
+)
+def test_stray_quote_swallows_a_few_rows(label, text):
+    others = [(f"c{row % 2}", f"item {row}") for row in range(200)]
+    rows = [("c0", '"best cup'), (label, f'{text}"'), *others]
+    _write_both_ways(["label", "text"], rows, [("c0", f"best cup\n{label},{text}"), *others])
     outcome = attempt("train", "rows.csv", "--out", "model")
     read = run("evaluate", "model", "rows.csv")["rows"] if outcome.status == 0 else len(rows)
     symptom(read < len(rows), f"{read} of {len(rows)} rows are read")
+
+
+@known_issue("stray-quote-swallows-a-few-rows")
+def test_stray_quote_swallows_a_row_of_one_column():
+    write_table("train.csv", "label,text", [("cups", "best cup"), ("lids", "a lid")] * 10)
+    run("train", "train.csv", "--out", "model")
+    _write_both_ways(["text"], [['"best cup'], ['a lid of 12"']], [["best cup\na lid of 12"]])
+    outcome = attempt("predict", "model", "rows.csv")
+    answers = len(outcome.output.splitlines())
+    symptom(outcome.status == 0 and answers == 1, "two rows get one answer")
 
 
 def _classes(model: str) -> set[str]:
@@ -77,9 +101,18 @@ def _classes(model: str) -> set[str]:
 
 
 @known_issue("unusual-tsv-header-becomes-a-class")
-def test_unusual_tsv_header_becomes_a_class():
-    # Half of these rows are, like the header, a label that no other row has and one word.
-    lines = [f"c{row % 150}\tw{row % 2}\n" for row in range(200)]
+@pytest.mark.parametrize(
+    "lines",
+    [
+        # Half of these rows are, like the header, a label that no other row has and one word.
+        [f"c{row % 150}\tw{row % 2}\n" for row in range(200)],
+        [f"{label}\t3 red cups on a shelf\n" for label in ["aisle", "shelf"] * 100],
+        [f"c{row % 2}\t3 red cups on a shelf\n" for row in range(7)],
+    ],
+    ids=["rows of the same shape", "the name is a label", "few rows"],
+)
+def test_unusual_tsv_header_becomes_a_class(lines):
     Path("rows.tsv").write_text("".join(["aisle\twording\n", *lines]))
     outcome = attempt("train", "rows.tsv", "--out", "model")
-    symptom(outcome.status == 0 and "aisle" in _classes("model"), "the header is a class")
+    is_row = outcome.status == 0 and run("evaluate", "model", "rows.tsv")["rows"] > len(lines)
+    symptom(is_row and "aisle" in _classes("model"), "the header is a row of a class")
