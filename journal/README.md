@@ -94,5 +94,6 @@ has been replaced, as it was at commit 655cc66 or before.
 | [bugs.md](bugs.md) | The bugs that the simulator found, and the test that keeps each from coming back. |
 | [bugs/](bugs/) | One file for each later bug: how it showed, its cause, the fix, its test and its cost. |
 | [fault-checks.md](fault-checks.md) | How the promises are checked on real processes, with every change that was made to those checks. |
+| [tests-without-their-fixes.md](tests-without-their-fixes.md) | Each recent fix was taken out, part by part, to see which test fails. Tests were added where none did. |
 | [test-time.md](test-time.md) | Where the time of `make test` goes. |
 | [vocabulary-and-layout.md](vocabulary-and-layout.md) | Standard terms replaced the invented ones, and each crate was given one job. |

@@ -26,3 +26,6 @@ only old writers made, asks for the most that it could unpack to.
 list in a field that the crate reads as a number. All the structures that it reads are now checked, and their lists are
 counted (`a_row_group_cannot_hide_a_list_in_a_field_that_the_crate_reads_as_a_number`). A label of 200 MB was also copied
 before its length was checked (`a_label_that_is_too_long_is_refused_before_it_is_copied`).
+
+**More tests.** `what_a_parquet_page_is_decoded_to_is_asked_for`, in `crates/data/tests/memory.rs`, has the gzip page
+that is larger than it states.

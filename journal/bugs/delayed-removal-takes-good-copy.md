@@ -24,3 +24,7 @@ at every moment at least what they would have if the node had obeyed at once.
 
 **Cost.** The leader keeps each copy of a removal in memory until it is sent. A suspected node's garbage waits until the
 node is back. So does that of an abandoned upload, for as long as the same bytes are being uploaded again.
+
+**More tests.** `no_removal_is_sent_to_a_node_that_is_suspected`,
+`an_old_copy_is_no_garbage_while_a_task_is_saving_its_object_again` and
+`the_leader_is_asked_again_before_a_removal_that_was_held_is_sent`.

@@ -14,3 +14,5 @@ already too long is cut at its next event.
 
 **Later.** A reply of 7 MiB was still too much: six at once aborted a leader of 64 MiB, and then the next. `ListEvents` now
 gives pages of 256 events, which costs a round trip for each.
+
+**More tests.** `the_audit_log_comes_in_pages_and_a_client_reads_them_all`.

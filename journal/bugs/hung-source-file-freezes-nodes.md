@@ -17,3 +17,6 @@ again. The leader never lets other jobs' reading take a node's last place for in
 
 **Cost.** A thread is started for each chunk of a shared file, and its step takes 512 KiB more. A node may run one further
 step for each job that waits behind another's reading. The first job to meet a hung file shows only that it is loading.
+
+**More tests.** `a_step_is_not_started_on_a_path_whose_earlier_reading_has_not_returned` and
+`work_that_hangs_apart_takes_no_thread_of_the_shared_pool`.

@@ -25,3 +25,6 @@ are deterministic, so only a bug does that.
 and `cancel` did nothing to a done job. Those rows keep the limit of 40 repair delays, because the model is safe. And
 `cancel` now ends a validation that any unreadable input holds up. The test is
 `a_validation_whose_inputs_cannot_be_read_ends_by_itself_or_can_be_cancelled`, in `crates/leader/tests/lists`.
+
+**More tests.** `an_upload_that_a_disk_has_changed_is_not_the_fault_of_the_job` and
+`an_admitted_job_outlasts_ten_minutes_in_which_links_flip_bits`.

@@ -25,3 +25,5 @@ class of 100 rows in 500,000, which one tiny column marked. It now does so only 
 column. Where the sample is too small a part of the data to be sure, nothing is muted. That cost a point at 10,000 rows.
 
 [Recipe 5](../recipe-5.md#huge-rows-tiny-columns-and-spikes) has the measurements.
+
+**More tests.** `a_warm_start_learns_although_tiny_columns_that_its_parent_used_have_become_noise`.

@@ -16,3 +16,5 @@ longer needs `--force` for a node that missed fewer leaders.
 
 **Cost.** One more record of under 256 KiB, which every 32nd leader writes. A node that has missed over 7,000 leaders
 stops the cluster until an operator acts.
+
+**More tests.** `a_recovery_keeps_every_earlier_leader_in_the_history`.

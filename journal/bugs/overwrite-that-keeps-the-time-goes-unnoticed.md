@@ -20,3 +20,5 @@ between the two rounds.
 
 **Cost.** Outside a node, all that is read is hashed with XXH3. That was not timed. A file that is touched, or that was
 written in the last 20 ms, is read again. `FileVersion` and `Parsed` changed in the protocol.
+
+**More tests.** `a_step_reports_that_any_of_its_files_was_touched_after_they_were_listed`.

@@ -21,3 +21,5 @@ remembers the last few readers that have finished.
 **Cost.** Two more requests for a query on a running job, and up to 0.3 s at its exit if the leader does not answer. A
 client that is killed leaves an epoch on the disks for four minutes.
 A query that lasts past a review causes two writes to etcd.
+
+**More tests.** `a_late_note_does_not_open_a_reader_that_has_finished`.

@@ -20,3 +20,5 @@ above no node now aborts, and the leader's peak rose from 122 to 137 MiB.
 `all_that_a_node_brings_back_is_collected_although_most_of_it_is_deferred` in the simulator's regressions.
 
 **Cost.** Two commands and a report in the protocol. Much garbage now takes many reviews to remove, where it took one.
+
+**More tests.** `an_object_is_not_given_up_while_a_node_has_copies_that_were_deferred`.

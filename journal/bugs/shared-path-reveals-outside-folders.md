@@ -13,3 +13,5 @@ At first that refused `submit ../data --shared` from a folder outside the roots.
 **Test.** `nothing_outside_the_roots_can_be_named` and `a_shared_path_may_climb_out_of_the_working_folder`.
 
 **Cost.** A path that makes such a detour through a link must be written without it.
+
+**More tests.** `a_path_does_not_show_where_another_process_is_working`.

@@ -34,3 +34,6 @@ short bursts, and a client says in its handshake that its link may be slow. Two 
 
 **The cost.** Clients, and nodes that answer them, make more system calls, as do nodes without TLS when they answer each other, and the protocol has the repeated go-ahead. A user can hold their own share of a node with an eighth of the
 traffic that it took before, and a client that stops reading is dropped after 24 s in place of 3 s.
+
+**More tests.** `a_client_sends_in_short_bursts` and
+`only_while_a_slow_transfer_moves_are_hedges_put_off_and_a_few_failures_excused`.

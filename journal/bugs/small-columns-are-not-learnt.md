@@ -23,3 +23,5 @@ limit for all columns, a day's timestamps were learnt as noise, and rows from a 
 version does not give. Small columns that are too rare for the sample are still not scaled up.
 
 [Recipe 5](../recipe-5.md) has the measurements.
+
+**More tests.** `a_timestamp_that_says_nothing_stays_small`.

@@ -14,3 +14,5 @@ names would not help: a frame of a bare matrix has the same columns as the sorte
 
 **Cost.** Such a model needs its names or a matrix. The reading options changed in the protocol, the records and the
 catalogue. Fingerprints did not. A model that was saved earlier does not have the note.
+
+**More tests.** `test_a_number_is_no_index_for_a_model_whose_names_replaced_other_numbers`, for `serve`.

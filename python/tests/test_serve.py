@@ -17,6 +17,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 import numpy as np
+import pandas as pd
 import pytest
 import tritonclient.http as triton
 from conftest import COMMAND, command, eventually, examples
@@ -94,6 +95,16 @@ def test_it_answers_as_predict_does(server, catalogue, compact, lines):
     assert server.ask("/predict", chunks)[1]["predictions"] == [expected[0][:1]]
     assert server.ask("/health") == (200, {"ready": True})
     assert server.metric("rows_total") > 2 * len(lines)
+
+
+def test_a_number_is_no_index_for_a_model_whose_names_replaced_other_numbers(tmp_path):
+    frame = pd.DataFrame([[1.0, 0.0], [0.0, 1.0]] * 10, columns=[1, 0])
+    rotamax.train(frame, ["a", "b"] * 10, feature_names=["x", "y"], out=tmp_path / "model")
+    command("compact", tmp_path / "model", "--out", tmp_path / "model.rmx")
+    with serving(tmp_path / "model.rmx") as server:
+        assert server.ask("/predict", {"rows": [{"x": 1}]})[0] == 200
+        status, answer = server.ask("/predict", {"rows": [{"1": 1}]})
+        assert status == 400 and "is not the name of a feature" in str(answer)
 
 
 def test_a_cluster_job_is_compacted_and_served(cluster, catalogue, compact, lines, tmp_path):

@@ -1,6 +1,8 @@
 //! Three real etcd members under `rotamax etcd`, and the client that nodes use.
 
 use std::{
+    alloc::{GlobalAlloc, Layout, System},
+    cell::Cell,
     fs,
     net::{Ipv4Addr, TcpListener},
     path::{Path, PathBuf},
@@ -18,6 +20,30 @@ use tokio::time::{sleep, timeout};
 
 /// A member that returns to a quorum with another history has caught up long before this.
 const CATCH_UP_TIME: Duration = Duration::from_secs(20);
+
+thread_local! {
+    /// The most bytes that this thread has asked for at once.
+    static LARGEST_ALLOCATION: Cell<usize> = const { Cell::new(0) };
+}
+
+struct NotingAllocator;
+
+#[global_allocator]
+static ALLOCATOR: NotingAllocator = NotingAllocator;
+
+// SAFETY: every call is passed on to the system's allocator.
+unsafe impl GlobalAlloc for NotingAllocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        LARGEST_ALLOCATION.set(LARGEST_ALLOCATION.get().max(layout.size()));
+        // SAFETY: see above.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, start: *mut u8, layout: Layout) {
+        // SAFETY: see above.
+        unsafe { System.dealloc(start, layout) }
+    }
+}
 
 struct Members {
     cluster: LocalCluster,
@@ -734,7 +760,10 @@ async fn a_read_of_many_pages_gives_each_key_once_as_it_was_at_the_transaction()
             etcd.transact(Transaction { when: Vec::new(), then }).await.unwrap();
         }
     };
+    LARGEST_ALLOCATION.set(0);
     let verdict = tokio::join!(read(), add_more).0.unwrap();
+    // The values take 7 MB, and a page takes up to 1 MiB in a buffer that grows by doubling.
+    assert!(LARGEST_ALLOCATION.get() < 4 << 20, "{} bytes at once", LARGEST_ALLOCATION.get());
     assert!(verdict.read.iter().all(|it| it.created_at <= verdict.revision));
     let first = verdict.read.into_iter().filter(|it| !it.key.contains("later"));
     assert!(first.map(|it| (it.key, it.value)).eq((0..1200).map(|it| (key_of(it), value_of(it)))));

@@ -189,3 +189,56 @@ impl Drop for Transfer<'_> {
         self.link.state.lock().unwrap().running -= 1;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::{FutureExt, future::BoxFuture};
+
+    use super::*;
+
+    /// A runtime in which a sleep only moves the clock on.
+    #[derive(Default)]
+    struct Clock(Mutex<Duration>);
+
+    impl Runtime for Clock {
+        fn now(&self) -> Duration {
+            *self.0.lock().unwrap()
+        }
+
+        fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+            *self.0.lock().unwrap() += duration;
+            std::future::ready(()).boxed()
+        }
+
+        fn spawn_boxed(&self, _: BoxFuture<'static, ()>) {
+            unreachable!("a link starts no task")
+        }
+
+        fn spawn_blocking(&self, _: Box<dyn FnOnce() + Send>) {
+            unreachable!("a link starts no thread")
+        }
+
+        fn random(&self) -> u64 {
+            0
+        }
+    }
+
+    #[test]
+    fn only_while_a_slow_transfer_moves_are_hedges_put_off_and_a_few_failures_excused() {
+        for is_moving in [false, true] {
+            let (link, hedge) = (Link::new(Arc::new(Clock::default())), BUSY_TIME / 10);
+            let transfer = link.begin(1 << 20).now_or_never().unwrap();
+            link.runtime.sleep(2 * BUSY_TIME).now_or_never().unwrap();
+            if is_moving {
+                transfer.moved();
+            }
+            let mut excuses = Excuses::default();
+            let excused = (0..100).filter(|_| link.excuses(Duration::ZERO, &mut excuses)).count();
+            assert_eq!(excused as u32, if is_moving { MOST_EXCUSES } else { 0 });
+
+            let began = link.runtime.now();
+            link.sleep_until_idle(hedge).now_or_never().unwrap();
+            assert_eq!(link.runtime.now() - began, if is_moving { BUSY_TIME } else { hedge });
+        }
+    }
+}

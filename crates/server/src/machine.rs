@@ -260,6 +260,17 @@ mod tests {
         assert!(DataRoots::new(&["/".into()]).unwrap().check("/dev/zero").is_err());
     }
 
+    #[test]
+    fn a_path_does_not_show_where_another_process_is_working() {
+        let root = tempfile::tempdir().unwrap();
+        let roots = DataRoots::new(&[root.path().display().to_string()]).unwrap();
+        let mut sleep = std::process::Command::new("sleep");
+        let mut other = sleep.arg("60").current_dir(&root).spawn().unwrap();
+        let is_allowed = roots.check(&format!("/proc/{}/cwd", other.id())).is_ok();
+        other.kill().and_then(|()| other.wait()).unwrap();
+        assert!(!is_allowed);
+    }
+
     /// A root with the file `root/ann/rows`, and a folder outside it with `private/rows` and
     /// `private/secret-name`.
     fn root_and_secret() -> (tempfile::TempDir, DataRoots) {

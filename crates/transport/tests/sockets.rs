@@ -8,9 +8,10 @@ use std::{
 
 use futures::future::join_all;
 use rotamax_base::Caller;
-use rotamax_runtime::{Connection, Network, PIECE_BYTES, Stream};
+use rotamax_runtime::{Connection, Network, PIECE_BYTES, Runtime, Stream};
 use rotamax_transport::{
-    Credentials, Identity, Link, Listener, Role, ServerTls, Standing, TcpNetwork, TokioRuntime,
+    ConnectionFile, Credentials, Identity, Link, Listener, Role, ServerTls, Standing, TcpNetwork,
+    TokioRuntime,
 };
 use tempfile::TempDir;
 use tokio::{
@@ -436,6 +437,41 @@ fn received_packet_bytes(socket: RawFd) -> u32 {
         assert_eq!(libc::getsockopt(socket, libc::SOL_TCP, libc::TCP_INFO, place, &mut length), 0);
         info.tcpi_rcv_mss
     }
+}
+
+#[tokio::test]
+async fn a_client_sends_in_short_bursts() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let network = ConnectionFile { nodes: Vec::new(), tls: None }.network().unwrap();
+    let send = async {
+        let mut stream = network.connect(&address).await.unwrap();
+        stream.write_all(&pattern(16 << 20)).await.unwrap();
+    };
+    let receive = async {
+        let (mut piece, mut longest) = (vec![0; 64 << 10], 0);
+        // On a busy machine the client may connect twice, and close one of the connections.
+        while longest == 0 {
+            let (mut stream, _) = listener.accept().await.unwrap();
+            while stream.read(&mut piece).await.is_ok_and(|bytes| bytes > 0) {
+                longest = longest.max(received_packet_bytes(stream.as_raw_fd()));
+            }
+        }
+        longest
+    };
+    let ((), bytes) = tokio::join!(send, receive);
+    assert!(bytes <= 24 << 10, "a burst had {bytes} bytes");
+}
+
+#[test]
+fn work_that_hangs_apart_takes_no_thread_of_the_shared_pool() {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.enable_all().max_blocking_threads(1).build().unwrap().block_on(async {
+        let runtime: Arc<dyn Runtime> = TokioRuntime::current();
+        let (_end, ended) = std::sync::mpsc::channel::<()>();
+        let _hanging = runtime.blocking_apart(move || ended.recv()).unwrap();
+        timeout(Duration::from_secs(30), runtime.blocking(|| ())).await.expect("the pool is free");
+    });
 }
 
 /// A slow link's queue drops a burst that is longer than it, however often that is sent again.

@@ -2,7 +2,10 @@
 
 use std::{
     fs::{self, File},
-    os::{fd::AsRawFd, unix::fs::symlink},
+    os::{
+        fd::AsRawFd,
+        unix::fs::{OpenOptionsExt, symlink},
+    },
     path::Path,
     process::{Command, Stdio},
 };
@@ -209,6 +212,10 @@ fn a_source_file_that_hangs_stops_no_other_job() {
     }
     cluster.text("submit data/train --epochs 1 --wait");
     assert!(cluster.json("status 24")["state"] != "done", "the leases have run out");
+    // Nodes whose threads were all stuck would have gone on too, once the first lease had run out.
+    let first =
+        File::options().read(true).custom_flags(libc::O_NONBLOCK).open(cluster.path("hung-1.svm"));
+    assert!(first.is_err(), "the job waited until the first file stopped hanging");
     drop(leases);
     cluster.text("submit data/train --shared --epochs 1 --wait");
 }

@@ -146,6 +146,16 @@ fn a_first_row_whose_label_or_text_is_the_word_text_is_no_header() {
 }
 
 #[test]
+fn a_model_of_a_table_refuses_a_first_line_that_may_be_a_header_or_a_row_with_a_new_label() {
+    let (folder, model) = (Folder::new(), load_bytes("a.csv", format!("label\ttext\n{LINES}")));
+    for first in ["lamps\ttext", "text\tdict-de"] {
+        let query = folder.write("q.tsv", format!("{first}\na\tred\n"));
+        let message = folder.refusal(asked(&model, &query));
+        assert!(message.contains("could be a header or a labelled text"), "{message}");
+    }
+}
+
+#[test]
 fn a_model_of_plain_lines_never_answers_a_header() {
     let (folder, model) = (Folder::new(), load_bytes("a.tsv", LINES));
     let query = |first: &str| folder.write("q.tsv", format!("{first}\n7\tred\n"));

@@ -131,6 +131,31 @@ fn a_copy_that_no_job_wants_is_kept_only_while_its_task_pins_it() {
 }
 
 #[test]
+fn an_old_copy_is_no_garbage_while_a_task_is_saving_its_object_again() {
+    let mut bench = Bench::new((0..2).map(spec), &[0]);
+    let handle = start_task(&mut bench.cluster, 1, 0);
+    bench.cluster.actions.clear();
+    let pinned = StoredCopy { pin: Pin::FencingToken(handle.token), ..copy(1) };
+    bench.cluster.add_copies(&node(1), vec![pinned]);
+    assert_eq!(bench.review(None), NOTHING);
+    drop(handle);
+    assert_eq!(bench.review(None), [vec![], vec![0, 1]]);
+}
+
+#[test]
+fn an_object_is_not_given_up_while_a_node_has_copies_that_were_deferred() {
+    let mut bench = Bench::new((0..2).map(spec), &[]);
+    bench.cluster.defer_copies(&node(0), vec![(1, Object::of(b"another"))]);
+    bench.review(TWO);
+    let cluster = &mut bench.cluster;
+    cluster.set_time(cluster.timeouts.repair_delay());
+    assert!(cluster.replicas.is_lost(&object()) && !cluster.is_gone_for_good(&object()));
+    cluster.replicas.deferred_mut().ask(1, |_| true);
+    cluster.add_deferred_copies(&node(0), 1, Vec::new());
+    assert!(cluster.is_gone_for_good(&object()));
+}
+
+#[test]
 fn a_copy_leaves_a_crowded_disk_only_after_another_has_been_made() {
     let mut bench = Bench::new((0..3).map(spec), &[0, 1]);
     bench.leave_spare(0, 0);

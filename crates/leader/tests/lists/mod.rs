@@ -237,6 +237,28 @@ fn a_removal_that_was_held_spares_garbage_whose_bytes_have_been_committed_since(
     assert_eq!([removed, spared], [&[1], &[0]]);
 }
 
+/// A node that is paused might obey at any later time, when the copy may be needed again.
+#[test]
+fn no_removal_is_sent_to_a_node_that_is_suspected() {
+    let mut bench = Bench::new(BTreeMap::new(), 1 << 30, &[0..1, 0..0, 0..0]);
+    bench.holds_removals = true;
+    bench.run_for(1);
+    assert_eq!(bench.held.len(), 3);
+    bench.nodes[0].is_up = false;
+    bench.run_for(2);
+    let more = Report::Stored(vec![bench.store(0, numbered(1))]);
+    bench.events.push(Event::Reported(0, more));
+    bench.run_for(1);
+    assert_eq!(bench.held.len(), 3, "another removal was decided on");
+    bench.holds_removals = false;
+    bench.run_for(1);
+    assert_eq!(bench.nodes[0].copies.len(), 3);
+
+    bench.nodes[0].is_up = true;
+    bench.run_for(2);
+    assert_eq!(bench.objects_by_copies(), []);
+}
+
 #[test]
 fn an_overfull_leader_repairs_every_object_and_removes_none() {
     let records = with_objects(records_of_a_wide_model(25, true), 1000);

@@ -331,6 +331,38 @@ fn columns_that_vary_little_around_a_large_value() {
     assert_nearly_true(&train, &test, &epochs(10));
 }
 
+/// If one day were made as wide as the other columns are, then the rows of a week later would be far
+/// outside, and whatever weight the column had got by chance would decide their answers.
+#[test]
+fn a_timestamp_that_says_nothing_stays_small() {
+    let text =
+        std::fs::read_to_string(&Truth::new(4, 1.0, &dense(8)).draw(0..3000).fixture.data[0]);
+    let stamp = |(line, row)| format!("{line} 9:{:.0}\n", 1.7e9 + 86_400.0 * uniform(&[6, row]));
+    let stamped = Fixture::of(&String::from_iter(text.unwrap().lines().zip(0..).map(stamp)));
+    let data = rotamax_data::ingest(&stamped.data, &Default::default()).unwrap();
+    let columns = &data.catalogue().header().stats().columns;
+    let day = 86_400.0 * columns.iter().find(|column| column.centre > 1e9).unwrap().factor;
+    assert!(day < 0.5, "a day is {day} wide");
+}
+
+/// The parent has given the tiny columns large weights, which must still fit beside the others.
+#[test]
+fn a_warm_start_learns_although_tiny_columns_that_its_parent_used_have_become_noise() {
+    let row_with = |size: f64| {
+        move |row| with_columns(dense(10)(row), 2, |index| size * normal(&[5, row, index]))
+    };
+    let (useful, noisy) = (row_with(1.0), row_with(1.0 / UNSEEN));
+    let units = [1e-7, 1e-7 * UNSEEN].map(|unit| move |index| if index > 100 { unit } else { 1.0 });
+    let parent = Truth { unit: &units[0], ..Truth::new(5, 0.6, &useful) }.draw(0..5000).fixture;
+    parent.train(&epochs(10), &parent.saving("model")).unwrap();
+
+    let truth = Truth { unit: &units[1], ..Truth::new(5, 0.6, &noisy) };
+    let (train, test) = (truth.draw(5000..15_000), truth.draw(15_000..25_000));
+    let warm = Options { warm_start: Some(parent.path("model")), ..Options::default() };
+    let (top1, _) = quality_with(&train, &test, &epochs(10), warm);
+    assert!(top1 > test.top1 - 0.02, "{top1} against {}", test.top1);
+}
+
 /// The noise is the smaller or the larger part of the columns. In the second truth, two of the real
 /// columns are as tiny as the noise.
 #[test]

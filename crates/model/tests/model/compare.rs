@@ -3,6 +3,7 @@ use std::{fs, path::PathBuf};
 use rotamax_algorithm::Config;
 use rotamax_data::{Format, QueryOptions};
 use rotamax_model::{
+    Scorer,
     compare::{Comparison, Input, compare},
     evaluate,
 };
@@ -118,8 +119,9 @@ fn rows_on_which_both_models_only_guess_give_no_verdict() {
 
 #[test]
 fn a_model_that_rounds_long_numbers_can_be_compared_with_one_that_does_not() {
-    let old = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("tests/format-1/numbers");
+    let old = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("tests/format-3/numbers");
     let old = rotamax_model::LocalModel::open(&old, None).unwrap();
+    assert!(old.catalogue().options().rounds_numbers);
     let new = lookup(&["cup", "3E-401"], Config::default());
     fs::write(new.path("test.svm"), "cup 0:1\n3E-401 1:1\n").unwrap();
     let data = [new.path("test.svm")];

@@ -2,7 +2,7 @@
 
 use rotamax_model::Query;
 use rotamax_sim::{Values, network};
-use rotamax_wire::{AdminChange, IngestPhase, Until};
+use rotamax_wire::{AdminChange, GetModel, IngestPhase, ListEvents, NoteReader, Until};
 
 use crate::*;
 
@@ -132,6 +132,41 @@ fn a_silent_reader_keeps_its_epoch_for_minutes_and_one_that_has_finished_does_no
         };
         simulate(0, regression_test).assert_clean();
     }
+}
+
+#[test]
+fn a_late_note_does_not_open_a_reader_that_has_finished() {
+    let regression_test = async {
+        let plan = JobPlan { epochs: 8, ..JobPlan::default() };
+        let (cluster, job) = start_job(NodePlan::large(3), plan).await;
+        as_soon_as("an epoch is committed", async || counter(job) > 0).await;
+        let read = cluster.client.ask(GetModel { job, epoch: None }).await.unwrap().epoch;
+        assert!(read < 8);
+        for epoch in [Some(read), None, Some(read)] {
+            cluster.client.ask(NoteReader { job, reader: 1, epoch }).await.unwrap();
+        }
+        sleep(seconds(60)).await;
+        cluster.query(ModelName { job, epoch: Some(read) }, Duration::ZERO).await.unwrap_err();
+    };
+    simulate(0, regression_test).assert_clean();
+}
+
+#[test]
+fn the_audit_log_comes_in_pages_and_a_client_reads_them_all() {
+    let regression_test = async {
+        let (cluster, job) = finished_job(3).await;
+        let earlier = cluster.client.events().await.unwrap().len();
+        let changes = 2 * ListEvents::PAGE_EVENTS;
+        for change in 0..changes {
+            cluster.client.keep(job, change % 2 == 0).await.unwrap();
+        }
+        let page = cluster.client.ask(ListEvents { after: 0 }).await.unwrap();
+        assert_eq!(page.len(), ListEvents::PAGE_EVENTS);
+        let events = cluster.client.events().await.unwrap();
+        assert_eq!(events.len(), earlier + changes);
+        assert!(events.is_sorted_by(|a, b| a.number < b.number));
+    };
+    simulate(0, regression_test).assert_clean();
 }
 
 #[test]

@@ -2,11 +2,13 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use rotamax_base::ErrorKind;
-use rotamax_data::sections::join;
-use rotamax_wire::{ListParts, ReadSchedule, SourcesAt};
+use rotamax_data::{CheckedPath, Piece, any_file, cut_pieces, list_parts, sections::join};
+use rotamax_wire::{Keep, ListParts, Parse, ReadSchedule, SourcesAt};
 
 use super::*;
-use crate::testing::{TIMEOUT, TestNode, World, peer, tiny_job, token};
+use crate::testing::{
+    MemoryDisk, TIMEOUT, TestNode, World, destination, peer, spec, tiny_job, token,
+};
 
 fn ingester(node: &TestNode) -> Ingester {
     Ingester::new(&node.shared, &node.store, &node.peers)
@@ -98,4 +100,108 @@ fn a_path_that_the_machine_does_not_allow_is_not_listed() {
         let failure = ingester(&world.node("a")).run(token(1), step.into(), 0).await.unwrap_err();
         assert_eq!(failure.error.kind, ErrorKind::Denied);
     });
+}
+
+#[test]
+fn a_step_is_not_started_on_a_path_whose_earlier_reading_has_not_returned() {
+    World::run(async |world| {
+        let ingester = ingester(&world.node("a"));
+        let list = || ingester.run(token(1), ListParts { paths: vec!["/hung".into()] }.into(), 0);
+        // No thread runs before the test waits for something, so this one has not returned.
+        assert!(list().now_or_never().is_none());
+        let mut second = std::pin::pin!(list());
+        assert!(second.as_mut().now_or_never().is_none());
+        let began = world.runtime.now();
+        assert_eq!(second.await.unwrap_err().error.kind, ErrorKind::Denied);
+        assert!(world.runtime.now() > began, "it did not wait for the first");
+    });
+}
+
+fn parsing_of(piece: Piece) -> Parse {
+    Parse {
+        piece,
+        upload: None,
+        copy_from: None,
+        followers: Vec::new(),
+        options: Default::default(),
+        chunk_bytes: 1 << 20,
+        buckets: 8,
+        keep: Keep::Everything,
+        excess: None,
+        part_bytes: 1 << 20,
+        to: destination(&["a"], 1),
+    }
+}
+
+/// The leader fails a job whose tasks keep ending with the kind `Damaged` or `BadInput`.
+#[test]
+fn an_upload_that_a_disk_has_changed_is_not_the_fault_of_the_job() {
+    // A bad first row is met before the damage is.
+    for first_row in ["a 1:1\n", "a 1:x\n"] {
+        World::run(async |world| {
+            let (shared, disk) = (world.node("a").shared, MemoryDisk::default());
+            let (runtime, opened) = (world.runtime.clone(), Arc::new(disk.clone()));
+            let store = ObjectStore::open(runtime, shared.timeouts, opened, 1 << 30).unwrap();
+            let peers = PeerClient::new(&shared, world.clone(), &store);
+            let node = TestNode { shared, store, peers };
+            let rows = first_row.to_owned() + &"b 2:1\n".repeat(500_000);
+            let upload = node.put(rows.as_bytes()).await.object;
+            for file in disk.names().present.values() {
+                file.lock().unwrap().get_mut(rows.len() - 1).into_iter().for_each(|it| *it ^= 1);
+            }
+            let piece = Piece::whole("a.svm", upload.bytes);
+            let step = Parse { upload: Some(upload), ..parsing_of(piece) };
+            let error = ingester(&node).run(token(1), step.into(), 0).await.unwrap_err().error;
+            assert!(
+                matches!(error.kind, ErrorKind::Unavailable | ErrorKind::NotFound),
+                "{error:?}"
+            );
+        });
+    }
+}
+
+/// A machine on which a node may read every file.
+struct OpenMachine;
+
+impl Machine for OpenMachine {
+    fn readable(&self, path: &str) -> rotamax_base::Result<CheckedPath> {
+        any_file(path)
+    }
+
+    fn cores(&self) -> u32 {
+        1
+    }
+
+    fn sent_bytes(&self) -> u64 {
+        0
+    }
+
+    fn memory_bytes(&self) -> (u64, u64) {
+        (0, 0)
+    }
+}
+
+#[test]
+fn a_step_reports_that_any_of_its_files_was_touched_after_they_were_listed() {
+    for touched in [None, Some(0), Some(1), Some(2)] {
+        let folder = tempfile::tempdir().unwrap();
+        let paths = ["a.svm", "b.svm", "c.svm"].map(|name| folder.path().join(name));
+        paths.iter().for_each(|path| std::fs::write(path, "a 1:1\n").unwrap());
+        let mut pieces = cut_pieces(&list_parts(&paths).unwrap(), 1 << 20).into_iter();
+        if let Some(file) = touched {
+            // The next `ctime` must differ, even where the clock of the file system is coarse.
+            std::thread::sleep(Duration::from_millis(30));
+            std::fs::hard_link(&paths[file], folder.path().join("link")).unwrap();
+        }
+        World::run(async |world| {
+            let (node, runtime) = (world.node("a"), world.runtime.clone());
+            let shared =
+                Shared::new(spec("a"), node.shared.timeouts, runtime, Arc::new(OpenMachine));
+            let first = parsing_of(pieces.next().unwrap());
+            let step = Parse { followers: pieces.map(|piece| (piece, None)).collect(), ..first };
+            let output = ingester(&TestNode { shared, ..node }).run(token(1), step.into(), 0).await;
+            let parsed = Parse::unwrap(output.unwrap()).unwrap();
+            assert_eq!((parsed.rows, parsed.was_touched), (3, touched.is_some()), "{touched:?}");
+        });
+    }
 }

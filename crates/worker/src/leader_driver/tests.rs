@@ -1,9 +1,10 @@
 use futures::FutureExt;
 use rotamax_base::{Caller, ErrorKind, Variant};
 use rotamax_leader::Action;
-use rotamax_runtime::{Responder, Transaction};
+use rotamax_runtime::{Connection, Responder, Transaction};
 use rotamax_wire::{
-    Command, Join, ListJobs, RecordLineage, RecordSum, Report, Request, Term, record::Key,
+    Command, Durability, Join, ListJobs, Object, Pin, RecordLineage, RecordSum, Report, Request,
+    StoredCopy, Term, record::Key,
 };
 use tokio::sync::{mpsc, oneshot};
 
@@ -22,9 +23,8 @@ fn driver(world: &Arc<World>, name: &str) -> Arc<LeaderDriver> {
     LeaderDriver::new(&node.shared, &world.etcd, &world.records(&node))
 }
 
-/// Has a node join the leader and leave again, and returns the term in which it was welcomed. A
-/// leader responds to no client before some node has joined.
-async fn visit(world: &Arc<World>, driver: &Arc<LeaderDriver>) -> Result<Term> {
+/// Opens the session of a node that answers no request, and returns it with the leader's term.
+async fn join(world: &Arc<World>, driver: &Arc<LeaderDriver>) -> Result<(Connection, Term)> {
     let served = driver.clone();
     world.listen("leader", move |connection, request| {
         let (Request::Join(it), driver) = (request, served.clone()) else { unreachable!() };
@@ -33,9 +33,16 @@ async fn visit(world: &Arc<World>, driver: &Arc<LeaderDriver>) -> Result<Term> {
     let mut connection = world.node("visitor").peers.dialer().connect("leader").await?;
     let welcome = connection.ask(Join { hello: hello("visitor") }).await??;
     world.silence("visitor");
+    Ok((connection, welcome.term))
+}
+
+/// Has a node join the leader and leave again, and returns the term in which it was welcomed. A
+/// leader responds to no client before some node has joined.
+async fn visit(world: &Arc<World>, driver: &Arc<LeaderDriver>) -> Result<Term> {
+    let (mut connection, term) = join(world, driver).await?;
     connection.sender.send(&Report::InventoryDone).await?;
     world.runtime.sleep(TIMEOUT / 2).await;
-    Ok(welcome.term)
+    Ok(term)
 }
 
 async fn list_jobs(handle: &LeaderHandle) -> Result<(), ErrorKind> {
@@ -173,4 +180,37 @@ fn responses_and_removals_wait_for_the_replicas_but_other_commands_do_not() {
     dispatcher.release_held(now, |_, numbers| vec![Command::Remove(numbers)]);
     assert!(matches!(sent.try_recv(), Ok(Command::Remove(_))));
     assert!(matches!(response.try_recv(), Ok(Ok(_))));
+}
+
+#[test]
+fn the_leader_is_asked_again_before_a_removal_that_was_held_is_sent() {
+    for is_saved_again in [false, true] {
+        World::run(async |world| {
+            let driver = driver(world, "a");
+            driver.try_to_lead(|| ()).await.unwrap();
+            // The visitor never saves the records, so a removal waits until its replica is overdue.
+            let (mut connection, _) = join(world, &driver).await.unwrap();
+            let stored = |number| {
+                let (object, durability) = (Object::of(b"garbage"), Durability::Fsynced);
+                Report::Stored(vec![StoredCopy { number, object, durability, pin: Pin::None }])
+            };
+            connection.sender.send_all(&[stored(1), Report::InventoryDone]).await.unwrap();
+            for beat in 0..30 {
+                let report = match beat == 6 && is_saved_again {
+                    true => stored(2),
+                    false => Report::Heartbeat(Default::default()),
+                };
+                connection.sender.send(&report).await.unwrap();
+                world.runtime.sleep(TIMEOUT / 10).await;
+            }
+            let (is_spared, numbers) = loop {
+                match connection.receiver.receive().await.unwrap() {
+                    Command::Remove(numbers) => break (false, numbers),
+                    Command::Defer(numbers) => break (true, numbers),
+                    _ => {}
+                }
+            };
+            assert_eq!((is_spared, numbers), (is_saved_again, vec![1]));
+        });
+    }
 }

@@ -237,6 +237,35 @@ fn a_node_of_another_history_raises_the_alarm_however_many_leaders_have_passed()
     }
 }
 
+/// A recovery counts as one more leader, so it may be the one that moves others to the archive.
+#[test]
+fn a_recovery_keeps_every_earlier_leader_in_the_history() {
+    for leaders in 62..68 {
+        World::run(async |world| {
+            let mut lineage = RecordLineage::new(CLUSTER);
+            lineage.advance(1);
+            let first = lineage.position();
+            let mut records = Records::default();
+            for writer in 2..leaders {
+                let copy = Records(records.0.clone());
+                let mut leader = Replicator::new(copy, lineage, 1, writer, Timeouts::default());
+                let changes = leader.begin(vec![(Key::Policy, Some(Vec::new()))]);
+                changes.into_iter().for_each(|change| records.apply(change));
+                lineage = records.lineage().unwrap().unwrap();
+            }
+            let mut leader = Replicator::new(records, lineage, 1, leaders, Timeouts::default());
+            leader.admit(0, &mut hello("a")).unwrap();
+            let replica = replica(world, "a");
+            write(&mut leader, &replica, "last").await;
+            raise_alarm(world, &replica, leader.position()).await;
+            recover(&replica, false).await.unwrap();
+
+            let recovered = Records::from_etcd(world.etcd.peek("").await.unwrap());
+            assert!(recovered.lineage().unwrap().unwrap().lists(first), "after {leaders} leaders");
+        });
+    }
+}
+
 #[test]
 fn a_replica_has_space_in_reserve_for_changes_that_come_when_its_disk_is_full() {
     World::run(async |world| {
