@@ -49,6 +49,9 @@ Three tests could not fail for their bugs, and have been mended:
 | [emptied-etcd-raises-no-alarm](bugs/emptied-etcd-raises-no-alarm.md) | Finding the refused nodes | `a_cluster_can_be_recovered_after_a_job_was_submitted_to_the_emptied_etcd` |
 |  | Skipping the job numbers | `the_job_numbers_of_a_cluster_that_a_recovery_replaces_are_not_used_again` |
 | [interrupted-recovery-shuts-a-node-out](bugs/interrupted-recovery-shuts-a-node-out.md) | Remembering the replaced cluster | `a_node_that_founded_a_cluster_in_the_emptied_etcd_joins_after_an_interrupted_recovery`, `a_node_that_founded_a_cluster_in_the_emptied_etcd_joins_after_etcd_is_emptied_again` |
+| [etcd-folder-restored-in-place-votes](bugs/etcd-folder-restored-in-place-votes.md) | (1be4038) | `a_write_survives_an_old_copy_that_is_written_over_a_members_folder`, `a_write_survives_a_volume_that_is_rolled_back`, `a_write_survives_a_volume_that_is_rolled_back_while_its_machine_is_down` |
+| [etcd-members-disagree-unnoticed](bugs/etcd-members-disagree-unnoticed.md) | (1be4038) | `a_member_whose_writes_the_others_have_lost_takes_on_their_history` |
+| [pre-recovery-etcd-disk-stops-other-members](bugs/pre-recovery-etcd-disk-stops-other-members.md) | (1be4038) | `a_disk_from_before_etcd_was_emptied_comes_back_as_a_new_member` |
 
 ## Wrong answers
 
@@ -152,6 +155,7 @@ Three tests could not fail for their bugs, and have been mended:
 | [job-that-fits-is-refused](bugs/job-that-fits-is-refused.md) | The measured sizes in `plan` | `plan_knows_from_an_earlier_job_how_much_disk_long_labels_take` |
 | [own-etcd-fills-and-stops-the-cluster](bugs/own-etcd-fills-and-stops-the-cluster.md) | Telling the clients | `clients_are_told_that_etcd_is_full_and_the_cluster_goes_on_once_it_is_not` |
 | [refused-cluster-up-rewrites-its-settings](bugs/refused-cluster-up-rewrites-its-settings.md) | The early check | `a_node_refuses_a_folder_of_another_version_and_leaves_it_alone` |
+| [replaced-etcd-member-stays-a-voter](bugs/replaced-etcd-member-stays-a-voter.md) | (1be4038) | `a_member_at_a_new_address_takes_the_old_ones_place_once_all_have_the_new_list` |
 
 ## What no test showed
 
@@ -168,7 +172,7 @@ Three tests could not fail for their bugs, and have been mended:
 
 ## What was not tried
 
-- The fixes in the launchers of etcd's members, and in etcd's compaction.
+- The parts of the fixes in etcd's launchers one by one, with their unit tests, and the compaction of a full etcd.
 - The two later fixes to what a recovery replaces (d46a0b13).
 - The bound on the long reports that wait for the leader, the two connections for each MiB, and the smaller parts of the
   other fixes that the tables do not name.
