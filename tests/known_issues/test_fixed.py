@@ -122,3 +122,15 @@ def test_compact_does_not_hold_the_vocabulary(local_cluster):
         assert outcome.status == 0, outcome.error
         assert outcome.peak_memory_bytes < 256 * MIB
     assert Path("here.rmx").read_bytes() == Path("there.rmx").read_bytes()
+
+
+def test_a_long_text_that_can_be_trained_on_can_be_scored(local_cluster):
+    cluster = local_cluster(nodes=2, memory="256MiB", options=PATIENT)
+    rows = [(f"c{row % 2}", f"item w{row % 2}") for row in range(200)]
+    text = " ".join(f"k0w{word % 3000}" for word in range(100_000))
+    write_table("rows.csv", "label,text", [*rows, ("c0", text)])
+    options = ["--epochs", 1, "--wait", "--validation", "rows.csv"]
+    first = cluster.run("submit", "rows.csv", *options)
+    second = cluster.run("submit", "--data-of", first["job"], *options)
+    assert first["validation"] == second["validation"]
+    assert first["validation"]["done"]["rows"] == 201

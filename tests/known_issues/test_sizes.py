@@ -3,20 +3,7 @@
 from pathlib import Path
 
 from . import known_issue, symptom
-from .clusters import MIB, PATIENT, REFUSED, size_in, write_table
-
-
-@known_issue("long-validation-text-is-refused")
-def test_long_validation_text_is_refused(local_cluster):
-    cluster = local_cluster(nodes=2, memory="256MiB", options=PATIENT)
-    rows = [(f"c{row % 2}", f"item w{row % 2}") for row in range(200)]
-    text = " ".join(f"k0w{word % 3000}" for word in range(100_000))
-    write_table("rows.csv", "label,text", [*rows, ("c0", text)])
-    job = ["submit", "rows.csv", "--epochs", 1, "--wait"]
-    cluster.run(*job)
-    outcome = cluster.attempt(*job, "--validation", "rows.csv")
-    assert outcome.status in (0, REFUSED), outcome.error
-    symptom(outcome.status == REFUSED, outcome.error)
+from .clusters import MIB, PATIENT, REFUSED, size_in
 
 
 @known_issue("early-advice-is-not-enough")

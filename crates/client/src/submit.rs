@@ -301,10 +301,8 @@ impl Upload<'_> {
         };
         let mut submission = self.job.submission(self.key, self.client.runtime.random(), source);
         submission.validation = pieces.take(self.job.validation.len()).collect();
-        for input in self.job.validation.iter().cloned() {
-            let options = self.job.options.clone();
-            let measure = move || ReadingNeeds::measure(&input.piece, &options, || input.open());
-            let needs = self.client.runtime.blocking(measure).await?;
+        for input in &self.job.validation {
+            let needs = self.measure(input, &submission.source).await?;
             submission.validation_needs = submission.validation_needs.and(needs);
         }
         if let Some(folder) = &self.job.parent_folder {
@@ -341,6 +339,32 @@ impl Upload<'_> {
             "some uploaded files still lack copies after {MOST_ROUNDS} tries to submit the job; \
              look for a failing disk in `rotamax cluster status` and in the nodes' logs"
         )))
+    }
+
+    /// Measures what a node needs to read a piece of the held-out rows.
+    async fn measure(&self, piece: &Input, source: &Source) -> Result<ReadingNeeds> {
+        let (input, options) = (piece.clone(), self.job.options.clone());
+        let measure = move || ReadingNeeds::measure(&input.piece, &options, || input.open());
+        let needs = self.client.runtime.blocking(measure).await?;
+        if !needs.has_long_text() {
+            return Ok(needs);
+        }
+        let options = match *source {
+            // Only that job's model says in full how its data was read.
+            Source::SameAs(job) => {
+                match self.client.stored_model(ModelName { job, epoch: None }).await {
+                    Ok(model) => ReadOptions {
+                        format: self.job.options.format,
+                        ..model.header().options().clone()
+                    },
+                    Err(_) => return Ok(needs),
+                }
+            }
+            _ => self.job.options.clone(),
+        };
+        let input = piece.clone();
+        let count = move || Ok(needs.with_counted_terms(&input.piece, &options, input.open()?));
+        self.client.runtime.blocking(count).await
     }
 
     /// Rewrites the error of one full disk so that it tells the user what the whole job needs.

@@ -19,6 +19,17 @@ use crate::{
 pub(super) const RICHEST: TextFeatures =
     TextFeatures { ngrams: 2, char_ngrams: Some(CharNgrams::new(2, 4)) };
 
+/// The character n-grams of large data.
+const TRIPLES: Option<CharNgrams> = Some(CharNgrams::new(3, 3));
+/// Every choice that can be made, from the fewest terms to the most.
+pub(super) const CHOICES: [TextFeatures; 5] = [
+    TextFeatures { char_ngrams: None, ..RICHEST },
+    TextFeatures { ngrams: 0, char_ngrams: TRIPLES },
+    TextFeatures { char_ngrams: TRIPLES, ..RICHEST },
+    TextFeatures { ngrams: 0, ..RICHEST },
+    RICHEST,
+];
+
 /// In data with more rows or words than these, nearly every word has been seen before, so character
 /// n-grams add little for the time that they take.
 const LARGE_ROWS: u64 = 1_000_000;
@@ -44,7 +55,7 @@ impl TextSize {
         let Self { texts, words, characters } = self;
         let has_fewer_words_than = |count: u64| words < texts.saturating_mul(count);
         let is_large = rows > LARGE_ROWS || words > LARGE_WORDS;
-        let runs = if is_large { Some(CharNgrams::new(3, 3)) } else { RICHEST.char_ngrams };
+        let runs = if is_large { TRIPLES } else { RICHEST.char_ngrams };
         let is_ideographic = characters < words.saturating_mul(2);
         let has_small_classes = rows < classes.saturating_mul(FEWEST_ROWS_TO_LEARN_WORDS);
         let (ngrams, char_ngrams) = if characters > words.saturating_mul(LONGEST_WORD) {
@@ -58,7 +69,9 @@ impl TextSize {
         } else {
             (RICHEST.ngrams, runs)
         };
-        TextFeatures { ngrams, char_ngrams }
+        let features = TextFeatures { ngrams, char_ngrams };
+        debug_assert!(CHOICES.contains(&features));
+        features
     }
 }
 

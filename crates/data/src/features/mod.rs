@@ -11,6 +11,7 @@ mod class_sample;
 mod groups;
 mod key_sorter;
 mod scaling;
+mod text_cost;
 mod tokens;
 
 use std::{collections::BTreeSet, ops::Range};
@@ -24,6 +25,7 @@ pub(crate) use self::{
     choice::TextSizes,
     class_sample::ClassSample,
     groups::{FeatureGroups, NumberedRow},
+    text_cost::{TextCost, cost_with},
 };
 use self::{
     key_sorter::KeySorter,

@@ -1,13 +1,21 @@
 //! Measures the memory that reading a piece takes, before a node is asked to read it.
 
-use std::io::{self, BufRead, BufReader, Read};
+use std::{
+    io::{self, BufRead, BufReader, Read},
+    ops::RangeInclusive,
+};
 
 use rotamax_base::Result;
 use serde::{Deserialize, Serialize};
 
-use super::{Decoder, LONGEST_LINE_BYTES, read_error, rows_file::RowsFile, sniff, table};
+use super::{
+    Decoder, LONGEST_LINE_BYTES, Origin, PieceReader, Purpose, read_error, rows_file::RowsFile,
+    sniff, table,
+};
 use crate::{
-    Format, Piece, RawRow, ReadOptions, features::Featuriser, read::bad_rows::ReadError,
+    Format, Piece, RawRow, ReadOptions,
+    features::{Featuriser, TextCost, cost_with},
+    read::bad_rows::ReadError,
     row::term_memory::FOUND_TERM_BYTES,
 };
 
@@ -15,6 +23,9 @@ use crate::{
 const LEAST_LINE_BYTES: u64 = 128 << 10;
 /// Parsing a line takes up to about this many times its length.
 const MEMORY_PER_LINE_BYTE: u64 = 8;
+/// The terms of a piece are counted if it has a text of this many bytes. A shorter one needs little by
+/// any bound, and a longer one would take too much memory here.
+const COUNTED_TEXT_BYTES: RangeInclusive<u64> = 16 << 10..=64 << 20;
 /// A row in a file of rows has at most this many bytes for each non-zero.
 const STORED_NONZERO_BYTES: u64 = 12;
 
@@ -23,9 +34,13 @@ const STORED_NONZERO_BYTES: u64 = 12;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadingNeeds {
     longest_line_bytes: u64,
-    /// The length of the longest line of text or of a table. It is zero for numbered features.
+    /// The length of the longest line of text or of a table, in the pieces whose terms were not
+    /// counted. It is zero for numbered features.
     longest_text_bytes: u64,
     decompressor_bytes: u64,
+    /// The same length in the pieces whose terms were counted, and what their costliest row takes.
+    #[serde(default)]
+    counted: (u64, [u64; 5]),
 }
 
 impl ReadingNeeds {
@@ -61,7 +76,30 @@ impl ReadingNeeds {
         let is_text = !matches!(format, Format::Libsvm | Format::Parquet | Format::Rows);
         let longest_text_bytes = if is_text { longest_line_bytes } else { 0 };
         let decompressor_bytes = sniff::decompressor_bytes(open()?);
-        Ok(Self { longest_line_bytes, longest_text_bytes, decompressor_bytes })
+        Ok(Self { longest_line_bytes, longest_text_bytes, decompressor_bytes, ..Self::default() })
+    }
+
+    /// Whether a piece with these needs has a text for which [`Self::with_counted_terms`] is worth it.
+    pub fn has_long_text(self) -> bool {
+        COUNTED_TEXT_BYTES.contains(&self.longest_text_bytes)
+    }
+
+    /// Lowers the needs of one piece by counting the terms of its texts. `options` must be those
+    /// that the model will have, except for features that are still to be chosen. If the piece cannot
+    /// be read with them, the needs stay as they are.
+    #[must_use]
+    pub fn with_counted_terms(
+        self,
+        piece: &Piece,
+        options: &ReadOptions,
+        stream: Box<dyn Read + Send>,
+    ) -> Self {
+        match costliest_row(piece, options, stream) {
+            Ok(cost) => {
+                Self { longest_text_bytes: 0, counted: (self.longest_text_bytes, cost), ..self }
+            }
+            Err(_) => self,
+        }
     }
 
     /// Combines the needs of two sets of pieces that are read one after another.
@@ -71,6 +109,10 @@ impl ReadingNeeds {
             longest_line_bytes: self.longest_line_bytes.max(other.longest_line_bytes),
             longest_text_bytes: self.longest_text_bytes.max(other.longest_text_bytes),
             decompressor_bytes: self.decompressor_bytes.max(other.decompressor_bytes),
+            counted: (
+                self.counted.0.max(other.counted.0),
+                std::array::from_fn(|choice| self.counted.1[choice].max(other.counted.1[choice])),
+            ),
         }
     }
 
@@ -94,9 +136,39 @@ impl ReadingNeeds {
     /// A decompressor is always counted, because a client compresses plain text before it sends it.
     /// `terms_per_kib` is the result of [`Self::terms_per_kib`].
     pub fn piece_memory_bytes(self, terms_per_kib: u64) -> u64 {
-        let text_bytes = self.longest_text_bytes.min(LONGEST_LINE_BYTES as u64);
-        FOUND_TERM_BYTES * (text_bytes * terms_per_kib).div_ceil(1 << 10)
+        let by_length = |bytes: u64| {
+            FOUND_TERM_BYTES
+                * (bytes.min(LONGEST_LINE_BYTES as u64) * terms_per_kib).div_ceil(1 << 10)
+        };
+        let counted = by_length(self.counted.0).min(cost_with(&self.counted.1, terms_per_kib));
+        by_length(self.longest_text_bytes).max(counted)
             + self.decompressor_bytes.clamp(1 << 20, 1 << 40)
+    }
+}
+
+/// Reads a piece as a model of text would, without cutting its texts into terms.
+fn costliest_row(
+    piece: &Piece,
+    options: &ReadOptions,
+    stream: Box<dyn Read + Send>,
+) -> Result<TextCost> {
+    let (origin, purpose) = (Origin::Stream(stream), Purpose::Query { text: true });
+    let options = &ReadOptions { format: options.format, ..options.for_model(true) };
+    let mut reader = PieceReader::open(piece, origin, options, purpose, &|_| false, None)?;
+    let (featuriser, mut row, mut most) =
+        (Featuriser::new(options), RawRow::default(), TextCost::default());
+    loop {
+        row.deferred_texts.get_or_insert_default();
+        let is_row = match reader.next_row(&mut row) {
+            Err(ReadError::BadRow(_)) => true,
+            other => other.map_err(ReadError::into_error)?,
+        };
+        if !is_row {
+            return Ok(most);
+        }
+        let cost =
+            featuriser.cost_of_texts(options, row.deferred_texts.as_deref().unwrap_or_default());
+        most = std::array::from_fn(|choice| most[choice].max(cost[choice]));
     }
 }
 
@@ -127,6 +199,37 @@ mod tests {
         let options = ReadOptions { max_bad_rows, ..ReadOptions::default() };
         let open = || Ok(Box::new(io::Cursor::new(text.to_owned())) as _);
         ReadingNeeds::measure(&Piece::whole(name, 0), &options, open).unwrap().longest_text_bytes
+    }
+
+    #[test]
+    fn counted_terms_cover_what_a_reader_asks_for_and_not_far_more() {
+        let words = Vec::from_iter((0..30_000).map(|word| format!("k0w{}", word % 900)));
+        let text = format!("label,text\na,short\nb,\"{}\"\n", words.join(" \n"));
+        let (piece, open) = (Piece::whole("a.csv", 0), || Box::new(io::Cursor::new(text.clone())));
+        let open_options = ReadOptions::default();
+        let by_length = ReadingNeeds::measure(&piece, &open_options, || Ok(open())).unwrap();
+        assert!(by_length.has_long_text());
+        let counted = by_length.with_counted_terms(&piece, &open_options, open());
+        for (ngrams, characters) in [(2, None), (2, Some("3")), (0, Some("2-4")), (2, Some("2-4"))]
+        {
+            let char_ngrams = characters.map(|it| it.parse().unwrap());
+            let options =
+                ReadOptions { ngrams: Some(ngrams), char_ngrams, ..ReadOptions::default() };
+            let terms_per_kib = ReadingNeeds::terms_per_kib(&options);
+            let [before, after] =
+                [by_length, counted].map(|it| it.piece_memory_bytes(terms_per_kib));
+            assert!(after < before / 2, "{after} of {before}");
+            let fits = |bytes| {
+                let (origin, limit) =
+                    (Origin::Stream(open()), Some(crate::LocalLimit::new(bytes) as _));
+                let purpose = Purpose::Query { text: true };
+                let mut reader =
+                    PieceReader::open(&piece, origin, &options, purpose, &|_| false, limit)
+                        .unwrap();
+                (0..2).all(|_| reader.next_row(&mut RawRow::default()).is_ok())
+            };
+            assert!(fits(after) && !fits(after / 4), "{ngrams} {characters:?}: {after}");
+        }
     }
 
     #[test]
