@@ -9,7 +9,12 @@ the next leader deleted it.
 plausible date, and expiry uses the earliest. Those take in the leader's clock, the median of the members' clocks, and
 for five minutes what the leader's clock showed before a large step.
 
-**Test.** `crates/sim/tests/regressions/clocks.rs`.
+At first a member that the leader had not heard counted as the earliest date in both medians. So while most nodes were down,
+a leader whose clock was behind dated a job by that alone, and the job expired early. Such members are now left out of the
+latest date. And a leader that has heard no other member waits for one before it dates a job.
+
+**Test.** `crates/sim/tests/regressions/clocks.rs`, and on real processes
+`test_wrong_clocks_change_no_model_and_delete_no_job`.
 
 **Cost.** One new report. Expiry waits for five minutes after a large step, and while half of the members have not
 joined the leader.

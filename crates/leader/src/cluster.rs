@@ -84,11 +84,19 @@ impl Cluster {
     /// The earliest and the latest that the time may be, in whole seconds since 1970, given that
     /// some clocks may be wrong. Only these may decide whether a job is old enough to be deleted.
     pub fn unix_seconds_bounds(&self) -> [u64; 2] {
-        // A member that is down cannot vouch for a late date.
-        let unknown =
-            |member: &Member| if member.up { self.wall_clock.origin() } else { Duration::ZERO };
-        let origins = self.members.iter().map(|it| it.clock_origin.unwrap_or_else(|| unknown(it)));
-        self.wall_clock.bounds(origins.collect()).map(|it| it.saturating_add(self.now).as_secs())
+        let heard = |it: &Member| it.clock_origin.or(it.up.then(|| self.wall_clock.origin()));
+        let origins = || self.members.iter().map(heard);
+        // A member that has not been heard cannot vouch for a late date, nor speak against one.
+        let [earliest, _] =
+            self.wall_clock.bounds(origins().map(Option::unwrap_or_default).collect());
+        let [_, latest] = self.wall_clock.bounds(origins().flatten().collect());
+        [earliest, latest].map(|it| it.saturating_add(self.now).as_secs())
+    }
+
+    /// Whether another member's clock could correct the leader's, or there is no other member.
+    pub fn has_second_clock(&self) -> bool {
+        let heard = self.members.iter().filter(|it| it.up || it.clock_origin.is_some());
+        heard.take(2).count() == self.members.iter().take(2).count()
     }
 
     /// Advances the turn, and returns it. The turn is a counter that breaks ties between equally

@@ -281,7 +281,8 @@ impl Job {
                 cluster.log.delete(self.key(key));
             }
         }
-        if !self.is_active() && self.progress.ended_at.is_none() && !self.is_damaged() {
+        let is_undated = !self.is_active() && self.progress.ended_at.is_none();
+        if is_undated && !self.is_damaged() && cluster.has_second_clock() {
             let [_, latest] = cluster.unix_seconds_bounds();
             self.progress.ended_at = Some(latest);
             self.save_progress(cluster);

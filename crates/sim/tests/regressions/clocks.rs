@@ -57,6 +57,50 @@ fn a_leader_whose_clock_is_ahead_or_behind_costs_no_job() {
     }
 }
 
+/// The leader has heard no clock from the nodes that are down, and they must not outvote the other's.
+#[test]
+fn a_leader_whose_clock_is_behind_costs_no_job_while_most_nodes_are_down() {
+    let regression_test = async {
+        let cluster = Cluster::start(NodePlan::large(5)).await;
+        cluster.client.change(AdminChange::SetExpiry(Some(86_400))).await.unwrap();
+        let leader = cluster.leader().await;
+        let down = [leader, cluster.others(&[leader])[0], cluster.others(&[leader])[1]];
+        down.into_iter().for_each(|node| cluster.crash(node));
+        sleep(seconds(20)).await;
+        let behind = cluster.leader().await;
+        cluster.set_clock_error(behind, -TWO_DAYS);
+        sleep(seconds(400)).await;
+        let job = run_job(&cluster).await;
+        cluster.set_clock_error(behind, 0);
+        for node in down {
+            cluster.boot(node);
+        }
+        assert_outlasts_an_election(job).await;
+    };
+    simulate(0, regression_test).assert_clean();
+}
+
+#[test]
+fn a_leader_that_is_alone_waits_for_another_clock_before_it_dates_a_job() {
+    let regression_test = async {
+        let cluster = cluster_with_expiry().await;
+        let job = cluster.submit(&JobPlan { epochs: 1000, ..JobPlan::default() }.prepare()).await;
+        let (job, leader) = (job.unwrap(), cluster.leader().await);
+        let (behind, other) = (cluster.others(&[leader])[0], cluster.others(&[leader])[1]);
+        cluster.set_clock_error(behind, -TWO_DAYS);
+        [leader, other].into_iter().for_each(|node| cluster.crash(node));
+        sleep(seconds(20)).await;
+        rotamax_sim::give_up(job);
+        cluster.client.cancel(job).await.unwrap();
+        [leader, other].into_iter().for_each(|node| cluster.boot(node));
+        sleep(seconds(20)).await;
+        assert!(cluster.client.job(job).await.unwrap().ended_at.is_some());
+        cluster.set_clock_error(behind, 0);
+        assert_outlasts_an_election(job).await;
+    };
+    simulate(0, regression_test).assert_clean();
+}
+
 #[test]
 fn a_step_of_every_clock_expires_a_job_only_if_it_lasts() {
     let regression_test = async {
