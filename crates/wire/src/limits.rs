@@ -57,6 +57,12 @@ impl Request {
             }
             Self::Score(request) => {
                 within("the number of blocks", request.blocks.len(), 0..=MAX_OBJECTS_PER_REQUEST)?;
+                // Otherwise a short request could keep its share for far longer than a model needs.
+                let mut digests = Vec::from_iter(request.blocks.iter().map(|it| &it.digest));
+                digests.sort_unstable();
+                if digests.windows(2).any(|pair| pair[0] == pair[1]) {
+                    return Err(Error::bad_input("the query names a class block twice"));
+                }
                 match request.work {
                     // The node reserves memory for the rows and answers, and refuses if it has too
                     // little.
@@ -293,6 +299,15 @@ mod tests {
             validation: Vec::new(),
             validation_needs: Default::default(),
         }
+    }
+
+    #[test]
+    fn a_query_may_name_a_block_only_once() {
+        let check = |names: &[&[u8]]| {
+            let blocks = Vec::from_iter(names.iter().map(|name| Object::of(name)));
+            Request::from(crate::Score { blocks, work: ScoreWork::SquaredNorms }).check()
+        };
+        assert!(check(&[b"a", b"b", b"c"]).is_ok() && check(&[b"a", b"b", b"a"]).is_err());
     }
 
     #[test]

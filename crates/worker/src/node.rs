@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use rotamax_base::{Caller, Error, Result, Variant};
+use rotamax_base::{Caller, Error, ErrorKind, Result, Variant};
 use rotamax_runtime::{Connection, Frame, Responder, Runtime, Stream};
 use rotamax_wire::{
     Ask, AskReply, ClientRequest, ListJobs, NodeName, NodeSpec, Pin, Request, Timeouts, WriteBatch,
@@ -180,15 +180,17 @@ impl Node {
         }
     }
 
-    /// Returns the reason once the caller's certificate is revoked. A node's never is.
+    /// Returns the reason once the certificate of a caller who was admitted is revoked or replaced, or
+    /// expires. A node's never does.
     async fn await_revocation(&self, caller: &Caller) -> Error {
         if *caller == Caller::Node {
             return std::future::pending().await;
         }
-        while !self.follower.is_revoked(caller) {
+        let is_denied = || self.admit(caller).is_err_and(|it| it.kind == ErrorKind::Denied);
+        while !self.follower.is_revoked(caller) && !is_denied() {
             self.runtime.sleep(self.timeouts.heartbeat()).await;
         }
-        Error::bad_input("the caller's certificate has been revoked")
+        Error::bad_input("the caller's certificate is no longer valid")
     }
 
     /// Takes memory from the node's budget for as long as the result is kept, if it is free now.

@@ -3,7 +3,7 @@
 use std::sync::OnceLock;
 
 use futures::{FutureExt, future::join_all};
-use rotamax_base::{Digest, ErrorKind, UserCertificate};
+use rotamax_base::{Digest, UserCertificate};
 use rotamax_runtime::{Dialer, Network, PIECE_BYTES, STEP_BYTES, async_trait};
 use rotamax_wire::{
     AdminChange, Durability, ListUsers, Object, PlaceUpload, ReadRanges, Score, ScoreWork, Source,
@@ -300,12 +300,23 @@ async fn ends_despite(alone: &Alone, attack: impl Future, work: impl Future) {
 
 #[test]
 fn a_revocation_ends_an_upload_or_a_query_that_is_under_way() {
-    for request in [long_upload(), long_query()] {
+    let revoke = || AdminChange::RevokeUser("bob".into());
+    let newer = UserCertificate { digest: Digest::of(b"newer"), ..certificate("bob") };
+    let replace = || AdminChange::AddUser { certificate: newer.clone(), admin: false };
+    for (request, changes) in [
+        (long_upload(), vec![revoke()]),
+        (long_query(), vec![revoke()]),
+        (long_upload(), vec![replace()]),
+        (long_upload(), vec![replace(), revoke()]),
+        (long_query(), vec![revoke(), replace()]),
+    ] {
         World::run(async |world| {
             let alone = Alone::start(world).await;
             let revoke = async {
                 world.runtime.sleep(TIMEOUT).await;
-                alone.node.get().unwrap().ask(AdminChange::RevokeUser("bob".into())).await.unwrap();
+                for change in changes {
+                    alone.node.get().unwrap().ask(change).await.unwrap();
+                }
             };
             let start = world.runtime.now();
             futures::join!(trickle(&alone, "bob", request), revoke);
