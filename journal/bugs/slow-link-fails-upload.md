@@ -26,6 +26,10 @@ Without TLS a node took every client for a node, so it sent long bursts, and dro
 128 KiB. Of two runs of `evaluate JOB`, one took 29 s and the other over two minutes. Such a node now answers everyone in
 short bursts, and a client says in its handshake that its link may be slow. Two runs then took 19 and 22 s.
 
+Bursts of 24 KiB were still dropped whole by a queue of 12,500 bytes, which is 0.1 s at 1 Mbit/s, and `evaluate JOB` had not
+ended after 130 s. With 8 KiB it took 27 s. With half that queue it took 83 s, against 20 s with bursts of 4 KiB. Bursts now
+have 8 KiB, because each is a system call on fast links too.
+
 **The tests.** `a_slow_link_carries_an_upload_a_query_and_a_download` and
 `a_paused_node_is_still_passed_over_on_a_slow_link`, in `crates/sim/tests/regressions/slow_links.rs`, and
 `a_node_answers_a_client_in_short_bursts` and `a_node_without_tls_answers_in_short_bursts`, in

@@ -24,8 +24,8 @@ const READ_AHEAD_BYTES: usize = 64 << 10;
 const HANDSHAKE_BYTES: usize = 8 << 10;
 
 /// The longest burst on a link that may be slow. Linux joins writes into bursts of 64 KiB, and a queue
-/// that is shorter than that drops each of them whole.
-const BURST_BYTES: usize = 24 << 10;
+/// that is shorter than that drops each of them whole. A queue of 0.1 s at 1 Mbit/s has 12 KiB.
+const BURST_BYTES: usize = 8 << 10;
 
 /// The wait for a socket's next turn in one direction of the [`Link`].
 #[derive(Default)]

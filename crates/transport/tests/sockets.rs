@@ -479,11 +479,11 @@ fn work_that_hangs_apart_takes_no_thread_of_the_shared_pool() {
 async fn a_node_answers_a_client_in_short_bursts() {
     let (_folder, credentials) = credentials();
     let bytes = burst_bytes(Some(&credentials)).await;
-    assert!(bytes <= 24 << 10, "a burst had {bytes} bytes");
+    assert!(bytes <= 8 << 10, "a burst had {bytes} bytes");
 }
 
 #[tokio::test]
 async fn a_node_without_tls_answers_in_short_bursts() {
     let bytes = burst_bytes(None).await;
-    assert!(bytes <= 24 << 10, "a burst had {bytes} bytes");
+    assert!(bytes <= 8 << 10, "a burst had {bytes} bytes");
 }
