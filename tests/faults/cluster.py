@@ -57,6 +57,7 @@ class Cluster:
         run("mount", "-t", "tmpfs", "scratch", self.scratch)
         self.faults = 0
         self.node_options = []  # More options for every node, which `start` passes on.
+        self.zones: dict[Host, str] = {}  # The `--zone` of each node that is to have one.
         self._has_multi_slice_jobs = False
         self.rollbacks: list[Host] = []
         self.filled: set[Host] = set()
@@ -96,6 +97,7 @@ class Cluster:
                 host.command += ["--name", host.name, "--host", host.name, "--threads", 1]
                 host.command += ["--memory", memory_bytes, "--disk", disk_bytes]
                 host.command += ["--data-root", self.scratch, *self.node_options]
+                host.command += ["--zone", self.zones[host]] if host in self.zones else []
                 about = {"node": host.name, "host": host.name, "memory_bytes": memory_bytes}
                 self.recorder.add("machine", **about)
             host.start()

@@ -12,7 +12,7 @@ use std::{
     sync::Arc,
 };
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, Result, guard::create_folders};
 use rotamax_runtime::{Disk, NewFile, OpenFile};
 use rustix::fs::{FallocateFlags, fallocate};
 use tempfile::NamedTempFile;
@@ -31,7 +31,7 @@ impl Folder {
     /// caller must hold the [`FolderLock`](crate::FolderLock).
     pub fn open(path: &Path) -> Result<Self> {
         let prepare = || {
-            fs::create_dir_all(path)?;
+            create_folders(path)?;
             let path = path.canonicalize()?;
             for entry in fs::read_dir(&path)? {
                 let entry = entry?;
@@ -39,10 +39,8 @@ impl Folder {
                     fs::remove_file(entry.path())?;
                 }
             }
-            // A file survives a power loss only if the names of the folders above it do too.
-            for folder in path.ancestors().filter_map(|folder| File::open(folder).ok()) {
-                let _ = folder.sync_all();
-            }
+            // An earlier process may have been killed before it synced the names that it gave.
+            let _ = File::open(&path).and_then(|folder| folder.sync_all());
             Ok(Self { supports_packs: supports_packs(&path), path })
         };
         prepare().map_err(at(path))

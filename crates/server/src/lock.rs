@@ -1,13 +1,13 @@
 //! A lock that keeps two processes from using one folder.
 
 use std::{
-    fs::{self, File, TryLockError},
+    fs::{File, TryLockError},
     path::Path,
     thread,
     time::{Duration, Instant},
 };
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, Result, guard::create_folders};
 
 /// How long to wait for the lock. A process that has just been killed keeps its lock until its last
 /// fsync returns.
@@ -27,7 +27,7 @@ impl FolderLock {
     /// Like [`Self::acquire`], but waits up to `timeout` for another process to release the lock.
     pub fn acquire_within(folder: &Path, timeout: Duration) -> Result<Self> {
         let at = |error| Error::from(error).at(folder.display());
-        fs::create_dir_all(folder).map_err(at)?;
+        create_folders(folder).map_err(at)?;
         let file =
             File::options().append(true).create(true).open(folder.join("lock")).map_err(at)?;
         let deadline = Instant::now() + timeout;

@@ -20,7 +20,10 @@ use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose, SanType,
 };
-use rotamax_base::{Digest, Error, Result, UserCertificate, guard::WorkFolder};
+use rotamax_base::{
+    Digest, Error, Result, UserCertificate,
+    guard::{WorkFolder, create_folders},
+};
 use serde::{Deserialize, Serialize};
 use x509_parser::extensions::{GeneralName, ParsedExtension};
 
@@ -137,7 +140,7 @@ impl Credentials {
             return Err(Error::bad_input(format!("{} {message}", folder.display())));
         }
         let files = credentials.issue(hosts).map_err(|e| Error::bad_input(e).at("a host name"))?;
-        fs::create_dir_all(folder).map_err(|error| Error::from(error).at(folder.display()))?;
+        create_folders(folder).map_err(|error| Error::from(error).at(folder.display()))?;
         // Each file is first copied here. So if this run is interrupted, the next one can tell the
         // files that it left from anyone else's.
         let mut work = WorkFolder::beside(&credentials.authority_path(), "partial", |_| false)?;

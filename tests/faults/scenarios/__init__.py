@@ -4,12 +4,16 @@ Besides what a scenario expects for itself, every check runs on its record.
 """
 
 import functools
+import json
+import re
 import time
+from contextlib import ExitStack
 from dataclasses import replace
 
 from .. import inject, triggers
 from ..clients import Job
 from ..cluster import SPECS, Cluster
+from ..disks import digest_of, is_durable
 from ..record import wait_for
 from . import access, capacity, raw_text, recovery, serving, slices, sources
 from .common import expect_done, expect_repair, trained, victims
@@ -29,6 +33,7 @@ def scenario(function):
 
 # The longest come first, so that none is left to run alone at the end.
 scenario(sources.every_source_of_data)
+scenario(capacity.faults_in_sparse_weights_larger_than_a_node)
 scenario(slices.faults_in_replicated_slices)
 scenario(slices.parts_of_split_laps_are_lost)
 scenario(capacity.faults_in_a_job_larger_than_a_node)
@@ -357,6 +362,48 @@ def three_copies(cluster: Cluster):
     cluster.expect_soon(
         "the job ends", lambda: cluster.client.status(job) and job.state == "done", 0.3
     )
+
+
+@scenario
+def zone_is_lost(cluster: Cluster):
+    """What is saved while one zone is down must later survive the loss of the other's disks."""
+    east, west = cluster.nodes[:3], cluster.nodes[3:]
+    cluster.zones = dict.fromkeys(east, "east") | dict.fromkeys(west, "west")
+    cluster.start()
+    jobs = [trained(cluster, replace(SPECS[2], epochs=3), "zones/0")]
+
+    def expect_answers(when: str):
+        for job in jobs:
+            answer = cluster.client.ask("predict", job, 4)["answer"]
+            cluster.expect(f"job {job.number} answers {when}", answer)
+
+    def is_spread() -> bool:
+        named = set(re.findall(r'"digest": "(\w+)"', json.dumps(cluster.history.state())))
+        copies = (
+            [it for n in zone for it in cluster.watchers[n].copies()] for zone in (east, west)
+        )
+        in_east, in_west = ({digest_of(it) for it in each if is_durable(it)} for each in copies)
+        return named & in_east == named & in_west
+
+    def expect_spread():
+        cluster.expect_all_up()
+        cluster.expect_fresh_view()
+        cluster.expect_soon("each object has a copy in both zones", is_spread, every=0.1)
+
+    expect_spread()
+    with inject.power_loss(cluster, west):
+        jobs.append(trained(cluster, replace(SPECS[1], rows=4000, epochs=3), "zones/1"))
+        expect_answers("without the west")
+    expect_spread()
+    jobs.append(cluster.traffic.submit(replace(SPECS[0], rows=9000, epochs=20), "zones/2"))
+    cluster.expect_soon("it trains", lambda: cluster.job_state(jobs[-1].number, "epochs/1"))
+    expect_spread()
+    inject.freeze(east)
+    with ExitStack() as faults:
+        for node in east:
+            faults.enter_context(inject.empty_disk(cluster, node))
+        expect_done(cluster, jobs[-1], "without the east")
+        expect_answers("without the east")
 
 
 @scenario

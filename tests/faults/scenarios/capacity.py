@@ -19,6 +19,8 @@ from .common import expect_done, submit_and_freeze, victims
 SPEC = Spec(rows=150_000, features=20_000, classes=384, epochs=3, nnz=40)
 # Its data and its stored weights are each larger than a node's whole memory.
 LARGE = Spec(300_000, features=40_000, classes=3200, epochs=3, block_width=32, nnz=40, exact=1)
+# The same holds for this one, whose weights are sparse, until its last epoch prunes them.
+LARGE_AND_SPARSE = Spec(290_000, features=8000, classes=60_000, epochs=3, block_width=32, nnz=40)
 MARGIN = 0.02
 BYTES_PER_NONZERO = 6  # In the memory of a slice's replica.
 
@@ -78,10 +80,11 @@ def _watch_disks(cluster: Cluster, disk_bytes: int):
     return judge
 
 
-def _expect_larger_than_a_node(cluster: Cluster, job: Job, memory_bytes: int):
+def _expect_larger_than_a_node(cluster: Cluster, job: Job, memory_bytes: int, epoch: int = 0):
     cluster.expect_fresh_view()
     data_bytes = cluster.job_state(job.number, "data")["shape"]["nonzeros"] * BYTES_PER_NONZERO
-    blocks = cluster.job_state(job.number, f"blocks/{job.spec.epochs}/0")
+    pages = f"/jobs/{job.number}/blocks/{epoch or job.spec.epochs}/"
+    blocks = [it for key, page in cluster.history.state().items() if pages in key for it in page]
     weight_bytes = sum(block["object"]["bytes"] for block in blocks)
     cluster.expect(
         f"data of {data_bytes} bytes and weights of {weight_bytes} each exceed {memory_bytes}",
@@ -105,6 +108,23 @@ def faults_in_a_job_larger_than_a_node(cluster: Cluster):
         cluster.expect_all_up()
     expect_done(cluster, job, "though no node could hold it")
     _expect_larger_than_a_node(cluster, job, 64 * MIB)
+
+
+def faults_in_sparse_weights_larger_than_a_node(cluster: Cluster):
+    """The leader is killed as the weights grow largest, and then a replica loses power."""
+    cluster.start(memory_bytes=64 * MIB, link_rate="1Gbit")
+    job = cluster.traffic.submit(LARGE_AND_SPARSE, "sparse/0", "--keep-epochs")
+    assert cluster.expect("it is accepted", job)
+    cluster.expect_soon("epoch 1 is committed", lambda: cluster.job_state(job.number, "epochs/1"))
+    with inject.kill(cluster, triggers.mid_lap(cluster, lambda: victims(cluster, "leader"))):
+        pass
+    cluster.expect_soon("epoch 2 is committed", lambda: cluster.job_state(job.number, "epochs/2"))
+    time.sleep(0.3)
+    with inject.power_loss(cluster, victims(cluster, "worker")):
+        pass
+    expect_done(cluster, job, "though no node could hold it")
+    _expect_larger_than_a_node(cluster, job, 64 * MIB, epoch=2)
+    cluster.expect("its largest weights answer", cluster.client.ask("predict", job, 4, 2)["answer"])
 
 
 def just_over_and_just_under(cluster: Cluster):

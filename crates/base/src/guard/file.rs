@@ -40,6 +40,8 @@ pub fn replace_file<T>(path: &Path, write: impl FnOnce(&File) -> Result<T>) -> R
             let link =
                 |name: &Path| Ok(linkat(CWD, path_of(&file), CWD, name, AtFlags::SYMLINK_FOLLOW)?);
             let named = tempfile::Builder::new().make_in(folder, link).map_err(at_path)?;
+            // The count of links is part of the file, not of the folder.
+            file.sync_all().map_err(at_path)?;
             named.persist(path).map(|()| result).map_err(|failure| at_path(failure.error))?
         }
         // Some file systems, such as NFS, have no files without names.
@@ -54,6 +56,18 @@ pub fn replace_file<T>(path: &Path, write: impl FnOnce(&File) -> Result<T>) -> R
     // A folder that can be written but not read cannot be synced.
     File::open(folder).map_or(Ok(()), |folder| folder.sync_all()).map_err(at_path)?;
     Ok(result)
+}
+
+/// Makes a folder and those above it, if they are missing, and syncs their names.
+pub fn create_folders(path: &Path) -> io::Result<()> {
+    fs::create_dir_all(path).map(|()| sync_folders_above(path))
+}
+
+/// Syncs every folder above `path`, because a power cut may lose a synced file together with a new
+/// folder that it is in. Errors are ignored, because old folders may be unreadable or unable to sync.
+pub fn sync_folders_above(path: &Path) {
+    let real = path.canonicalize().unwrap_or_default();
+    real.ancestors().skip(1).for_each(|it| drop(File::open(it).and_then(|it| it.sync_all())));
 }
 
 /// Gives the file or folder `new` the owner, the group and the permissions of `old`, if that

@@ -20,7 +20,7 @@ use std::{
 };
 
 pub use self::{
-    file::{copy_access, is_planted, replace_file},
+    file::{copy_access, create_folders, is_planted, replace_file, sync_folders_above},
     work_folder::WorkFolder,
 };
 use crate::{Error, Result};

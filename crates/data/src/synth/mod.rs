@@ -123,7 +123,7 @@ impl Synth {
             Ok(())
         };
         let at_path = |error| Error::from(error).at(path.display());
-        fs::create_dir_all(path.parent().unwrap_or(path)).map_err(at_path)?;
+        rotamax_base::guard::create_folders(path.parent().unwrap_or(path)).map_err(at_path)?;
         rotamax_base::guard::replace_file(path, |file| write(file).map_err(at_path))
     }
 

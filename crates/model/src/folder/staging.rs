@@ -163,10 +163,11 @@ impl Staging {
             fs::rename(&self.destination, self.work.path().join(OLD))?;
             fs::rename(&new, &self.destination)?;
         }
-        self.destination.parent().map_or(Ok(()), sync)?;
-        // The folders above may have been made for this model, and a power cut would lose it with
-        // them. Errors are ignored, because older ones may be unreadable or unable to sync.
-        self.destination.ancestors().skip(2).for_each(|folder| drop(sync(folder)));
+        let folder = self.destination.parent().unwrap_or(&self.destination);
+        sync(folder)?;
+        if self.durability == Durability::Synced {
+            guard::sync_folders_above(folder);
+        }
         Ok(())
     }
 

@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, Result, guard::sync_folders_above};
 use rotamax_transport::write_private;
 
 use super::wal::LogReader;
@@ -58,6 +58,7 @@ impl Store {
         let member = self.data().join(MEMBER);
         let made = DirBuilder::new().recursive(true).mode(0o700).create(&member);
         made.map_err(|error| Error::from(error).at(member.display()))?;
+        sync_folders_above(&member);
         write_private(&self.data().join(STAMP), "")?;
         write_private(&self.0.join("seal"), &self.file_identity().unwrap_or_default())
     }
@@ -89,7 +90,12 @@ impl Store {
     }
 
     pub fn mark_as_voter(&self) {
-        if fs::remove_file(self.0.join(LEARNER)).is_ok() {
+        self.remove_for_good(LEARNER);
+    }
+
+    /// Removes a file, so that a power cut does not bring it back.
+    fn remove_for_good(&self, name: &str) {
+        if fs::remove_file(self.0.join(name)).is_ok() {
             let _ = fs::File::open(&self.0).and_then(|folder| folder.sync_all());
         }
     }
@@ -100,7 +106,7 @@ impl Store {
 
     /// The order is about the present disk, so it must not wait for some later start.
     pub fn forget_order_to_resume(&self) {
-        let _ = fs::remove_file(self.0.join(RESUME));
+        self.remove_for_good(RESUME);
     }
 
     /// Fails unless the data directory is missing, empty or etcd's, so that a user's folder of that
