@@ -32,8 +32,7 @@ were allowed. That took one case's limit between two commits from 165 s to 285 s
 that is slow at combining would then pass, so the limit was put back. What stays is one more condition on extra time:
 some result must have been accepted in the last minute.
 
-So this part is open, as [`split-laps-combine-too-slowly`](../../docs/known-issues.md#shown-in-the-simulator).
-`split_laps_are_combined_in_time_on_a_node_with_the_least_memory` shows it, and is expected to fail.
+That part was then fixed in the nodes, as [`split-laps-combine-too-slowly`](split-laps-combine-too-slowly.md).
 
 Seed 93001547 then showed work that was repeated with no fault. A part's only copy had gone to another node's disk, the
 writer's report overtook that node's, and the leader took the part for lost. A result now gets one heartbeat for its

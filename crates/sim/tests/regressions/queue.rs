@@ -89,9 +89,9 @@ fn jobs_do_not_wait_for_empty_disks_behind_one_that_waits_for_a_node() {
     (0..4).for_each(|seed| simulate(seed, test()).assert_clean());
 }
 
-/// A job that trains for several minutes, and is faster on more nodes.
+/// A job that trains for over half a minute, and is faster on more nodes.
 fn long_job(priority: Priority) -> JobPlan {
-    JobPlan { rows: 60, classes: 24, block_width: 1, epochs: 100, priority, ..JobPlan::default() }
+    JobPlan { rows: 60, classes: 24, block_width: 1, epochs: 200, priority, ..JobPlan::default() }
 }
 
 /// The long job fits on any node. The other fits only on the first.
@@ -110,7 +110,7 @@ fn a_job_takes_the_only_node_that_is_large_enough_from_a_job_behind_it() {
             as_soon_as("it has the large node", async || replicas(long).contains(&0)).await;
             let wide = cluster.submit(&wide).await.unwrap();
             let (view, reason) = status_after(&cluster, wide, seconds(20)).await;
-            assert!(counter(long) < 100, "the long job is still running");
+            assert!(counter(long) < 200, "the long job is still running");
             match priority {
                 Priority::High => assert_eq!(view.state, JobState::Done, "{reason}"),
                 _ => assert!(

@@ -102,11 +102,9 @@ fn a_job_that_is_slow_for_lack_of_memory_is_not_taken_for_a_hang() {
     });
 }
 
-/// The node that trains has the memory to combine only one split lap at a time. It is never idle, and
-/// yet an epoch takes nearly three minutes. This is `split-laps-combine-too-slowly` in
-/// docs/known-issues.md, so the test is expected to fail.
+/// The node that trains has the memory to combine only one split lap at a time, and an epoch once took
+/// four minutes. The checker allows this one 165 s, but only in extra time, so every epoch is timed.
 #[test]
-#[should_panic(expected = "no epoch has been committed for a minute")]
 fn split_laps_are_combined_in_time_on_a_node_with_the_least_memory() {
     on_many_seeds(|| async {
         let plan = JobPlan { rows: 120, classes: 60, block_width: 1, ..JobPlan::default() };
@@ -115,9 +113,10 @@ fn split_laps_are_combined_in_time_on_a_node_with_the_least_memory() {
         (nodes[0].threads, nodes[0].longest_work) = (4, Duration::from_millis(750));
         nodes[1].slice_budget = 0;
         let (cluster, job) = start_job(nodes, plan).await;
-        let began = now();
         assert_finishes(&cluster, job).await;
-        assert!(now() - began > seconds(420), "it took only {:?}", now() - began);
+        for epoch in cluster.status(job).await.unwrap().epochs {
+            assert!(epoch.seconds < 130.0, "epoch {} took {} s", epoch.epoch, epoch.seconds);
+        }
     });
 }
 

@@ -64,8 +64,11 @@ impl PeerClient {
     pub async fn fetch(&self, from: &Located) -> Result<Buffer, Failure> {
         let digest = from.object.digest;
         let bytes = self.read_part(from, 0..from.object.bytes).await?;
+        let is_small = bytes.len() <= PIECE_BYTES;
         let check = move || (Digest::of(&bytes) == digest).then_some(bytes);
-        self.runtime.blocking(check).await.ok_or_else(|| Failure {
+        // As in a batch, so little is hashed on this thread.
+        let checked = if is_small { check() } else { self.runtime.blocking(check).await };
+        checked.ok_or_else(|| Failure {
             input: Some(digest),
             ..Error::damaged(format!(
                 "the bytes that were read for object {digest:?} do not match its hash"
@@ -91,6 +94,12 @@ impl PeerClient {
             stream::iter(reads).buffer_unordered(BATCHES_AT_ONCE).try_concat().await?;
         read.sort_unstable_by_key(|&(place, _)| place);
         Ok(read.into_iter().map(|(_, bytes)| bytes).collect())
+    }
+
+    /// Cuts a list of objects into batches, for a task that has no memory for all of them. A large
+    /// object is a batch by itself.
+    pub fn batches_of<'a>(&self, objects: &'a [Located]) -> Vec<&'a [Located]> {
+        batches(objects, self.batch_bytes(), |it| it.object.bytes)
     }
 
     /// Returns this node if it has the object, and otherwise the node that the leader prefers.

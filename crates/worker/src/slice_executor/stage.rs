@@ -81,27 +81,36 @@ impl SliceExecutor {
         self.peers.save_many(&self.outputs.get(stage)?, to, token).await
     }
 
-    /// Runs `Task::Combine`. Each part is fetched while the one before it is being added.
+    /// Runs `Task::Combine`. Each batch of its inputs is fetched while the one before it is being
+    /// added. A node may have the memory for only one such task, and the epoch then waits for each of
+    /// its trips to a disk or a thread. So a lap of small blocks is read at once, and added at once.
     pub async fn combine(&self, token: FencingToken, combine: Combine) -> Result<Object, Failure> {
         let Combine { hold, class_block, start, parts, to } = combine;
         let schedule = self.slices.get(hold)?.schedule().clone();
-        let start = match &start {
-            Some(start) => ClassBlock::from_buffer(self.peers.fetch(start).await?)?,
-            None => schedule.initial_block(class_block),
+        let has_start = start.is_some();
+        let add = move |combiner: Option<Combiner<_>>, inputs: Vec<Buffer>| -> Result<_> {
+            let mut blocks = inputs.into_iter().map(ClassBlock::from_buffer);
+            let mut combiner = match combiner {
+                Some(combiner) => combiner,
+                None if has_start => {
+                    Combiner::new(schedule, &blocks.next().expect("no batch is empty")?)?
+                }
+                None => Combiner::new(schedule.clone(), &schedule.initial_block(class_block))?,
+            };
+            blocks.try_for_each(|part| combiner.add(&part?))?;
+            Ok(combiner)
         };
-        let mut combiner = self.runtime.blocking(move || Combiner::new(schedule, &start)).await?;
-        let mut next = Some(self.peers.fetch(&parts[0]).await?);
-        for index in 1..=parts.len() {
-            let part = next.take().expect("it was fetched in the round before");
-            let add = move || combiner.add(&ClassBlock::from_buffer(part)?).map(|()| combiner);
+        let inputs = Vec::from_iter(start.into_iter().chain(parts));
+        let batches = self.peers.batches_of(&inputs);
+        let (mut combiner, mut fetched) = (None, self.peers.fetch_many(batches[0]).await?);
+        for batch in &batches[1..] {
+            let add = add.clone();
             // This does not wait in line with the stages, because the epoch may be waiting for it.
-            let added = self.runtime.blocking(add);
-            if let Some(part) = parts.get(index) {
-                next = Some(self.peers.fetch(part).await?);
-            }
-            combiner = added.await?;
+            let added = self.runtime.blocking(move || add(combiner, fetched));
+            fetched = self.peers.fetch_many(batch).await?;
+            combiner = Some(added.await?);
         }
-        let block = self.runtime.blocking(move || combiner.finish()).await?;
+        let block = self.runtime.blocking(move || add(combiner, fetched)?.finish()).await?;
         self.peers.save(Arc::new(block.into_buffer()), &to, token).await
     }
 }
