@@ -202,18 +202,16 @@ struct Excess {
 fn compare(cluster: &Cluster, objects: &[(Object, DesiredReplicas)]) -> Difference {
     let Difference { mut short, mut garbage, mut excess } = Difference::default();
     let mut stored = cluster.replicas.by_object().peekable();
-    let mut note_unwanted = |replicas: &[Replica]| {
-        // An object that is being saved again may be committed before a removal is carried out.
-        let is_being_saved =
-            replicas.iter().any(|it| it.is_fsynced() && is_pinned(cluster, &it.copy));
+    let mut note_unwanted = |digest: Digest, replicas: &[Replica]| {
+        let is_being_saved = is_being_saved(cluster, digest, replicas);
         let is_kept =
             |it: &Replica| is_pinned(cluster, &it.copy) || (is_being_saved && it.is_fsynced());
         let unpinned = replicas.iter().filter(|it| !is_kept(it));
         garbage.extend(unpinned.map(|it| (it.node.clone(), it.copy)));
     };
     for &(object, desired) in objects {
-        while let Some((_, replicas)) = stored.next_if(|(digest, _)| **digest < object.digest) {
-            note_unwanted(replicas);
+        while let Some((digest, replicas)) = stored.next_if(|(it, _)| **it < object.digest) {
+            note_unwanted(*digest, replicas);
         }
         let found = stored.next_if(|(digest, _)| **digest == object.digest);
         let replicas = found.map_or(&[][..], |(_, replicas)| replicas);
@@ -226,15 +224,25 @@ fn compare(cluster: &Cluster, objects: &[(Object, DesiredReplicas)]) -> Differen
             _ => excess.extend(excess_of(cluster, object.digest, replicas, desired)),
         }
     }
-    stored.for_each(|(_, replicas)| note_unwanted(replicas));
+    stored.for_each(|(digest, replicas)| note_unwanted(*digest, replicas));
     for bad in cluster.replicas.set_aside().iter() {
+        let digest = bad.copy.object.digest;
         let is_wanted = is_pinned(cluster, &bad.copy)
-            || objects.binary_search_by_key(&bad.copy.object.digest, |it| it.0.digest).is_ok();
+            || objects.binary_search_by_key(&digest, |it| it.0.digest).is_ok()
+            || is_being_saved(cluster, digest, cluster.replicas.of(&digest));
         if !is_wanted {
             garbage.push((bad.node.clone(), bad.copy));
         }
     }
     Difference { short, garbage, excess }
+}
+
+/// Whether a task or an upload that is under way has saved a copy of the object. It may then be
+/// committed before a removal is carried out, so its other saved copies must stay too.
+fn is_being_saved(cluster: &Cluster, digest: Digest, replicas: &[Replica]) -> bool {
+    let set_aside = cluster.replicas.set_aside().of(&digest).iter().map(|it| &it.copy);
+    let fsynced = replicas.iter().filter(|it| it.is_fsynced()).map(|it| &it.copy);
+    fsynced.chain(set_aside).any(|copy| is_pinned(cluster, copy))
 }
 
 fn is_pinned(cluster: &Cluster, copy: &StoredCopy) -> bool {

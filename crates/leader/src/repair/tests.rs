@@ -222,6 +222,25 @@ fn copies_that_are_set_aside_are_kept_until_they_are_replaced_or_unwanted() {
     }
 }
 
+/// The task's result may be committed before a removal would be carried out.
+#[test]
+fn a_copy_that_is_set_aside_is_kept_while_its_object_is_being_saved_again() {
+    for is_new_copy_readable in [true, false] {
+        let mut bench = Bench::new((0..2).map(spec), &[0]);
+        bench.cluster.replicas.put_aside(&node(0), copy(1), Defect::Unreadable);
+        let handle = start_task(&mut bench.cluster, 1, 0);
+        bench.cluster.actions.clear();
+        let new = StoredCopy { pin: Pin::FencingToken(handle.token), ..copy(2) };
+        bench.cluster.add_copies(&node(1), vec![new]);
+        if !is_new_copy_readable {
+            bench.cluster.replicas.put_aside(&node(1), new, Defect::Unreadable);
+        }
+        assert_eq!(bench.review(None), NOTHING);
+        drop(handle);
+        assert_eq!(bench.review(None), [vec![], vec![0, 1]]);
+    }
+}
+
 #[test]
 fn on_a_full_disk_only_a_copy_that_stays_damaged_gives_way_and_only_to_a_verified_one() {
     let (damaged, unreadable) = (Some(Defect::Damaged), Some(Defect::Unreadable));
