@@ -8,8 +8,8 @@ had as many nodes as its share, and a new plan considers a job's own nodes first
 **Fix.** If no plan is found, the job tries the largest of its own and the free nodes, unless a node that it would give up
 has the last copy of an example block.
 
-**Test.** Only `the_first_seeds_keep_every_promise`, in which one seed hung without the fix and ended with it. A test
-that pauses or restarts the large node on purpose was tried and dropped, because it passed without the fix too. The hang
-also seems to need a share that stays smaller than the cluster while the node is away.
+**Test.** `a_job_takes_back_the_only_free_node_that_can_combine_its_laps`. A first attempt passed without the fix, because
+a job that is alone has every node in its share. The hang needs a second job, which keeps the share small, and a node
+that can hold the data but is too small to combine.
 
 **Cost.** None.

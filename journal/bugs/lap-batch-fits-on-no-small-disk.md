@@ -17,6 +17,7 @@ a batch that had to run again for some of its laps waited for ever. Such a rebui
 (`EpochDriver::covers`).
 
 **Tests.** `a_batch_of_class_blocks_that_is_larger_than_any_disk_is_spread_over_several`, and
-`batches_are_spread_over_as_many_small_disks_as_they_need`.
+`batches_are_spread_over_as_many_small_disks_as_they_need`. The second bug has
+`a_rebuild_ends_though_half_of_each_batch_is_no_longer_needed`.
 
 **Cost.** `Save` and `Inherit` have a list of destinations. On nearly full disks, class blocks are saved one by one.

@@ -262,6 +262,13 @@ pub fn replace(node: usize, image: Image) {
     old.0.values().for_each(|file| note_destroyed(node, file));
 }
 
+/// Makes a node's copies of one object what they were in a snapshot. The node must be down.
+pub fn put_back(node: usize, image: &Image, digest: Digest) {
+    let files = image.0.iter().filter(|(_, file)| file.saved_digest() == Some(digest));
+    let files = files.map(|(name, file)| (name.clone(), file.clone()));
+    with(node, |drive| drive.files.0.extend(files));
+}
+
 /// Each file that was not fsynced is lost, cut short or left whole, at random.
 pub(crate) fn lose_power(node: usize) {
     with(node, |drive| {

@@ -69,6 +69,33 @@ fn a_rebuild_of_split_laps_without_old_lists_survives_a_change_of_leader() {
     });
 }
 
+/// The laps of the blocks that come back share batches with the others, and their inputs are dropped.
+/// Those batches once waited for their inputs for ever.
+#[test]
+fn a_rebuild_ends_though_half_of_each_batch_is_no_longer_needed() {
+    on_many_seeds(|| async {
+        let plan = JobPlan { rows: 120, classes: 120, block_width: 1, ..JobPlan::default() };
+        let plan = JobPlan { epochs: 2, replicas: 3, ..plan };
+        let mut nodes = NodePlan::large(3);
+        nodes[..2].iter_mut().for_each(|node| node.longest_work = Duration::from_millis(400));
+        let cluster = start_led_by(0, nodes).await;
+        let job = cluster.submit(&plan.prepare()).await.unwrap();
+        cluster.settle().await;
+        let blocks = Vec::from_iter(records(job).unwrap().blocks(2).map(|it| it.object.digest));
+        let sound_disk = disk::image(2);
+        cluster.crash(2);
+        disk::replace(2, disk::Image::default());
+        blocks.iter().for_each(|&block| damage_every_copy(block));
+        blocks.iter().step_by(2).for_each(|&block| disk::put_back(2, &sound_disk, block));
+        let is_last_epoch = async || count_of("recovered: rebuilds begun") >= 2;
+        sleep(seconds(60)).await;
+        assert!(!is_last_epoch().await, "nothing is rebuilt so soon while a node is down");
+        as_soon_as("epoch 2 is run", is_last_epoch).await;
+        cluster.boot(2);
+        cluster.settle().await;
+    });
+}
+
 #[test]
 fn lost_normalizers_are_rebuilt() {
     on_many_seeds(|| async {

@@ -2,6 +2,8 @@
 
 use rotamax_sim::{Trigger, Values, count_of, network, sleep};
 
+use rotamax_wire::Priority;
+
 use crate::*;
 
 /// Starts a job of many laps on sixteen nodes of different speeds. Each node has a small buffer and
@@ -225,5 +227,32 @@ fn a_result_whose_only_copy_is_gone_before_it_is_reported_is_made_again() {
         drop(delay);
         assert_finishes(&cluster, job).await;
         assert!(count_of("recovered: lost results made again") > 0, "no part was lost");
+    });
+}
+
+/// Nodes 1 and 2 are large, and a long job has one of them. Node 0 can hold the other job's data, but
+/// cannot combine its laps. It fills that job's share of one node while the large one is away.
+#[test]
+fn a_job_takes_back_the_only_free_node_that_can_combine_its_laps() {
+    on_many_seeds(|| async {
+        let plan = JobPlan { replicas_per_slice: Some(1), classes: 2, ..JobPlan::default() };
+        let split = JobPlan { rows: 16, epochs: 20, part_rows: Some(4), ..plan.clone() }.prepare();
+        let long = JobPlan { rows: 2000, epochs: 1000, priority: Priority::High, ..plan }.prepare();
+        let mut nodes = NodePlan::large(3);
+        let footprint = &split.needs.footprint;
+        nodes[0].slice_budget = footprint.least_overhead_bytes();
+        let all = BlockRun::new(0..footprint.example_blocks(), footprint.example_blocks());
+        assert!(!footprint.slice_budget(all, nodes[0].memory_bytes(), 1).unwrap().can_combine);
+        let cluster = start_led_by(0, nodes).await;
+        let long = cluster.submit(&long).await.unwrap();
+        first_commit(long).await;
+        let job = cluster.submit(&split).await.unwrap();
+        as_soon_as("it trains", async || counter(job) > 0).await;
+        let [large] = replicas(job)[..] else { panic!("it has {:?}", replicas(job)) };
+        cluster.crash(large);
+        as_soon_as("the small node takes its place", async || replicas(job) == [0]).await;
+        cluster.boot(large);
+        eventually("it ends", async || counter(job) == 20).await;
+        assert!(counter(long) < 1000, "it has waited for the long job's node");
     });
 }
