@@ -4,7 +4,7 @@ use std::{cell::RefCell, time::Duration};
 
 use rotamax_base::{ErrorKind, Result};
 use rotamax_client::{Data, ModelName, NewJob};
-use rotamax_wire::{JobId, JobView, Source};
+use rotamax_wire::{JobId, JobState, JobView, Source};
 
 use crate::{
     Cluster, TinyJob,
@@ -111,17 +111,19 @@ impl Cluster {
     }
 
     /// A job whose input has only damaged copies waits for them to read well again. The user knows
-    /// that a flipped bit stays, and cancels the job once its status says what is wrong.
+    /// that a flipped bit stays, and cancels the job once it is stalled and says what is wrong. Every
+    /// other job must have ended first, so that it is a hang if this one holds them up.
     async fn cancel_jobs_with_rotten_inputs(&self) {
-        for job in promises::job_ids() {
-            if !records(job).is_some_and(|it| it.is_active() && it.has_rotten_input()) {
-                continue;
-            }
+        let is_active = |&job: &JobId| records(job).is_some_and(|it| it.is_active());
+        let active = Vec::from_iter(promises::job_ids().into_iter().filter(is_active));
+        if !active.iter().all(|&job| records(job).is_some_and(|it| it.has_rotten_input())) {
+            return;
+        }
+        for job in active {
             let Ok(view) = self.status(job).await else { continue };
-            let says_so = view.error.is_some_and(|it| it.message.contains("is damaged, on node"))
-                || view.waiting_for.is_some_and(|it| {
-                    it.starts_with("the upload of") && it.contains("cannot be read on node")
-                });
+            let said = view.error.map(|it| it.message).or(view.waiting_for).unwrap_or_default();
+            let says_so = view.state == JobState::Stalled
+                && (said.contains("is damaged, on node") || said.contains("made again while job"));
             if says_so && self.cancel(job).await.is_ok() {
                 trace::count("jobs: cancelled, data damaged");
             }

@@ -516,6 +516,10 @@ impl PieceState {
             }
             Origin::Upload(object) if !cluster.is_gone_for_good(object) => {
                 match cluster.replicas.set_aside().nodes_with(&object.digest) {
+                    Some(nodes) if cluster.is_missing(object) => format!(
+                        "the upload of {name}, of which every copy is damaged, on {nodes}. Check \
+                         those disks, or cancel the job and submit it again"
+                    ),
                     Some(nodes) => format!("the upload of {name}, which cannot be read on {nodes}"),
                     None => format!("a node that has the upload of {name}"),
                 }

@@ -321,6 +321,7 @@ impl Job {
                 Some(_) if cluster.members.are_all_up() => {
                     "that were lost to be read again from its files"
                 }
+                _ if cluster.members.are_all_up() => "of which no node has a copy that it can read",
                 _ => "of which every copy is on a node that is down",
             };
             (!training.can_reach_data(cluster)).then(|| format!("example blocks {why}"))

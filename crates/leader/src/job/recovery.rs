@@ -6,11 +6,15 @@
 //! only that attempt ends. A job fails only if it is still training, and needs an object that no
 //! node can have and that no job can make.
 
-use std::{collections::BTreeSet, fmt, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    time::Duration,
+};
 
 use rotamax_base::{Digest, Error};
 use rotamax_wire::{
-    Object, Submission,
+    JobId, Object, Submission,
     limits::printable,
     record::{DataRecord, ParentRecord},
 };
@@ -32,6 +36,8 @@ use crate::{
 pub(crate) struct Rebuilds {
     /// The objects that have no copy, and that some job is going to make again.
     promised: BTreeSet<Digest>,
+    /// Those that a job can make again only if one of its own inputs returns, each with that job.
+    held_up: BTreeMap<Digest, JobId>,
     /// For each job that is seeing to lost data: the data's hash, the paths that it reads, and why
     /// its last attempt failed. Other jobs with the same data and paths leave the reading to it.
     readers: Vec<(Digest, Vec<String>, Option<Error>)>,
@@ -101,9 +107,10 @@ impl Job {
         let is_inherited =
             |object| self.parent.iter().any(|it| it.objects().any(|it| it == object));
         for (part, object) in self.parts().filter(|(_, object)| !cluster.replicas.has(object)) {
-            if (part.is_computed() && !is_inherited(object))
-                || (part == Part::Catalogue && can_read)
-            {
+            let computes_it = part.is_computed() && !is_inherited(object);
+            if computes_it && self.loss.lacks_an_input() {
+                rebuilds.held_up.insert(object.digest, self.id);
+            } else if computes_it || (part == Part::Catalogue && can_read) {
                 rebuilds.promised.insert(object.digest);
             }
         }
@@ -354,7 +361,10 @@ impl Job {
             _ if part.is_data() && self.files().is_some() => {
                 reading_error.as_ref().map(|error| format!(" from the job's files: {error}"))
             }
-            _ => Some(String::new()),
+            _ => Some(match rebuilds.held_up.get(&object.digest) {
+                Some(job) => format!(" while job {job} lacks one of its own inputs"),
+                None => String::new(),
+            }),
         };
         let missing = lost.iter().filter(|it| cluster.is_missing(&it.object));
         let beyond_help = missing.filter_map(|it| Some((it, obstacle(it)?)));
@@ -363,7 +373,9 @@ impl Job {
         match (worst, awaited) {
             (Some((lost, why)), _) if lost.is_needed => {
                 let error = Error::not_found(printable(&describe(cluster, lost, &why)));
-                match (lost.part.is_computed(), cluster.is_gone_for_good(&lost.object)) {
+                let is_gone = cluster.is_gone_for_good(&lost.object)
+                    && !rebuilds.held_up.contains_key(&lost.object.digest);
+                match (lost.part.is_computed(), is_gone) {
                     (true, _) => Loss::NotRebuilt(error),
                     (false, true) => Loss::Gone(error),
                     (false, false) => Loss::MayReturn(error),

@@ -119,10 +119,18 @@ impl Job {
         };
     }
 
-    /// Whether some of its data has no copy on any node that is up.
+    /// Whether some of its data, or another input that it needs, has no copy on any node that is up.
     fn lacks_data(&self, cluster: &Cluster) -> bool {
         let stored = self.data.iter().flat_map(|data| data.objects());
-        stored.chain(self.uploads()).any(|object| !cluster.replicas.has(object))
+        self.loss.lacks_an_input()
+            || stored.chain(self.uploads()).any(|object| !cluster.replicas.has(object))
+    }
+
+    /// Whether it is stalled for an input of which no member has a good copy. Only a person is likely
+    /// to end that, so no other job should wait for this one to finish.
+    pub fn is_stalled_for_an_input(&self, cluster: &Cluster) -> bool {
+        self.stall_state == StallState::Stalled
+            && (self.loss.lacks_an_input() || self.uploads().any(|it| cluster.is_missing(it)))
     }
 
     /// The job's status.

@@ -40,8 +40,11 @@ impl Ledger {
         {
             let stored = job.stored(nodes, &mut counted_as_stored);
             let reservation = job.reservation(nodes, &mut counted);
+            // If a stalled job's input does return and the disks fill, the jobs take turns.
+            let working_bytes =
+                if job.is_stalled_for_an_input(cluster) { 0 } else { reservation.working_bytes };
             let now_bytes = match (job.is_active(), job.progress().started) {
-                (true, true) => reservation.bytes(),
+                (true, true) => reservation.retained_bytes.saturating_add(working_bytes),
                 (true, false) if job.is_admitted() && job.data().is_none() => {
                     job.upload_bytes(&mut counted).min(reservation.retained_bytes)
                 }
@@ -58,7 +61,7 @@ impl Ledger {
                 take(&mut without_queue, stored, reservation, now_bytes);
             }
             if job.is_active() && job.progress().started {
-                *working.entry(job.submission().priority).or_default() += reservation.working_bytes;
+                *working.entry(job.submission().priority).or_default() += working_bytes;
             }
         }
         let parent_bytes: u64 = jobs.values().map(|job| job.parent_bytes(&mut counted)).sum();

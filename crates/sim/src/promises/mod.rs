@@ -119,11 +119,29 @@ impl JobRecords {
         self.irreplaceable_inputs().iter().any(|object| disk::was_lost(object.digest))
     }
 
-    /// Returns whether some such input has copies, all of which are damaged.
+    /// Returns whether the job must wait for good. It must if training may need such an input, and
+    /// that has only damaged copies, or has none and is part of a model whose own job must wait.
     pub(crate) fn has_rotten_input(&self) -> bool {
-        let mut copies =
-            self.irreplaceable_inputs().into_iter().map(|it| disk::saved_copies(it.digest));
-        copies.any(|all| !all.is_empty() && all.iter().all(|copy| copy.damaged))
+        let has_no_good_copy =
+            |object: &Object| disk::saved_copies(object.digest).iter().all(|copy| copy.damaged);
+        let mut needed = self.irreplaceable_inputs();
+        if let Some(data) = &self.data {
+            let lacks_schedule = self.schedule.as_ref().is_none_or(has_no_good_copy);
+            needed.retain(|it| lacks_schedule || ![data.stats, data.order].contains(it));
+            needed.retain(|it| !self.parent.is_empty() || !data.catalogue.contains(it));
+        }
+        let waits_to_rebuild = |object: &Object| {
+            let mut others = job_ids().into_iter().filter_map(records);
+            others.any(|it| {
+                it.needed.contains(&object.digest)
+                    && !it.inputs().contains(object)
+                    && it.irreplaceable_inputs().iter().any(has_no_good_copy)
+            })
+        };
+        needed
+            .iter()
+            .filter(|it| has_no_good_copy(it))
+            .any(|object| !disk::saved_copies(object.digest).is_empty() || waits_to_rebuild(object))
     }
 
     fn irreplaceable_inputs(&self) -> Vec<Object> {
