@@ -10,7 +10,8 @@ use futures::channel::oneshot;
 use rotamax_base::{Buffer, Digest, Error, Result};
 use rotamax_runtime::{PIECE_BYTES, Spawned};
 use rotamax_wire::{
-    GetModel, JobId, Located, ModelView, NoteReader, Object, Peer, READ_PIN_TIME, ReadRanges,
+    GetModel, JobId, LONGEST_READER_PAUSE, Located, ModelView, NoteReader, Object, Peer,
+    READ_PIN_TIME, ReadRanges,
 };
 
 use crate::{
@@ -152,16 +153,19 @@ fn announce_reader(client: &Client, job: JobId, epoch: u32) -> oneshot::Sender<(
     let (own, reader) = (client.clone(), client.runtime.random());
     client.open_readers.fetch_add(1, Ordering::Relaxed);
     client.runtime.spawn_boxed(Box::pin(async move {
-        let note = |epoch| own.ask_within(READ_PIN_TIME, NoteReader { job, reader, epoch });
+        let mut note = NoteReader { job, reader, epoch: Some(epoch), term: 0 };
         loop {
-            let _ = note(Some(epoch)).await;
+            let term = own.ask_within(READ_PIN_TIME, note).await.unwrap_or(note.term);
+            // A leader whose term the note did not name may have ignored it.
+            let pause = if term > note.term { Duration::ZERO } else { READ_PIN_TIME / 2 };
+            note.term = term;
             tokio::select! {
                 biased;
                 _ = &mut finished => break,
-                () = own.runtime.sleep(READ_PIN_TIME / 2) => {}
+                () = own.runtime.sleep(pause) => {}
             }
         }
-        let _ = note(None).await;
+        let _ = own.ask_within(LONGEST_READER_PAUSE, NoteReader { epoch: None, ..note }).await;
         own.open_readers.fetch_sub(1, Ordering::Relaxed);
     }));
     finish

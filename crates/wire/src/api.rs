@@ -69,7 +69,7 @@ request_enum! {
         ListUsers -> (Vec<UserView>, Policy),
         ListEvents -> Vec<AuditEvent>,
         Guarded -> GuardedReply,
-        NoteReader -> (),
+        NoteReader -> Term,
         GetJobByKey -> Option<Box<JobView>>,
         GetNextJob -> JobId,
     }
@@ -294,6 +294,9 @@ pub struct NoteReader {
     pub reader: u64,
     /// The epoch that it is reading, or `None` if it has finished.
     pub epoch: Option<u32>,
+    /// The term that the last reply named, or 0. Only that term's leader takes the reader as a new one.
+    /// A later leader could not tell a delayed copy of the note from a reader that has just begun.
+    pub term: Term,
 }
 
 /// Asks for every user, and for the policy.

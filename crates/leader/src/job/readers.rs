@@ -41,13 +41,16 @@ impl Readers {
 impl Job {
     /// Notes that a client is reading an epoch on which it has a read pin, or that it has finished.
     pub fn note_reader(&mut self, cluster: &mut Cluster, note: NoteReader) {
-        let (NoteReader { reader, epoch, .. }, Readers { open, finished }) =
+        let (NoteReader { reader, epoch, term, .. }, Readers { open, finished }) =
             (note, &mut self.readers);
         if finished.contains(&reader) {
             return;
         }
         let was_open = open.remove(&reader).is_some();
-        if epoch.is_none() && was_open {
+        if epoch.is_some() && !was_open && term != cluster.term {
+            return;
+        }
+        if epoch.is_none() {
             finished.truncate(MAX_FINISHED_READERS - 1);
             finished.push_front(reader);
         }

@@ -151,7 +151,7 @@ impl RequestHandler<'_> {
             R::NoteReader(it) => it.answer(|it| {
                 let job = self.jobs.get_mut(it.job).ok_or_else(|| no_such_job(it.job))?;
                 job.note_reader(self.cluster, it);
-                Ok(())
+                Ok(self.cluster.term)
             }),
             R::ListUsers(it) => it.answer(|_| Ok(self.list_users())),
             R::ListEvents(it) => it.answer(|it| Ok(self.accounts.events(it.after))),

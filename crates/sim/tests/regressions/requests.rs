@@ -143,7 +143,9 @@ fn a_late_note_does_not_open_a_reader_that_has_finished() {
         let read = cluster.client.ask(GetModel { job, epoch: None }).await.unwrap().epoch;
         assert!(read < 8);
         for epoch in [Some(read), None, Some(read)] {
-            cluster.client.ask(NoteReader { job, reader: 1, epoch }).await.unwrap();
+            let note = NoteReader { job, reader: 1, epoch, term: 0 };
+            let term = cluster.client.ask(note).await.unwrap();
+            cluster.client.ask(NoteReader { term, ..note }).await.unwrap();
         }
         sleep(seconds(60)).await;
         cluster.query(ModelName { job, epoch: Some(read) }, Duration::ZERO).await.unwrap_err();
@@ -187,6 +189,47 @@ fn a_silent_reader_keeps_its_epoch_across_an_election_until_it_has_finished() {
         drop(cut);
         cluster.query(name, Duration::ZERO).await.unwrap();
         drop(model);
+        sleep(seconds(30)).await;
+        cluster.query(name, Duration::ZERO).await.unwrap_err();
+    });
+}
+
+#[test]
+fn a_late_copy_of_a_finished_readers_note_keeps_nothing_under_the_next_leader() {
+    on_many_seeds(|| async {
+        let plan = JobPlan { epochs: 8, ..JobPlan::default() };
+        let (cluster, job) = start_job(NodePlan::large(3), plan).await;
+        as_soon_as("an epoch is committed", async || counter(job) > 0).await;
+        let epoch = Some(query(&cluster, job).await.unwrap());
+        assert!(epoch < Some(8));
+        let mut note = NoteReader { job, reader: 1, epoch, term: 0 };
+        note.term = cluster.client.ask(note).await.unwrap();
+        for note in [note, NoteReader { epoch: None, ..note }] {
+            cluster.client.ask(note).await.unwrap();
+        }
+        let leader = cluster.leader().await;
+        cluster.crash(leader);
+        cluster.boot(leader);
+        assert!(cluster.client.ask(note).await.unwrap() > note.term);
+        sleep(seconds(30)).await;
+        cluster.query(ModelName { job, epoch }, Duration::ZERO).await.unwrap_err();
+    });
+}
+
+#[test]
+fn a_reader_that_finishes_during_an_outage_says_so_afterwards() {
+    on_many_seeds(|| async {
+        let plan = JobPlan { epochs: 8, ..JobPlan::default() };
+        let (cluster, job) = start_job(NodePlan::large(3), plan).await;
+        as_soon_as("an epoch is committed", async || counter(job) > 0).await;
+        let model = cluster.client.model(ModelName { job, epoch: None }).await.unwrap();
+        let name = ModelName { job, epoch: Some(model.provenance().epoch) };
+        assert!(name.epoch < Some(8));
+        sleep(seconds(1)).await;
+        let cut = network::cut(&[network::CLIENTS], &cluster.nodes());
+        drop(model);
+        sleep(seconds(60)).await;
+        drop(cut);
         sleep(seconds(30)).await;
         cluster.query(name, Duration::ZERO).await.unwrap_err();
     });
