@@ -16,3 +16,16 @@ disk would then win.
 
 **Cost.** A node that moves to another address after its machine was lost waits for three heartbeats, or for its lease if it
 led. After an election, either twin may be the first to join.
+
+## Two more cases
+
+**A twin with an empty disk made a job fail.** It took the name while the first node was paused. Every member was then up
+and none had the data, so it counted as gone. Now nothing is gone for good for ten failure timeouts after a process was
+refused for its name, or after a member changed its address. If a member's address changes just after such a refusal, that
+lasts for `--forget-after`, as for a node that is down. The job's `error` names the node. A job whose data is really gone
+fails that much later. The test is `an_object_is_not_given_up_while_a_second_node_of_its_holders_name_may_have_it`.
+
+**A twin with the same `--advertise` shut the first node out,** because it looked like a restart. Calls still reached the
+first. A node now calls its own address once before it joins, and stays out while another node answers there. Taking back a
+replaced process that calls again was considered, but the leader cannot tell which of the two has the address. The call
+costs one round trip at the start, or one heartbeat if it gets no answer. `a_second_node_of_one_name_is_refused` has this case too.

@@ -189,11 +189,11 @@ impl Cluster {
     }
 
     /// Whether the object has no copy, and none can still turn up, not even on a node that has been
-    /// down for so long that it is no longer a member. A copy with wrong bytes can, because nothing
+    /// down for so long that it is no longer a member, or on one whose name another has taken. A copy with wrong bytes can, because nothing
     /// tells a rotten file from a disk that misreads it for a while.
     pub fn is_gone_for_good(&self, object: &Object) -> bool {
         self.is_missing(object)
-            && self.members.absent().is_empty()
+            && !self.members.may_gain_a_disk()
             && self.replicas.set_aside().of(&object.digest).is_empty()
     }
 

@@ -346,7 +346,7 @@ impl Leader {
     }
 
     /// Refuses a node that this leader must not or cannot use.
-    fn check_hello(&self, hello: &Hello) -> Result<()> {
+    fn check_hello(&mut self, hello: &Hello) -> Result<()> {
         let (name, term) = (&hello.spec.peer.name, self.cluster.term);
         if hello.cluster.is_some_and(|cluster| cluster != self.record.id) {
             return Err(Error::bad_input(format!(

@@ -64,6 +64,8 @@ struct State {
     /// Whether etcd has been seen to hold no records of another format. Until then this node writes
     /// nothing to it, and joins no leader.
     has_checked_format: bool,
+    /// How many requests this process has been given for a leader of its own.
+    requests_for_own_leader: u64,
 }
 
 impl Follower {
@@ -155,6 +157,7 @@ impl Follower {
         caller: Caller,
         request: ClientRequest,
     ) -> Result<ClientResponse> {
+        self.state().requests_for_own_leader += 1;
         match self.driver.handle() {
             Some(handle) => handle.ask(caller, request).await,
             None => Err(self.why_no_leader().await),
@@ -190,6 +193,7 @@ impl Follower {
 
     /// Follows one leader after another, and never returns.
     pub async fn run(self: Arc<Self>) {
+        self.await_own_address().await;
         let (mut known, mut waiting_since) = (None, self.runtime.now());
         let (mut reported_term, mut logged_denial) = (0, None);
         loop {
@@ -262,6 +266,30 @@ impl Follower {
             }
             // The pause is random, so that a thousand nodes do not all ask etcd at once.
             self.sleep_at_random(0.1, 0.6).await;
+        }
+    }
+
+    /// Waits for as long as another node answers at this one's address, as it does for a cloned machine.
+    /// The leader would take this process for a restart of that one, and shut that one out.
+    async fn await_own_address(&self) {
+        let (address, mut is_taken) = (&self.spec.peer.address, false);
+        loop {
+            let before = self.state().requests_for_own_leader;
+            let request =
+                Ask { client_request: ListUsers.into(), passed_on_for: Some(Caller::Node) };
+            let call = self.peers.dialer().call(address, request);
+            let is_answered = self.runtime.within(self.timeouts.heartbeat(), call).await.is_ok();
+            // Some networks do not let a machine call its own public address.
+            if self.state().requests_for_own_leader > before || !(is_answered || is_taken) {
+                return;
+            }
+            if !std::mem::replace(&mut is_taken, true) {
+                tracing::error!(
+                    "another node answers at this one's address, {address}, so this one does not join; \
+                     give each its own --advertise and --name"
+                );
+            }
+            self.runtime.sleep(self.timeouts.failure_timeout).await;
         }
     }
 

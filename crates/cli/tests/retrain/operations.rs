@@ -172,10 +172,17 @@ fn a_second_node_of_one_name_is_refused() {
     let addresses = || Vec::from_iter(cluster.nodes().iter().map(|node| node["address"].clone()));
     let (before, mut twins) = (addresses(), Vec::new());
     // One of the two is the leader.
-    for node in 0..2 {
+    for (twin, (node, has_its_address)) in
+        [(0, false), (1, false), (0, true), (1, true)].into_iter().enumerate()
+    {
         let line = fs::read_to_string(format!("/proc/{}/cmdline", cluster.pid(node))).unwrap();
         let mut words = Vec::from_iter(line.split_terminator('\0').skip(1));
-        let (folder, log) = (format!("twin-{node}"), cluster.path(&format!("twin-{node}.log")));
+        let mut refusal = format!("two running nodes are called node-{node}");
+        if has_its_address {
+            words.extend(["--advertise", before[node].as_str().unwrap()]);
+            refusal = "another node answers at this one's address".to_owned();
+        }
+        let (folder, log) = (format!("twin-{twin}"), cluster.path(&format!("twin-{twin}.log")));
         for (option, value) in
             [("--dir", &*folder), ("--listen", "127.0.0.1:0"), ("--web", "127.0.0.1:0")]
         {
@@ -185,7 +192,7 @@ fn a_second_node_of_one_name_is_refused() {
         let twin = cluster.command("").args(words).stderr(fs::File::create(&log).unwrap()).spawn();
         twins.push(ByHand(twin.unwrap()));
         eventually(|| match fs::read_to_string(&log).unwrap() {
-            said if said.contains(&format!("two running nodes are called node-{node}")) => Ok(()),
+            said if said.contains(&refusal) => Ok(()),
             said => Err(said),
         });
     }

@@ -82,7 +82,7 @@ impl Validating {
         }
         let has_rotted = |it: &&Object| {
             cluster.is_missing(it)
-                && cluster.members.absent().is_empty()
+                && !cluster.members.may_gain_a_disk()
                 && cluster.replicas.is_lost_for(it, DELAYS_FOR_WRONG_BYTES)
         };
         let set_aside = cluster.replicas.set_aside();

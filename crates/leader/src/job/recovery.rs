@@ -120,7 +120,7 @@ impl Job {
     /// been put back since the last attempt, and no job may fail on the word of that one.
     fn give_files_a_last_chance(&mut self, cluster: &Cluster) {
         let mut objects = self.data.iter().flat_map(|data| data.objects());
-        if !cluster.members.are_all_up() || !cluster.members.absent().is_empty() {
+        if !cluster.members.are_all_up() || cluster.members.may_gain_a_disk() {
             self.reading_attempts.note_copies_may_return();
         } else if self.files().is_some()
             && objects.any(|object| cluster.is_gone_for_good(object))
@@ -221,10 +221,10 @@ impl Job {
             || self.scheduled_objects().any(|it| cluster.replicas.is_lost(it));
         let lacks_first_weights =
             first_epoch == Some(1) && self.committed_epochs.inherited.is_empty();
-        // The first commit waits for what is borrowed, unless no member has it.
+        // The first commit waits for what is borrowed, unless that can never return.
         let has_borrowed = self.borrowed_objects().next().is_some();
         let is_needed = |part, object| match part {
-            _ if has_borrowed && !cluster.is_missing(object) => true,
+            _ if has_borrowed && !cluster.is_gone_for_good(object) => true,
             Part::Catalogue | Part::Schedule | Part::ClassBlock { .. } => true,
             Part::Statistics => lacks_schedule,
             Part::ExampleBlock(_) => first_epoch.is_some(),
@@ -412,12 +412,18 @@ fn describe(cluster: &Cluster, Lost { part, object, .. }: &Lost, why: &str) -> S
     let digest = object.digest;
     let mut absent = cluster.members.absent().iter();
     let Some(node) = absent.next() else {
-        return match cluster.replicas.set_aside().nodes_with(&digest) {
-            Some(nodes) => format!(
+        let damaged_on = cluster.replicas.set_aside().nodes_with(&digest);
+        return match (damaged_on, cluster.members.namesake()) {
+            (None, Some(node)) => format!(
+                "{part} ({digest}) is on no node, unless on a second one that is called {node}. If two \
+                 nodes have that name, stop the one with the new disk. The object cannot be made \
+                 again{why}"
+            ),
+            (Some(nodes), _) => format!(
                 "every copy of {part} ({digest}) is damaged, on {nodes}. Check those disks, or \
                  cancel the job and submit it again. The object cannot be made again{why}"
             ),
-            None => format!(
+            (None, None) => format!(
                 "every copy of {part} ({digest}) is gone, and it cannot be made again{why}. Submit \
                  the job again with its files"
             ),

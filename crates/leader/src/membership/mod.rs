@@ -41,6 +41,8 @@ const ANNOUNCEMENT_INTERVAL_PER_SESSION: Duration = Duration::from_micros(100);
 const MAX_NAMED_NODES: usize = 3;
 /// The length of a quarantine, in failure timeouts.
 const QUARANTINE_TIMEOUTS: u32 = 10;
+/// After a sign of a second process with a member's name, it is expected for this many failure timeouts.
+const TIMEOUTS_FOR_A_NAMESAKE: u32 = 10;
 /// The leader's messages keep its machine busy once there are this many nodes for each core of it.
 const NODES_PER_CORE_OF_A_BUSY_LEADER: usize = 32;
 /// With this many nodes, the leader's state needs the memory that its own node's tasks would use.
@@ -62,6 +64,8 @@ pub(crate) struct Membership {
     /// The nodes that stopped being members only because time passed, while something was missing
     /// that they may have. Nobody has said that their disks are gone.
     absent: BTreeSet<NodeName>,
+    /// For each name that a second process may have, the time until which that is expected to call.
+    namesakes: BTreeMap<NodeName, Duration>,
     sessions: BTreeMap<SessionId, NodeName>,
     /// The members that are up, ordered by the hashes of their names.
     hash_ring: Vec<NodeName>,
@@ -100,6 +104,7 @@ impl Membership {
             now,
             members: BTreeMap::new(),
             absent: BTreeSet::new(),
+            namesakes: BTreeMap::new(),
             sessions: BTreeMap::new(),
             hash_ring: Vec::new(),
             announced_suspects: BTreeSet::new(),
@@ -141,6 +146,22 @@ impl Membership {
 
     pub fn set_absent(&mut self, nodes: BTreeSet<NodeName>) {
         self.absent = nodes;
+    }
+
+    /// The name of a member that may not be the only running process of that name, if there is one.
+    /// The other process has another disk, so it may have copies which no member has.
+    pub fn namesake(&self) -> Option<&NodeName> {
+        self.namesakes.iter().find(|(_, until)| self.now < **until).map(|(name, _)| name)
+    }
+
+    /// Whether a disk that belongs to no member may yet come back.
+    pub fn may_gain_a_disk(&self) -> bool {
+        !self.absent.is_empty() || self.namesake().is_some()
+    }
+
+    fn expect_namesake(&mut self, name: &NodeName, time: Duration) {
+        let until = self.namesakes.entry(name.clone()).or_default();
+        *until = (*until).max(self.now + time);
     }
 
     /// Every member, up or down, in the order of their names.
@@ -246,7 +267,7 @@ impl Membership {
     /// A node that has restarted replaces its former session at once, if it has the same address. If
     /// the replaced process then calls again, it was no former one. From another address, a node must
     /// wait until the session has ended or missed its heartbeats.
-    pub fn check_name_is_free(&self, spec: &NodeSpec) -> Result<()> {
+    pub fn check_name_is_free(&mut self, spec: &NodeSpec) -> Result<()> {
         let Peer { name, address } = &spec.peer;
         let member = self.get(name).filter(|it| it.session.is_some() && !it.is_suspected());
         let is_taken = match self.leader_incarnation.filter(|_| *name == self.leader) {
@@ -260,10 +281,12 @@ impl Membership {
             return Ok(());
         }
         let other = member.map_or("the leader's address", |it| &it.spec.peer.address);
-        Err(Error::denied(format!(
+        let error = Error::denied(format!(
             "two running nodes are called {name}, one at {other} and this one at {address}; give \
              each its own --name"
-        )))
+        ));
+        self.expect_namesake(name, TIMEOUTS_FOR_A_NAMESAKE * self.timeouts.failure_timeout);
+        Err(error)
     }
 
     /// Notes that a node's new session has replaced that of this incarnation.
@@ -275,6 +298,14 @@ impl Membership {
     /// `slice` is what the node says it has in memory.
     pub fn join(&mut self, session: SessionId, spec: NodeSpec, slice: Option<(Digest, BlockRun)>) {
         let name = spec.peer.name.clone();
+        if self.get(&name).is_some_and(|it| it.spec.peer.address != spec.peer.address) {
+            // If two processes were running at once, the former is waited for like a node that is down.
+            let time = match self.namesakes.get(&name).is_some_and(|until| self.now < *until) {
+                true => self.timeouts.forget,
+                false => TIMEOUTS_FOR_A_NAMESAKE * self.timeouts.failure_timeout,
+            };
+            self.expect_namesake(&name, time);
+        }
         let member = Member { session: Some(session), slice, ..Member::new(spec, self.now) };
         self.members.insert(name.clone(), member);
         self.sessions.insert(session, name);
@@ -323,6 +354,7 @@ impl Membership {
                 "{node} is up, so it cannot be forgotten; stop it first"
             )));
         }
+        self.namesakes.remove(node);
         Ok(self.members.remove(node).is_some())
     }
 

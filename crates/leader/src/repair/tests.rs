@@ -117,6 +117,31 @@ fn an_object_is_not_given_up_while_a_copy_of_it_is_being_made() {
     assert!(cluster.is_gone_for_good(&object()));
 }
 
+/// The first node has the only copy. A clone with its name and an empty disk takes its place.
+#[test]
+fn an_object_is_not_given_up_while_a_second_node_of_its_holders_name_may_have_it() {
+    let Timeouts { failure_timeout, forget, .. } = Timeouts::default();
+    let mut clone = NodeSpec { incarnation: 99, ..spec(0) };
+    clone.peer.address = "elsewhere.example:7470".into();
+    for (was_refused, wait) in [(false, 10 * failure_timeout), (true, forget)] {
+        let mut bench = Bench::new((0..2).map(spec), &[0]);
+        let Cluster { members, replicas, .. } = &mut bench.cluster;
+        assert!(!was_refused || members.check_name_is_free(&clone).is_err());
+        members.leave(0);
+        replicas.forget(&node(0));
+        members.join(7, clone.clone(), None);
+        members.mark_up(&node(0));
+        bench.review(TWO);
+        let cluster = &mut bench.cluster;
+        cluster.set_time(wait - failure_timeout);
+        assert!(cluster.is_missing(&object()) && !cluster.is_gone_for_good(&object()));
+        cluster.set_time(wait);
+        assert!(cluster.is_gone_for_good(&object()));
+        cluster.members.check_name_is_free(&spec(0)).unwrap_err();
+        assert!(!cluster.is_gone_for_good(&object()), "the first node is calling");
+    }
+}
+
 #[test]
 fn a_copy_that_no_job_wants_is_kept_only_while_its_task_pins_it() {
     let mut bench = Bench::new([spec(0)], &[]);
