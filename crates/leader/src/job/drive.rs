@@ -183,7 +183,7 @@ impl Job {
         let planned_epochs = self.planned_epochs();
         let may_commit = self.borrowed_objects().all(|object| {
             cluster.replicas.is_saved(object, self.submission.replicas)
-                || cluster.is_missing(object)
+                || cluster.is_gone_for_good(object)
         });
         let Some(Laps { training, .. }) = self.work.laps_mut() else { return Ok(()) };
         if let Some((then, age)) = self.epoch_age.take() {
@@ -312,10 +312,13 @@ impl Job {
         Some((&mut self.work.laps_mut()?.training, &self.committed_epochs))
     }
 
-    /// Why it could not run a lap however many nodes it had, if it could not.
+    /// Why it could not run a lap, or not commit its first epoch, however many nodes it had.
     pub fn missing_input(&self, cluster: &Cluster) -> Option<String> {
         let Laps { training, inheriting } = self.work.laps()?;
         let inheriting = inheriting.as_ref().filter(|_| self.committed_epochs.inherited.is_empty());
+        if self.loss.lacks_an_input() && self.borrowed_objects().next().is_some() {
+            return Some("a good copy of the input that its error names".to_owned());
+        }
         inheriting.map(Inheriting::waiting_for).or_else(|| {
             let why = match &self.work.rebuilding.data {
                 Some(_) if cluster.members.are_all_up() => {

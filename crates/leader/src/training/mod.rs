@@ -326,10 +326,30 @@ impl Training {
         {
             self.placement.remove(&suspect, &why);
         }
+        failure.input.into_iter().for_each(|input| self.note_not_cached(cluster, node, input));
         if cluster.members.is_up(node) {
             self.backoff_until = cluster.now + cluster.timeouts.heartbeat() / 8;
         }
         self.last_fault = Some(why);
+    }
+
+    /// Stops counting on caches for an example block that `loader` could get from nowhere. A node keeps
+    /// a slice that it no longer holds only until it needs the memory, and does not report that. The
+    /// other nodes may only have been out of reach, so they still count while a stored copy may return.
+    fn note_not_cached(&self, cluster: &mut Cluster, loader: &NodeName, input: Digest) {
+        for (block, object) in (0..).zip(&self.data.example_blocks) {
+            if object.digest != input || cluster.replicas.has(object) {
+                continue;
+            }
+            let is_missing = cluster.is_missing(object);
+            let cached = cluster.members.iter().filter(|member| {
+                member.slice_of(self.schedule).is_some_and(|run| run.contains(block))
+                    && (member.name() == loader || (is_missing && !self.holds(member.name())))
+            });
+            for node in Vec::from_iter(cached.map(|member| member.name().clone())) {
+                cluster.members.set_slice(&node, self.schedule, None);
+            }
+        }
     }
 
     /// Checks that rebuilt class blocks are the ones that were committed. Those of an epoch whose list

@@ -125,7 +125,8 @@ impl JobRecords {
         let has_no_good_copy =
             |object: &Object| disk::saved_copies(object.digest).iter().all(|copy| copy.damaged);
         let mut needed = self.irreplaceable_inputs();
-        if let Some(data) = &self.data {
+        let awaits_copies = self.has_borrowed_data && self.progress.committed_epoch == 0;
+        if let Some(data) = self.data.as_ref().filter(|_| !awaits_copies) {
             let lacks_schedule = self.schedule.as_ref().is_none_or(has_no_good_copy);
             needed.retain(|it| lacks_schedule || ![data.stats, data.order].contains(it));
             needed.retain(|it| !self.parent.is_empty() || !data.catalogue.contains(it));

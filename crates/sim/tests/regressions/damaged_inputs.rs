@@ -4,10 +4,10 @@
 use std::rc::Rc;
 
 use rotamax_sim::{TinyJob, count_of};
-use rotamax_wire::{JobState, JobView, Priority};
+use rotamax_wire::{JobState, JobView, Priority, Source};
 
 use crate::{
-    capacity::{least_nodes, with_disks},
+    capacity::{assert_refused, least_nodes, with_disks},
     *,
 };
 
@@ -52,6 +52,29 @@ fn a_job_with_a_damaged_input_says_what_is_lost_and_what_to_do() {
         };
         simulate(seed, test).assert_clean();
     }
+}
+
+/// The leader remembers that the nodes have held the first job's slices, which suit the last job too.
+/// But reading the files of a job that is then refused has pushed them out of the nodes' memory.
+#[test]
+fn a_job_stops_trying_to_load_a_damaged_block_from_caches_that_have_lost_it() {
+    on_many_seeds(|| async {
+        let plan = JobPlan::default();
+        let (cluster, first) = start_job(nodes_for_slices(2, &plan, 2), plan.clone()).await;
+        cluster.settle().await;
+        for block in records(first).unwrap().data.unwrap().example_blocks {
+            damage_every_copy(block.digest);
+        }
+        let large = JobPlan { data_seed: 1, rows: 400, parts: 8, ..plan.clone() }.prepare();
+        assert_refused(&cluster, cluster.submit(&large).await.unwrap()).await;
+        let source = Some(Source::SameAs(first));
+        let job = cluster.submit_with(&plan.prepare(), source, None).await.unwrap();
+        sleep(seconds(60)).await;
+        let view = cluster.status(job).await.unwrap();
+        assert_eq!(view.state, JobState::Stalled, "{:?}", view.waiting_for);
+        assert!(!view.waiting_for.unwrap().contains("another try"));
+        cluster.settle().await;
+    });
 }
 
 /// Each job needs both nodes' memory. The disks can keep both jobs, but have working space for one.
@@ -168,4 +191,37 @@ fn a_job_whose_catalogue_is_damaged_trains_to_its_end() {
         assert_eq!(counter(job), 100);
     };
     simulate(0, test).assert_clean();
+}
+
+/// The checker counts the copies at the first commit. The job could train without its catalogue.
+#[test]
+fn borrowed_data_whose_copies_only_seem_damaged_gets_its_third_copy_before_the_first_commit() {
+    for seed in 0..8 {
+        let test = async move {
+            let (cluster, first) = finished_job(3).await;
+            let catalogue = records(first).unwrap().data.unwrap().catalogue[0].digest;
+            let holders = Vec::from_iter(disk::saved_copies(catalogue).iter().map(|it| it.node));
+            let sound_disk = disk::image(holders[0]);
+            damage_every_copy(catalogue);
+            let plan = JobPlan { seed: 1, replicas: 3, ..JobPlan::default() };
+            let plan = JobPlan { replicas_per_slice: Some(3), ..plan }.prepare();
+            let job = cluster.submit_with(&plan, Some(Source::SameAs(first)), None).await.unwrap();
+            sleep(seconds(60)).await;
+            let view = cluster.status(job).await.unwrap();
+            assert_eq!((view.state, view.committed_epoch), (JobState::Stalled, 0));
+            assert!(view.error.unwrap().message.contains("every copy of the catalogue"));
+
+            let next = JobPlan { data_seed: 1, ..JobPlan::default() }.prepare();
+            let next = cluster.submit(&next).await.unwrap();
+            eventually("the next job ends", async || counter(next) == 3).await;
+            if seed % 2 == 0 {
+                cluster.crash(holders[0]);
+                disk::put_back(holders[0], &sound_disk, catalogue);
+                cluster.boot(holders[0]);
+                assert_finishes(&cluster, job).await;
+            }
+            cluster.settle().await;
+        };
+        simulate(seed, test).assert_clean();
+    }
 }
