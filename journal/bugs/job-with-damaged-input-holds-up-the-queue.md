@@ -14,6 +14,9 @@ The simulator's user now cancels only a job that is stalled, says so, and lacks 
 every other job has ended. A damaged catalogue no longer excuses a job from finishing. One case is new: a warm start is
 cancelled too if it [waits for such a parent](warm-start-waits-silently-for-a-stuck-parent.md), and says so.
 
+That found two more bugs. One is [a load that was tried for ever](job-loads-for-ever-from-an-empty-cache.md). In the other, a
+job had one input damaged and another gone for good. It named only the first, and waited. It now fails, and names the second.
+
 **Tests.** Those in `crates/sim/tests/regressions/damaged_inputs.rs`.
 
 **Cost.** The stalled job still keeps the disk that is reserved for its data and its model, because it was promised that it

@@ -368,14 +368,16 @@ impl Job {
         };
         let missing = lost.iter().filter(|it| cluster.is_missing(&it.object));
         let beyond_help = missing.filter_map(|it| Some((it, obstacle(it)?)));
-        let worst = beyond_help.min_by_key(|(it, _)| (!it.is_needed, it.part.is_computed()));
+        let is_gone = |Lost { object, .. }: &Lost| {
+            cluster.is_gone_for_good(object) && !rebuilds.held_up.contains_key(&object.digest)
+        };
+        let worst =
+            beyond_help.min_by_key(|(it, _)| (!it.is_needed, it.part.is_computed(), !is_gone(it)));
         let awaited = lost.iter().find(|it| it.is_needed);
         match (worst, awaited) {
             (Some((lost, why)), _) if lost.is_needed => {
                 let error = Error::not_found(printable(&describe(cluster, lost, &why)));
-                let is_gone = cluster.is_gone_for_good(&lost.object)
-                    && !rebuilds.held_up.contains_key(&lost.object.digest);
-                match (lost.part.is_computed(), is_gone) {
+                match (lost.part.is_computed(), is_gone(lost)) {
                     (true, _) => Loss::NotRebuilt(error),
                     (false, true) => Loss::Gone(error),
                     (false, false) => Loss::MayReturn(error),

@@ -225,3 +225,27 @@ fn borrowed_data_whose_copies_only_seem_damaged_gets_its_third_copy_before_the_f
         simulate(seed, test).assert_clean();
     }
 }
+
+/// The catalogue may read well again, but that would not bring the example block back.
+#[test]
+fn a_job_with_a_damaged_input_fails_if_another_is_gone_for_good() {
+    on_many_seeds(|| async {
+        let plan = JobPlan { epochs: 12, ..JobPlan::default() };
+        let (cluster, job) = start_job(NodePlan::large(2), plan).await;
+        first_commit(job).await;
+        let catalogue = records(job).unwrap().data.unwrap().catalogue[0].digest;
+        let old_disk = disk::image(0);
+        (0..2).for_each(|node| cluster.crash(node));
+        (0..2).for_each(|node| disk::replace(node, disk::Image::default()));
+        disk::put_back(0, &old_disk, catalogue);
+        damage_every_copy(catalogue);
+        cluster.boot(0);
+        eventually("the damage is found", async || count_of("recovered: damaged copies found") > 0)
+            .await;
+        cluster.boot(1);
+        sleep(seconds(60)).await;
+        let view = cluster.status(job).await.unwrap();
+        assert_eq!(view.state, JobState::Failed, "{view:?}");
+        assert!(view.error.unwrap().message.contains("is gone"));
+    });
+}

@@ -240,10 +240,13 @@ fn a_half_written_epoch_is_dropped_if_a_rebuild_needs_its_disk() {
     needs_remedy("recovered: full disks, by starting over", || async {
         let (cluster, job) = start_tightly(&snug_job(0), 2, 0).await;
         as_soon_as("epoch 3 is committed", async || counter(job) >= 3).await;
-        let is_half_written = async || cluster.status(job).await.unwrap().laps_done >= 180;
-        as_soon_as("epoch 4 is half written", is_half_written).await;
+        // Writes must stop before its normalizers are saved, or it could still be committed. Its other
+        // laps run meanwhile, and are saved before the rebuild begins.
+        let has_begun = async || cluster.status(job).await.unwrap().laps_done > 0;
+        as_soon_as("epoch 4 has saved a class block", has_begun).await;
         lose_normalizers_together(&cluster, &[(job, 2), (job, 3)], 1).await;
         assert_finishes(&cluster, job).await;
+        assert!(count_of("recovered: full disks, by starting over") > 0);
         cluster.settle().await;
     });
 }
