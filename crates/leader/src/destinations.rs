@@ -72,6 +72,7 @@ pub(crate) fn candidates<'a>(
     let home_zone = members.get(near).and_then(|member| member.spec.zone.as_ref());
     let is_healthy = |member: &&Member| {
         has_ample_space(member, bytes)
+            && member.spare_copies() > 0
             && !members.is_quarantined(member)
             && (member.name() == near || !member.has_slow_link)
     };
@@ -93,11 +94,11 @@ pub(crate) fn candidates<'a>(
 }
 
 /// The nodes that are up, emptiest first. But the quarantined ones come after the others, and those
-/// that lack `bytes` come last of all.
+/// that lack `bytes`, or the memory to list more copies, come last of all.
 fn by_free_space(members: &Membership, bytes: u64) -> Vec<&Member> {
     let mut nodes = Vec::from_iter(members.up());
     nodes.sort_by_key(|it| {
-        let lacks_space = it.free_disk_bytes() <= bytes;
+        let lacks_space = it.free_disk_bytes() <= bytes || it.spare_copies() == 0;
         (lacks_space, members.is_quarantined(it), Reverse(it.expected_free_bytes()))
     });
     nodes

@@ -53,6 +53,7 @@ mod write_log;
 use std::{collections::BTreeMap, time::Duration};
 
 use rotamax_base::{Caller, Error, Result};
+use rotamax_planner::Metadata;
 use rotamax_wire::{
     ClientRequest, Command, Defect, Hello, NodeName, Report, Term, Timeouts, Welcome,
     record::{ClusterRecord, Key, StoredRecord},
@@ -77,6 +78,9 @@ pub use self::{
 /// Reviews are spaced at least this far apart for each desired object, which bounds their share of
 /// the leader's time.
 const REVIEW_INTERVAL_PER_OBJECT: Duration = Duration::from_micros(20);
+
+/// The audit log grows by less than this between two reviews.
+const UNREVIEWED_LOG_BYTES: u64 = 1 << 20;
 
 /// What the caller needs in order to decide whether a leader that has lost touch with some of the
 /// nodes should resign.
@@ -169,6 +173,11 @@ impl Leader {
 
     /// Tells a new leader the `--memory` of its node.
     pub fn set_memory(&mut self, bytes: u64) {
+        // The last leader may have ended between a flood of events and its next review.
+        self.cluster.other_metadata = self
+            .accounts
+            .metadata()
+            .without(Metadata::of_records(UNREVIEWED_LOG_BYTES, UNREVIEWED_LOG_BYTES));
         let totals = self.set_overhead();
         self.memory.set_bytes(bytes, &self.cluster, totals);
     }
@@ -312,20 +321,31 @@ impl Leader {
             self.sweep.advance(&mut self.cluster);
             let totals = self.set_overhead();
             self.memory.review(&mut self.cluster, totals);
-            self.jobs.hold_up_all("a leader with more memory, or for old jobs to be deleted");
+            let awaited = self.memory.awaited(&self.cluster);
+            self.jobs.hold_up_all(&awaited.expect("it leads overfull"));
         }
         if review_is_due {
             if self.cluster.members.is_settled() {
                 let kept = || self.jobs.iter().flat_map(Job::kept_objects);
                 self.sweep.review(&mut self.cluster, kept);
+                self.jobs.find_stalled(&mut self.cluster);
             }
             self.next_review = self.cluster.now + self.cluster.timeouts.heartbeat() / 2;
         }
     }
 
     fn set_overhead(&mut self) -> MetadataTotals {
-        self.cluster.other_metadata = self.accounts.metadata();
-        self.jobs.set_overhead(&mut self.cluster)
+        let Self { cluster, jobs, accounts, .. } = self;
+        let before = cluster.other_metadata;
+        // Nobody can delete events, so the log stops growing before it takes an admitted job's memory.
+        if accounts.metadata().without(before) != Metadata::default() {
+            let totals = jobs.metadata(cluster);
+            while jobs.crowded_out(cluster, totals, [before, accounts.metadata()]).is_some()
+                && accounts.drop_some_events(&mut cluster.log)
+            {}
+        }
+        cluster.other_metadata = accounts.metadata();
+        jobs.set_overhead(cluster)
     }
 
     fn request_handler(&mut self) -> RequestHandler<'_> {

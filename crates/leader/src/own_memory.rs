@@ -8,14 +8,19 @@
 //! of the metadata, and so runs no job and removes no file. It still repairs, a few objects at a time.
 //! It also lists and deletes jobs, and resigns when the rest fits.
 
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
 use rotamax_base::{ByteSize, Error, Result};
-use rotamax_planner::Metadata;
-use rotamax_wire::record::{Key, LeaderMemory};
+use rotamax_planner::{Metadata, Overhead};
+use rotamax_wire::{
+    JobId, NodeName,
+    record::{Key, LeaderMemory},
+};
 
 use crate::{
     cluster::Cluster,
+    job::Job,
+    membership::Member,
     queue::{JobQueue, MetadataTotals},
 };
 
@@ -41,20 +46,25 @@ pub(crate) struct OwnMemory {
     needed_bytes: Option<u64>,
     resignation: Option<(Resignation, Duration)>,
     spare_copies: u64,
+    /// The totals at the last review.
+    totals: MetadataTotals,
+    /// An overhead that has been found since then to leave every admitted job its memory.
+    harmless: Cell<Overhead>,
 }
 
 impl OwnMemory {
     /// `recorded` is what etcd has. The node is taken to be large enough for anything.
     pub fn new(recorded: LeaderMemory) -> Self {
         let (bytes, spare_copies) = (u64::MAX / 2, u64::MAX);
-        Self { bytes, recorded, needed_bytes: None, resignation: None, spare_copies }
+        let (needed_bytes, resignation, totals, harmless) = Default::default();
+        Self { bytes, recorded, needed_bytes, resignation, spare_copies, totals, harmless }
     }
 
     /// Sets the node's memory, which decides whether this term is led overfull.
     pub fn set_bytes(&mut self, bytes: u64, cluster: &Cluster, totals: MetadataTotals) {
         self.bytes = bytes;
         self.needed_bytes = self.lack(cluster, totals);
-        if let Some(error) = self.refusal() {
+        if let Some(error) = self.refusal(cluster) {
             tracing::error!("{error}");
         }
     }
@@ -65,22 +75,57 @@ impl OwnMemory {
         Some(held.least_leader_memory_bytes(cluster.members.len())).filter(|&it| it > self.bytes)
     }
 
+    /// The memory of this node.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
     pub fn is_overfull(&self) -> bool {
         self.needed_bytes.is_some()
     }
 
-    /// If it leads overfull, the error for whatever it cannot do.
-    pub fn refusal(&self) -> Option<Error> {
-        // Enough jobs have been deleted, and the next term is about to begin.
+    /// If it leads overfull, what the jobs are waiting for.
+    pub fn awaited(&self, cluster: &Cluster) -> Option<String> {
+        let needed_bytes = self.needed_bytes?;
+        let [needed, bytes] = [needed_bytes, self.bytes].map(ByteSize);
+        let leader = format!(
+            "a leader with {needed} of memory for the jobs' records and lists of copies, where {} has \
+             {bytes}",
+            cluster.members.leader()
+        );
+        let larger = Vec::from_iter(Self::larger_members(cluster, needed_bytes));
+        Some(match larger[..] {
+            [] => format!("{leader}. Give a node more --memory, or delete some jobs"),
+            [first, ..] => format!(
+                "{leader}. {first}{} could lead, and the cluster goes on by itself once it hears from \
+                 one of them. Failing that, give a node more --memory, or delete some jobs",
+                if larger.len() > 1 {
+                    format!(" and {} more", larger.len() - 1)
+                } else {
+                    String::new()
+                }
+            ),
+        })
+    }
+
+    /// The other members that have this much memory, whether they are up or down.
+    fn larger_members(cluster: &Cluster, bytes: u64) -> impl Iterator<Item = &NodeName> {
+        let large = cluster.members.iter().filter(move |it| it.spec.memory_bytes >= bytes);
+        large.map(Member::name).filter(|name| *name != cluster.members.leader())
+    }
+
+    /// If it leads overfull, the error for whatever it cannot do. That is a lack of capacity only if
+    /// no member could lead in its place.
+    pub fn refusal(&self, cluster: &Cluster) -> Option<Error> {
+        // The next term is about to begin.
         if self.is_overfull() && self.resignation.is_some() {
             return Some(Error::unavailable("the leader is about to resign; try again shortly"));
         }
-        let [needed, bytes] = [self.needed_bytes?, self.bytes].map(ByteSize);
-        Some(Error::no_capacity(format!(
-            "the jobs' records and lists of copies need a leader with {needed} of memory, and this \
-             one has {bytes}. No job can run or be read until you delete some jobs, or give the \
-             nodes more --memory"
-        )))
+        let why = format!("no job can run or be read until there is {}", self.awaited(cluster)?);
+        Some(match Self::larger_members(cluster, self.needed_bytes?).next() {
+            Some(_) => Error::unavailable(why),
+            None => Error::no_capacity(why),
+        })
     }
 
     /// How many copies the unfinished uploads may have, as of the last review.
@@ -88,16 +133,60 @@ impl OwnMemory {
         self.spare_copies
     }
 
-    /// Fails if the old epochs that clients are reading have taken all the spare memory.
-    pub fn check_room_to_pin(&self, cluster: &Cluster, jobs: &JobQueue) -> Result<()> {
+    /// Fails if one more copy of this user's uploads would take memory that an admitted job needs. The
+    /// caller must then not renew the upload, so that it cannot hold that memory for long.
+    pub fn check_room_to_upload(
+        &self,
+        cluster: &Cluster,
+        jobs: &JobQueue,
+        user: &str,
+    ) -> Result<()> {
+        let uploads = cluster.replicas.uploads();
+        if !uploads.has_many_copies(user) {
+            return Ok(());
+        }
+        let read = jobs.iter().map(Job::pinned_metadata).sum::<Metadata>();
+        match self.crowded_out(cluster, jobs, read + uploads.metadata(1)) {
+            None => Ok(()),
+            Some(job) => Err(Error::no_capacity(format!(
+                "the unfinished uploads have {} copies of files, and a list of more would take memory \
+                 that job {job} needs. Join small files, or wait until that job has ended",
+                uploads.copies()
+            ))),
+        }
+    }
+
+    /// Fails if one more old epoch, which has this `metadata`, cannot be kept for a client to read.
+    pub fn check_room_to_pin(
+        &self,
+        cluster: &Cluster,
+        jobs: &JobQueue,
+        metadata: Metadata,
+    ) -> Result<()> {
         let totals = jobs.metadata(cluster);
-        match (totals.now + totals.pinned).fits_leader(self.bytes, cluster.members.len()) {
+        let fits = (totals.now + totals.pinned).fits_leader(self.bytes, cluster.members.len());
+        match fits && self.crowded_out(cluster, jobs, totals.pinned + metadata).is_none() {
             true => Ok(()),
             false => Err(Error::unavailable(
                 "clients are reading as many old epochs as the leader has memory for; try again \
                  shortly",
             )),
         }
+    }
+
+    /// Returns an admitted job that would not fit in the nodes' memory beside this much that is pinned.
+    fn crowded_out(&self, cluster: &Cluster, jobs: &JobQueue, pinned: Metadata) -> Option<JobId> {
+        let MetadataTotals { now, other, .. } = self.totals;
+        // Judging every job is slow, and the overhead rises only in steps.
+        let overhead = (now + pinned).overhead(cluster.members.len());
+        if overhead == self.harmless.get() {
+            return None;
+        }
+        let job = jobs.crowded_out(cluster, self.totals, [other, other + pinned]);
+        if job.is_none() {
+            self.harmless.set(overhead);
+        }
+        job
     }
 
     /// Whether the objects that are listed have taken all the memory, whether or not jobs want them.
@@ -109,6 +198,7 @@ impl OwnMemory {
     /// Keeps the record for the next leader up to date, and decides whether to resign.
     pub fn review(&mut self, cluster: &mut Cluster, totals: MetadataTotals) {
         let nodes = Vec::from_iter(cluster.members.iter().map(|member| &member.spec));
+        (self.totals, self.harmless) = (totals, Cell::default());
         self.spare_copies = totals.now.spare_copies(&nodes);
         let leading_bytes = totals.now.least_leader_memory_bytes(cluster.members.len());
         let stored = if leading_bytes > 0 { totals.stored } else { Metadata::default() };

@@ -170,10 +170,19 @@ fn tell_and_record(
     events: impl IntoIterator<Item = Event>,
     etcd: &mut BTreeMap<Key, Vec<u8>>,
 ) -> Option<Result<ClientResponse>> {
-    events.into_iter().for_each(|event| leader.handle(Duration::ZERO, event));
+    tell_at(Duration::ZERO, leader, events, etcd)
+}
+
+fn tell_at(
+    now: Duration,
+    leader: &mut Leader,
+    events: impl IntoIterator<Item = Event>,
+    etcd: &mut BTreeMap<Key, Vec<u8>>,
+) -> Option<Result<ClientResponse>> {
+    events.into_iter().for_each(|event| leader.handle(now, event));
     let (mut last, mut is_writing) = (None, true);
     while std::mem::take(&mut is_writing) {
-        for action in leader.advance(Duration::ZERO) {
+        for action in leader.advance(now) {
             match action {
                 Action::Transact { writes, .. } => {
                     let bytes: usize = writes.iter().flat_map(|it| &it.1).map(Vec::len).sum();
@@ -184,13 +193,13 @@ fn tell_and_record(
                             None => etcd.remove(&key),
                         };
                     }
-                    leader.handle(Duration::ZERO, Event::Confirmed);
+                    leader.handle(now, Event::Confirmed);
                     is_writing = true;
                 }
                 Action::Command(session, Command::Start(token, _, task)) => {
                     if let Some(outcome) = read_schedule(&task) {
                         let report = Report::Finished(token, Ok(outcome));
-                        leader.handle(Duration::ZERO, Event::Reported(session, report));
+                        leader.handle(now, Event::Reported(session, report));
                         is_writing = true;
                     }
                 }
@@ -755,5 +764,85 @@ fn a_flood_of_long_events_is_counted_and_never_leaves_a_small_leader_overfull() 
         tell(&mut successor, []);
         ask(&mut successor, GetModel { job: 1, epoch: None }).unwrap();
         assert!((least_overhead..=most_overhead).contains(&(successor.overhead_bytes() >> 20)));
+    }
+}
+
+#[test]
+fn a_cluster_that_has_lost_its_large_nodes_waits_for_them_and_refuses_no_job() {
+    let mut etcd = records_of_a_wide_model(25, true);
+    etcd.extend([record(JobKey::Submission, &Submission { keep_epochs: true, ..submission(26) })]);
+    let [Event::Joined(_, large), ..] = joining(2) else { unreachable!() };
+    etcd.insert(Key::Node("node-2".into()), serde_json::to_vec(&large.spec).unwrap());
+    let mut leader = leader_with_memory(&etcd, 96 << 20, true);
+    run_for(&mut leader, 0..60, &mut etcd);
+
+    let now = Duration::from_secs(60);
+    let mut answer = |request| tell_at(now, &mut leader, [request], &mut etcd).unwrap();
+    for request in
+        [asked(GetModel { job: 1, epoch: None }), submit(Submission { key: 9, ..submission(1) })]
+    {
+        let error = answer(request).unwrap_err();
+        assert!(
+            error.kind == ErrorKind::Unavailable && error.message.contains("node-2"),
+            "{error}"
+        );
+    }
+    let job = GetJob::unwrap(answer(asked(GetJob { job: 1 })).unwrap()).unwrap();
+    assert_eq!(job.state, rotamax_wire::JobState::Stalled);
+    assert!(job.waiting_for.as_ref().unwrap().contains("node-2 could lead"), "{job:?}");
+    let view = GetCluster::unwrap(answer(asked(GetCluster)).unwrap()).unwrap();
+    assert_eq!(view.waiting_for, job.waiting_for);
+
+    joining(2).into_iter().for_each(|event| leader.handle(now, event));
+    leader.advance(now);
+    leader.advance(now + Duration::from_secs(1));
+    assert_eq!(leader.resignation(), Some(Resignation::ToALargerNode));
+}
+
+/// Lets a second pass, with `requests` as its first events. Returns what job 1 is then waiting for.
+fn awaited_after(
+    leader: &mut Leader,
+    second: u64,
+    requests: impl IntoIterator<Item = Event>,
+    etcd: &mut BTreeMap<Key, Vec<u8>>,
+) -> Option<String> {
+    let now = Duration::from_secs(second);
+    let beats = [0, 1].map(|node| Event::Reported(node, Report::Heartbeat(Default::default())));
+    tell_at(now, leader, beats.into_iter().chain(requests), etcd);
+    let view = tell_at(now, leader, [asked(GetJob { job: 1 })], etcd).unwrap().unwrap();
+    GetJob::unwrap(view).unwrap().waiting_for
+}
+
+#[test]
+fn neither_events_nor_uploads_take_the_memory_of_an_admitted_job() {
+    let (mut etcd, name) = (records(1, 4), Some("😀".repeat(100)));
+    etcd.extend([record(JobKey::Submission, &Submission { name, ..submission(2) })]);
+    let runs = |bytes: &u64| {
+        let mut leader = leader_with_memory(&etcd, *bytes, true);
+        awaited_after(&mut leader, 0, [], &mut etcd.clone()).is_none()
+    };
+    let least_bytes = (32..100).map(|it| it << 20).find(runs).unwrap();
+    assert!(least_bytes > 32 << 20);
+    let floods: [fn(u64) -> Event; 2] = [
+        |count| asked(KeepJob { job: 1, kept: count % 2 == 0 }),
+        |_| asked(ChargeUpload { upload: 1, bytes: 0 }),
+    ];
+    for flood in floods {
+        let (mut leader, mut etcd) = (leader_with_memory(&etcd, least_bytes, true), etcd.clone());
+        for second in 0..50 {
+            let awaited = awaited_after(&mut leader, second, (0..400).map(flood), &mut etcd);
+            assert_eq!(awaited, None, "after {second} s");
+        }
+        let mut successor = leader_with_memory(&etcd, least_bytes, true);
+        assert_eq!(awaited_after(&mut successor, 0, [], &mut etcd), None);
+    }
+}
+
+#[test]
+fn a_small_leader_lists_fewer_of_the_jobs_epochs() {
+    for (memory_bytes, epochs) in [(39 << 20, 2496), (1 << 30, 2500)] {
+        let mut leader = leader_with_memory(&records(2500, 4), memory_bytes, true);
+        let listed = ask(&mut leader, ListJobs).unwrap().remove(0).epochs;
+        assert_eq!((listed.len(), listed.last().unwrap().epoch), (epochs, 2500));
     }
 }

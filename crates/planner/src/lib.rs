@@ -29,8 +29,8 @@ pub use footprint::{
 };
 pub use messages::check_messages;
 pub use metadata::{
-    MAX_MERGES_PER_REPLICA, Metadata, Overhead, SHORT_LIST_BLOCKS, list_bytes, overfull_bytes,
-    overhead_bytes, room_bytes,
+    MAX_MERGES_PER_REPLICA, Metadata, Overhead, SHORT_LIST_BLOCKS, ample_copies, list_bytes,
+    most_copies, overfull_bytes, overhead_bytes, room_bytes,
 };
 pub use needs::Needs;
 pub use placement::Placement;

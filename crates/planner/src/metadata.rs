@@ -34,8 +34,10 @@ const SESSION_BYTES: u64 = 20_000;
 /// What the leader holds for each object and for each copy, while it looks for those to repair.
 const LEADER_OBJECT_BYTES: u64 = 280;
 const LEADER_COPY_BYTES: u64 = 130;
-/// The most that a node holds for each copy on its own disk.
+/// What is set aside for each copy on a node's own disk. It leaves room for more than were expected.
 const NODE_COPY_BYTES: u64 = 450;
+/// The most that a node holds for each, which is while it starts.
+const MOST_COPY_BYTES: u64 = 280;
 /// What it holds for each while no job writes or removes any.
 const SETTLED_COPY_BYTES: u64 = 160;
 /// What the leader holds for each class block in a job's layout, and for each lap of an epoch.
@@ -256,13 +258,22 @@ pub struct Overhead {
 }
 
 impl Overhead {
+    /// What it takes from a node that has no more than its share of the copies.
+    pub fn bytes_on(self, is_leader: bool) -> u64 {
+        if is_leader { self.leader_bytes } else { self.node_bytes }
+    }
+
+    /// How much more it takes from a node that has this many copies, if those are far over its share.
+    pub fn excess_bytes(self, copies: u64) -> u64 {
+        overhead_bytes(copies * MOST_COPY_BYTES).saturating_sub(self.node_bytes)
+    }
+
     /// The memory that each node has left, largest first, if the largest of them leads.
     pub fn memories(self, nodes: &[&NodeSpec]) -> Vec<u64> {
         let mut memories = Vec::from_iter(nodes.iter().map(|node| node.memory_bytes));
         memories.sort_unstable_by(|a, b| b.cmp(a));
         for (rank, memory) in memories.iter_mut().enumerate() {
-            *memory =
-                memory.saturating_sub(if rank == 0 { self.leader_bytes } else { self.node_bytes });
+            *memory = memory.saturating_sub(self.bytes_on(rank == 0));
         }
         memories.sort_by(|a, b| b.cmp(a));
         memories
@@ -279,6 +290,16 @@ pub fn overhead_bytes(held_bytes: u64) -> u64 {
 /// The memory for the list of this many copies on a node's own disk.
 pub fn list_bytes(copies: usize) -> u64 {
     copies as u64 * NODE_COPY_BYTES
+}
+
+/// The most copies that a node with this much memory can list. It refuses to store more.
+pub fn most_copies(memory_bytes: u64) -> u64 {
+    room_bytes(memory_bytes, 0) / MOST_COPY_BYTES
+}
+
+/// A node with this many copies is given no more, unless a job can save on no other.
+pub fn ample_copies(memory_bytes: u64) -> u64 {
+    admitted(most_copies(memory_bytes))
 }
 
 /// What a leader holds that lists no other node's copies, and whose own have this [`list_bytes`].

@@ -520,6 +520,8 @@ pub struct ClusterView {
     /// The nodes that this leader has refused because their disks belong to another cluster. The
     /// node that runs the leader fills this in too.
     pub strangers: Vec<NodeName>,
+    /// What the whole cluster is waiting for, if this leader can run no job.
+    pub waiting_for: Option<String>,
 }
 
 /// One node, as the leader sees it.

@@ -5,13 +5,17 @@
 //! so that a busy node can still be reached. The rare request that needs more takes a memory permit
 //! for the excess.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use postcard::de_flavors::{Flavor, Slice};
 use rotamax_base::{ByteSize, Caller, Error, Result};
 use rotamax_planner::side_bytes;
 use rotamax_runtime::{Connection, Frame, LONGEST_WAIT as LONGEST_CALL, Runtime};
-use rotamax_wire::{Ask, ClientRequest, LONGEST_WAIT, Request};
+use rotamax_wire::{Ask, ClientRequest, ClientResponse, LONGEST_WAIT, Request};
 use serde::Deserialize;
 
 use crate::{
@@ -43,6 +47,18 @@ const FEW_ITEMS: u64 = 1 << 14;
 const MAX_ITEMS: u64 = 1 << 18;
 /// How many of one user's requests for a short reply may be with the leader at once.
 const SHORT_REPLIES: u64 = 32;
+/// A long reply is large if it takes more than one part in this many of the node's memory.
+const LARGE_REPLY_SHARE: u64 = 512;
+
+/// The places of one reply, which must be kept until it has been sent.
+#[derive(Default)]
+pub(crate) struct Turn {
+    pub place: Option<Share>,
+    /// A reply that may be large has this place too.
+    pub large_place: Option<Share>,
+    /// The name of the request, if its reply may be long.
+    long_kind: Option<&'static str>,
+}
 
 /// The memory of one request, which must be kept until the request has been answered.
 #[derive(Default)]
@@ -67,11 +83,16 @@ pub(crate) struct Intake {
     /// A request keeps its place while it is passed on. If it then needed one of the same kind, two
     /// nodes that had each passed requests to the other would wait for each other.
     passed_on: ReplyPlaces,
+    large_reply_bytes: u64,
+    /// The size of the longest reply so far, for each kind that may be long.
+    longest_replies: Mutex<BTreeMap<&'static str, u64>>,
 }
 
 struct ReplyPlaces {
     /// For replies that grow with the cluster, with its history or with a model.
     long: Shares,
+    /// For those of them that are of a kind which has been large, or of which none has been seen yet.
+    large: Shares,
     short: Shares,
     /// For replies that the leader holds back until a job has got further.
     held: Shares,
@@ -80,7 +101,8 @@ struct ReplyPlaces {
 impl Intake {
     pub fn new(shared: &Shared) -> Self {
         let (runtime, memory_bytes) = (&shared.runtime, shared.spec.memory_bytes);
-        let places = || ReplyPlaces {
+        let places = |large_replies| ReplyPlaces {
+            large: Shares::new(runtime, 1, large_replies),
             long: Shares::new(runtime, (memory_bytes / (128 << 20)).clamp(2, SHORT_REPLIES), 3),
             short: Shares::new(runtime, SHORT_REPLIES, 3),
             held: Shares::new(runtime, SHORT_REPLIES, 2),
@@ -91,8 +113,11 @@ impl Intake {
             side_bytes: side_bytes(memory_bytes),
             share_timeout: 3 * shared.timeouts.failure_timeout,
             messages: Shares::new(runtime, SHARE_BYTES, 2),
-            direct: places(),
-            passed_on: places(),
+            direct: places(2),
+            // A node reads its reply at once.
+            passed_on: places(1),
+            large_reply_bytes: memory_bytes / LARGE_REPLY_SHARE,
+            longest_replies: Mutex::default(),
         }
     }
 
@@ -172,14 +197,15 @@ impl Intake {
 
     /// Waits until the reply to this user's request may be made. Keep the place until the reply has
     /// been sent, because a caller who does not read it would otherwise pile up copies.
-    pub async fn await_turn(&self, user: &str, ask: &mut Ask) -> Option<Share> {
+    pub async fn await_turn(&self, user: &str, ask: &mut Ask) -> Turn {
         let all = if ask.passed_on_for.is_some() { &self.passed_on } else { &self.direct };
+        let kind = ask.client_request.name();
         let places = match &mut ask.client_request {
             // These are limited by the memory that they take themselves.
-            ClientRequest::SubmitJob(_) | ClientRequest::CheckSize(_) => return None,
+            ClientRequest::SubmitJob(_) | ClientRequest::CheckSize(_) => return Turn::default(),
             ClientRequest::WaitForJob(wait) => {
                 if let Some(place) = all.held.try_take_one(user) {
-                    return Some(place);
+                    return Turn { place: Some(place), ..Turn::default() };
                 }
                 // The wait is spent here, where it takes no place.
                 self.runtime.sleep(std::mem::take(&mut wait.within).min(LONGEST_WAIT)).await;
@@ -189,10 +215,32 @@ impl Intake {
             | ClientRequest::ListEvents(_)
             | ClientRequest::GetCluster(_)
             | ClientRequest::GetModel(_)
-            | ClientRequest::GetNormalizers(_) => &all.long,
+            | ClientRequest::GetNormalizers(_) => {
+                let place = Some(all.long.take(user, 1).await);
+                let longest = self.longest_replies.lock().unwrap().get(kind).copied();
+                let large_place = match longest.is_none_or(|it| it > self.large_reply_bytes) {
+                    true => Some(all.large.take(user, 1).await),
+                    false => None,
+                };
+                return Turn { place, large_place, long_kind: Some(kind) };
+            }
             _ => &all.short,
         };
-        Some(places.take(user, 1).await)
+        Turn { place: Some(places.take(user, 1).await), ..Turn::default() }
+    }
+
+    /// Learns from the response that has been made in this turn how large the next may be.
+    pub fn note_response(&self, turn: &mut Turn, response: &Result<ClientResponse>) {
+        let mut bytes = 0;
+        if let (Some(kind), Ok(response)) = (turn.long_kind, response) {
+            let size =
+                postcard::serialize_with_flavor(response, postcard::ser_flavors::Size::default());
+            bytes = size.map_or(u64::MAX, |bytes: usize| bytes as u64);
+            let mut all = self.longest_replies.lock().unwrap();
+            let longest = all.entry(kind).or_default();
+            *longest = bytes.max(*longest);
+        }
+        turn.large_place.take_if(|_| bytes <= self.large_reply_bytes);
     }
 }
 
@@ -242,5 +290,42 @@ impl<'a> Flavor<'a> for Counted<'a> {
 
     fn finalize(self) -> postcard::Result<&'a [u8]> {
         self.bytes.finalize()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use rotamax_base::Variant;
+    use rotamax_wire::{AuditAction, AuditEvent, ListEvents};
+
+    use super::*;
+    use crate::testing::World;
+
+    #[test]
+    fn only_two_replies_are_made_at_once_of_a_kind_that_may_be_large() {
+        World::run(async |world| {
+            let intake = Intake::new(&world.node("a").shared);
+            let begin = |user| {
+                let client_request = ListEvents { after: 0 }.into();
+                let mut ask = Ask { client_request, passed_on_for: None };
+                intake.await_turn(user, &mut ask).now_or_never()
+            };
+            let at_once = || {
+                Vec::from_iter(["a", "a", "b", "b", "c", "c"].into_iter().filter_map(begin)).len()
+            };
+            let respond = |bytes: u64| {
+                let (action, detail) = (AuditAction::Keep, "x".repeat(bytes as usize));
+                let event =
+                    AuditEvent { number: 1, time: 0, user: None, action, job: None, detail };
+                intake.note_response(&mut begin("a").unwrap(), &Ok(ListEvents::wrap(vec![event])));
+            };
+            assert_eq!(at_once(), 2);
+            respond(10);
+            assert_eq!(at_once(), 6);
+            respond(intake.large_reply_bytes);
+            respond(10);
+            assert_eq!(at_once(), 2);
+        });
     }
 }

@@ -55,8 +55,10 @@ impl Node {
     pub async fn start(spec: NodeSpec, timeouts: Timeouts, host: Host) -> Result<Arc<Self>> {
         let Host { runtime, network, disk, records_disk, etcd, machine } = host;
         let (store_runtime, capacity_bytes) = (runtime.clone(), spec.disk_bytes);
+        let most_copies = rotamax_planner::most_copies(spec.memory_bytes);
         let open = move || -> Result<_> {
-            let store = ObjectStore::open(store_runtime, timeouts, disk, capacity_bytes)?;
+            let store =
+                ObjectStore::open(store_runtime, timeouts, disk, capacity_bytes, most_copies)?;
             Ok((RecordFiles::open(store.watchdog().watch(records_disk))?, store))
         };
         let (record_files, store) = runtime.blocking(open).await?;
@@ -200,7 +202,11 @@ impl Node {
 
     /// Passes a request to the leader on behalf of this node itself, which may ask anything.
     pub async fn ask<R: Variant<Of = ClientRequest>>(&self, request: R) -> Result<R::Reply> {
-        R::unwrap(self.follower.ask_leader(Caller::Node, request.into()).await?)
+        let mut ask = Ask { client_request: request.into(), passed_on_for: None };
+        let mut turn = self.intake.await_turn(Caller::Node.name(), &mut ask).await;
+        let response = self.follower.ask_leader(Caller::Node, ask.client_request).await;
+        self.intake.note_response(&mut turn, &response);
+        R::unwrap(response?)
     }
 
     /// Fails if the caller is a user whose certificate is not valid now.
@@ -246,8 +252,8 @@ impl Node {
                 let user = it.passed_on_for.clone().unwrap_or_else(|| caller.clone());
                 let user = if self.admit(&user).is_ok() { user.name() } else { "" };
                 let turn = self.intake.await_turn(user, &mut it);
-                let place = Box::pin(connection.keep_waiting(turn)).await?;
-                let users_place = place.as_ref().filter(|_| caller != Caller::Node);
+                let mut turn = Box::pin(connection.keep_waiting(turn)).await?;
+                let is_user = caller != Caller::Node;
                 let reply = async {
                     let response = match it.passed_on_for {
                         Some(caller) => follower.ask_own_leader(caller, it.client_request).await,
@@ -256,8 +262,11 @@ impl Node {
                     Ok(AskReply { response, timeouts: self.timeouts })
                 };
                 let reply = Box::pin(wait_for(&mut connection, reply)).await?;
+                self.intake.note_response(&mut turn, &reply.response);
+                let [place, large_place] =
+                    [&turn.place, &turn.large_place].map(|it| it.as_ref().filter(|_| is_user));
                 let send = async { Ok(connection.reply(Ok(reply)).await?) };
-                Box::pin(unless_wanted(users_place, send)).await
+                Box::pin(unless_wanted(place, unless_wanted(large_place, send))).await
             }
             Request::ReadRanges(it) => {
                 let (traffic, place) = match caller {

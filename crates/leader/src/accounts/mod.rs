@@ -25,10 +25,13 @@ const MAX_USERS: usize = 4000;
 /// that the nodes have for metadata, or more than the jobs leave.
 const LEAST_EVENTS: usize = 1000;
 const MOST_SHARE_OF_METADATA: f64 = 0.6;
+const EVENTS_DROPPED_AT_ONCE: usize = 16;
 /// The usual size of a user's or an event's record, with its key.
 const RECORD_BYTES: u64 = 250;
 /// That allows for an event that takes this much in a message.
 const USUAL_EVENT_BYTES: u64 = 100;
+/// This much is part of what a node keeps for its process, so that there is room for a log beside any job.
+const UNCOUNTED_BYTES: u64 = LEAST_EVENTS as u64 * RECORD_BYTES;
 
 /// The users, the policy and the audit events. Every change to them is also written to etcd.
 ///
@@ -77,8 +80,14 @@ impl Accounts {
     pub fn metadata(&self) -> Metadata {
         let records = (self.users.iter().count() + self.audit.len()) as u64;
         let long_texts = (self.audit.bytes() as u64).saturating_sub(records * USUAL_EVENT_BYTES);
-        let bytes = records * RECORD_BYTES + long_texts;
-        Metadata::of_records(bytes, bytes.midpoint(long_texts))
+        let bytes = (records * RECORD_BYTES + long_texts).saturating_sub(UNCOUNTED_BYTES);
+        Metadata::of_records(bytes, bytes.midpoint(long_texts.min(bytes)))
+    }
+
+    /// Drops a few events, as if the log were full. Returns whether there were any to drop.
+    pub fn drop_some_events(&mut self, log: &mut WriteLog) -> bool {
+        let dropped = std::iter::from_fn(|| self.audit.drop_one(true)).take(EVENTS_DROPPED_AT_ONCE);
+        dropped.map(|event| log.delete(Key::Event(event.number))).count() > 0
     }
 
     pub fn policy(&self) -> Policy {

@@ -69,6 +69,11 @@ impl Job {
         Metadata::of_class_blocks(blocks.sum::<usize>() as u64, self.submission.replicas)
     }
 
+    /// The metadata of one of its epochs' class blocks.
+    pub fn epoch_metadata(&self) -> Metadata {
+        Metadata::of_class_blocks(self.class_blocks().into(), self.submission.replicas)
+    }
+
     /// Whether a read of this epoch, or of the last, would pin one more beside those that are pinned.
     pub fn would_pin_another_epoch(&self, epoch: Option<u32>) -> bool {
         let epochs = &self.committed_epochs;

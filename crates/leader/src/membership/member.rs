@@ -102,6 +102,11 @@ impl Member {
         self.spec.disk_bytes.saturating_sub(self.stored_bytes)
     }
 
+    /// How many more copies it has ample memory to list.
+    pub fn spare_copies(&self) -> u64 {
+        rotamax_planner::ample_copies(self.spec.memory_bytes).saturating_sub(self.copies)
+    }
+
     /// What will be free once the saves that are on their way have arrived. It is negative if they
     /// do not all fit.
     pub fn expected_free_bytes(&self) -> i128 {

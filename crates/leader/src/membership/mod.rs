@@ -550,11 +550,10 @@ impl Membership {
         self.largest_task_bytes
     }
 
-    /// Sets how much of the nodes' memory the metadata takes.
+    /// Sets how much of the nodes' memory the metadata takes, and allows for the copies that each has now.
     pub fn set_overhead(&mut self, overhead: Overhead) {
-        if std::mem::replace(&mut self.overhead, overhead) != overhead {
-            self.update_memories();
-        }
+        self.overhead = overhead;
+        self.update_memories();
     }
 
     pub fn overhead(&self) -> Overhead {
@@ -562,18 +561,21 @@ impl Membership {
     }
 
     fn update_memories(&mut self) {
-        let Overhead { node_bytes, leader_bytes } = self.overhead;
         for (name, member) in &mut self.members {
-            let bytes = if *name == self.leader { leader_bytes } else { node_bytes };
+            let bytes = self.overhead.bytes_on(*name == self.leader)
+                + self.overhead.excess_bytes(member.copies);
             member.memory_bytes = member.spec.memory_bytes.saturating_sub(bytes);
         }
         let largest = self.up().map(|member| member.memory_bytes).max();
         self.largest_task_bytes = task_budget_bytes(largest.unwrap_or(0));
     }
 
-    /// The most memory that any member can give one task, counting those that are down.
+    /// The most memory that any member can give one task, counting those that are down. Copies
+    /// beyond a member's share are left out, because they may be garbage.
     pub fn largest_known_task_bytes(&self) -> u64 {
-        task_budget_bytes(self.iter().map(|it| it.memory_bytes).max().unwrap_or(0))
+        let overhead = |it: &Member| self.overhead.bytes_on(*it.name() == self.leader);
+        let memories = self.iter().map(|it| it.spec.memory_bytes.saturating_sub(overhead(it)));
+        task_budget_bytes(memories.max().unwrap_or(0))
     }
 
     /// Records which example blocks a node has in memory, for the job with this schedule.

@@ -3,7 +3,7 @@
 
 use rotamax_algorithm::Shape;
 use rotamax_base::{ByteSize, Error, Result};
-use rotamax_planner::{Metadata, Overhead, check_messages};
+use rotamax_planner::{Metadata, Needs, Overhead, check_messages};
 use rotamax_wire::{NodeSpec, Submission};
 
 use super::Jobs;
@@ -27,6 +27,8 @@ pub(crate) struct MetadataTotals {
     /// What the leader must be ready to hold: `reserved`, and the working metadata of every job that
     /// has started.
     pub now: Metadata,
+    /// The part of `stored`, `reserved` and `now` that belongs to no job.
+    pub other: Metadata,
     /// The old epochs that clients are reading, and the uploads that are not yet part of a job.
     pub pinned: Metadata,
 }
@@ -34,9 +36,9 @@ pub(crate) struct MetadataTotals {
 impl MetadataTotals {
     pub(super) fn new(jobs: &Jobs, cluster: &Cluster, nodes: usize) -> Self {
         let other = cluster.other_metadata;
-        let pinned = Metadata::of_objects(cluster.replicas.uploads().copies(), 1);
+        let pinned = cluster.replicas.uploads().metadata(0);
         let mut all =
-            Self { stored: other, reserved: other, now: other, pinned, ..Self::default() };
+            Self { stored: other, reserved: other, now: other, other, pinned, ..Self::default() };
         for job in jobs.values() {
             let (fixed, (reserved, working)) = (job.fixed_metadata(), job.reserved_metadata(nodes));
             all.stored = all.stored + fixed + job.stored_metadata();
@@ -61,8 +63,13 @@ pub(super) fn crowded_out<'a>(
     let [before, after] = [before, after].map(|metadata| metadata.overhead(nodes.len()));
     let is_crowded_out = |job: &&Job| {
         let Some(needs) = job.progress().shape.map(|shape| job.needs(shape)) else { return false };
-        let fits = |overhead: Overhead| needs.check_memory(nodes, overhead).is_ok();
-        !fits(after) && fits(before)
+        let fits = |needs: &Needs, overhead: Overhead| needs.check_memory(nodes, overhead).is_ok();
+        if fits(&needs, after) {
+            return false;
+        }
+        // It may be training with fewer slice replicas than it asked for.
+        let leaner = Needs { replicas_per_slice: None, ..needs.clone() };
+        fits(&needs, before) || (fits(&leaner, before) && !fits(&leaner, after))
     };
     let mut active = jobs.values().filter(|job| before != after && job.is_active() && include(job));
     active.find(is_crowded_out)

@@ -25,7 +25,7 @@ use std::{
 
 use rotamax_base::{ByteSize, Error, ErrorKind, Failpoint, JobScope, Result};
 use rotamax_data::LeastSize;
-use rotamax_planner::Verdict;
+use rotamax_planner::{Metadata, Verdict};
 use rotamax_wire::{Failure, FencingToken, JobId, JobView, NodeName, Submission, record::Progress};
 
 pub(crate) use self::limits::MetadataTotals;
@@ -55,6 +55,8 @@ const REPAIR_DELAYS_FOR_A_FILE_SYSTEM: u32 = 20;
 const CHECKS_FOR_ADVICE: u64 = 32;
 /// The most epochs in the list of all jobs, which has to fit in one message.
 const MAX_LISTED_EPOCHS: usize = 16_000;
+/// A small leader lists only one epoch for each so many bytes of its memory.
+const MEMORY_PER_LISTED_EPOCH: u64 = 16 << 10;
 /// For the same reason, only this many of the newest jobs are listed with their longer texts.
 const MAX_JOBS_LISTED_IN_FULL: usize = 250;
 
@@ -111,16 +113,19 @@ impl JobQueue {
         self.iter().filter_map(Job::training)
     }
 
-    /// The status of every job. It is shortened if it would not fit in one message.
-    pub fn list(&self) -> Vec<JobView> {
-        let mut jobs: Vec<JobView> = self.iter().map(Job::view).collect();
-        if jobs.iter().map(|job| job.epochs.len()).sum::<usize>() > MAX_LISTED_EPOCHS {
-            let share = (MAX_LISTED_EPOCHS / jobs.len()).max(1);
-            for job in &mut jobs {
-                job.epochs.drain(..job.epochs.len().saturating_sub(share));
-            }
-        }
-        jobs.iter_mut().for_each(|job| job.first_bad_rows = Vec::new());
+    /// The status of every job. It is shortened if it would not fit in one message, or be too large
+    /// for a leader with this much memory.
+    pub fn list(&self, memory_bytes: u64) -> Vec<JobView> {
+        let most = (memory_bytes / MEMORY_PER_LISTED_EPOCH).min(MAX_LISTED_EPOCHS as u64) as usize;
+        let epochs: usize = self.iter().map(|job| job.progress().committed_epoch as usize).sum();
+        let share = if epochs > most { (most / self.jobs.len()).max(1) } else { usize::MAX };
+        let view = |job: &Job| {
+            let mut view = JobView { first_bad_rows: Vec::new(), ..job.view() };
+            view.epochs.drain(..view.epochs.len().saturating_sub(share));
+            view.epochs.shrink_to_fit();
+            view
+        };
+        let mut jobs: Vec<JobView> = self.iter().map(view).collect();
         let older = jobs.len().saturating_sub(MAX_JOBS_LISTED_IN_FULL);
         for job in &mut jobs[..older] {
             (job.options, job.sources, job.warnings) = Default::default();
@@ -333,6 +338,22 @@ impl JobQueue {
             }
         }
         false
+    }
+
+    /// Returns an admitted job that would no longer fit in the nodes' memory if what is held beside
+    /// the jobs' own metadata grew from the first of these amounts to the second.
+    pub fn crowded_out(
+        &self,
+        cluster: &Cluster,
+        totals: MetadataTotals,
+        growth: [Metadata; 2],
+    ) -> Option<JobId> {
+        let nodes = Vec::from_iter(cluster.members.iter().map(|member| &member.spec));
+        let beside = |taken: Metadata| {
+            let growth = growth.map(|it| taken.without(totals.other) + it);
+            limits::crowded_out(&self.jobs, &nodes, growth, |_| true)
+        };
+        beside(totals.now).or_else(|| beside(totals.reserved + totals.working)).map(Job::id)
     }
 
     /// Takes the memory for the metadata out of what the nodes can give to tasks, and returns the

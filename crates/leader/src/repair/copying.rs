@@ -93,6 +93,11 @@ impl Plan {
         self.loads.get(member.name()).copied().unwrap_or_default()
     }
 
+    /// Whether the node has the memory to list one more copy.
+    fn can_list_more(&self, member: &Member) -> bool {
+        member.spare_copies() > self.load(member).0 as u64
+    }
+
     fn add(&mut self, receiver: &Member, object: Object, machines: u8) {
         let (count, bytes) = self.loads.entry(receiver.name().clone()).or_default();
         (*count, *bytes) = (*count + 1, *bytes + object.file_bytes());
@@ -147,6 +152,7 @@ impl Plan {
             swaps_followers,
         );
         candidates.retain(|it| it.free_disk_bytes() >= self.load(it).1 + object.file_bytes());
+        candidates.retain(|it| self.can_list_more(it));
         if tries_any {
             return candidates.get((turn / 2).checked_rem(candidates.len())?).copied();
         }
@@ -238,6 +244,7 @@ impl Plan {
     /// copy would be the one that is removed, and the move would be repeated for ever.
     fn can_take(&self, cluster: &Cluster, member: &Member, object: Object) -> bool {
         cluster.members.spare_disk_bytes(member) > self.load(member).1 + object.file_bytes()
+            && self.can_list_more(member)
             && !cluster.replicas.saved_on(&object).contains(member.spec.host.as_str())
     }
 }

@@ -6,11 +6,16 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use rotamax_base::{Error, Result};
+use rotamax_planner::Metadata;
 use rotamax_wire::{Pin, StoredCopy};
 
 /// An upload that is not renewed for this long is taken to be abandoned.
 const TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_UPLOADS_PER_USER: usize = 1000;
+/// A user may always have this many copies in unfinished uploads, whatever the others hold.
+const LEAST_COPIES_PER_USER: u64 = 128;
+/// So this many are part of what a node keeps for its process, and take nothing from the jobs.
+const UNCOUNTED_COPIES: u64 = 4 * LEAST_COPIES_PER_USER;
 
 struct Upload {
     /// It is `None` if a new leader has seen the upload's copies, but no request from its owner yet.
@@ -52,9 +57,8 @@ impl Uploads {
     /// Counts one more copy of an upload that has just been renewed, unless the unfinished uploads
     /// would then have more than `most`. One user may have three quarters of that.
     pub fn add_copy(&mut self, key: u64, user: &str, most: u64, now: Duration) -> Result<()> {
-        let own: u64 = self.owned_by(user).map(|upload| upload.copies).sum();
-        let all = self.copies();
-        if all >= most || own >= most - most / 4 {
+        let (own, all) = (self.copies_of(user), self.copies());
+        if self.has_many_copies(user) && (all >= most || own >= most - most / 4) {
             return Err(Error::no_capacity(format!(
                 "the unfinished uploads have {all} copies of files, {own} of them {user}'s, and the \
                  nodes have no memory to list more. Join small files, delete old jobs, or wait for \
@@ -68,6 +72,20 @@ impl Uploads {
     /// How many copies all the unfinished uploads have.
     pub fn copies(&self) -> u64 {
         self.0.values().map(|upload| upload.copies).sum()
+    }
+
+    fn copies_of(&self, user: &str) -> u64 {
+        self.owned_by(user).map(|upload| upload.copies).sum()
+    }
+
+    /// Whether a user has all the copies that anyone is sure to be allowed.
+    pub fn has_many_copies(&self, user: &str) -> bool {
+        self.copies_of(user) >= LEAST_COPIES_PER_USER
+    }
+
+    /// What all the unfinished uploads count as, if they get `more` copies.
+    pub fn metadata(&self, more: u64) -> Metadata {
+        Metadata::of_objects((self.copies() + more).saturating_sub(UNCOUNTED_COPIES), 1)
     }
 
     /// Pins the upload that a reported copy belongs to, if this leader had not heard of that upload.

@@ -12,9 +12,9 @@ mod waiters;
 
 use rotamax_base::{ByteSize, Caller, Error, Result, Variant};
 use rotamax_wire::{
-    AbandonUpload, AuditAction, CancelJob, CheckSize, ClientRequest, ClientResponse, DeleteJob,
-    ForgetNode, GetModel, GetNormalizers, JobId, JobView, KeepJob, NodeName, Policy, Submission,
-    SubmitJob, Submitted, UserView,
+    AbandonUpload, AuditAction, CancelJob, CheckSize, ClientRequest, ClientResponse, ClusterView,
+    DeleteJob, ForgetNode, GetModel, GetNormalizers, JobId, JobView, KeepJob, NodeName, Policy,
+    Submission, SubmitJob, Submitted, UserView,
     record::{ClusterRecord, JobKey, Key},
     upload_key,
 };
@@ -78,7 +78,8 @@ impl RequestHandler<'_> {
                 | R::GetModel(_)
                 | R::GetNormalizers(_)
         );
-        if let Some(error) = self.memory.refusal().filter(|_| depends_on_copies) {
+        if let Some(error) = depends_on_copies.then(|| self.memory.refusal(self.cluster)).flatten()
+        {
             return Err(error);
         }
         if depends_on_copies && !self.cluster.members.is_settled() {
@@ -87,6 +88,9 @@ impl RequestHandler<'_> {
             ));
         }
         let user = caller.name();
+        if matches!(request, R::PlaceUpload(_) | R::ChargeUpload(_)) {
+            self.memory.check_room_to_upload(self.cluster, self.jobs, user)?;
+        }
         match request {
             R::PlaceUpload(it) => it.answer(|it| uploads::place(self.cluster, self.jobs, user, it)),
             R::ChargeUpload(it) => it.answer(|it| {
@@ -109,7 +113,7 @@ impl RequestHandler<'_> {
             R::GetJob(it) => it.answer(|it| self.job_view(it.job)),
             R::GetJobByKey(it) => it.answer(|it| Ok(self.job_with_key(&it.user, it.key))),
             R::WaitForJob(it) => it.answer(|it| self.job_view(it.job)),
-            R::ListJobs(it) => it.answer(|_| Ok(self.jobs.list())),
+            R::ListJobs(it) => it.answer(|_| Ok(self.jobs.list(self.memory.bytes()))),
             R::CancelJob(it) => it.answer(|it| self.cancel(user, it)),
             R::KeepJob(it) => it.answer(|it| self.keep(user, it)),
             R::DeleteJob(it) => it.answer(|DeleteJob { job: id }| {
@@ -121,8 +125,9 @@ impl RequestHandler<'_> {
                 Ok(())
             }),
             R::GetModel(it) => it.answer(|GetModel { job: id, epoch }| {
-                if self.jobs.get(id).is_some_and(|job| job.would_pin_another_epoch(epoch)) {
-                    self.memory.check_room_to_pin(self.cluster, self.jobs)?;
+                if let Some(job) = self.jobs.get(id).filter(|it| it.would_pin_another_epoch(epoch))
+                {
+                    self.memory.check_room_to_pin(self.cluster, self.jobs, job.epoch_metadata())?;
                 }
                 let job = self.jobs.get_mut(id).ok_or_else(|| no_such_job(id))?;
                 job.read_model(self.cluster, epoch)
@@ -132,7 +137,8 @@ impl RequestHandler<'_> {
                 job.locate_normalizers(self.cluster, epoch)
             }),
             R::GetCluster(it) => it.answer(|_| {
-                Ok(view::of_cluster(self.cluster, self.jobs, self.repair, self.reports))
+                let view = view::of_cluster(self.cluster, self.jobs, self.repair, self.reports);
+                Ok(ClusterView { waiting_for: self.memory.awaited(self.cluster), ..view })
             }),
             R::ForgetNode(it) => it.answer(|ForgetNode { node }| {
                 let was_absent = self.cluster.members.absent().contains(&node);

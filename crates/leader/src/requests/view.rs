@@ -44,5 +44,6 @@ pub(super) fn of_cluster(
         transactions: cluster.log.transactions(),
         reports,
         strangers: Vec::new(),
+        waiting_for: None,
     }
 }

@@ -50,9 +50,17 @@ fn with_objects(mut records: BTreeMap<Key, Vec<u8>>, count: u64) -> BTreeMap<Key
 impl Bench {
     /// Each node has [`object`], and the numbered objects in its range.
     fn new(records: BTreeMap<Key, Vec<u8>>, memory_bytes: u64, disks: &[Range<u64>]) -> Self {
+        Self::with_memories(records, &vec![memory_bytes; disks.len()], disks)
+    }
+
+    fn with_memories(
+        records: BTreeMap<Key, Vec<u8>>,
+        memories: &[u64],
+        disks: &[Range<u64>],
+    ) -> Self {
         let (name, now) = ("node-0".into(), Duration::ZERO);
         let mut leader = Leader::new(name, 1, records, Timeouts::default(), now, 0).unwrap();
-        leader.set_memory(memory_bytes);
+        leader.set_memory(memories[0]);
         let nodes = disks.iter().map(|_| Node::default()).collect();
         let (events, held) = Default::default();
         let mut bench = Self {
@@ -70,7 +78,7 @@ impl Bench {
             let objects = disk.clone().map(numbered).chain([object()]);
             objects.for_each(|object| _ = bench.store(session, object));
             let [Event::Joined(_, mut hello), _, done] = joining(session) else { unreachable!() };
-            hello.spec.memory_bytes = memory_bytes;
+            hello.spec.memory_bytes = memories[session as usize];
             bench.events.push(Event::Joined(session, hello));
             let node = &mut bench.nodes[session as usize];
             for copies in Vec::from_iter(node.copies.values().copied()).chunks(COPIES_PER_REPORT) {
@@ -276,6 +284,28 @@ fn an_overfull_leader_asks_for_short_lists_even_if_most_copies_are_garbage() {
     bench.run_for(2);
     bench.ask(DeleteJob { job: 1 });
     assert!((1000..3000).contains(&bench.longest_list), "{}", bench.longest_list);
+}
+
+#[test]
+fn repair_gives_a_small_node_no_more_copies_than_it_has_memory_to_list() {
+    let (large, small) = (1 << 30, 32 << 20);
+    let disks = [0..60_000, 0..40_000, 40_000..60_000, 0..0];
+    let memories = [large, large, small, large];
+    let mut bench = Bench::with_memories(records_with_objects(60_000), &memories, &disks);
+    bench.run_for(1);
+    [1, 3].into_iter().for_each(|session| bench.stop(session));
+    bench.run_for(150);
+    let copies = bench.nodes[2].copies.len() as u64;
+    assert!(copies > 40_000 && copies < rotamax_planner::most_copies(small), "{copies}");
+    assert_eq!(bench.ask(GetCluster).copies_to_repair, Some(60_001 - copies));
+
+    bench.nodes[3].is_up = true;
+    bench.events.extend(
+        joining(3).into_iter().filter(|it| !matches!(it, Event::Reported(_, Report::Stored(_)))),
+    );
+    bench.nodes[3].copies.clear();
+    bench.run_for(60);
+    assert_eq!(bench.objects_by_copies(), [(2, 60_001)]);
 }
 
 #[test]

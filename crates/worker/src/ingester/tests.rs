@@ -141,7 +141,8 @@ fn an_upload_that_a_disk_has_changed_is_not_the_fault_of_the_job() {
         World::run(async |world| {
             let (shared, disk) = (world.node("a").shared, MemoryDisk::default());
             let (runtime, opened) = (world.runtime.clone(), Arc::new(disk.clone()));
-            let store = ObjectStore::open(runtime, shared.timeouts, opened, 1 << 30).unwrap();
+            let store =
+                ObjectStore::open(runtime, shared.timeouts, opened, 1 << 30, 1 << 20).unwrap();
             let peers = PeerClient::new(&shared, world.clone(), &store);
             let node = TestNode { shared, store, peers };
             let rows = first_row.to_owned() + &"b 2:1\n".repeat(500_000);

@@ -22,6 +22,8 @@ const ALL_HASHES: [Digest; 2] = [Digest([0; 32]), Digest([u8::MAX; 32])];
 #[derive(Default)]
 pub(super) struct Inventory {
     capacity_bytes: u64,
+    /// The most copies that the node has memory to list.
+    most_copies: u64,
     used_bytes: u64,
     next_number: u64,
     /// The copies that can be read.
@@ -75,11 +77,12 @@ impl Inventory {
     /// `found` are the copies on the disk, each with the size of its whole file. New copies are
     /// numbered from `first_number`.
     pub fn new(
-        capacity_bytes: u64,
+        (capacity_bytes, most_copies): (u64, u64),
         first_number: u64,
         found: impl IntoIterator<Item = (CopyFile, u64)>,
     ) -> Self {
-        let mut inventory = Self { capacity_bytes, next_number: first_number, ..Self::default() };
+        let mut inventory =
+            Self { capacity_bytes, most_copies, next_number: first_number, ..Self::default() };
         let note = |(file, file_bytes): (CopyFile, u64)| {
             inventory.used_bytes += file.copy.object.file_bytes();
             let pack = file.pack.map(|pack| inventory.packs.entry(pack).or_default());
@@ -169,6 +172,13 @@ impl Inventory {
             let (bytes, capacity) = (ByteSize(bytes), ByteSize(self.capacity_bytes));
             return Err(Error::no_capacity(format!(
                 "storing {bytes} more would exceed the node's --disk of {capacity}"
+            )));
+        }
+        let copies = self.readable.len() + self.set_aside.len();
+        if (copies + count) as u64 > self.most_copies {
+            return Err(Error::no_capacity(format!(
+                "the node has {copies} copies, and its --memory is too little to list more. Raise \
+                 that, add nodes, or delete jobs"
             )));
         }
         self.used_bytes += bytes;
@@ -322,5 +332,25 @@ impl Inventory {
         if let Some(reports) = &self.reports {
             reports.send(report);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rotamax_wire::{Durability, Object, Pin};
+
+    use super::*;
+
+    #[test]
+    fn no_more_copies_are_stored_than_there_is_memory_to_list() {
+        let file = |number| {
+            let (object, durability) = (Object::of(&[]), Durability::Fsynced);
+            let copy = StoredCopy { number, object, durability, pin: Pin::None };
+            (CopyFile { copy, pack: None, offset: 0 }, 0)
+        };
+        let mut inventory = Inventory::new((1 << 30, 3), 10, [0, 1].map(file));
+        assert!(inventory.reserve(1, 2).unwrap_err().message.contains("--memory"));
+        inventory.withdraw(0).unwrap();
+        inventory.reserve(1, 2).unwrap();
     }
 }

@@ -94,6 +94,7 @@ impl ObjectStore {
         timeouts: Timeouts,
         disk: Arc<dyn Disk>,
         capacity_bytes: u64,
+        most_copies: u64,
     ) -> Result<Arc<Self>> {
         let watchdog = Watchdog::new(runtime.clone(), timeouts);
         let disk = watchdog.watch(disk);
@@ -118,7 +119,11 @@ impl ObjectStore {
         // Each name is freed as its copy is listed, so that the two lists are never both in memory.
         let found = names.into_iter().filter_map(|entry| parse(&entry)).filter(is_whole);
         let store = Self {
-            inventory: Mutex::new(Inventory::new(capacity_bytes, runtime.random() >> 1, found)),
+            inventory: Mutex::new(Inventory::new(
+                (capacity_bytes, most_copies),
+                runtime.random() >> 1,
+                found,
+            )),
             group_commit: GroupCommit::new(runtime.clone()),
             permits: TRANSFERS_AT_ONCE.map(Semaphore::new),
             cluster: Mutex::new(cluster),

@@ -44,8 +44,13 @@ impl Bench {
 
     fn open(runtime: Arc<FakeRuntime>, disk: MemoryDisk) -> Self {
         let timeouts = Timeouts::default();
-        let store =
-            ObjectStore::open(runtime.clone(), timeouts, Arc::new(disk.clone()), 4 * COPY_BYTES);
+        let store = ObjectStore::open(
+            runtime.clone(),
+            timeouts,
+            Arc::new(disk.clone()),
+            4 * COPY_BYTES,
+            1000,
+        );
         Self { runtime, disk, store: store.unwrap() }
     }
 

@@ -65,7 +65,8 @@ impl World {
         let timeouts = Timeouts { failure_timeout: TIMEOUT, ..Timeouts::default() };
         let shared = Shared::new(spec(name), timeouts, self.runtime.clone(), self.clone());
         let disk = Arc::new(MemoryDisk::default());
-        let store = ObjectStore::open(self.runtime.clone(), timeouts, disk, 1 << 30).unwrap();
+        let store =
+            ObjectStore::open(self.runtime.clone(), timeouts, disk, 1 << 30, 1 << 20).unwrap();
         let served = store.clone();
         self.listen(name, move |connection, request| {
             serve_objects(served.clone(), connection, request).boxed()

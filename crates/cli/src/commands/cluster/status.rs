@@ -22,6 +22,8 @@ struct Status {
     leader: Option<String>,
     /// Why no leader answered, if none did.
     trouble: Option<String>,
+    /// What the cluster is waiting for, if its leader can run no job.
+    waiting_for: Option<String>,
     term: Option<u64>,
     copies_to_repair: Option<u64>,
     objects_unavailable: Option<u64>,
@@ -149,6 +151,7 @@ impl From<ClusterView> for Status {
         Self {
             leader: Some(view.leader.to_string()),
             trouble: None,
+            waiting_for: view.waiting_for,
             term: Some(view.term),
             copies_to_repair: view.copies_to_repair,
             objects_unavailable: view.objects_unavailable,
@@ -214,6 +217,9 @@ fn text(status: &Status) -> String {
     }
     let leader = status.leader.as_ref().or(status.trouble.as_ref());
     let _ = writeln!(text, "\nLeader:  {}", leader.map_or("", String::as_str));
+    if let Some(awaited) = &status.waiting_for {
+        let _ = writeln!(text, "Stopped: waiting for {awaited}");
+    }
     if let (Some(short), Some(none)) = (status.copies_to_repair, status.objects_unavailable) {
         let _ = writeln!(text, "Copies:  {short} to repair, {none} objects unavailable");
     } else if status.leader.is_some() {
