@@ -1,5 +1,6 @@
 """The code that runs on Ray's machines: a `Keeper` actor for each node and each etcd member."""
 
+import fcntl
 import os
 import random
 import shutil
@@ -11,13 +12,17 @@ import threading
 import time
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import ray
+from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 # Above the ports of Ray's workers, and below those that Linux gives to outgoing connections.
 _PORTS = range(20_000, 32_000)
 _MEMBER_PORTS = 3
 _RESTART_SECONDS = 0.5, 10.0
+_CHECK_SECONDS, _CHECKS_BEFORE_A_SWEEP = 1.0, 5
+_LOCK_FILE = "keeper.lock"
 
 
 @dataclass(frozen=True)
@@ -40,15 +45,81 @@ class Process:
         return [*self.arguments, "--listen", here, "--name", name, "--host", host]
 
 
+@dataclass(frozen=True)
+class Run:
+    """Identifies one rotamax cluster, and the program that started it."""
+
+    name: str
+    token: Any
+    """A reference to an object of that program's. Ray drops the object when the program ends."""
+
+
+class Sweeper:
+    """Deletes a run's folders on one machine if its program ends without doing so.
+
+    Keepers cannot, because Ray kills them with the program. A sweeper is detached from it.
+    """
+
+    def __init__(self, parent: Path, run: Run) -> None:
+        threading.Thread(target=self._watch, args=[parent, run], daemon=True).start()
+
+    @classmethod
+    def on_this_machine(cls, parent: Path, run: Run) -> Any:
+        """Returns the run's sweeper on this machine, and starts it if there is none."""
+        machine = ray.get_runtime_context().get_node_id()
+        sweeper: Any = ray.remote(cls).options(
+            name=f"sweeper-{machine}",
+            namespace=run.name,
+            get_if_exists=True,
+            lifetime="detached",
+            num_cpus=0,
+            scheduling_strategy=NodeAffinitySchedulingStrategy(machine, soft=False),
+        )
+        return sweeper.remote(parent, run)
+
+    def _watch(self, parent: Path, run: Run) -> None:
+        # The program's own keys are in the temporary folder.
+        parents, checks = {parent, Path(tempfile.gettempdir())}, 0
+        while checks < _CHECKS_BEFORE_A_SWEEP:
+            time.sleep(_CHECK_SECONDS)
+            # A fault of the network can look like the program's end, but it does not end a keeper.
+            checks = checks + 1 if _has_ended(run) and not _has_keeper(parent, run) else 0
+        for folder in (it for each in parents for it in each.glob(f"{run.name}-*")):
+            shutil.rmtree(folder, ignore_errors=True)
+        os._exit(0)
+
+
+def _has_keeper(parent: Path, run: Run) -> bool:
+    for path in parent.glob(f"{run.name}-*/{_LOCK_FILE}"):
+        try:
+            with path.open() as file:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except OSError:
+            return True
+    return False
+
+
+def _has_ended(run: Run) -> bool:
+    try:
+        ray.get(run.token, timeout=60)
+    except ray.exceptions.RayError as error:
+        # Nothing else shows that the files are no longer wanted.
+        return isinstance(error, ray.exceptions.OwnerDiedError)
+    return False
+
+
 class Keeper:
     """Runs one process, and starts it again whenever it ends. Ray does the same for the keeper."""
 
     def __init__(
-        self, process: Process, root: str | None, run: str, credentials: dict[str, bytes]
+        self, process: Process, root: str | None, run: Run, credentials: dict[str, bytes]
     ) -> None:
-        address = ray.util.get_node_ip_address()
-        self._folder = Path(root or tempfile.gettempdir()) / f"{run}-{process.name}-{address}"
+        address, parent = ray.util.get_node_ip_address(), Path(root or tempfile.gettempdir())
+        self._sweeper = Sweeper.on_this_machine(parent.absolute(), run)
+        self._folder = parent / f"{run.name}-{process.name}-{address}"
         self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self._in_use = (self._folder / _LOCK_FILE).open("w")
+        fcntl.flock(self._in_use, fcntl.LOCK_SH)
         for name, content in credentials.items():
             (self._folder / name).write_bytes(content)
         self._command = [
@@ -101,6 +172,7 @@ class Keeper:
                 self._child.kill()
         self._thread.join()
         shutil.rmtree(self._folder, ignore_errors=True)
+        ray.kill(self._sweeper)
 
 
 def free_ports(count: int) -> list[int]:

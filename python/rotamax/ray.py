@@ -21,7 +21,7 @@ from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 from . import _native, errors
 from .__main__ import PROGRAM
 from ._client import Client
-from ._keeper import Keeper, Process, endpoint, free_ports
+from ._keeper import Keeper, Process, Run, endpoint, free_ports
 
 __all__ = ["RayClient", "start"]
 
@@ -131,9 +131,9 @@ def start(
     arguments = ["node", *etcd, f"--memory={memory_bytes}"]
     arguments += [f"--data-root={root}" for root in data_roots]
     arguments += [f"--{key.replace('_', '-')}={v}" for key, v in (node_options or {}).items()]
-    here = _credentials(*etcd, "--nodes", _endpoints(node_places[:_NODES_FOR_CLIENTS]))
+    run = Run(f"rotamax-{secrets.token_hex(6)}", ray.put(None))
+    here = _credentials(run, *etcd, "--nodes", _endpoints(node_places[:_NODES_FOR_CLIENTS]))
     client = RayClient(here, keepers := [])
-    run = f"rotamax-{secrets.token_hex(6)}"
 
     def keep(process: Process, files: Sequence[str], **placement: Any) -> None:
         credentials = {name: (here / name).read_bytes() for name in files}
@@ -192,8 +192,8 @@ def _endpoints(places: list[tuple[_Machine, int]]) -> str:
     return ",".join(endpoint(machine.address, port) for machine, port in places)
 
 
-def _credentials(*arguments: str) -> Path:
-    folder = Path(tempfile.mkdtemp(prefix="rotamax-"))
+def _credentials(run: Run, *arguments: str) -> Path:
+    folder = Path(tempfile.mkdtemp(prefix=f"{run.name}-"))
     command = [str(PROGRAM), "credentials", "--out", str(folder), *arguments]
     made = subprocess.run(command, capture_output=True, text=True)
     if made.returncode:

@@ -106,6 +106,27 @@ def test_a_node_that_cannot_start_says_why(raylets, tmp_path):
     eventually(lambda: not processes_under(tmp_path))
 
 
+def test_a_program_that_is_killed_leaves_no_files(raylets, tmp_path):
+    script = f"""
+import sys, ray, rotamax.ray
+ray.init(address={raylets.address!r}, _node_ip_address={HEAD!r}, log_to_driver=False)
+client = rotamax.ray.start(memory="256MiB", folder={str(tmp_path / "nodes")!r})
+print("started", flush=True)
+sys.stdin.read()
+"""
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen([sys.executable, "-c", script], **pipes) as program:
+        assert "started\n" in program.stdout
+        folders = list((tmp_path / "nodes").iterdir())
+        run = "-".join(folders[0].name.split("-")[:2])
+        folders += Path(tempfile.gettempdir()).glob(f"{run}-*")
+        program.kill()
+    eventually(lambda: not any(folder.exists() for folder in folders))
+    assert len(folders) == 7
+    actors = ray.util.list_named_actors
+    eventually(lambda: all(it["namespace"] != run for it in actors(all_namespaces=True)))
+
+
 def test_the_example_runs_under_ray_job_submit(raylets, catalogue, tmp_path):
     shutil.copytree(catalogue.train, tmp_path / "catalogue/train")
     (tmp_path / "retrain.py").write_text(examples("ray.md")["A whole retrain"])
