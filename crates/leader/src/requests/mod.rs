@@ -250,11 +250,12 @@ impl RequestHandler<'_> {
     }
 
     /// Forgets the nodes that have been down for longer than the cluster waits for a node. Their
-    /// disks may well be intact, so they count as absent for as long as anything is missing.
+    /// disks may well be intact, so they count as absent for as long as anything is missing. Nobody
+    /// can tell whether anything is missing for a job that is set aside.
     pub fn forget_long_gone_nodes(&mut self) {
         let long_gone = self.cluster.members.long_gone();
         let is_missing_something = self.cluster.replicas.shortages().len() > 0
-            || self.jobs.iter().any(Job::is_reading_local_parts);
+            || self.jobs.iter().any(|job| job.is_reading_local_parts() || job.is_damaged());
         self.cluster.change_absent(|nodes| match is_missing_something {
             true => nodes.extend(long_gone.iter().take(MAX_ABSENT_NODES - nodes.len()).cloned()),
             false => nodes.clear(),

@@ -3,7 +3,7 @@
 use rotamax_base::ErrorKind;
 use rotamax_sim::{etcd, note_damaged};
 use rotamax_wire::{
-    JobState,
+    JobState, Timeouts,
     record::{JobKey, Key},
 };
 
@@ -80,5 +80,31 @@ fn the_cluster_does_without_an_event_or_the_record_of_a_node() {
             assert_eq!(cluster.client.cluster().await.unwrap().nodes.len(), 3);
         };
         simulate(0, regression_test).assert_clean();
+    }
+}
+
+/// While its record is damaged, nothing shows that the job's catalogue is on those nodes.
+#[test]
+fn a_job_waits_for_nodes_that_were_forgotten_while_it_was_set_aside() {
+    for seed in 0..4 {
+        let regression_test = async {
+            let timeouts = Timeouts { forget: seconds(10), ..Timeouts::default() };
+            let cluster = Cluster::start_with(NodePlan::large(5), timeouts).await;
+            let plan = JobPlan { epochs: 40, ..JobPlan::default() };
+            let job = cluster.submit(&plan.prepare()).await.unwrap();
+            first_commit(job).await;
+            let catalogue = records(job).unwrap().data.unwrap().catalogue[0].digest;
+            let holders = Vec::from_iter(disk::saved_copies(catalogue).iter().map(|it| it.node));
+            holders.iter().for_each(|&node| cluster.crash(node));
+            let key = Key::Job(job, JobKey::Data);
+            let old = overwrite(&key, b"junk").await;
+            assert_eq!(cluster.client.cluster().await.unwrap().nodes.len(), 3);
+            assert!(counter(job) < 40);
+            overwrite(&key, &old).await;
+            holders.into_iter().for_each(|node| cluster.boot(node));
+            sleep(seconds(10)).await;
+            assert_finishes(&cluster, job).await;
+        };
+        simulate(seed, regression_test).assert_clean();
     }
 }
