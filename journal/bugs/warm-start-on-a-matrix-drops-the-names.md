@@ -11,8 +11,9 @@ have not been renumbered, so it left out sparse matrices, and it could do nothin
 **The fix.** A child without names takes its parent's after ingest (`inherited_names.rs`). Its catalogue marks them as
 inherited, so features are still matched and checked by index. If the data has another width, a column may have come or
 gone anywhere, or a file may count from 1. The names may then be false, so the child takes none. It keeps them only to
-refuse a table that has them in other places, and passes them on. A file is taken to be narrower only if it ends before
-as many columns as are common in the parent.
+refuse a table that has them in other places, and passes them on. A file does not say how wide it is, so it must reach from
+the parent's first common column to its last. At first the common columns were only counted, which gave false names to a file
+that lacked a rare first column.
 
 On a cluster, the step that makes the schedule also saves the model's own header, and makes it again if it is lost. The
 names could not go into the data set, because `--data-of` shares that between jobs with other parents, or with none.

@@ -305,3 +305,11 @@ def test_a_warm_start_on_a_file_that_counts_from_one_takes_no_names(named, tmp_p
     assert child.evaluate(frame_of([1, 2, 3, 4]), Y)["top1"] > 0.8
     with pytest.raises(BadInputError):
         child.predict(pd.DataFrame(X, columns=NAMES))
+
+
+@pytest.mark.parametrize("columns", [["unused", *NAMES], [*NAMES, "unused"]])
+def test_a_file_whose_columns_are_shifted_beside_an_unused_one_takes_no_names(columns, tmp_path):
+    parent = rotamax.train(pd.DataFrame(X, columns=NAMES).assign(unused=0.0)[columns], Y)
+    # It leaves out the first column, or it counts from 1.
+    file = file_of(X, tmp_path, zero_based=columns[0] == "unused")
+    assert all(name.isdigit() for name in rotamax.train(file, warm_start=parent).feature_names)

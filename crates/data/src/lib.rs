@@ -52,10 +52,9 @@ mod support;
 pub mod synth;
 
 pub use catalogue::{
-    Catalogue, CatalogueHeader, CataloguePages, Feature, FeatureMatcher, NO_MATCH, PagedEncoder,
-    Pages, UnseenValues, catalogue_digest, data_hash,
+    Catalogue, CatalogueHeader, CataloguePages, Feature, FeatureMatcher, IndexSpan, NO_MATCH,
+    PagedEncoder, Pages, UnseenValues, catalogue_digest, data_hash,
     row_reader::{QueryOptions, RowReader},
-    width_of_page,
 };
 pub use ingest::{
     IngestOptions, Spill, Step,

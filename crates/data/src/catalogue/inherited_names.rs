@@ -15,13 +15,35 @@ use super::{
 };
 use crate::support::names::Names;
 
-/// The highest index on a page of numbered features, plus one.
-pub fn width_of_page(mut page: &[u8]) -> Result<u64> {
-    let mut width = 0;
-    while !page.is_empty() {
-        width = index_named(take_name(&mut page)?).saturating_add(1).max(width);
+/// The lowest and the highest index of the first features in a catalogue of numbered ones.
+#[derive(Clone, Copy)]
+pub struct IndexSpan {
+    features_left: u64,
+    lowest: u64,
+    /// The highest index plus one.
+    end: u64,
+}
+
+impl IndexSpan {
+    fn of_first(features: u64) -> Self {
+        Self { features_left: features, lowest: u64::MAX, end: 0 }
     }
-    Ok(width)
+
+    /// Whether it needs the catalogue's next page.
+    pub fn wants_page(&self) -> bool {
+        self.features_left > 0
+    }
+
+    /// Takes the next page, or several of them end to end.
+    pub fn with_page(mut self, mut page: &[u8]) -> Result<Self> {
+        while self.wants_page() && !page.is_empty() {
+            let index = index_named(take_name(&mut page)?);
+            (self.lowest, self.end) =
+                (self.lowest.min(index), self.end.max(index.saturating_add(1)));
+            self.features_left -= 1;
+        }
+        Ok(self)
+    }
 }
 
 impl CatalogueHeader {
@@ -30,17 +52,24 @@ impl CatalogueHeader {
         !self.is_text() && self.stored_names().len() == 0 && parent.stored_names().len() > 0
     }
 
-    /// Turns the header of a data set that [lacks](Self::lacks_names_of) its parent's names into that
-    /// of its model. `width` is the greatest [`width_of_page`] of the data set.
-    pub fn inherit_names(&mut self, parent: &Self, width: u64) {
-        let names: Names = parent.stored_names().clone();
-        // A file does not say how wide it is, but only a rare column can be absent by chance.
+    /// The spans that [`Self::inherit_names`] needs, still to be given their pages: that of this data
+    /// set's features, and that of the parent's which are too common to be absent here by chance.
+    pub fn spans_to_compare(&self, parent: &Self) -> [IndexSpan; 2] {
         let scale = self.stats().shape.rows as f64 / parent.stats().shape.rows as f64;
         let runs = parent.contents.runs.iter();
-        let common = runs.filter(|run| run.rows as f64 * scale >= LEAST_EXPECTED_ROWS);
-        let least_width: u64 = common.map(|run| u64::from(run.features)).sum();
+        let common = runs.take_while(|run| run.rows as f64 * scale >= LEAST_EXPECTED_ROWS);
+        [self.stats().shape.features.into(), common.map(|run| u64::from(run.features)).sum()]
+            .map(IndexSpan::of_first)
+    }
+
+    /// Turns the header of a data set that [lacks](Self::lacks_names_of) its parent's names into that
+    /// of its model.
+    pub fn inherit_names(&mut self, parent: &Self, [own, common]: [IndexSpan; 2]) {
+        let names: Names = parent.stored_names().clone();
+        // A file does not say how wide it is, or where it starts to count.
+        let reaches_both_ends = own.lowest <= common.lowest && own.end >= common.end;
         let is_as_wide =
-            width <= names.len() as u64 && (width >= least_width || self.options.same_indices);
+            own.end <= names.len() as u64 && (reaches_both_ends || self.options.same_indices);
         self.options.had_numbered_columns |= parent.options.had_numbered_columns;
         self.options.has_other_width |= parent.options.has_other_width && !parent.has_index_names();
         if parent.has_index_names() && is_as_wide && !self.options.has_other_width {
@@ -54,9 +83,11 @@ impl CatalogueHeader {
 impl Catalogue {
     /// Takes the names of the parent's columns, if this data set has none. See
     /// [`CatalogueHeader::inherit_names`].
-    pub(crate) fn inherit_names(&mut self, parent: &CatalogueHeader) -> Result<()> {
-        if self.header.lacks_names_of(parent) {
-            self.header.inherit_names(parent, width_of_page(&self.pages)?);
+    pub(crate) fn inherit_names(&mut self, parent: &Self) -> Result<()> {
+        if self.header.lacks_names_of(&parent.header) {
+            let [own, common] = self.header.spans_to_compare(&parent.header);
+            let spans = [own.with_page(&self.pages)?, common.with_page(&parent.pages)?];
+            self.header.inherit_names(&parent.header, spans);
             self.index_by_name = OnceLock::new();
         }
         Ok(())

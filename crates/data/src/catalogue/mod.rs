@@ -25,7 +25,7 @@ use self::header::{MARK, VERSION, damaged};
 pub use self::{
     feature::{CataloguePages, Feature},
     header::{CatalogueHeader, Pages, catalogue_digest},
-    inherited_names::width_of_page,
+    inherited_names::IndexSpan,
     matching::{FeatureMatcher, NO_MATCH},
     paged::PagedEncoder,
     unseen::UnseenValues,

@@ -48,7 +48,7 @@ impl Dataset {
     /// Makes the catalogue that of a model which starts from `parent`, by giving it the names of the
     /// parent's columns if it has none. The data's hash does not depend on them.
     pub fn inherit_names(&mut self, parent: &Catalogue) -> Result<()> {
-        self.catalogue.inherit_names(parent.header())
+        self.catalogue.inherit_names(parent)
     }
 
     /// The classes, with similar ones next to each other.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use rotamax_algorithm::{ClassBlock, ParentBlock, Schedule};
 use rotamax_base::Error;
-use rotamax_data::{CatalogueHeader, FeatureMatcher, catalogue_digest, width_of_page};
+use rotamax_data::{CatalogueHeader, FeatureMatcher, catalogue_digest};
 use rotamax_model::Inheritance;
 use rotamax_planner::PAGES_AT_ONCE;
 use rotamax_wire::{Destination, Failure, Inherit, Located, ModelHeader, Object, ParentModel};
@@ -56,15 +56,20 @@ async fn save_model_header(
     if !child.lacks_names_of(&parent) {
         return Ok(None);
     }
-    let (pages, mut width) = (&model.child_catalogue[1..], 0);
-    let page_bytes = pages.iter().map(|page| page.object.bytes).max().unwrap_or(0);
-    cx.reserve(model.headers_bytes + page_bytes)?;
-    for page in pages {
-        let page = cx.fetch(page).await?;
-        width = cx.compute(move || width_of_page(&page)).await?.max(width);
+    let (pages, parent_pages) = (&model.child_catalogue[1..], &model.catalogue[1..]);
+    let page_bytes = pages.iter().chain(parent_pages).map(|page| page.object.bytes).max();
+    cx.reserve(model.headers_bytes + page_bytes.unwrap_or(0))?;
+    let mut spans = child.spans_to_compare(&parent);
+    for (span, pages) in spans.iter_mut().zip([pages, parent_pages]) {
+        for page in pages {
+            if span.wants_page() {
+                let (before, page) = (*span, cx.fetch(page).await?);
+                *span = cx.compute(move || before.with_page(&page)).await?;
+            }
+        }
     }
     let name = move || {
-        child.inherit_names(&parent, width);
+        child.inherit_names(&parent, spans);
         drop(parent);
         (child.prediction_digest(), child.to_bytes())
     };
