@@ -84,7 +84,7 @@ class _Pyfunc:
         """Returns what `Model.predict_frame` does."""
         params = params or {}
         if self._model._reading.columns and (text := getattr(data, "attrs", {}).get(_CSV_TEXT)):
-            data = pd.read_csv(io.StringIO(text), dtype=str, keep_default_na=False)
+            data = _as_written(text, data, self._model._reading.options)
         least, separator = params.get("min_probability"), params.get("label_separator")
         frame: pd.DataFrame = self._model.predict_frame(
             _rows(data),
@@ -94,6 +94,17 @@ class _Pyfunc:
         )
         # pandas matches rows by index when the result is assigned to the caller's frame.
         return frame.set_axis(data.index) if isinstance(data, pd.DataFrame | pd.Series) else frame
+
+
+def _as_written(text: str, parsed: pd.DataFrame, options: Mapping[str, Any]) -> pd.DataFrame:
+    """Reads a CSV request again, and keeps what pandas made of it only in number columns."""
+    # In a table of one column, a blank line is a row.
+    rows = {"skip_blank_lines": parsed.shape[1] > 1}
+    cells = pd.read_csv(io.StringIO(text), dtype=str, keep_default_na=False, **rows)
+    numbers = set(options["number_column"]) - {*options["text_column"], *options["category_column"]}
+    if numbers := numbers & set(cells.columns):
+        cells[list(numbers)] = pd.read_csv(io.StringIO(text), **rows)[list(numbers)]
+    return cells
 
 
 def _rows(data: Any) -> Any:

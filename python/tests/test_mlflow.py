@@ -94,5 +94,6 @@ def test_mlflow_serves_a_model_of_a_table(tmp_path):
                 [answer] = invoke(f"title,price\n{title},2\n")
                 assert [answer] == invoke({"inputs": [{"title": title, "price": 2}]})
                 assert answer["label"] == kind
+            assert invoke("title,price\ndog,#N/A\n") == invoke({"inputs": records[2:]})
         finally:
             os.killpg(server.pid, signal.SIGKILL)
