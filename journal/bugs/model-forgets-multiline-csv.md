@@ -6,9 +6,11 @@ unless each was given the format again. Python's `evaluate` takes no format, so 
 **Cause.** A model keeps no format, because later files may have another. But `multiline-csv` also says something about the
 values, and that was dropped with it.
 
-**Fix.** The model's reading options have `had_multiline_values`, which a warm start inherits. If no format is given, a
-value whose lines look like rows then gives a warning in place of a refusal. `--format csv` brings the refusal back.
+**Fix.** The model's reading options have `trusted_lines`, which a warm start inherits. It is twice the lines of the longest
+such value in training, and at least eight. If no format is given, a value of up to that many lines that look like rows gives
+a warning in place of a refusal. `--format csv` brings the refusal back. The first version trusted values of any length, so
+a stray quote in a later file could take in 140 rows.
 
 **Test.** `a_model_remembers_that_its_values_may_look_like_rows`.
 
-**Cost.** Such a model only warns of a stray quote in a later file. Models that were saved earlier still need the format.
+**Cost.** Such a model only warns of a later stray quote that takes in so few lines. Models that were saved earlier still need the format.

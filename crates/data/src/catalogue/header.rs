@@ -30,8 +30,7 @@ const EXACT_NUMBERS: &str = "exact_numbers";
 /// This key is added to the stored options if the stored names are [`Inherited`].
 const INHERITED: &str = "inherited";
 /// These options are stored only if they are set, so that an earlier catalogue keeps its bytes.
-const OMITTED_OPTIONS: [&str; 2] =
-    ["\"has_other_width\":false,", "\"had_multiline_values\":false,"];
+const OMITTED_OPTIONS: [&str; 2] = ["\"has_other_width\":false,", "\"trusted_lines\":0,"];
 
 /// A page has this many features, unless that would make more than [`MOST_PAGES`] pages.
 const PAGE_FEATURES: u32 = 1 << 16;

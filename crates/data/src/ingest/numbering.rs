@@ -524,7 +524,8 @@ impl NumberedFeatures {
             groups: groups.clone(),
             runs: chosen.runs,
         };
-        let mut options = options.for_model(counts.is_text());
+        let trusted_lines = summary.trusted_lines(options);
+        let mut options = ReadOptions { trusted_lines, ..options.for_model(counts.is_text()) };
         options.nan_is_missing = counts.summary.has_number_labels();
         options.had_header =
             summary.has_tables && counts.is_text() && !options.has_feature_columns();

@@ -26,6 +26,8 @@ const UNUSUAL_SHARE: f64 = 0.05;
 const FEWEST_ROWS_TO_STAND_OUT_FROM: u64 = 8;
 /// A summary keeps this many quoted values whose lines may be rows.
 const MOST_DOUBTFUL_VALUES: usize = 32;
+/// A model of `multiline-csv` trusts a value of this many lines, even if its own rows had none.
+const FEWEST_TRUSTED_LINES: u64 = 8;
 
 /// What a user should be told about the rows of a data set.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -135,6 +137,16 @@ impl Summary {
              with --label-column and --text-column, or insist that it is a row with --format tsv"
         ))
         .at(self.lines.locate(place)))
+    }
+
+    /// The model's [`ReadOptions::trusted_lines`]. It allows for values like those that the user has
+    /// vouched for, but not for a stray quote that takes in far more lines.
+    pub(crate) fn trusted_lines(&self, options: &ReadOptions) -> u64 {
+        if options.format != Format::MultilineCsv {
+            return options.trusted_lines;
+        }
+        let longest = self.doubtful_values.0.first().map_or(0, |(value, _)| value.lines as u64);
+        (2 * longest).max(FEWEST_TRUSTED_LINES).max(options.trusted_lines)
     }
 
     /// Finds a first line of labelled text that several files share, or that stands out from the

@@ -127,9 +127,10 @@ pub struct ReadOptions {
     /// Whether the model was trained on a table with a header, although no option named its feature
     /// columns.
     pub had_header: bool,
-    /// Whether the model, or one that it was started from, was trained with [`Format::MultilineCsv`].
-    /// Unless a format is given, a quoted value whose lines look like rows then only gives a warning.
-    pub had_multiline_values: bool,
+    /// Unless a format is given, a quoted value with up to this many further lines only gives a warning
+    /// if they look like rows. It is 0 unless the model, or one that it was started from, was trained
+    /// with [`Format::MultilineCsv`].
+    pub trusted_lines: u64,
     /// Whether the features of some text columns were chosen from the data, in which case the user
     /// is told the choice.
     pub features_were_chosen: bool,
@@ -271,7 +272,9 @@ impl ReadOptions {
             options.values_column.clone_from(&parent.values_column);
         }
         options.had_numbered_columns |= parent.had_numbered_columns;
-        options.had_multiline_values |= parent.had_multiline_values && self.format != Format::Csv;
+        if self.format != Format::Csv {
+            options.trusted_lines = options.trusted_lines.max(parent.trusted_lines);
+        }
         options.label_column = options.label_column.or_else(|| parent.label_column.clone());
         options.weight_column = options.weight_column.or_else(|| parent.weight_column.clone());
         if options.reads_text() {
@@ -307,7 +310,6 @@ impl ReadOptions {
         // The format was that of the training files. Later files may have another.
         let mut options = Self {
             format: Format::Auto,
-            had_multiline_values: self.had_multiline_values || self.format == Format::MultilineCsv,
             remembered: true,
             features_were_chosen: false,
             ..self.clone()

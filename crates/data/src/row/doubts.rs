@@ -29,6 +29,11 @@ pub(crate) struct HiddenRows {
 }
 
 impl HiddenRows {
+    /// Stands for lines that the user has vouched for. They have no labels, so they are never refused.
+    pub fn vouched_for(lines: usize) -> Self {
+        Self { are_alike: false, has_inch_mark: false, lines, labels: Vec::new() }
+    }
+
     /// Returns the error for these lines if most of them have a label.
     pub fn problem(&self, is_label: impl Fn(&str) -> bool) -> Option<Error> {
         let known = self.labels.iter().filter(|label| is_label(label)).count();

@@ -199,6 +199,12 @@ fn a_model_remembers_that_its_values_may_look_like_rows() {
         assert_eq!(load_with(&path, read).unwrap().hash(), data.hash());
     }
     assert!(load_with(folder.write("a.tsv", "a\tbig\nb\tred\n"), &for_child).is_ok());
+    // A stray quote that takes in far more lines than the model has seen is still refused.
+    let long = format!("label,text\nb,red\na,\"big\n{}b,nail 5\"\n", "b,red\n".repeat(30));
+    let long = folder.write("long.csv", long);
+    assert!(load_with(&long, &for_child).is_err());
+    assert!(RowReader::open(&[&long], &model).unwrap().next_rows(99, |_, _| ((), 1)).is_err());
+    assert!(load_with(&long, load_with(&long, &read).unwrap().catalogue().options()).is_ok());
     let strict = ReadOptions { format: Format::Csv, ..ReadOptions::default() };
     assert!(load_with(&path, &strict.inheriting(model.options())).is_err());
 }

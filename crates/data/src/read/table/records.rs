@@ -46,10 +46,9 @@ pub(super) struct Rules {
 /// What becomes of a quoted value whose lines look like rows.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum RowLikeValues {
-    /// It is refused if the evidence is strong, and otherwise gives a warning.
-    Judged,
-    /// It gives a warning, because the model was trained on files that may have such values.
-    Noted,
+    /// It is refused if the evidence is strong and it has more further lines than the model's
+    /// [`ReadOptions::trusted_lines`]. Otherwise it gives a warning.
+    Judged { trusted_lines: u64 },
     /// The user has said that no quote was opened by mistake.
     Trusted,
 }
@@ -58,8 +57,8 @@ impl RowLikeValues {
     pub fn with(options: &ReadOptions) -> Self {
         match options.format {
             Format::MultilineCsv => Self::Trusted,
-            Format::Auto if options.had_multiline_values => Self::Noted,
-            _ => Self::Judged,
+            Format::Auto => Self::Judged { trusted_lines: options.trusted_lines },
+            _ => Self::Judged { trusted_lines: 0 },
         }
     }
 }
@@ -88,16 +87,20 @@ impl<'a> Records<'a> {
 
     /// Whether that record has a quoted value whose lines could be rows of their own.
     pub fn may_hide_rows(&self) -> bool {
-        self.row_like.as_ref().is_some_and(RowLikeLines::may_be_rows)
+        self.rules.row_like_values != RowLikeValues::Trusted
+            && self.row_like.as_ref().is_some_and(RowLikeLines::may_be_rows)
     }
 
     /// See [`RowLikeLines::judge`].
     pub fn hidden_rows(&self, label: Option<usize>) -> Result<Option<HiddenRows>> {
-        let is_judged = self.rules.row_like_values == RowLikeValues::Judged;
-        self.row_like
-            .as_ref()
-            .filter(|_| is_judged)
-            .map_or(Ok(None), |lines| lines.judge(&self.record, label))
+        let Some(value) = &self.row_like else { return Ok(None) };
+        match (self.rules.row_like_values, value.judge(&self.record, label)) {
+            (_, Ok(None)) => Ok(None),
+            (RowLikeValues::Trusted, _) => Ok(Some(HiddenRows::vouched_for(value.lines()))),
+            (RowLikeValues::Judged { trusted_lines }, verdict) => {
+                if value.lines() as u64 > trusted_lines { verdict } else { Ok(None) }
+            }
+        }
     }
 
     /// Reads lines until they make a whole record. Returns false at the end of the data.
@@ -164,7 +167,7 @@ impl<'a> Records<'a> {
             }
         }
         self.check_field_count().map_err(ReadError::BadRow)?;
-        self.row_like = (self.rules.row_like_values != RowLikeValues::Trusted).then_some(row_like);
+        self.row_like = Some(row_like);
         Ok(())
     }
 

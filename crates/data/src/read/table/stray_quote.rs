@@ -53,6 +53,11 @@ impl RowLikeLines {
         self.lines += usize::from(!line.is_empty());
     }
 
+    /// The number of the lines that are not blank.
+    pub fn lines(&self) -> usize {
+        self.lines
+    }
+
     /// Whether most of the lines are like rows.
     pub fn may_be_rows(&self) -> bool {
         2 * self.row_like > self.lines
