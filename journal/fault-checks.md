@@ -552,7 +552,7 @@ Ten removed cases of `test_remainders.py` pass unchanged too.
 | Hung source files: 24, and not 60 | Yes. That is still more threads than the nodes may abandon, and it also checks the jobs that are left hanging |
 | Replayed greetings: 300 callers and 1 s, and not 400 and 10 s | Yes. That is well past the 0.2 s after which a handshake counts as stalled, and there are four kinds of crowd |
 | A command by name gives up in time | **No,** at first: only the library was tested. The test of the real command is back, in `test_fixed.py` |
-| A useful tiny column is scaled up | **No:** its test rows have no spikes. That case is the known issue `spikes-in-a-useful-tiny-column-give-extreme-scores` |
+| A useful tiny column is scaled up | **No:** its test rows have no spikes. That case [was fixed later](bugs/spikes-in-a-useful-tiny-column-give-extreme-scores.md) |
 | The other tests of input, learning, twin nodes, shared paths, exports, slow links and recovery | Yes, or stricter |
 
 ### What those fixes cost

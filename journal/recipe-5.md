@@ -126,3 +126,53 @@ Real text keeps its bits. The fingerprints are the same before and after on `cou
 `digits` as numbered features. So are those of 11 of 13 cases of `benches/learner/columns.py`. The other two are
 `words+heavy`, which went from 81.08 and 0.829 to 81.22 and 0.827, and `wordnet+price`, where top-1 stayed at 57.59 and
 log-loss went from 2.083 to 2.080.
+
+## Limits, rows of length 1, and floating sums
+
+Before is e5a49b2c. Cells have top-1 and log-loss on held-out rows, from one run.
+
+**[Spikes](bugs/spikes-in-a-useful-tiny-column-give-extreme-scores.md).** Of ten useful columns one is about 1e-6, and is 0.5
+in one test row of 1,000. There are 10,000 training rows. With no spikes at all, the default has 75.8 and 0.63.
+
+| Training spikes | Before | After | `--exact`, `C` = 1e14 | scikit-learn, `C` = 1e14 | … `C` = 1, standardised | … `C` = 1 |
+|---|---|---|---|---|---|---|
+| 0 | 75.7, 466 | 75.7, 0.63 | 75.9, 545 | 75.5, 533 | 75.5, 511 | 72.3, 0.70 |
+| 1 | 75.7, 465 | 75.8, 0.63 | 75.8, 543 | 75.6, 514 | 72.3, 0.71 | 72.3, 0.70 |
+| 10 | 72.5, 0.71 | 75.7, 0.63 | 72.0, 0.71 | 72.3, 0.70 | 72.4, 0.70 | 72.3, 0.70 |
+| 100 | 72.5, 0.71 | 75.7, 0.63 | 72.5, 0.70 | 72.3, 0.70 | 72.3, 0.70 | 72.4, 0.70 |
+
+**[A column beside tf-idf](bugs/tiny-column-beside-unit-rows-is-not-learnt.md).** The rows are WordNet's, with its own classes
+or with those merged into ten.
+
+| Added | Before | After | Ten classes, before | After |
+|---|---|---|---|---|
+| Nothing | 55.2, 2.22 | The same | 72.1, 0.84 | The same |
+| A useful column, times 0.3 | 61.2, 1.85 | The same | 84.6, 0.45 | The same |
+| … times 0.01 | 56.5, 2.12 | 60.6, 1.89 | 82.4, 0.52 | 84.0, 0.47 |
+| … times 0.0001 | 55.1, 2.21 | 59.4, 1.94 | 72.0, 0.84 | 84.2, 0.46 |
+| 40 columns of noise at 0.0001 | 54.5, 2.25 | 54.7, 2.25 | 72.1, 0.84 | 72.3, 0.84 |
+
+**[The first loss](bugs/first-loss-is-low-on-rows-of-another-scale.md),** with `--exact` and 70 classes.
+
+| The rows are multiplied by | True | Before | After |
+|---|---|---|---|
+| 0.1 | 4.489 | 4.296 | 4.488 |
+| 5 | 9.173 | 9.162 | 9.173 |
+| 1,000 | 1,849.1 | 3.1 | 1,849.1 |
+
+**Real data keeps its bits.** The fingerprints are the same before and after on the sets of the first table, save that
+the two by top folder were not run. They are also the same on `dense`, `uneven-scaled`, and the tf-idf of `places`,
+`three-rows` and `long-rows`.
+
+Warm starts do get other bits. These had three epochs, from a parent that had been trained on two thirds of the rows.
+
+| Data | Top-1 before | After | Log-loss before | After |
+|---|---|---|---|---|
+| `wordnet` | 57.30 | 57.45 | 2.115 | 2.106 |
+| `countries` | 60.74 | 60.88 | 1.773 | 1.772 |
+| `sections` | 78.79 | 78.80 | 0.835 | 0.835 |
+| `maintainers` | 75.12 | 75.20 | 1.380 | 1.377 |
+| `german` | 72.93 | 73.07 | 1.052 | 1.051 |
+| `places` | 43.38 | 43.49 | 4.344 | 4.337 |
+| `wordnet-topics` | 79.30 | 79.40 | 0.726 | 0.726 |
+| `unicode-names` | 69.58 | 69.45 | 1.159 | 1.159 |

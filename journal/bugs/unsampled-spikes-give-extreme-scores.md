@@ -16,9 +16,8 @@ Spikes that come only after training cannot be counted. They are harmless in a c
 
 The first version limited useful columns too, and had a warm start drop their weights. That was worse than the bug: one
 sentinel of 999 cost every row up to 24 points of top-1. A linear model cannot both use such a column and answer that
-row sensibly, so the column is now learnt, and ingest warns. That is the open bug
-`spikes-in-a-useful-tiny-column-give-extreme-scores`. Clamping the value in predictions would do both, but
-`--exact` would no longer be scikit-learn's model. That version also added a field to the schedule, so that models which
+row sensibly, so the column is now learnt, and ingest warns.
+[Clamping the value](spikes-in-a-useful-tiny-column-give-extreme-scores.md) later did both. The first version also added a field to the schedule, so that models which
 had been saved with recipe 5 could not be audited. It is gone again.
 
 **The tests.** `spikes_in_tiny_columns_of_noise_do_no_harm`, `spikes_do_no_harm_in_tiny_columns_that_may_be_useful` and

@@ -13,10 +13,8 @@ dropped. The default recipe's first loss still leaves out the calibration, as al
 
 That first fix left the other end: rows whose scores lay far under the parent's own were measured at the floor of the
 fixed point, and a loss of 0.761 was reported as 4.01. Masses that are too small are now recorded by their logarithm too.
-At both ends the largest class block stands for them all, so with several blocks such a row's loss is too low. That is
-the open bug `first-loss-is-low-on-rows-of-another-scale`. A sum that depends on no order needs a common unit for the
-row, which no block knows in advance, and the spare codes are too few for a sum in each of several units. A second
-measuring epoch would mend it, at the cost of a pass in every warm start.
+At both ends the largest class block stands for them all, so with several blocks such a row's loss is too low. That was
+[mended later](first-loss-is-low-on-rows-of-another-scale.md), by another kind of sum.
 
 **The tests.** `a_long_chain_of_warm_starts_keeps_its_scores_in_range`, `a_warm_start_measures_rows_whose_scores_are_huge`
 and `a_warm_start_measures_rows_whose_scores_are_far_under_its_parents`, in `crates/local/tests/local/optimum.rs`.

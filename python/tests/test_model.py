@@ -45,6 +45,23 @@ def test_numpy_alone_reads_a_model_of_dense_unscaled_columns(exact, tmp_path):
     np.testing.assert_array_equal(intercepts, fitted.intercept_)
 
 
+def test_numpy_alone_clamps_as_the_model_does(tmp_path):
+    random = np.random.default_rng(1)
+    X = random.normal(size=(3000, 6))
+    y = (X @ random.normal(size=(6, 3)) + random.gumbel(size=(3000, 3))).argmax(axis=1)
+    X[:, 4], X[:, 5] = 1e-6 * X[:, 4], 1 + 1e-2 * X[:, 5]
+    fitted = rotamax.SoftmaxClassifier().fit(X, y)
+    fitted.model_.save(tmp_path)
+    recipe = {}
+    exec(examples("model-format.md")["Without rotamax"], recipe)
+    model, rows = recipe["load"](tmp_path), X[:4].copy()
+    rows[0, 4], rows[1, 4], rows[2, 5], rows[3, 5] = 0.5, -999, 0, 7
+    assert np.abs(fitted.decision_function(rows)).max() < 50
+    for row, found in zip(rows, fitted.predict_proba(rows), strict=True):
+        expected = recipe["predict"](model, dict(enumerate(row)))
+        assert found == pytest.approx(list(expected.values()), abs=1e-4)
+
+
 def test_a_model_of_the_first_format_predicts_compares_and_starts_a_new_one():
     fixtures = Path(__file__).parents[2] / "crates/model/tests/format-1"
     old, rows = Model.load(fixtures / "numbers"), fixtures / "numbers.svm"

@@ -8,6 +8,9 @@ import threading
 from contextlib import suppress
 from pathlib import Path
 
+import numpy as np
+from sklearn.datasets import dump_svmlight_file
+
 from .clusters import MIB, PATIENT, attempt, eventually, run, write_connection, write_table
 
 
@@ -134,3 +137,50 @@ def test_a_long_text_that_can_be_trained_on_can_be_scored(local_cluster):
     second = cluster.run("submit", "--data-of", first["job"], *options)
     assert first["validation"] == second["validation"]
     assert first["validation"]["done"]["rows"] == 201
+
+
+def test_a_cluster_clamps_and_measures_as_one_machine_does(local_cluster):
+    """The exact recipe clamps nothing, though its job shares the data of one that does."""
+    random = np.random.default_rng(1)
+    x = random.normal(size=(6000, 10))
+    y = (x @ random.normal(size=(10, 70)) + random.gumbel(size=(6000, 70))).argmax(axis=1)
+    x[:, 9] *= 1e-6
+    x[::500, 9] = 0.5
+    dump_svmlight_file(x[1000:], y[1000:], "rows.svm")
+    dump_svmlight_file(x[:1000], y[:1000], "test.svm")
+    cluster, data = local_cluster(nodes=3), ["rows.svm"]
+    for name, recipe, parent in [
+        ("clamped", [], None),
+        ("exact", ["--exact"], None),
+        ("child", [], "clamped"),
+        ("exact-child", ["--exact"], "clamped"),
+        ("exact-again", ["--exact"], "exact"),
+    ]:
+        options = [*recipe, "--epochs", 2, "--validation", "test.svm"]
+        folder, job = (["--warm-start", f"{parent}{it}"] if parent else [] for it in ("", "-job"))
+        here = run("train", "rows.svm", *options, *folder, "--threads", 2, "--out", name)
+        there = cluster.run("submit", *data, *options, *job, "--name", f"{name}-job", "--wait")
+        data = ["--data-of", "clamped-job"]
+        assert there["fingerprint"] == here["fingerprint"]
+        assert [it["loss"] for it in there["epochs"]] == [it["loss"] for it in here["epochs"]]
+        cluster.run("export", f"{name}-job", "--out", f"{name}-copy")
+        for file in ["catalogue.bin", "features.safetensors"]:
+            assert Path(name, file).read_bytes() == Path(f"{name}-copy", file).read_bytes()
+        assert (b"limits" in Path(name, "features.safetensors").read_bytes()) == (not recipe)
+        figures = [
+            here["epochs"][-1]["validation"],
+            there["validation"]["done"],
+            run("evaluate", name, "test.svm"),
+            cluster.run("evaluate", f"{name}-job", "test.svm"),
+        ]
+        assert len({it["log_loss"] for it in figures}) == 1
+        run("compact", name, "--out", "here.rmx")
+        cluster.run("compact", f"{name}-job", "--out", "there.rmx")
+        assert Path("here.rmx").read_bytes() == Path("there.rmx").read_bytes()
+        compacted = run("evaluate", "here.rmx", "test.svm")["log_loss"]
+        assert abs(compacted / figures[0]["log_loss"] - 1) < 0.05
+
+    sweep = ["--try", "exact=true,false", "--epochs", 2, "--validation", "test.svm"]
+    trials = run("tune", "rows.svm", *sweep, "--threads", 2, "--out", "best")["trials"]
+    expected = {run("evaluate", name, "test.svm")["log_loss"] for name in ["clamped", "exact"]}
+    assert {trial["log_loss"] for trial in trials} == expected

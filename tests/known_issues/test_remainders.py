@@ -5,62 +5,10 @@ import io
 import json
 from pathlib import Path
 
-import numpy as np
 import pytest
-from sklearn.datasets import dump_svmlight_file
-
-import rotamax
 
 from . import known_issue, symptom
 from .clusters import attempt, run, write_table
-
-
-@known_issue("first-loss-is-low-on-rows-of-another-scale")
-def test_first_loss_is_low_on_rows_of_another_scale():
-    random = np.random.default_rng(1)
-    weights = random.normal(size=(20, 70))
-    for name, strength, unit in [("old.svm", 8, 1), ("new.svm", 1, 0.1)]:
-        x = random.normal(size=(5000, 20))
-        y = (x @ weights * strength + random.gumbel(size=(5000, 70))).argmax(axis=1)
-        dump_svmlight_file(x * unit, y, name)
-    options = ["--exact", "--threads", 2]
-    run("train", "old.svm", *options, "-C", 1e4, "--epochs", 40, "--out", "parent")
-    true = run("evaluate", "parent", "new.svm")["log_loss"]
-    report = run("train", "new.svm", *options, "--warm-start", "parent", "--no-save")
-    first = report["epochs"][0]["loss"]
-    symptom(first < 0.9 * true, f"the first loss is {first:.2f}, and the parent's is {true:.2f}")
-
-
-def _draw(random, scores):
-    """Draws each row's class from the softmax of its scores."""
-    return (scores + random.gumbel(size=scores.shape)).argmax(axis=1)
-
-
-def _log_loss(x, y) -> float:
-    """Trains on all but the first 4,000 rows, and tests on those."""
-    return rotamax.train(x[4000:], y[4000:], threads=2).evaluate(x[:4000], y[:4000])["log_loss"]
-
-
-@known_issue("spikes-in-a-useful-tiny-column-give-extreme-scores")
-@pytest.mark.parametrize("training_spikes", [0, 1])
-def test_spikes_in_a_useful_tiny_column_give_extreme_scores(training_spikes):
-    random = np.random.default_rng(1)
-    x = random.normal(size=(14_000, 10))
-    y = _draw(random, x @ random.normal(size=(10, 5)))
-    x[:, 9] *= 1e-6
-    x[: 4000 + training_spikes : 1000, 9] = 0.5
-    without, with_it = _log_loss(x[:, :9], y), _log_loss(x, y)
-    symptom(with_it > 1.5 * without, f"log-loss rises from {without:.2f} to {with_it:.2f}")
-
-
-@known_issue("tiny-column-beside-unit-rows-is-not-learnt")
-def test_tiny_column_beside_unit_rows_is_not_learnt():
-    random = np.random.default_rng(1)
-    words, rate = random.normal(size=(14_000, 20)), random.normal(size=(14_000, 1))
-    words /= np.linalg.norm(words, axis=1, keepdims=True)
-    y = _draw(random, words @ random.normal(size=(20, 3)) + rate * [-3, 0, 3])
-    large, tiny = (_log_loss(np.hstack([words, rate * unit]), y) for unit in (0.3, 1e-4))
-    symptom(tiny > 1.1 * large, f"log-loss is {tiny:.2f}, and {large:.2f} in other units")
 
 
 def _write_both_ways(header, stray, valid):

@@ -41,6 +41,47 @@ impl Column {
     }
 }
 
+/// The range to which a tiny column's values are clamped, in training and in predictions.
+///
+/// Such a column has large weights, so one value of an ordinary size would give a sure answer, whatever
+/// else the row says. Example blocks hold the values unclamped, because the exact recipe has no limits.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Limit {
+    /// The feature's number.
+    pub feature: u32,
+    /// The least value that counts.
+    pub low: f32,
+    /// The greatest value that counts.
+    pub high: f32,
+}
+
+impl Limit {
+    /// Whether these could be the limits of a data set with this many features.
+    pub fn are_sound(limits: &[Self], features: u32) -> bool {
+        limits.iter().all(|limit| limit.feature < features && limit.low <= limit.high)
+            && limits.is_sorted_by(|a, b| a.feature < b.feature)
+    }
+
+    /// Clamps each of a row's values whose feature has one of these `limits`.
+    pub fn clamp(limits: &[Self], features: &[u32], values: &mut [f32]) {
+        if limits.is_empty() {
+            return;
+        }
+        for (feature, value) in features.iter().zip(values) {
+            if let Ok(place) = limits.binary_search_by_key(feature, |limit| limit.feature) {
+                *value = value.max(limits[place].low).min(limits[place].high);
+            }
+        }
+    }
+
+    /// The same limit in the units of the example blocks, which have these `columns`.
+    pub fn rescaled(self, columns: &[Column]) -> Self {
+        let place = columns.binary_search_by_key(&self.feature, |column| column.feature);
+        let rescale = |value| place.map_or(value, |place| columns[place].rescale(value));
+        Self { low: rescale(self.low), high: rescale(self.high), ..self }
+    }
+}
+
 /// Tiny columns that would harm a model if they counted as much as the others, because they are
 /// noise or have rare large values.
 ///
@@ -91,10 +132,10 @@ impl Units {
     /// `largest_step`. A column's factor multiplies its step by `factor²`. So if the step must be
     /// cut, a column that was scaled down gets a larger factor, which gives its step back. And a
     /// column that was scaled up may need a smaller one. `muted` has the [`MutedColumns::ratios`]
-    /// that apply to the job.
+    /// that apply to the job, and `unclamped` the [`crate::DataStats::unclamped_ratios`].
     pub fn new(
         config: &Config,
-        columns: &[Column],
+        (columns, unclamped): (&[Column], &[(u32, f32)]),
         muted: &[(u32, f32)],
         norm: f64,
         (wanted_step, largest_step): (f64, f64),
@@ -109,8 +150,12 @@ impl Units {
         let most =
             power_of_two_below(most.min(1.0 / LEAST_TYPICAL_VALUE / scale.max(1.0)).max(1.0));
         let adapt = |column: &Column| {
-            let place = muted.binary_search_by_key(&column.feature, |&(feature, _)| feature);
-            let ratio = place.map_or(1.0, |place| muted[place].1.max(least_ratio));
+            let ratio_in = |ratios: &[(u32, f32)]| {
+                let place = ratios.binary_search_by_key(&column.feature, |&(feature, _)| feature);
+                place.map_or(1.0, |place| ratios[place].1)
+            };
+            let unclamped_ratio = if config.has_limits() { 1.0 } else { ratio_in(unclamped) };
+            let ratio = ratio_in(muted).max(least_ratio).min(unclamped_ratio);
             let factor = (f64::from(column.factor * ratio) * boost).min(most) as f32;
             Column { factor, ..*column }
         };

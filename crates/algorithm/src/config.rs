@@ -96,6 +96,12 @@ impl Config {
         self.epochs + u32::from(self.parent.is_some())
     }
 
+    /// Whether the job applies its data's [`crate::Limit`]s. The exact recipe's model is scikit-learn's,
+    /// which is linear in every value.
+    pub fn has_limits(&self) -> bool {
+        !self.exact
+    }
+
     /// Checks that every option is in range.
     pub fn validate(&self) -> Result<()> {
         let check = |holds: bool, problem: String| {

@@ -43,7 +43,7 @@ mod warm_start;
 pub use block_members::ParentBlock;
 pub use block_stream::{BlockStream, STREAM_PIECE_BYTES};
 pub use class_block::{ClassBlock, FeatureWeights, fingerprint};
-pub use columns::{Column, MutedColumns};
+pub use columns::{Column, Limit, MutedColumns};
 pub use combine::Combiner;
 pub use config::{ClassWeight, Config, RECIPE, program_with_recipe};
 pub use example_block::{ExampleBlock, ExampleBlockBuilder, Row};
@@ -55,7 +55,7 @@ pub use packing::{
 };
 pub use reference::{EpochEnd, reference};
 pub use rotamax_kernel::{
-    Calibration, Examples, Kernel, LANES, Mass, Normalizer, Normalizers, PartialSum, Work,
+    Calibration, Examples, Kernel, LANES, Mass, Normalizer, Normalizers, PartialSum, Summing, Work,
 };
 pub use row_coding::{RowCoding, RowKey};
 pub use schedule::{LossSum, Schedule};

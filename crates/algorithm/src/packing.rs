@@ -6,7 +6,7 @@
 use bytemuck::{cast_slice, pod_read_unaligned};
 use rotamax_base::{Error, Result};
 
-use crate::{Normalizer, PartialSum};
+use crate::{Normalizer, PartialSum, Summing};
 
 /// Stands for a normalizer that has no code, and is stored in full.
 const ESCAPE: u16 = u16::MAX;
@@ -75,7 +75,11 @@ pub fn pack_partial_sums(partial_sums: &[PartialSum], out: &mut Vec<u8>) {
 
 /// Adds the partial sums that [`pack_partial_sums`] wrote to `total`, which must have the same
 /// number of rows.
-pub fn add_packed_partial_sums(total: &mut [PartialSum], mut bytes: &[u8]) -> Result<()> {
+pub fn add_packed_partial_sums(
+    total: &mut [PartialSum],
+    mut bytes: &[u8],
+    summing: Summing,
+) -> Result<()> {
     let damaged = || {
         Error::damaged(
             "the partial sums that a slice replica sent have the wrong length for the slice",
@@ -92,7 +96,7 @@ pub fn add_packed_partial_sums(total: &mut [PartialSum], mut bytes: &[u8]) -> Re
             words[mask.trailing_zeros() as usize % 64] = u16::from_le_bytes(word);
             mask &= mask - 1;
         }
-        PartialSum::add_all(group, &part[..group.len()]);
+        PartialSum::add_all(group, &part[..group.len()], summing);
     }
     if bytes.is_empty() { Ok(()) } else { Err(damaged()) }
 }
@@ -130,13 +134,13 @@ mod tests {
             let [mut total, part] =
                 [0, 5000].map(|at| Vec::from_iter((at..at + rows).map(partial_sum)));
             let (mut expected, mut packed) = (total.clone(), Vec::new());
-            PartialSum::add_all(&mut expected, &part);
+            PartialSum::add_all(&mut expected, &part, Summing::Fixed);
             pack_partial_sums(&part, &mut packed);
-            add_packed_partial_sums(&mut total, &packed).unwrap();
+            add_packed_partial_sums(&mut total, &packed, Summing::Fixed).unwrap();
             assert_eq!(total, expected);
             assert!(packed.len() as u64 <= rows * u64::from(mask.count_ones() / 8 + 1) + 8);
             packed.push(0);
-            assert!(add_packed_partial_sums(&mut total, &packed).is_err());
+            assert!(add_packed_partial_sums(&mut total, &packed, Summing::Fixed).is_err());
         }
     }
 }

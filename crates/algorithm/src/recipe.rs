@@ -148,7 +148,8 @@ impl Recipe {
         let step = step_from(config.parent.is_some());
         let steps = ((step / norm).max(f64::MIN_POSITIVE), MAX_LAP_DECAY * c * weights.mean);
         let first_step = steps.0.min(steps.1);
-        let units = Units::new(config, &stats.columns, muted, norm, steps);
+        let units =
+            Units::new(config, (&stats.columns, &stats.unclamped_ratios), muted, norm, steps);
         // The intercepts bear no penalty, so their step is given back with that of the columns.
         let (scale, boost) = (units.scale, units.largest_boost());
         let long_row_fall = long_row_fall(shape, norms, config.epochs, first_step, step);
@@ -495,6 +496,8 @@ mod tests {
             classes: Vec::new(),
             columns: Vec::new(),
             muted: None,
+            limits: Vec::new(),
+            unclamped_ratios: Vec::new(),
             frequency_steps: Vec::new(),
         };
         let config = Config::default();

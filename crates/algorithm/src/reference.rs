@@ -63,7 +63,11 @@ pub fn reference(
                     );
                 }
                 for (example_block, found) in mass.tiles() {
-                    PartialSum::add_mass(&mut totals[example_block as usize], found);
+                    PartialSum::add_mass(
+                        &mut totals[example_block as usize],
+                        found,
+                        schedule.summing(epoch),
+                    );
                 }
                 parts.push(runner.close());
             }

@@ -5,7 +5,7 @@ use rotamax_kernel::{mix, scale_hash};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Column, MutedColumns,
+    Column, Limit, MutedColumns,
     example_block::{HEADER_BYTES, ROW_BYTES, feature_bytes},
 };
 
@@ -106,6 +106,12 @@ pub struct DataStats {
     /// Those of the `columns` that a job with the default `C` mutes, if there are any. Only training
     /// needs them, so a stored catalogue leaves them out.
     pub muted: Option<MutedColumns>,
+    /// The limits of those of the `columns` that are tiny, in order. A model's own catalogue has only
+    /// those that it was trained with.
+    pub limits: Vec<Limit>,
+    /// The `columns` whose factors suit only clamped values, in order. A job without limits multiplies
+    /// each factor by the power of two that is given here. A stored catalogue leaves them out.
+    pub unclamped_ratios: Vec<(u32, f32)>,
     /// Entry `k` is how many features are in at least `2^k` rows. Features are numbered from the
     /// commonest, so this tells any feature's count to within a factor of two.
     pub frequency_steps: Vec<u32>,

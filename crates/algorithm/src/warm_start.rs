@@ -14,6 +14,13 @@ impl Schedule {
         self.block_members[class_block as usize].parent
     }
 
+    /// The factor on a feature's values in this job's tiles, which divides its weights.
+    pub fn factor_of(&self, feature: u32) -> f32 {
+        let columns = &self.recipe.units.columns;
+        let place = columns.binary_search_by_key(&feature, |column| column.feature);
+        place.map_or(1.0, |place| columns[place].factor)
+    }
+
     /// A class block at epoch 0 of a warm start.
     ///
     /// `intercepts` and each of `rows` have the parent model's numbers for [`Self::classes_of`],

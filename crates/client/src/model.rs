@@ -35,8 +35,11 @@ impl Client {
     pub async fn stored_model(&self, name: ModelName) -> Result<StoredModel> {
         let read_pin = ReadPin::take(self, name).await?;
         let bytes = read_pin.fetch("the catalogue", |view| &view.catalogue[0]).await?;
-        let read =
-            move || CatalogueHeader::from_bytes(&bytes).map(|it| (it.prediction_digest(), it));
+        let has_limits = read_pin.view().config.has_limits();
+        let read = move || -> Result<_> {
+            let header = CatalogueHeader::from_bytes(&bytes)?.keeping_limits(has_limits);
+            Ok((header.prediction_digest(), header))
+        };
         let (header_digest, header) = self.runtime.blocking(read).await?;
         let bytes = read_pin.fetch("the schedule", |view| &view.schedule).await?;
         let schedule = self.runtime.blocking(move || Schedule::from_bytes(&bytes)).await?;

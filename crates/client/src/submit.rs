@@ -314,6 +314,7 @@ impl Upload<'_> {
             submission.uploaded_parent = Some(ParentRecord {
                 catalogue: catalogue.into(),
                 catalogue_digest: folder.manifest().catalogue_digest,
+                ignores_limits: false,
                 schedule,
                 blocks: blocks.into(),
                 shape: folder.catalogue().shape(),

@@ -10,6 +10,7 @@
 mod calibration;
 mod elementary;
 mod examples;
+mod floating_sum;
 mod gradient;
 mod hash;
 mod index;
@@ -29,7 +30,7 @@ pub use elementary::{exp, fast_exp, ln};
 pub use examples::{Examples, ExamplesBuilder, NonzeroFormat, Target};
 pub use hash::{hash_words, mix, scale_hash};
 pub use index::MAX_ROWS;
-pub use mass::{Drift, Mass, Normalizer, PartialSum};
+pub use mass::{Drift, Mass, Normalizer, PartialSum, Summing};
 pub use normalizers::Normalizers;
 pub use screen::{ScreenRule, ScreenState};
 pub use simd::{Kernel, LANES, ROUNDER, WeightRow, nonzero_lanes, prefetch, set_bits};

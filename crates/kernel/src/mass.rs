@@ -10,7 +10,9 @@ use bytemuck::{Pod, Zeroable};
 use crate::{
     Kernel, Target,
     elementary::fast_ln,
-    fast_exp, ln, prefetch,
+    fast_exp,
+    floating_sum::FloatingSum,
+    ln, prefetch,
     simd::{Routine, Simd},
 };
 
@@ -20,7 +22,8 @@ const MASS_ONE: f32 = (1 << 17) as f32;
 
 /// The codes from this one up stand for masses that are too large for the fixed point. They count
 /// the mass's logarithm, with [`LOG_MASS_ONE`] for 1. A sum of such masses is the largest of them,
-/// which also depends on no order.
+/// which also depends on no order. They occur only where a tile that learns nothing has
+/// [`Summing::Fixed`], as it does in the audit of an early warm start.
 const OUT_OF_RANGE: u32 = u32::MAX << 20;
 const LOG_MASS_ONE: f32 = 256.0;
 
@@ -55,6 +58,20 @@ const DRIFT_ONE: f32 = 64.0;
 const TRUE_SCORE_ONE: f32 = 4096.0;
 const LARGEST_DRIFT: f32 = 24.0;
 const LARGEST_TRUE_SCORE: f32 = 127.0;
+
+/// The bits that a [`PartialSum`] has left for the true class's score, beside a [`FloatingSum`]. They
+/// are the highest bits of an `f32`.
+const SHORT_SCORE_BITS: u32 = 64 - FloatingSum::BITS;
+
+/// How an epoch records a row's masses and adds them up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Summing {
+    /// In fixed point, which is fast, and is accurate if the old `Z` is about right.
+    Fixed,
+    /// At any scale, for an epoch that has only a guess for `Z`. It may hold out no row, and measure
+    /// no [`Drift`].
+    Floating,
+}
 
 /// A row's *drift* is the mean of `w·x` over all the classes.
 ///
@@ -187,6 +204,23 @@ impl Normalizer {
         Kernel::fastest().dispatch(NextNormalizers { old, totals, margins, memory, drift })
     }
 
+    /// What [`Self::next_all`] returns, for an epoch with [`Summing::Floating`].
+    pub fn all_measured(
+        old: &[Self],
+        totals: &[PartialSum],
+        margins: &[f32],
+    ) -> (Vec<Self>, Vec<f32>) {
+        let measure = |((old, total), margin): ((&Self, &PartialSum), &f32)| {
+            let (mass, score_bits) = total.floating_parts();
+            let true_score = f32::from_bits(score_bits << (32 - SHORT_SCORE_BITS));
+            let log_rest = old.log_total() + mass.log().unwrap_or(-MAX_SCORE);
+            let own = true_score - margin;
+            let log_total = own.max(log_rest) + softplus(-(own - log_rest).abs());
+            (Self::ordinary(log_total, log_rest), softplus(log_rest - true_score))
+        };
+        old.iter().zip(totals).zip(margins).map(measure).unzip()
+    }
+
     /// Returns the next normalizer and the log-loss of one row. See [`Self::next_all`].
     #[inline(always)]
     fn next(
@@ -273,6 +307,7 @@ pub struct Mass {
     /// The row's number in its example block, and the flag [`SCORE`].
     row: u32,
     /// The mass in fixed point or, if [`SCORE`] is set, the value to add to [`PartialSum::scores`].
+    /// With [`Summing::Floating`] a mass is given by its logarithm, as an `f32`.
     bits: u32,
 }
 
@@ -284,6 +319,13 @@ impl Mass {
     pub(crate) fn of_wrong_classes(row: usize, mass: f32, dither: f32, coarse_bits: u32) -> Self {
         let units = mass.mul_add(MASS_ONE / (1 << coarse_bits) as f32, dither) as u32;
         Self { row: row as u32, bits: units.saturating_mul(1 << coarse_bits).min(SATURATED) }
+    }
+
+    /// Records the mass of a block's wrong classes for [`Summing::Floating`].
+    #[inline(always)]
+    pub(crate) fn of_log(row: usize, log_mass: f32) -> Self {
+        let log_mass = if log_mass.is_nan() { 0.0 } else { log_mass.clamp(-MAX_SCORE, MAX_SCORE) };
+        Self { row: row as u32, bits: log_mass.to_bits() }
     }
 
     /// Records the logarithm of a mass of [`MASS_LIMIT`] or more.
@@ -350,7 +392,8 @@ impl Mass {
 /// The sum of the measurements that some class blocks made of one example. The default is the empty
 /// sum.
 ///
-/// The sums are of integers, so any order and any grouping gives the same bits.
+/// The sums are of integers, so any order and any grouping gives the same bits. With
+/// [`Summing::Floating`], the two fields together hold a [`FloatingSum`] and the true class's score.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
 pub struct PartialSum {
@@ -383,7 +426,7 @@ impl PartialSum {
     }
 
     /// Adds what one tile found to the sums of that tile's example block.
-    pub fn add_mass(total: &mut [Self], found: &[Mass]) {
+    pub fn add_mass(total: &mut [Self], found: &[Mass], summing: Summing) {
         /// The sums of this many entries are prefetched together.
         const AT_ONCE: usize = 64;
         for found in found.chunks(AT_ONCE) {
@@ -392,20 +435,45 @@ impl PartialSum {
             }
             for &Mass { row, bits } in found {
                 let is_score = row & SCORE != 0;
-                let (mass, scores) = if is_score { (0, bits) } else { (bits, 0) };
-                total[(row & !SCORE) as usize].add(Self { mass, scores });
+                let part = match (summing, is_score) {
+                    (Summing::Fixed, true) => Self { mass: 0, scores: bits },
+                    (Summing::Fixed, false) => Self { mass: bits, scores: 0 },
+                    (Summing::Floating, true) => {
+                        let rounded = ((bits >> (31 - SHORT_SCORE_BITS)) + 1) >> 1;
+                        Self::floating(FloatingSum::default(), rounded)
+                    }
+                    (Summing::Floating, false) => {
+                        Self::floating(FloatingSum::of_log(f32::from_bits(bits)), 0)
+                    }
+                };
+                total[(row & !SCORE) as usize].add(part, summing);
             }
         }
     }
 
     /// Adds `part` to `total`, example by example.
-    pub fn add_all(total: &mut [Self], part: &[Self]) {
+    pub fn add_all(total: &mut [Self], part: &[Self], summing: Summing) {
         assert_eq!(total.len(), part.len(), "sums for different example blocks");
-        total.iter_mut().zip(part).for_each(|(total, &part)| total.add(part));
+        total.iter_mut().zip(part).for_each(|(total, &part)| total.add(part, summing));
+    }
+
+    fn floating(mass: FloatingSum, score_bits: u32) -> Self {
+        bytemuck::cast(mass.0 << SHORT_SCORE_BITS | u64::from(score_bits))
+    }
+
+    /// Undoes [`Self::floating`].
+    fn floating_parts(self) -> (FloatingSum, u32) {
+        let bits: u64 = bytemuck::cast(self);
+        (FloatingSum(bits >> SHORT_SCORE_BITS), bits as u32 % (1 << SHORT_SCORE_BITS))
     }
 
     #[inline(always)]
-    fn add(&mut self, other: Self) {
+    fn add(&mut self, other: Self, summing: Summing) {
+        if summing == Summing::Floating {
+            let (ours, theirs) = (self.floating_parts(), other.floating_parts());
+            // Only one block has the true class.
+            return *self = Self::floating(ours.0.add(theirs.0), ours.1 | theirs.1);
+        }
         let [ours, theirs] = [self.mass, other.mass].map(|it| if it < TOO_SMALL { it } else { 0 });
         let sum = ours.saturating_add(theirs).min(SATURATED).max(ours).max(theirs);
         self.mass = if sum > 0 { sum } else { self.mass.max(other.mass) };

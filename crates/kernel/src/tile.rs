@@ -23,7 +23,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Drift, Examples, Kernel, LANES, Mass, Normalizers, ScreenRule, ScreenState, WeightTable, Work,
+    Drift, Examples, Kernel, LANES, Mass, Normalizers, ScreenRule, ScreenState, Summing,
+    WeightTable, Work,
     elementary::fast_ln,
     examples::Rows,
     gradient::{RowLoss, TrueClass},
@@ -49,6 +50,9 @@ const PREFETCHED_ROWS: usize = 32;
 /// 2^−8, which is small compared with the noise of the draws. Most masses then become zero, so
 /// their rows' sums need not be touched.
 const SCREENED_COARSE_BITS: u32 = 9;
+
+/// Masses in this range are far from where the kernel's `exp` saturates.
+const PLAIN_MASSES: Range<f32> = 1e-12..1e12;
 
 /// The intercept of a lane that has no class. Its `exp` is zero, so the lane has no mass.
 pub const UNUSED_LANE: f32 = -1e30;
@@ -144,6 +148,8 @@ pub struct Tile<'a> {
     pub held_out_rows: HeldOutRows,
     /// Whether the tile measures each row's drift too. No row may then be held out.
     pub drift: Option<Drift>,
+    /// How the masses will be added up. Only a tile with a step of zero may have floating sums.
+    pub summing: Summing,
     /// The seed of the draws that sample updates and round results.
     pub key: u64,
     /// The start of the sequence of draws that chooses the rows to score.
@@ -326,8 +332,13 @@ impl Tile<'_> {
             // Screening rounds these masses coarsely, so only the row's own block measures a small one.
             let is_too_small =
                 self.screen_rule.is_none() & self.is_too_small(rows, found[count], mass);
-            let is_out_of_range = self.is_too_large(mass) | is_too_small;
-            count += usize::from(is_done & !is_out_of_range & !found[count].is_zero());
+            let mut is_out_of_range = self.is_too_large(mass) | is_too_small;
+            let mut is_zero = found[count].is_zero();
+            if self.summing == Summing::Floating {
+                found[count] = Mass::of_log(row, fast_ln(boosted(mass, boost)));
+                (is_out_of_range, is_zero) = (!PLAIN_MASSES.contains(&mass), false);
+            }
+            count += usize::from(is_done & !is_out_of_range & !is_zero);
             if let Some(drift) = self.drift {
                 let sum = (scored.drift, self.classes.count);
                 found[count] = Mass::of_drift(row, sum, drift, 0.0, dither);
@@ -412,7 +423,12 @@ impl Tile<'_> {
         } else {
             let mass = masses.sum();
             let rounded = Mass::of_wrong_classes(row, mass, dither, 0);
-            if self.is_too_large(mass) {
+            if self.summing == Summing::Floating {
+                let log_mass = log_sum_exp(scores);
+                // This is the logarithm of what `boosted` gives.
+                let boosted = (log_mass + fast_ln(boost)).min(log_mass.max(0.0));
+                self.mass.push(Mass::of_log(row, boosted));
+            } else if self.is_too_large(mass) {
                 self.mass.push(Mass::too_large(row, log_sum_exp(scores)));
             } else if self.is_too_small(rows, rounded, mass) {
                 self.mass.push(Mass::too_small(row, log_sum_exp(scores)));

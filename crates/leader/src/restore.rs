@@ -129,8 +129,8 @@ impl StoredJob {
         }
         let Some((last, data)) = job.epochs.last().zip(job.data.as_ref()) else { return Ok(()) };
         let digests = Vec::from_iter(last.blocks.iter().map(|block| block.object.digest));
-        if fingerprint(Some(job.progress.catalogue_digest(data)), &digests) != last.view.fingerprint
-        {
+        let catalogue = job.progress.catalogue_digest(data, &job.submission.config);
+        if fingerprint(Some(catalogue), &digests) != last.view.fingerprint {
             let problem = "its fingerprint is not that of the recorded catalogue and class blocks";
             return Err(Error::damaged(problem).at(key(JobKey::Epoch(epoch))));
         }

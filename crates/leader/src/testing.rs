@@ -80,6 +80,7 @@ pub fn data(shape: Shape) -> DataRecord {
         shape,
         catalogue: vec![object],
         catalogue_digest: object.digest,
+        unlimited_digest: None,
         stats: object,
         order: object,
         scaled_columns: 0,

@@ -67,6 +67,7 @@ fn records(committed_epoch: u32, shards: u32) -> BTreeMap<Key, Vec<u8>> {
         shape,
         catalogue: vec![object],
         catalogue_digest: digest,
+        unlimited_digest: None,
         stats: object,
         order: object,
         scaled_columns: 0,

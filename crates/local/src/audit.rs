@@ -78,8 +78,18 @@ pub fn audit(
     progress: Progress,
 ) -> Result<AuditReport> {
     let pool = options.machine.thread_pool()?;
+    let is_early =
+        || Folder::open(model).and_then(|it| it.schedule()).is_ok_and(|it| it.is_early());
     pool.install(|| check(model, data, options, progress)).map_err(|error| match error.kind {
         ErrorKind::Damaged => failed(error),
+        ErrorKind::AuditFailed if is_early() => Error::new(
+            error.kind,
+            format!(
+                "{}. The model was checked by the rules of commit e5a49b2c. If an earlier commit \
+                 trained it, that may be the cause, and only that commit can audit it",
+                error.message
+            ),
+        ),
         _ => error,
     })
 }
@@ -110,11 +120,13 @@ fn check(
     folder.verify_copies_of_catalogue()?;
 
     let (budget, scratch) = (Budget::new(options.machine.memory_bytes)?, std::env::temp_dir());
-    let read = ReadOptions { format: options.format, ..folder.catalogue().options().clone() };
+    let (format, is_early) = (options.format, stored_schedule.is_early());
+    let read = ReadOptions { format, is_early, ..folder.catalogue().options().clone() };
     let data = source.ingest((&read, None), Default::default(), &budget, &scratch, progress)?;
     check_data(&folder, &data)?;
     let parent = parent.map(|folder| Parent::new(folder, data.catalogue())).transpose()?;
-    let schedule = Arc::new(make_schedule(&provenance.config, &data, parent.as_ref())?);
+    let schedule = make_schedule(&provenance.config, &data, parent.as_ref())?;
+    let schedule = Arc::new(if is_early { schedule.into_early() } else { schedule });
     check_schedule(manifest, &stored_schedule, &schedule)?;
     check_saved_blocks(&folder)?;
 
@@ -196,6 +208,10 @@ fn check_data(folder: &Folder, data: &Dataset) -> Result<()> {
     }
     if folder.catalogue().digest() != data.catalogue().digest() {
         return Err(failed("the model's labels and features are not the data's"));
+    }
+    let expected = data.catalogue().for_job(&provenance.config);
+    if folder.catalogue().stats().limits != expected.stats().limits {
+        return Err(failed("the limits of the model's columns are not those that the data gives"));
     }
     // The same rows in another format have no names for their columns.
     let [saved, found] = [folder.catalogue(), data.catalogue()];

@@ -44,6 +44,8 @@ const PACKED_PER_THREAD: usize = 4;
 pub(crate) struct Identity {
     pub data_hash: Digest,
     pub config: Config,
+    /// The hash of the schedule, which another build may have made differently. Early ones saved none.
+    pub schedule: Option<Digest>,
     pub keep_epochs: Option<String>,
     /// Whether the job runs the reference, which must never resume from the trainer's weights.
     pub reference: bool,

@@ -267,6 +267,7 @@ impl<'a> Engine<'a> {
         }
 
         let (first, mut work, mut unreported) = (pass.examples[0].index(), Work::default(), 0);
+        let summing = self.schedule.summing(task.lap.epoch);
         let place = |index: u32| index.wrapping_sub(first) as usize;
         while let Some(examples) =
             runner.next_example_block().and_then(|i| pass.examples.get(place(i)))
@@ -274,7 +275,8 @@ impl<'a> Engine<'a> {
             mass.clear();
             work += runner.run_tile(examples, &pass.normalizers[place(examples.index())], mass);
             for (index, found) in mass.tiles() {
-                self.partial_sums.update(index, |total| PartialSum::add_mass(total, found))?;
+                self.partial_sums
+                    .update(index, |total| PartialSum::add_mass(total, found, summing))?;
             }
             unreported += 1;
             if unreported == TILES_BETWEEN_REPORTS {

@@ -1,13 +1,14 @@
 //! Saves, validates and reports each epoch as it ends.
 
 use std::{
+    borrow::Cow,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
 use rotamax_algorithm::{Config, Schedule, fingerprint};
 use rotamax_base::{Digest, Result, guard};
-use rotamax_data::Dataset;
+use rotamax_data::{Catalogue, Dataset};
 use rotamax_model::ModelWriter;
 
 use crate::{
@@ -30,6 +31,8 @@ pub(crate) struct Outputs<'a> {
     schedule: &'a Schedule,
     config: &'a Config,
     data: &'a Dataset,
+    /// The model's catalogue.
+    catalogue: Cow<'a, Catalogue>,
     options: &'a Options,
     pub validation: Option<Validation>,
     /// The checkpoint, which exists if any model is to be saved.
@@ -56,15 +59,16 @@ impl<'a> Outputs<'a> {
             let check = |epoch| guard::check_not_input(&kept_path(all, epoch), &[parent]);
             (1..=schedule.epochs()).try_for_each(check).map_err(|it| it.at("--keep-epochs"))?;
         }
-        let read = || {
-            Validation::read(&options.validation, options.read.format, data.catalogue(), room_bytes)
-        };
+        let catalogue = data.catalogue().for_job(config);
+        let read =
+            || Validation::read(&options.validation, options.read.format, &catalogue, room_bytes);
         let validation = (!options.validation.is_empty()).then(read).transpose()?;
         let held_out = validation.as_ref().map(Validation::digest);
         let keep_epochs = options.keep_epochs.as_ref().map(|path| path.display().to_string());
         let identity = Identity {
             data_hash: data.hash(),
             config: config.clone(),
+            schedule: Some(Digest::of(&schedule.to_bytes())),
             keep_epochs,
             reference: options.reference,
         };
@@ -80,6 +84,7 @@ impl<'a> Outputs<'a> {
             schedule,
             config,
             data,
+            catalogue,
             options,
             validation,
             checkpoint,
@@ -122,8 +127,7 @@ impl<'a> Outputs<'a> {
         if is_last && model_name.is_none() {
             let digest = |&index: &u32| Ok((state.block)(index)?.digest());
             let digests = map(state.workers, &Vec::from_iter(0..class_blocks), digest)?;
-            model_name =
-                Some(fingerprint(Some(self.data.catalogue().prediction_digest()), &digests));
+            model_name = Some(fingerprint(Some(self.catalogue.prediction_digest()), &digests));
         }
 
         let seconds = self.epoch_started.elapsed().as_secs_f64();
@@ -164,7 +168,7 @@ impl<'a> Outputs<'a> {
         sibling: Option<&Path>,
         state: &EpochState,
     ) -> Result<Digest> {
-        let (catalogue, data_hash) = (self.data.catalogue(), self.data.hash());
+        let (catalogue, data_hash) = (&self.catalogue, self.data.hash());
         let writer = ModelWriter::create(path, self.config, self.schedule, catalogue, data_hash)?;
         let history = self.checkpoint.as_ref().expect("a job that saves models has a checkpoint");
         let (epochs, block) = (self.epoch() as usize, state.block);

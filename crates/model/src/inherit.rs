@@ -1,11 +1,17 @@
 //! Makes a warm start's first weights from those of a parent model, matching classes by label and
 //! features by name.
 
-use rotamax_algorithm::{Calibration, ClassBlock, LANES, ParentBlock, Schedule, Shape};
+use rotamax_algorithm::{Calibration, ClassBlock, LANES, Limit, ParentBlock, Schedule, Shape};
 use rotamax_base::{Error, Result};
 use rotamax_data::{Catalogue, CatalogueHeader, NO_MATCH};
 
 use crate::Weights;
+
+/// A child's limit is like its parent's unless it is this many times as wide.
+const LIKE_WIDTH: f32 = 8.0;
+/// Without such a limit, a child does not inherit a column if the whole of the parent's range is under
+/// this share of a usual value for it. The column's weights are then over 100 times as large as others.
+const LEAST_INHERITED_WIDTH: f64 = 1.0 / 8.0;
 
 /// The correspondence between a parent model's classes and features and those of the new job, its
 /// *child*. A warm start uses it in two steps:
@@ -20,6 +26,13 @@ pub struct Inheritance {
     child_classes: Vec<Option<u32>>,
     /// For each of the parent's features, the child's feature or `NO_MATCH`.
     child_features: Vec<u32>,
+    /// The limits of the parent model, and those of the child's data.
+    parent_limits: Vec<Limit>,
+    child_limits: Vec<Limit>,
+    /// The centre of each column that has one of the parent's limits.
+    parent_centres: Vec<f32>,
+    /// The size of a usual value in the child's example blocks.
+    usual_value: f64,
 }
 
 impl Inheritance {
@@ -35,7 +48,21 @@ impl Inheritance {
         if child_classes.iter().all(Option::is_none) {
             return Err(Error::bad_input("the parent model has none of the data's labels"));
         }
-        Ok(Self { child_classes, child_features: Vec::new() })
+        let centre = |limit: &Limit| {
+            let columns = &parent.stats().columns;
+            let place = columns.binary_search_by_key(&limit.feature, |column| column.feature);
+            place.map_or(0.0, |place| columns[place].centre)
+        };
+        let (stats, shape) = (child.stats(), child.stats().shape);
+        let row_nonzeros = (shape.nonzeros as f64 / shape.rows as f64).max(1.0);
+        Ok(Self {
+            child_classes,
+            child_features: Vec::new(),
+            parent_limits: parent.stats().limits.clone(),
+            parent_centres: parent.stats().limits.iter().map(centre).collect(),
+            child_limits: stats.limits.clone(),
+            usual_value: (stats.typical_norm / row_nonzeros).sqrt(),
+        })
     }
 
     /// Adds the result of a [`rotamax_data::FeatureMatcher`], which [`Self::inherit`] needs.
@@ -74,16 +101,36 @@ impl Inheritance {
         }
         let wanted = lanes.iter().fold(0_u64, |wanted, lane| wanted | 1 << lane);
         let mut rows = Vec::new();
+        let mut intercepts = Vec::from_iter(lanes.iter().map(|&lane| parent.intercepts()[lane]));
         parent.each_row(|row| {
             let feature = self.child_features[row.feature as usize];
             if feature != NO_MATCH && row.lanes & wanted != 0 {
                 let mut weights = [0.0; LANES];
                 weights.iter_mut().zip(&lanes).for_each(|(to, &from)| *to = row.weights[from]);
-                rows.push((feature, weights));
+                match self.stand_in(schedule, row.feature, feature) {
+                    None => rows.push((feature, weights)),
+                    Some(value) => {
+                        intercepts.iter_mut().zip(weights).for_each(|(to, it)| *to += it * value);
+                    }
+                }
             }
         })?;
-        let intercepts = Vec::from_iter(lanes.iter().map(|&lane| parent.intercepts()[lane]));
         Ok(schedule.inherited_block(class_block, parent.calibration(), &intercepts, rows))
+    }
+
+    /// The weights of a feature that the parent clamps are sound only within its limit. If they would
+    /// wreck the child, this returns the value at which they go into the intercepts instead.
+    fn stand_in(&self, schedule: &Schedule, parent_feature: u32, feature: u32) -> Option<f32> {
+        let find = |limits: &[Limit], feature| {
+            let place = limits.binary_search_by_key(&feature, |limit| limit.feature).ok()?;
+            Some((place, limits[place].high - limits[place].low))
+        };
+        let (place, width) = find(&self.parent_limits, parent_feature)?;
+        let own = find(&self.child_limits, feature).filter(|_| schedule.has_limits());
+        let is_alike = own.is_some_and(|(_, own_width)| own_width < LIKE_WIDTH * width);
+        let seen_width = f64::from(width) * f64::from(schedule.factor_of(feature));
+        (!is_alike && seen_width < LEAST_INHERITED_WIDTH * self.usual_value)
+            .then(|| self.parent_centres[place])
     }
 
     /// Returns the most memory that [`Self::inherit`] uses for a parent block with this many rows.
@@ -95,7 +142,10 @@ impl Inheritance {
 
     /// Returns the memory that the correspondence takes.
     pub fn memory_bytes(&self) -> usize {
-        size_of_val(&self.child_classes[..]) + size_of_val(&self.child_features[..])
+        size_of_val(&self.child_classes[..])
+            + size_of_val(&self.child_features[..])
+            + size_of::<Limit>() * (self.parent_limits.len() + self.child_limits.len())
+            + size_of_val(&self.parent_centres[..])
     }
 
     /// Returns a bound on [`Self::memory_bytes`] for a parent of this shape, before anything is

@@ -206,12 +206,16 @@ impl Answer {
 
 impl Batch {
     /// Pairs each row with its complete answer.
-    fn answered(self, partials: Vec<Partial>) -> impl Iterator<Item = Answer> {
+    fn answered(
+        self,
+        partials: Vec<Partial>,
+        catalogue: &Catalogue,
+    ) -> impl Iterator<Item = Answer> {
         let rows = self.labels.into_iter().zip(self.queries).zip(partials);
         rows.map(|((label, query), partial)| Answer {
             label,
             class: query.class,
-            has_features: !query.nonzeros.is_empty(),
+            has_features: !catalogue.is_blank(&query.nonzeros),
             partial,
         })
     }
@@ -222,7 +226,7 @@ pub struct Answers<'a> {
     model: &'a dyn Scorer,
     batches: Batches<'a>,
     top: u32,
-    ready: Box<dyn Iterator<Item = Answer>>,
+    ready: Box<dyn Iterator<Item = Answer> + 'a>,
     counts: ValueCounts,
 }
 
@@ -261,7 +265,7 @@ impl<'a> Answers<'a> {
         };
         let partials = score_all_classes(self.model, &batch.queries, self.top)?;
         self.counts.add(&batch.counts);
-        self.ready = Box::new(batch.answered(partials));
+        self.ready = Box::new(batch.answered(partials, self.model.catalogue()));
         Ok(self.ready.next())
     }
 }

@@ -1,10 +1,10 @@
 //! Held-out rows that are kept in memory, and scored on a model as its class blocks pass by.
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 use rotamax_algorithm::ClassBlock;
 use rotamax_base::{Digest, Error, Hasher, Result};
-use rotamax_data::{EncodedRow, RowReader};
+use rotamax_data::{Catalogue, EncodedRow, RowReader};
 
 use crate::{
     Answer, BlockSummary, EVALUATED_TOP, Evaluation, Metrics, Partial, Query, ScoreTable, Scorer,
@@ -76,13 +76,14 @@ impl LabelledRows {
     }
 
     /// Returns the figures that `rotamax evaluate` would give, except that `objective` has no
-    /// penalty.
+    /// penalty. The rows may have been read [without](Catalogue::without_limits) the model's limits.
     pub fn evaluate(&self, model: &dyn Scorer) -> Result<Metrics> {
         let batches = self.memory_bytes().div_ceil(model.batch_bytes());
         let (mut evaluation, mut first) = (Evaluation::default(), 0);
         let top = EVALUATED_TOP.min(model.catalogue().shape().classes);
         for queries in self.queries.chunks(self.queries.len().div_ceil(batches)) {
-            self.add_answers(first, model.score(queries, top)?, &mut evaluation);
+            let queries = clamped(queries, model.catalogue());
+            self.add_answers(first, model.score(&queries, top)?, &mut evaluation);
             first += queries.len();
         }
         evaluation.finish(0.0)
@@ -96,6 +97,19 @@ impl LabelledRows {
             evaluation.add(Answer { label, class, has_features, partial });
         }
     }
+}
+
+/// Brings rows within the catalogue's limits. They are copied only if it has some.
+fn clamped<'a>(queries: &'a [Query], catalogue: &Catalogue) -> Cow<'a, [Query]> {
+    if catalogue.stats().limits.is_empty() {
+        return Cow::Borrowed(queries);
+    }
+    let clamp = |query: &Query| {
+        let (mut features, mut values) = query.nonzeros.iter().copied().unzip();
+        catalogue.clamp(&mut features, &mut values);
+        Query::from(EncodedRow { class: query.class, features, values, ..Default::default() })
+    };
+    queries.iter().map(clamp).collect()
 }
 
 impl FromIterator<(String, EncodedRow)> for LabelledRows {

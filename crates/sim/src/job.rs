@@ -213,6 +213,7 @@ impl JobPlan {
         let text = Vec::from_iter(header.as_bytes().iter().chain(rows).copied());
         let Ingested { catalogue, stats, example_blocks: stored, order, header_bytes, page_bytes } =
             ingest(&parts[0].0, &text, &options)?;
+        let catalogue = catalogue.for_job(&config).into_owned();
         let inheritance =
             parent.map(|it| Inheritance::new(&catalogue, &it.catalogue)).transpose()?;
         let parent = parent.zip(inheritance);

@@ -267,8 +267,14 @@ impl Progress {
     }
 
     /// That catalogue's part of their fingerprints.
-    pub fn catalogue_digest(&self, data: &DataRecord) -> Digest {
-        self.model_header.map_or(data.catalogue_digest, |header| header.catalogue_digest)
+    pub fn catalogue_digest(
+        &self,
+        data: &DataRecord,
+        config: &rotamax_algorithm::Config,
+    ) -> Digest {
+        let unlimited = data.unlimited_digest.filter(|_| !config.has_limits());
+        self.model_header
+            .map_or(unlimited.unwrap_or(data.catalogue_digest), |header| header.catalogue_digest)
     }
 }
 
@@ -286,6 +292,9 @@ pub struct DataRecord {
     /// The catalogue's part of the fingerprint of the models that are trained on this data,
     /// unless they have a [`Progress::model_header`].
     pub catalogue_digest: Digest,
+    /// The same for models without the data's limits, if the data has any.
+    #[serde(default)]
+    pub unlimited_digest: Option<Digest>,
     /// The statistics of the data that training needs.
     pub stats: Object,
     /// The classes, with similar ones next to each other: a [`rotamax_algorithm::ClassOrder`].
@@ -320,6 +329,9 @@ pub struct ParentRecord {
     pub shape: Shape,
     /// No class block has weights for more features than this.
     pub most_block_rows: u32,
+    /// Whether `catalogue` is its data's, and has limits that the model itself does not.
+    #[serde(default)]
+    pub ignores_limits: bool,
 }
 
 impl ParentRecord {

@@ -230,6 +230,8 @@ pub struct NumberedData {
     pub digest: Digest,
     /// The header's part of a model's fingerprint.
     pub prediction_digest: Digest,
+    /// The same for a model without the data's limits, if the data has any.
+    pub unlimited_digest: Option<Digest>,
     /// The data set's statistics, which are the small part of the header that training needs.
     pub stats: Object,
     /// The stored [`rotamax_data::Numbering`], which turns a term's rank into its feature.

@@ -83,6 +83,8 @@ pub struct MakeSchedule {
 /// The model that a warm start begins from, without its class blocks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ParentModel {
+    /// See [`crate::ParentRecord::ignores_limits`].
+    pub ignores_limits: bool,
     /// The catalogue of the job that is starting. The parent's labels and features are matched
     /// against it.
     pub child_catalogue: Vec<Located>,

@@ -3,11 +3,11 @@
 //! A stored catalogue is its header followed by its pages, which hold the names of the features.
 //! Ingest makes each of these parts in a task of its own, so no node needs the whole.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
 
 use foldhash::HashMap;
 use rotamax_algorithm::{
-    ClassStats, Column, DataStats, MAX_EXAMPLE_BLOCKS, MutedColumns, Shape, varint,
+    ClassStats, Column, DataStats, Limit, MAX_EXAMPLE_BLOCKS, MutedColumns, Shape, varint,
 };
 use rotamax_base::{Digest, Error, FormatVersion, Hasher, Result};
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     ReadOptions,
     features::{FeatureGroups, Featuriser},
-    row::{LabelHash, label_hash},
+    row::{LabelHash, cell::rounded_label, label_hash},
     support::names::Names,
 };
 
@@ -31,6 +31,10 @@ const EXACT_NUMBERS: &str = "exact_numbers";
 const INHERITED: &str = "inherited";
 /// These options are stored only if they are set, so that an earlier catalogue keeps its bytes.
 const OMITTED_OPTIONS: [&str; 2] = ["\"has_other_width\":false,", "\"trusted_lines\":0,"];
+
+/// This key is added to the stored options if [`DataStats::limits`] follow the rest of the header. A program that
+/// does not know the key refuses the model.
+const HAS_LIMITS: &str = "has_limits";
 
 /// A page has this many features, unless that would make more than [`MOST_PAGES`] pages.
 const PAGE_FEATURES: u32 = 1 << 16;
@@ -92,6 +96,10 @@ struct StoredStats {
     columns: Vec<Column>,
     #[serde(skip)]
     muted: Option<MutedColumns>,
+    #[serde(skip)]
+    limits: Vec<Limit>,
+    #[serde(skip)]
+    unclamped_ratios: Vec<(u32, f32)>,
     frequency_steps: Vec<u32>,
 }
 
@@ -132,10 +140,29 @@ impl CatalogueHeader {
             Inherited::Names => options.insert_str(1, &format!("\"{INHERITED}\":\"names\",")),
             Inherited::Order(_) => options.insert_str(1, &format!("\"{INHERITED}\":\"order\",")),
         }
+        if !self.stats().limits.is_empty() {
+            options.insert_str(1, &format!("\"{HAS_LIMITS}\":true,"));
+        }
         let options = OMITTED_OPTIONS.iter().fold(options, |all, unset| all.replace(unset, ""));
         let start = [MARK, &[VERSION.number() as u8]].concat();
-        postcard::to_extend(&(options, self.stored_names(), &self.contents), start)
-            .expect("a header is plain data")
+        let bytes = postcard::to_extend(&(options, self.stored_names(), &self.contents), start);
+        self.append_limits(bytes.expect("a header is plain data"))
+    }
+
+    /// Appends the limits to `bytes`, if there are any.
+    fn append_limits(&self, bytes: Vec<u8>) -> Vec<u8> {
+        match &self.stats().limits[..] {
+            [] => bytes,
+            limits => postcard::to_extend(limits, bytes).expect("limits are plain data"),
+        }
+    }
+
+    /// Turns a data set's header into that of a model, which has all the data's limits or none. See
+    /// [`rotamax_algorithm::Config::has_limits`].
+    #[must_use]
+    pub fn keeping_limits(mut self, has_limits: bool) -> Self {
+        self.contents.stats.limits.retain(|_| has_limits);
+        self
     }
 
     /// The names of its indices, or else those of its parent's columns.
@@ -148,8 +175,12 @@ impl CatalogueHeader {
 
     /// Reads what follows the version in [`to_bytes`](Self::to_bytes), and returns what is left.
     pub(super) fn take(bytes: &[u8]) -> Option<(Self, &[u8])> {
-        let ((options, names, contents), rest) = postcard::take_from_bytes(bytes).ok()?;
+        let ((options, names, mut contents), mut rest): ((_, _, Contents), _) =
+            postcard::take_from_bytes(bytes).ok()?;
         let mut keys: serde_json::Map<_, _> = serde_json::from_str(options).ok()?;
+        if keys.remove(HAS_LIMITS).is_some() {
+            (contents.stats.limits, rest) = postcard::take_from_bytes(rest).ok()?;
+        }
         let rounds_numbers = keys.remove(EXACT_NUMBERS).is_none();
         let (index_names, inherited) = match keys.remove(INHERITED) {
             None => (names, Inherited::Nothing),
@@ -178,16 +209,26 @@ impl CatalogueHeader {
         4 * stored_bytes + 96 * u64::from(classes)
     }
 
-    /// For each of `parent`'s classes, the class here that has the same label.
+    /// For each of `parent`'s classes, the class here that has the same label, as the parent reads
+    /// it. If it reads several labels as one, the class with the most rows is the match.
     pub fn match_classes(&self, parent: &Self) -> Vec<Option<u32>> {
         let parent_classes = parent.class_by_label();
         let mut matches = vec![None; parent.contents.labels.len()];
+        let find = |label: &str| parent_classes.get(&label_hash(label.as_bytes())).copied();
+        let rank = |&class: &u32| (self.stats().classes[class as usize].rows, Reverse(class));
         for (class, label) in (0..).zip(&self.contents.labels) {
-            if let Some(&parent_class) = parent_classes.get(&label_hash(label.as_bytes())) {
-                matches[parent_class as usize] = Some(class);
+            let found = find(label).or_else(|| find(&self.rounded_for(parent, label)?));
+            if let Some(parent_class) = found {
+                let matched = &mut matches[parent_class as usize];
+                *matched = matched.iter().copied().chain([class]).max_by_key(rank);
             }
         }
         matches
+    }
+
+    /// The name that `parent` has for one of the labels or categories here, if it rounds it to another.
+    pub(super) fn rounded_for(&self, parent: &Self, name: &str) -> Option<String> {
+        (parent.options.rounds_numbers && !self.options.is_early).then(|| rounded_label(name))?
     }
 
     /// Builds the table that finds a class by the hash of its label.
@@ -241,7 +282,9 @@ impl CatalogueHeader {
         let Contents { stats, labels, runs, .. } = &self.contents;
         let names = labels.iter().map(|label| &**label).chain(self.stored_names().iter());
         let labels: usize = names.map(|name| name.len() + LABEL_BYTES).sum();
-        let tables = size_of_val(&runs[..]) + size_of_val(&stats.columns[..]);
+        let tables = size_of_val(&runs[..])
+            + size_of_val(&stats.columns[..])
+            + size_of_val(&stats.limits[..]);
         labels + tables + FEATURE_BYTES * stats.shape.features as usize
     }
 
@@ -256,7 +299,7 @@ impl CatalogueHeader {
         let inputs = featuriser.inputs().iter().filter(|_| self.contents.groups.is_some());
         let columns = Vec::from_iter(inputs.map(|input| &input.name));
         let parts = postcard::to_stdvec(&(self.digest(), columns, &self.index_names));
-        Digest::of(&parts.expect("names are plain data"))
+        Digest::of(&self.append_limits(parts.expect("names are plain data")))
     }
 
     /// Whether queries are read as the [`prediction_digest`](Self::prediction_digest) implies. They
@@ -280,6 +323,7 @@ impl CatalogueHeader {
         };
         [labels.len(), stats.classes.len()] == [shape.classes as usize; 2]
             && stats.columns.iter().all(|column| column.is_sound(shape.features))
+            && Limit::are_sound(&stats.limits, shape.features)
             && (1..=MAX_EXAMPLE_BLOCKS).contains(&shape.example_blocks.into())
             && groups.as_ref().is_none_or(FeatureGroups::is_sound)
             && runs.iter().all(run_is_sound)

@@ -53,7 +53,7 @@ pub struct FeatureMatcher<H> {
     parent: H,
     child_pages: PageReader,
     parent_pages: PageReader,
-    /// The key of each of the child's features.
+    /// The key of each of the child's features. A category's is that of its name as the parent reads it.
     child_keys: Vec<u64>,
     /// The child's features, by the hashes of their keys.
     child_features: HashTable<u32>,
@@ -107,12 +107,21 @@ impl<H: Borrow<CatalogueHeader>> FeatureMatcher<H> {
 
     /// Takes the next of the child's pages, or several of them end to end.
     pub fn add_child_page(&mut self, page: &[u8]) -> Result<()> {
-        let Self { child, child_keys: keys, child_features, .. } = self;
-        let child = (*child).borrow();
+        let Self { child, parent, child_keys: keys, child_features, .. } = self;
+        let (child, parent) = ((*child).borrow(), (*parent).borrow());
         self.child_pages.read(child, page, |run, offset, name| {
+            let group = child.contents.runs[run].group;
+            let is_value = child.contents.groups.as_ref().is_some_and(|it| !it.is_text(group));
+            let category = is_value.then(|| str::from_utf8(name).ok()).flatten();
+            let rounded = category.and_then(|name| child.rounded_for(parent, name));
+            let name = rounded.as_ref().map_or(name, String::as_bytes);
             let (feature, key) = (keys.len() as u32, child.key_of(run, offset, name));
             keys.push(key);
-            child_features.insert_unique(hash(key), feature, |&other| hash(keys[other as usize]));
+            // If the parent reads several categories as one, the commonest comes first and stays.
+            let key_of = |&feature: &u32| keys[feature as usize];
+            let entry =
+                child_features.entry(hash(key), |it| key_of(it) == key, |it| hash(key_of(it)));
+            entry.or_insert(feature);
         })
     }
 

@@ -12,10 +12,14 @@ pub(crate) mod row_reader;
 mod stream;
 mod unseen;
 
-use std::{iter::repeat_n, sync::OnceLock};
+use std::{
+    borrow::Cow,
+    iter::repeat_n,
+    sync::{Arc, OnceLock},
+};
 
 use foldhash::HashMap;
-use rotamax_algorithm::{DataStats, Shape};
+use rotamax_algorithm::{Config, DataStats, Limit, Shape};
 use rotamax_base::{Digest, Error, Hasher, Result};
 
 pub(crate) use self::header::{
@@ -38,18 +42,18 @@ use crate::{
 };
 
 /// The labels and features of a data set, and all that is needed to featurise a new row as the
-/// training rows were.
+/// training rows were. Its clones share the tables that grow with the number of features.
 #[derive(Clone, Debug)]
 pub struct Catalogue {
     header: CatalogueHeader,
     /// The names of the features, as the [`Pages`] have them, end to end.
-    pages: Vec<u8>,
+    pages: Arc<Vec<u8>>,
     /// For each feature, where its name starts in `pages`. The last entry is where the names end.
-    name_starts: Vec<usize>,
+    name_starts: Arc<Vec<usize>>,
     /// The key of each feature.
-    keys: Vec<u64>,
+    keys: Arc<Vec<u64>>,
     /// For each feature, the index of its [`FeatureRun`] in the header.
-    run_of: Vec<u32>,
+    run_of: Arc<Vec<u32>>,
     featuriser: Featuriser,
     class_by_label: HashMap<LabelHash, u32>,
     /// Finds a feature by its key. Training never needs this, so it is built on first use.
@@ -88,7 +92,13 @@ impl Catalogue {
             return Err(damaged());
         }
         name_starts.push(pages.len());
-        Ok(Self { pages, name_starts, keys, run_of, ..Self::without_pages(header) })
+        Ok(Self {
+            pages: pages.into(),
+            name_starts: name_starts.into(),
+            keys: keys.into(),
+            run_of: run_of.into(),
+            ..Self::without_pages(header)
+        })
     }
 
     /// Makes a catalogue that can read rows and find their classes, but knows none of the features.
@@ -107,6 +117,21 @@ impl Catalogue {
             feature_by_key,
             index_by_name,
         }
+    }
+
+    /// The catalogue of the model that a job with these options trains on this data.
+    pub fn for_job(&self, config: &Config) -> Cow<'_, Self> {
+        if config.has_limits() { Cow::Borrowed(self) } else { self.without_limits() }
+    }
+
+    /// A catalogue that encodes rows as this one does, but clamps no value.
+    pub fn without_limits(&self) -> Cow<'_, Self> {
+        if self.stats().limits.is_empty() {
+            return Cow::Borrowed(self);
+        }
+        let mut catalogue = self.clone();
+        catalogue.header = catalogue.header.keeping_limits(false);
+        Cow::Owned(catalogue)
     }
 
     /// The stored form: the header, and then the pages.
@@ -145,8 +170,8 @@ impl Catalogue {
     }
 
     /// The catalogue's part of a model's fingerprint. It covers all that [`digest`](Self::digest)
-    /// does, which is the labels and all that gives a feature its value. It also covers the names
-    /// by which a row's cells are found: those of a table's columns, or of a matrix's.
+    /// does, which is the labels and all that gives a feature its value. It also covers the
+    /// limits, and the names by which a row's cells are found: a table's columns', or a matrix's.
     pub fn prediction_digest(&self) -> Digest {
         catalogue_digest(self.header.prediction_digest(), self.each_page().map(Digest::of))
     }
@@ -337,7 +362,31 @@ impl Catalogue {
             }
         }
         self.groups().inspect(|groups| groups.weigh(&mut numbered));
+        self.clamp(&mut numbered.features, &mut numbered.values);
         numbered
+    }
+
+    /// Brings an encoded row within the model's limits. To do so again changes nothing.
+    pub fn clamp(&self, features: &mut Vec<u32>, values: &mut Vec<f32>) {
+        let limits = &self.stats().limits;
+        // A feature that the row lacks is zero, which may be beyond its limit too.
+        for limit in limits.iter().filter(|limit| limit.low > 0.0 || limit.high < 0.0) {
+            if !features.contains(&limit.feature) {
+                features.push(limit.feature);
+                values.push(0.0);
+            }
+        }
+        Limit::clamp(limits, features, values);
+    }
+
+    /// Whether an encoded row has only what [`clamp`](Self::clamp) gives a row with no known feature.
+    pub fn is_blank(&self, nonzeros: &[(u32, f32)]) -> bool {
+        let limits = &self.stats().limits;
+        nonzeros.iter().all(|&(feature, value)| {
+            let mut zero = [0.0];
+            Limit::clamp(limits, &[feature], &mut zero);
+            zero[0] != 0.0 && zero[0] == value
+        })
     }
 }
 
@@ -377,6 +426,8 @@ mod tests {
             typical_norm: 1.0,
             long_norm: 1.0,
             muted: None,
+            limits: Vec::new(),
+            unclamped_ratios: Vec::new(),
             row_length: 0.0,
             has_bins: false,
             classes: vec![ClassStats::new("a", 10_000, 10_000.0)],

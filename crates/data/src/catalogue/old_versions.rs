@@ -171,6 +171,8 @@ fn convert(
         typical_norm,
         long_norm: 0.0,
         muted: None,
+        limits: Vec::new(),
+        unclamped_ratios: Vec::new(),
         row_length,
         has_bins: false,
         classes,

@@ -7,17 +7,17 @@
 use std::{f64::consts::SQRT_2, ops::Range};
 
 use foldhash::HashSet;
-use rotamax_algorithm::{Column, MutedColumns};
+use rotamax_algorithm::{Column, Limit, MutedColumns};
 
 use crate::{
-    Summary,
+    ReadOptions, Summary,
     ingest::{
         chunk::Magnitude,
         noise::{SampledLabels, Verdict},
         rescaler::Rescaler,
-        sample::SampledRow,
+        sample::{Sample, SampledRow},
         sample_columns::{Cell, SampleColumns},
-        summary::RowNorms,
+        summary::{RowNorms, is_unit_length},
     },
 };
 
@@ -57,6 +57,18 @@ const LARGEST_RAISED_VALUE: f64 = 8.0;
 const LEAST_RARE_REACH: f64 = 64.0;
 /// Values are clamped to this many times their column's spread when they are compared with labels.
 const COMPARED_SPREADS: f64 = 4.0;
+/// A tiny column's limits are at least this many times its spread from its centre.
+const LIMIT_SPREADS: f64 = 8.0;
+/// A value is a *spike* if it lies this many times as far out as all but this share of its column's
+/// values on either side.
+const SPIKE_RATIO: f64 = 64.0;
+const SPIKE_SHARE: f64 = 0.02;
+/// Divided by the root of the number of spikes, this is about three standard errors of the difference in
+/// [`Profile::has_telling_spikes`].
+const TELLING_AGREEMENT: f64 = 2.5;
+/// A query that lacks a column is given it if zero is beyond its limits. No memory is reserved for
+/// that, so only this many columns have such limits.
+const MOST_LIMITS_WITHOUT_ZERO: usize = 16;
 /// At most this many columns that the sample missed are rescaled. Each rescaled column costs every
 /// tile about as much as a few non-zeros do.
 const MOST_GUESSES: usize = 1 << 15;
@@ -72,6 +84,8 @@ pub(crate) struct Rescaling {
     /// The number of non-zeros that centring adds to the data set.
     pub filled_nonzeros: u64,
     pub muted: Option<MutedColumns>,
+    pub limits: Vec<Limit>,
+    pub unclamped_ratios: Vec<(u32, f32)>,
     pub warning: Option<String>,
 }
 
@@ -91,31 +105,62 @@ pub(crate) struct KeptIndex {
 /// It makes up to two passes over all the features. While it [`is_searching`](Self::is_searching),
 /// [`add`](Self::add) each feature in any order, and then call [`end_pass`](Self::end_pass).
 pub(crate) enum ColumnSearch {
-    /// The first pass finds the features that the sample has.
-    Sampled { indices: HashSet<u64>, found: Vec<KeptIndex> },
+    /// The first pass finds the features that the samples have. See [`ReadOptions::is_early`].
+    Sampled { is_early: bool, indices: HashSet<u64>, found: Vec<KeptIndex> },
     /// The second pass finds the features that the sample missed, and that are probably large too.
     Unsampled { rescaling: Rescaling, guesser: Guesser },
     /// The search is over. The result is `None` if nothing is to be rescaled.
     Done(Option<Rescaling>),
 }
 
+/// The kinds of row of which a summary has a sample.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum RowKind {
+    /// Rows that the user has not normalised. Any of their columns may be rescaled.
+    Plain,
+    /// Rows of unit length. Only their tiny columns are rescaled, and only if the plain rows call for
+    /// no rescaling, or are very few and have no large column.
+    Unit,
+}
+
+impl RowKind {
+    /// The kinds whose samples have enough rows.
+    fn sampled_in(summary: &Summary) -> impl Iterator<Item = Self> {
+        let is_enough = |kind: &Self| kind.sample(summary).rows.len() >= LEAST_SAMPLE_ROWS;
+        [Self::Plain, Self::Unit].into_iter().filter(is_enough)
+    }
+
+    fn sample(self, summary: &Summary) -> &Sample {
+        if self == Self::Plain { &summary.sample } else { &summary.unit_sample }
+    }
+
+    /// The index of each of the sample's non-zeros.
+    fn indices(self, summary: &Summary) -> impl Iterator<Item = u64> {
+        self.sample(summary).rows.keys().flat_map(SampledRow::nonzeros).map(|(index, _)| index)
+    }
+}
+
 impl ColumnSearch {
-    /// Starts a search of the rows that `summary` covers. Text, and rows of unit length, need no
-    /// pass.
-    pub fn new(summary: &Summary) -> Self {
-        if summary.sample.rows.len() < LEAST_SAMPLE_ROWS {
+    /// Starts a search of the rows that `summary` covers. Text needs no pass, and nor do rows of unit
+    /// length that show no sign of a tiny column.
+    pub fn new(summary: &Summary, options: &ReadOptions) -> Self {
+        let mut indices = HashSet::default();
+        let all = RowKind::sampled_in(summary).flat_map(|kind| kind.indices(summary));
+        all.for_each(|index| _ = indices.insert(index));
+        if indices.is_empty() {
             return Self::Done(None);
         }
-        let cells = summary.sample.rows.keys().flat_map(SampledRow::nonzeros);
-        let mut indices = HashSet::default();
-        cells.for_each(|(index, _)| _ = indices.insert(index));
-        Self::Sampled { found: Vec::with_capacity(indices.len()), indices }
+        Self::Sampled {
+            is_early: options.is_early,
+            found: Vec::with_capacity(indices.len()),
+            indices,
+        }
     }
 
     /// The most memory that a search takes for the features that the sample has, if the data set has
     /// this many in all.
     pub fn memory_bytes(summary: &Summary, features: usize) -> usize {
-        let nonzeros: usize = summary.sample.rows.keys().map(|row| row.nonzeros().count()).sum();
+        let nonzeros = RowKind::sampled_in(summary).flat_map(|kind| kind.indices(summary)).count();
         SAMPLED_FEATURE_BYTES * nonzeros.min(features)
     }
 
@@ -128,7 +173,7 @@ impl ColumnSearch {
     #[inline]
     pub fn add(&mut self, kept: KeptIndex) {
         match self {
-            Self::Sampled { indices, found } => {
+            Self::Sampled { indices, found, .. } => {
                 found.extend(indices.get(&kept.index).map(|_| kept))
             }
             Self::Unsampled { guesser, .. } => guesser.add(kept),
@@ -139,10 +184,26 @@ impl ColumnSearch {
     /// Ends a pass, in which every feature must have been added.
     pub fn end_pass(&mut self, summary: &Summary) {
         *self = match std::mem::replace(self, Self::Done(None)) {
-            Self::Sampled { mut found, indices } => {
+            Self::Sampled { is_early, mut found, indices } => {
                 drop(indices);
                 found.sort_unstable_by_key(|kept| kept.feature);
-                let Some(rescaling) = choose(summary, &found) else { return };
+                let scan = |kind: RowKind| {
+                    let is_wanted = kind == RowKind::Plain || !is_early;
+                    (is_wanted && RowKind::sampled_in(summary).any(|it| it == kind))
+                        .then(|| ColumnScan::new(summary, kind, &found, !is_early))
+                };
+                // So few plain rows may only be those that have spikes, and show no more than that.
+                let are_few = (summary.sample.offered as f64) < SPIKE_SHARE * summary.rows() as f64;
+                let plain = |for_small| choose(scan(RowKind::Plain)?, for_small);
+                let rescaling = plain(!are_few)
+                    .or_else(|| choose_tiny(scan(RowKind::Unit)?))
+                    .or_else(|| are_few.then(|| plain(true))?);
+                let Some(rescaling) = rescaling else { return };
+                // Only the plain rows show which columns are large.
+                if RowKind::sampled_in(summary).count() > 1 {
+                    let plain = HashSet::from_iter(RowKind::Plain.indices(summary));
+                    found.retain(|kept| plain.contains(&kept.index));
+                }
                 let guesser = Guesser::new(&rescaling.columns, &found, summary.rows());
                 match guesser.gaps.is_empty() {
                     true => Self::Done(Some(rescaling)),
@@ -214,34 +275,118 @@ impl Guesser {
     }
 }
 
-/// Chooses the columns to rescale among `sampled`, which has the features of the summary's sample
-/// in order. Returns `None` if rescaling is not worthwhile.
-fn choose(summary: &Summary, sampled: &[KeptIndex]) -> Option<Rescaling> {
-    let scan = ColumnScan::new(summary, sampled);
+/// Chooses the columns to rescale, from the plain rows. Returns `None` if that is not worthwhile. It
+/// is if some columns are large or, with `for_small`, if some are small.
+fn choose(scan: ColumnScan, for_small: bool) -> Option<Rescaling> {
+    let summary = scan.summary;
     let scale = Scale::of(&scan.profiles, summary.rows())?;
-    let columns = |wanted: &dyn Fn(&Profile) -> bool| {
-        let all = scan.profiles.iter().filter(|p| wanted(p)).map(|p| scale.column(p));
-        Vec::from_iter(all.filter(|column| column.factor != 1.0 || column.centre != 0.0))
-    };
-    let norms = scan.norms(&[]).zip(scan.norms(&columns(&|p| p.exceeds(scale.usual_size))));
+    let large = scale.columns(scan.profiles.iter().filter(|p| p.exceeds(scale.usual_size)));
+    let norms = scan.norms(&[]).zip(scan.norms(&large));
     let halved = norms.filter(|(before, after)| *before > 2.0 * after).count();
     if halved as f64 * scan.row_weight() < WORTHWHILE_SHARE * summary.rows() as f64
-        && !scan.profiles.iter().any(|p| p.is_small(scale.usual_value))
+        && !(for_small && scan.profiles.iter().any(|p| p.is_small(scale.usual_value)))
     {
         return None;
     }
     // Once any column is rescaled, it costs nothing to centre every one that can be.
-    let mut columns = columns(&|_| true);
+    Some(rescale(scan, &scale))
+}
+
+/// Chooses the tiny columns to scale up, from the rows of unit length. Returns `None` if there are none.
+///
+/// Those rows were sampled for having a tiny value, so an ordinary column may look tiny in them. A
+/// column is believed to be tiny only if the sample stands for most of the rows that have it. The
+/// other rows must have no large value in it, or be so few that theirs can be taken for spikes.
+fn choose_tiny(mut scan: ColumnScan) -> Option<Rescaling> {
+    let (rows, row_weight) = (scan.summary.rows() as f64, scan.row_weight());
+    // No value of such a row is over 1, so none counts as large.
+    let scale = Scale::around(1.0, 0.0, &scan.profiles, scan.summary.rows());
+    let others_are_few = scan.sample.offered as f64 >= (1.0 - SPIKE_SHARE) * rows;
+    // A value may be up to twice `full_reach`. Had it been small, its row would have been offered.
+    let has_large_value = |profile: &Profile| {
+        let reach = profile.full_reach / scale.usual_value;
+        let raised = reach * f64::from(scale.column(profile).factor);
+        2.0 * reach >= SMALL_SHARE && raised > LARGEST_RAISED_VALUE
+    };
+    scan.profiles.retain(|profile| {
+        scale.column(profile).factor > 1.0
+            && 2.0 * f64::from(profile.sampled) * row_weight >= profile.density * rows
+            && (!has_large_value(profile) || (others_are_few && profile.verdict == Verdict::Useful))
+    });
+    for profile in scan.profiles.iter_mut().filter(|profile| has_large_value(profile)) {
+        let whole = Profile { reach: profile.full_reach, spikes: None, ..*profile };
+        profile.spikes = Some(Box::new(Spikes { beyond: profile.reach, has_zeros: false, whole }));
+    }
+    (!scan.profiles.is_empty()).then(|| rescale(scan, &scale))
+}
+
+/// Rescales every column that the scan has a profile of.
+fn rescale(mut scan: ColumnScan, scale: &Scale) -> Rescaling {
+    let mut columns = scale.columns(scan.profiles.iter());
     let rescaler = Rescaler::new(&columns);
-    let muted = mute(&scan, &scale, &mut columns);
-    let missing = |column: &Column| summary.rows().saturating_sub(scan.rows_with(column.feature));
-    Some(Rescaling {
+    if scan.may_clamp {
+        scan.limits = limits(&scan, scale);
+        add_unchanged(&mut columns, scan.limits.iter().map(|limit| limit.feature));
+    }
+    let muted = mute(&scan, scale, &mut columns);
+    let missing = |it: &Column| scan.summary.rows().saturating_sub(scan.rows_with(it.feature));
+    let unclamped_ratio = |profile: &Profile| {
+        let whole = &profile.spikes.as_ref()?.whole;
+        let whole = Profile { verdict: profile.verdict, spikes: None, ..*whole };
+        let [with, without] = [&whole, profile].map(|it| scale.column(it));
+        let ratio = (with.factor / without.factor).max(f32::MIN_POSITIVE);
+        (ratio < 1.0).then_some((profile.feature, ratio))
+    };
+    Rescaling {
         norms: scan.row_norms(&columns),
         filled_nonzeros: rescaler.filled().iter().map(missing).fold(0, u64::saturating_add),
         columns,
         muted,
+        unclamped_ratios: scan.profiles.iter().filter_map(unclamped_ratio).collect(),
         warning: spike_warning(&scan),
-    })
+        limits: scan.limits,
+    }
+}
+
+/// Chooses the limits of the columns that are scaled up, have spikes, or are tiny beside others.
+///
+/// They are beyond all of the training rows' values, unless the column is clearly useful and some of
+/// those lie very far out. Even then they leave the room that the other columns need, which is much if
+/// some rows are long as a whole.
+fn limits(scan: &ColumnScan, scale: &Scale) -> Vec<Limit> {
+    let largest = scan.profiles.iter().map(Profile::variation).fold(0.0, f64::max);
+    let tiny_size = SMALL_SHARE * largest.min(1.0);
+    let (limited, others): (Vec<_>, Vec<_>) = scan.profiles.iter().partition(|profile| {
+        // If most columns are tiny, the others are scaled down instead. A sparse one must then be far
+        // smaller, or all the words of tf-idf would get limits.
+        let is_tiny = match profile.centre != 0.0 {
+            true => profile.is_varied() && profile.variation() < tiny_size,
+            false => {
+                profile.verdict == Verdict::Useful && SPIKE_RATIO * profile.variation() < tiny_size
+            }
+        };
+        is_tiny || profile.spikes.is_some() || scale.column(profile).factor > 1.0
+    });
+    let usual_reach = usual_reach(others.into_iter().filter(|profile| profile.is_varied()));
+    let mut without_zero = limited.iter().filter(|profile| profile.has_far_zeros()).count();
+    let limit_of = |profile: &Profile| {
+        let far = SPIKE_RATIO.max(4.0 * usual_reach) * profile.variation();
+        let has_spikes = profile.spikes.is_some() || profile.full_reach > far;
+        let is_clamped = has_spikes && profile.verdict == Verdict::Useful;
+        let reach = if is_clamped { profile.reach } else { profile.full_reach };
+        let spreads = LIMIT_SPREADS.max(2.0 * usual_reach);
+        let radius = (spreads * profile.variation()).max(2.0 * reach);
+        let [mut low, mut high] = [-radius, radius]
+            .map(|it| ((f64::from(profile.centre) + it) as f32).clamp(f32::MIN, f32::MAX));
+        if (low > 0.0 || high < 0.0) && !profile.has_far_zeros() {
+            without_zero += 1;
+            if without_zero > MOST_LIMITS_WITHOUT_ZERO {
+                (low, high) = (low.min(0.0), high.max(0.0));
+            }
+        }
+        Limit { feature: profile.feature, low, high }
+    };
+    limited.into_iter().map(limit_of).collect()
 }
 
 /// Chooses the tiny columns that are to be muted, and adds those of them that `columns` lacks.
@@ -263,20 +408,26 @@ fn mute(scan: &ColumnScan, scale: &Scale, columns: &mut Vec<Column>) -> Option<M
         let ratio = nearest_power_of_two(wanted.max(least_factor)) / column.factor;
         if f64::from(ratio) <= SMALL_SHARE {
             ratios.push((column.feature, ratio.max(f32::MIN_POSITIVE)));
-            // A column that is neither centred nor scaled is not yet in the list.
-            columns.extend(Some(column).filter(|it| it.factor == 1.0 && it.centre == 0.0));
         }
     }
     if ratios.is_empty() {
         return None;
     }
-    columns.sort_unstable_by_key(|column| column.feature);
+    add_unchanged(columns, ratios.iter().map(|&(feature, _)| feature));
     let mut lowered = columns.clone();
     for &(feature, ratio) in &ratios {
         lowered[columns.partition_point(|column| column.feature < feature)].factor *= ratio;
     }
     let RowNorms { typical, long } = scan.row_norms(&lowered);
     Some(MutedColumns { ratios, typical_norm: typical, long_norm: long })
+}
+
+/// Adds those of these features that `columns` lacks, as columns that are neither centred nor scaled.
+fn add_unchanged(columns: &mut Vec<Column>, features: impl Iterator<Item = u32>) {
+    columns.extend(features.map(|feature| Column { feature, centre: 0.0, factor: 1.0 }));
+    // The sort is stable, so a column that was listed comes first, and stays.
+    columns.sort_by_key(|column| column.feature);
+    columns.dedup_by_key(|column| column.feature);
 }
 
 /// Tells the user of the useful tiny columns that have rare large values.
@@ -291,8 +442,8 @@ fn spike_warning(scan: &ColumnScan) -> Option<String> {
     };
     Some(format!(
         "feature {index} usually varies by only {spread:.0e}, but some value is about \
-         {full_reach:.0e} away{others}. Such values get extreme scores, or keep the feature \
-         from being learnt; remove or clip them"
+         {full_reach:.0e} away{others}. Such values are clamped, except with --exact; \
+         check whether they are mistakes"
     ))
 }
 
@@ -302,19 +453,26 @@ fn spike_warning(scan: &ColumnScan) -> Option<String> {
 /// the limit grows with the `rows`. It is also at least what the `ordinary` columns reach, which is
 /// far if some whole rows are huge.
 fn rare_reach<'a>(ordinary: impl Iterator<Item = &'a Profile>, rows: u64) -> f64 {
-    let mut reaches = Vec::from_iter(ordinary.map(|profile| profile.full_reach / profile.spread));
+    usual_reach(ordinary).max(LEAST_RARE_REACH).max((rows as f64).sqrt() / 4.0)
+}
+
+/// How many times its spread the furthest value of a typical one of these columns lies out.
+fn usual_reach<'a>(profiles: impl Iterator<Item = &'a Profile>) -> f64 {
+    let mut reaches = Vec::from_iter(profiles.map(|profile| profile.full_reach / profile.spread));
     reaches.sort_unstable_by(f64::total_cmp);
-    let usual = if reaches.is_empty() { 0.0 } else { quantile(&reaches, 0.5) };
-    usual.max(LEAST_RARE_REACH).max((rows as f64).sqrt() / 4.0)
+    if reaches.is_empty() { 0.0 } else { quantile(&reaches, 0.5) }
 }
 
 fn nearest_power_of_two(x: f64) -> f32 {
     f32::from_bits(((x * SQRT_2) as f32).to_bits() & 0x7f80_0000)
 }
 
-/// The sample, column by column.
+/// The sample of one kind of row, column by column.
 struct ColumnScan<'a> {
     summary: &'a Summary,
+    kind: RowKind,
+    sample: &'a Sample,
+    /// The features that the summary's samples have, in order.
     sampled: &'a [KeptIndex],
     /// The places in `sampled`, in order of index.
     by_index: Vec<u32>,
@@ -323,21 +481,59 @@ struct ColumnScan<'a> {
     profiles: Vec<Profile>,
     /// The size beside which some columns are tiny, if any are. See [`SampledLabels::judge`].
     ordinary_size: Option<f64>,
+    /// Whether columns may get limits, and those that they have got.
+    may_clamp: bool,
+    limits: Vec<Limit>,
 }
 
 impl<'a> ColumnScan<'a> {
-    fn new(summary: &'a Summary, sampled: &'a [KeptIndex]) -> Self {
-        let cells = SampleColumns::new(&summary.sample);
+    fn new(summary: &'a Summary, kind: RowKind, sampled: &'a [KeptIndex], may_clamp: bool) -> Self {
+        let sample = kind.sample(summary);
+        let cells = SampleColumns::new(sample);
         let profile = |kept: &KeptIndex| {
             let values = Vec::from_iter(cells.of(kept.index).iter().map(|it| f64::from(it.value)));
-            (!values.is_empty()).then(|| Profile::new(kept, summary.rows(), &values))
+            let whole =
+                (!values.is_empty()).then(|| Profile::new(kept, summary.rows(), &values))?;
+            Some(if may_clamp {
+                whole.without_spikes(kept, summary.rows(), &values)
+            } else {
+                whole
+            })
         };
         let mut by_index = Vec::from_iter(0..sampled.len() as u32);
         by_index.sort_unstable_by_key(|&place| sampled[place as usize].index);
         let mut profiles = Vec::with_capacity(sampled.len());
         profiles.extend(sampled.iter().filter_map(profile));
-        let mut scan = Self { summary, sampled, by_index, cells, profiles, ordinary_size: None };
+        let mut scan = Self {
+            summary,
+            kind,
+            sample,
+            sampled,
+            by_index,
+            cells,
+            profiles,
+            ordinary_size: None,
+            may_clamp,
+            limits: Vec::new(),
+        };
         scan.ordinary_size = scan.judge();
+        let (mut has_changed, mut without_zero) = (false, 0);
+        for profile in &mut scan.profiles {
+            // Unless a column is tiny and useful without its spikes, they may be what matters in it.
+            let mut may_clamp =
+                profile.verdict == Verdict::Useful && !profile.has_telling_spikes(&scan.cells);
+            if may_clamp && profile.has_far_zeros() {
+                without_zero += 1;
+                may_clamp = without_zero <= MOST_LIMITS_WITHOUT_ZERO;
+            }
+            if let Some(spikes) = profile.spikes.take_if(|_| !may_clamp) {
+                (*profile, has_changed) = (spikes.whole, true);
+            }
+        }
+        if has_changed {
+            scan.profiles.iter_mut().for_each(|profile| profile.verdict = Verdict::NotTiny);
+            scan.ordinary_size = scan.judge();
+        }
         for constant in scan.profiles.iter_mut().filter(|profile| !profile.is_varied()) {
             (constant.spread, constant.verdict) = (constant.size * LEAST_SPREAD, Verdict::NotTiny);
         }
@@ -372,7 +568,7 @@ impl<'a> ColumnScan<'a> {
 
     /// How many rows a sampled one stands for.
     fn row_weight(&self) -> f64 {
-        self.summary.sample.offered as f64 / self.summary.sample.rows.len() as f64
+        self.sample.offered as f64 / self.sample.rows.len() as f64
     }
 
     fn rows_with(&self, feature: u32) -> u64 {
@@ -382,21 +578,28 @@ impl<'a> ColumnScan<'a> {
     /// The `‖x‖²` that each sampled row would have if these columns were rescaled.
     fn norms(&self, columns: &[Column]) -> impl Iterator<Item = f64> + use<'_, 'a> {
         let rescaler = Rescaler::new(columns);
-        self.summary.sample.rows.keys().map(move |row| {
+        let limits = Vec::from_iter(self.limits.iter().map(|limit| limit.rescaled(columns)));
+        self.sample.rows.keys().map(move |row| {
             let known = row.nonzeros().filter_map(|(key, x)| Some((self.feature_of(key)?, x)));
-            let (mut features, mut values) = known.unzip();
+            let (mut features, mut values): (Vec<_>, Vec<_>) = known.unzip();
             rescaler.apply(&mut features, &mut values);
+            Limit::clamp(&limits, &features, &mut values);
             values.iter().map(|&value| f64::from(value) * f64::from(value)).sum()
         })
     }
 
-    /// The rows' `‖x‖²` if these columns were rescaled. It counts the rows of unit length too,
-    /// which were never offered to the sample.
+    /// The rows' `‖x‖²` if these columns were rescaled. The rows that were never offered to the
+    /// sample count too, as they are.
     fn row_norms(&self, columns: &[Column]) -> RowNorms {
         let rows: f64 = self.summary.norms.values().map(|&rows| rows as f64).sum();
         let sampled = self.norms(columns).filter(|&norm| norm > 0.0);
         let mut norms = Vec::from_iter(sampled.map(|norm| (norm, self.row_weight())));
-        norms.push((1.0, rows - self.summary.sample.offered as f64));
+        let mut unit_rows = rows - self.summary.sample.offered as f64;
+        if self.kind == RowKind::Unit {
+            norms.extend(self.summary.norm_counts(|bucket| !is_unit_length(bucket)));
+            unit_rows -= self.sample.offered as f64;
+        }
+        norms.push((1.0, unit_rows));
         norms.sort_by(|a, b| a.0.total_cmp(&b.0));
         RowNorms::of(&norms)
     }
@@ -422,6 +625,18 @@ struct Profile {
     /// The number of its values that the sample has.
     sampled: u32,
     verdict: Verdict,
+    /// The spikes that all these figures but `full_reach` leave out, if there are any.
+    spikes: Option<Box<Spikes>>,
+}
+
+/// The rare values that lie very far out in a column.
+struct Spikes {
+    /// They are further than this from the column's centre.
+    beyond: f64,
+    /// Whether they include the zeros of the rows that lack the column.
+    has_zeros: bool,
+    /// The column's profile with them.
+    whole: Profile,
 }
 
 impl Profile {
@@ -453,7 +668,55 @@ impl Profile {
             full_reach: distances[sampled - 1].max(kept.largest.get() - centre.abs()),
             sampled: sampled as u32,
             verdict: Verdict::NotTiny,
+            spikes: None,
         }
+    }
+
+    /// Measures the column again without its spikes, if it has any. The arguments are those of
+    /// [`Self::new`]. The zeros of a few rows that lack the column may be spikes too.
+    fn without_spikes(self, kept: &KeptIndex, all_rows: u64, values: &[f64]) -> Self {
+        if self.sampled <= LEAST_SMALL_VALUES {
+            return self;
+        }
+        let middle = if self.density < DENSE_SHARE { 0.0 } else { quantile(values, 0.5) };
+        let rare = (values.len() as f64 * SPIKE_SHARE).ceil() as usize;
+        let width =
+            (middle - values[rare]).abs().max((values[values.len() - 1 - rare] - middle).abs());
+        let beyond = SPIKE_RATIO * width;
+        let [start, end] =
+            [middle - beyond, middle + beyond].map(|it| values.partition_point(|&x| x < it));
+        let has_far_zeros =
+            (1.0 - SPIKE_SHARE..1.0).contains(&self.density) && middle.abs() > beyond;
+        if start == end || (end - start == values.len() && !has_far_zeros) {
+            return self;
+        }
+        let rows = if has_far_zeros { all_rows } else { kept.rows };
+        let core = Self::new(&KeptIndex { rows, ..*kept }, all_rows, &values[start..end]);
+        let zeros_reach = if has_far_zeros { middle.abs() } else { 0.0 };
+        Self {
+            full_reach: self.full_reach.max(zeros_reach),
+            spikes: Some(Box::new(Spikes { beyond, has_zeros: has_far_zeros, whole: self })),
+            ..core
+        }
+    }
+
+    /// Whether the sizes of its spikes say something about the label, which clamping would lose. They do
+    /// if spikes of like size clearly share a label more often than others.
+    fn has_telling_spikes(&self, sample: &SampleColumns) -> bool {
+        let Some(spikes) = &self.spikes else { return false };
+        let is_spike = |cell: &&Cell| f64::from(cell.value - self.centre).abs() >= spikes.beyond;
+        let cells = sample.of(self.index).iter().filter(is_spike);
+        let labels = Vec::from_iter(cells.map(|cell| sample.labels()[cell.row as usize]));
+        let agreement = |apart: usize| {
+            let same = labels.iter().zip(&labels[apart..]).filter(|(a, b)| a == b).count();
+            same as f64 / (labels.len() - apart) as f64
+        };
+        let chance = TELLING_AGREEMENT / (labels.len() as f64).sqrt();
+        chance < 1.0 && agreement(1) - agreement(labels.len() / 2) > chance
+    }
+
+    fn has_far_zeros(&self) -> bool {
+        self.spikes.as_ref().is_some_and(|spikes| spikes.has_zeros)
     }
 
     fn exceeds(&self, usual_size: f64) -> bool {
@@ -470,11 +733,17 @@ impl Profile {
         if self.density < 1.0 { self.size } else { self.spread }
     }
 
-    /// The row and the value of each of the column's `cells`, with the outliers clamped.
+    /// The row and the value of each of the column's `cells`, with the outliers clamped. Spikes are
+    /// left out, and a column that every row has is then centred, so that they count as its centre.
     fn clamped(&self, cells: &[Cell]) -> Vec<(u32, f64)> {
         let (centre, reach) = (f64::from(self.centre), COMPARED_SPREADS * self.variation());
         let clamp = |value: f32| f64::from(value).clamp(centre - reach, centre + reach);
-        cells.iter().map(|cell| (cell.row, clamp(cell.value))).collect()
+        let (beyond, shift) = match &self.spikes {
+            Some(spikes) => (spikes.beyond, if self.density < 1.0 { 0.0 } else { centre }),
+            None => (f64::INFINITY, 0.0),
+        };
+        let kept = cells.iter().filter(|cell| (f64::from(cell.value) - centre).abs() < beyond);
+        kept.map(|cell| (cell.row, clamp(cell.value) - shift)).collect()
     }
 
     /// Whether the column varies so little that it would hardly be learnt from.
@@ -521,8 +790,11 @@ impl Scale {
         spreads.sort_unstable_by(f64::total_cmp);
         // If no factor could bring the largest column down so far, the others must come up.
         let least_size = spreads.last()? * LEAST_FACTOR * 8.0;
-        let usual_size = usual_size(&spreads).max(least_size);
+        Some(Self::around(usual_size(&spreads).max(least_size), least_size, profiles, rows))
+    }
 
+    /// The scale that has this usual size, and in which no column is made smaller than `least_size`.
+    fn around(usual_size: f64, least_size: f64, profiles: &[Profile], rows: u64) -> Self {
         let (large, rest): (Vec<_>, Vec<_>) = profiles.iter().partition(|p| p.exceeds(usual_size));
         let large_in_a_row: f64 = large.iter().map(|profile| profile.density).sum();
         let share = SHARE_OF_EACH.min(SHARE_OF_ALL / large_in_a_row);
@@ -533,12 +805,18 @@ impl Scale {
         let small = profiles.iter().filter(|profile| profile.spread <= usual_size);
         let usual_value = (rest_energy / rest_in_a_row).sqrt().max(least_size).min(usual_size);
         let ordinary = profiles.iter().filter(|p| p.is_varied() && !p.is_small(usual_value));
-        Some(Self {
+        Self {
             usual_size,
             usual_value,
             rare_reach: rare_reach(ordinary, rows),
             most_energy: small.map(Profile::energy).fold(share_of_the_rest, f64::max),
-        })
+        }
+    }
+
+    /// Those of these columns that are to be centred or scaled.
+    fn columns<'a>(&self, profiles: impl Iterator<Item = &'a Profile>) -> Vec<Column> {
+        let all = profiles.map(|profile| self.column(profile));
+        all.filter(|column| column.factor != 1.0 || column.centre != 0.0).collect()
     }
 
     /// Chooses the centre and the factor of one column.

@@ -7,7 +7,7 @@
 
 use std::{cmp::Reverse, ops::Range};
 
-use rotamax_algorithm::{ClassStats, DataStats, Shape};
+use rotamax_algorithm::{ClassStats, DataStats, Limit, Shape};
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
@@ -77,6 +77,7 @@ impl Numbering {
             let groups = it.groups.as_ref().map_or(1, FeatureGroups::len);
             it.groups.as_ref().is_none_or(FeatureGroups::is_sound)
                 && it.stats.columns.iter().all(|column| column.is_sound(it.stats.shape.features))
+                && Limit::are_sound(&it.stats.limits, it.stats.shape.features)
                 && it.stats.classes.len() == it.stats.shape.classes as usize
                 && it.shards.iter().flatten().all(|ranks| {
                     let end = ranks.first.number.checked_add(ranks.count);
@@ -218,8 +219,8 @@ impl Counts {
         let terms = self.shards.iter().map(ShardSummary::kept_terms);
         let kept_terms: usize = terms.clone().sum();
         let at_once = kept_terms.min(INDICES_AT_ONCE + terms.max().unwrap_or(0));
-        let indices = if self.summary.sample.rows.is_empty() { 0 } else { 22 * at_once };
         let search = ColumnSearch::memory_bytes(&self.summary, kept_terms);
+        let indices = if search == 0 { 0 } else { 22 * at_once };
         (4 * self.summary.memory_bytes()
             + 256 * self.summary.labels.len()
             + histograms
@@ -253,7 +254,7 @@ impl Counts {
         let chosen = self.choose(groups.as_ref())?;
         self.check_chosen(&chosen)?;
 
-        let search = ColumnSearch::new(summary);
+        let search = ColumnSearch::new(summary, options);
         Ok(NumberedFeatures { counts: self, groups, chosen, search, next_shard: 0 })
     }
 
@@ -483,7 +484,7 @@ impl NumberedFeatures {
         let classes = labels.iter().map(|(it, sum)| ClassStats::new(it, sum.rows, sum.weight()));
         let classes = Vec::from_iter(classes);
         check_label_keys(&classes)?;
-        let Rescaling { columns, norms, filled_nonzeros, muted, warning } =
+        let Rescaling { columns, norms, filled_nonzeros, muted, limits, unclamped_ratios, warning } =
             search.finish().unwrap_or_else(|| Rescaling {
                 columns: Vec::new(),
                 // The rows of text and of tables are scaled to much the same length.
@@ -493,6 +494,8 @@ impl NumberedFeatures {
                 }),
                 filled_nonzeros: 0,
                 muted: None,
+                limits: Vec::new(),
+                unclamped_ratios: Vec::new(),
                 warning: None,
             });
         let nonzeros = chosen.nonzeros.saturating_add(filled_nonzeros);
@@ -508,6 +511,8 @@ impl NumberedFeatures {
             classes,
             columns,
             muted,
+            limits,
+            unclamped_ratios,
             frequency_steps: frequency_steps(&chosen.runs),
         };
 

@@ -6,8 +6,8 @@
 
 use foldhash::HashMap;
 use rotamax_algorithm::{
-    DataStats, ExampleBlock, ExampleBlockBuilder, Row, RowCoding, Sampler, Shape, example_block_of,
-    shuffle_key, varint,
+    DataStats, ExampleBlock, ExampleBlockBuilder, Limit, Row, RowCoding, Sampler, Shape,
+    example_block_of, shuffle_key, varint,
 };
 use rotamax_base::{Error, Result};
 
@@ -123,6 +123,7 @@ impl Scatterer {
             varint::write(section, number);
             Row::write(section, class, record.weight, &row.features, &row.values);
             if self.sampler.takes(number, class) {
+                Limit::clamp(&self.numbering.stats().limits, &row.features, &mut row.values);
                 self.rescaler.apply(&mut row.features, &mut row.values);
                 self.sampler.add(class, &row.features, &row.values, &mut samples);
             }

@@ -32,6 +32,11 @@ const LONG_SHARE: f64 = 0.005;
 const HUGE_SHARE: f64 = 0.05;
 const HUGE_NORM: f64 = 1e5;
 
+/// A value is far under the others if its square is under this share of their mean square.
+const TINY_SQUARE: f64 = 1.0 / 64.0;
+/// The most `‖x‖²` of a row that has been normalised, and then written with a few digits.
+const LONGEST_NORMALISED: f64 = 1.001;
+
 /// The number of rows that have one label, and their total weight in fixed point.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LabelTotal {
@@ -80,6 +85,8 @@ pub struct Summary {
     pub(crate) norms: BTreeMap<u32, u64>,
     /// A sample of the rows of numbered features that are neither empty nor of unit length.
     pub(crate) sample: Sample,
+    /// A sample of the rows of unit length that [may have a tiny column](may_have_tiny_column).
+    pub(crate) unit_sample: Sample,
     pub(crate) numbers: NumberSamples,
     pub(crate) text_sizes: TextSizes,
     /// A sample of the rows that have several groups of features.
@@ -142,6 +149,7 @@ impl Summary {
             *total = total.saturating_add(rows);
         }
         self.sample.merge(other.sample);
+        self.unit_sample.merge(other.unit_sample);
         self.numbers.merge(other.numbers);
         self.text_sizes.merge(other.text_sizes);
         self.by_class.merge(other.by_class);
@@ -223,14 +231,23 @@ impl Summary {
             + self.bad_rows.memory_bytes()
             + self.lines.memory_bytes()
             + self.sample.memory_bytes()
+            + self.unit_sample.memory_bytes()
             + self.numbers.memory_bytes()
             + self.by_class.memory_bytes()
     }
 
     /// The squared norms of the rows of numbered features, to within 0.4%.
     pub(crate) fn row_norms(&self) -> RowNorms {
-        let entry = |(&bucket, &rows): (&u32, &u64)| (norm_of(bucket), rows as f64);
-        RowNorms::of(&Vec::from_iter(self.norms.iter().map(entry)))
+        RowNorms::of(&Vec::from_iter(self.norm_counts(|_| true)))
+    }
+
+    /// The squared norm of each wanted [`norm_bucket`], in order, with its number of rows.
+    pub(crate) fn norm_counts(
+        &self,
+        is_wanted: fn(u32) -> bool,
+    ) -> impl Iterator<Item = (f64, f64)> {
+        let wanted = self.norms.iter().filter(move |&(&bucket, _)| is_wanted(bucket));
+        wanted.map(|(&bucket, &rows)| (norm_of(bucket), rows as f64))
     }
 }
 
@@ -265,9 +282,18 @@ fn norm_of(bucket: u32) -> f64 {
 }
 
 /// Whether the rows in this [`norm_bucket`] have unit length. The user has normalised such a row
-/// already, so it says nothing about which columns are out of scale.
+/// already, so it says nothing about which columns are too large.
 pub(crate) fn is_unit_length(bucket: u32) -> bool {
     (0.98..=1.02).contains(&norm_of(bucket))
+}
+
+/// Whether a row of unit length may have had a tiny column added to it. Either a value is far under
+/// the others, or the row is slightly too long. Few rows of plain tf-idf are like that, so such data
+/// is spared the cost of a sample.
+pub(crate) fn may_have_tiny_column(values: &[f32]) -> bool {
+    let squares = values.iter().map(|&value| f64::from(value) * f64::from(value));
+    let (sum, least) = squares.fold((0.0, f64::MAX), |(sum, least), it| (sum + it, it.min(least)));
+    least * (values.len() as f64) < TINY_SQUARE || sum > LONGEST_NORMALISED
 }
 
 /// The bucket of a row's `‖x‖²` in the histogram of norms.

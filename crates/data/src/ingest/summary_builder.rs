@@ -9,7 +9,7 @@ use crate::{
     RawRow, Summary,
     features::{ClassSample, NumberSamples},
     ingest::{
-        summary::{LabelTotal, is_unit_length, norm_bucket},
+        summary::{LabelTotal, is_unit_length, may_have_tiny_column, norm_bucket},
         warnings::Suspect,
     },
     read::{bad_rows::BadRowLog, place::Place},
@@ -144,6 +144,8 @@ impl SummaryBuilder {
         *self.norms.entry(bucket).or_default() += 1;
         if !is_unit_length(bucket) {
             self.summary.sample.offer(&row.keys, &row.values, label_key as u32);
+        } else if may_have_tiny_column(&row.values) {
+            self.summary.unit_sample.offer(&row.keys, &row.values, label_key as u32);
         }
     }
 

@@ -151,6 +151,10 @@ pub struct ReadOptions {
     /// header stores it.
     #[serde(skip)]
     pub rounds_numbers: bool,
+    /// Whether to do as commit e5a49b2c did, so that its models can be audited. It gave no column a
+    /// limit, rescaled no column of rows of length 1, and matched no name by its rounded spelling.
+    #[serde(skip)]
+    pub is_early: bool,
     /// The column of a table that identifies each row to be predicted. A model never keeps it.
     #[serde(skip)]
     pub id_column: Option<String>,

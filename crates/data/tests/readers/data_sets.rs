@@ -373,6 +373,24 @@ fn a_model_that_was_trained_on_rounded_numbers_still_rounds_them() {
 }
 
 #[test]
+fn a_warm_start_matches_the_categories_that_its_parent_has_rounded() {
+    let (folder, read) = (Folder::new(), options(json!({"category_column": "x", "min_count": 1})));
+    let load =
+        |name, rows| load_with(folder.write(name, format!("label,x\n{rows}")), &read).unwrap();
+    let (mut bytes, mark) =
+        (load("a.csv", "0,0\n1,1\n").catalogue().to_bytes(), br#""exact_numbers":true,"#);
+    let at = memchr::memmem::find(&bytes, mark).unwrap();
+    bytes[at..][..mark.len()].fill(b' ');
+    let parent = rotamax_data::Catalogue::from_bytes(&bytes).unwrap();
+    let child = load("b.csv", "0,3E-401\n0,3E-401\n0,2E-401\n1,1\n");
+    let matches = child.catalogue().match_features(&parent).unwrap().into_iter();
+    let known = matches.filter(|&feature| feature != rotamax_data::NO_MATCH);
+    let mut names = Vec::from_iter(known.map(|feature| child.catalogue().feature_name(feature)));
+    names.sort();
+    assert_eq!(names, ["x = 1", "x = 3E-401"]);
+}
+
+#[test]
 fn a_path_through_a_link_and_back_may_name_another_file() {
     let folder = Folder::new();
     let (here, there) =

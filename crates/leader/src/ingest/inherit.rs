@@ -173,6 +173,7 @@ pub(super) fn locate_parent(
     memory: StepMemory,
 ) -> ParentModel {
     ParentModel {
+        ignores_limits: parent.ignores_limits,
         headers_bytes: memory.headers_bytes,
         child_catalogue: cluster.locate_all(&data.catalogue),
         catalogue: cluster.locate_all(&parent.catalogue),
@@ -218,6 +219,7 @@ mod tests {
         ParentRecord {
             catalogue: vec![object(); catalogue_parts],
             catalogue_digest: None,
+            ignores_limits: false,
             schedule: object(),
             blocks: (0..1000).map(|block| Object::of(&vec![0; 1000 + block])).collect(),
             shape: Shape::new(10_000, 100_000, 100, 1000),

@@ -362,6 +362,7 @@ fn data_record(data: &NumberedData, shuffled: Shuffled) -> DataRecord {
     DataRecord {
         hash: data_hash(catalogue_digest(data.digest, digests(&pages)), &digests(&example_blocks)),
         catalogue_digest: catalogue_digest(data.prediction_digest, digests(&pages)),
+        unlimited_digest: data.unlimited_digest.map(|it| catalogue_digest(it, digests(&pages))),
         catalogue: [data.header].into_iter().chain(pages).collect(),
         shape: data.shape,
         scaled_columns: data.scaled_columns,

@@ -57,7 +57,7 @@ impl Job {
         self.layout.as_ref()?;
         let (mut data, schedule) = (self.data.clone()?, self.schedule?);
         // Its fingerprints cover the header of its models.
-        data.catalogue_digest = self.progress.catalogue_digest(&data);
+        data.catalogue_digest = self.progress.catalogue_digest(&data, &self.submission.config);
         let footprint = self.needs(data.shape).footprint;
         let mut training = Training::new(self.id, &self.submission, data, schedule, footprint);
         training.set_next_epoch(self.next_epoch());

@@ -472,11 +472,12 @@ impl Job {
         // A row of weights takes at least three bytes.
         let stored_rows = model.blocks.iter().map(|block| block.object.bytes / 3).max();
         Ok(ParentRecord {
+            ignores_limits: !self.submission.config.has_limits(),
             shape: data.shape,
             most_block_rows: u64::from(most_rows.unwrap_or(0)).min(stored_rows.unwrap_or(0)) as u32,
             schedule,
             catalogue: self.progress.catalogue(data),
-            catalogue_digest: Some(self.progress.catalogue_digest(data)),
+            catalogue_digest: Some(self.progress.catalogue_digest(data, &self.submission.config)),
             blocks: model.blocks.iter().map(|block| block.object).collect(),
         })
     }

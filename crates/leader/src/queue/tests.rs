@@ -157,6 +157,7 @@ fn warm_start(parent_blocks: u32, seed: u32) -> JobRecords {
     let parent = ParentRecord {
         catalogue: vec![object()],
         catalogue_digest: None,
+        ignores_limits: false,
         schedule: object(),
         blocks: (0..parent_blocks).map(block).collect(),
         shape: Shape::new(8000, 80_000, 2000, parent_blocks),

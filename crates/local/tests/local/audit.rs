@@ -163,3 +163,20 @@ fn only_a_whole_audit_checks_the_last_normalizers() {
     run(&fixture, "forged", Sample::These(vec![0]), None).unwrap();
     assert_fails(&fixture, "forged", Sample::All, "epoch 3's normalizers");
 }
+
+/// This build would train them otherwise. See the README beside them.
+#[test]
+fn models_of_an_early_build_of_this_recipe_pass() {
+    let saved = Path::new(env!("CARGO_MANIFEST_DIR")).join("../model/tests");
+    for (name, parent) in [("spiked", None), ("unit", Some(saved.join("format-3/numbers")))] {
+        let model = saved.join("early-5").join(name);
+        let fixture = Fixture::of(&fs::read_to_string(model.with_extension("svm")).unwrap());
+        let report =
+            run(&fixture, model.to_str().unwrap(), Sample::All, parent.as_deref()).unwrap();
+        let options = Options { warm_start: parent, ..Options::default() };
+        assert_ne!(fixture.train(&epochs(1), &options).unwrap().data_hash, report.data_hash);
+        if name == "spiked" {
+            assert_fails(&Fixture::small(), model.to_str().unwrap(), Sample::All, "e5a49b2c");
+        }
+    }
+}

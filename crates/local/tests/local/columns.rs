@@ -153,6 +153,19 @@ fn rare_columns_that_the_sample_misses_are_found_by_their_neighbours() {
     assert!(columns.len() + 5 >= keys.iter().filter(|&&key| key > 1000).count());
 }
 
+/// The rows are normalised after the column is added. It is tiny in most of them, and only those are
+/// sampled.
+#[test]
+fn a_column_that_is_large_in_many_rows_of_length_one_is_left_alone() {
+    let line = |row: u64| {
+        let last = if row % 5 < 2 { 0.6 } else { 1e-4 * (1 + row) as f64 / 3000.0 };
+        let word = ((1.0 - last * last) / 2.0_f64).sqrt();
+        format!("{} {}:{word} {}:{word} 99:{last}\n", row % 3, row % 30, 30 + mix(row) % 30)
+    };
+    let fixture = Fixture::of(&String::from_iter((0..3000).map(line)));
+    assert_eq!(ingest(&fixture.data, &Default::default()).unwrap().catalogue().stats().columns, []);
+}
+
 #[test]
 fn even_data_is_left_alone() {
     let flag: Extra = |_, draw| Vec::from_iter((draw < 0.01).then_some((1001, 1.0)));

@@ -251,14 +251,18 @@ fn spikes_in_tiny_columns_of_noise_do_no_harm() {
     }
 }
 
-/// Writes a value in the place of the last column's, in one row.
-fn with_outlier(drawn: Drawn, spike: f64) -> Drawn {
+/// Writes a value in the place of the last column's, in one row of every `rows`.
+fn with_spikes(drawn: Drawn, rows: usize, spike: f64) -> Drawn {
     let text = std::fs::read_to_string(&drawn.fixture.data[0]).unwrap();
-    let spiked = text.lines().zip(0..).map(|(line, number)| match line.rsplit_once(':') {
-        Some((start, _)) if number == 7 => format!("{start}:{spike}\n"),
+    let spiked = text.lines().enumerate().map(|(number, line)| match line.rsplit_once(':') {
+        Some((start, _)) if number % rows == 7 => format!("{start}:{spike}\n"),
         _ => format!("{line}\n"),
     });
     Drawn { fixture: Fixture::of(&String::from_iter(spiked)), ..drawn }
+}
+
+fn with_outlier(drawn: Drawn, spike: f64) -> Drawn {
+    with_spikes(drawn, usize::MAX, spike)
 }
 
 #[test]
@@ -457,4 +461,154 @@ fn values_whose_weights_would_overflow_are_refused() {
     let drawn = Truth { unit: &|_| 1e-38, ..Truth::new(5, 0.6, &dense(10)) }.draw(0..100);
     let error = drawn.fixture.train(&epochs(1), &Options::default()).unwrap_err();
     assert!(error.kind == ErrorKind::BadInput && error.message.contains("multiply"), "{error}");
+}
+
+/// The tiny columns are one of ten, or most of them. The training rows have no spike, one, or many.
+#[test]
+fn spikes_in_a_useful_tiny_column_do_no_harm() {
+    let row = dense(10);
+    let once = Some(usize::MAX);
+    for (first_tiny, spike, every) in
+        [(10, 0.5, None), (10, -999.0, once), (3, 0.5, once), (10, 0.5, Some(100))]
+    {
+        let unit = |index| if index >= first_tiny { 1e-6 } else { 1.0 };
+        let truth = Truth { unit: &unit, ..Truth::new(5, 1.0, &row) };
+        let train = truth.draw(0..20_000);
+        let train = every.into_iter().fold(train, |it, every| with_spikes(it, every, spike));
+        let test = with_spikes(truth.draw(20_000..30_000), 1000, spike);
+        assert_close(&train, &test, &epochs(10), 1.1);
+    }
+}
+
+/// This week's rows have spikes, and last week's had none.
+#[test]
+fn spikes_do_not_wreck_a_warm_start_that_inherits_a_tiny_column() {
+    let (row, unit) = (dense(10), |index| if index == 10 { 1e-6 } else { 1.0 });
+    let truth = Truth { unit: &unit, ..Truth::new(5, 1.0, &row) };
+    let parent = truth.draw(0..10_000).fixture;
+    parent.train(&epochs(10), &parent.saving("model")).unwrap();
+    let [train, test] =
+        [10_000..20_000, 20_000..30_000].map(|it| with_spikes(truth.draw(it), 500, 0.5));
+    let warm = Options { warm_start: Some(parent.path("model")), ..Options::default() };
+    let (_, log_loss) = quality_with(&train, &test, &epochs(3), warm);
+    assert!(log_loss < 1.1 * test.log_loss, "{log_loss} against {}", test.log_loss);
+}
+
+/// The children have no limit for the column, because its spikes are too many or the recipe is exact.
+#[test]
+fn weights_that_need_their_limits_do_not_wreck_a_child_that_lacks_them() {
+    let (row, unit) = (dense(10), |index| if index == 10 { 1e-6 } else { 1.0 });
+    let truth = Truth { unit: &unit, ..Truth::new(5, 1.0, &row) };
+    let parent = with_spikes(truth.draw(0..10_000), 100, 0.5).fixture;
+    parent.train(&epochs(10), &parent.saving("model")).unwrap();
+    for (every, config) in [(10, epochs(3)), (200, exact(3))] {
+        let [train, test] =
+            [10_000..20_000, 20_000..30_000].map(|it| with_spikes(truth.draw(it), every, 0.5));
+        let warm = Options { warm_start: Some(parent.path("model")), ..Options::default() };
+        let (found, cold) =
+            (quality_with(&train, &test, &config, warm), quality(&train, &test, &config));
+        assert!(found.1 < 1.05 * cold.1, "{found:?} against {cold:?}");
+    }
+}
+
+/// Writes the rows again. `line` takes a row's number and its label.
+fn rewritten(drawn: Drawn, line: impl Fn(u64, &str) -> String) -> Drawn {
+    let text = std::fs::read_to_string(&drawn.fixture.data[0]).unwrap();
+    let lines = text.lines().zip(0..).map(|(old, number)| line(number, &old[..1]) + "\n");
+    Drawn { fixture: Fixture::of(&String::from_iter(lines)), ..drawn }
+}
+
+/// Columns vary little around 1. Some rows are empty, or many columns each have a few gaps.
+#[test]
+fn zeros_in_columns_that_vary_little_around_a_large_value_do_no_harm() {
+    for (offset_columns, empty_every, gap_every) in [(1, 100, u64::MAX), (25, u64::MAX, 500)] {
+        let row = dense(30);
+        let truth = Truth::new(5, 0.3, &row);
+        let [train, test] = [0, 20_000].map(|first| {
+            rewritten(truth.draw(first..first + 20_000), |number, label| {
+                let cell = |(index, x): (u64, f64)| match index <= offset_columns {
+                    _ if number % empty_every == 1 => String::new(),
+                    true if hash_words(&[number, index]).is_multiple_of(gap_every) => String::new(),
+                    true => format!(" {index}:{}", 1.0 + 1e-3 * x),
+                    false => format!(" {index}:{x}"),
+                };
+                label.to_owned() + &String::from_iter(row(first + number).into_iter().map(cell))
+            })
+        });
+        let (_, log_loss) = quality(&train, &test, &epochs(10));
+        assert!(log_loss < 1.3 * test.log_loss, "{log_loss} against {}", test.log_loss);
+    }
+}
+
+/// The tiny column's large values are no spikes here, because their whole rows are as large.
+#[test]
+fn a_tiny_column_is_not_clamped_in_rows_that_are_long_as_a_whole() {
+    let is_long = |row: &u64| row.is_multiple_of(100);
+    let row = |row| {
+        let length = if is_long(&row) { 1000.0 } else { 1.0 };
+        dense(10)(row).into_iter().map(|(index, x)| (index, length * x)).collect()
+    };
+    let unit = |index| if index == 10 { 1e-6 } else { 1.0 };
+    let truth = Truth { unit: &unit, ..Truth::new(5, 1.0, &row) };
+    let long_rows = truth.draw((40_000..240_000).filter(is_long));
+    let (top1, _) = quality(&truth.draw(0..40_000), &long_rows, &epochs(10));
+    assert!(top1 > 0.95, "{top1}");
+}
+
+/// The column's rare large values tell two classes apart. Its usual ones are noise, or are useful too.
+#[test]
+fn spikes_whose_sizes_tell_classes_apart_are_not_clamped() {
+    [0.0, 1.0].into_iter().for_each(assert_spikes_are_learnt);
+}
+
+fn assert_spikes_are_learnt(usual_effect: f64) {
+    let row = dense(10);
+    let truth = Truth::new(4, 0.4, &row);
+    let marked = |rows: std::ops::Range<u64>, rare_every: u64| {
+        let drawn = truth.draw(rows.clone());
+        let text = std::fs::read_to_string(&drawn.fixture.data[0]).unwrap();
+        let lines = text.lines().zip(rows).map(|(line, number)| {
+            let (label, value) = match number % rare_every {
+                0 => ("8", 5.0),
+                1 => ("9", 15.0),
+                _ => {
+                    let class: f64 = line[..1].parse().unwrap();
+                    (&line[..1], 1e-6 * (usual_effect * class + normal(&[5, number])))
+                }
+            };
+            format!("{label}{} 11:{value:e}\n", &line[1..])
+        });
+        Drawn { fixture: Fixture::of(&String::from_iter(lines)), ..drawn }
+    };
+    let (recall, _) = quality(&marked(0..40_000, 200), &marked(0..500, 2), &epochs(10));
+    assert!(recall > 0.9, "{recall}");
+}
+
+/// Rows of length 1, with one more column after them. They are dense, or are like words.
+fn beside_unit_rows(is_dense: bool) -> impl Fn(u64) -> Row {
+    move |row| {
+        let word = |place| (place * 10 + hash_words(&[6, row, place]) % 10, 1.0);
+        let mut words = if is_dense { dense(20)(row) } else { (0..9).map(word).collect() };
+        let length = words.iter().map(|(_, x)| x * x).sum::<f64>().sqrt();
+        words.iter_mut().for_each(|(_, x)| *x /= length);
+        with_columns(words, 1, |index| normal(&[5, row, index]))
+    }
+}
+
+#[test]
+fn a_tiny_column_beside_rows_of_length_one_is_learnt() {
+    for (is_dense, size) in [(true, 1e-4), (false, 1e-8), (false, 0.02)] {
+        let (row, unit) = (beside_unit_rows(is_dense), |it| if it > 100 { size } else { 1.0 });
+        let configs = [epochs(10), Config { c: Some(1e20), ..exact(10) }];
+        Truth { unit: &unit, ..Truth::new(4, 2.0, &row) }.assert_is_learnt(20_000, &configs);
+    }
+}
+
+#[test]
+fn spikes_do_no_harm_beside_rows_of_length_one() {
+    let (row, unit) = (beside_unit_rows(false), |index| if index > 100 { 1e-4 } else { 1.0 });
+    let truth = Truth { unit: &unit, ..Truth::new(4, 2.0, &row) };
+    let [train, test] =
+        [0..20_000, 20_000..30_000].map(|it| with_spikes(truth.draw(it), 1000, 0.5));
+    assert_close(&train, &test, &epochs(10), 1.1);
 }

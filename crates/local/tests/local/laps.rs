@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rotamax_algorithm::{
     ClassBlock, Combiner, Config, Examples, LapPart, LapRunner, MassList, Normalizers, PartialSum,
-    Schedule, reference,
+    Schedule, Summing, reference,
 };
 use rotamax_base::{Arena, Buffer, ErrorKind};
 use rotamax_kernel::mix;
@@ -69,8 +69,9 @@ impl Job {
         }
         let mut totals =
             Vec::from_iter(self.examples.iter().map(|e| vec![PartialSum::default(); e.rows()]));
-        mass.tiles()
-            .for_each(|(index, found)| PartialSum::add_mass(&mut totals[index as usize], found));
+        mass.tiles().for_each(|(index, found)| {
+            PartialSum::add_mass(&mut totals[index as usize], found, Summing::Fixed)
+        });
         (runner.close(), totals)
     }
 }

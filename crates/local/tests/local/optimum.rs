@@ -94,3 +94,21 @@ fn a_warm_start_measures_rows_whose_scores_are_huge() {
     let (parent, out) = (last_week.path("model"), this_week.path("model"));
     assert_measures_parent(&this_week, &exact(1), &parent, &out, 0.02);
 }
+
+/// The classes make 3 class blocks, or 70. The scores are far under the parent's own, or far above.
+#[test]
+fn a_warm_start_adds_up_the_class_blocks_at_any_scale() {
+    let row = dense(20);
+    for block_width in [None, Some(1)] {
+        let config = Config { c: Some(1e4), block_width, ..exact(40) };
+        let last_week = Truth::new(70, 8.0, &row).draw(0..3000).fixture;
+        last_week.train(&config, &last_week.saving("model")).unwrap();
+        for unit in [0.01, 0.1, 1.0, 5.0, 1000.0] {
+            let truth = Truth { unit: &|_| unit, ..Truth::new(70, 1.0, &row) };
+            let this_week = truth.draw(3000..6000).fixture;
+            let (parent, out) = (last_week.path("model"), this_week.path("model"));
+            let config = Config { block_width, ..exact(1) };
+            assert_measures_parent(&this_week, &config, &parent, &out, 0.002);
+        }
+    }
+}

@@ -45,13 +45,22 @@ impl CatalogueCopy {
             }
             Self::Features => {
                 let shape = [header.stats().shape.features as usize];
-                let specs = [("keys", Dtype::U64, &shape[..]), ("idf", Dtype::F32, &shape[..])];
-                write(&tensors::header(&specs[..1 + usize::from(header.is_text())]))?;
-                catalogue.visit_features(&mut |feature| write(&feature.key().to_le_bytes()))?;
-                match header.is_text() {
-                    true => catalogue.visit_features(&mut |it| write(&it.idf().to_le_bytes())),
-                    false => Ok(()),
+                let limits = &header.stats().limits;
+                let pairs = [limits.len(), 2];
+                let mut specs = vec![("keys", Dtype::U64, &shape[..])];
+                specs.extend(header.is_text().then_some(("idf", Dtype::F32, &shape[..])));
+                if !limits.is_empty() {
+                    specs.push(("limited", Dtype::U32, &pairs[..1]));
+                    specs.push(("limits", Dtype::F32, &pairs));
                 }
+                write(&tensors::header(&specs))?;
+                catalogue.visit_features(&mut |feature| write(&feature.key().to_le_bytes()))?;
+                if header.is_text() {
+                    catalogue.visit_features(&mut |it| write(&it.idf().to_le_bytes()))?;
+                }
+                limits.iter().try_for_each(|limit| write(&limit.feature.to_le_bytes()))?;
+                let mut ends = limits.iter().flat_map(|limit| [limit.low, limit.high]);
+                ends.try_for_each(|end| write(&end.to_le_bytes()))
             }
             Self::Words => {
                 write(b"[")?;

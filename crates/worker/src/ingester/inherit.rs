@@ -19,9 +19,11 @@ use super::StepContext;
 pub(super) async fn read_parent(
     cx: &StepContext<'_>,
     (parent, blocks): &(ParentModel, Vec<Located>),
+    has_limits: bool,
     to: &Destination,
 ) -> Result<(Vec<ParentBlock>, Option<ModelHeader>), Failure> {
-    let (inheritance, headers) = match_classes(cx, parent).await?;
+    let (inheritance, [child, parent_header]) = match_classes(cx, parent).await?;
+    let headers = [child.keeping_limits(has_limits), parent_header];
     let header = save_model_header(cx, parent, headers, to).await?;
     // A schedule takes a few times its stored size once it is read, and so does the result.
     let held_bytes = inheritance.memory_bytes() as u64 + 4 * parent.schedule.object.bytes;
@@ -109,13 +111,17 @@ async fn match_classes(
     parent: &ParentModel,
 ) -> Result<(Inheritance, [CatalogueHeader; 2]), Failure> {
     cx.reserve(parent.headers_bytes)?;
+    let has_limits = !parent.ignores_limits;
     let (Some(child), Some(parent)) = (parent.child_catalogue.first(), parent.catalogue.first())
     else {
         return Err(Error::bad_input("the parent model has no catalogue").into());
     };
     let (child, parent) = futures::try_join!(cx.fetch(child), cx.fetch(parent))?;
     let parse = move || -> Result<_, Failure> {
-        let headers = [CatalogueHeader::from_bytes(&child)?, CatalogueHeader::from_bytes(&parent)?];
+        let headers = [
+            CatalogueHeader::from_bytes(&child)?,
+            CatalogueHeader::from_bytes(&parent)?.keeping_limits(has_limits),
+        ];
         Ok((Inheritance::of_classes(&headers[0], &headers[1])?, headers))
     };
     cx.compute(parse).await

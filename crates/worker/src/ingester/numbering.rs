@@ -98,10 +98,13 @@ async fn save_numbered(
     let (shape, scaled_columns) = (header.stats().shape, header.stats().columns.len() as u32);
     let encode = move || {
         let stats = postcard::to_stdvec(header.stats()).expect("stats are plain data");
-        let digests = (header.digest(), header.prediction_digest());
+        let has_limits = !header.stats().limits.is_empty();
+        let unlimited =
+            has_limits.then(|| header.clone().keeping_limits(false).prediction_digest());
+        let digests = (header.digest(), header.prediction_digest(), unlimited);
         ([header.to_bytes(), stats, numbering.to_bytes()], digests, Sampler::new(header.stats()))
     };
-    let ([header, stats, numbering], (digest, prediction_digest), sampler) =
+    let ([header, stats, numbering], (digest, prediction_digest, unlimited_digest), sampler) =
         cx.compute(encode).await;
     let (header, stats, numbering) =
         futures::try_join!(cx.save(header, to), cx.save(stats, to), cx.save(numbering, to))?;
@@ -116,6 +119,7 @@ async fn save_numbered(
         page_bytes,
         digest,
         prediction_digest,
+        unlimited_digest,
         stats,
         numbering,
         shape,

@@ -12,7 +12,7 @@ use super::{StepContext, inherit::read_parent};
 /// Makes and saves the schedule. For a warm start, it follows the parent's class blocks.
 pub(super) async fn make(cx: &StepContext<'_>, step: &MakeSchedule) -> Result<Scheduled, Failure> {
     let (parent, header) = match &step.parent {
-        Some(parent) => read_parent(cx, parent, &step.to).await?,
+        Some(parent) => read_parent(cx, parent, step.config.has_limits(), &step.to).await?,
         None => (Vec::new(), None),
     };
     let (stats, order) = futures::try_join!(cx.fetch(&step.stats), cx.fetch(&step.order))?;

@@ -39,10 +39,15 @@ pub(super) async fn validate(cx: &StepContext<'_>, step: &Validate) -> Result<Me
 
 async fn score_pieces(cx: &StepContext<'_>, step: &Validate) -> Result<Metrics, Failure> {
     cx.reserve(READING_FACTOR * step.schedule.object.bytes)?;
-    let penalty = cx.fetch_schedule(&step.schedule).await?.penalty();
+    let schedule = cx.fetch_schedule(&step.schedule).await?;
+    let (penalty, has_limits) = (schedule.penalty(), schedule.has_limits());
+    drop(schedule);
     cx.reserve(step.fixed_bytes + step.batch_bytes)?;
     let bytes = cx.fetch(&step.catalogue[0]).await?;
-    let start = move || CatalogueHeader::from_bytes(&bytes).map(PagedEncoder::new);
+    let start = move || {
+        let header = CatalogueHeader::from_bytes(&bytes);
+        header.map(|header| PagedEncoder::new(header.keeping_limits(has_limits)))
+    };
     let mut encoder = cx.compute(start).await?;
 
     let (mut evaluation, mut squared_norm, mut bad_rows) = (Evaluation::default(), None, 0);

@@ -11,7 +11,8 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use rotamax_algorithm::{
-    Mass, Normalizers, PartialSum, add_packed_partial_sums, pack_partial_sums, unpack_normalizers,
+    Mass, Normalizers, PartialSum, Summing, add_packed_partial_sums, pack_partial_sums,
+    unpack_normalizers,
 };
 use rotamax_base::{Arena, ArenaArray, Error, Failpoint, Result};
 use rotamax_wire::{Failure, FencingToken, Located, NormalizerShard, Open};
@@ -26,6 +27,7 @@ pub(crate) struct Sum {
     counts: Vec<u8>,
     /// There is one partial sum for each row.
     partial_sums: ArenaArray<PartialSum>,
+    summing: Summing,
 }
 
 impl Sum {
@@ -37,7 +39,7 @@ impl Sum {
         for (count, &other) in self.counts.iter_mut().zip(counts) {
             *count = count.saturating_add(other);
         }
-        add_packed_partial_sums(&mut self.partial_sums, partial_sums)
+        add_packed_partial_sums(&mut self.partial_sums, partial_sums, self.summing)
     }
 
     /// Returns the partial sums if every class block is counted exactly once. Otherwise the error
@@ -88,9 +90,10 @@ impl Accumulator {
         let mut sum = self.sums[self.slice.place_of(example_block)].lock().unwrap();
         let count = &mut sum.counts[class_block as usize];
         *count = count.saturating_add(1);
-        PartialSum::add_mass(&mut sum.partial_sums, mass);
+        let summing = sum.summing;
+        PartialSum::add_mass(&mut sum.partial_sums, mass, summing);
         if Failpoint::MassTwice.is_on() && class_block == 0 {
-            PartialSum::add_mass(&mut sum.partial_sums, mass);
+            PartialSum::add_mass(&mut sum.partial_sums, mass, summing);
         }
     }
 
@@ -154,7 +157,7 @@ impl SliceExecutor {
         let arenas = Arc::new(Arenas::new(&slice));
         let runs = runs
             .into_iter()
-            .map(|(blocks, shard)| self.prepare_run(&slice, &arenas, blocks, shard));
+            .map(|(blocks, shard)| self.prepare_run(&slice, &arenas, epoch, blocks, shard));
         let runs =
             stream::iter(staggered(runs, token)).buffer_unordered(self.peers.calls_at_once());
         let mut prepared: Vec<Prepared> = runs.try_concat().await?;
@@ -173,6 +176,7 @@ impl SliceExecutor {
         &self,
         slice: &Arc<HeldSlice>,
         arenas: &Arc<Arenas>,
+        epoch: u32,
         blocks: Range<u32>,
         shard: Option<&NormalizerShard<Located>>,
     ) -> Result<Vec<Prepared>, Failure> {
@@ -188,7 +192,8 @@ impl SliceExecutor {
                 None => schedule.initial_normalizers(examples),
             };
             let counts = vec![0; schedule.layout().class_blocks() as usize];
-            let sum = Sum { counts, partial_sums: arenas.partial_sums.zeroed(examples.rows()) };
+            let partial_sums = arenas.partial_sums.zeroed(examples.rows());
+            let sum = Sum { counts, partial_sums, summing: schedule.summing(epoch) };
             Ok((block, (Normalizers::new(examples, &values, &arenas.normalizers), Mutex::new(sum))))
         };
         let prepare_all = move || blocks.enumerate().map(prepare).collect::<Result<_>>();

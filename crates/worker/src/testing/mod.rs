@@ -223,6 +223,8 @@ pub fn tiny_job() -> (Arc<Schedule>, ExampleBlock) {
         typical_norm: 1.0,
         long_norm: 1.0,
         muted: None,
+        limits: Vec::new(),
+        unclamped_ratios: Vec::new(),
         row_length: 1.0,
         has_bins: false,
         classes: ["a", "b", "c", "d"].map(|label| ClassStats::new(label, 4, 4.0)).into(),

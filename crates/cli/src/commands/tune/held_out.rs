@@ -60,6 +60,8 @@ impl HeldOutSource {
                 ByteSize(most_bytes)
             ))),
         };
+        // Some trials may have the data's limits, and others not.
+        let catalogue = &catalogue.without_limits();
         let rows = match LabelledRows::read_within(self.open(catalogue)?, check) {
             Err(error) if error.kind == ErrorKind::NoCapacity && !has_pipe => None,
             // The user has not given that option.
