@@ -22,5 +22,6 @@ names could not go into the data set, because `--data-of` shares that between jo
 `python/tests/test_numbers.py`, and
 `test_a_warm_start_there_has_its_parents_names_and_its_data_has_none` in `test_client.py`.
 
-**The cost.** Names are part of a fingerprint, so such a child has another than it had. A cluster keeps one more object
+**The cost.** A child of another width refuses some frames that it would have read correctly, such as its own with a new
+column in front, because it cannot tell those from frames that it would misread. Names are part of a fingerprint, so such a child has another than it had. A cluster keeps one more object
 for it, the header. Its disk is counted once it is made, and is not reserved at admission.

@@ -334,12 +334,10 @@ def validation_files(
     if parent and not model.columns and not model.features.names:
         # Only ingest finds out whether the parent's names are true of a file.
         names, own = parent.features.names, model.features
-        is_other = options["has_other_width"] or (parent.features.has_other_width and not names)
-        if names and isinstance(training.rows, Matrix) and not is_other:
+        if names and isinstance(training.rows, Matrix) and not options["has_other_width"]:
             own = own._replace(names=names, are_inherited=True)
         else:
-            earlier = names or parent.features.parents_columns
-            own = own._replace(parents_columns=earlier, has_other_width=is_other)
+            own = own._replace(parents_columns=names or parent.features.parents_columns)
         model = model._replace(features=own)
     with test_files(data, y, model) as files:
         yield files

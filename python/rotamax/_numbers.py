@@ -30,8 +30,6 @@ class Features(NamedTuple):
     """Whether the names are those of its parent. Its own matrix may then have been narrower."""
     parents_columns: Sequence[str] = ()
     """The names of its parent's columns, if they may not be true of its own."""
-    has_other_width: bool = False
-    """Whether its matrix is known to have had more or fewer columns than that."""
 
 
 def stacked(table: Table, names: Sequence[str]) -> Any:
@@ -173,10 +171,11 @@ def _places_by_index(table: Table, features: Features) -> dict[str, int]:
         )
     earlier = features.parents_columns
     check_order(list(positions), earlier, _GIVE_A_MATRIX)
-    if features.has_other_width and width < len(earlier) and positions.keys() >= set(earlier):
+    may_be_shifted = width < len(earlier) or (width == len(earlier) and learnt.min(initial=1) > 0)
+    if may_be_shifted and positions.keys() >= set(earlier):
         raise BadInputError(
             f"the model was trained on fewer than its parent's {len(earlier)} columns, and does "
-            "not know which; give only those, in the order of training"
+            f"not know which; {_GIVE_A_MATRIX}"
         )
     return positions
 

@@ -292,7 +292,7 @@ def test_a_warm_start_of_another_width_takes_no_names(named, columns, is_file, t
         assert model.evaluate(frame, Y) == model.evaluate(rows, Y)
         with pytest.raises(BadInputError, match="started from one that had"):
             model.predict(backwards)
-        if len(columns) < 4 and not is_file:
+        if len(columns) < 4:
             with pytest.raises(BadInputError, match="does not know which"):
                 model.predict(whole[NAMES])
     with pytest.raises(BadInputError, match="same_indices"):
@@ -309,7 +309,10 @@ def test_a_warm_start_on_a_file_that_counts_from_one_takes_no_names(named, tmp_p
 
 @pytest.mark.parametrize("columns", [["unused", *NAMES], [*NAMES, "unused"]])
 def test_a_file_whose_columns_are_shifted_beside_an_unused_one_takes_no_names(columns, tmp_path):
-    parent = rotamax.train(pd.DataFrame(X, columns=NAMES).assign(unused=0.0)[columns], Y)
+    frame = pd.DataFrame(X, columns=NAMES).assign(unused=0.0)[columns]
     # It leaves out the first column, or it counts from 1.
     file = file_of(X, tmp_path, zero_based=columns[0] == "unused")
-    assert all(name.isdigit() for name in rotamax.train(file, warm_start=parent).feature_names)
+    child = rotamax.train(file, warm_start=rotamax.train(frame, Y))
+    assert all(name.isdigit() for name in child.feature_names)
+    with pytest.raises(BadInputError, match="does not know which"):
+        child.predict(frame)

@@ -71,7 +71,6 @@ impl CatalogueHeader {
         let is_as_wide =
             own.end <= names.len() as u64 && (reaches_both_ends || self.options.same_indices);
         self.options.had_numbered_columns |= parent.options.had_numbered_columns;
-        self.options.has_other_width |= parent.options.has_other_width && !parent.has_index_names();
         if parent.has_index_names() && is_as_wide && !self.options.has_other_width {
             (self.index_names, self.inherited) = (names, Inherited::Names);
         } else {
