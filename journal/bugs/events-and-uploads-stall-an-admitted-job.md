@@ -11,7 +11,11 @@ up what it has grown by if that would crowd a job out. An upload that would is r
 hold the memory for over a minute. The first 1,000 ordinary events and 512 copies of uploads are not counted, and a user
 may always have 128 copies, so small uploads succeed beside any job and whatever other users hold.
 
-**Test.** `neither_events_nor_uploads_take_the_memory_of_an_admitted_job`, in `crates/leader/tests/leader.rs`.
+At first the largest groups of events gave way, as in a full log. A user could then erase another's events by submitting a
+job that only just fitted. Now the groups that have grown give way, and a little before the job would be crowded out.
+
+**Tests.** `a_flood_beside_a_job_that_just_fits_pushes_out_no_events_of_another_kind` and
+`neither_events_nor_uploads_take_the_memory_of_an_admitted_job`, in `crates/leader/tests/leader.rs`.
 
 **Cost and what is left.** Beside a job that only just fits, the log is shorter, a large upload is refused at once rather
 than at its submission, and a second old epoch cannot be read until the first is released. A log that has grown does not

@@ -370,7 +370,8 @@ impl Upload<'_> {
 
     /// Rewrites the error of one full disk so that it tells the user what the whole job needs.
     fn explain(&self, error: Error, inputs: &[Input]) -> Error {
-        if error.kind != ErrorKind::NoCapacity {
+        // A lack of memory to list the pieces has its own advice.
+        if error.kind != ErrorKind::NoCapacity || error.message.contains("memory") {
             return error;
         }
         let replicas = u64::from(self.job.replicas);

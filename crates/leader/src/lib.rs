@@ -338,12 +338,19 @@ impl Leader {
         let Self { cluster, jobs, accounts, .. } = self;
         let before = cluster.other_metadata;
         // Nobody can delete events, so the log stops growing before it takes an admitted job's memory.
-        if accounts.metadata().without(before) != Metadata::default() {
+        let has_grown = |it: &Accounts| it.metadata().without(before) != Metadata::default();
+        if has_grown(accounts) {
             let totals = jobs.metadata(cluster);
+            // It stops well short of that, and at the cost of those who add to it.
+            let margin = Metadata::of_records(UNREVIEWED_LOG_BYTES, 0);
+            if jobs.crowded_out(cluster, totals, [before, accounts.metadata() + margin]).is_some() {
+                while has_grown(accounts) && accounts.drop_a_repeat(&mut cluster.log) {}
+            }
             while jobs.crowded_out(cluster, totals, [before, accounts.metadata()]).is_some()
                 && accounts.drop_some_events(&mut cluster.log)
             {}
         }
+        accounts.note_review();
         cluster.other_metadata = accounts.metadata();
         jobs.set_overhead(cluster)
     }

@@ -12,6 +12,9 @@ const MAX_EVENTS: usize = 20_000;
 /// They may also take only this much, however long the names in them are.
 const MAX_BYTES: usize = MAX_MESSAGE_BYTES / 8 * 7;
 
+/// A user's latest events of one kind are kept, up to this many, even if the log must not grow.
+const FEW_EVENTS: usize = 32;
+
 /// Returns a bound on what an event takes in a message.
 fn message_bytes(event: &AuditEvent) -> usize {
     48 + event.user.as_ref().map_or(0, String::len) + event.detail.len()
@@ -22,6 +25,12 @@ fn message_bytes(event: &AuditEvent) -> usize {
 struct Group {
     events: VecDeque<AuditEvent>,
     bytes: usize,
+}
+
+impl Group {
+    fn pop(&mut self) -> Option<AuditEvent> {
+        self.events.pop_front().inspect(|event| self.bytes -= message_bytes(event))
+    }
 }
 
 /// The events that are kept.
@@ -89,12 +98,24 @@ impl AuditLog {
         let size = |it: &Group| if by_bytes { it.bytes } else { it.events.len() };
         let groups = self.groups.values_mut().filter(|it| it.events[0].number != self.last_number);
         let largest = groups.max_by_key(|it| (size(it), Reverse(it.events[0].number)))?;
-        let dropped = largest.events.pop_front()?;
-        largest.bytes -= message_bytes(&dropped);
+        let dropped = largest.pop()?;
+        Some(self.note_dropped(dropped))
+    }
+
+    /// Removes the oldest event of the group that has got the most since the event with this number.
+    /// A group that has got none, or has only a few in all, loses nothing.
+    pub fn drop_one_repeat(&mut self, since: u64) -> Option<AuditEvent> {
+        let new = |it: &Group| it.events.len() - it.events.partition_point(|it| it.number <= since);
+        let groups = self.groups.values_mut().filter(|it| it.events.len() > FEW_EVENTS);
+        let dropped = groups.filter(|it| new(it) > 0).max_by_key(|it| new(it))?.pop()?;
+        Some(self.note_dropped(dropped))
+    }
+
+    fn note_dropped(&mut self, dropped: AuditEvent) -> AuditEvent {
         self.bytes -= message_bytes(&dropped);
         self.count -= 1;
         self.groups.retain(|_, group| !group.events.is_empty());
-        Some(dropped)
+        dropped
     }
 }
 

@@ -42,6 +42,8 @@ pub(crate) struct Accounts {
     users: Arc<Users>,
     policy: Policy,
     audit: AuditLog,
+    /// The number of the last event at the last call of [`Self::note_review`].
+    reviewed_number: u64,
 }
 
 impl Accounts {
@@ -49,7 +51,7 @@ impl Accounts {
     pub fn restored(users: Users, policy: Policy, events: Vec<AuditEvent>) -> Self {
         let mut audit = AuditLog::default();
         events.into_iter().for_each(|event| audit.add(event));
-        Self { users: Arc::new(users), policy, audit }
+        Self { users: Arc::new(users), policy, reviewed_number: audit.next_number() - 1, audit }
     }
 
     /// Fails unless the certificate is a user's present one. Returns whether that user is an admin.
@@ -82,6 +84,18 @@ impl Accounts {
         let long_texts = (self.audit.bytes() as u64).saturating_sub(records * USUAL_EVENT_BYTES);
         let bytes = (records * RECORD_BYTES + long_texts).saturating_sub(UNCOUNTED_BYTES);
         Metadata::of_records(bytes, bytes.midpoint(long_texts.min(bytes)))
+    }
+
+    /// Drops an old event of a user who has added events of the same kind since the last review.
+    /// Returns whether there was one.
+    pub fn drop_a_repeat(&mut self, log: &mut WriteLog) -> bool {
+        let dropped = self.audit.drop_one_repeat(self.reviewed_number);
+        dropped.map(|event| log.delete(Key::Event(event.number))).is_some()
+    }
+
+    /// Notes that the log's growth so far has been judged.
+    pub fn note_review(&mut self) {
+        self.reviewed_number = self.audit.next_number() - 1;
     }
 
     /// Drops a few events, as if the log were full. Returns whether there were any to drop.
