@@ -851,7 +851,7 @@ fn a_small_leader_lists_fewer_of_the_jobs_epochs() {
 #[test]
 fn a_flood_beside_a_job_that_just_fits_pushes_out_no_events_of_another_kind() {
     let mut etcd = records(1, 4);
-    for number in 1..=3000 {
+    for number in 1..=12_000 {
         let (user, action, detail) = (Some("ann".to_owned()), AuditAction::Submit, String::new());
         let event = AuditEvent { number, time: 0, user, action, job: None, detail };
         etcd.insert(Key::Event(number), serde_json::to_vec(&event).unwrap());
@@ -866,6 +866,6 @@ fn a_flood_beside_a_job_that_just_fits_pushes_out_no_events_of_another_kind() {
         let flood = (0..400).map(|count| asked(KeepJob { job: 1, kept: count % 2 == 0 }));
         assert_eq!(awaited_after(&mut leader, second, flood, &mut etcd), None);
     }
-    assert!((1..=3000).all(|number| etcd.contains_key(&Key::Event(number))));
-    assert!(etcd.keys().filter(|key| matches!(key, Key::Event(_))).count() < 15_000);
+    assert!((1..=12_000).all(|number| etcd.contains_key(&Key::Event(number))));
+    assert!(etcd.keys().filter(|key| matches!(key, Key::Event(_))).count() < 19_000);
 }
