@@ -22,6 +22,8 @@ use crate::{
     parent::{Parent, initial_block, make_schedule, open_parent},
 };
 
+const FAILED: &str = "the audit failed: ";
+
 /// Which class blocks to recompute.
 #[derive(Clone, Debug)]
 pub enum Sample {
@@ -78,24 +80,27 @@ pub fn audit(
     progress: Progress,
 ) -> Result<AuditReport> {
     let pool = options.machine.thread_pool()?;
-    let is_early =
-        || Folder::open(model).and_then(|it| it.schedule()).is_ok_and(|it| it.is_early());
+    // Many jobs gave the same model then as now, so such a model is checked, and may pass.
+    let is_from_draft =
+        || Folder::open(model).is_ok_and(|it| it.catalogue().options().is_from_draft);
     pool.install(|| check(model, data, options, progress)).map_err(|error| match error.kind {
         ErrorKind::Damaged => failed(error),
-        ErrorKind::AuditFailed if is_early() => Error::new(
-            error.kind,
-            format!(
-                "{}. The model was checked by the rules of commit e5a49b2c. If an earlier commit \
-                 trained it, that may be the cause, and only that commit can audit it",
-                error.message
-            ),
-        ),
+        ErrorKind::AuditFailed if is_from_draft() => undecided(&error).at(model.display()),
         _ => error,
     })
 }
 
 fn failed(reason: impl std::fmt::Display) -> Error {
-    Error::new(ErrorKind::AuditFailed, format!("the audit failed: {reason}"))
+    Error::new(ErrorKind::AuditFailed, format!("{FAILED}{reason}"))
+}
+
+/// Rewrites a failure that an honest model of the draft of this recipe could meet too.
+fn undecided(failure: &Error) -> Error {
+    Error::bad_input(format!(
+        "the model was trained with an earlier recipe, a draft of number 5, so this build cannot tell \
+         whether it is right. By the present recipe, {}; to audit it, use commit 1be4038 of rotamax",
+        failure.message.trim_start_matches(FAILED)
+    ))
 }
 
 fn check(
@@ -247,7 +252,7 @@ fn check_saved_blocks(folder: &Folder) -> Result<()> {
         let BlockEntry { stored_rows: rows, nonzeros, squared_norm, .. } = *entry;
         let found = BlockSummary::of(&folder.block(index)?)?;
         if found != (BlockSummary { rows, nonzeros, squared_norm }) {
-            return Err(failed(format!(
+            return Err(Error::damaged(format!(
                 "the manifest's figures for class block {index} are wrong"
             )));
         }

@@ -27,6 +27,8 @@ pub(super) const VERSION: FormatVersion =
 /// This key is added to the stored options of every model that does not have
 /// [`ReadOptions::rounds_numbers`]. Earlier models have that without saying so.
 const EXACT_NUMBERS: &str = "exact_numbers";
+/// Every model stores this option, unless it has [`ReadOptions::is_from_draft`].
+const STORED_SINCE_DRAFT: &str = "had_numbered_columns";
 /// This key is added to the stored options if the stored names are [`Inherited`].
 const INHERITED: &str = "inherited";
 /// These options are stored only if they are set, so that an earlier catalogue keeps its bytes.
@@ -188,7 +190,9 @@ impl CatalogueHeader {
             Some(kind) if kind == "order" => (Names::default(), Inherited::Order(names)),
             Some(_) => return None,
         };
-        let options = ReadOptions { rounds_numbers, ..serde_json::from_value(keys.into()).ok()? };
+        let is_from_draft = !keys.contains_key(STORED_SINCE_DRAFT);
+        let stored = serde_json::from_value(keys.into()).ok()?;
+        let options = ReadOptions { rounds_numbers, is_from_draft, ..stored };
         Some((Self { options, index_names, inherited, contents }, rest))
     }
 

@@ -155,6 +155,10 @@ pub struct ReadOptions {
     /// limit, rescaled no column of rows of length 1, and matched no name by its rounded spelling.
     #[serde(skip)]
     pub is_early: bool,
+    /// Whether the model was saved by commit 1be4038 or before. That had a draft of recipe 5, by which
+    /// some jobs gave other models. The catalogue's header shows it.
+    #[serde(skip)]
+    pub is_from_draft: bool,
     /// The column of a table that identifies each row to be predicted. A model never keeps it.
     #[serde(skip)]
     pub id_column: Option<String>,

@@ -34,6 +34,25 @@ fn assert_fails(fixture: &Fixture, model: &str, sample: Sample, because: &str) {
     assert!(error.message.contains(because), "{error}");
 }
 
+#[test]
+fn an_honest_model_of_the_first_draft_of_this_recipe_is_not_called_forged() {
+    let saved = Path::new(env!("CARGO_MANIFEST_DIR")).join("../model/tests/recipe-5");
+    let fixture = Fixture::of(&fs::read_to_string(saved.join("rows.svm")).unwrap());
+    let (parent, child) = (saved.join("parent"), saved.join("child"));
+    run(&fixture, parent.to_str().unwrap(), Sample::All, None).unwrap();
+    let error = run(&fixture, child.to_str().unwrap(), Sample::All, Some(&parent)).unwrap_err();
+    assert_eq!(error.kind, ErrorKind::BadInput, "{error}");
+    assert!(error.message.contains("an earlier recipe"), "{error}");
+    assert!(error.message.contains("use commit 1be4038"), "{error}");
+
+    // Damage needs no training to be seen.
+    let mut copy = std::process::Command::new("cp");
+    assert!(copy.arg("-r").arg(&parent).arg(fixture.path("model")).status().unwrap().success());
+    fs::copy(child.join("weights/blocks-0.bin"), fixture.path("model/weights/blocks-0.bin"))
+        .unwrap();
+    assert_fails(&fixture, "model", Sample::All, "blocks-0.bin");
+}
+
 enum Part<'a> {
     Config(&'a mut Config),
     Block(u32, &'a mut [u8]),
@@ -176,7 +195,12 @@ fn models_of_an_early_build_of_this_recipe_pass() {
         let options = Options { warm_start: parent, ..Options::default() };
         assert_ne!(fixture.train(&epochs(1), &options).unwrap().data_hash, report.data_hash);
         if name == "spiked" {
-            assert_fails(&Fixture::small(), model.to_str().unwrap(), Sample::All, "e5a49b2c");
+            assert_fails(
+                &Fixture::small(),
+                model.to_str().unwrap(),
+                Sample::All,
+                "trained on data",
+            );
         }
     }
 }
