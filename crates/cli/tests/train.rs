@@ -155,6 +155,32 @@ fn tune_keeps_to_its_memory_however_many_rows_are_held_out() {
 }
 
 #[test]
+fn tune_refuses_before_its_trials_if_none_could_be_trained_on_all_the_rows() {
+    let folder = Folder(TempDir::new().unwrap());
+    // A feature needs all four of its rows, so half of the rows have few of the features.
+    let row = |row: u64| {
+        let words = (0..20).map(|it| format!(" {it}x{}", row % 15_000));
+        format!("{}\t{} only{row}\n", row % 2, String::from_iter(words))
+    };
+    fs::write(folder.0.path().join("rows.tsv"), String::from_iter((0..60_000).map(row))).unwrap();
+    let tune = |axis: &str| {
+        let options = "--ngrams 1 --hold-out 2 --epochs 1 --threads 1 --memory 96MiB --out model";
+        let words = format!("tune rows.tsv --local --try {axis} {options}");
+        let output = folder.command(&words).output().unwrap();
+        (output.status.code(), String::from_utf8(output.stderr).unwrap())
+    };
+    let (status, said) = tune("C=1,2 --min-count 4");
+    assert_eq!(status, Some(3), "{said}");
+    assert!(said.contains("give it more with --memory") && !said.contains("1 of 2"), "{said}");
+
+    // The best trial may be one that fits.
+    let (_, said) = tune("max-features=100,1000000 --min-count 4");
+    let warning = said.find("if max_features=1000000 is the best");
+    assert!(warning.is_some() && warning < said.find("1 of 2"), "{said}");
+    assert!(!said.contains("if max_features=100 is"), "{said}");
+}
+
+#[test]
 fn it_trains_where_proc_is_not_mounted() {
     let folder = Folder::with_data("--rows 300 --features 100 --classes 9");
     let job = "train data/train --out model";

@@ -9,7 +9,9 @@ use std::{
 
 use rotamax_algorithm::{Config, Kernel, Schedule, reference};
 use rotamax_base::{Result, guard};
-use rotamax_data::{Bounds, CsrRows, Dataset, IngestOptions, ReadOptions, ingest, ingest_rows};
+use rotamax_data::{
+    Bounds, Catalogue, CsrRows, Dataset, IngestOptions, ReadOptions, ingest, ingest_rows,
+};
 use rotamax_model::{Folder, StoredBlock, files_of};
 
 use crate::{
@@ -128,6 +130,38 @@ pub fn read_data(source: Source, options: &Options, progress: Progress) -> Resul
     let ingest =
         || source.ingest((&read, parent.as_ref()), options.bounds, &budget, &scratch, progress);
     options.machine.thread_pool()?.install(ingest)
+}
+
+/// The rows of some files, read only to learn whether jobs on them would fit in the memory.
+pub struct Rehearsal {
+    data: Dataset,
+    budget: Budget,
+}
+
+impl Rehearsal {
+    /// Reads the files as [`train`] would without a parent, but prints no warnings.
+    pub fn read(paths: &[PathBuf], options: &Options, progress: Progress) -> Result<Self> {
+        let options = &options.checked()?;
+        let budget = Budget::new(options.machine.memory_bytes)?;
+        let spill = Some(budget.spill(&scratch_folder(options)?));
+        let data = options.machine.thread_pool()?.install(|| {
+            let show = |step, share| progress(Event::Ingest(step, share));
+            let (read, bounds) = (options.read.clone(), options.bounds);
+            ingest(paths, &IngestOptions { read, bounds, spill, progress: Some(&show) })
+        })?;
+        Ok(Self { data, budget })
+    }
+
+    /// The labels and features of the rows.
+    pub fn catalogue(&self) -> &Catalogue {
+        self.data.catalogue()
+    }
+
+    /// Fails as [`train`] would, if this job does not fit.
+    pub fn check(&self, config: &Config) -> Result<()> {
+        let schedule = make_schedule(config, &self.data, None)?;
+        self.budget.plan(&self.data, &schedule, None, 0).map(drop)
+    }
 }
 
 /// Returns the folder for scratch files. It is the one that holds the model, where there must be

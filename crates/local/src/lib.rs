@@ -19,7 +19,7 @@ mod table;
 mod validation;
 
 pub use audit::{AuditOptions, AuditReport, Sample, audit};
-pub use job::{Source, read_data, train};
+pub use job::{Rehearsal, Source, read_data, train};
 pub use options::{EpochReport, Event, Machine, Options, Progress, Report};
 
 /// Names the file in an error from reading or writing it.

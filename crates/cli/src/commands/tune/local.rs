@@ -11,14 +11,14 @@ use std::{
     thread,
 };
 
-use rotamax_base::{ByteSize, Error, Result, guard::WorkFolder};
+use rotamax_base::{ByteSize, Error, ErrorKind, Result, guard::WorkFolder};
 use rotamax_data::Dataset;
-use rotamax_local::{Event, Machine, Options, Source, read_data, train};
+use rotamax_local::{Event, Machine, Options, Rehearsal, Source, read_data, train};
 use rotamax_model::{Folder, LocalModel, ModelWriter, Parts, default_memory};
 
 use super::{
     Sweep,
-    grid::Trial,
+    grid::{Grid, Trial},
     held_out::HeldOut,
     options_for_all_rows,
     results::{Report, Results},
@@ -45,6 +45,9 @@ pub fn run(sweep: &Sweep, machine: Machine) -> Result<Report> {
     fs::create_dir_all(out.parent().unwrap_or(&out))?;
     let scratch = WorkFolder::beside(&out, "tune", |_| false)?;
     scratch.remove_all_but(|_| false)?;
+    if sweep.needs_final_training() {
+        check_final_training(sweep, &options)?;
+    }
     let (mut trials, mut results) = (Vec::new(), sweep.empty_results());
     for grid in &sweep.grids {
         let options = Options { machine, read: grid.first().read().clone(), ..options.clone() };
@@ -83,6 +86,37 @@ pub fn run(sweep: &Sweep, machine: Machine) -> Result<Report> {
         model.manifest().provenance.fingerprint
     };
     Ok(results.report(&sweep.out, fingerprint, None))
+}
+
+/// Fails if no trial would fit when it is trained again on all the rows, and warns of each that would
+/// not. Any other error is left for the trial or the last job that meets it.
+fn check_final_training(sweep: &Sweep, options: &Options) -> Result<()> {
+    let mut refusals = Vec::new();
+    for grid in &sweep.grids {
+        let options = Options { read: options_for_all_rows(&grid.first()), ..options.clone() };
+        let view = TrainingView::new();
+        let rehearsal = Rehearsal::read(&sweep.data, &options, &|event| view.show(event));
+        let trials = match (&rehearsal, grid) {
+            (Ok(rehearsal), _) => grid.trials(rehearsal.catalogue())?,
+            (Err(_), Grid::Chosen(trials)) => trials.clone(),
+            (Err(_), Grid::Usual(_)) => vec![grid.first(); grid.len()],
+        };
+        for trial in trials {
+            let fit =
+                rehearsal.as_ref().map_err(Error::clone).and_then(|it| it.check(trial.config()));
+            let refusal = fit.err().filter(|error| error.kind == ErrorKind::NoCapacity);
+            refusals.extend(refusal.map(|error| (trial.describe(), error)));
+        }
+    }
+    if refusals.len() == sweep.grids.iter().map(Grid::len).sum::<usize>() {
+        return Err(refusals.swap_remove(0).1.at("training the best settings on all the rows"));
+    }
+    for (trial, error) in refusals {
+        tracing::warn!(
+            "if {trial} is the best, it cannot be trained again on all the rows: {error}"
+        );
+    }
+    Ok(())
 }
 
 /// Returns how many trials run at once, and the share of the machine that each may use.
