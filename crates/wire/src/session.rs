@@ -76,6 +76,8 @@ pub enum Command {
     Defer(Vec<u64>),
     /// Take this many copies from the front of that queue, and send one [`Report::Deferred`].
     ReportDeferred(u32),
+    /// It is sent in place of [`Self::Users`] while the policy gives everyone a quota.
+    UsersWithDefaultQuota(Arc<Users>),
 }
 
 /// A list of the copies on a node's disk is cut into reports of this many. The leader may have to

@@ -6,6 +6,7 @@
 use std::{
     convert::Infallible,
     sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
 };
 
 use rotamax_base::{Caller, Error, ErrorKind, Result};
@@ -30,7 +31,12 @@ use crate::{
 };
 
 /// How often the leader is told what this machine's clock shows.
-const CLOCK_REPORT_INTERVAL: std::time::Duration = std::time::Duration::from_secs(10);
+const CLOCK_REPORT_INTERVAL: Duration = Duration::from_secs(10);
+/// A node that has no leader trusts its list of users for this long, which is far longer than an
+/// election takes.
+const USERS_TRUSTED_FOR: Duration = Duration::from_secs(60);
+/// A piece whose owner has a quota waits this many failure timeouts for a slow leader to count it.
+const TIMEOUTS_TO_CHARGE: u32 = 5;
 
 /// This node's link to the leader. Spawn [`run`](Self::run) once. The other methods answer from
 /// what the latest leader has said, or pass a request on to it.
@@ -58,6 +64,10 @@ struct State {
     leader_address: Option<Arc<str>>,
     /// The users, as the latest leader gave them.
     users: Option<Arc<Users>>,
+    /// Whether that leader gave everyone a quota.
+    has_default_quota: bool,
+    /// When the session ended in which the users were given. They may have changed since.
+    users_unconfirmed_since: Option<Duration>,
     /// Why this node cannot lead, if an operator must act. Clients get this error while there is no
     /// leader.
     obstacle: Option<Error>,
@@ -119,6 +129,20 @@ impl Follower {
         }
     }
 
+    /// Fails if this node has been without a leader for so long that it must serve no user's data,
+    /// because it would not have heard of a revocation.
+    pub fn check_users_are_recent(&self) -> Result<()> {
+        let limit = self.timeouts.stretch(USERS_TRUSTED_FOR);
+        match self.state().users_unconfirmed_since {
+            Some(since) if self.runtime.now() > since + limit => Err(Error::unavailable(format!(
+                "{} cannot check the certificate, because it has had no leader for over {} s",
+                self.spec.peer.name,
+                limit.as_secs()
+            ))),
+            _ => Ok(()),
+        }
+    }
+
     /// Returns whether a leader has said that the caller's certificate is revoked.
     pub fn is_revoked(&self, caller: &Caller) -> bool {
         let Caller::User(certificate) = caller else { return false };
@@ -165,14 +189,30 @@ impl Follower {
     }
 
     /// Fails if the leader says that `bytes` more would exceed the caller's quota. If no leader
-    /// answers, the upload goes on: the next leader counts the copies that it finds, and refuses
-    /// the pieces after them.
+    /// answers, the upload goes on only if the caller is known to have no quota. Otherwise their
+    /// client tries another node, or waits for a leader.
     pub async fn charge_upload(&self, caller: Caller, upload: u64, bytes: u64) -> Result<()> {
+        let needs_answer = self.may_have_quota(&caller);
+        let timeouts = if needs_answer { TIMEOUTS_TO_CHARGE } else { 1 };
         let response = self.ask_leader(caller, ChargeUpload { upload, bytes }.into());
-        match self.runtime.within(self.timeouts.failure_timeout, response).await {
-            Err(error) if error.kind != ErrorKind::Unavailable => Err(error),
+        match self.runtime.within(timeouts * self.timeouts.failure_timeout, response).await {
+            Err(error) if needs_answer || error.kind != ErrorKind::Unavailable => Err(error),
             _ => Ok(()),
         }
+    }
+
+    fn may_have_quota(&self, caller: &Caller) -> bool {
+        let is_recent = self.check_users_are_recent().is_ok();
+        let state = self.state();
+        let Some(users) = state.users.as_ref().filter(|_| is_recent) else { return true };
+        state.has_default_quota
+            || users.get(caller.name()).is_some_and(|user| user.quota_bytes.is_some())
+    }
+
+    fn set_users(&self, users: Arc<Users>, has_default_quota: bool) {
+        let mut state = self.state();
+        (state.users, state.has_default_quota) = (Some(users), has_default_quota);
+        state.users_unconfirmed_since = None;
     }
 
     async fn why_no_leader(&self) -> Error {
@@ -399,7 +439,9 @@ impl Follower {
             ended = send_reports(connection.sender, unsent) => ended,
             ended = self.send_heartbeats(&reports) => ended,
         };
-        self.state().leader_address = None;
+        let mut state = self.state();
+        state.leader_address = None;
+        state.users_unconfirmed_since.get_or_insert(self.runtime.now());
         ended
     }
 
@@ -408,7 +450,8 @@ impl Follower {
             match receiver.receive().await? {
                 Command::Heartbeat => self.records.save_position(),
                 Command::LogPosition(position) => self.records.note_position(position),
-                Command::Users(users) => self.state().users = Some(users),
+                Command::Users(users) => self.set_users(users, false),
+                Command::UsersWithDefaultQuota(users) => self.set_users(users, true),
                 Command::Start(token, job, task) => {
                     self.tasks.start(token, job, task, reports.clone())
                 }

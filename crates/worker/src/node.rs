@@ -164,7 +164,8 @@ impl Node {
         Err(CallError::Refused(denial.clone()))
     }
 
-    /// Serves a request, and ends a transfer or a query if its caller is revoked meanwhile.
+    /// Serves a request, and ends a transfer or a query if its caller is revoked meanwhile, or if
+    /// this node can no longer tell.
     async fn route_until_revoked(
         &self,
         connection: &mut Connection,
@@ -179,6 +180,19 @@ impl Node {
             denial = self.await_revocation(caller), if !is_for_leader => {
                 Err(CallError::Broken(denial))
             }
+            doubt = self.await_doubt(), if !is_for_leader && *caller != Caller::Node => {
+                Err(CallError::Broken(doubt))
+            }
+        }
+    }
+
+    /// Returns once this node's list of users is too old to be trusted.
+    async fn await_doubt(&self) -> Error {
+        loop {
+            if let Err(doubt) = self.follower.check_users_are_recent() {
+                return doubt;
+            }
+            self.runtime.sleep(self.timeouts.heartbeat()).await;
         }
     }
 
@@ -230,8 +244,9 @@ impl Node {
             )));
         }
         // The leader checks the requests that reach it, because it has the latest list of users.
-        if !matches!(request, Request::Ask(_)) {
+        if !matches!(request, Request::Ask(_)) && *caller != Caller::Node {
             self.admit(caller)?;
+            self.follower.check_users_are_recent()?;
         }
         request.check()
     }

@@ -129,7 +129,11 @@ impl Accounts {
 
     /// Sends the list of users to a node, once etcd has it. Nodes check certificates by themselves.
     pub fn send_users(&self, log: &mut WriteLog, session: SessionId) {
-        log.once_confirmed(Action::Command(session, Command::Users(self.users.clone())));
+        let command = match self.policy.default_quota_bytes {
+            None => Command::Users(self.users.clone()),
+            Some(_) => Command::UsersWithDefaultQuota(self.users.clone()),
+        };
+        log.once_confirmed(Action::Command(session, command));
     }
 
     /// Makes a change for a caller who is known to be an admin. A request may arrive twice, so a
@@ -158,7 +162,11 @@ impl Accounts {
             }
             AdminChange::SetDefaultQuota(default_quota_bytes) => {
                 let policy = Policy { default_quota_bytes, ..self.policy };
-                (AuditAction::SetPolicy, self.save_policy(cluster, policy))
+                let changed = self.save_policy(cluster, policy);
+                for session in cluster.members.sessions().filter(|_| changed.is_some()) {
+                    self.send_users(&mut cluster.log, session);
+                }
+                (AuditAction::SetPolicy, changed)
             }
             AdminChange::SetExpiry(expire_after_seconds) => {
                 let policy = Policy { expire_after_seconds, ..self.policy };

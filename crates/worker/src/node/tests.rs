@@ -4,7 +4,9 @@ use std::sync::OnceLock;
 
 use futures::{FutureExt, future::join_all};
 use rotamax_base::{Digest, UserCertificate};
-use rotamax_runtime::{Dialer, Network, PIECE_BYTES, STEP_BYTES, async_trait};
+use rotamax_runtime::{
+    Dialer, Network, Operation, PIECE_BYTES, STEP_BYTES, Transaction, async_trait,
+};
 use rotamax_wire::{
     AdminChange, Durability, ListUsers, Object, PlaceUpload, ReadRanges, Score, ScoreWork, Source,
     Submission, SubmitJob,
@@ -12,7 +14,10 @@ use rotamax_wire::{
 use tokio::io::{AsyncWriteExt, DuplexStream};
 
 use super::*;
-use crate::testing::{MemoryDisk, TIMEOUT, World, spec};
+use crate::{
+    etcd::{LEADER_KEY, put},
+    testing::{MemoryDisk, TIMEOUT, World, peer, spec},
+};
 
 /// A cluster of one node, with the users `ann` and `bob`, and `eve`, who has been revoked.
 struct Alone {
@@ -321,6 +326,75 @@ fn a_revocation_ends_an_upload_or_a_query_that_is_under_way() {
             let start = world.runtime.now();
             futures::join!(trickle(&alone, "bob", request), revoke);
             assert!((TIMEOUT..3 * TIMEOUT).contains(&(world.runtime.now() - start)));
+        });
+    }
+}
+
+/// Ends the present term, and has etcd name this leader, which cannot be joined, or else none.
+async fn replace_leader(world: &World, name: Option<&str>) {
+    let mut then = vec![Operation::Delete { key: LEADER_KEY.to_owned() }];
+    then.extend(name.map(|name| put(LEADER_KEY, serde_json::to_vec(&peer(name)).unwrap())));
+    world.etcd.transact(Transaction { when: Vec::new(), then }).await.unwrap();
+}
+
+#[test]
+fn a_node_that_has_had_no_leader_for_a_minute_serves_no_data_until_it_has_one() {
+    for request in [long_upload(), long_query()] {
+        World::run(async |world| {
+            let alone = Alone::start(world).await;
+            // A short outage does not count towards a later one.
+            replace_leader(world, Some("gone")).await;
+            world.runtime.sleep(Duration::from_secs(40)).await;
+            replace_leader(world, None).await;
+            world.runtime.sleep(Duration::from_secs(40)).await;
+
+            replace_leader(world, Some("gone")).await;
+            let start = world.runtime.now();
+            trickle(&alone, "bob", request.clone()).await;
+            assert!((60..66).contains(&(world.runtime.now() - start).as_secs()));
+            let read = Request::from(ReadRanges { ranges: Vec::new() });
+            for request in [read, request.clone()] {
+                let refusal = alone.begin("bob", request).await.map(drop).unwrap_err();
+                assert_eq!(refusal.kind, ErrorKind::Unavailable);
+                assert!(refusal.message.contains("has had no leader for"), "{refusal}");
+            }
+            // The web page and the questions about the cluster are still served.
+            alone.node.get().unwrap().admit(&Caller::User(certificate("bob"))).unwrap();
+            alone.begin("bob", ask(ListJobs)).await.unwrap();
+
+            replace_leader(world, None).await;
+            world.runtime.sleep(2 * TIMEOUT).await;
+            alone.begin("bob", request).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn without_a_leader_only_those_who_have_no_quota_may_upload() {
+    let (own, default) =
+        (AdminChange::SetQuota("ann".into(), Some(1)), AdminChange::SetDefaultQuota);
+    for (changes, expected) in [
+        (vec![own], [false, true, true]),
+        (vec![default(Some(1))], [false; 3]),
+        (vec![default(Some(1)), default(None)], [true; 3]),
+    ] {
+        World::run(async |world| {
+            let alone = Alone::start(world).await;
+            let node = alone.node.get().unwrap();
+            for change in changes {
+                node.ask(change).await.unwrap();
+            }
+            world.runtime.sleep(TIMEOUT).await;
+            replace_leader(world, Some("gone")).await;
+            world.runtime.sleep(2 * TIMEOUT).await;
+            let [ann, bob] = ["ann", "bob"].map(|name| Caller::User(certificate(name)));
+            for (caller, may_upload) in [ann, bob, Caller::Node].into_iter().zip(expected) {
+                let charged = node.follower.charge_upload(caller, 1, 2).await.map_err(|it| it.kind);
+                assert_eq!(charged, if may_upload { Ok(()) } else { Err(ErrorKind::Unavailable) });
+            }
+            // Anyone may have been given a quota by now.
+            world.runtime.sleep(Duration::from_secs(60)).await;
+            node.follower.charge_upload(Caller::Node, 1, 2).await.unwrap_err();
         });
     }
 }
