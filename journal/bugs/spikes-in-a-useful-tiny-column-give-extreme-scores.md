@@ -17,6 +17,7 @@ that is tiny and clearly useful without its spikes is also measured without them
   class. Limits also leave room for rows that are long as a whole.
 - A warm start does not inherit a column if it lacks the parent's limit and would see weights over 100 times as large as
   the others. They go into the intercepts, at the column's centre, and the first loss is that of a parent without them.
+  The same is done if the child lacks the column, or its range lies wholly outside the parent's.
 - A row that lacks a column has a zero there, which is a spike for a latitude. Such a row is given the nearer limit.
 
 Limits at 16 times the usual value were tried first. Beside tf-idf that was so far out that log-loss still rose from 0.46
@@ -26,7 +27,7 @@ The first version inherited all weights, which gave a child with 3% of spikes a 
 unclamped in predictions alone, dropped the spikes of more columns than may exclude zero, and merged two classes that
 differed only in the size of their spikes. Such spikes are now recognised in the sample, and kept.
 
-**The tests.** `spikes_in_a_useful_tiny_column_do_no_harm` and the five after it, in
+**The tests.** `spikes_in_a_useful_tiny_column_do_no_harm` and the six after it, in
 `crates/local/tests/local/known_truth.rs`. `test_a_cluster_clamps_and_measures_as_one_machine_does` covers a cluster,
 `export`, `compact` and `tune`, and `test_numpy_alone_clamps_as_the_model_does` Python and the documented reader.
 

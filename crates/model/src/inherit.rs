@@ -104,10 +104,11 @@ impl Inheritance {
         let mut intercepts = Vec::from_iter(lanes.iter().map(|&lane| parent.intercepts()[lane]));
         parent.each_row(|row| {
             let feature = self.child_features[row.feature as usize];
-            if feature != NO_MATCH && row.lanes & wanted != 0 {
+            let stand_in = self.stand_in(schedule, row.feature, feature);
+            if (feature != NO_MATCH || stand_in.is_some()) && row.lanes & wanted != 0 {
                 let mut weights = [0.0; LANES];
                 weights.iter_mut().zip(&lanes).for_each(|(to, &from)| *to = row.weights[from]);
-                match self.stand_in(schedule, row.feature, feature) {
+                match stand_in {
                     None => rows.push((feature, weights)),
                     Some(value) => {
                         intercepts.iter_mut().zip(weights).for_each(|(to, it)| *to += it * value);
@@ -119,18 +120,21 @@ impl Inheritance {
     }
 
     /// The weights of a feature that the parent clamps are sound only within its limit. If they would
-    /// wreck the child, this returns the value at which they go into the intercepts instead.
+    /// wreck the child, or it lacks the feature, this returns the value at which they go into the
+    /// intercepts instead.
     fn stand_in(&self, schedule: &Schedule, parent_feature: u32, feature: u32) -> Option<f32> {
         let find = |limits: &[Limit], feature| {
             let place = limits.binary_search_by_key(&feature, |limit| limit.feature).ok()?;
-            Some((place, limits[place].high - limits[place].low))
+            Some((place, limits[place]))
         };
-        let (place, width) = find(&self.parent_limits, parent_feature)?;
+        let (place, old) = find(&self.parent_limits, parent_feature)?;
         let own = find(&self.child_limits, feature).filter(|_| schedule.has_limits());
-        let is_alike = own.is_some_and(|(_, own_width)| own_width < LIKE_WIDTH * width);
+        let width = old.high - old.low;
+        let is_alike = own.is_some_and(|(_, own)| own.high - own.low < LIKE_WIDTH * width);
+        let has_moved = own.is_some_and(|(_, own)| own.low > old.high || own.high < old.low);
         let seen_width = f64::from(width) * f64::from(schedule.factor_of(feature));
-        (!is_alike && seen_width < LEAST_INHERITED_WIDTH * self.usual_value)
-            .then(|| self.parent_centres[place])
+        let is_too_narrow = !is_alike && seen_width < LEAST_INHERITED_WIDTH * self.usual_value;
+        (feature == NO_MATCH || has_moved || is_too_narrow).then(|| self.parent_centres[place])
     }
 
     /// Returns the most memory that [`Self::inherit`] uses for a parent block with this many rows.

@@ -518,6 +518,32 @@ fn rewritten(drawn: Drawn, line: impl Fn(u64, &str) -> String) -> Drawn {
     Drawn { fixture: Fixture::of(&String::from_iter(lines)), ..drawn }
 }
 
+/// The parent's intercepts make up for the column's large centre. The child's column is gone, or has moved.
+#[test]
+fn a_column_far_from_zero_may_go_or_move_before_a_warm_start() {
+    let row = dense(10);
+    let truth = Truth::new(5, 0.5, &row);
+    let week = |first: u64, centre: Option<f64>| {
+        rewritten(truth.draw(first..first + 5000), |number, label| {
+            let cell = |(index, x): (u64, f64)| match index {
+                1 => centre.map_or(String::new(), |centre| format!(" 1:{}", centre + 0.01 * x)),
+                _ => format!(" {index}:{x}"),
+            };
+            label.to_owned() + &String::from_iter(row(first + number).into_iter().map(cell))
+        })
+    };
+    let parent = week(0, Some(48.0)).fixture;
+    parent.train(&epochs(10), &parent.saving("model")).unwrap();
+    for centre in [None, Some(49.0)] {
+        let (train, test) = (week(5000, centre), week(10_000, centre));
+        let mut warm = Options { warm_start: Some(parent.path("model")), ..Options::default() };
+        warm.read.same_indices = true;
+        let (found, cold) =
+            (quality_with(&train, &test, &epochs(3), warm), quality(&train, &test, &epochs(3)));
+        assert!(found.1 < 1.05 * cold.1, "{found:?} against {cold:?}");
+    }
+}
+
 /// Columns vary little around 1. Some rows are empty, or many columns each have a few gaps.
 #[test]
 fn zeros_in_columns_that_vary_little_around_a_large_value_do_no_harm() {
