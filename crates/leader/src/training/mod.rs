@@ -533,8 +533,10 @@ impl Training {
     ) -> Option<String> {
         if let Some(Pass { goal, .. }) = &self.replay {
             let (count, epoch) = (goal.class_blocks.len(), goal.epoch);
+            let fault = self.last_fault.as_ref().map(|it| format!(", after a fault on {it}"));
             return Some(format!(
-                "{count} class blocks of epoch {epoch} to be rebuilt, because copies were lost"
+                "{count} class blocks of epoch {epoch} to be rebuilt, because copies were lost{}",
+                fault.unwrap_or_default()
             ));
         }
         if self.drivers().any(|driver| !driver.is_idle()) && self.last_fault.is_none() {

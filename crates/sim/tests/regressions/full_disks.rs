@@ -237,7 +237,7 @@ fn rebuilds_that_fill_the_disks_are_preempted_by_the_first() {
 /// The working space holds either the next epoch or a rebuild, but not both.
 #[test]
 fn a_half_written_epoch_is_dropped_if_a_rebuild_needs_its_disk() {
-    needs_remedy("recovered: full disks, by starting over", || async {
+    let regression_test = || async {
         let (cluster, job) = start_tightly(&snug_job(0), 2, 0).await;
         as_soon_as("epoch 3 is committed", async || counter(job) >= 3).await;
         // Writes must stop before its normalizers are saved, or it could still be committed. Its other
@@ -246,9 +246,15 @@ fn a_half_written_epoch_is_dropped_if_a_rebuild_needs_its_disk() {
         as_soon_as("epoch 4 has saved a class block", has_begun).await;
         lose_normalizers_together(&cluster, &[(job, 2), (job, 3)], 1).await;
         assert_finishes(&cluster, job).await;
-        assert!(count_of("recovered: full disks, by starting over") > 0);
         cluster.settle().await;
-    });
+    };
+    // Where the copies happen to lie, a rebuild may just fit. Every run must be clean, and they go on
+    // until four have needed the remedy.
+    let runs =
+        (0..10).map(|seed| simulate(seed, regression_test())).inspect(|it| it.assert_clean());
+    let remedied =
+        runs.filter(|run| run.counts.contains_key("recovered: full disks, by starting over"));
+    assert_eq!(remedied.take(4).count(), 4, "the disks seldom filled");
 }
 
 /// No real job has been found that outgrows its reservation, so admission is made to reserve too
