@@ -33,4 +33,6 @@ leader where one used to pass its memory. Every command then says what memory to
 
 **A test that was corrected.** `a_node_that_founded_a_cluster_in_the_emptied_etcd_joins_after_an_interrupted_recovery` asked
 the new cluster's leader a question in the same instant in which it started the old nodes. On one seed the question now
-came first, 5 ms later, when nothing could have told that leader of them. The test now gives them 200 ms.
+came first, 5 ms later, when nothing could have told that leader of them. The test now asks until that leader stops.
+Any answer before that must list no job, and must come within 200 ms. A first version slept for those 200 ms, and a second reader
+found it looser.

@@ -202,8 +202,12 @@ fn a_node_that_founded_a_cluster_in_the_emptied_etcd_joins_after_an_interrupted_
         cluster.settle().await;
         found_another_cluster(&cluster).await;
         power_on(&cluster);
-        // The new cluster's leader rightly answers until one of the old nodes has reached it.
-        sleep(Duration::from_millis(200)).await;
+        // The new cluster's leader rightly answers, with no jobs, until an old node has reached it.
+        let began = now();
+        while let Ok(jobs) = cluster.client.ask(ListJobs).await {
+            assert!(jobs.is_empty(), "it answered from old records");
+            assert!(now() - began < Duration::from_millis(200), "it ignores the old nodes");
+        }
         assert_stops(&cluster, "etcd is empty").await;
         // Node 0 stays down during the second attempt, so only etcd can tell of its cluster.
         let interrupt = async {
