@@ -1,15 +1,31 @@
 //! `rotamax train` with very little memory. A child's peak counts that of the process which started
-//! it, so this test has a process of its own.
+//! it, so these tests have a process of their own.
 
 use std::{
     fs::File,
     io::{BufWriter, Write},
+    path::Path,
     process::Command,
 };
 
+/// Runs the command, checks that it stays within this `--memory`, and returns its exit status.
+#[expect(clippy::zombie_processes, reason = "wait4 reaps it")]
+fn status_within(mebibytes: i64, words: &str, folder: &Path) -> i32 {
+    let words = format!("{words} --memory {mebibytes}MiB");
+    let mut train = Command::new(env!("CARGO_BIN_EXE_rotamax"));
+    let child = train.args(words.split(' ')).current_dir(folder).spawn().unwrap();
+    // SAFETY: zeros are a valid `rusage`, and both pointers outlive the call.
+    let (status, usage) = unsafe {
+        let (mut status, mut usage) = (0, std::mem::zeroed::<libc::rusage>());
+        assert!(libc::wait4(child.id() as i32, &mut status, 0, &mut usage) > 0);
+        (libc::WEXITSTATUS(status), usage)
+    };
+    assert!(usage.ru_maxrss <= mebibytes << 10, "{words} took {} KiB", usage.ru_maxrss);
+    status
+}
+
 /// Nearly every value in the sample of the rows is of another feature.
 #[test]
-#[expect(clippy::zombie_processes, reason = "wait4 reaps it")]
 fn too_many_numbered_features_are_refused_within_the_memory() {
     let folder = tempfile::TempDir::new().unwrap();
     let mut rows = BufWriter::new(File::create(folder.path().join("wide.svm")).unwrap());
@@ -20,16 +36,29 @@ fn too_many_numbered_features_are_refused_within_the_memory() {
     }
     drop(rows);
     for mebibytes in [32, 36, 56, 64] {
-        let words = format!("train wide.svm --threads 4 --no-save --memory {mebibytes}MiB");
-        let mut train = Command::new(env!("CARGO_BIN_EXE_rotamax"));
-        let child = train.args(words.split(' ')).current_dir(&folder).spawn().unwrap();
-        // SAFETY: zeros are a valid `rusage`, and both pointers outlive the call.
-        let (status, usage) = unsafe {
-            let (mut status, mut usage) = (0, std::mem::zeroed::<libc::rusage>());
-            assert!(libc::wait4(child.id() as i32, &mut status, 0, &mut usage) > 0);
-            (libc::WEXITSTATUS(status), usage)
-        };
-        assert_eq!(status, 3);
-        assert!(usage.ru_maxrss <= mebibytes << 10, "{words} took {} KiB", usage.ru_maxrss);
+        let train = "train wide.svm --threads 4 --no-save";
+        assert_eq!(status_within(mebibytes, train, folder.path()), 3);
     }
+}
+
+#[test]
+fn a_parent_with_many_words_is_opened_within_the_memory_or_refused() {
+    let folder = tempfile::TempDir::new().unwrap();
+    for (name, count) in [("many.csv", 40_000), ("few.csv", 200)] {
+        let mut rows = BufWriter::new(File::create(folder.path().join(name)).unwrap());
+        writeln!(rows, "label,text").unwrap();
+        for row in 0..count {
+            let words = String::from_iter((0..25).map(|it| format!(" word{}", 25 * row + it)));
+            writeln!(rows, "{},{words}", row % 64).unwrap();
+        }
+    }
+    let status = |mebibytes, words: &str| {
+        status_within(mebibytes, &format!("train {words} --epochs 1 --threads 4"), folder.path())
+    };
+    assert_eq!(status(1024, "many.csv --ngrams 1 --min-count 1 --out parent"), 0);
+    for mebibytes in [32, 48, 64, 80, 96] {
+        assert_eq!(status(mebibytes, "many.csv --warm-start parent --no-save"), 3);
+    }
+    assert_eq!(status(40, "few.csv --warm-start parent --no-save"), 3);
+    assert_eq!(status(160, "few.csv --warm-start parent --no-save"), 0);
 }

@@ -19,7 +19,7 @@ use crate::{
     Event, Machine, Progress, Source,
     budget::Budget,
     engine::Engine,
-    parent::{Parent, initial_block, make_schedule, open_parent},
+    parent::{ClosedParent, Parent, initial_block, make_schedule},
 };
 
 const FAILED: &str = "the audit failed: ";
@@ -119,17 +119,20 @@ fn check(
         return Err(Error::bad_input(problem).at(model.display()));
     }
     let checked_blocks = options.sample.choose(stored_schedule.layout().class_blocks())?;
-    let parent = open_parent(options.warm_start.as_deref(), provenance.config.parent)?;
+    let (budget, scratch) = (Budget::new(options.machine.memory_bytes)?, std::env::temp_dir());
+    let parent =
+        ClosedParent::check(options.warm_start.as_deref(), provenance.config.parent, &budget)?;
     let parent = parent.filter(|_| provenance.config.parent.is_some());
     folder.verify()?;
     folder.verify_copies_of_catalogue()?;
 
-    let (budget, scratch) = (Budget::new(options.machine.memory_bytes)?, std::env::temp_dir());
     let (format, is_early) = (options.format, stored_schedule.is_early());
     let read = ReadOptions { format, is_early, ..folder.catalogue().options().clone() };
-    let data = source.ingest((&read, None), Default::default(), &budget, &scratch, progress)?;
+    let (data, _) =
+        source.ingest((&read, None), Default::default(), &budget, &scratch, progress)?;
     check_data(&folder, &data)?;
-    let parent = parent.map(|folder| Parent::new(folder, data.catalogue())).transpose()?;
+    let parent =
+        parent.map(|it| Parent::new(it.open(&budget, &data)?, &data, &budget)).transpose()?;
     let schedule = make_schedule(&provenance.config, &data, parent.as_ref())?;
     let schedule = Arc::new(if is_early { schedule.into_early() } else { schedule });
     check_schedule(manifest, &stored_schedule, &schedule)?;
@@ -137,7 +140,8 @@ fn check(
 
     let layout = schedule.layout();
     let held_bytes = (folder.catalogue().memory_bytes() + stored_schedule.memory_bytes()) as u64;
-    let plan = budget.plan(&data, &schedule, parent.as_ref(), held_bytes)?;
+    let parent_memory = parent.as_ref().map(Parent::memory).unwrap_or_default();
+    let plan = budget.plan(&data, &schedule, parent_memory, held_bytes)?;
     let kernel = options.machine.kernel.unwrap_or_else(Kernel::fastest);
     let mut engine = Engine::new(&schedule, &data, (plan, kernel), &scratch)?;
     engine.start(&checked_blocks, &|index| initial_block(&schedule, parent.as_ref(), index))?;

@@ -7,8 +7,6 @@ use rotamax_base::{ByteSize, Error, Result};
 use rotamax_data::{Bounds, Dataset, Spill};
 use rotamax_model::default_memory;
 
-use crate::parent::Parent;
-
 /// The memory for the program's code, its stacks, and what the allocator keeps back.
 const PROCESS_BYTES: u64 = 20 << 20;
 /// The allocator may keep one byte of freed memory for every this many bytes of the budget.
@@ -24,6 +22,15 @@ const ROW_STATE_BYTES: u64 = (size_of::<Normalizer>() + size_of::<PartialSum>())
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Budget {
     bytes: u64,
+}
+
+/// What a warm start's parent takes.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct ParentMemory {
+    /// The memory that it keeps in use throughout training.
+    pub held_bytes: u64,
+    /// The memory that turning one of its class blocks into one of the new job's takes.
+    pub block_bytes: u64,
 }
 
 /// How training uses the memory.
@@ -78,13 +85,19 @@ impl Budget {
         self.bytes.saturating_sub(Self::base_bytes(data))
     }
 
+    /// Returns what is left after `bytes`, and after the `data` if that has been read. Fails if they
+    /// do not fit.
+    pub fn spare_beside(&self, data: Option<&Dataset>, bytes: u64) -> Result<u64> {
+        self.spare(data.map_or(PROCESS_BYTES, Self::base_bytes) + bytes)
+    }
+
     /// Divides the memory that is left after ingest. `held_bytes` is whatever else the caller keeps
     /// in memory during training.
     pub fn plan(
         &self,
         data: &Dataset,
         schedule: &Schedule,
-        parent: Option<&Parent>,
+        parent: ParentMemory,
         held_bytes: u64,
     ) -> Result<Plan> {
         let layout = schedule.layout();
@@ -97,13 +110,11 @@ impl Budget {
         let block_bytes = class_blocks.clone().map(|block| layout.max_transfer_bytes(block)).max();
         let worker_bytes = layout.runner_bytes()
             + block_bytes.unwrap_or(0)
-            + (Self::streamed_bytes(data) + examples_bytes / 4)
-                .max(parent.map_or(0, Parent::block_bytes))
+            + (Self::streamed_bytes(data) + examples_bytes / 4).max(parent.block_bytes)
             + 2 * rows * ROW_STATE_BYTES;
         let split = class_blocks.filter(|&block| layout.block(block).parts > 1);
         let combiner_bytes = split.map(|block| layout.combine_bytes(block)).max().unwrap_or(0);
-        let held_bytes =
-            held_bytes + schedule.memory_bytes() as u64 + parent.map_or(0, Parent::held_bytes);
+        let held_bytes = held_bytes + schedule.memory_bytes() as u64 + parent.held_bytes;
 
         let least_bytes = held_bytes + worker_bytes + combiner_bytes + examples_bytes;
         let mut spare = self.spare(Self::base_bytes(data) + least_bytes)?;

@@ -20,7 +20,7 @@ use crate::{
     checkpoint::{Checkpoint, EpochState},
     engine::Engine,
     outputs::Outputs,
-    parent::{Parent, initial_block, make_schedule, open_parent},
+    parent::{ClosedParent, Parent, initial_block, make_schedule},
     validation::Validation,
 };
 
@@ -36,14 +36,16 @@ pub enum Source<'a> {
 }
 
 impl Source<'_> {
+    /// Reads the rows, and then opens the parent.
     pub(crate) fn ingest(
         self,
-        (read, parent): (&ReadOptions, Option<&Folder>),
+        (read, parent): (&ReadOptions, Option<&ClosedParent>),
         bounds: Bounds,
         budget: &Budget,
         scratch: &Path,
         progress: Progress,
-    ) -> Result<Arc<Dataset>> {
+    ) -> Result<(Arc<Dataset>, Option<Folder>)> {
+        let open_parent = |data: &Dataset| parent.map(|it| it.open(budget, data)).transpose();
         let options = IngestOptions {
             read: read.clone(),
             bounds,
@@ -53,11 +55,12 @@ impl Source<'_> {
         let mut data = match self {
             Self::Files(paths) => ingest(paths, &options)?,
             Self::Rows(rows) => ingest_rows(rows, &options)?,
-            Self::Read(data) => return Ok(data.clone()),
+            Self::Read(data) => return Ok((data.clone(), open_parent(data)?)),
         };
-        parent.map_or(Ok(()), |parent| data.inherit_names(parent.catalogue()))?;
+        let parent = open_parent(&data)?;
+        parent.as_ref().map_or(Ok(()), |parent| data.inherit_names(parent.catalogue()))?;
         data.report().lines().for_each(|line| tracing::warn!("{line}"));
-        Ok(Arc::new(data))
+        Ok((Arc::new(data), parent))
     }
 }
 
@@ -79,20 +82,20 @@ pub fn train(
     options.home().map_or(Ok(()), Checkpoint::check_place)?;
     let budget = Budget::new(options.machine.memory_bytes)?;
     budget.check_bounds(&options.bounds, config)?;
-    let parent = open_parent(options.warm_start.as_deref(), config.parent)?;
-    let parent_fingerprint = parent.as_ref().map(|folder| folder.manifest().provenance.fingerprint);
+    let parent = ClosedParent::check(options.warm_start.as_deref(), config.parent, &budget)?;
+    let parent_fingerprint = parent.as_ref().map(ClosedParent::fingerprint);
     let config = Config { parent: parent_fingerprint, ..config.clone() };
     let scratch = scratch_folder(options)?;
     options.read.check_warm_start(parent.is_some())?;
-    let inherited = parent.as_ref().map(|it| options.read.inheriting(it.catalogue().options()));
+    let inherited = parent.as_ref().map(|it| options.read.inheriting(it.options()));
     let read = inherited.as_ref().unwrap_or(&options.read);
 
     options.machine.thread_pool()?.install(|| {
         let started = Instant::now();
-        let data =
+        let (data, parent) =
             source.ingest((read, parent.as_ref()), options.bounds, &budget, &scratch, progress)?;
         let ingest_seconds = started.elapsed().as_secs_f64();
-        let parent = parent.map(|folder| Parent::new(folder, data.catalogue())).transpose()?;
+        let parent = parent.map(|folder| Parent::new(folder, &data, &budget)).transpose()?;
         let schedule = Arc::new(make_schedule(&config, &data, parent.as_ref())?);
         let kernel = options.machine.kernel.unwrap_or_else(Kernel::fastest);
         let layout = schedule.layout();
@@ -122,14 +125,14 @@ pub fn train(
 pub fn read_data(source: Source, options: &Options, progress: Progress) -> Result<Arc<Dataset>> {
     let options = &options.checked()?;
     let (budget, scratch) = (Budget::new(options.machine.memory_bytes)?, scratch_folder(options)?);
-    let parent = open_parent(options.warm_start.as_deref(), None)?;
+    let parent = ClosedParent::check(options.warm_start.as_deref(), None, &budget)?;
     let read = match &parent {
-        Some(parent) => options.read.inheriting(parent.catalogue().options()),
+        Some(parent) => options.read.inheriting(parent.options()),
         None => options.read.clone(),
     };
     let ingest =
         || source.ingest((&read, parent.as_ref()), options.bounds, &budget, &scratch, progress);
-    options.machine.thread_pool()?.install(ingest)
+    options.machine.thread_pool()?.install(ingest).map(|(data, _)| data)
 }
 
 /// The rows of some files, read only to learn whether jobs on them would fit in the memory.
@@ -185,7 +188,8 @@ struct Job<'a> {
 impl Job<'_> {
     fn run(&self, outputs: &mut Outputs, scratch: &Path) -> Result<()> {
         let held_bytes = outputs.validation.as_ref().map_or(0, Validation::memory_bytes);
-        let plan = self.budget.plan(self.data, self.schedule, self.parent, held_bytes)?;
+        let parent = self.parent.map(Parent::memory).unwrap_or_default();
+        let plan = self.budget.plan(self.data, self.schedule, parent, held_bytes)?;
         tracing::debug!(?plan);
         let workers = plan.workers;
         let mut engine = Engine::new(self.schedule, self.data, (plan, self.kernel), scratch)?;

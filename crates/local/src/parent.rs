@@ -4,17 +4,67 @@ use std::path::Path;
 
 use rotamax_algorithm::{ClassBlock, Config, Schedule};
 use rotamax_base::{Digest, Error, Result};
-use rotamax_data::{Catalogue, Dataset};
+use rotamax_data::{Dataset, FeatureMatcher, ReadOptions};
 use rotamax_model::{BlockEntry, Folder, Inheritance};
+
+use crate::budget::{Budget, ParentMemory};
+
+/// What is kept of a parent model while the rows are read. Ingest may take all the memory, so the
+/// model is opened again afterwards.
+pub(crate) struct ClosedParent<'a> {
+    path: &'a Path,
+    fingerprint: Digest,
+    options: ReadOptions,
+    opening_bytes: u64,
+}
 
 /// A warm start's parent model, with its classes and features matched to the new job's.
 pub(crate) struct Parent {
     folder: Folder,
     inheritance: Inheritance,
+    /// How many of its class blocks there is memory to read at a time.
+    blocks_at_once: usize,
+}
+
+fn for_the_parent(error: Error) -> Error {
+    error.at("to open the model of --warm-start")
+}
+
+impl<'a> ClosedParent<'a> {
+    /// Checks the parent, if there is one. It must be the one that the configuration has `named`.
+    pub fn check(
+        path: Option<&'a Path>,
+        named: Option<Digest>,
+        budget: &Budget,
+    ) -> Result<Option<Self>> {
+        let opening_bytes = path.map_or(Ok(0), Folder::opening_bytes)?;
+        budget.spare_beside(None, opening_bytes).map_err(for_the_parent)?;
+        Ok(path.zip(open_parent(path, named)?).map(|(path, folder)| Self {
+            path,
+            fingerprint: folder.manifest().provenance.fingerprint,
+            options: folder.catalogue().options().clone(),
+            opening_bytes,
+        }))
+    }
+
+    pub fn fingerprint(&self) -> Digest {
+        self.fingerprint
+    }
+
+    /// The options that its rows were read with.
+    pub fn options(&self) -> &ReadOptions {
+        &self.options
+    }
+
+    /// Opens it, if it fits beside the data.
+    pub fn open(&self, budget: &Budget, data: &Dataset) -> Result<Folder> {
+        budget.spare_beside(Some(data), self.opening_bytes).map_err(for_the_parent)?;
+        Ok(open_parent(Some(self.path), Some(self.fingerprint))?.expect("it has a path"))
+    }
 }
 
 /// Opens the parent, and checks it against the one that the configuration names, if any.
-pub(crate) fn open_parent(path: Option<&Path>, named: Option<Digest>) -> Result<Option<Folder>> {
+fn open_parent(path: Option<&Path>, named: Option<Digest>) -> Result<Option<Folder>> {
     let folder = path.map(Folder::open).transpose()?;
     let found = folder.as_ref().map(|folder| folder.manifest().provenance.fingerprint);
     match (named, found) {
@@ -32,22 +82,30 @@ pub(crate) fn open_parent(path: Option<&Path>, named: Option<Digest>) -> Result<
 }
 
 impl Parent {
-    pub fn new(folder: Folder, child: &Catalogue) -> Result<Self> {
-        let inheritance = Inheritance::new(child, folder.catalogue())
-            .map_err(|error| error.at(folder.path().display()))?;
-        Ok(Self { folder, inheritance })
+    /// Matches the parent to the data, if that fits in the budget.
+    pub fn new(folder: Folder, data: &Dataset, budget: &Budget) -> Result<Self> {
+        let (child, parent) = (data.catalogue(), folder.catalogue());
+        let spare = |bytes| {
+            let bytes = parent.memory_bytes() as u64 + bytes;
+            budget.spare_beside(Some(data), bytes).map_err(for_the_parent)
+        };
+        let blocks = folder.manifest().class_blocks.iter();
+        let block_bytes = blocks.map(|block| block.bytes).max().unwrap_or(0).max(1);
+        let reading_bytes = Inheritance::most_memory_bytes(parent.shape()) + block_bytes;
+        spare(FeatureMatcher::most_memory_bytes(child.shape(), parent.shape()).max(reading_bytes))?;
+        let blocks_at_once = 1 + (spare(reading_bytes)? / 2 / block_bytes) as usize;
+        let inheritance =
+            Inheritance::new(child, parent).map_err(|error| error.at(folder.path().display()))?;
+        Ok(Self { folder, inheritance, blocks_at_once })
     }
 
-    /// Returns the memory that it keeps in use throughout training.
-    pub fn held_bytes(&self) -> u64 {
-        (self.folder.catalogue().memory_bytes() + self.inheritance.memory_bytes()) as u64
-    }
-
-    /// Returns the memory that turning one of its class blocks into one of the new job's takes.
-    pub fn block_bytes(&self) -> u64 {
+    /// Returns what it takes during training.
+    pub fn memory(&self) -> ParentMemory {
+        let held_bytes = self.folder.catalogue().memory_bytes() + self.inheritance.memory_bytes();
         let bytes =
             |block: &BlockEntry| block.bytes + Inheritance::working_bytes(block.stored_rows);
-        self.folder.manifest().class_blocks.iter().map(bytes).max().unwrap_or(0)
+        let block_bytes = self.folder.manifest().class_blocks.iter().map(bytes).max().unwrap_or(0);
+        ParentMemory { held_bytes: held_bytes as u64, block_bytes }
     }
 }
 
@@ -59,7 +117,7 @@ pub(crate) fn make_schedule(
 ) -> Result<Schedule> {
     let stats = data.catalogue().stats();
     Schedule::check(config, stats)?;
-    let blocks = parent.map(|parent| parent.folder.parent_blocks(&parent.inheritance));
+    let blocks = parent.map(|it| it.folder.parent_blocks(&it.inheritance, it.blocks_at_once));
     Schedule::new(config, stats, data.class_order(), &blocks.transpose()?.unwrap_or_default())
 }
 
@@ -70,7 +128,7 @@ pub(crate) fn initial_block(
     class_block: u32,
 ) -> Result<ClassBlock> {
     match parent.zip(schedule.parent_block(class_block)) {
-        Some((Parent { folder, inheritance }, source)) => {
+        Some((Parent { folder, inheritance, .. }, source)) => {
             inheritance.inherit(schedule, class_block, &folder.block(source)?)
         }
         None => Ok(schedule.initial_block(class_block)),

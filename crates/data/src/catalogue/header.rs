@@ -281,6 +281,12 @@ impl CatalogueHeader {
         &self.contents.stats
     }
 
+    /// What a whole catalogue takes for its features and labels, beside their names.
+    pub(super) fn table_bytes(shape: Shape) -> u64 {
+        FEATURE_BYTES as u64 * u64::from(shape.features)
+            + LABEL_BYTES as u64 * u64::from(shape.classes)
+    }
+
     /// The memory that the whole catalogue takes, except for its pages.
     pub(crate) fn memory_bytes(&self) -> usize {
         let Contents { stats, labels, runs, .. } = &self.contents;

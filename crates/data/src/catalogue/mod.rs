@@ -322,6 +322,12 @@ impl Catalogue {
         self.is_text().then(|| features.map(|feature| self.feature(feature).idf()).collect())
     }
 
+    /// About the most memory that [`from_bytes`](Self::from_bytes) takes, with its input, for data of
+    /// this shape.
+    pub fn reading_bytes(shape: Shape, stored_bytes: u64) -> u64 {
+        2 * stored_bytes + CatalogueHeader::table_bytes(shape)
+    }
+
     /// The approximate memory that the catalogue takes until it is used for queries.
     pub fn memory_bytes(&self) -> usize {
         self.header.memory_bytes() + self.pages.len()

@@ -43,6 +43,14 @@ impl Folder {
         Ok(Self { saved, catalogue })
     }
 
+    /// Returns about the most memory that [`Self::open`] takes for the model at `path`.
+    pub fn opening_bytes(path: &Path) -> Result<u64> {
+        let SavedBlocks { files, manifest } = SavedBlocks::open(path)?;
+        let path = files.path.join(CATALOGUE);
+        let stored_bytes = files.open_file(&path)?.metadata().map_err(at(&path))?.len();
+        Ok(Catalogue::reading_bytes(manifest.shape, stored_bytes))
+    }
+
     /// Returns the path that it was opened at.
     pub fn path(&self) -> &Path {
         &self.saved.files.path
@@ -97,14 +105,20 @@ impl Folder {
         Ok(Schedule::stand_in_bytes(&blocks.map(classes).collect::<Result<Vec<_>>>()?))
     }
 
-    /// Describes this model's blocks for a warm start's [`Schedule::new`]. Each thread of the current
-    /// rayon pool reads one block at a time.
-    pub fn parent_blocks(&self, inheritance: &Inheritance) -> Result<Vec<ParentBlock>> {
+    /// Describes this model's blocks for a warm start's [`Schedule::new`]. The current rayon pool reads
+    /// up to `at_once` blocks at a time.
+    pub fn parent_blocks(
+        &self,
+        inheritance: &Inheritance,
+        at_once: usize,
+    ) -> Result<Vec<ParentBlock>> {
         let describe = |(index, entry): (usize, &super::BlockEntry)| {
             let block = self.block(index as u32)?;
             Ok(inheritance.parent_block(block.classes(), entry.bytes, block.calibration()))
         };
-        self.saved.manifest.class_blocks.par_iter().enumerate().map(describe).collect()
+        let blocks = &self.saved.manifest.class_blocks;
+        let in_a_row = blocks.len().div_ceil(at_once.max(1));
+        blocks.par_iter().enumerate().with_min_len(in_a_row).map(describe).collect()
     }
 
     /// Returns false if the model was saved [without its normalizers](Parts::WithoutNormalizers).

@@ -33,7 +33,7 @@ fn child() -> Fixture {
 
 fn first_blocks(child: &Fixture, parent: &Folder) -> Vec<ClassBlock> {
     let inheritance = Inheritance::new(child.data.catalogue(), parent.catalogue()).unwrap();
-    let schedule = child.schedule_from(&parent.parent_blocks(&inheritance).unwrap());
+    let schedule = child.schedule_from(&parent.parent_blocks(&inheritance, 2).unwrap());
     let block = |index| match schedule.parent_block(index) {
         Some(old) => inheritance.inherit(&schedule, index, &parent.block(old).unwrap()).unwrap(),
         None => schedule.initial_block(index),
