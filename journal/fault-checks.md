@@ -541,7 +541,7 @@ Ten removed cases of `test_remainders.py` pass unchanged too.
 | The change | Is the new one as strict? |
 |---|---|
 | The crowd of silent callers sends 400 different greetings, without a valid pass | Yes, for strangers. Copies no longer take a place, so the old crowd would fill none. The 400, the 5 s and the 1 s are the same, and the oldest must still give way. But the client now goes first by its pass. No test has a crowd with valid passes, which a revoked user can make |
-| The simulator's `measure` calls admission's `Measured::of_pieces` | Nearly. It already shared `Measured::new`, and now shares the adding up of files too. So the new `admission_measures_what_the_simulator_expects` checks that a real run has the pieces that the simulator expects, but **compares the formula with itself**, and bounds the catalogue only from above. Too low a figure should still stop a job on tight disks. Too high a one would pass |
+| The simulator's `measure` calls admission's `Measured::of_pieces` | Nearly. It already shared `Measured::new`, and now shares the adding up of files too. So the new `admission_measures_what_the_simulator_expects` checks that a real run has the pieces that the simulator expects, but **compares the formula with itself**, and bounds the catalogue only from above. Too low a figure should still stop a job on tight disks. Too high a one would pass. Since then `admission_measures_the_bytes_that_are_really_stored` holds the figures to within 1/32 above what the disks had |
 | Committed normalizers are final, in both checkers | Stricter |
 | The test of a thousand nodes fails if its job ends before the first commit | Stricter. It used to wait for ever |
 | The simulator cancels a job that waits for an input whose copies are all damaged | Looser, as the new behaviour needs: only if the simulator knows of the damage and the status names it |

@@ -14,7 +14,7 @@ Three tests could not fail for their bugs, and have been mended:
 - `a_source_file_that_hangs_stops_no_other_job` passed on the program of 1be4038, by waiting 45 s until the files stopped
   hanging. It now demands that the first file still hangs when the other job is done.
 - `a_model_that_rounds_long_numbers_can_be_compared_with_one_that_does_not` used a model of format 1, which does not
-  round. It now has one of format 3.
+  round. It now has one of format 3 too.
 - `a_read_of_many_pages_gives_each_key_once_as_it_was_at_the_transaction` passed with no pages. It now bounds the largest
   allocation.
 
@@ -167,8 +167,8 @@ Three tests could not fail for their bugs, and have been mended:
   no longer met them. Those files name their present tests.
 - Not checking whose a checkpoint's files are. That changes nothing, because a damaged checkpoint is removed when its job
   starts again.
-- `a_paused_node_is_still_passed_over_on_a_slow_link` guards against a fix that goes too far. It has no bound on the
-  time, and still passed with a timeout 16 times as long.
+- `a_paused_node_is_still_passed_over_on_a_slow_link` guards against a fix that goes too far. It had no bound on the
+  time, and still passed with a timeout 16 times as long. A pause may now cost 3 s, and costs up to 1.6 s.
 
 ## What was not tried
 

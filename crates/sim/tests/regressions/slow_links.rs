@@ -53,9 +53,15 @@ fn a_paused_node_is_still_passed_over_on_a_slow_link() {
         let model = slow.client.model(ModelName { job, epoch: None }).await.unwrap();
         let query = Query { class: None, nonzeros: (0..40).map(|it| (it, 0.5)).collect() };
         let queries = vec![query; 1500];
+        let began = now();
         let expected = model.score(&queries, 1).await.unwrap();
+        let usual = now() - began;
         for node in cluster.others(&[cluster.leader().await]) {
-            let meanwhile = async { assert!(model.score(&queries, 1).await.unwrap() == expected) };
+            let meanwhile = async {
+                let began = now();
+                assert!(model.score(&queries, 1).await.unwrap() == expected);
+                assert!(now() - began < usual + seconds(3), "it took {:?}", now() - began);
+            };
             cluster.pause(node, meanwhile).await;
             cluster.settle().await;
             sleep(seconds(15)).await;

@@ -1,8 +1,10 @@
 //! Jobs whose temporary files are large beside each disk, or beside the data.
 
+use std::collections::BTreeMap;
+
 use rotamax_base::{ByteSize, ErrorKind};
 use rotamax_sim::{TinyJob, Values};
-use rotamax_wire::Measured;
+use rotamax_wire::{Measured, Object};
 
 use crate::{
     capacity::{least_nodes, with_disks},
@@ -134,4 +136,56 @@ fn admission_measures_what_the_simulator_expects() {
             assert_eq!(measured, job.needs.measured);
         }
     });
+}
+
+/// The test above gets both its figures from one formula. This one looks at the disks.
+#[test]
+fn admission_measures_the_bytes_that_are_really_stored() {
+    async fn compare(values: Values) {
+        let cluster = Cluster::start(NodePlan::large(3)).await;
+        let job = JobPlan { values, ..JobPlan::default() }.prepare();
+        // Each object that has been on a disk, with when it was first seen and the size of its file.
+        let mut seen = BTreeMap::new();
+        let watch = async {
+            loop {
+                for (_, copy) in disk::all_copies() {
+                    seen.entry(copy.object.digest).or_insert((now(), copy.object.file_bytes()));
+                }
+                sleep(Duration::from_micros(200)).await;
+            }
+        };
+        let submit = async {
+            let id = cluster.submit(&job).await.unwrap();
+            eventually("it has its data", async || records(id).unwrap().data.is_some()).await;
+            records(id).unwrap()
+        };
+        let records =
+            tokio::select! { biased; records = submit => records, _ = watch => unreachable!() };
+        let (measured, data) = (records.progress.measured, records.data.unwrap());
+
+        assert_eq!(measured.header_bytes, data.catalogue[0].bytes + data.stats.bytes);
+        let catalogue_bytes = Object::total_bytes(&data.catalogue) + data.stats.bytes;
+        let most_bytes = catalogue_bytes + catalogue_bytes / 32;
+        assert!((catalogue_bytes..=most_bytes).contains(&measured.catalogue_bytes), "{measured:?}");
+        if matches!(values, Values::Text | Values::Table) {
+            // These are parsed twice, and the disks do not show which reading an object is from.
+            return;
+        }
+
+        // Only the outputs of parsing and of counting come before the catalogue's header.
+        let numbered_at = seen[&data.catalogue[0].digest].0.min(seen[&data.stats.digest].0);
+        seen.retain(|digest, (at, _)| {
+            *at < numbered_at && records.uploads.iter().all(|it| it.digest != *digest)
+        });
+        let stored_bytes: u64 = seen.values().map(|&(_, bytes)| bytes).sum();
+        let counted_bytes = measured.parsed_bytes + measured.rank_bytes;
+        let most_bytes = stored_bytes + stored_bytes / 32;
+        assert!(
+            (stored_bytes..=most_bytes).contains(&counted_bytes),
+            "{stored_bytes} {measured:?}"
+        );
+    }
+    for values in [Values::Counts, Values::OutOfScale, Values::Pairs, Values::Text, Values::Table] {
+        (0..3).for_each(|seed| simulate(seed, compare(values)).assert_clean());
+    }
 }
