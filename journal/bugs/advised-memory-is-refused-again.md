@@ -17,5 +17,4 @@ share their labels. The table now gets one refusal, which advises 197 MiB where 
 **Cost.** Such a refusal comes only after all the files have been read.
 
 **Left.** What training needs follows from the numbers of features and non-zeros, and nodes that cannot count the rows
-cannot know those. So that refusal says "at least", and another can follow it. That is the known issue
-`early-advice-is-not-enough`.
+cannot know those. That was taken up in [early-advice-is-not-enough](early-advice-is-not-enough.md).

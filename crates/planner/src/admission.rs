@@ -125,6 +125,13 @@ impl Needs {
         Some(rounded_up(enough))
     }
 
+    /// The `--memory` that is enough if each node has it, unless the nodes have enough already or no
+    /// amount would do.
+    pub fn lacking_memory(&self, nodes: &[&NodeSpec], taken: Taken) -> Option<ByteSize> {
+        self.check_metadata(nodes, taken.reserved_metadata, Metadata::default()).err()?;
+        self.enough_memory(nodes, taken.reserved_metadata, false)
+    }
+
     /// Says all that a job needs whose memory has this `lack`, so that it is not refused twice.
     fn refusal_for(&self, mut lack: Lack, nodes: &[&NodeSpec], taken: Taken) -> Error {
         let enough =

@@ -7,7 +7,7 @@ use std::{ops::Range, sync::Arc};
 
 use rotamax_algorithm::{Layout, Shape};
 use rotamax_base::{Digest, request_enum};
-use rotamax_data::{Bounds, Part, Piece, ReadOptions, ReadReport};
+use rotamax_data::{Bounds, Part, Piece, PieceSize, ReadOptions, ReadReport};
 use rotamax_model::Metrics;
 use serde::{Deserialize, Serialize};
 
@@ -115,14 +115,8 @@ pub enum Keep {
 /// The most that one piece can add to its data set.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PieceLimits {
-    /// The non-zeros of its rows.
-    pub nonzeros: u64,
-    /// Its distinct labels.
-    pub classes: u64,
-    /// The size of its names in the catalogue's header.
-    pub name_bytes: u64,
-    /// The features that its number columns become.
-    pub bins: u64,
+    /// Its sizes.
+    pub size: PieceSize,
     /// The options with which the piece would be read again, if it were all the data.
     pub read_again: Option<ReadOptions>,
 }

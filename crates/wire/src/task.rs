@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use rotamax_algorithm::{Config, LossSum};
 use rotamax_base::{Digest, Error, request_enum};
-use rotamax_data::Piece;
+use rotamax_data::{Piece, PieceSize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -328,15 +328,24 @@ pub struct Failure {
     /// The peer that did not answer, if that was the cause.
     pub peer: Option<NodeName>,
     /// The object that could not be read, if that was the cause.
-    pub input: Option<Digest>,
+    pub input: Option<Box<Digest>>,
     /// The memory that the task needed and could not get, if that was the cause.
     pub memory_bytes: Option<u64>,
-    /// The mebibytes that it expects to need by its end, if it has looked ahead. It is 0 otherwise.
-    pub forecast_mib: u32,
+    /// What it has found by looking ahead, if it is a piece's parsing and lacked memory.
+    pub forecast: Option<Box<PieceForecast>>,
+}
+
+/// What is known of a piece that a node has too little memory to parse.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PieceForecast {
+    /// The memory that parsing it is expected to take.
+    pub memory_bytes: u64,
+    /// What it adds to its data set, if all of it could be read.
+    pub size: Option<PieceSize>,
 }
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
-        Self { error, peer: None, input: None, memory_bytes: None, forecast_mib: 0 }
+        Self { error, peer: None, input: None, memory_bytes: None, forecast: None }
     }
 }

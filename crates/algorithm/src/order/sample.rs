@@ -151,6 +151,16 @@ impl Sampler {
         rows.saturating_mul(RECORD_HEADER_BYTES as u64 + mean_nonzeros * ENTRY_BYTES as u64)
     }
 
+    /// The most that [`Self::profile_memory_bytes`] can be for data of this shape, and the size of
+    /// the sections that it covers.
+    pub fn most_profile_and_section_bytes(shape: Shape) -> (u64, u64) {
+        let (mean_nonzeros, rows_wanted) = Self::row_length_and_rows_wanted(shape);
+        let rows = RANGE_NONZEROS / mean_nonzeros + 1 + rows_wanted;
+        let sections = rows * (RECORD_HEADER_BYTES as u64 + mean_nonzeros * ENTRY_BYTES as u64);
+        let sections = sections.min(Self::most_sample_bytes(shape));
+        (4 * sections + SUM_BYTES * rows_wanted * mean_nonzeros + (1 << 20), sections)
+    }
+
     /// How many ranges there are.
     pub fn ranges(&self) -> u32 {
         self.range_starts.len() as u32 - 1

@@ -50,6 +50,73 @@ fn the_advice_for_many_long_labels_covers_every_step() {
     assert!(advice < 400 * MIB, "{advice}");
 }
 
+/// Follows the advice of a refusal for rows that cannot be counted, on both the memory and the disk.
+/// Returns that refusal.
+fn follow_early_advice(cluster: &Cluster, (memory, disk): (u64, u64), job: &str) -> String {
+    let submit = |memory: u64, disk: u64| {
+        cluster.restart_empty(&format!("--nodes 2 --memory {memory} --disk {disk} --threads 1"));
+        cluster.command(&format!("submit {job} --epochs 1 --wait")).output().unwrap()
+    };
+    let refusal = String::from_utf8(submit(memory, disk).stderr).unwrap();
+    assert!(refusal.contains("the most that it could need"), "{refusal}");
+    let more_disk = refusal.split_once(" more: add disk");
+    let more_disk = more_disk.map_or(0, |(said, _)| size_after(said, "fit with ").unwrap());
+    let output = submit(size_after(&refusal, "--memory ").unwrap(), disk + more_disk.div_ceil(2));
+    assert!(output.status.success(), "{output:?} after {refusal}");
+    refusal
+}
+
+/// Writes short rows, and then two that each have this many features of their own.
+fn write_long_rows(cluster: &Cluster, features: u64) {
+    let long_row = |row: u64| {
+        let cells = (1..=features).map(|it| format!(" {}:1", row * features + it));
+        format!("0{}\n", String::from_iter(cells))
+    };
+    let rows = String::from_iter((0..1000).map(|row| format!("{} {}:1\n", row % 32, row + 1)));
+    fs::write(cluster.path("rows.svm"), rows + &long_row(0) + &long_row(1)).unwrap();
+}
+
+#[test]
+fn the_advice_for_rows_that_cannot_be_parsed_covers_training_and_the_disks() {
+    let cluster = Cluster::start(TINY, 2, "--memory 64MiB");
+    write_long_rows(&cluster, 400_000);
+    let job = "rows.svm --exact --block-width 32";
+    let refusal = follow_early_advice(&cluster, (64 * MIB, 100 * MIB), job);
+    assert!(refusal.contains("to count its rows") && refusal.contains("lack disk too"));
+    let [to_count, to_train] =
+        ["Nodes of ", "--memory "].map(|it| size_after(&refusal, it).unwrap());
+    assert!((to_count * 3 / 2..500 * MIB).contains(&to_train), "{refusal}");
+}
+
+#[test]
+fn the_advice_for_lines_that_no_node_can_hold_is_enough() {
+    let cluster = Cluster::start(TINY, 2, "--memory 64MiB");
+    write_long_rows(&cluster, 1_300_000);
+    follow_early_advice(&cluster, (48 * MIB, 50 * MIB), "rows.svm --shared");
+}
+
+#[test]
+fn the_advice_for_a_long_text_covers_the_disks() {
+    let cluster = Cluster::start(TINY, 2, "--memory 64MiB");
+    let text = String::from_iter((0..200_000).map(|word| format!("w{word} ")));
+    let rows = String::from_iter((0..3000).map(|row| format!("c{},item w{row}\n", row % 40)));
+    fs::write(cluster.path("rows.csv"), format!("label,text\nc0,{text}\n{rows}c1,{text}\n"))
+        .unwrap();
+    follow_early_advice(&cluster, (64 * MIB, 20 * MIB), "rows.csv --shared");
+}
+
+#[test]
+fn the_advice_for_disks_that_cannot_hold_the_counts_covers_the_memory() {
+    let cluster = Cluster::start(TINY, 2, "--memory 64MiB");
+    let row = |row: u64| {
+        let cells = String::from_iter((1..=100).map(|it| format!(" {}:1", 100 * row + it)));
+        format!("{}{cells}\n", row % 3)
+    };
+    fs::write(cluster.path("rows.svm"), String::from_iter((0..6000).map(row))).unwrap();
+    let refusal = follow_early_advice(&cluster, (64 * MIB, 2 * MIB), "rows.svm --shared --exact");
+    assert!(refusal.contains("no space even to count") && refusal.contains("lack memory too"));
+}
+
 /// One of the catalogue's eight pages has all the long names.
 #[test]
 fn a_job_is_refused_if_no_node_can_assemble_its_largest_page() {

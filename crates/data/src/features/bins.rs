@@ -25,7 +25,7 @@ const MOST_BINS: u64 = 32;
 
 /// The number of bins is doubled, up to this many, as long as the label explains at least
 /// [`LEAST_EXPLAINED_SHARE`] of their variance.
-const MOST_DOUBLED_BINS: usize = 256;
+pub(crate) const MOST_DOUBLED_BINS: usize = 256;
 const LEAST_EXPLAINED_SHARE: f64 = 0.5;
 
 /// Counts how many rows have each value of one column. The result does not depend on the order of

@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub(crate) use self::{
+    bins::MOST_DOUBLED_BINS,
     bins::NumberSamples,
     choice::TextSizes,
     class_sample::ClassSample,

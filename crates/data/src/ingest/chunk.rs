@@ -47,6 +47,16 @@ pub struct Chunk {
     pub term_list: Vec<u8>,
 }
 
+impl Chunk {
+    /// The size of its terms' names that are longer than `short_bytes`.
+    pub fn long_name_bytes(&self, short_bytes: u64) -> u64 {
+        let reader = ChunkReader::new(&self.bytes).expect("it has just been made");
+        let ends = || reader.name_ends.iter().map(|&end| u64::from(u32::from_le_bytes(end)));
+        let lengths = ends().zip([0].into_iter().chain(ends())).map(|(end, start)| end - start);
+        lengths.filter(|&bytes| bytes > short_bytes).sum()
+    }
+}
+
 /// Chooses the number of buckets for the terms of data whose files take `input_bytes` bytes.
 ///
 /// A term's *bucket* follows from a hash of its key, and each shard counts a range of buckets. The

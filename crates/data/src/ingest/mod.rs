@@ -16,6 +16,7 @@ mod sample_columns;
 pub mod sections;
 pub(crate) mod shard;
 pub(crate) mod shuffle;
+pub(crate) mod size;
 pub(crate) mod sketch;
 pub(crate) mod spill_store;
 pub(crate) mod summary;

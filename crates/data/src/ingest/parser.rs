@@ -2,13 +2,14 @@
 
 use std::{io::Read, sync::Arc};
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, ErrorKind, Result};
 
 use crate::{
     Holding, MemoryLimit, OpenFile, Piece, RawRow, ReadOptions, StoredBytes, Summary,
     features::Featuriser,
     ingest::{
         chunk::{Chunk, ChunkBuilder},
+        size::{PieceSize, Survey},
         summary_builder::{SummaryBuilder, SummaryStack},
     },
     read::{
@@ -25,6 +26,8 @@ use crate::{
 /// chunk at once, so that two such rows are never in memory together.
 const MOST_TERMS_HELD_BACK: usize = 256;
 const MOST_BYTES_HELD_BACK: usize = 256 << 10;
+/// Reading a line takes up to this many times its length, beside its terms.
+const LINE_COPIES: u64 = 8;
 
 /// Reads one piece, or [several in a row](Self::followed_by). Call [`next_chunk`](Self::next_chunk) until it has no more, and then
 /// [`finish`](Self::finish).
@@ -212,7 +215,7 @@ impl<'a> Parser<'a> {
 
     /// Estimates what the whole piece needs, after this parser has been refused memory. It drops
     /// the parser, and reads the rows of a new one from `reopen` without cutting their texts, up to
-    /// the first fatal error.
+    /// the first fatal error. A line that is refused memory even so is judged by its length.
     pub fn forecast(
         self,
         options: &ReadOptions,
@@ -221,24 +224,48 @@ impl<'a> Parser<'a> {
         let growth = self.summary.growth();
         drop(self);
         let mut parser = reopen()?;
-        let (mut rows, mut longest_text, mut most_keys) = (0, 0, 0);
-        loop {
+        let mut survey = Survey::new(options);
+        let (mut longest_text, mut most_keys, mut longest_unread) = (0, 0, 0);
+        let is_whole = loop {
             let Self { reader, row, .. } = &mut parser;
+            survey.add_names(reader.take_index_names().map_or(0, |it| it.memory_bytes() as u64));
             row.deferred_texts = Some(Vec::new());
-            while let Ok(true) | Err(ReadError::BadRow(_)) = reader.next_row(row) {
-                let texts = row.deferred_texts.iter().flatten();
-                longest_text = longest_text.max(texts.map(|(_, text)| text.len() as u64).sum());
-                most_keys = most_keys.max(row.keys.len() as u64);
-                rows += 1;
+            let before = reader.line_progress();
+            match reader.next_row(row) {
+                Ok(true) | Err(ReadError::BadRow(_)) => {
+                    let texts = row.deferred_texts.iter().flatten();
+                    longest_text = longest_text.max(texts.map(|(_, it)| it.len() as u64).sum());
+                    most_keys = most_keys.max(row.keys.len() as u64);
+                    survey.add(row);
+                }
+                Ok(false) => match parser.next_piece() {
+                    Ok(true) => {}
+                    other => break other.is_ok(),
+                },
+                Err(ReadError::Fatal(error)) => match before.zip(reader.line_progress()) {
+                    Some((before, after))
+                        if error.kind == ErrorKind::NoCapacity && after.bytes > before.bytes =>
+                    {
+                        let bytes = after.bytes - before.bytes;
+                        let nonzeros = survey.add_unread(bytes, after.is_text);
+                        match after.is_text {
+                            true => longest_text = longest_text.max(bytes),
+                            false => most_keys = most_keys.max(nonzeros),
+                        }
+                        longest_unread = longest_unread.max(bytes);
+                    }
+                    _ => break false,
+                },
             }
-            if parser.next_piece() != Ok(true) {
-                break;
-            }
-        }
+        };
         let terms = Featuriser::most_terms(options, longest_text);
+        let summary_bytes = growth.bytes_after(survey.rows());
         Ok(Forecast {
-            row_bytes: FOUND_TERM_BYTES * terms + DISTINCT_TERM_BYTES * (terms + most_keys),
-            summary_bytes: growth.bytes_after(rows),
+            row_bytes: FOUND_TERM_BYTES * terms
+                + DISTINCT_TERM_BYTES * (terms + most_keys)
+                + LINE_COPIES * longest_unread,
+            summary_bytes,
+            size: is_whole.then(|| survey.finish(summary_bytes)),
         })
     }
 
@@ -283,6 +310,8 @@ pub struct Forecast {
     pub row_bytes: u64,
     /// The size that the piece's summary will reach.
     pub summary_bytes: u64,
+    /// What the piece adds to its data set, if all of it could be read.
+    pub size: Option<PieceSize>,
 }
 
 /// Adds a row to the chunk, once the limit has granted the memory for it.

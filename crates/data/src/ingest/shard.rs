@@ -116,6 +116,11 @@ pub fn listed_terms(term_list_bytes: u64) -> u64 {
     term_list_bytes / size_of::<ListedTerm>() as u64
 }
 
+/// The size of term lists that have this many entries.
+pub fn term_list_bytes(listed_terms: u64) -> u64 {
+    listed_terms * size_of::<ListedTerm>() as u64
+}
+
 /// Counts one shard's terms. `term_lists[chunk][bucket]` is a section of a chunk's term list, for
 /// every chunk in row order, and for the shard's buckets in order.
 pub fn count_terms(term_lists: &[Vec<&[u8]>], options: &ReadOptions) -> Result<Vec<u8>> {

@@ -3,7 +3,7 @@
 use rotamax_base::{Error, Result};
 
 use super::{
-    Decoder, Position, ReadError,
+    Decoder, LineProgress, Position, ReadError,
     lines::{Lines, check_line_ends},
     number,
 };
@@ -45,6 +45,10 @@ impl Decoder for Libsvm<'_> {
             read_line(line, self.first_label, row).map_err(ReadError::BadRow)?;
             return Ok(true);
         }
+    }
+
+    fn line_progress(&self) -> Option<LineProgress> {
+        Some(LineProgress { bytes: self.lines.used_bytes()?, is_text: false })
     }
 
     fn position(&self, piece: &Piece) -> Position {

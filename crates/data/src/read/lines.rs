@@ -1,7 +1,7 @@
 //! Splits a stream into lines, without copying them.
 
 use std::{
-    io::{BufRead, BufReader, ErrorKind, Read},
+    io::{ErrorKind, Read},
     sync::Arc,
 };
 
@@ -28,6 +28,8 @@ pub struct Lines<'a> {
     start: usize,
     end: usize,
     finished: bool,
+    /// How much of the stream has been read.
+    read_bytes: u64,
     /// The number of lines that have been given out.
     used: u64,
     /// See [`Self::number`].
@@ -49,6 +51,7 @@ impl<'a> Lines<'a> {
             start: 0,
             end: 0,
             finished: false,
+            read_bytes: 0,
             used: 0,
             number: 0,
             from_top,
@@ -82,6 +85,12 @@ impl<'a> Lines<'a> {
     /// The next line's number in the stream, from 1.
     pub fn next_number(&self) -> u64 {
         self.used + 1
+    }
+
+    /// The length of the lines that have been given out, or passed over for lack of memory. It is
+    /// not known while there is a mark.
+    pub fn used_bytes(&self) -> Option<u64> {
+        self.mark.is_none().then(|| self.read_bytes - (self.end - self.start) as u64)
     }
 
     /// Keeps the lines from here on, until [`rewind`](Self::rewind) or [`unmark`](Self::unmark).
@@ -180,8 +189,15 @@ impl<'a> Lines<'a> {
         } else if self.end == self.buffer.len() {
             self.grow(longest)?;
         }
+        self.read_more()
+    }
+
+    fn read_more(&mut self) -> Result<()> {
         match self.stream.read(&mut self.buffer[self.end..]) {
-            Ok(count) => (self.end, self.finished) = (self.end + count, count == 0),
+            Ok(count) => {
+                (self.end, self.finished) = (self.end + count, count == 0);
+                self.read_bytes += count as u64;
+            }
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
             Err(error) => return Err(read_error(error)),
         }
@@ -201,8 +217,8 @@ impl<'a> Lines<'a> {
                 return Err(shortage);
             }
             // The refusal should say what the whole line needs, so the rest of it is measured.
-            let whole_bytes = self.buffer.len() + self.skip_rest_of_line(longest)?;
-            if whole_bytes - self.start > longest {
+            let whole_bytes = self.pass_over_line(longest)?;
+            if whole_bytes > longest {
                 return Err(too_long(longest));
             }
             return Err(ask_for(grown(whole_bytes)).err().unwrap_or(shortage));
@@ -212,10 +228,21 @@ impl<'a> Lines<'a> {
         Ok(())
     }
 
-    /// Reads on to the next line feed, or a little past `most` bytes, and returns how far that was.
-    fn skip_rest_of_line(&mut self, most: usize) -> Result<usize> {
-        let mut rest = BufReader::new((&mut self.stream).take(most as u64 + 2));
-        Ok(rest.skip_until(b'\n').map_err(read_error)?.saturating_sub(1))
+    /// Drops the line that fills the buffer, and returns its length. It gives up a little past `most`
+    /// bytes.
+    fn pass_over_line(&mut self, most: usize) -> Result<usize> {
+        let mut bytes = 0;
+        loop {
+            let found = memchr::memchr(b'\n', &self.buffer[self.start..self.end]);
+            bytes += found.unwrap_or(self.end - self.start);
+            if found.is_some() || self.finished || bytes > most {
+                self.start = found.map_or(self.end, |at| self.start + at + 1);
+                self.used += 1;
+                return Ok(bytes);
+            }
+            (self.start, self.end) = (0, 0);
+            self.read_more()?;
+        }
     }
 }
 

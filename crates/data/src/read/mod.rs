@@ -98,6 +98,21 @@ trait Decoder: Send {
 
     /// Makes a blank line of LIBSVM a row that has no label and no features.
     fn keep_blank_lines(&mut self) {}
+
+    /// How far it has come, if it reads lines and is between two rows. Such a decoder can go on
+    /// after a row has been refused memory.
+    fn line_progress(&self) -> Option<LineProgress> {
+        None
+    }
+}
+
+/// See [`Decoder::line_progress`].
+#[derive(Clone, Copy)]
+pub(crate) struct LineProgress {
+    /// See [`Lines::used_bytes`].
+    pub bytes: u64,
+    /// Whether the lines have text, and not numbered features.
+    pub is_text: bool,
 }
 
 /// Takes the place of a decoder whose memory has been freed.
@@ -293,6 +308,11 @@ impl<'a> PieceReader<'a> {
     /// See [`Decoder::take_index_names`].
     pub fn take_index_names(&mut self) -> Option<Names> {
         self.decoder.take_index_names()
+    }
+
+    /// See [`Decoder::line_progress`].
+    pub fn line_progress(&self) -> Option<LineProgress> {
+        self.decoder.line_progress()
     }
 
     /// See [`Decoder::is_table`].

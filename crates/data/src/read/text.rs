@@ -3,7 +3,7 @@
 use rotamax_base::{Error, Result};
 
 use super::{
-    Decoder, Position, Purpose, ReadError,
+    Decoder, LineProgress, Position, Purpose, ReadError,
     lines::{Lines, check_line_ends},
     number::any_value,
 };
@@ -139,6 +139,10 @@ impl Decoder for Text<'_> {
             self.featuriser.fill_with_text(text, row)?;
             return Ok(true);
         }
+    }
+
+    fn line_progress(&self) -> Option<LineProgress> {
+        Some(LineProgress { bytes: self.lines.used_bytes()?, is_text: true })
     }
 
     fn position(&self, piece: &Piece) -> Position {

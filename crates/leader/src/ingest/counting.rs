@@ -46,16 +46,14 @@ pub(super) struct Counting {
 
 impl Counting {
     /// Collects the steps that have ended, and forgets the outputs that have been lost.
-    pub fn collect(&mut self, cx: &mut Context, parsing: &Parsing) -> Result<()> {
+    pub fn collect(&mut self, cx: &mut Context, parsing: &mut Parsing) -> Result<()> {
         for (_, slot) in &mut self.shards {
             cx.steps.collect(cx.cluster, slot)?;
             slot.keep_output_if(|ranks| cx.cluster.replicas.has(ranks));
         }
         if let Err(error) = cx.steps.collect(cx.cluster, &mut self.numbering) {
-            return Err(match cx.steps.refused_bytes(&self.numbering) {
-                Some(bytes) => parsing.refusal(cx.cluster, &TooLarge { bytes, error }),
-                None => error,
-            });
+            let bytes = cx.steps.refused_bytes(&self.numbering).ok_or(error)?;
+            parsing.note_too_large(TooLarge::new(cx.cluster, "numbering its features", bytes));
         }
         self.numbering.keep_output_if(|result| match result {
             NumberingResult::Done(data, _) => {

@@ -51,7 +51,8 @@ use self::{
     steps::StepScheduler,
 };
 pub(super) use self::{
-    inherit::Inheriting, scheduling::Scheduling, steps::BlockedStep, validate::Validating,
+    inherit::Inheriting, scheduling::Scheduling, sizing::LargestSize, steps::BlockedStep,
+    validate::Validating,
 };
 use rotamax_wire::{
     IngestPhase, Measured, NumberedData, NumberingResult, Object, Submission,
@@ -75,8 +76,8 @@ struct Context<'a> {
 pub(super) struct Ingest {
     steps: StepScheduler,
     state: State,
-    /// Present while the data is measured, because the disks have no space for its counts. A job that
-    /// has not been admitted does nothing else meanwhile.
+    /// Present while the data is measured, because the nodes lack the disk or the memory to count it.
+    /// A job that has not been admitted does nothing else meanwhile.
     sizing: Option<Box<Sizing>>,
     /// When the disks were first found to lack that space, and the latest error that said so.
     lack_of_disk: Option<(Duration, Error)>,
@@ -144,13 +145,19 @@ impl Ingest {
     /// Has the data measured without saving anything. Call it if the disks stay full, for the reason
     /// that `error` gives. A job that has not been admitted drops its temporary files.
     pub fn begin_sizing(&mut self, cluster: &Cluster, is_admitted: bool, error: Error) {
-        let State::Reading(pipeline) = &mut self.state else { return };
+        if self.pipeline().is_none() {
+            return;
+        }
         let since = self.lack_of_disk.take().map(|(since, _)| since);
         self.lack_of_disk = Some((since.unwrap_or(cluster.now), error));
         // An admitted job has only to find out whether its files have grown, so once is enough.
-        if self.sizing.is_some() || (is_admitted && since.is_some()) {
-            return;
+        if self.sizing.is_none() && !(is_admitted && since.is_some()) {
+            self.measure(cluster, is_admitted);
         }
+    }
+
+    fn measure(&mut self, cluster: &Cluster, is_admitted: bool) {
+        let State::Reading(pipeline) = &mut self.state else { return };
         self.sizing = Some(Box::new(Sizing::new(cluster, &pipeline.parsing, is_admitted)));
         if !is_admitted {
             let options = pipeline.parsing.options().clone();
@@ -160,7 +167,7 @@ impl Ingest {
 
     /// The largest shape and sizes that the data can have, if it has been measured in that way. The
     /// job must then be refused, or be told to [try again](Self::end_sizing).
-    pub fn largest_size(&self) -> Option<(Shape, Measured)> {
+    pub fn largest_size(&self) -> Option<LargestSize> {
         self.sizing.as_ref()?.largest_size()
     }
 
@@ -272,6 +279,13 @@ impl Ingest {
             self.ended_at.entry(phase).or_insert(cx.cluster.now);
         }
         self.waiting_for = cx.waiting_for;
+        if !is_admitted
+            && self.pipeline().is_some_and(|pipeline| pipeline.parsing.too_large().is_some())
+        {
+            // The job will be refused, once it is known how much would be enough.
+            self.measure(cluster, is_admitted);
+            return self.advance(cluster, submission, progress);
+        }
         Ok(data)
     }
 
@@ -309,8 +323,11 @@ impl Pipeline {
 
     fn advance(&mut self, cx: &mut Context, progress: &Progress) -> Result<Option<DataRecord>> {
         self.parsing.collect(cx)?;
-        self.counting.collect(cx, &self.parsing)?;
+        self.counting.collect(cx, &mut self.parsing)?;
         self.shuffle.collect(cx)?;
+        if self.parsing.too_large().is_some() {
+            return Ok(None);
+        }
         if self.parsing.lacks_memory(cx.cluster, |piece| self.shuffle.has_runs_of(piece)) {
             *self =
                 Self::new(self.parsing.restarted_with(cx.cluster, self.parsing.options().clone()));

@@ -6,7 +6,7 @@ use std::{
 };
 
 use rotamax_base::{Error, ErrorKind, Result};
-use rotamax_data::{Piece, ReadOptions, bucket_count};
+use rotamax_data::{Piece, PieceSize, ReadOptions, bucket_count};
 use rotamax_planner::{CHUNK_MEMORY_FACTOR, fitting_chunk_bytes};
 use rotamax_wire::{
     Keep, Located, Measured, MergeSummaries, NodeName, Object, Parse, Parsed, SUMMARY_FAN_IN,
@@ -79,7 +79,7 @@ impl Input {
 
     /// The file that it is from, or its first and its last.
     fn name(&self) -> String {
-        match self.followers.last() {
+        match self.followers.last().filter(|(last, _)| last.name != self.piece.name) {
             Some((last, _)) => {
                 format!("one of the files from {} to {}", self.piece.name, last.name)
             }
@@ -283,8 +283,9 @@ impl Parsing {
                     false
                 }
                 Err(error) => {
-                    let bytes = cx.steps.refused_bytes(slot).ok_or_else(|| error.clone())?;
-                    TooLarge { bytes, error }.note(&mut self.too_large);
+                    let bytes = cx.steps.refused_bytes(slot).ok_or(error)?;
+                    let step = format!("reading {}", input.name());
+                    TooLarge::new(cx.cluster, &step, bytes).note(&mut self.too_large);
                     *is_too_large = true;
                     false
                 }
@@ -305,32 +306,46 @@ impl Parsing {
         self.running.retain(|&index| self.pieces[index].slot.task().is_some());
         let later = self.pieces[self.first_unparsed..].iter();
         self.first_unparsed += later.take_while(|state| state.slot.output().is_some()).count();
-        let is_tried = |state: &PieceState| state.slot.output().is_some() || state.is_too_large;
         if let Some((bad, error)) = &self.first_bad_piece
-            && self.pieces[self.first_unparsed.min(*bad)..*bad].iter().all(is_tried)
+            && self.pieces[self.first_unparsed.min(*bad)..*bad].iter().all(PieceState::is_tried)
         {
             return Err(error.clone());
         }
         for &(level, index) in &self.merging {
             let slot = &mut self.merges[level][index];
             if let Err(error) = cx.steps.collect(cx.cluster, slot) {
-                let bytes = cx.steps.refused_bytes(slot).ok_or_else(|| error.clone())?;
-                TooLarge { bytes, error }.note(&mut self.too_large);
+                let bytes = cx.steps.refused_bytes(slot).ok_or(error)?;
+                TooLarge::new(cx.cluster, "merging its labels and columns", bytes)
+                    .note(&mut self.too_large);
             }
         }
         self.merging.retain(|&(level, index)| self.merges[level][index].task().is_some());
         if !self.touched_files.is_empty() && self.is_complete() {
             self.read_touched_files_again();
         }
-        match self.too_large.as_ref().filter(|_| self.pieces.iter().all(is_tried)) {
-            Some(step) => Err(self.refusal(cx.cluster, step)),
-            None => Ok(()),
-        }
+        Ok(())
     }
 
-    /// The job's refusal for a step that fits on no node, with advice that allows for every piece.
-    pub fn refusal(&self, cluster: &Cluster, step: &TooLarge) -> Error {
-        step.refusal(cluster, self.outputs().map(|parsed| &parsed.summary))
+    /// Notes that a later step has had too little memory on every member.
+    pub fn note_too_large(&mut self, step: TooLarge) {
+        step.note(&mut self.too_large);
+    }
+
+    /// Whether every piece has been parsed, or has been found to be too large.
+    pub fn has_tried_all(&self) -> bool {
+        self.pieces[self.first_unparsed..].iter().all(PieceState::is_tried)
+    }
+
+    /// The neediest step that has had too little memory on every member, once every piece has been
+    /// tried.
+    pub fn too_large(&self) -> Option<&TooLarge> {
+        self.too_large.as_ref().filter(|_| self.has_tried_all())
+    }
+
+    /// The size of each piece that has been too large to parse, where that is known.
+    pub fn unparsed_sizes(&self) -> impl Iterator<Item = Option<&PieceSize>> + Clone {
+        let too_large = self.pieces.iter().filter(|state| state.is_too_large);
+        too_large.map(|state| state.slot.forecast()?.size.as_ref())
     }
 
     /// A new `ctime` may come from `chmod`, or from an overwrite that has put the file's time back.
@@ -477,6 +492,10 @@ impl Parsing {
 }
 
 impl PieceState {
+    fn is_tried(&self) -> bool {
+        self.slot.output().is_some() || self.is_too_large
+    }
+
     /// One of its pieces as a node is given it. Once it has been parsed, its chunks show exactly whether it
     /// has changed. So a file that has since been written again with the same bytes still serves.
     fn to_parse(&self, piece: &Piece) -> Piece {

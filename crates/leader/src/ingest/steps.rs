@@ -5,7 +5,7 @@ use std::{cell::RefCell, time::Duration};
 
 use rotamax_base::{Error, ErrorKind, JobScope, Result, Variant};
 use rotamax_planner::task_budget_bytes;
-use rotamax_wire::{Destination, Ingest, IngestStep, NodeName, Object};
+use rotamax_wire::{Destination, Ingest, IngestStep, NodeName, Object, PieceForecast};
 
 use crate::{
     cluster::Cluster,
@@ -38,9 +38,9 @@ pub(super) const CANNOT_FIT: &str = "the job cannot fit";
 pub(super) struct Slot<S: Variant<Of = IngestStep>> {
     task: Option<TaskHandle<Ingest>>,
     output: Option<S::Reply>,
-    /// The memory that the step wanted, its error, and the most that it expected to want, if it last
+    /// The memory that the step wanted, its error, and what it found by looking ahead, if it last
     /// failed for lack of memory.
-    shortage: Option<Box<(u64, Error, u64)>>,
+    shortage: Option<Box<(u64, Error, Option<PieceForecast>)>>,
 }
 
 impl<S: Variant<Of = IngestStep>> Default for Slot<S> {
@@ -79,6 +79,11 @@ impl<S: Variant<Of = IngestStep>> Slot<S> {
     pub fn has_run_out_of_memory(&self, cluster: &Cluster) -> bool {
         let fault = self.task.as_ref().and_then(|task| cluster.tasks.poll(task).err());
         fault.is_some_and(|fault| fault.failure.memory_bytes.is_some())
+    }
+
+    /// What its task found by looking ahead, if it last failed for lack of memory.
+    pub fn forecast(&self) -> Option<&PieceForecast> {
+        self.shortage.as_ref()?.2.as_ref()
     }
 
     /// Stops the task, if there is one.
@@ -330,7 +335,7 @@ impl StepScheduler {
         cluster.release_retired();
         let failure = result.as_ref().err().map(|fault| &fault.failure);
         slot.shortage = failure.and_then(|it| {
-            Some(Box::new((it.memory_bytes?, it.error.clone(), u64::from(it.forecast_mib) << 20)))
+            Some(Box::new((it.memory_bytes?, it.error.clone(), it.forecast.as_deref().copied())))
         });
         match result {
             Ok(output) => slot.output = Some(S::unwrap(output)?),
@@ -344,9 +349,8 @@ impl StepScheduler {
     /// If the step that has just been collected has got the job refused for lack of memory, this is
     /// how much it needs, as far as it could tell.
     pub fn refused_bytes<S: Variant<Of = IngestStep>>(&self, slot: &Slot<S>) -> Option<u64> {
-        let (wanted_bytes, _, forecast_bytes) =
-            slot.shortage.as_deref().filter(|_| !self.is_admitted)?;
-        Some(*wanted_bytes.max(forecast_bytes))
+        let (wanted_bytes, _, forecast) = slot.shortage.as_deref().filter(|_| !self.is_admitted)?;
+        Some(forecast.map_or(0, |it| it.memory_bytes).max(*wanted_bytes))
     }
 
     /// Prepares to retry a step that has failed, or returns the error with which the job must fail.

@@ -2,13 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use rotamax_algorithm::Shape;
 use rotamax_base::{ByteSize, Digest};
 use rotamax_planner::Reservation;
-use rotamax_wire::{JobId, Measured, NodeSpec, Object, record::ParentRecord};
+use rotamax_wire::{JobId, NodeSpec, Object, record::ParentRecord};
 
 use super::{Job, phase::Phase};
-use crate::{cluster::Cluster, ingest::Ingest};
+use crate::{
+    cluster::Cluster,
+    ingest::{Ingest, LargestSize},
+};
 
 /// How a shortage of disk is holding a job up.
 #[derive(Clone, Debug, PartialEq)]
@@ -72,7 +74,7 @@ impl Job {
     }
 
     /// See [`Ingest::largest_size`].
-    pub fn largest_size(&self) -> Option<(Shape, Measured)> {
+    pub fn largest_size(&self) -> Option<LargestSize> {
         self.work.ingest().filter(|_| !self.is_admitted())?.largest_size()
     }
 

@@ -5,11 +5,10 @@
 
 use std::{cell::OnceCell, collections::BTreeSet};
 
-use rotamax_algorithm::Shape;
 use rotamax_base::{ByteSize, Error};
 use rotamax_data::LeastSize;
-use rotamax_planner::{Needs, Taken, Verdict, admit, admit_to_disks};
-use rotamax_wire::{Measured, NodeSpec};
+use rotamax_planner::{Needs, Taken, Verdict, admit};
+use rotamax_wire::NodeSpec;
 
 use super::{
     Jobs,
@@ -218,28 +217,6 @@ fn verdict_on(
                 crowded_out(admitted + working).map(waiting_for).map_or(verdict, Verdict::Later)
             }
         },
-        verdict => verdict,
-    }
-}
-
-/// Judges only the disk of a job whose data has at most this size.
-pub(super) fn on_disks(
-    jobs: &Jobs,
-    cluster: &Cluster,
-    job: &Job,
-    (shape, measured): (Shape, Measured),
-) -> Verdict {
-    const WHY: &str = "The disks have no space even to count the labels and features of its files";
-    if limits::check_shape(cluster, job, shape).is_err() {
-        let advice = "`rotamax plan` says how much disk it needs";
-        return Verdict::Never(Error::no_capacity(format!("the job cannot fit. {WHY}. {advice}")));
-    }
-    let nodes = capacity::nodes_up(cluster);
-    let taken = Ledger::new(jobs, cluster, &nodes).taken_beside(job, nodes.len());
-    match admit_to_disks(&job.needs_with(shape, measured), &nodes, taken) {
-        Verdict::Never(error) => Verdict::Never(Error::no_capacity(format!(
-            "{error}. {WHY}, so these figures are the most that it could need"
-        ))),
         verdict => verdict,
     }
 }

@@ -16,6 +16,7 @@ mod shares;
 mod shortage;
 #[cfg(test)]
 mod tests;
+mod uncounted;
 
 use std::{
     cmp::Reverse,
@@ -395,16 +396,18 @@ impl JobQueue {
         }
     }
 
-    /// Decides on each job whose data has only been measured, because the disks had no space to count
-    /// it. It is refused with advice, unless it or its counts should have fitted. It then tries again.
+    /// Decides on each job whose data has only been measured, because the nodes could not count it.
+    /// It is refused with advice, unless they lacked only disk and it or its counts should have fitted.
+    /// It then tries again.
     fn judge_uncounted_jobs(&mut self, cluster: &mut Cluster) {
         let sizes = self.iter().filter_map(|job| Some((job.id(), job.largest_size()?)));
         for (id, size) in Vec::from_iter(sizes) {
-            let verdict = cluster.members.are_all_up().then(|| {
+            let lacks_memory = size.too_large.is_some();
+            let verdict = (lacks_memory || cluster.members.are_all_up()).then(|| {
                 let job = &self.jobs[&id];
-                JobScope::enter(Some(id), || admission::on_disks(&self.jobs, cluster, job, size))
+                JobScope::enter(Some(id), || uncounted::verdict(&self.jobs, cluster, job, &size))
             });
-            let has_space = capacity::has_space_for_counts(cluster, size.1);
+            let has_space = !lacks_memory && capacity::has_space_for_counts(cluster, size.measured);
             let is_alone = self.iter().all(|job| job.id() == id || !job.is_writing());
             let job = self.job_mut(id);
             let lack = job.unadmitted_ingest().and_then(Ingest::end_sizing);

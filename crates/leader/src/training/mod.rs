@@ -326,7 +326,7 @@ impl Training {
         {
             self.placement.remove(&suspect, &why);
         }
-        failure.input.into_iter().for_each(|input| self.note_not_cached(cluster, node, input));
+        failure.input.iter().for_each(|input| self.note_not_cached(cluster, node, **input));
         if cluster.members.is_up(node) {
             self.backoff_until = cluster.now + cluster.timeouts.heartbeat() / 8;
         }

@@ -8,13 +8,13 @@ use std::sync::{
 
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_data::{
-    Chunk, ExcessSearch, FeatureChoice, Holding, Parser, Part, Piece, StoredBytes, SummarySketch,
-    list_parts_through,
+    Chunk, ExcessSearch, FeatureChoice, Holding, Parser, Part, Piece, PieceSize, SHORT_NAME_BYTES,
+    StoredBytes, list_parts_through, listed_terms,
 };
 use rotamax_runtime::check_message_size;
 use rotamax_wire::{
-    Durability, Failure, Keep, ListParts, Object, Parse, Parsed, PieceLimits, StoredChunk,
-    StoredCopy, StoredSummary,
+    Durability, Failure, Keep, ListParts, Object, Parse, Parsed, PieceForecast, PieceLimits,
+    StoredChunk, StoredCopy, StoredSummary,
 };
 
 use super::StepContext;
@@ -114,7 +114,7 @@ pub(super) async fn parse(cx: &StepContext<'_>, step: &Parse) -> Result<Parsed, 
         return cx.read(path, find).await?;
     }
 
-    let (mut chunks, mut rows) = (Vec::new(), 0);
+    let (mut chunks, mut rows, mut long_name_bytes) = (Vec::new(), 0, 0);
     loop {
         let work = work.clone();
         let next =
@@ -126,6 +126,9 @@ pub(super) async fn parse(cx: &StepContext<'_>, step: &Parse) -> Result<Parsed, 
         (chunk, parser) = cx.read(path, next).await??;
         let Some(chunk) = chunk else { break };
         rows += chunk.rows;
+        if step.keep == Keep::Nothing {
+            long_name_bytes += chunk.long_name_bytes(SHORT_NAME_BYTES);
+        }
         let saved = save_chunk(cx, chunk, step).await;
         chunks.push(saved.map_err(|it| Failure { error: it.error.at(&step.piece.name), ..it })?);
     }
@@ -137,19 +140,28 @@ pub(super) async fn parse(cx: &StepContext<'_>, step: &Parse) -> Result<Parsed, 
         return Ok(Parsed { chunks, rows, summary, was_touched, limits: None });
     }
     let measure = move || {
-        let ((classes, name_bytes), bins) = (summary.classes_and_name_bytes(), summary.most_bins());
+        let chunk_bytes = || chunks.iter().map(|chunk| chunk.rows.bytes);
+        let size = PieceSize {
+            rows,
+            nonzeros,
+            listed_terms: listed_terms(chunks.iter().map(|chunk| chunk.term_list.bytes).sum()),
+            long_name_bytes,
+            chunk_bytes: chunk_bytes().sum(),
+            row_bytes: chunk_bytes().max().unwrap_or(0),
+            ..PieceSize::default()
+        };
+        let size = size.with_summary(&summary, &work.step.options);
         let read_again = match summary.choose_features(&work.step.options) {
             FeatureChoice::AsRead(_) => None,
             FeatureChoice::ReadAgain(options) => Some(options),
         };
-        let limits =
-            Some(Box::new(PieceLimits { nonzeros, classes, name_bytes, bins, read_again }));
+        let limits = Some(Box::new(PieceLimits { size, read_again }));
         let (parts, memory_bytes) =
             (vec![Object::of(&summary.to_bytes())], summary.memory_bytes() as u64);
         Parsed {
             chunks,
             rows,
-            summary: StoredSummary { parts, memory_bytes, sketch: SummarySketch::of(&summary) },
+            summary: StoredSummary { parts, memory_bytes, sketch: size.sketch },
             was_touched,
             limits,
         }
@@ -238,8 +250,8 @@ impl Parsing {
         // The extra eighth is for chunks, which are larger on a larger node.
         let forecast_bytes = bytes + bytes / 8;
         let error = self.memory.shortage(forecast_bytes).error.at(name);
-        let forecast_mib = forecast_bytes.div_ceil(1 << 20).try_into().unwrap_or(u32::MAX);
-        Failure { error, forecast_mib, ..failure }
+        let forecast = PieceForecast { memory_bytes: forecast_bytes, size: forecast.size };
+        Failure { error, forecast: Some(Box::new(forecast)), ..failure }
     }
 
     /// Finds the real cause of a parser's error, which may be a lack of memory or a damaged copy.

@@ -57,7 +57,7 @@ impl PeerClient {
             }
         }
         let error = failure.error.at(format!("cannot read object {digest:?}"));
-        Err(Failure { input: Some(digest), error, ..failure })
+        Err(Failure { input: Some(Box::new(digest)), error, ..failure })
     }
 
     /// Reads a whole object, and checks its hash.
@@ -69,7 +69,7 @@ impl PeerClient {
         // As in a batch, so little is hashed on this thread.
         let checked = if is_small { check() } else { self.runtime.blocking(check).await };
         checked.ok_or_else(|| Failure {
-            input: Some(digest),
+            input: Some(Box::new(digest)),
             ..Error::damaged(format!(
                 "the bytes that were read for object {digest:?} do not match its hash"
             ))

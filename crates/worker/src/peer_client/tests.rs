@@ -89,7 +89,7 @@ fn a_failed_batch_is_read_object_by_object_and_names_the_one_at_fault() {
         let read =
             reader.peers.fetch_many(&objects.each_ref().map(|it| located_at(&["b"], it))).await;
         let failure = read.err().unwrap();
-        assert_eq!((failure.input, failure.peer), (Some(objects[1].object.digest), None));
+        assert_eq!((failure.input, failure.peer), (Some(Box::new(objects[1].object.digest)), None));
     });
 }
 

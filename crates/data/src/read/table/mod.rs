@@ -16,7 +16,7 @@ use self::{
     records::{Records, RowLikeValues, Rules},
 };
 use super::{
-    Decoder, IsLabel, LONGEST_LINE_BYTES, Position, Purpose, ReadError,
+    Decoder, IsLabel, LONGEST_LINE_BYTES, LineProgress, Position, Purpose, ReadError,
     lines::{Lines, first_line_ends_in_return, mixed_line_ends},
     no_such_column,
     store::Stream,
@@ -203,6 +203,10 @@ impl Decoder for Table<'_> {
 
     fn is_table(&self) -> bool {
         true
+    }
+
+    fn line_progress(&self) -> Option<LineProgress> {
+        Some(LineProgress { bytes: self.records.used_bytes()?, is_text: true })
     }
 
     fn position(&self, piece: &Piece) -> Position {

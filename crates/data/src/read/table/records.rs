@@ -80,6 +80,11 @@ impl<'a> Records<'a> {
         self.first_line
     }
 
+    /// See [`Lines::used_bytes`].
+    pub fn used_bytes(&self) -> Option<u64> {
+        self.lines.used_bytes()
+    }
+
     /// The length of that record's lines after its first.
     pub fn further_bytes(&self) -> usize {
         self.further_bytes
