@@ -16,7 +16,7 @@ use rotamax_model::{Folder, StoredBlock, files_of};
 
 use crate::{
     EpochReport, Event, Options, Progress, Report, at,
-    budget::Budget,
+    budget::{Budget, ParentMemory},
     checkpoint::{Checkpoint, EpochState},
     engine::Engine,
     outputs::Outputs,
@@ -163,7 +163,7 @@ impl Rehearsal {
     /// Fails as [`train`] would, if this job does not fit.
     pub fn check(&self, config: &Config) -> Result<()> {
         let schedule = make_schedule(config, &self.data, None)?;
-        self.budget.plan(&self.data, &schedule, None, 0).map(drop)
+        self.budget.plan(&self.data, &schedule, ParentMemory::default(), 0).map(drop)
     }
 }
 
