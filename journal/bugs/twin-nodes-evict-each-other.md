@@ -28,4 +28,11 @@ fails that much later. The test is `an_object_is_not_given_up_while_a_second_nod
 **A twin with the same `--advertise` shut the first node out,** because it looked like a restart. Calls still reached the
 first. A node now calls its own address once before it joins, and stays out while another node answers there. Taking back a
 replaced process that calls again was considered, but the leader cannot tell which of the two has the address. The call
-costs one round trip at the start, or one heartbeat if it gets no answer. `a_second_node_of_one_name_is_refused` has this case too.
+costs one round trip at the start, or one failure timeout if it gets no answer. `a_second_node_of_one_name_is_refused` has this case too.
+
+At first an election forgot the twin, and the job then failed. So a process whose name is taken just after such a refusal is
+now recorded as the absent node `NAME@ADDRESS` (`a_node_whose_name_a_running_clone_has_taken_is_absent_until_it_returns`).
+The call to a node's own address also waited only for a heartbeat, which a short pause of the first node outlasted.
+
+Two cases remain. If the leader never saw both running, a changed address looks like a replaced machine, and is waited for
+only ten failure timeouts. And a clone still shuts out a first node that answers nothing for a whole failure timeout.

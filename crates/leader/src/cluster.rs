@@ -9,7 +9,7 @@ use rotamax_base::Variant;
 use rotamax_planner::Metadata;
 use rotamax_wire::{
     Command, Defect, Destination, Durability, Located, MakeCopy, NodeName, NormalizerShard, Object,
-    StoredCopy, Task, Term, Timeouts, limits::MAX_STORAGE_NODES, record::Key,
+    Peer, StoredCopy, Task, Term, Timeouts, limits::MAX_STORAGE_NODES, record::Key,
 };
 
 use crate::{
@@ -23,6 +23,8 @@ use crate::{
 
 /// While an object is being spread, each of its copies serves at most this many receivers at once.
 const FAN_OUT: usize = 6;
+/// The leader remembers this many nodes that have been forgotten, and that may have lost objects.
+pub(crate) const MAX_ABSENT_NODES: usize = 4096;
 /// A task is given at most this many destinations, so that it fits in one message.
 const MAX_DESTINATIONS: usize = 1024;
 
@@ -179,6 +181,20 @@ impl Cluster {
         if nodes != *self.members.absent() {
             self.log.put(Key::Absent, &nodes);
             self.members.set_absent(nodes);
+        }
+    }
+
+    /// Call it before a node joins. It is no longer absent. If it takes its name from another running
+    /// process, that one becomes absent as `NAME@ADDRESS`, so that later leaders wait for its disk too.
+    pub fn note_arrival(&mut self, peer: &Peer) {
+        let label = |peer: &Peer| NodeName::from(format!("{}@{}", peer.name, peer.address));
+        let displaced = self.members.displaced_by(peer).map(label);
+        if displaced.is_some() || !self.members.absent().is_empty() {
+            self.change_absent(|nodes| {
+                nodes.remove(&peer.name);
+                nodes.remove(&label(peer));
+                nodes.extend(displaced.filter(|_| nodes.len() < MAX_ABSENT_NODES));
+            });
         }
     }
 

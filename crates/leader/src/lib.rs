@@ -419,9 +419,7 @@ impl Leader {
         if cluster.members.get(&name).is_none_or(|known| known.spec != spec) {
             cluster.log.put(Key::Node(name.clone()), &spec);
         }
-        if cluster.members.absent().contains(&name) {
-            cluster.change_absent(|nodes| _ = nodes.remove(&name));
-        }
+        cluster.note_arrival(&spec.peer);
         cluster.members.join(session, spec, slice);
         if let Some((_, incarnation)) = replaced {
             cluster.members.note_replaced(&name, incarnation);

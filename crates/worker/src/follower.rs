@@ -318,7 +318,8 @@ impl Follower {
             let request =
                 Ask { client_request: ListUsers.into(), passed_on_for: Some(Caller::Node) };
             let call = self.peers.dialer().call(address, request);
-            let is_answered = self.runtime.within(self.timeouts.heartbeat(), call).await.is_ok();
+            let limit = self.timeouts.failure_timeout;
+            let is_answered = self.runtime.within(limit, call).await.is_ok();
             // Some networks do not let a machine call its own public address.
             if self.state().requests_for_own_leader > before || !(is_answered || is_taken) {
                 return;

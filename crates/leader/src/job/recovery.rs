@@ -435,9 +435,12 @@ fn describe(cluster: &Cluster, Lost { part, object, .. }: &Lost, why: &str) -> S
         0 => String::new(),
         count => format!(" or {count} other nodes"),
     };
+    let absence = match node.contains('@') {
+        true => "whose name a second node has taken. Stop that second node",
+        false => "down for longer than --forget-after. Start such a node",
+    };
     format!(
-        "{part} ({digest}) is on no node, unless on {node}{others}, down for longer than \
-         --forget-after. Start such a node, or run `rotamax cluster forget NODE` if it is gone for \
+        "{part} ({digest}) is on no node, unless on {node}{others}, {absence}, or run `rotamax cluster forget NODE` if it is gone for \
          good. The object cannot be made again{why}"
     )
 }

@@ -159,6 +159,14 @@ impl Membership {
         !self.absent.is_empty() || self.namesake().is_some()
     }
 
+    /// The member whose name this node would take from another address, if two processes of that name
+    /// have lately been running at once.
+    pub fn displaced_by(&self, peer: &Peer) -> Option<&Peer> {
+        let is_contested = self.namesakes.get(&peer.name).is_some_and(|until| self.now < *until);
+        let member = self.get(&peer.name).map(|it| &it.spec.peer);
+        member.filter(|it| is_contested && it.address != peer.address)
+    }
+
     fn expect_namesake(&mut self, name: &NodeName, time: Duration) {
         let until = self.namesakes.entry(name.clone()).or_default();
         *until = (*until).max(self.now + time);
@@ -300,9 +308,9 @@ impl Membership {
         let name = spec.peer.name.clone();
         if self.get(&name).is_some_and(|it| it.spec.peer.address != spec.peer.address) {
             // If two processes were running at once, the former is waited for like a node that is down.
-            let time = match self.namesakes.get(&name).is_some_and(|until| self.now < *until) {
-                true => self.timeouts.forget,
-                false => TIMEOUTS_FOR_A_NAMESAKE * self.timeouts.failure_timeout,
+            let time = match self.displaced_by(&spec.peer) {
+                Some(_) => self.timeouts.forget,
+                None => TIMEOUTS_FOR_A_NAMESAKE * self.timeouts.failure_timeout,
             };
             self.expect_namesake(&name, time);
         }

@@ -142,6 +142,24 @@ fn an_object_is_not_given_up_while_a_second_node_of_its_holders_name_may_have_it
     }
 }
 
+/// The list of absent nodes is a record, so the next leader has it too.
+#[test]
+fn a_node_whose_name_a_running_clone_has_taken_is_absent_until_it_returns() {
+    let cluster = &mut cluster_of((0..2).map(spec));
+    let mut clone = NodeSpec { incarnation: 99, ..spec(0) };
+    clone.peer.address = "elsewhere.example:7470".into();
+    cluster.members.check_name_is_free(&clone).unwrap_err();
+    let first = NodeName::from("node-0@nowhere.example:7470");
+    for (session, spec, is_absent) in
+        [(7, clone.clone(), true), (8, clone, true), (9, spec(0), false)]
+    {
+        cluster.members.leave(cluster.members[&node(0)].session.unwrap());
+        cluster.note_arrival(&spec.peer);
+        cluster.members.join(session, spec, None);
+        assert_eq!(cluster.members.absent().contains(&first), is_absent);
+    }
+}
+
 #[test]
 fn a_copy_that_no_job_wants_is_kept_only_while_its_task_pins_it() {
     let mut bench = Bench::new([spec(0)], &[]);

@@ -22,12 +22,16 @@ use rotamax_wire::{
 use self::submission::Checked;
 pub(crate) use self::waiters::Waiters;
 use crate::{
-    Action, RequestId, accounts::Accounts, cluster::Cluster, job::Job, own_memory::OwnMemory,
-    queue::JobQueue, repair::Repair, write_log::put,
+    Action, RequestId,
+    accounts::Accounts,
+    cluster::{Cluster, MAX_ABSENT_NODES},
+    job::Job,
+    own_memory::OwnMemory,
+    queue::JobQueue,
+    repair::Repair,
+    write_log::put,
 };
 
-/// The leader remembers this many nodes that have been forgotten, and that may have lost objects.
-const MAX_ABSENT_NODES: usize = 4096;
 /// This limit keeps a new policy from flooding etcd with deletions.
 const MAX_EXPIRIES_PER_REVIEW: usize = 4;
 
