@@ -21,4 +21,4 @@ in its 20 seeds took 115 s.
 **Cost.** A `Combine` of small blocks holds two batches of them, which is at most 4 MiB. The long job in
 `a_job_takes_the_only_node_that_is_large_enough_from_a_job_behind_it` now ended within that test's 20 s, so it has twice
 the epochs. In `a_half_written_epoch_is_dropped_if_a_rebuild_needs_its_disk`, stages now outran the saves, so the epoch could
-be committed and the disks never filled. It stops the writes sooner, and every seed must now need the remedy, not just one.
+be committed and the disks never filled. It stops the writes sooner.

@@ -73,6 +73,13 @@ impl Job {
                 Loss::Awaited(what) if self.borrowed_objects().next().is_some() => {
                     Some(what.clone())
                 }
+                // A rebuild may never end on such disks, so they are named in its place.
+                Loss::Awaited(what)
+                    if what.contains("cannot be read on")
+                        && self.training().is_some_and(Training::is_replaying) =>
+                {
+                    Some(what.clone())
+                }
                 loss if loss.is_beyond_help() && !self.is_active() => None,
                 _ => (self.waiting_for_memory())
                     .or(self.waiting_for.as_deref().map(printable))

@@ -142,6 +142,20 @@ fn an_object_is_not_given_up_while_a_second_node_of_its_holders_name_may_have_it
     }
 }
 
+/// This is `clone-takes-a-name-at-an-election` in docs/known-issues.md, so it is expected to fail. The
+/// leader that refused the clone has gone, and this one has only the first node's record.
+#[test]
+#[should_panic(expected = "nothing records the first node")]
+fn a_node_whose_name_a_clone_takes_under_a_new_leader_is_absent() {
+    let cluster = &mut cluster_of([spec(0)]);
+    cluster.members.restore(spec(1));
+    let mut clone = NodeSpec { incarnation: 99, ..spec(1) };
+    clone.peer.address = "elsewhere.example:7470".into();
+    cluster.note_arrival(&clone.peer);
+    cluster.members.join(7, clone, None);
+    assert!(!cluster.members.absent().is_empty(), "nothing records the first node");
+}
+
 /// The list of absent nodes is a record, so the next leader has it too.
 #[test]
 fn a_node_whose_name_a_running_clone_has_taken_is_absent_until_it_returns() {
