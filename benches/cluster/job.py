@@ -81,6 +81,10 @@ def main() -> None:
     add("--options", help="job options for both commands, in place of the workload's")
     add("--submit", default="", help="further options for `rotamax submit`")
     add("--expect", action="append", default=[], help="a fingerprint that was found elsewhere")
+    # These three are off because a timing needs none of them. --evaluate and --weigh add the
+    # model's accuracy and size, and take time: turn them on when the learner has changed. --keep
+    # leaves the job to be examined, and takes disk: turn it on if a result is odd. Their gains were
+    # not measured, and no journal entry covers them.
     add("--evaluate", action="store_true", help="then score the test file")
     add("--weigh", action="store_true", help="then export the model, to measure its weights")
     add("--keep", action="store_true", help="do not delete the job at the end")

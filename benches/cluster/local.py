@@ -45,6 +45,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--binary", type=Path, default=ROOT / "target/release/rotamax")
     add("--against", type=Path, help="another build, which takes turns with --binary")
     add("--scratch", type=Path, default=ROOT / ".scratch/cluster", help="keeps data and records")
+    # It gets the slow set-up done ahead. It is off because it times no cluster. Turn it on before a
+    # series of runs. Its gain was not measured, and no journal entry covers it.
     add("--prepare", action="store_true", help="only make the data and run `train`")
     args = parser.parse_args()
     if args.scenarios == ["all"]:

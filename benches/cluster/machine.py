@@ -375,6 +375,8 @@ def main() -> None:
         ("--memory-mib", dict(type=int, help="of each node [default: its share of the memory]")),
         ("--listen", dict(default="0.0.0.0", help="the address to listen on")),
         ("--node-options", dict(default="", help="further options for `rotamax node`")),
+        # It makes those two faults possible. It is off because calm runs do not need them. Turn it
+        # on before a run with many faults, as in journal/full.md. Its gain was not measured.
         ("--bad-day", dict(action="store_true", help="prepare the slow link and the partition")),
     )
     command(
@@ -399,8 +401,14 @@ def main() -> None:
     command(
         bad_day,
         *(index, cluster),
+        # It avoids a second partition. It is off because the run would otherwise have none. Turn it
+        # on if the launcher cuts the network. Its gain was not measured, and no journal entry
+        # covers it.
         ("--no-partition", dict(action="store_true", help="the launcher will make it")),
     )
+    # --only-faults saves starting the nodes again. It is off because `stop` should leave nothing
+    # running. Turn it on between runs on one cluster. Its gain was not measured, and no journal
+    # entry covers it.
     command(stop, ("--only-faults", dict(action="store_true", help="leave the nodes running")))
     args = parser.parse_args()
     # Unwind, so that no node is left running or paused.

@@ -132,17 +132,26 @@ class Client:
         user: str | None = None,
         key: str | None = None,
         priority: Literal["low", "normal", "high"] = "normal",
+        # It saves the upload, but needs the files on every node, so it is off. Turn it on for large
+        # data that all nodes can read. The gain was not measured; see journal/uploads.md.
         shared: bool = False,
         local_parts: int | None = None,
         data_of: Job | int | str | None = None,
         warm_start: Job | int | str | Model | None = None,
         replicas_per_slice: int | None = None,
         replicas: int = 2,
+        # It lets earlier epochs be used, but each takes a model's disk, so it is off. Turn it on to
+        # choose among the epochs afterwards. Its gain was not measured, and no journal entry covers
+        # it.
         keep_epochs: bool = False,
         max_model_size: int | str | None = None,
         validation: Any = (),
         validation_y: ArrayLike | None = None,
+        # It saves a call of `wait`. It is off because a job can run for hours. Turn it on if the
+        # next line needs the model. Its gain was not measured, and no journal entry covers it.
         wait: bool = False,
+        # It shows how far the job is. It is off because a library should be silent. Turn it on in a
+        # notebook or a terminal. Its gain was not measured, and no journal entry covers it.
         progress: bool = False,
         **options: Any,
     ) -> Job:

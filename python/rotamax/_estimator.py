@@ -103,6 +103,9 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
     def __init__(
         self,
         *,
+        # It gains scikit-learn's own objective. It is off because it is slower with many classes,
+        # and mostly worse: top-1 was 52.9 against 54.7 on `wordnet` (journal/screening.md, of an
+        # earlier recipe). Turn it on when you need that very objective.
         exact: bool = False,
         C: float | None = None,
         epochs: int = 10,
@@ -118,9 +121,15 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         max_features: int | None = None,
         max_bad_rows: int | None = None,
         random_state: int | np.random.RandomState | None = 0,
+        # It gains accuracy in a short job: 53.2% against 49.2% after one epoch on WordNet, but
+        # 54.0% against 54.6% after ten (journal/screening.md, of an earlier recipe). It is off
+        # because the model then depends on the earlier fit. Turn it on to update a model in few
+        # epochs.
         warm_start: bool = False,
         cluster: _data.StrPath | Client | None = None,
         n_jobs: int | None = -1,
+        # It shows how far the job is. It is off because a library should be silent. Turn it on in a
+        # notebook or a terminal. Its gain was not measured, and no journal entry covers it.
         verbose: bool = False,
     ) -> None:
         self.exact = exact

@@ -335,6 +335,8 @@ def train(
     warm_start: Model | None = None,
     threads: int | None = None,
     memory: int | str | None = None,
+    # It shows how far the job is. It is off because a library should be silent. Turn it on in a
+    # notebook or a terminal. Its gain was not measured, and no journal entry covers it.
     progress: bool = False,
     **options: Any,
 ) -> Model:

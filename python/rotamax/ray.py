@@ -89,6 +89,9 @@ def start(
     folder: str | None = None,
     data_roots: Sequence[str] = (),
     node_options: Mapping[str, object] | None = None,
+    # It lets a cluster run on one machine. It is off because one lost disk can then destroy both
+    # copies. Turn it on only for trials. Its gain was not measured. journal/ray.md describes the
+    # launcher, but does not cover this switch.
     simulated_hosts: bool = False,
     timeout_seconds: float = 300,
 ) -> RayClient:

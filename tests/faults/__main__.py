@@ -30,6 +30,9 @@ def parser() -> argparse.ArgumentParser:
     soak.add_argument("--faults", type=int, default=200, help="how many for each cluster")
     soak.add_argument("--clusters", type=int, default=1, help="each has the next seed")
     kind = soak.add_mutually_exclusive_group()
+    # Each of these two puts the faults where a mix of jobs seldom has them. They are off because
+    # each tries only one kind of job. Turn them on before a release, as `make soak` does. Their
+    # gains were not measured; journal/fault-checks.md records their runs.
     kind.add_argument(
         "--replicated", action="store_true", help="run one job at a time, on replicated slices"
     )

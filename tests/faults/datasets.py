@@ -115,6 +115,8 @@ class JobOverrides:
         recipe.add_argument(
             "--recipe", choices=["default", "exact"], help="of every job [default: a mix]"
         )
+        # It puts faults on split laps. It is off because it leaves out the exact recipe. Turn it on
+        # after a change to laps. Its gain was not measured. See journal/fault-checks.md.
         recipe.add_argument(
             "--split-laps", action="store_true", help="use the default recipe, and split most laps"
         )

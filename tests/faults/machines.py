@@ -129,6 +129,9 @@ def add_commands(commands, path):
     noted.add_argument("fault")
     noted.add_argument("nodes", nargs="*")
     noted.add_argument("--at", type=float, default=time.time(), help="Unix time [default: now]")
+    # It tells the checks that copies may rightly be missing. It is off because that would hide a
+    # real loss. Turn it on only for a fault that destroyed a disk. Its gain was not measured, and
+    # no journal entry covers it.
     noted.add_argument("--disk-destroyed", action="store_true")
 
     for each, run in ((keep, supervise), (watch, watch_disk), (load, traffic), (noted, note)):

@@ -43,6 +43,11 @@ pub struct Config {
     /// Random seed. The same data, options and seed always give the same model.
     pub seed: u64,
     /// Score every class for every row, keep every weight, and minimise scikit-learn's objective.
+    // It gains a model that can be checked against scikit-learn's. It is off because it mostly
+    // gives a worse model, and an epoch then costs rows × classes: top-1 was 43.4 against 46.4 on
+    // `places`, and 52.9 against 54.7 on `wordnet`, though 95.6 against 95.3 on `digits`. Turn it
+    // on when you need that very objective, and have few classes. See journal/screening.md, whose
+    // figures are of an earlier recipe.
     pub exact: bool,
     /// The inverse strength of the L2 penalty, as in scikit-learn. The default is 60, or 30 with
     /// `exact`, divided by a typical row's `‖x‖²` and by the rows' mean weight, so that the units

@@ -4,6 +4,9 @@
 //! cargo feature it cannot leak into a release build from some other crate in the workspace.
 
 /// One deliberate bug. The environment variable `ROTAMAX_FAILPOINT` switches one on.
+// Each shows that some check can fail. All are off because each is a bug. Turn one on only in a
+// test that expects it to be caught. Their gain was not measured; journal/fault-checks.md records
+// the runs that use them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Failpoint {
     /// A deposed leader's transactions are applied.

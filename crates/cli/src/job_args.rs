@@ -23,6 +23,8 @@ pub struct JobArgs {
     seed: Option<u64>,
     /// Score every class for every row and keep every weight, to minimise scikit-learn's objective.
     /// Much slower with many classes. --exact=false overrides the file
+    // Off by default. `Config::exact` says what it gains, why it is off and when to turn it on,
+    // from journal/screening.md.
     #[arg(long, value_name = "true|false", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     exact: Option<bool>,
     /// Inverse strength of the L2 penalty, as in scikit-learn [default: 60, or 30 with --exact,

@@ -37,6 +37,8 @@ struct Cli {
 #[command(next_help_heading = "Global options")]
 struct Global {
     /// Print the result as one JSON object
+    // It gives output that a program can parse. It is off because the default is for people to
+    // read. Turn it on in scripts. Its gain was not measured, and no journal entry covers it.
     #[arg(long, global = true)]
     json: bool,
     /// The cluster to use: the folder of `cluster up`, or a connection file

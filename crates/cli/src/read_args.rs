@@ -46,6 +46,8 @@ pub struct ReadArgs {
     #[arg(long, value_name = "N")]
     max_features: Option<u32>,
     /// In LIBSVM or fastText's format, train on the first label of a row that has several
+    // Off by default. `ReadOptions::first_label` says what it gains, why it is off and when to turn
+    // it on. No journal entry covers it.
     #[arg(long)]
     first_label: bool,
     /// In Parquet, a column of lists of feature indices [default: indices]
@@ -55,6 +57,8 @@ pub struct ReadArgs {
     #[arg(long, value_name = "NAME")]
     values_column: Option<String>,
     /// Match features with the --warm-start model's by index, even if they seem to be renumbered
+    // Off by default. `ReadOptions::same_indices` says what it gains, why it is off and when to
+    // turn it on, from journal/tables.md.
     #[arg(long)]
     same_indices: bool,
 }

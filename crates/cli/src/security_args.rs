@@ -14,6 +14,10 @@ pub struct SecurityArgs {
     credentials: Option<PathBuf>,
     /// Allow addresses other than loopback without credentials. Anyone who can connect then has
     /// full control
+    // It saves making credentials, and the work of TLS: one thread passed 1,078 to 1,582 MB/s
+    // without it and 711 to 1,040 with it (journal/transport.md). The gain for a whole job was not
+    // measured. It is off because nobody is then authenticated. Turn it on only on a network where
+    // everyone may be an admin.
     #[arg(long, conflicts_with = "credentials")]
     insecure: bool,
 }

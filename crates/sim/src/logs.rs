@@ -10,6 +10,8 @@ use tracing::{Event, Level, Metadata, Subscriber, field::Field, span};
 use crate::{promises, trace, world::executor};
 
 /// `ROTAMAX_SIM_LOG=1` prints every fault, record and log line, with its time and its node.
+// It shows why a seed failed. It is off because the lines of many seeds would bury the result. Turn
+// it on to replay one seed. Its gain was not measured. See journal/simulator.md.
 static VERBOSE: LazyLock<bool> = LazyLock::new(|| std::env::var_os("ROTAMAX_SIM_LOG").is_some());
 
 /// How some lines of the nodes' logs begin, and the name under which each is counted.

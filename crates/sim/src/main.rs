@@ -18,6 +18,9 @@ struct Args {
     #[command(flatten)]
     scenario: Scenario,
     /// Short for --data text
+    // It puts every seed's faults on jobs of raw text. It is off because a run then tries no other
+    // kind of row. Turn it on after a change to ingest, and before a release. Its gain was not
+    // measured. See journal/fault-checks.md.
     #[arg(long, conflicts_with = "data")]
     text: bool,
     /// How many seeds to run at once [default: one for each core]

@@ -33,6 +33,8 @@ def add_commands(commands, path):
     promises.add_argument("--out", type=path, default=ROOT / "target/faults", help="for records")
     at_once = max(1, min(4, os.cpu_count() // 4))
     promises.add_argument("--at-once", type=int, default=at_once, help="how many run side by side")
+    # It saves running the clusters again. It is off because it tries nothing new. Turn it on after
+    # a change to a check. Its gain was not measured. journal/fault-checks.md describes the checks.
     promises.add_argument("--again", action="store_true", help="only check the saved records")
     promises.set_defaults(run=lambda args: sys.exit(0 if _run_all(args) else 1))
 

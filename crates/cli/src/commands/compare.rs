@@ -29,6 +29,9 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     html: Option<PathBuf>,
     /// Exit with status 5 if top-1, macro recall or log-loss is worse beyond its confidence interval
+    // It makes the comparison a gate that can stop a release. It is off because a report of a worse
+    // model is not a failure of the command. Turn it on in a pipeline that deploys the new model.
+    // Its gain was not measured. See journal/bugs/gate-passes-on-unknown-test-labels.md.
     #[arg(long, requires = "data")]
     fail_if_worse: bool,
     #[command(flatten)]

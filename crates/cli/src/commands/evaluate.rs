@@ -23,6 +23,9 @@ pub struct Args {
     data: Vec<PathBuf>,
     /// Also give each label's recall, precision and commonest wrong answers. The labels with the
     /// most mistakes come first
+    // It shows which labels go wrong. It is off because the report then grows with the number of
+    // labels. Turn it on to look into a poor result. Its gain was not measured, and no journal
+    // entry covers it.
     #[arg(long)]
     per_class: bool,
     /// Treat labels as paths in a taxonomy, with this text between their parts, such as ' > '. The

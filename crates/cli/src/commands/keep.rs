@@ -11,6 +11,9 @@ pub struct Args {
     /// The job's number or name. If several jobs have the name, it means the newest
     job: String,
     /// Let the job expire again
+    // It lets the policy free a kept job's disk. It is off because it is the opposite of what the
+    // command is for. Turn it on when the job need no longer be kept. Its gain was not measured,
+    // and no journal entry covers it.
     #[arg(long)]
     undo: bool,
 }

@@ -39,9 +39,15 @@ pub struct Args {
     #[arg(required_unless_present = "data_of", conflicts_with = "data_of")]
     data: Vec<PathBuf>,
     /// Return only when the job has ended
+    // It makes the exit status say how the job ended. It is off because a job can run for hours,
+    // and needs no client once it is admitted. Turn it on in a script that goes on to use the
+    // model. Its gain was not measured, and no journal entry covers it.
     #[arg(long)]
     wait: bool,
     /// Have the nodes read DATA themselves. Every node must have all of it under its data roots
+    // It saves the upload, and the disk for two copies of it. It is off because it needs the files
+    // on every node. Turn it on for large data on a shared file system or in S3. The time that it
+    // saves was not measured; journal/uploads.md has what an upload costs.
     #[arg(long, group = "source")]
     shared: bool,
     /// Have the nodes read DATA from their own disks. It has N parts, and each node has some of
@@ -94,6 +100,9 @@ pub struct PlacementArgs {
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(2..=5))]
     pub replicas: u8,
     /// Keep every epoch's weights, not only the latest
+    // It lets earlier epochs be queried, compared and exported. It is off because each epoch then
+    // takes the disk of a whole model. Turn it on to choose among the epochs afterwards. Its gain
+    // was not measured, and no journal entry covers it.
     #[arg(long)]
     pub keep_epochs: bool,
     /// Reserve disk for a model of at most this size, and fail the job if its model is larger

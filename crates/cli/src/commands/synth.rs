@@ -18,6 +18,9 @@ use crate::Global;
 #[derive(clap::Args)]
 pub struct Args {
     /// Write a table of raw listings: sku, title, brand, price and category
+    // It gives raw text and columns, so that a trial includes the reading of tables. It is off
+    // because ready-made features are the simpler trial, and let you choose their number. Turn it
+    // on to try text and tables. Its gain was not measured. See journal/listings.md.
     #[arg(long, conflicts_with_all = ["features", "nnz"])]
     listings: bool,
     /// The number of training rows. The test file has a tenth as many, and at most 100,000
@@ -42,6 +45,9 @@ pub struct Args {
     #[arg(long, value_name = "I")]
     part: Option<u64>,
     /// Write only the test file
+    // It saves writing the training rows. It is off because a trial needs those too. Turn it on
+    // when other machines write them with --part. Its gain was not measured, and no journal entry
+    // covers it.
     #[arg(long, conflicts_with = "part")]
     test_only: bool,
     /// The folder to write the files in

@@ -24,9 +24,16 @@ pub struct Args {
     #[arg(long, value_name = "MODEL", required_unless_present_any = ["no_save", "keep_epochs"])]
     out: Option<PathBuf>,
     /// Save no model, and only print its fingerprint
+    // It saves the time and the disk of writing the model. It is off because the model is then
+    // lost. Turn it on to check a cluster's fingerprint, as journal/scale.md does. Its gain was not
+    // measured.
     #[arg(long, conflicts_with_all = ["out", "keep_epochs"])]
     no_save: bool,
     /// Save every epoch's model too, as DIR/epoch-1, DIR/epoch-2 and so on
+    // It lets earlier epochs be used and compared. It is off because each folder has its own
+    // weights. They share the normalizers, which took 4 MiB for 200,000 rows and ten epochs
+    // (journal/normalizers.md). Turn it on to choose among the epochs afterwards. Its gain was not
+    // measured.
     #[arg(long, value_name = "DIR")]
     keep_epochs: Option<PathBuf>,
     /// Report the loss and accuracy on these held-out rows after each epoch
@@ -37,6 +44,9 @@ pub struct Args {
     #[arg(long, visible_alias = "parent", value_name = "MODEL")]
     warm_start: Option<PathBuf>,
     /// Train with the simple single-threaded reference, which gives the same model much more slowly
+    // It checks the fast code against code that is simple enough to read. It is off because it
+    // gives the same bits on one thread. Turn it on if you doubt a fingerprint, on small data. Its
+    // gain was not measured. journal/fault-checks.md says how the tests use the reference.
     #[arg(long)]
     reference: bool,
     #[command(flatten)]

@@ -49,6 +49,9 @@ struct AddArgs {
     /// The user's name
     name: String,
     /// Make the user an admin, who may manage users, and cancel or delete any job
+    // It lets someone else run the cluster. It is off because an admin can delete anyone's work and
+    // jump the queue. Turn it on only for operators. Its gain was not measured. See
+    // journal/users.md.
     #[arg(long)]
     admin: bool,
     /// The folder made by `rotamax credentials` or by `cluster up`. Without --cluster, the first
@@ -62,6 +65,10 @@ struct AddArgs {
     #[arg(long, default_value = "365d", value_name = "TIME", value_parser = humantime::parse_duration)]
     valid_for: Duration,
     /// Act with the nodes' key. Use it when no admin has a valid certificate
+    // It changes users without an admin's certificate. It is off because it needs the nodes' key,
+    // which everyday work should not touch. Turn it on if no admin can connect, or to replace your
+    // own certificate. Its gain was not measured. journal/users.md says how admins are registered,
+    // but does not cover this switch.
     #[arg(long)]
     as_operator: bool,
 }

@@ -97,6 +97,9 @@ pub struct ReadOptions {
     /// million.
     pub max_features: Option<u32>,
     /// Train on the first label of a row that has several, instead of refusing the row.
+    // It lets data with several labels in a row be trained on as it is. It is off because the other
+    // labels are dropped, which only the user can allow. Turn it on if the first label is the one
+    // to predict. Its gain was not measured, and no journal entry covers it.
     pub first_label: bool,
     /// The column of a table that holds the label. By default it is `label`.
     pub label_column: Option<String>,
@@ -116,6 +119,10 @@ pub struct ReadOptions {
     /// The Parquet column that holds a list of feature values. By default it is `values`.
     pub values_column: Option<String>,
     /// Match features with a warm start's parent by index, even if they seem to be renumbered.
+    // It lets a warm start go on that the check for renumbered features has refused wrongly. It is
+    // off because the check stops weights from going to the wrong features: fitting a vectoriser
+    // again on 0.1% more rows moved 91% of the non-zeros. Turn it on if you know that each index
+    // means what it did. How often the check is wrong was not measured. See journal/tables.md.
     pub same_indices: bool,
     /// Leave one row in this many out of training, so that settings can be judged on those rows. A
     /// row is chosen by a hash of its cells or features, so rows that differ only in their labels

@@ -28,6 +28,9 @@ pub struct Scenario {
     #[arg(long, value_parser = clap::value_parser!(u32).range(2..))]
     pub nodes: Option<u32>,
     /// Give every cluster the least disk that admission accepts, and jobs that fill it
+    // It finds bugs of full disks: its first 25,000 seeds found two (journal/room.md). It is off
+    // because every seed then has the same extreme of disk. Turn it on after a change to admission
+    // or to the use of disk, and before a release.
     #[arg(long)]
     pub tight_disks: bool,
     /// The rows of every job. By default they are sparse, signed, dense or out of scale
@@ -37,6 +40,10 @@ pub struct Scenario {
     #[arg(long)]
     pub recipe: Option<Recipe>,
     /// Give every job the default recipe, and classes so heavy that their laps are split
+    // It tries split laps in every job. With --tight-disks it found
+    // journal/bugs/split-laps-combine-too-slowly.md; its gain was not otherwise measured. It is off
+    // because it leaves out the exact recipe. Turn it on after a change to laps, and before a
+    // release.
     #[arg(long, conflicts_with = "recipe")]
     pub split_laps: bool,
 }

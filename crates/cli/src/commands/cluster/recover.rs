@@ -24,6 +24,10 @@ pub struct Args {
     credentials: Option<PathBuf>,
     /// Go on although some nodes do not answer, or have seen changes that no replica has. Jobs and
     /// epochs that the chosen records lack are then deleted
+    // It gets a cluster back whose latest records cannot be reached. It is off because it can
+    // delete committed work that an absent node still has. Turn it on only when those nodes are
+    // gone for good. Its gain was not measured. See
+    // journal/bugs/recover-takes-older-forked-history.md.
     #[arg(long)]
     force: bool,
     /// Use this node's replica of the records, and not the latest one

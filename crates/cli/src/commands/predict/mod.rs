@@ -46,6 +46,9 @@ pub struct Args {
     label_separator: Option<String>,
     /// Also give the words and columns that counted most for or against each label, on an indented
     /// line for each
+    // It shows why a row got its answer. It is off because it adds work and lines for every answer.
+    // Turn it on to look into a few rows. Neither its gain nor its time was measured;
+    // journal/explanations.md measures only how seldom it names a useless column.
     #[arg(long)]
     explain: bool,
     #[command(flatten)]

@@ -34,6 +34,9 @@ const MOST_NAME_CHARS: usize = 40;
 #[command(next_help_heading = "On a cluster")]
 pub struct ClusterArgs {
     /// Have the nodes read DATA themselves. Every node must have all of it under its data roots
+    // It saves the upload, and the disk for two copies of it. It is off because it needs the files
+    // on every node. Turn it on for large data on a shared file system or in S3. The time that it
+    // saves was not measured; journal/uploads.md has what an upload costs.
     #[arg(long)]
     shared: bool,
     /// A name for the jobs. Trials are called NAME/SETTINGS, and a final job on all the rows is
@@ -41,6 +44,9 @@ pub struct ClusterArgs {
     #[arg(long)]
     name: Option<String>,
     /// Keep the jobs of all trials, and not only the one that has the best model
+    // It lets the losing models be examined. It is off because each takes a model's disk, and the
+    // default search has 8 trials (journal/tune.md). Turn it on to compare the trials on other
+    // rows. Its gain was not measured.
     #[arg(long)]
     keep_jobs: bool,
 }

@@ -61,6 +61,9 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     parallel: Option<NonZero<usize>>,
     /// Train on this machine, even though ROTAMAX_CLUSTER names a cluster
+    // It spares small data the upload and the queue, and gives the same results (journal/tune.md).
+    // It is off because whoever names a cluster expects it to be used. Turn it on if the data fits
+    // this machine. Its gain was not measured.
     #[arg(long)]
     local: bool,
     #[command(flatten)]
