@@ -16,3 +16,5 @@ memory for all metadata. A job that really takes too much, in pieces of any size
 `crates/base/tests/allocator.rs`, exhausts a real limit in each of those ways.
 
 **Cost.** Two bytes and a few instructions for each small allocation, in every command. The time was not measured.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

@@ -16,3 +16,5 @@ files twice even if the node only restarts.
 
 Its uploads stay on the disks, since nothing else has them. A later job that would fit without those waits too, and names
 the job whose files are in its way.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -18,3 +18,5 @@ share their labels. The table now gets one refusal, which advises 197 MiB where 
 
 **Left.** What training needs follows from the numbers of features and non-zeros, and nodes that cannot count the rows
 cannot know those. That was taken up in [early-advice-is-not-enough](early-advice-is-not-enough.md).
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -10,3 +10,5 @@
 
 **Cost.** A job's `progress` record has one more field, `submitted_by`. At first it had none, and a new leader then kept
 what an admin had uploaded for another user for a minute too long, which a simulator test showed.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -28,3 +28,5 @@ model has the names of its columns, so `submit(data_of=job, validation=table)` w
 model that 0.2.0 trained on a frame with integer names did not keep them. If those names could be its indices, it
 refuses that frame, and if they are 0, 1, 2... in another order, it reads them as indices. Such a model needs
 `frame.to_numpy()`.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

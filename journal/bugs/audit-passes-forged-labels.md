@@ -12,3 +12,5 @@ data's.
 **The test.** `an_audit_checks_the_files_that_other_programs_read`, in `crates/local/tests/local/forgery.rs`.
 
 **The cost.** An audit reads and hashes those three files once more.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -14,3 +14,5 @@ reads the blocks that it does not train again, and checks the manifest's figures
 `an_audit_of_one_block_checks_all_that_is_saved_against_the_fingerprint`, in `crates/local/tests/local/forgery.rs`.
 
 **The cost.** An audit reads the weights once more. Reading a block of format 1 hashes all its weights, including zeros.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

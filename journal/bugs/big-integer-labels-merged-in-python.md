@@ -13,3 +13,5 @@ right.
 `test_the_estimators_score_tells_large_integer_labels_apart`, in `python/tests/test_tables.py`.
 
 **Cost.** None.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

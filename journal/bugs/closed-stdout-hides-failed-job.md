@@ -11,3 +11,5 @@ verdict. `wait` and `submit` also put the job's failure before any other error o
 **Test.** `a_failed_job_is_reported_even_if_nobody_reads_stdout`.
 
 **Cost.** None.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -11,3 +11,5 @@ model that is opened with such a handle leaves the limit behind once it is pinne
 `the_requests_of_a_quick_command_share_one_time_limit`, in `crates/sim/tests/regressions/slow_links.rs`.
 
 **The cost.** A command whose first request took long has less time for its second, but at least 5 s.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

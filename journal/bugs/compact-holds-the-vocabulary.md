@@ -14,3 +14,5 @@ compared for nine models, of all three formats.
 
 **Cost.** A folder's catalogue is read three times, and at most four threads compress it. A catalogue of version 1 or 2 is
 still read whole, because it has to be converted.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

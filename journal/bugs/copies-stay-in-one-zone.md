@@ -14,3 +14,5 @@ free one in the same zone.
 **Test.** `an_object_in_one_zone_gets_a_copy_in_another_if_that_has_room`.
 
 **Cost.** In a cluster with several zones, each review walks the wanted objects once more.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

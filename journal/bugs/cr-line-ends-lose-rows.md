@@ -13,3 +13,5 @@ many rows as one. That takes three parts, or 32 if `--format tsv` is given.
 `rows_behind_the_other_kind_of_line_end_are_not_skipped_as_one`.
 
 **Cost.** Such a file is not cut, so one core reads it. Each line of text or LIBSVM is searched once more.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -11,3 +11,5 @@ their buffer.
 **Test.** `the_columns_that_a_block_claims_take_a_permit_after_its_header_is_checked`.
 
 **Cost.** A query of a model with over 16,000 rescaled columns fails on a node that has no free memory for them.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

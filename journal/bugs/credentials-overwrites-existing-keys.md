@@ -10,3 +10,5 @@ file is kept until all are written, so a repeat of an interrupted run recognises
 **Test.** `a_key_is_replaced_only_if_an_interrupted_run_left_it` and `no_connection_file_is_replaced_by_a_new_clusters`.
 
 **Cost.** Each file is written twice.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -20,3 +20,5 @@ election, and fails if there is no leader for 20 s. The protocol has one more co
 
 **What remains.** The minute itself. No node can know of a revocation that cannot reach it, and one that stopped at once
 would break off every transfer at each election.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

@@ -29,3 +29,5 @@ before its length was checked (`a_label_that_is_too_long_is_refused_before_it_is
 
 **More tests.** `what_a_parquet_page_is_decoded_to_is_asked_for`, in `crates/data/tests/memory.rs`, has the gzip page
 that is larger than it states.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

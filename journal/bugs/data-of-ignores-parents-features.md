@@ -13,3 +13,5 @@ choosing and defaults. In a warm start, a limit that the parent left at its defa
 
 **Cost.** Such warm starts are now refused, because stored data cannot be given other features. So is `--ngrams 2` alone
 for data that also has runs of characters.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -18,3 +18,5 @@ the parent's data and normalizers. Deleting the parent removes those, as its own
 of them, so if every copy of one is then destroyed, nothing is left from which to compute it. No fix is possible short of
 keeping the data of every ancestor, which would undo `delete`. This is the limit of two copies (CV23). The child's own
 model is affected only if it loses every copy of one of its own blocks too, and its status names what is gone.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

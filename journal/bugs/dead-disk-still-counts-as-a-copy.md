@@ -14,3 +14,5 @@ can. That is better than setting every copy aside, because each would have to be
 `UnreadableDisk`. The checker gives a commit no credit for a copy on a disk that has been unreadable for a minute.
 
 **Cost.** One `open` and one `pread` on each node twice in each failure timeout.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

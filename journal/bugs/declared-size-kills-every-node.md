@@ -12,3 +12,5 @@ blocks are no longer all cut up before the list is shortened. `train` checks its
 **Test.** `an_absurd_declared_size_is_refused_and_harms_no_node`, in `crates/cli/tests/retrain/early_refusal.rs`.
 
 **Cost.** None. `plan` now refuses the sizes that admission already did.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -28,3 +28,5 @@ node is back. So does that of an abandoned upload, for as long as the same bytes
 **More tests.** `no_removal_is_sent_to_a_node_that_is_suspected`,
 `an_old_copy_is_no_garbage_while_a_task_is_saving_its_object_again` and
 `the_leader_is_asked_again_before_a_removal_that_was_held_is_sent`.
+
+**Found by:** a reader of the code.

@@ -12,3 +12,5 @@ confirms that, and it steps down.
 **Test.** `an_idle_leader_steps_down_when_another_node_has_ended_its_term`.
 
 **Cost.** One read of etcd a second, by the leader alone.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

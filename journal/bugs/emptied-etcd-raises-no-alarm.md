@@ -20,3 +20,5 @@ Now the name chooses only the cluster. If changes might be lost, the first run o
 
 **Cost.** New keys under `rotamax/recovery/strangers/`, and a field in the cluster's view. `cluster recover` fails on a
 healthy cluster while a stray node runs. The two clusters cannot be merged, so the new jobs are deleted.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -11,3 +11,5 @@ and the error says how to export it or delete it.
 **Test.** `test_the_estimator_keeps_a_job_whose_model_it_could_not_fetch`, in `python/tests/test_client.py`.
 
 **Cost.** Such a job, and one that somebody cancelled, takes disk until it is deleted or expires.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -25,3 +25,5 @@ two. The third member would now have waited for ever after a reboot, so both ran
 **Cost.** If one member is down and another's machine reboots, etcd waits until the first answers or an operator makes
 the file `resume-anyway`. It used to resume after 5 s. The launcher reads the end of the log 50 times a second. `chown
 -R` makes a folder count as a copy. A roll-back by less than 20 ms, or of the memory too, is still not noticed.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

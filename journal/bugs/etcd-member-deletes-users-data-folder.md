@@ -13,3 +13,5 @@ folders.
 `an_unreadable_log_is_kept_and_makes_way_only_for_etcds_own_files`.
 
 **Cost.** A member may keep two more former directories on its disk.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

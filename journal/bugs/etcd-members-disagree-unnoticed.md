@@ -20,3 +20,5 @@ that was paused. The roll-back that used to lose the writes is now noticed, so t
 
 **Cost.** The launchers' protocol is at version 3, and each member asks the others for their summaries every 5 s. A
 member that was only paused can run for that long before it is stopped.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

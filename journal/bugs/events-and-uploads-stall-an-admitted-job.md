@@ -20,3 +20,5 @@ job that only just fitted. Now the groups that have grown give way, and a little
 **Cost and what is left.** Beside a job that only just fits, the log is shorter, a large upload is refused at once rather
 than at its submission, and a second old epoch cannot be read until the first is released. A log that has grown does not
 give way to a job that is submitted later. That job's refusal counts it, and advises enough memory.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

@@ -16,3 +16,5 @@ zero, so the optimum does not move. The saved weights themselves are right, whoe
 zeros to each other. The true class's score is measured to 1/4,096.
 
 [Recipe 5](../recipe-5.md) has the measurements.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -16,3 +16,5 @@ same for every job.
 **The cost.** Such jobs give other bits, and convert the values of each example block when they load it.
 
 [Recipe 5](../recipe-5.md) has the measurements.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

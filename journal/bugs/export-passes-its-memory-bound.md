@@ -12,3 +12,5 @@ go to the new folder one at a time, and the files that repeat the catalogue are 
 
 **The cost.** The saved catalogue is read three more times. A model that is open for queries, as in Python, still holds
 its vocabulary, and fetches it again when it is exported. `compact` holds it too, and its guide now says so.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

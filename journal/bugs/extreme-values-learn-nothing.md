@@ -16,3 +16,5 @@ values under 1e-34 are refused, because their weights do not fit in an `f32`.
 **The cost.** None for ordinary data.
 
 [Recipe 5](../recipe-5.md) has the measurements.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

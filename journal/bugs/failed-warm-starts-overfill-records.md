@@ -12,3 +12,5 @@ room. The documents' limit of 4,096 blocks in a parent was never enforced, and i
 `the_jobs_of_one_user_that_wait_for_admission_have_a_share_of_the_memory`, in `crates/leader/src/queue/tests.rs`.
 
 **Cost.** None.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -14,3 +14,5 @@ further wait one leads whose data fits, without its code. The job of that case c
 leader was tried first, and is worse, because nothing is then repaired or deleted. A node that only follows takes 30 MiB
 there, so no smaller copy of the records would do. The leader would have to give up its own node's list, and stream the
 records to their replicas from etcd, which has not been tried.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

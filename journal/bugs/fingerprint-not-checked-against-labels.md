@@ -16,3 +16,5 @@ has other weights than its source, so it only quotes the source's fingerprint.
 **The test.** `a_changed_catalogue_does_not_open`, in `crates/local/tests/local/forgery.rs`.
 
 **The cost.** Opening a model hashes its catalogue twice, and not once.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -22,3 +22,5 @@ running losses are. On WordNet's tf-idf it was 0.82 for a true 1.00, and 5.7 for
 Scores beyond ±1,000,000 count as that, in this epoch as in every other.
 
 [Recipe 5](../recipe-5.md#limits-rows-of-length-1-and-floating-sums) has the measurements.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

@@ -22,3 +22,5 @@ and `a_node_refuses_a_folder_of_another_version_and_leaves_it_alone`.
 
 **Cost.** The records and the node folder changed. A new leader hashes all the records twice, and each transaction hashes
 what it changes. A node makes one more read of etcd when it starts. Records can no longer be edited by hand.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -16,3 +16,5 @@ already too long is cut at its next event.
 gives pages of 256 events, which costs a round trip for each.
 
 **More tests.** `the_audit_log_comes_in_pages_and_a_client_reads_them_all`.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

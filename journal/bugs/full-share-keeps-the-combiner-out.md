@@ -13,3 +13,5 @@ a job that is alone has every node in its share. The hang needs a second job, wh
 that can hold the data but is too small to combine.
 
 **Cost.** None.
+
+**Found by:** the simulator.

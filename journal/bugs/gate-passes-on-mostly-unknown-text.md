@@ -19,3 +19,5 @@ The first version also refused rows of one label, on which nothing can beat chan
 
 **Cost.** The gate does not pass one useless model in the place of another. If other columns still tell the classes
 apart, a column of unknown text gives only its warning.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

@@ -14,3 +14,5 @@ tail, and it missed rows without features.
 **Test.** `rows_that_mostly_say_nothing_give_no_verdict` and `the_gate_does_not_pass_on_a_handful_of_rows`.
 
 **Cost.** Such a test set must be corrected or filtered before it can be used.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

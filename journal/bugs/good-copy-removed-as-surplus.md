@@ -20,3 +20,5 @@ two other copies are good, or were seen to be. Without verification, 15 of the f
 
 **Cost.** A new task in the protocol. A surplus copy stays for at least one more review, and the copies that stay are read
 once. So a node that returns after a repair has twice its own share read on the other nodes.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

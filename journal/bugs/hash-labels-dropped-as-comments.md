@@ -17,3 +17,5 @@ file is read before any option is checked.
 
 **Cost.** The listing unpacks the start of one compressed file, or of up to 64 if none has evidence. `Part` changed in
 the protocol.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -17,3 +17,5 @@ jobs of lower priority, which it pre-empts if the disks fill. A job that must wa
 
 **Cost.** A job that lends a node to a step loses that node's part of its epoch, or all of the epoch if it must cut its
 data again.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

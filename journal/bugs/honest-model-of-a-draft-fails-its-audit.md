@@ -14,3 +14,5 @@ who changes the recipe's number does, and never a pass.
 
 **The cost.** A forgery of such a model, or the wrong data for it, now gives status 2 and not 4. That commit's program
 tells them apart.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

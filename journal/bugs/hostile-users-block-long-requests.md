@@ -20,3 +20,5 @@ and three users who each named one block 6,000 times made another's `evaluate` t
 
 **Cost.** Under such an attack a request may wait for a second or so. When a node is full, an honest slow transfer may be
 broken off, and is sent again.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

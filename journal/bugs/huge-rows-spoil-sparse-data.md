@@ -15,3 +15,5 @@ found. Clamping more values was not tried again, since it [cost accuracy on heav
 **The cost.** Data that has such rows, and columns out of scale, may get other bits.
 
 [Recipe 5](../recipe-5.md#huge-rows-tiny-columns-and-spikes) has the measurements.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

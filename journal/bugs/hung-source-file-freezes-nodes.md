@@ -20,3 +20,5 @@ step for each job that waits behind another's reading. The first job to meet a h
 
 **More tests.** `a_step_is_not_started_on_a_path_whose_earlier_reading_has_not_returned` and
 `work_that_hangs_apart_takes_no_thread_of_the_shared_pool`.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -21,3 +21,5 @@ A copy of a real greeting still did the same, which is
 
 **Cost.** Strangers can hold more descriptors than before: about 4,900 for each port, and fewer if the process's limit
 is low. A caller that splits its greeting over several records is refused, though TLS allows that. rotamax never does so.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

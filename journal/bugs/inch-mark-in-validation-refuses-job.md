@@ -10,3 +10,5 @@ longest line. It does so for any file that may be read as a table.
 **Test.** `a_quote_that_opens_no_value_does_not_make_the_rest_of_a_file_one_line`.
 
 **Cost.** The client reads such a file once more.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -19,3 +19,5 @@ the policy or a user, since guessing those could let someone in or delete a job.
 **Cost.** The leader parses each record once more as it writes it. There is a new state, `damaged`. While a job is set
 aside, nothing that nodes had when they joined is removed. A first attempt kept only what no other job wanted then, and
 the simulator showed that deleting a job with the same data destroyed it.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -12,3 +12,5 @@ removed.
 **Test.** `a_killed_command_leaves_nothing_once_it_has_run_again`.
 
 **Cost.** Two `tune` commands cannot write one `--out` at the same time. `synth` syncs its files.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -17,3 +17,5 @@ was seen, and a node that knows more is not let in
 `_after_etcd_is_emptied_again`.
 
 **Cost.** One more field in the alarm, and one in the lineage.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

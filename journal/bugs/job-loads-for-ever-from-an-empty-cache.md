@@ -14,3 +14,5 @@ been out of reach.
 **Test.** `a_job_stops_trying_to_load_a_damaged_block_from_caches_that_have_lost_it`.
 
 **Cost.** If a link fails just then, a job may stall although an idle node still has the block in its cache.
+
+**Found by:** the simulator.

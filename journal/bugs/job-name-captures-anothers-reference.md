@@ -11,3 +11,5 @@ caller's own jobs decide, and a word that still means two models is refused.
 `an_old_name_with_an_epoch_captures_nobody_elses_reference`.
 
 **Cost.** Such names are refused.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -22,3 +22,5 @@ files.
 `admission_measures_what_the_simulator_expects`, and `a_summary_that_is_larger_than_any_disk_is_saved_in_parts`.
 
 **Cost.** A job's status and its record have new fields.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -21,3 +21,5 @@ job had one input damaged and another gone for good. It named only the first, an
 
 **Cost.** The stalled job still keeps the disk that is reserved for its data and its model, because it was promised that it
 fits. A job that needs that disk too waits until the stalled one is cancelled, and says that it waits for other jobs.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

@@ -13,3 +13,5 @@ and they would never take turns among themselves. Room alone does not end a shor
 `crates/sim/tests/regressions/queue.rs`.
 
 **Cost.** When its node returns, such a job may have to let others go first once more.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -11,3 +11,5 @@ starts.
 **Test.** `a_warm_start_never_keeps_an_epoch_in_place_of_its_parent`.
 
 **Cost.** Such a job needs another `--keep-epochs` folder.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

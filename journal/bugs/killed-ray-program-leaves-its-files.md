@@ -12,3 +12,5 @@ keeper holds a lock in any of them. The lock is there in case Ray takes a fault 
 **Test.** `test_a_program_that_is_killed_leaves_no_files`.
 
 **Cost.** One more Ray worker on each machine. If Ray itself ends there, nothing is left running that could delete the files.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

@@ -16,3 +16,5 @@ and one without that key rounds as before. No model of recipe 5 or later may lac
 **Later.** `compare` refused an earlier model beside a new one if they read a long label differently
 (`a_model_that_rounds_long_numbers_can_be_compared_with_one_that_does_not`). Ids of doubles and of nanoseconds were rounded
 as values are (`test_an_id_keeps_all_its_digits`).
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -21,3 +21,5 @@ a batch that had to run again for some of its laps waited for ever. Such a rebui
 `a_rebuild_ends_though_half_of_each_batch_is_no_longer_needed`.
 
 **Cost.** `Save` and `Inherit` have a list of destinations. On nearly full disks, class blocks are saved one by one.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -36,3 +36,5 @@ the new cluster's leader a question in the same instant in which it started the 
 came first, 5 ms later, when nothing could have told that leader of them. The test now asks until that leader stops.
 Any answer before that must list no job, and must come within 200 ms. A first version slept for those 200 ms, and a second reader
 found it looser.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

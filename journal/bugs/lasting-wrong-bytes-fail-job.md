@@ -28,3 +28,5 @@ and `cancel` did nothing to a done job. Those rows keep the limit of 40 repair d
 
 **More tests.** `an_upload_that_a_disk_has_changed_is_not_the_fault_of_the_job` and
 `an_admitted_job_outlasts_ten_minutes_in_which_links_flip_bits`.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

@@ -13,3 +13,5 @@ its own data.
 `crates/sim/tests/regressions/absences.rs`.
 
 **Cost.** None beyond theirs.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

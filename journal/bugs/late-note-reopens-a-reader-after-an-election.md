@@ -14,3 +14,5 @@ reader that finishes, and a client keeps saying so for as long as its epoch woul
 `a_reader_that_finishes_during_an_outage_says_so_afterwards`.
 
 **Cost.** One more request for a query on a running job. `NoteReader` has a new field and a reply.
+
+**Found by:** the simulator.

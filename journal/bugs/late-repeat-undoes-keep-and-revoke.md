@@ -18,3 +18,5 @@ command reported damage although its change had been made. The second of these t
 `a_guarded_change_is_made_once_and_never_after_a_later_one_even_by_another_leader` in `crates/leader/tests/leader.rs`.
 
 **Cost.** One more round trip and one more write for each such command. A new request, and a new field in two records.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

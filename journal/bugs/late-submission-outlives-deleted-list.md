@@ -15,3 +15,5 @@ been simpler, but would refuse a slow submission while old jobs are expiring.
 
 **Cost.** One more round trip for each submission, a new request, and two fields in the cluster's record. A submission
 is refused if, while it is on its way, a later job is made and deleted and 256 more deletions follow.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

@@ -15,3 +15,5 @@ reports bad input if the quote does not close.
 `crates/data/tests/memory.rs`.
 
 **The cost.** `Parse` has lost the field `longest_line_bytes`.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

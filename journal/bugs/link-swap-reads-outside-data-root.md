@@ -15,3 +15,5 @@ namespace can make it name any path.
 `a_listing_does_not_look_into_a_folder_outside_the_roots`.
 
 **Cost.** Two more system calls for each name in a path. A node needs `/proc`.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -13,3 +13,5 @@ with under 250 MiB also lists fewer of the jobs' epochs, one for each 16 KiB.
 `a_small_leader_lists_fewer_of_the_jobs_epochs` in `crates/leader/tests/leader.rs`.
 
 **Cost.** Large replies wait for each other. A job's own status still has all its epochs.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

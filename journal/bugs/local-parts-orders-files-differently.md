@@ -9,3 +9,5 @@
 **Test.** `local_parts_have_the_order_and_the_format_that_train_gives_them`.
 
 **Cost.** None.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

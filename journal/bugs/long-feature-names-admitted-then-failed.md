@@ -13,3 +13,5 @@ the job, and each then gets a step of its own.
 **Test.** `a_job_is_refused_if_no_node_can_assemble_its_largest_page`, in `crates/cli/tests/retrain/advice.rs`.
 
 **Cost.** The advice goes by the bound, so it can be more than is needed.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -18,3 +18,5 @@ short rows lost half a point while long ones gained. With ten epochs of `--exact
 somewhat too large.
 
 [Recipe 5](../recipe-5.md) has the measurements.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -14,3 +14,5 @@ after each piece, and large chunks are scattered on fewer threads.
 
 **The cost.** A piece that outgrows its share is parsed again. A pipe that is not copied cannot be, so a data set with
 such a pipe is parsed on one thread.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

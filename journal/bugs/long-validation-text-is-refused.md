@@ -14,3 +14,5 @@ and admission takes the figure for the one that is. The bound by length still ap
 
 **Cost.** The client reads such a piece once more, and cuts its long texts into terms several times. Only the length is used
 for a text of over 64 MiB, and with `--data-of` a job that has no model yet, since only its model has all its options.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

@@ -12,3 +12,5 @@ in `crates/sim/tests/regressions/absences.rs`. Random scenarios excuse a model t
 an error.
 
 **Cost.** A job that has ended may read its files again. Jobs with the same data and files share one reading.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

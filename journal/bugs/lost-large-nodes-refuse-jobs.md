@@ -16,3 +16,5 @@ job and answers no query while its large nodes are down. It loses nothing, and [
 **Test.** `a_cluster_that_has_lost_its_large_nodes_waits_for_them_and_refuses_no_job`, in `crates/leader/tests/leader.rs`.
 
 **Cost.** The cluster's view has a new field, `waiting_for`. A refused command now tries for its usual time before it fails.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

@@ -13,3 +13,5 @@ admitted, is given no more nodes than that, and has a warning that says so. The 
 **Test.** `a_job_of_very_many_epochs_is_kept_to_the_nodes_whose_records_fit`, in `crates/leader/src/queue/tests.rs`.
 
 **Cost.** Such a job may be slower than it would be with more memory. A refusal advises the memory for all the nodes.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

@@ -21,3 +21,5 @@ The list of the files must still fit in one message. The error now says so, and 
 `a_parser_of_several_pieces_has_the_rows_and_the_merged_summary_of_them_all`.
 
 **Cost.** `Parse` has a new field. A fault repeats the parsing of up to 24 MiB of small files, and not of one.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

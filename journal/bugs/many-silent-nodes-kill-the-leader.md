@@ -13,3 +13,5 @@ leader's peak from 39 to 40 MiB.
 `crates/leader/src/membership/tests.rs`.
 
 **Cost.** Two commands have changed. On 1,000 nodes, a node's return may be announced 0.1 s later.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -27,3 +27,5 @@ column. Where the sample is too small a part of the data to be sure, nothing is 
 [Recipe 5](../recipe-5.md#huge-rows-tiny-columns-and-spikes) has the measurements.
 
 **More tests.** `a_warm_start_learns_although_tiny_columns_that_its_parent_used_have_become_noise`.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

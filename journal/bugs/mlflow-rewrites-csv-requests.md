@@ -13,3 +13,5 @@ so it would refuse a frame whose categories are integers, and `NA` would still b
 **Test.** `test_mlflow_serves_a_model_of_a_table`.
 
 **Cost.** A CSV request is parsed twice. The fix depends on the name of a function of MLflow, which the test watches.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

@@ -14,3 +14,5 @@ a stray quote in a later file could take in 140 rows.
 **Test.** `a_model_remembers_that_its_values_may_look_like_rows`.
 
 **Cost.** Such a model only warns of a later stray quote that takes in so few lines. Models that were saved earlier still need the format.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

@@ -12,3 +12,5 @@ labels reads its test rows in the same way. Among words, `nan` stays a class, wi
 
 **Cost.** A second reading in that one case, so a pipe is copied to a file whenever `--max-bad-rows` is given without
 `--format libsvm`. The options have a new key.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -11,3 +11,5 @@ one from its own, so a first admin who was revoked or replaced stays out.
 **Test.** `a_replaced_first_admin_stays_out_until_the_credentials_are_new`.
 
 **Cost.** One more field in the protocol and in the records.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

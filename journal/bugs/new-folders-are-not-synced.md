@@ -16,3 +16,5 @@ synced again once it has one.
 after reporting the copy, and when `train` did not sync the model's folder.
 
 **Cost.** A few more syncs when a process starts, and one more for each file that is replaced.
+
+**Found by:** the author of the test that records each sync.

@@ -12,3 +12,5 @@ it now peaks at 59 MiB.
 **Test.** `a_node_that_leads_evicts_its_slice_and_gives_its_tasks_less`, in `crates/worker/src/memory.rs`.
 
 **Cost.** If the evicted slice was the only one in memory, and its stored copies are away, the job waits for them.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

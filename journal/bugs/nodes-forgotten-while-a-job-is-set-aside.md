@@ -11,3 +11,5 @@ only the objects that a node has reported, so nothing seemed to be missing. Once
 **Test.** `a_job_waits_for_nodes_that_were_forgotten_while_it_was_set_aside`.
 
 **Cost.** Until that job is mended or deleted, another job whose data is gone asks for `cluster forget` before it fails.
+
+**Found by:** the simulator.

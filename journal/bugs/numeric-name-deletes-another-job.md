@@ -10,3 +10,5 @@ has such a name already, `delete` refuses the word, and says how to name each of
 **Test.** `a_submission_with_any_one_bad_field_is_refused` and `a_number_that_is_another_jobs_old_name_is_refused`.
 
 **Cost.** Such names are refused, and `delete NUMBER` lists the jobs first.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -18,3 +18,5 @@ longer needs `--force` for a node that missed fewer leaders.
 stops the cluster until an operator acts.
 
 **More tests.** `a_recovery_keeps_every_earlier_leader_in_the_history`.
+
+**Found by:** a reader of the code.

@@ -12,3 +12,5 @@ refuses, it ends the members that it started.
 `test_a_cluster_whose_nodes_have_no_folders_starts_again`.
 
 **Cost.** Such a cluster's new options are saved only once etcd has a quorum.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

@@ -39,3 +39,5 @@ A [small node that was elected](small-leader-passes-its-memory.md) could still p
 
 Admission counts every epoch that a job asks for, even if its owner means to cancel it. At first that
 [refused a small job of 20,000 epochs](many-epochs-are-refused.md) which fits.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -17,3 +17,5 @@ with the failpoint `refused-buffer`, and the tests in `job_memory.rs`.
 
 **Left.** A refused allocation other than a buffer still restarts the node. Small allocations were
 [traced later](abort-blamed-on-wrong-job.md).
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

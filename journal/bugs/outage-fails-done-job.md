@@ -24,3 +24,5 @@ second reading now stops once it has more rows than the first, and a job that on
 gave wrong bytes for 15 s still failed a running job, which now [waits](lasting-wrong-bytes-fail-job.md). Copies that could not be read
 were said to be on a node that is down. And a job failed on the error of an old attempt, although its files were back;
 it now tries them once more first. Each has a test in `absences.rs`.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -16,3 +16,5 @@ disk's use of 0 to show that no copies were listed. The use is now counted, so i
 
 **Left.** That leader still runs no job and answers no query, because their lists do not fit in its memory. It says so,
 and how much it would need.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

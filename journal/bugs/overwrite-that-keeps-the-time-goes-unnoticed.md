@@ -22,3 +22,5 @@ between the two rounds.
 written in the last 20 ms, is read again. `FileVersion` and `Parsed` changed in the protocol.
 
 **More tests.** `a_step_reports_that_any_of_its_files_was_touched_after_they_were_listed`.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

@@ -10,3 +10,5 @@
 Python.
 
 **Cost.** Processes that open the same file no longer share its pages, unless they are forked from one that has.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -14,3 +14,5 @@ on by itself afterwards.
 `clients_are_told_that_etcd_is_full_and_the_cluster_goes_on_once_it_is_not`.
 
 **Cost.** Writes pause while etcd is defragmented. A shared etcd still needs its operator to compact it.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -14,3 +14,5 @@ space, so each piece of the file still starts with a header of one line.
 
 **Cost.** Two wanted names that differ only in a line break for a space are refused. So is a file whose header has a tab
 before a line break, or has a line break but is not called `.csv`. A frame or Parquet can have those.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

@@ -10,3 +10,5 @@ been trained on a list of strings.
 **The test.** `test_a_model_of_strings_can_start_a_job_on_raw_text_files`, in `python/tests/test_tables.py`.
 
 **The cost.** None. Models that were saved earlier, or trained with `sample_weight`, still name their columns.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

@@ -13,3 +13,5 @@ strings keeps alive, are counted too. So is the row into which a list is copied.
 **The test.** `what_a_parquet_page_is_decoded_to_is_asked_for`, in `crates/data/tests/memory.rs`.
 
 **The cost.** The repetition levels of lists are read twice.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -10,3 +10,5 @@ numbers that `--values-column` names gives both the indices and the values. Any 
 **Test.** `a_map_gives_indices_and_values_and_is_no_list`.
 
 **Cost.** None.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -9,3 +9,5 @@
 **Test.** `a_tables_column_called_weight_is_used_only_if_it_is_named`.
 
 **Cost.** A model that was trained with the guess does not remember it, so `audit` now reads other weights for it.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

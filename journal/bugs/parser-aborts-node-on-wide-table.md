@@ -19,3 +19,5 @@ held without having been granted.
 
 **The cost.** A few comparisons for each row, and one more pass over a cell of over 4 KiB. Their time was not measured.
 `MergeSummaries` has a new field.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

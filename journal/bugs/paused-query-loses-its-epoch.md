@@ -23,3 +23,5 @@ client that is killed leaves an epoch on the disks for four minutes.
 A query that lasts past a review causes two writes to etcd.
 
 **More tests.** `a_late_note_does_not_open_a_reader_that_has_finished`.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

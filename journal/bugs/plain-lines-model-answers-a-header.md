@@ -15,3 +15,5 @@ without digits. The error for carriage returns inside a text now names `--format
 
 **Cost.** A query whose first line is the word `text`, or a new label and one word, needs `--format tsv`. A first line
 with longer names, none of them the model's column, is still a line of text like any other.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

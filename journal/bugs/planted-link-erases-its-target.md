@@ -16,3 +16,5 @@ and `another_users_link_folder_or_file_is_not_trusted`.
 
 At first another user's work folder or link was always refused, so one killed job blocked a whole team. The folder now
 gets the user's number in its name, and links are followed within a group's shared folder.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -14,3 +14,5 @@ under the id that the others list for it.
 blackout.
 
 **Cost.** A file `founding-token` in each member's folder. Two founders wait for the first.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

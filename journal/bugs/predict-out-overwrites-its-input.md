@@ -12,3 +12,5 @@ an output inside an input folder or around an input. `predict`, `compare`, `comp
 **Test.** `no_output_replaces_an_input` and `an_input_is_recognised_under_any_name`.
 
 **Cost.** DATA folders are listed once more. A model cannot be compacted onto itself.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

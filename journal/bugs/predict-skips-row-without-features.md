@@ -11,3 +11,5 @@ and all skip comments.
 **Test.** `a_blank_line_of_libsvm_is_answered_but_not_evaluated`.
 
 **Cost.** A blank line at the end of a file now gets an answer, as it does in raw text.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

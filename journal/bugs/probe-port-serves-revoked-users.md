@@ -12,3 +12,5 @@ blocking work.
 **Test.** `an_etcd_members_third_port_answers_members_and_no_client`.
 
 **Cost.** None.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -13,3 +13,5 @@ runs, which for a table is more than twice that of the chunks.
 **Test.** `a_job_whose_profiles_fit_on_no_disk_finishes_on_the_disks_that_its_refusal_advises`.
 
 **Cost.** `ProfileClasses` has a new field, and its reply is a list.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -11,3 +11,5 @@ as the new model has it. The first fix only refused such a table, which left no 
 **Test.** `test_compare_does_not_hide_a_column_that_only_the_old_model_reads`, in `python/tests/test_numbers.py`.
 
 **Cost.** A table is written to `TMPDIR` twice.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -11,3 +11,5 @@ feature column called `label` was refused if the labels were given as `y`.
 `test_a_feature_may_be_called_label_if_the_labels_are_given_apart`, in `python/tests/test_tables.py`.
 
 **The cost.** One more pass over the labels.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

@@ -11,3 +11,5 @@ refused.
 **Test.** `test_a_warm_start_refuses_a_folder_that_holds_another_model_now`, in `python/tests/test_model.py`.
 
 **Cost.** None.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

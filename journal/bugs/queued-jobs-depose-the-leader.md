@@ -10,3 +10,5 @@ goes through a bounded number of blocks. If verdicts are still due, the next pas
 **Test.** `a_long_queue_is_judged_in_short_steps`, in `crates/leader/src/queue/tests.rs`.
 
 **Cost.** Behind about 200 such jobs that wait for admission, one is not judged again until it has moved up.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -12,3 +12,5 @@ queued job that has no running job to wait for is shown as stalled.
 `a_queued_job_says_what_memory_it_lacks_if_no_job_is_left_to_wait_for`, in `crates/leader/src/queue/tests.rs`.
 
 **Cost.** On disks that no longer hold every reservation, a small job may start before a larger one that does not fit.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -26,3 +26,5 @@ leftover copies now allows the damaged copies of a needed object that has no goo
 
 **Cost.** Two new reports in the protocol. A bad copy takes disk until it is replaced. A job whose only copy stays
 unreadable waits, where it used to fail. A node does not start if it cannot get the size of one of its files.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -14,3 +14,5 @@ Counting the checksums alone was not enough.
 `a_copy_is_not_moved_to_a_disk_that_it_would_crowd`.
 
 **Cost.** None.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -15,3 +15,5 @@ checkers now fail any second write of that key.
 
 **Cost.** A new task in the protocol. A rebuilt shard has one copy until repair makes the second, as a rebuilt class
 block has.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

@@ -12,3 +12,5 @@ that was elected after it.
 `crates/leader/src/queue/tests.rs`.
 
 **Cost.** See those two entries.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -15,3 +15,5 @@ warns.
 
 **Cost.** 128 KiB on each node that has a replica, and one more kind of reply. A change that came with the warning is
 still lost if etcd is lost before a disk has space.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -22,3 +22,5 @@ with one, because otherwise any node that had been away for long would stop the 
 
 **Cost.** Two more fields in `rotamax/history`. A node that the recovered records do not name, and that returns later with
 changes that were lost, now raises the alarm again.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -11,3 +11,5 @@ be 130,000 of them. Numbering the features did not count that memory, on one mac
 **The test.** `too_many_numbered_features_are_refused_within_the_memory`, in `crates/cli/tests/least_memory.rs`.
 
 **The cost.** Such data must have up to 120 more bytes for each sampled feature, which is about 15 MiB.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

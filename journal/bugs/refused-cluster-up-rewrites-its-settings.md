@@ -13,3 +13,5 @@ already saved the new nodes and started etcd.
 
 **Left.** Without node folders only etcd's records show the version, and they are read later. That was
 [fixed too](old-records-are-refused-after-the-settings-change.md).
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

@@ -11,3 +11,5 @@
 
 **Cost.** A refused `--data-of` job's status no longer gives the size of the data. The simulator and the fault tests no
 longer demand copies of what such a job had borrowed.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

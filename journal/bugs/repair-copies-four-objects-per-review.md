@@ -13,3 +13,5 @@ same case, with 3,532 objects, was repaired in 13 s, of which 10 s are the repai
 
 **Cost.** The leader keeps up to 8,192 queued objects for each receiver. A repair takes more of the disks and links while it
 lasts.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -16,3 +16,5 @@ Charging every node for the worst case at admission would have refused jobs that
 `no_more_copies_are_stored_than_there_is_memory_to_list` in `crates/worker/src/store/inventory.rs`.
 
 **Cost.** If only such nodes are left, some objects keep one copy until another node is up. `cluster status` counts them.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

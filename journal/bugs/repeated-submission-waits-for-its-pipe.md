@@ -9,3 +9,5 @@
 **The test.** `a_repeated_submission_does_not_wait_for_ever_for_its_named_pipe`, in `crates/cli/tests/retrain/sources.rs`.
 
 **The cost.** A writer that opens the pipe later than that finds no reader, and waits.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

@@ -12,3 +12,5 @@ names the member.
 **Tests.** `a_member_at_a_new_address_takes_the_old_ones_place_once_all_have_the_new_list`.
 
 **Cost.** The new member joins only after the other two have been restarted with the new list.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

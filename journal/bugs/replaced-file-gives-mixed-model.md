@@ -22,3 +22,5 @@ would prove that two machines' copies are the same, and one node would then read
 
 **Cost.** Each piece reads 32 KiB more. A file that is appended to or touched during its first reading now fails the
 command. `Part` and `Piece` changed in the protocol and the records.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

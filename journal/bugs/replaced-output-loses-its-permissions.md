@@ -15,3 +15,5 @@ kept, the new group gets only what everyone does.
 
 At first a stranger could plant a file in a shared folder, and so choose the output's owner and mode. Such a file can
 now only take permissions away, which `another_users_link_folder_or_file_is_not_trusted` checks.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

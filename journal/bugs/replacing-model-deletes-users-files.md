@@ -10,3 +10,5 @@ and no further folder. It does not read the checksums, so a damaged model can st
 **Test.** `other_files_are_never_replaced`.
 
 **Cost.** None.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -28,3 +28,5 @@ none. A hash keyed by the user's certificate would have been cheaper, but the no
 client's costs the node two more checks of one. The certificate is masked with the authority's, so another user who
 overhears a greeting can read who is calling. A browser is not protected from a stranger at its own address or at hundreds
 of others.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

@@ -13,3 +13,5 @@ the job has on record.
 or epochs.
 
 **Cost.** None.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -16,3 +16,5 @@ block. Only the files can help then.
 `crates/leader/src/queue/tests.rs`.
 
 **Cost.** While a lost node is still a member, such a job waits for it to return or be forgotten.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -11,3 +11,5 @@ its fingerprint, or the job starts afresh.
 **Test.** `figures_from_other_held_out_rows_are_dropped` and `a_job_starts_afresh_if_a_kept_epoch_is_gone`.
 
 **Cost.** Resuming opens each kept model.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -22,3 +22,5 @@ above no node now aborts, and the leader's peak rose from 122 to 137 MiB.
 **Cost.** Two commands and a report in the protocol. Much garbage now takes many reviews to remove, where it took one.
 
 **More tests.** `an_object_is_not_given_up_while_a_node_has_copies_that_were_deferred`.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

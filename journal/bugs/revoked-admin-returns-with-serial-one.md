@@ -19,3 +19,5 @@ the list that nodes are sent.
 At first the new fields had no defaults, so no node could read an existing cluster's users. A record without a hash is
 now matched as before, and gets the hash at its user's next request. Until then it can still be imitated, unless it is
 the first admin's. `a_record_without_a_hash_gets_one_at_first_use_and_keeps_its_revocation` covers that.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -21,3 +21,5 @@ leader, two nodes could then wait for each other, which the simulator found. The
 **Cost.** One user's long submissions go through a node one at a time, and their listings two at a time on a small node.
 Two hostile users together can delay other users' long requests until one is revoked. Clients' connections have smaller
 buffers, whose effect on speed was not measured.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -18,3 +18,5 @@ it.
 
 **Later.** 512 connections with full buffers took a busy node of 128 MiB 4.6% past its `--memory`. A node now takes two for
 each MiB, where it took four.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

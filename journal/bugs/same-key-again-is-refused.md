@@ -10,3 +10,5 @@ two clients that race. The command still reads a pipe to its end, so that its wr
 **Test.** `test_a_repeated_key_needs_neither_the_parent_nor_the_files`.
 
 **Cost.** A new request in the protocol, sent once for each submission that has a key.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -13,3 +13,5 @@ name. The first version of the fix renamed it, and a warm start then silently tr
 `test_a_warm_start_reads_the_column_sample_weight_only_if_it_held_the_weights`, in `python/tests/test_tables.py`.
 
 **Cost.** None.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

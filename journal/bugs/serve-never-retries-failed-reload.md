@@ -10,3 +10,5 @@ seems damaged.
 **Test.** `a_failed_reload_is_tried_again_and_soon_unless_the_model_is_damaged`.
 
 **Cost.** A model that stays unreadable is read, and logged, again after each pause.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -11,3 +11,5 @@ is twice what four of the longest rows take.
 counted the batches that were answered meanwhile.
 
 **Cost.** Another `--threads` threads, idle unless such requests come. A batch of 16 KiB to 2 MiB is now parsed twice.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -13,3 +13,5 @@ how often batches overtook each other, which depended on the scheduler.
 
 **Cost.** One more thread for each pool, and one more hand-over between threads for each request. Its time was not
 measured.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

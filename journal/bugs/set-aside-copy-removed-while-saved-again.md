@@ -12,3 +12,5 @@ a running task had saved another. Those that were set aside were not.
 **Test.** `a_copy_that_is_set_aside_is_kept_while_its_object_is_being_saved_again`.
 
 **Cost.** Such a copy takes its disk until the task ends.
+
+**Found by:** the simulator.

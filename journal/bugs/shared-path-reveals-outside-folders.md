@@ -15,3 +15,5 @@ At first that refused `submit ../data --shared` from a folder outside the roots.
 **Cost.** A path that makes such a detour through a link must be written without it.
 
 **More tests.** `a_path_does_not_show_where_another_process_is_working`.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

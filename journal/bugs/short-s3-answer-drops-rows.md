@@ -10,3 +10,5 @@ nothing are an error.
 **Test.** `the_rest_of_a_short_answer_is_asked_for` and `a_store_that_sends_nothing_is_an_error`.
 
 **Cost.** None.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -18,3 +18,5 @@ request that is still arriving, or waiting for its share, now ends when its send
 **Cost.** On a small node one user's full batches are scored one at a time. Three users at once can run 24 uploads and
 24 downloads, where all had 8 between them. Three hostile users together can still take every place for
 transfers, and two can hold up everyone's long requests until they are revoked.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -11,3 +11,5 @@ bring nothing. Parquet's reads use it too. A changed object and a refusal still 
 
 **Cost.** A store that starts answers and never sends a byte is given up after three of the client's rounds of retries,
 where it was after one.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

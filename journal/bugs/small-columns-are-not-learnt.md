@@ -25,3 +25,5 @@ version does not give. Small columns that are too rare for the sample are still 
 [Recipe 5](../recipe-5.md) has the measurements.
 
 **More tests.** `a_timestamp_that_says_nothing_stays_small`.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -33,3 +33,5 @@ page faults every ten seconds, whose time was not measured.
 
 The run of faults under load that had shown the 0.7% was repeated with its seed, and every node kept to its memory. Its
 timing does not repeat, so that alone is weak evidence.
+
+**Found by:** the check of the promises on real processes.

@@ -16,3 +16,5 @@ names would not help: a frame of a bare matrix has the same columns as the sorte
 catalogue. Fingerprints did not. A model that was saved earlier does not have the note.
 
 **More tests.** `test_a_number_is_no_index_for_a_model_whose_names_replaced_other_numbers`, for `serve`.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

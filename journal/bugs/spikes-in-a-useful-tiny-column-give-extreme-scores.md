@@ -42,3 +42,5 @@ narrow range clamps to that range, which cost 2 points on rows of the parent's r
 large one, so rows that lack a latitude are answered too surely.
 
 [Recipe 5](../recipe-5.md#limits-rows-of-length-1-and-floating-sums) has the measurements.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

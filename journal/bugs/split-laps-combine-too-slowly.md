@@ -22,3 +22,5 @@ in its 20 seeds took 115 s.
 `a_job_takes_the_only_node_that_is_large_enough_from_a_job_behind_it` now ended within that test's 20 s, so it has twice
 the epochs. In `a_half_written_epoch_is_dropped_if_a_rebuild_needs_its_disk`, stages now outran the saves, so the epoch could
 be committed and the disks never filled. It stops the writes sooner.
+
+**Found by:** the simulator.

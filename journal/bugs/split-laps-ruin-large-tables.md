@@ -17,3 +17,5 @@ checks the parents.
 
 **The cost.** Jobs with split laps give other bits, and keep more weights. Their parts are larger, within the same bounds
 as before. [Recipe 5](../recipe-5.md) has the measurements.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -18,3 +18,5 @@ latest date. And a leader that has heard no other member waits for one before it
 
 **Cost.** One new report. Expiry waits for five minutes after a large step, and while half of the members have not
 joined the leader.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -10,3 +10,5 @@
 `only_a_node_that_cannot_read_some_copies_is_named_below_the_table` in `cli`.
 
 **Cost.** One more field in the protocol.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

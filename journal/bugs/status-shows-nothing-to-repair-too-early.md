@@ -12,3 +12,5 @@ says `not counted yet`, the JSON has `null`, and the metrics are left out. The a
 **Test.** `nothing_to_repair_is_never_shown_while_copies_are_missing`.
 
 **Cost.** Two fields of `ClusterView` became optional.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -18,3 +18,5 @@ back. The random tests now demand the same rows for every cut, where they used t
 top for each cut. Without `--max-bad-rows`, a cut inside a value of over 256 KiB can still stop the job.
 One epoch on 900,000 rows that all have a quoted line break, with 8 threads, took 1.70 s of CPU where it took 1.26 s
 (one run each, on a busy machine).
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -33,3 +33,5 @@ of coordinates.
 
 **Cost.** A true value whose lines start with labels needs `--format multiline-csv`, which
 [the model remembers](model-forgets-multiline-csv.md).
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

@@ -17,3 +17,5 @@ the lines look like rows and not like prose, in which a space follows each comma
 
 **Cost.** A true value that holds eight rows of its own table is refused, and needs Parquet. Swallowed rows of which
 too few have that label give at most the warning, because valid files look just like that.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

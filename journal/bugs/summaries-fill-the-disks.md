@@ -26,3 +26,5 @@ levels of the tree were kept. A job that could not save them had no size, so not
 **Cost.** On disks that are over half full, a lost summary means parsing its pieces again. Advice is at least 1/64 more
 than is lacking. That from the upper bound can be several times too much, because a label or a term counts once for
 each piece that has it.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -21,3 +21,5 @@ unless the object is gone for good. Meanwhile the job is stalled, names the obje
 them. So a job no longer trains on borrowed data whose catalogue is damaged, for a model that could not answer.
 
 **Test.** `borrowed_data_whose_copies_only_seem_damaged_gets_its_third_copy_before_the_first_commit`.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

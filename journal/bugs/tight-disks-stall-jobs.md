@@ -37,3 +37,5 @@ That part was then fixed in the nodes, as [`split-laps-combine-too-slowly`](spli
 Seed 93001547 then showed work that was repeated with no fault. A part's only copy had gone to another node's disk, the
 writer's report overtook that node's, and the leader took the part for lost. A result now gets one heartbeat for its
 copy to be reported (`a_class_block_keeps_its_first_writer_until_that_result_is_lost`).
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

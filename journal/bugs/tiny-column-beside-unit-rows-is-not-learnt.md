@@ -21,3 +21,5 @@ other side.
 kinds of row can have two samples. Data with such a column gets another hash.
 
 [Recipe 5](../recipe-5.md#limits-rows-of-length-1-and-floating-sums) has the measurements.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

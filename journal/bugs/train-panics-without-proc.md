@@ -9,3 +9,5 @@
 **The test.** `it_trains_where_proc_is_not_mounted`, in `crates/cli/tests/train.rs`.
 
 **The cost.** None where `/proc` is mounted. Elsewhere at least half of the machine's memory is taken to be free.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

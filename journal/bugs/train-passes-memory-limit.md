@@ -12,3 +12,5 @@ terms while no other long one is.
 **The test.** `it_keeps_to_its_memory_whatever_its_files_hold`, in `crates/cli/tests/train.rs`.
 
 **The cost.** Held-out rows of over 64 KiB are read on one thread.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

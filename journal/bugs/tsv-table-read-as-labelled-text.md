@@ -20,3 +20,5 @@ model of a table refuses such a line, because `uid<TAB>text` could be either, an
 **Cost.** A single file with a header of unusual names still gets only a warning, because it cannot be told from a row.
 
 **More tests.** `a_model_of_a_table_refuses_a_first_line_that_may_be_a_header_or_a_row_with_a_new_label`.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -10,3 +10,5 @@ whether or not the rows are kept, so the warning does not depend on the memory.
 **Tests.** `test_tune_warns_of_copies_in_rows_that_it_does_not_keep`, and `copies_are_counted_in_a_fixed_memory`.
 
 **Cost.** One more reading of the files for each set of features, if the held-out rows are not kept.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

@@ -14,3 +14,5 @@ again for each trial, which gives the same figures. A trial leaves out the weigh
 
 **The cost.** Rows from a pipe cannot be read again, so over a quarter of the memory is refused. Rows that are not kept
 are not checked for copies. On a cluster, a sweep with weights and without `--validation` first runs a job of one epoch.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

@@ -10,3 +10,5 @@ refuses at once. If only some do, it warns of the others and goes on, because th
 **The test.** `tune_refuses_before_its_trials_if_none_could_be_trained_on_all_the_rows`.
 
 **The cost.** Without `--validation`, the data is read once more for each choice of features.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

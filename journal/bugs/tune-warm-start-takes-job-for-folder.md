@@ -10,3 +10,5 @@ job.
 **Test.** `a_warm_start_takes_a_folder_before_a_job_of_that_name`.
 
 **Cost.** Each trial submits the folder.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

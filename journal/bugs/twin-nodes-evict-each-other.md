@@ -37,3 +37,5 @@ The call to a node's own address also waited only for a heartbeat, which a short
 Two cases remain, as [`clone-takes-a-name-at-an-election`](../../docs/known-issues.md#clone-takes-a-name-at-an-election).
 Recording every change of address would close the first, but `--local-parts` jobs wait for absent nodes, so that needs more care. If the leader never saw both running, a changed address looks like a replaced machine, and is waited for
 only ten failure timeouts. And a clone still shuts out a first node that answers nothing for a whole failure timeout.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -14,3 +14,5 @@ two tests of rebuilding without old lists in `crates/sim/tests/regressions/losse
 
 **Cost.** If the leader changes during such a rebuild, the next one starts it again from epoch 1. A block that comes out
 wrong is noticed only at the last epoch. The simulator's checker now allows these deletions.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

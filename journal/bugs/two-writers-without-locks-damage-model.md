@@ -12,3 +12,5 @@ then never resume on such a file system, and locks that hold only within one mac
 **Test.** `where_locks_fail_the_later_run_takes_over_and_the_earlier_one_fails`.
 
 **Cost.** The work folders have one more level. What earlier releases left in them is still taken over.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -19,3 +19,5 @@ At first a job whose worst case fitted only with a member that was down waited f
 **Cost.** A job on trial is admitted or refused only after its shuffle, for which it needs free disk that is not reserved.
 While other jobs have that disk, it waits without being admitted. The record of large data has two more numbers for each
 example block.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

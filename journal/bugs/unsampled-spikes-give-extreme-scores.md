@@ -27,3 +27,5 @@ had been saved with recipe 5 could not be audited. It is gone again.
 such as 1 ± 0.001, shows an unsampled spike only if that passes the next power of two.
 
 [Recipe 5](../recipe-5.md#huge-rows-tiny-columns-and-spikes) has the measurements.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

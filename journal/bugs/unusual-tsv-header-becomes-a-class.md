@@ -27,3 +27,5 @@ and `other`.
 
 **Cost.** A valid file whose first row is the only one of its class, and is unusually short, needs `--format tsv`. Each
 short line of labelled text is looked through once more.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

@@ -14,3 +14,5 @@ and then drops lines until there is room. `SIGXFSZ` is ignored, so a log at `uli
 
 At first etcd's own lines and the final error bypassed that writer, so a full pipe still stopped a member.
 `a_member_whose_log_is_a_full_pipe_runs_and_ends_as_usual` covers them.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -13,3 +13,5 @@ releasing it. The loops that watch and probe go on after a panic.
 **Cost.** None.
 
 `a_reload_that_panics_does_not_stop_the_next` tests the panic apart from the log.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

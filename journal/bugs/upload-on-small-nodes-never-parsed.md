@@ -15,3 +15,5 @@ pieces have needed, and the job is refused if that very piece needs more.
 
 **The cost.** `Parse` has a new field. The extra copy takes disk that admission has not reserved. After one long row, all
 of the job's later uploads go to the large nodes.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -10,3 +10,5 @@ counts once. A refused job [keeps nothing](refused-jobs-keep-their-parents.md).
 **Test.** `a_quota_counts_each_parent_once`, in `crates/leader/src/queue/tests.rs`.
 
 **Cost.** None.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -13,3 +13,5 @@ checkpoint is no longer checked at all, because it is in rotamax's own work fold
 
 **Cost.** A model whose checksums and manifest are both damaged must be removed by hand. If only the checksums are, a
 `words.json` or an epoch's normalizers count as the model's, because the manifest does not say whether it has those.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

@@ -14,3 +14,5 @@ paths also keep their order.
 `held_out_files_that_are_cut_are_scored_as_evaluate_scores_them`.
 
 **Cost.** One more line in each piece. `Piece` changed in the protocol and the records.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -22,3 +22,5 @@ and `a_warm_start_measures_rows_whose_scores_are_far_under_its_parents`, in `cra
 **The cost.** A model whose scores have strayed gets other intercepts, with the same probabilities.
 
 [Recipe 5](../recipe-5.md) has the measurements.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

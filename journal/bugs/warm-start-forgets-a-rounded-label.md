@@ -12,3 +12,5 @@ and the others start as new ones, since the parent never told them apart.
 `a_warm_start_matches_the_categories_that_its_parent_has_rounded` in `crates/data/tests/readers/data_sets.rs`.
 
 **The cost.** None. A child that e5a49b2c trained is audited with the old matching.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

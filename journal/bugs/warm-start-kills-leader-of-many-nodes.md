@@ -12,3 +12,5 @@ many parts. In the same case the leader's peak now rises from 32 to 41 MiB.
 **Test.** The two tests in `crates/leader/src/ingest/inherit.rs`.
 
 **Cost.** The messages `Scheduled`, `MakeSchedule` and `Inherit` have changed.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -25,3 +25,5 @@ names could not go into the data set, because `--data-of` shares that between jo
 **The cost.** A child of another width refuses some frames that it would have read correctly, such as its own with a new
 column in front, because it cannot tell those from frames that it would misread. Names are part of a fingerprint, so such a child has another than it had. A cluster keeps one more object
 for it, the header. Its disk is counted once it is made, and is not reserved at admission.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

@@ -14,3 +14,5 @@ many blocks are read at once as fit. The two peaks are now 14.8 and 76.3 MiB, an
 **Test.** `a_parent_with_many_words_is_opened_within_the_memory_or_refused`. Its first case took 54.8 MiB of 32 before.
 
 **Cost.** The parent's catalogue is read twice.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.

@@ -13,3 +13,5 @@ have failed it.
 **Test.** `a_warm_start_says_so_when_its_parent_cannot_be_rebuilt_and_goes_on_when_it_can`.
 
 **Cost.** None.
+
+**Found by:** the simulator.

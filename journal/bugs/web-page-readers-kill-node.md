@@ -10,3 +10,5 @@ takes a permit. The same holds for `/metrics`.
 **Test.** `slow_readers_share_a_few_copies_which_count_against_the_memory`.
 
 **Cost.** Beside slow readers a page can be 10 s old. A node without free memory refuses a page of over 2 MiB.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

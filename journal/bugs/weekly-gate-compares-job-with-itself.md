@@ -11,3 +11,5 @@ into place.
 **Test.** `test_the_gate_needs_no_earlier_job`, in `python/tests/test_weekly.py`.
 
 **Cost.** A model that is rejected has been compacted too, and its file stays until someone deletes it.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

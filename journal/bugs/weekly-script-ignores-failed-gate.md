@@ -12,3 +12,5 @@ service.
 **Test.** `test_a_failed_step_stops_the_function_however_it_is_called`, in `python/tests/test_weekly.py`.
 
 **Cost.** None.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.

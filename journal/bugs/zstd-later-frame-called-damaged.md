@@ -12,3 +12,5 @@ says so.
 **The test.** `the_window_of_every_zstd_frame_is_asked_for`, in `crates/data/tests/memory.rs`.
 
 **The cost.** None.
+
+**Found by:** the review of commit 6c4962e that made the list of known bugs.
