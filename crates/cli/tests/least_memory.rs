@@ -62,3 +62,23 @@ fn a_parent_with_many_words_is_opened_within_the_memory_or_refused() {
     assert_eq!(status(40, "few.csv --warm-start parent --no-save"), 3);
     assert_eq!(status(160, "few.csv --warm-start parent --no-save"), 0);
 }
+
+#[test]
+fn a_model_with_long_names_is_audited_within_the_memory_or_refused() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let mut rows = BufWriter::new(File::create(folder.path().join("rows.csv")).unwrap());
+    writeln!(rows, "label,address").unwrap();
+    for row in 0..100_000 {
+        writeln!(rows, "{},{}", row % 4, format!("at{row:08}").repeat(40)).unwrap();
+    }
+    drop(rows);
+    let status = |mebibytes, words: &str| {
+        status_within(mebibytes, &format!("{words} --threads 4"), folder.path())
+    };
+    let train = "train rows.csv --category-column address --min-count 1 --epochs 1 --out model";
+    assert_eq!(status(1024, train), 0);
+    for mebibytes in [48, 64, 112] {
+        assert_eq!(status(mebibytes, "audit model rows.csv"), 3);
+    }
+    assert_eq!(status(256, "audit model rows.csv"), 0);
+}

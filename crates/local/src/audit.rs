@@ -103,33 +103,68 @@ fn undecided(failure: &Error) -> Error {
     ))
 }
 
+/// What is kept of the model while the rows are read.
+struct ClosedModel {
+    fingerprint: Digest,
+    parent: Option<Digest>,
+    /// The options to read the rows with.
+    read: ReadOptions,
+    checked_blocks: Vec<u32>,
+}
+
+impl ClosedModel {
+    /// Makes the checks that need no data.
+    fn check(folder: Folder, options: &AuditOptions) -> Result<Self> {
+        // This also refuses a model of an older recipe, and names the version that can audit it.
+        let schedule = folder.schedule()?;
+        if !folder.has_normalizers() {
+            let problem = "it was saved without its normalizers, which an audit needs; export the \
+                           job again without --no-normalizers";
+            return Err(Error::bad_input(problem).at(folder.path().display()));
+        }
+        let checked_blocks = options.sample.choose(schedule.layout().class_blocks())?;
+        folder.verify()?;
+        folder.verify_copies_of_catalogue()?;
+        let (format, is_early) = (options.format, schedule.is_early());
+        let provenance = &folder.manifest().provenance;
+        Ok(Self {
+            fingerprint: provenance.fingerprint,
+            parent: provenance.config.parent,
+            read: ReadOptions { format, is_early, ..folder.catalogue().options().clone() },
+            checked_blocks,
+        })
+    }
+}
+
 fn check(
     model: &Path,
     source: Source,
     options: &AuditOptions,
     progress: Progress,
 ) -> Result<AuditReport> {
-    let folder = Folder::open(model)?;
-    let (manifest, provenance) = (folder.manifest(), &folder.manifest().provenance);
-    // This also refuses a model of an older recipe, and names the version that can audit it.
-    let stored_schedule = folder.schedule()?;
-    if !folder.has_normalizers() {
-        let problem = "it was saved without its normalizers, which an audit needs; export the job \
-                       again without --no-normalizers";
-        return Err(Error::bad_input(problem).at(model.display()));
-    }
-    let checked_blocks = options.sample.choose(stored_schedule.layout().class_blocks())?;
     let (budget, scratch) = (Budget::new(options.machine.memory_bytes)?, std::env::temp_dir());
-    let parent =
-        ClosedParent::check(options.warm_start.as_deref(), provenance.config.parent, &budget)?;
-    let parent = parent.filter(|_| provenance.config.parent.is_some());
-    folder.verify()?;
-    folder.verify_copies_of_catalogue()?;
-
-    let (format, is_early) = (options.format, stored_schedule.is_early());
-    let read = ReadOptions { format, is_early, ..folder.catalogue().options().clone() };
+    let opening_bytes = Folder::opening_bytes(model)?;
+    let open = |data| {
+        budget.spare_beside(data, opening_bytes).map_err(|it| it.at("to open the model"))?;
+        Folder::open(model)
+    };
+    // Ingest may take all the memory, so the model is closed meanwhile.
+    let ClosedModel { fingerprint, parent: named_parent, read, checked_blocks } =
+        ClosedModel::check(open(None)?, options)?;
+    let parent = ClosedParent::check(options.warm_start.as_deref(), named_parent, &budget)?;
+    let parent = parent.filter(|_| named_parent.is_some());
     let (data, _) =
         source.ingest((&read, None), Default::default(), &budget, &scratch, progress)?;
+
+    let folder = open(Some(&data))?;
+    let (manifest, provenance) = (folder.manifest(), &folder.manifest().provenance);
+    if provenance.fingerprint != fingerprint {
+        let problem = "it was replaced by another model during the audit; run the audit again";
+        return Err(Error::bad_input(problem).at(model.display()));
+    }
+    let (stored_schedule, is_early) = (folder.schedule()?, read.is_early);
+    let budget =
+        budget.holding((folder.catalogue().memory_bytes() + stored_schedule.memory_bytes()) as u64);
     check_data(&folder, &data)?;
     let parent =
         parent.map(|it| Parent::new(it.open(&budget, &data)?, &data, &budget)).transpose()?;
@@ -139,9 +174,8 @@ fn check(
     check_saved_blocks(&folder)?;
 
     let layout = schedule.layout();
-    let held_bytes = (folder.catalogue().memory_bytes() + stored_schedule.memory_bytes()) as u64;
     let parent_memory = parent.as_ref().map(Parent::memory).unwrap_or_default();
-    let plan = budget.plan(&data, &schedule, parent_memory, held_bytes)?;
+    let plan = budget.plan(&data, &schedule, parent_memory, 0)?;
     let kernel = options.machine.kernel.unwrap_or_else(Kernel::fastest);
     let mut engine = Engine::new(&schedule, &data, (plan, kernel), &scratch)?;
     engine.start(&checked_blocks, &|index| initial_block(&schedule, parent.as_ref(), index))?;

@@ -22,6 +22,8 @@ const ROW_STATE_BYTES: u64 = (size_of::<Normalizer>() + size_of::<PartialSum>())
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Budget {
     bytes: u64,
+    /// What the caller keeps in memory beside everything that the budget is asked about.
+    held_bytes: u64,
 }
 
 /// What a warm start's parent takes.
@@ -53,12 +55,18 @@ impl Budget {
     /// Makes a budget of `memory_bytes`, or of most of the free memory, and sets the allocator's
     /// limits to suit it.
     pub fn new(memory_bytes: Option<u64>) -> Result<Self> {
-        let budget = Self { bytes: memory_bytes.unwrap_or_else(|| default_memory().0) };
+        let budget =
+            Self { bytes: memory_bytes.unwrap_or_else(|| default_memory().0), held_bytes: 0 };
         match memory_bytes {
             Some(bytes) => rotamax_base::limit_allocator_slack(bytes / BYTES_PER_BYTE_OF_SLACK),
             None => rotamax_base::keep_freed_mappings(budget.bytes / BYTES_PER_BYTE_OF_SLACK),
         }
         budget.spare(PROCESS_BYTES + MIN_INGEST_BYTES).map(|_| budget)
+    }
+
+    /// Returns the budget for the time in which the caller keeps `bytes` more in memory.
+    pub fn holding(self, bytes: u64) -> Self {
+        Self { held_bytes: self.held_bytes + bytes, ..self }
     }
 
     /// Refuses a job whose declared bounds leave no room for the catalogue and one class block.
@@ -76,13 +84,13 @@ impl Budget {
 
     /// Returns ingest's share of the memory, and has it put the rest of the data in `folder`.
     pub fn spill(&self, folder: &Path) -> Spill {
-        let memory_bytes = self.bytes - PROCESS_BYTES;
+        let memory_bytes = self.bytes.saturating_sub(self.held_bytes + PROCESS_BYTES);
         Spill { folder: folder.to_owned(), memory_bytes, resident_bytes: memory_bytes / 4 }
     }
 
     /// Returns the memory that is free once ingest has ended.
     pub fn room_beside(&self, data: &Dataset) -> u64 {
-        self.bytes.saturating_sub(Self::base_bytes(data))
+        self.bytes.saturating_sub(self.held_bytes + Self::base_bytes(data))
     }
 
     /// Returns what is left after `bytes`, and after the `data` if that has been read. Fails if they
@@ -161,6 +169,7 @@ impl Budget {
 
     /// Returns what is left of the budget after `needed_bytes`, or fails if they do not fit.
     fn spare(&self, needed_bytes: u64) -> Result<u64> {
+        let needed_bytes = self.held_bytes + needed_bytes;
         self.bytes.checked_sub(needed_bytes).ok_or_else(|| {
             Error::no_capacity(format!(
                 "the job needs at least {} of memory, and has {}; give it more with --memory",
