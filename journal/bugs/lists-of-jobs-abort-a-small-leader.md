@@ -9,7 +9,7 @@ and did not read it. One leader after another ran out of memory.
 yet, it makes only two such replies at a time, and one more for other nodes. The web page waits its turn too. A leader
 with under 250 MiB also lists fewer of the jobs' epochs, one for each 16 KiB.
 
-**Tests.** `only_two_replies_are_made_at_once_of_a_kind_that_may_be_large` in `crates/worker/src/intake.rs`, and
+**Tests.** That of [the first burst](first-large-replies-are-not-limited.md), and
 `a_small_leader_lists_fewer_of_the_jobs_epochs` in `crates/leader/tests/leader.rs`.
 
 **Cost.** Large replies wait for each other. A job's own status still has all its epochs.

@@ -54,10 +54,12 @@ const LARGE_REPLY_SHARE: u64 = 512;
 #[derive(Default)]
 pub(crate) struct Turn {
     pub place: Option<Share>,
-    /// A reply that may be large has this place too.
+    /// A long reply has this place too, until it is known not to be large.
     pub large_place: Option<Share>,
     /// The name of the request, if its reply may be long.
     long_kind: Option<&'static str>,
+    /// If the reply is expected to be small, the user, and whether the request was passed on.
+    unproven: Option<(String, bool)>,
 }
 
 /// The memory of one request, which must be kept until the request has been answered.
@@ -93,6 +95,8 @@ struct ReplyPlaces {
     long: Shares,
     /// For those of them that are of a kind which has been large, or of which none has been seen yet.
     large: Shares,
+    /// For the others, while they are being made, because any of them may be the first large one.
+    unproven: Shares,
     short: Shares,
     /// For replies that the leader holds back until a job has got further.
     held: Shares,
@@ -103,6 +107,7 @@ impl Intake {
         let (runtime, memory_bytes) = (&shared.runtime, shared.spec.memory_bytes);
         let places = |large_replies| ReplyPlaces {
             large: Shares::new(runtime, 1, large_replies),
+            unproven: Shares::new(runtime, (memory_bytes / (256 << 20)).max(1), large_replies),
             long: Shares::new(runtime, (memory_bytes / (128 << 20)).clamp(2, SHORT_REPLIES), 3),
             short: Shares::new(runtime, SHORT_REPLIES, 3),
             held: Shares::new(runtime, SHORT_REPLIES, 2),
@@ -198,7 +203,8 @@ impl Intake {
     /// Waits until the reply to this user's request may be made. Keep the place until the reply has
     /// been sent, because a caller who does not read it would otherwise pile up copies.
     pub async fn await_turn(&self, user: &str, ask: &mut Ask) -> Turn {
-        let all = if ask.passed_on_for.is_some() { &self.passed_on } else { &self.direct };
+        let is_passed_on = ask.passed_on_for.is_some();
+        let all = self.places(is_passed_on);
         let kind = ask.client_request.name();
         let places = match &mut ask.client_request {
             // These are limited by the memory that they take themselves.
@@ -217,16 +223,31 @@ impl Intake {
             | ClientRequest::GetModel(_)
             | ClientRequest::GetNormalizers(_) => {
                 let place = Some(all.long.take(user, 1).await);
-                let longest = self.longest_replies.lock().unwrap().get(kind).copied();
-                let large_place = match longest.is_none_or(|it| it > self.large_reply_bytes) {
-                    true => Some(all.large.take(user, 1).await),
-                    false => None,
-                };
-                return Turn { place, large_place, long_kind: Some(kind) };
+                let long_kind = Some(kind);
+                if self.has_been_small(kind) {
+                    let large_place = Some(all.unproven.take(user, 1).await);
+                    // A reply that was made meanwhile may have been large.
+                    if self.has_been_small(kind) {
+                        let unproven = Some((user.to_owned(), is_passed_on));
+                        return Turn { place, large_place, long_kind, unproven };
+                    }
+                }
+                let large_place = Some(all.large.take(user, 1).await);
+                return Turn { place, large_place, long_kind, unproven: None };
             }
             _ => &all.short,
         };
         Turn { place: Some(places.take(user, 1).await), ..Turn::default() }
+    }
+
+    fn places(&self, is_passed_on: bool) -> &ReplyPlaces {
+        if is_passed_on { &self.passed_on } else { &self.direct }
+    }
+
+    /// Whether there have been replies of this kind, and none of them was large.
+    fn has_been_small(&self, kind: &str) -> bool {
+        let longest = self.longest_replies.lock().unwrap().get(kind).copied();
+        longest.is_some_and(|bytes| bytes <= self.large_reply_bytes)
     }
 
     /// Learns from the response that has been made in this turn how large the next may be.
@@ -240,7 +261,13 @@ impl Intake {
             let longest = all.entry(kind).or_default();
             *longest = bytes.max(*longest);
         }
-        turn.large_place.take_if(|_| bytes <= self.large_reply_bytes);
+        if bytes <= self.large_reply_bytes {
+            turn.large_place = None;
+        } else if let Some((user, is_passed_on)) = &turn.unproven
+            && let Some(place) = self.places(*is_passed_on).large.try_take_one(user)
+        {
+            turn.large_place = Some(place);
+        }
     }
 }
 
@@ -302,30 +329,44 @@ mod tests {
     use super::*;
     use crate::testing::World;
 
+    async fn turn_of(intake: &Intake, user: &str) -> Turn {
+        let mut ask = Ask { client_request: ListEvents { after: 0 }.into(), passed_on_for: None };
+        intake.await_turn(user, &mut ask).await
+    }
+
+    fn respond(intake: &Intake, mut turn: Turn, bytes: u64) -> Turn {
+        let (action, detail) = (AuditAction::Keep, "x".repeat(bytes as usize));
+        let event = AuditEvent { number: 1, time: 0, user: None, action, job: None, detail };
+        intake.note_response(&mut turn, &Ok(ListEvents::wrap(vec![event])));
+        turn
+    }
+
+    /// Six requests come at once, and nobody reads the replies. Returns how many were made.
+    fn unread_replies(intake: &Intake, bytes: u64) -> usize {
+        let users = ["a", "a", "b", "b", "c", "c"];
+        let (mut waiting, mut unread) =
+            (Vec::from(users.map(|user| Box::pin(turn_of(intake, user)))), Vec::new());
+        loop {
+            let mut begun = Vec::new();
+            waiting.retain_mut(|turn| turn.now_or_never().map(|turn| begun.push(turn)).is_none());
+            if begun.is_empty() {
+                return unread.len();
+            }
+            unread.extend(begun.into_iter().map(|turn| respond(intake, turn, bytes)));
+        }
+    }
+
     #[test]
-    fn only_two_replies_are_made_at_once_of_a_kind_that_may_be_large() {
+    fn only_two_large_replies_are_held_at_once_even_after_small_ones_of_their_kind() {
         World::run(async |world| {
-            let intake = Intake::new(&world.node("a").shared);
-            let begin = |user| {
-                let client_request = ListEvents { after: 0 }.into();
-                let mut ask = Ask { client_request, passed_on_for: None };
-                intake.await_turn(user, &mut ask).now_or_never()
-            };
-            let at_once = || {
-                Vec::from_iter(["a", "a", "b", "b", "c", "c"].into_iter().filter_map(begin)).len()
-            };
-            let respond = |bytes: u64| {
-                let (action, detail) = (AuditAction::Keep, "x".repeat(bytes as usize));
-                let event =
-                    AuditEvent { number: 1, time: 0, user: None, action, job: None, detail };
-                intake.note_response(&mut begin("a").unwrap(), &Ok(ListEvents::wrap(vec![event])));
-            };
-            assert_eq!(at_once(), 2);
-            respond(10);
-            assert_eq!(at_once(), 6);
-            respond(intake.large_reply_bytes);
-            respond(10);
-            assert_eq!(at_once(), 2);
+            let new = || Intake::new(&world.node("a").shared);
+            let large_bytes = new().large_reply_bytes;
+            assert_eq!(unread_replies(&new(), large_bytes), 2);
+            let intake = new();
+            for _ in 0..2 {
+                assert_eq!(unread_replies(&intake, 10), 6);
+                assert_eq!(unread_replies(&intake, large_bytes), 2);
+            }
         });
     }
 }
