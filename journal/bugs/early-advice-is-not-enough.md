@@ -25,7 +25,24 @@ on both memory and disk.
 **Cost.** The files are read once more before such a refusal. The advice can be many times too much, above all for text
 that could not be parsed, so the refusal also names the memory that can count the rows. A failed task's report has changed.
 
-**Left.** A node that cannot hold a compressed file's window, a Parquet page or row, or a quoted value of several lines,
-cannot see the rows behind it. A compressed size gives no useful bound. That refusal still says "at least", and the known
-issue keeps its name. The refusals that come within seconds, by declared bounds, a sample or the rows read so far, still
-give lower bounds and say so.
+**Later.** Four more cases were found by following the advice for files that small nodes could not look through, the last
+of them by a tester of this fix.
+
+- Two Parquet rows of 1.2 million indices were refused four times, because a refusal named only the page at which the reader
+  had stopped. Such lists are now measured from their pages' levels, and a page of over 4 MiB from its header alone
+  (`data/src/read/parquet/outline.rs`). That bound is loose if many such pages follow each other.
+- Usual rows behind a zstd window of 64 MiB were refused twice, because the advice left no room for a chunk. A step that
+  could not look through its rows is now advised twice its need.
+- A quoted value with several lines that were each too long was measured as several rows. The reader now follows the quotes
+  while it passes over such lines.
+- Long lines in an upload were refused twice. A refused size went on counting against the step, so the window of the upload's
+  next frame was refused too, and the measuring ended there. A refused size is now only remembered for the advice.
+
+Their tests are `the_advice_for_uploaded_lines_that_no_node_can_hold_is_enough`,
+`the_advice_for_parquet_rows_that_no_node_can_hold_is_enough`,
+`the_advice_for_a_large_window_leaves_room_for_usual_rows` and `a_quoted_value_that_cannot_be_held_is_forecast_as_one_row`.
+
+**Left.** A node that cannot hold a compressed file's window, or a Parquet page of labels or of a table's columns, cannot see
+the rows behind it. The stored size gives no useful bound, since it would have to be taken for one row. That refusal still
+says "at least", and the known issue keeps its name. The refusals that come within seconds, by declared bounds, a sample or
+the rows read so far, still give lower bounds and say so.

@@ -270,3 +270,21 @@ fn a_quote_that_is_never_closed_is_not_taken_for_a_lack_of_memory() {
         assert_eq!(case.parse(&Limit::of(2 * MIB)).unwrap_err().kind, kind);
     }
 }
+
+#[test]
+fn a_quoted_value_that_cannot_be_held_is_forecast_as_one_row() {
+    let (long, short) = ("word ".repeat(300_000), "some more words\n".repeat(100_000));
+    let values = [
+        format!("{long}\n{long}\n{short}"),
+        format!("first\n{long}\n{short}{long}"),
+        format!("{short}\",\"{short}"),
+    ];
+    for (value, end) in values.iter().zip([",", ",", ""]) {
+        let case = Case::new("a.csv", format!("label,text,notes\na,\"{value}\"{end}\nb,c,d\n"));
+        let case = Case { options: ReadOptions::default(), ..case };
+        let open = || case.open(&Limit::of(2 * MIB));
+        let size = open().unwrap().forecast(&case.options, open).unwrap().size.unwrap();
+        assert_eq!(size.rows, 2);
+        assert!(size.row_bytes > size.chunk_bytes * 9 / 10);
+    }
+}

@@ -10,7 +10,7 @@ use crate::{
     ingest::{
         chunk::{Chunk, ChunkBuilder},
         size::{PieceSize, Survey},
-        summary_builder::{SummaryBuilder, SummaryStack},
+        summary_builder::{SummaryBuilder, SummaryGrowth, SummaryStack},
     },
     read::{
         Origin, PieceReader, Purpose,
@@ -215,19 +215,50 @@ impl<'a> Parser<'a> {
 
     /// Estimates what the whole piece needs, after this parser has been refused memory. It drops
     /// the parser, and reads the rows of a new one from `reopen` without cutting their texts, up to
-    /// the first fatal error. A line that is refused memory even so is judged by its length.
+    /// the first fatal error. A line that is refused memory even so is judged by its length, and
+    /// Parquet's lists by their pages.
     pub fn forecast(
         self,
         options: &ReadOptions,
-        reopen: impl FnOnce() -> Result<Self>,
+        reopen: impl Fn() -> Result<Self>,
     ) -> Result<Forecast> {
         let growth = self.summary.growth();
         drop(self);
-        let mut parser = reopen()?;
+        let by_rows = reopen()?.forecast_by_rows(options, &growth);
+        if by_rows.size.is_some() {
+            return Ok(by_rows);
+        }
+        let by_outline = reopen().and_then(|parser| parser.forecast_by_outline(options, &growth));
+        Ok(by_outline.ok().flatten().unwrap_or(by_rows))
+    }
+
+    /// Returns `None` unless every piece [can be measured](PieceReader::outline) without its rows.
+    fn forecast_by_outline(
+        mut self,
+        options: &ReadOptions,
+        growth: &SummaryGrowth,
+    ) -> Result<Option<Forecast>> {
+        let (mut survey, mut row_bytes) = (Survey::new(options), 0);
+        loop {
+            let Some(outline) = self.reader.outline(&mut |label| survey.add_label(label))? else {
+                return Ok(None);
+            };
+            survey.add_outline(outline);
+            let bytes = DISTINCT_TERM_BYTES * outline.row_nonzeros + outline.decoder_bytes;
+            row_bytes = bytes.max(row_bytes);
+            if !self.next_piece()? {
+                let summary_bytes = growth.bytes_after(survey.rows());
+                let size = Some(survey.finish(summary_bytes));
+                return Ok(Some(Forecast { row_bytes, summary_bytes, size }));
+            }
+        }
+    }
+
+    fn forecast_by_rows(mut self, options: &ReadOptions, growth: &SummaryGrowth) -> Forecast {
         let mut survey = Survey::new(options);
         let (mut longest_text, mut most_keys, mut longest_unread) = (0, 0, 0);
         let is_whole = loop {
-            let Self { reader, row, .. } = &mut parser;
+            let Self { reader, row, .. } = &mut self;
             survey.add_names(reader.take_index_names().map_or(0, |it| it.memory_bytes() as u64));
             row.deferred_texts = Some(Vec::new());
             let before = reader.line_progress();
@@ -238,7 +269,7 @@ impl<'a> Parser<'a> {
                     most_keys = most_keys.max(row.keys.len() as u64);
                     survey.add(row);
                 }
-                Ok(false) => match parser.next_piece() {
+                Ok(false) => match self.next_piece() {
                     Ok(true) => {}
                     other => break other.is_ok(),
                 },
@@ -260,13 +291,13 @@ impl<'a> Parser<'a> {
         };
         let terms = Featuriser::most_terms(options, longest_text);
         let summary_bytes = growth.bytes_after(survey.rows());
-        Ok(Forecast {
+        Forecast {
             row_bytes: FOUND_TERM_BYTES * terms
                 + DISTINCT_TERM_BYTES * (terms + most_keys)
                 + LINE_COPIES * longest_unread,
             summary_bytes,
             size: is_whole.then(|| survey.finish(summary_bytes)),
-        })
+        }
     }
 
     /// Reads on to the next row that is to be trained on. Returns false at the end of the piece.

@@ -6,6 +6,7 @@ use super::sketch::SummarySketch;
 use crate::{
     RawRow, ReadOptions, Summary,
     features::{Featuriser, MOST_DOUBLED_BINS},
+    read::Outline,
 };
 
 /// A name of up to this length is allowed for in every feature, and so is not counted.
@@ -86,6 +87,8 @@ pub(super) struct Survey<'a> {
 impl<'a> Survey<'a> {
     /// A byte of text is in about this many terms that are made of words.
     const WORD_TERMS_OF_A_BYTE: u64 = 3;
+    /// A damaged file may state any number, which must not overflow the sums.
+    const MOST_STATED_NONZEROS: u64 = 1 << 36;
 
     pub fn new(options: &'a ReadOptions) -> Self {
         let terms_per_kib = Featuriser::most_terms(options, 1 << 10);
@@ -120,9 +123,31 @@ impl<'a> Survey<'a> {
         let highest_index = row.keys.last().copied().unwrap_or(0);
         self.allow_terms(row.is_text(), highest_index);
         self.size.add_row(nonzeros, name_bytes);
-        self.size.sketch.note_label(&row.label);
-        self.label_bytes += row.label.len() as u64;
-        self.longest_label_bytes = self.longest_label_bytes.max(row.label.len() as u64);
+        self.note_label(&row.label);
+    }
+
+    fn note_label(&mut self, label: &str) {
+        self.size.sketch.note_label(label);
+        self.label_bytes += label.len() as u64;
+        self.longest_label_bytes = self.longest_label_bytes.max(label.len() as u64);
+    }
+
+    /// Adds a row whose non-zeros are in an [outline](Self::add_outline).
+    pub fn add_label(&mut self, label: &str) {
+        self.size.add_row(0, 0);
+        self.note_label(label);
+    }
+
+    /// Adds the non-zeros of rows whose labels have been added.
+    pub fn add_outline(&mut self, Outline { nonzeros, row_nonzeros, .. }: Outline) {
+        self.allow_terms(false, u64::MAX);
+        let (size, nonzeros) = (&mut self.size, nonzeros.min(Self::MOST_STATED_NONZEROS));
+        size.nonzeros += nonzeros;
+        size.listed_terms += nonzeros;
+        size.squared_lengths =
+            size.squared_lengths.saturating_add(nonzeros.saturating_mul(row_nonzeros));
+        size.chunk_bytes += CHUNK_NONZERO_BYTES * nonzeros;
+        size.row_bytes = size.row_bytes.max(CHUNK_ROW_BYTES + CHUNK_NONZERO_BYTES * row_nonzeros);
     }
 
     /// Adds a row of which only the length of its line is known. Returns its most non-zeros.

@@ -115,6 +115,17 @@ impl<'a> Lines<'a> {
     /// The next line, without its ending.
     #[inline]
     pub fn next(&mut self, longest: usize) -> Result<Option<&[u8]>, ReadError> {
+        self.next_or_pass_over(longest, &mut |_| {})
+    }
+
+    /// Like [`next`](Self::next). If the line is passed over for lack of memory, `visit` is given its
+    /// bytes, a part at a time.
+    #[inline]
+    pub fn next_or_pass_over(
+        &mut self,
+        longest: usize,
+        visit: &mut dyn FnMut(&[u8]),
+    ) -> Result<Option<&[u8]>, ReadError> {
         self.number = self.used + 1;
         let (mut searched, mut has_zero) = (0, false);
         let length = loop {
@@ -133,7 +144,7 @@ impl<'a> Lines<'a> {
             }
             match (found, self.finished) {
                 _ if is_zero => {}
-                (None, false) => self.fill(longest)?,
+                (None, false) => self.fill(longest, visit)?,
                 (None, true) if searched == 0 => return Ok(None),
                 _ => break searched,
             }
@@ -162,7 +173,7 @@ impl<'a> Lines<'a> {
             && self.end < FULL_BUFFER_BYTES
             && !self.buffer[..self.end].contains(&b'\n')
         {
-            self.fill(FULL_BUFFER_BYTES)?;
+            self.fill(FULL_BUFFER_BYTES, &mut |_| {})?;
         }
         let line = self.buffer[..self.end].split(|&byte| byte == b'\n').next().unwrap_or_default();
         Ok(line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line))
@@ -176,7 +187,7 @@ impl<'a> Lines<'a> {
 
     /// Reads more of the stream. It first drops the bytes that are no longer needed, and grows the
     /// buffer if that leaves no room.
-    fn fill(&mut self, longest: usize) -> Result<()> {
+    fn fill(&mut self, longest: usize, visit: &mut dyn FnMut(&[u8])) -> Result<()> {
         let was_full = self.end == self.buffer.len();
         let unwanted = self.mark.map_or(self.start, |(start, _)| start);
         if unwanted > 0 {
@@ -187,7 +198,7 @@ impl<'a> Lines<'a> {
         if was_full && self.buffer.len() < FULL_BUFFER_BYTES {
             self.buffer.resize(self.buffer.len() * 2, 0);
         } else if self.end == self.buffer.len() {
-            self.grow(longest)?;
+            self.grow(longest, visit)?;
         }
         self.read_more()
     }
@@ -206,7 +217,7 @@ impl<'a> Lines<'a> {
 
     /// Enlarges a buffer that is full of one line, or of the lines since the mark.
     #[cold]
-    fn grow(&mut self, longest: usize) -> Result<()> {
+    fn grow(&mut self, longest: usize, visit: &mut dyn FnMut(&[u8])) -> Result<()> {
         // A decoder may copy the line once.
         let limit = self.memory_limit.clone();
         let ask_for = |bytes| ask(limit.as_ref(), Holding::Line, 2 * bytes);
@@ -217,7 +228,7 @@ impl<'a> Lines<'a> {
                 return Err(shortage);
             }
             // The refusal should say what the whole line needs, so the rest of it is measured.
-            let whole_bytes = self.pass_over_line(longest)?;
+            let whole_bytes = self.pass_over_line(longest, visit)?;
             if whole_bytes > longest {
                 return Err(too_long(longest));
             }
@@ -230,11 +241,13 @@ impl<'a> Lines<'a> {
 
     /// Drops the line that fills the buffer, and returns its length. It gives up a little past `most`
     /// bytes.
-    fn pass_over_line(&mut self, most: usize) -> Result<usize> {
+    fn pass_over_line(&mut self, most: usize, visit: &mut dyn FnMut(&[u8])) -> Result<usize> {
         let mut bytes = 0;
         loop {
             let found = memchr::memchr(b'\n', &self.buffer[self.start..self.end]);
-            bytes += found.unwrap_or(self.end - self.start);
+            let part = &self.buffer[self.start..found.map_or(self.end, |at| self.start + at)];
+            visit(part);
+            bytes += part.len();
             if found.is_some() || self.finished || bytes > most {
                 self.start = found.map_or(self.end, |at| self.start + at + 1);
                 self.used += 1;

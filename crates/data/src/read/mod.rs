@@ -104,6 +104,22 @@ trait Decoder: Send {
     fn line_progress(&self) -> Option<LineProgress> {
         None
     }
+
+    /// Measures a piece of numbered features without holding any of its rows, if its format allows
+    /// that. `note_label` is given each row's label. Call it in place of reading the rows.
+    fn outline(&self, _note_label: &mut dyn FnMut(&str)) -> Result<Option<Outline>> {
+        Ok(None)
+    }
+}
+
+/// The most that a piece's rows can have. See [`Decoder::outline`].
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Outline {
+    pub nonzeros: u64,
+    /// The non-zeros of one row.
+    pub row_nonzeros: u64,
+    /// The memory that the decoder takes to read the rows.
+    pub decoder_bytes: u64,
 }
 
 /// See [`Decoder::line_progress`].
@@ -313,6 +329,11 @@ impl<'a> PieceReader<'a> {
     /// See [`Decoder::line_progress`].
     pub fn line_progress(&self) -> Option<LineProgress> {
         self.decoder.line_progress()
+    }
+
+    /// See [`Decoder::outline`].
+    pub fn outline(&self, note_label: &mut dyn FnMut(&str)) -> Result<Option<Outline>> {
+        self.decoder.outline(note_label)
     }
 
     /// See [`Decoder::is_table`].

@@ -22,15 +22,17 @@ const AT_MOST: &str = "these figures are the most that it could need";
 pub(super) fn verdict(jobs: &Jobs, cluster: &Cluster, job: &Job, size: &LargestSize) -> Verdict {
     let refuse = |message| Verdict::Never(Error::no_capacity(message));
     let counting = size.too_large.as_ref().map(|step| {
-        // Chunks are larger on a larger node.
-        let bytes = step.bytes + step.bytes / 8 + cluster.members.overhead().leader_bytes;
+        // Chunks are larger on a larger node. A step that could not look through its rows has not
+        // counted any chunk, and those take up to half of a node.
+        let chunk_bytes = if size.is_whole { step.bytes / 8 } else { step.bytes };
+        let bytes = step.bytes + chunk_bytes + cluster.members.overhead().leader_bytes;
         (&step.why, memory_for_task(bytes))
     });
     if !size.is_whole || limits::check_shape(cluster, job, size.shape).is_err() {
         return refuse(match counting {
             Some((why, memory)) => format!(
-                "{CANNOT_FIT}: {NO_MEMORY}: {why}. It needs at least --memory {memory}. The nodes \
-                 cannot tell how much training it needs, but `rotamax plan` can"
+                "{CANNOT_FIT}: {NO_MEMORY}: {why}. Give the nodes at least --memory {memory} each. \
+                 They cannot tell how much training it needs, but `rotamax plan` can"
             ),
             None => format!("{CANNOT_FIT}. {NO_DISK}. `rotamax plan` says how much disk it needs"),
         });

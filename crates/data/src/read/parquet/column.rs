@@ -11,7 +11,7 @@ use parquet::{
         Int64Type, Int96Type,
     },
     errors::Result as ParquetResult,
-    file::metadata::RowGroupMetaData,
+    file::metadata::{ColumnChunkMetaData, RowGroupMetaData},
     schema::types::{ColumnDescPtr, ColumnDescriptor},
 };
 use rotamax_base::{Error, Result};
@@ -27,6 +27,14 @@ use crate::{
 const BATCH_ROWS: i64 = 256;
 const BATCH_VALUES: i64 = 16 << 10;
 const BATCH_STORED_BYTES: i64 = 256 << 10;
+
+/// How many rows are decoded at a time from this column of a row group that has `rows`.
+pub fn batch_rows(chunk: &ColumnChunkMetaData, rows: i64) -> usize {
+    let rows_in = |most: i64, all: i64| most.saturating_mul(rows) / all.max(1);
+    rows_in(BATCH_VALUES, chunk.num_values())
+        .min(rows_in(BATCH_STORED_BYTES, chunk.uncompressed_size()))
+        .clamp(1, BATCH_ROWS) as usize
+}
 
 /// What a column's values are, whatever their width.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -192,10 +200,7 @@ impl Column {
     ) -> Result<Self> {
         let (rows, chunk) = (group.num_rows(), group.column(index));
         let about = chunk.column_descr_ptr();
-        let rows_in = |most: i64, all: i64| most.saturating_mul(rows) / all.max(1);
-        let batch_rows = rows_in(BATCH_VALUES, chunk.num_values())
-            .min(rows_in(BATCH_STORED_BYTES, chunk.uncompressed_size()))
-            .clamp(1, BATCH_ROWS) as usize;
+        let batch_rows = batch_rows(chunk, rows);
         let pages = Unpacker::open(source, chunk, rows).map_err(failure)?;
         let pages = CheckedPages::new(pages, source.tracker.clone(), about.clone(), batch_rows);
         let batch = match get_column_reader(about.clone(), Box::new(pages)) {

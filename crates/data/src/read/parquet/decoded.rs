@@ -77,8 +77,25 @@ impl Batches {
         {
             string_bytes += read_lengths(&mut values, levels, drop)?;
         }
-        // The buffers double as they grow.
-        Some(string_bytes + 2 * self.most_levels * (LEVELS_BYTES + value_bytes(&self.column)))
+        Some(string_bytes + self.buffer_bytes())
+    }
+
+    /// Takes in a page of which only the number of levels is known. They may all be of one row.
+    pub fn add_unread_page(&mut self, levels: u64, begins_a_row: bool) {
+        if begins_a_row {
+            self.add_rows(1);
+        }
+        self.add_to_row(levels);
+    }
+
+    /// The most levels that any batch has had.
+    pub fn most_levels(&self) -> u64 {
+        self.most_levels
+    }
+
+    /// The memory for the levels and the values of that batch. The buffers double as they grow.
+    pub fn buffer_bytes(&self) -> u64 {
+        2 * self.most_levels * (LEVELS_BYTES + value_bytes(&self.column))
     }
 
     /// Returns a page's repetition levels, if it has them as runs, and its values.

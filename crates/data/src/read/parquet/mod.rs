@@ -6,6 +6,7 @@ mod column;
 mod cursor;
 mod decoded;
 mod durations;
+mod outline;
 mod pages;
 mod source;
 mod thrift;
@@ -26,7 +27,7 @@ use self::{
     choice::Columns,
     column::{Column, Meanings},
 };
-use super::{Decoder, Position, Purpose, ReadError, read_error, weight_of};
+use super::{Decoder, Outline, Position, Purpose, ReadError, read_error, weight_of};
 use crate::{
     Format, Holding, OpenFile, Piece, RawRow, ReadOptions, features::Featuriser,
     read::store::Stream, row::cell::Cell,
@@ -184,6 +185,27 @@ impl Decoder for Parquet {
 
     fn position(&self, _: &Piece) -> Position {
         Position::Row(self.row)
+    }
+
+    fn outline(&self, note_label: &mut dyn FnMut(&str)) -> Result<Option<Outline>> {
+        let Some(label) = self.chosen.label.filter(|_| self.chosen.inputs.is_empty()) else {
+            return Ok(None);
+        };
+        guarded(|| {
+            let (mut outline, mut text) = (Outline::default(), String::new());
+            for group in &self.file.metadata().row_groups()[self.groups.clone()] {
+                outline::add_group(&mut outline, group, &self.chosen, &self.source)?;
+                let mut labels = Column::open(group, label, &self.source, &self.meanings)?;
+                for _ in 0..rows(group) {
+                    text.clear();
+                    // A bad row is counted too, which only raises the bounds.
+                    let _ =
+                        labels.next_scalar().map_err(ReadError::into_error)?.write_label(&mut text);
+                    note_label(&text);
+                }
+            }
+            Ok(Some(outline))
+        })
     }
 }
 

@@ -54,6 +54,11 @@ impl Unpacker {
         Ok(Self { stored, bytes, is_gzip })
     }
 
+    /// The unpacked size of the page whose header was read last.
+    pub fn stated_bytes(&self) -> u64 {
+        self.bytes.page_bytes.load(Relaxed)
+    }
+
     pub fn next_page(&mut self) -> Result<Option<Page>> {
         let mut page = self.stored.get_next_page()?;
         match page.as_mut().filter(|_| self.is_gzip) {

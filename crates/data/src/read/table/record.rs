@@ -65,6 +65,11 @@ impl Quoting {
             _ => (Self::Unquoted, false),
         }
     }
+
+    /// The state after all these bytes.
+    pub fn after(self, bytes: &[u8], separator: u8) -> Self {
+        bytes.iter().fold(self, |state, &byte| state.step(byte, separator).0)
+    }
 }
 
 /// How a quoted value ends.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rotamax_base::{Error, ErrorKind, Result};
 
 use super::{
-    record::{Closing, Record, WINDOW_BYTES, closing_quote},
+    record::{Closing, Quoting, Record, WINDOW_BYTES, closing_quote},
     stray_quote::RowLikeLines,
 };
 use crate::{
@@ -112,15 +112,24 @@ impl<'a> Records<'a> {
     pub fn next(&mut self, longest_line: usize) -> Result<bool, ReadError> {
         self.record.clear();
         (self.further_bytes, self.row_like) = (0, None);
+        let (separator, columns) = (self.record.separator(), self.rules.columns);
         let quotes = loop {
             self.first_line = self.lines.next_number();
-            let Some(line) = self.lines.next(longest_line)? else { return Ok(false) };
+            let mut quoting = Quoting::FieldStart;
+            let follow = &mut |bytes: &[u8]| quoting = quoting.after(bytes, separator);
+            let line = match self.lines.next_or_pass_over(longest_line, follow) {
+                Ok(Some(line)) => line,
+                Ok(None) => return Ok(false),
+                Err(error) => return Err(self.pass_over_record(error, quoting, longest_line)),
+            };
             if line.is_empty() && !self.rules.keeps_blank_lines {
                 continue;
             }
-            self.record.ask_for_fields(line, self.memory_limit.as_ref())?;
+            if let Err(shortage) = self.record.ask_for_fields(line, self.memory_limit.as_ref()) {
+                let quoting = quoting.after(line, separator);
+                return Err(self.pass_over_record(shortage.into(), quoting, longest_line));
+            }
             self.record.push_line(line)?;
-            let (separator, columns) = (self.record.separator(), self.rules.columns);
             if self.record.len() > columns {
                 let fields = |part: &[u8]| memchr::memchr_iter(separator, part).count() + 1;
                 check_line_ends(line, 2, |part| fields(part) >= columns)?;
@@ -179,20 +188,53 @@ impl<'a> Records<'a> {
     /// A quote that is never closed takes in rows until the memory runs out. This reads on from the
     /// record's second line without keeping anything, and returns `shortage` only if it is closed.
     fn blame_quote(&mut self, shortage: Error, longest_line: usize) -> ReadError {
-        let mut bytes = 0;
+        let (mut bytes, separator) = (0, self.record.separator());
         while bytes <= longest_line {
-            let line = match self.lines.next(longest_line) {
+            let mut quoting = Quoting::Quoted;
+            let follow = &mut |bytes: &[u8]| quoting = quoting.after(bytes, separator);
+            let line = match self.lines.next_or_pass_over(longest_line, follow) {
                 Ok(Some(line)) => line,
                 Ok(None) => break,
-                Err(error) => return error,
+                Err(error) => return self.pass_over_record(error, quoting, longest_line),
             };
-            match closing_quote(line, self.record.separator()) {
+            match closing_quote(line, separator) {
                 Closing::Absent => bytes += line.len() + 1,
-                Closing::Proper => return shortage.into(),
+                Closing::Proper => {
+                    let quoting = quoting.after(line, separator);
+                    return self.pass_over_record(shortage.into(), quoting, longest_line);
+                }
                 Closing::Misplaced => break,
             }
         }
         ReadError::BadRow(not_closed(""))
+    }
+
+    /// Returns `error`. If that is a lack of memory, it first reads on to the end of the record, so that
+    /// a refusal can go by its whole length. `quoting` is the state at the end of the last line.
+    #[cold]
+    fn pass_over_record(
+        &mut self,
+        error: ReadError,
+        mut quoting: Quoting,
+        longest_line: usize,
+    ) -> ReadError {
+        let is_shortage =
+            |it: &ReadError| matches!(it, ReadError::Fatal(it) if it.kind == ErrorKind::NoCapacity);
+        // If bad rows are skipped, no record of several lines is that long.
+        if !is_shortage(&error) || self.rules.skips_bad_rows {
+            return error;
+        }
+        let (separator, start) = (self.record.separator(), self.lines.used_bytes());
+        let end = start.map(|bytes| bytes + longest_line as u64);
+        while quoting == Quoting::Quoted && self.lines.used_bytes() <= end {
+            let follow = &mut |bytes: &[u8]| quoting = quoting.after(bytes, separator);
+            match self.lines.next_or_pass_over(longest_line, follow) {
+                Ok(Some(line)) => quoting = quoting.after(line, separator),
+                Err(error) if is_shortage(&error) => {}
+                _ => break,
+            }
+        }
+        error
     }
 
     /// Fails unless the last record has as many fields as the header.

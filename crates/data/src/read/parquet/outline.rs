@@ -1,0 +1,71 @@
+//! Bounds the sizes of rows of numbered features from their pages, without decoding any row.
+
+use parquet::{
+    column::page::{Page, PageReader},
+    errors::Result as ParquetResult,
+    file::metadata::{ColumnChunkMetaData, RowGroupMetaData},
+};
+use rotamax_base::Result;
+
+use super::{
+    choice::Columns,
+    column::batch_rows,
+    decoded::{Batches, value_bytes},
+    failure,
+    source::Source,
+    unpacking::{Unpacker, damaged},
+};
+use crate::read::Outline;
+
+/// A larger page is judged by its header alone.
+const LARGEST_READ_PAGE_BYTES: u64 = 4 << 20;
+/// A page is held packed and unpacked at once, beside the page before it.
+const PAGE_COPIES: u64 = 3;
+
+/// Adds the rows of one row group to `outline`.
+pub fn add_group(
+    outline: &mut Outline,
+    group: &RowGroupMetaData,
+    chosen: &Columns<usize>,
+    source: &Source,
+) -> Result<()> {
+    let (mut nonzeros, mut decoder_bytes) = (0, 0_u64);
+    for index in [chosen.label, chosen.weight, chosen.id, chosen.indices, chosen.values] {
+        let Some(chunk) = index.map(|index| group.column(index)) else { continue };
+        let (row_levels, bytes) = measure(chunk, group.num_rows(), source).map_err(failure)?;
+        outline.row_nonzeros = outline.row_nonzeros.max(row_levels);
+        nonzeros = nonzeros.max(chunk.num_values().max(0).cast_unsigned());
+        decoder_bytes = decoder_bytes.saturating_add(bytes);
+    }
+    outline.nonzeros = outline.nonzeros.saturating_add(nonzeros);
+    outline.decoder_bytes = outline.decoder_bytes.max(decoder_bytes);
+    Ok(())
+}
+
+/// Returns the most values of any row in this column, and the most memory that reading it takes.
+fn measure(chunk: &ColumnChunkMetaData, rows: i64, source: &Source) -> ParquetResult<(u64, u64)> {
+    let (column, mut pages) = (chunk.column_descr_ptr(), Unpacker::open(source, chunk, rows)?);
+    let mut by_row = Batches::new(column.clone(), 1);
+    let mut by_batch = Batches::new(column.clone(), batch_rows(chunk, rows));
+    let (mut dictionary_bytes, mut page_bytes) = (0, 0);
+    while let Some(header) = pages.stored.peek_next_page()? {
+        let bytes = pages.stated_bytes();
+        page_bytes = page_bytes.max(bytes);
+        if header.is_dict {
+            // An entry takes at least 4 bytes.
+            dictionary_bytes = bytes + bytes / 4 * value_bytes(&column);
+            pages.stored.skip_next_page()?;
+        } else if bytes > LARGEST_READ_PAGE_BYTES {
+            let levels = header.num_levels.ok_or_else(damaged)? as u64;
+            // Only a page that says how many rows it has is sure to begin with a new one.
+            by_row.add_unread_page(levels, header.num_rows.is_some());
+            by_batch.add_unread_page(levels, false);
+            pages.stored.skip_next_page()?;
+        } else {
+            let page: Page = pages.next_page()?.ok_or_else(damaged)?;
+            by_row.add_page(&page).and(by_batch.add_page(&page)).ok_or_else(damaged)?;
+        }
+    }
+    let row_levels = if column.max_rep_level() == 0 { 1 } else { by_row.most_levels() };
+    Ok((row_levels, dictionary_bytes + PAGE_COPIES * page_bytes + by_batch.buffer_bytes()))
+}
