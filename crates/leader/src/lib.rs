@@ -474,6 +474,9 @@ impl Leader {
                 }
             }
             Report::Readable(copy) => cluster.replicas.put_back(&node, copy),
+            Report::Stalled(token, bytes) => cluster.tasks.note_stall(session, token, Some(bytes)),
+            Report::Resumed(token) => cluster.tasks.note_stall(session, token, None),
+            Report::Abandoned(bytes) => cluster.tasks.note_abandoned(session, bytes),
             Report::Finished(token, result) => {
                 if let Err(failure) = &result {
                     self.jobs.fail_job_if_panicked(cluster, token, &node, failure);

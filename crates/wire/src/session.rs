@@ -108,6 +108,13 @@ pub enum Report {
     /// The reply to a [`Command::ReportDeferred`] for this many copies. It has those that are still
     /// on the disk, each with its defect if it is set aside.
     Deferred(u32, Vec<(StoredCopy, Option<Defect>)>),
+    /// This step is waiting for a user's file, and holds only this many bytes of memory meanwhile.
+    Stalled(FencingToken, u64),
+    /// This step has stopped waiting for its file, and needs all the memory that it was given.
+    Resumed(FencingToken),
+    /// Threads that are still reading files for steps that have been released now hold this many bytes
+    /// of memory. It is zero when a session begins.
+    Abandoned(u64),
 }
 
 /// Why a copy has been set aside.

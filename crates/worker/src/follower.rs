@@ -473,13 +473,17 @@ impl Follower {
 
     /// Fails if the disk hangs or cannot be read, so that the leader takes this node to be down.
     async fn send_heartbeats(&self, reports: &Reports) -> Result<Infallible> {
-        let mut clock_sent_at = self.runtime.now();
+        let (mut clock_sent_at, mut abandoned_bytes) = (self.runtime.now(), 0);
         loop {
             self.store.watchdog().check()?;
             self.memory.set_copies(self.store.copy_count());
             if self.runtime.now() >= clock_sent_at + CLOCK_REPORT_INTERVAL {
                 clock_sent_at = self.runtime.now();
                 reports.send(Report::Clock(self.runtime.unix_time()));
+            }
+            let bytes = self.memory.abandoned_bytes();
+            if std::mem::replace(&mut abandoned_bytes, bytes) != bytes {
+                reports.send(Report::Abandoned(bytes));
             }
             let (memory_bytes, peak_memory_bytes) = self.machine.memory_bytes();
             reports.send(Report::Heartbeat(NodeMetrics {

@@ -47,6 +47,8 @@ struct Used {
     leader_bytes: u64,
     /// What the list of this node's own copies takes, including the part that is not the tasks'.
     list_bytes: u64,
+    /// The part of `permit_bytes` that is in [abandoned](GrowingPermit::abandon) permits.
+    abandoned_bytes: u64,
     /// How many calls of [`Memory::permit`] are waiting.
     waiting: usize,
 }
@@ -66,6 +68,7 @@ pub(crate) struct MemoryPermit {
     bytes: u64,
     /// The job that it was taken for, which may be blamed if it takes more.
     job: Option<u64>,
+    is_abandoned: bool,
 }
 
 impl Memory {
@@ -123,6 +126,11 @@ impl Memory {
         self.permit_patiently(bytes).await
     }
 
+    /// Returns the memory that threads hold whose steps have been released.
+    pub fn abandoned_bytes(&self) -> u64 {
+        self.used.lock().unwrap().abandoned_bytes
+    }
+
     /// Returns whether anyone is waiting for a permit, and not patiently.
     pub fn is_wanted(&self) -> bool {
         self.used.lock().unwrap().waiting > 0
@@ -137,7 +145,8 @@ impl Memory {
             }
             if self.take(bytes, self.budget_bytes()) {
                 let job = JobScope::current().job();
-                let mut permit = MemoryPermit { memory: self.clone(), bytes: 0, job };
+                let mut permit =
+                    MemoryPermit { memory: self.clone(), bytes: 0, job, is_abandoned: false };
                 permit.set_bytes(bytes);
                 return Ok(permit);
             }
@@ -147,7 +156,8 @@ impl Memory {
 
     /// Takes this much memory if it is free now, for work that belongs to no job.
     pub fn try_permit(self: &Arc<Self>, bytes: u64) -> Option<MemoryPermit> {
-        let mut permit = MemoryPermit { memory: self.clone(), bytes: 0, job: None };
+        let mut permit =
+            MemoryPermit { memory: self.clone(), bytes: 0, job: None, is_abandoned: false };
         permit.grow_to(bytes).ok().map(|()| permit)
     }
 
@@ -240,6 +250,10 @@ impl MemoryPermit {
 
     fn set_bytes(&mut self, bytes: u64) {
         let old_bytes = std::mem::replace(&mut self.bytes, bytes);
+        if self.is_abandoned {
+            let used = &mut *self.memory.used.lock().unwrap();
+            used.abandoned_bytes = used.abandoned_bytes - old_bytes + bytes;
+        }
         self.job.into_iter().for_each(|job| job_memory::resize_permit(job, old_bytes, bytes));
     }
 }
@@ -274,6 +288,8 @@ struct Needs {
     permit: MemoryPermit,
     /// The size of each [`Need`].
     bytes: BTreeMap<Need, u64>,
+    /// The last size for which there was no room. It does not count against the other needs.
+    refused: Option<(Need, u64)>,
     /// The last failure to grow. A reader's errors cannot carry the size that it wanted.
     shortage: Option<Failure>,
 }
@@ -284,26 +300,63 @@ impl GrowingPermit {
 
     /// Starts with every need at zero.
     pub fn new(permit: MemoryPermit) -> Arc<Self> {
-        Arc::new(Self(Mutex::new(Needs { permit, bytes: BTreeMap::new(), shortage: None })))
+        Arc::new(Self(Mutex::new(Needs {
+            permit,
+            bytes: BTreeMap::new(),
+            refused: None,
+            shortage: None,
+        })))
     }
 
-    /// Returns the size that a need was last given, even if there was no room for it.
+    /// Returns the size that a need has, or the one that it was last refused.
     pub fn get(&self, need: Need) -> u64 {
-        self.0.lock().unwrap().bytes.get(&need).copied().unwrap_or(0)
+        let needs = self.0.lock().unwrap();
+        let refused = needs.refused.filter(|it| it.0 == need).map_or(0, |it| it.1);
+        needs.bytes.get(&need).map_or(refused, |&bytes| bytes.max(refused))
     }
 
-    /// Changes the size of one need. It fails if the permit cannot grow to hold them all.
+    /// Changes the size of one need. It fails, and changes nothing, if the permit cannot grow to hold
+    /// them all.
     pub fn set(&self, need: Need, bytes: u64) -> Result<()> {
+        self.change(need, |_| bytes)
+    }
+
+    fn change(&self, need: Need, new_bytes: impl FnOnce(u64) -> u64) -> Result<()> {
         let needs = &mut *self.0.lock().unwrap();
-        needs.bytes.insert(need, bytes.min(Self::MOST_BYTES));
-        let grown = needs.permit.grow_to(needs.bytes.values().sum());
-        grown.map_err(|failure| needs.shortage.insert(failure).error.clone())
+        let old_bytes = needs.bytes.get(&need).copied().unwrap_or(0);
+        let bytes = new_bytes(old_bytes).min(Self::MOST_BYTES);
+        let all_bytes = needs.bytes.values().sum::<u64>() - old_bytes + bytes;
+        if let Err(failure) = needs.permit.grow_to(all_bytes) {
+            needs.refused = Some((need, bytes));
+            return Err(needs.shortage.insert(failure).error.clone());
+        }
+        needs.bytes.insert(need, bytes);
+        Ok(())
     }
 
     /// Gives back whatever the step was granted and has not asked for.
     pub fn shrink_to_needs(&self) {
         let needs = &mut *self.0.lock().unwrap();
         needs.permit.shrink_to(needs.bytes.values().sum());
+    }
+
+    /// Notes that only a thread which cannot be stopped has this permit from now on.
+    pub fn abandon(&self) {
+        self.shrink_to_needs();
+        let permit = &mut self.0.lock().unwrap().permit;
+        if !std::mem::replace(&mut permit.is_abandoned, true) {
+            permit.memory.used.lock().unwrap().abandoned_bytes += permit.bytes;
+        }
+    }
+
+    /// Returns the size of the permit, which may be more than the step has asked for.
+    pub fn bytes(&self) -> u64 {
+        self.0.lock().unwrap().permit.bytes
+    }
+
+    /// Makes the permit at least this large again, and returns whether the memory was free.
+    pub fn restore(&self, bytes: u64) -> bool {
+        self.0.lock().unwrap().permit.grow_to(bytes).is_ok()
     }
 
     /// Forgets what a reader has asked for, once it has been dropped. The permit keeps its size.
@@ -319,8 +372,7 @@ impl GrowingPermit {
 
 impl MemoryLimit for GrowingPermit {
     fn grow_to(&self, holding: Holding, bytes: u64) -> Result<()> {
-        let need = Need::Reader(holding);
-        self.set(need, bytes.max(self.get(need)))
+        self.change(Need::Reader(holding), |held_bytes| bytes.max(held_bytes))
     }
 }
 

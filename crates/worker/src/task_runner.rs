@@ -93,7 +93,10 @@ impl TaskRunner {
         match task {
             Task::Ingest(it) => {
                 let reply = replier(&it, token, reports);
-                reply(Box::pin(ingester.run(token, *it.step, it.memory_bytes)).await?);
+                reply(
+                    Box::pin(ingester.run(token, *it.step, it.memory_bytes, reports.clone()))
+                        .await?,
+                );
             }
             Task::Hold(it) => {
                 let reply = replier(&it, token, reports);

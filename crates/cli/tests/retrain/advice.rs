@@ -1,6 +1,9 @@
 //! Data that is hard to judge is refused or finishes, and the memory that a refusal advises is enough.
 
-use std::{fs, process::Stdio};
+use std::{
+    fs,
+    process::{Command, Stdio},
+};
 
 use rotamax_base::Digest;
 
@@ -93,6 +96,49 @@ fn the_advice_for_lines_that_no_node_can_hold_is_enough() {
     let cluster = Cluster::start(TINY, 2, "--memory 64MiB");
     write_long_rows(&cluster, 1_300_000);
     follow_early_advice(&cluster, (48 * MIB, 50 * MIB), "rows.svm --shared");
+}
+
+/// The client compresses an upload in many frames, and each asks for its window.
+#[test]
+fn the_advice_for_uploaded_lines_that_no_node_can_hold_is_enough() {
+    let cluster = Cluster::start(TINY, 2, "--memory 64MiB");
+    write_long_rows(&cluster, 1_300_000);
+    follow_early_advice(&cluster, (64 * MIB, 4096 * MIB), "rows.svm");
+}
+
+#[test]
+fn the_advice_for_parquet_rows_that_no_node_can_hold_is_enough() {
+    let cluster = Cluster::start(TINY, 2, "--memory 64MiB");
+    for options in ["", "use_dictionary=False, data_page_version='2.0'"] {
+        let script = format!(
+            "import pyarrow as pa, pyarrow.parquet as pq
+indices = [[row + 1] for row in range(1000)] + [list(range(1, 1_200_000))] * 2
+table = pa.table(dict(label=[row % 32 for row in range(1002)], indices=indices))
+pq.write_table(table, 'rows.parquet', {options})"
+        );
+        let wrote =
+            Command::new("python3").args(["-c", &script]).current_dir(cluster.path("")).status();
+        assert!(wrote.unwrap().success(), "python3 needs pyarrow; `make test` installs it");
+        follow_early_advice(&cluster, (48 * MIB, 50 * MIB), "rows.parquet --shared");
+    }
+}
+
+#[test]
+fn the_advice_for_a_large_window_leaves_room_for_usual_rows() {
+    let cluster = Cluster::start(TINY, 2, "--memory 64MiB");
+    let row = |row: u64| {
+        let words = (0..30).map(|word| format!(" w{}", (row * 7919 + word * word * 31) % 50_000));
+        format!("c{},{}\n", row % 4, String::from_iter(words))
+    };
+    let text = format!("label,text\n{}", String::from_iter((0..150_000).map(row)));
+    // A zstd frame that asks for a window of 64 MiB. Its blocks are not packed, and the last is empty.
+    let mut frame = vec![0x28, 0xb5, 0x2f, 0xfd, 0, 0x80];
+    for block in text.as_bytes().chunks(100_000) {
+        frame.extend([&(block.len() << 3).to_le_bytes()[..3], block].concat());
+    }
+    frame.extend([1, 0, 0]);
+    fs::write(cluster.path("rows.csv.zst"), frame).unwrap();
+    assert!(advice_that_is_enough(&cluster, 2, 48 * MIB, "rows.csv.zst --ngrams 1") < 200 * MIB);
 }
 
 #[test]

@@ -212,7 +212,8 @@ impl Parsing {
 
     /// Whether slices have since taken the memory that it needs for the pieces that are still to be
     /// scattered. It should then be restarted, which at least halves the chunks. Otherwise it might
-    /// have to wait until other jobs have finished.
+    /// have to wait until other jobs have finished. That is put off while one of its files does not
+    /// answer, because the step's thread could not be stopped.
     pub fn lacks_memory(&self, cluster: &Cluster, is_scattered: impl Fn(usize) -> bool) -> bool {
         let least_bytes = cluster
             .members
@@ -226,7 +227,9 @@ impl Parsing {
             Some(parsed) => parsed.chunks.iter().any(|chunk| chunk.rows.bytes > fitting_bytes),
             None => state.most_chunk_bytes(self.chunk_bytes) > fitting_bytes,
         };
-        self.chunk_bytes > fitting_bytes && self.pieces.iter().enumerate().any(is_too_large)
+        self.chunk_bytes > fitting_bytes
+            && self.pieces.iter().enumerate().any(is_too_large)
+            && !cluster.tasks.has_stalled_step()
     }
 
     /// The options that the rows are read with.
@@ -665,5 +668,44 @@ mod tests {
         succeed(cx, &parsing.merges[0][0], summary);
         parsing.collect(cx).unwrap();
         assert_eq!(threads_held(cx), 0);
+    }
+
+    #[test]
+    fn a_stalled_step_counts_only_for_what_it_holds_until_it_goes_on_or_is_released() {
+        let (cluster, submission) = (&mut cluster_of([spec(0)]), &submission());
+        let steps = &mut StepScheduler::new(false);
+        let cx = &mut Context { cluster, submission, steps, waiting_for: None, ended: Vec::new() };
+        let free = |cx: &Context| cx.cluster.tasks.free_memory_bytes(&cx.cluster.members[&node(0)]);
+        let awaited = |cx: &Context, job| cx.cluster.tasks.awaited_read(&cx.cluster.members, job);
+        let pieces = vec![Input::new(Piece::whole("a", 1 << 20), Origin::Anywhere)];
+        let (mut parsing, idle) =
+            (Parsing::new(cx.cluster, pieces, ReadOptions::default()), free(cx));
+        rotamax_base::JobScope::enter(Some(1), || parsing.parse(cx, 0, None)).unwrap();
+        let (token, busy) = (parsing.pieces[0].slot.task().unwrap().token, free(cx));
+
+        for held_bytes in [100, 300] {
+            cx.cluster.tasks.note_stall(0, token, Some(held_bytes));
+            assert_eq!(free(cx), idle - held_bytes);
+        }
+        assert!(awaited(cx, 1).unwrap().starts_with("its files"));
+        assert_eq!(rotamax_base::JobScope::enter(Some(1), || free(cx)), busy);
+        assert_eq!(awaited(cx, 2), None);
+        let blocked = |bytes| {
+            cx.steps.pick_any(cx.cluster, bytes).map_or_else(|| cx.steps.take_blocked(), |_| None)
+        };
+        assert!(blocked(idle - 300).is_none());
+        assert!(blocked(idle - 299).unwrap().reason.contains("where job 1 holds"));
+        cx.cluster.tasks.note_stall(0, token, None);
+        assert_eq!((free(cx), awaited(cx, 1)), (busy, None));
+
+        cx.cluster.tasks.note_stall(0, token, Some(100));
+        drop(parsing);
+        cx.cluster.release_retired();
+        cx.cluster.tasks.note_stall(0, token, None);
+        assert_eq!((free(cx), awaited(cx, 1)), (idle, None));
+
+        cx.cluster.tasks.note_abandoned(0, 100);
+        assert!(cx.steps.pick_any(cx.cluster, idle - 99).is_none());
+        assert!(cx.steps.take_blocked().unwrap().reason.contains("an earlier step holds"));
     }
 }

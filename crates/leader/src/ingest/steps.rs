@@ -3,7 +3,7 @@
 
 use std::{cell::RefCell, time::Duration};
 
-use rotamax_base::{Error, ErrorKind, JobScope, Result, Variant};
+use rotamax_base::{ByteSize, Error, ErrorKind, JobScope, Result, Variant};
 use rotamax_planner::task_budget_bytes;
 use rotamax_wire::{Destination, Ingest, IngestStep, NodeName, Object, PieceForecast};
 
@@ -98,10 +98,41 @@ pub(super) struct Picked {
     pub memory_bytes: u64,
 }
 
-/// A step that cannot start, because slices hold the memory of every node that could run it.
+/// A step that cannot start, because slices or stalled steps hold the memory of every node that could
+/// run it.
 pub(crate) struct BlockedStep {
+    /// The nodes whose slices it may borrow from.
     pub nodes: Vec<NodeName>,
     pub memory_bytes: u64,
+    /// In words that follow "waiting for".
+    pub reason: String,
+}
+
+impl BlockedStep {
+    /// Returns `None` if one of these nodes will have the memory once its running steps have ended.
+    fn among(cluster: &Cluster, nodes: &[&Member], memory_bytes: u64) -> Option<Self> {
+        let (mut with_slices, mut for_files) = (Vec::new(), None);
+        for member in nodes {
+            if cluster.tasks.ingest_memory_bytes(member) < memory_bytes {
+                with_slices.push(member.name().clone());
+            } else {
+                for_files = Some(cluster.tasks.memory_held_for_files(member, memory_bytes)?);
+            }
+        }
+        // A file may answer at any moment, so no slice is given up in its place.
+        let (nodes, reason) = match for_files {
+            Some(reason) => (Vec::new(), reason),
+            None if nodes.is_empty() => return None,
+            None => {
+                let bytes = ByteSize(memory_bytes);
+                (
+                    with_slices,
+                    format!("{bytes} of memory on one node, where jobs' slices leave less"),
+                )
+            }
+        };
+        Some(Self { nodes, memory_bytes, reason })
+    }
 }
 
 /// Where steps keep what they make. Each fault of a disk moves a job one further down the list.
@@ -136,7 +167,7 @@ pub(super) struct StepScheduler {
     /// No step is started before this time.
     backoff_until: Duration,
     last_fault: Option<String>,
-    /// The first step for which picking a node has found that slices are in the way.
+    /// The first step for which picking a node has found that it is blocked.
     blocked: RefCell<Option<BlockedStep>>,
 }
 
@@ -183,7 +214,7 @@ impl StepScheduler {
         self.last_fault.clone()
     }
 
-    /// Returns a step that slices have kept from starting since the last call, if there is one.
+    /// Returns a step that has been blocked since the last call, if there is one.
     pub fn take_blocked(&self) -> Option<BlockedStep> {
         self.blocked.take()
     }
@@ -260,12 +291,8 @@ impl StepScheduler {
             Vec::from_iter(members.filter(|it| task_budget_bytes(it.memory_bytes) >= bytes));
         let any_sound = nodes.iter().any(|member| !is_spared(cluster, member));
         nodes.retain(|member| !(any_sound && is_spared(cluster, member)));
-        if !nodes.is_empty() && nodes.iter().all(|it| cluster.tasks.ingest_memory_bytes(it) < bytes)
-        {
-            self.blocked.borrow_mut().get_or_insert_with(|| BlockedStep {
-                nodes: nodes.iter().map(|member| member.name().clone()).collect(),
-                memory_bytes: bytes,
-            });
+        if self.blocked.borrow().is_none() {
+            self.blocked.replace(BlockedStep::among(cluster, &nodes, bytes));
         }
         if cluster.now < self.backoff_until {
             return None;

@@ -340,7 +340,7 @@ impl Job {
             || matches!(self.work.phase, Phase::Validating(_))
     }
 
-    /// Returns a step that slices have kept from starting since the last call, if there is one.
+    /// Returns a step that has been blocked since the last call, if there is one.
     /// Until the next call, the job's status then says that it waits for that memory.
     pub fn take_blocked_step(&mut self) -> Option<BlockedStep> {
         let blocked = [
@@ -353,7 +353,7 @@ impl Job {
             },
         ];
         let step = blocked.into_iter().flatten().next();
-        self.awaited_memory_bytes = step.as_ref().map(|step| step.memory_bytes);
+        self.awaited_memory = step.as_ref().map(|step| step.reason.clone());
         step
     }
 
@@ -373,7 +373,7 @@ impl Job {
     pub fn is_storing_data(&self) -> bool {
         matches!(self.work.phase, Phase::Ingesting(_))
             && self.waiting_for.is_none()
-            && self.awaited_memory_bytes.is_none()
+            && self.awaited_memory.is_none()
     }
 
     /// How many rows have been parsed, if it has been reading its files for at least `delay` and

@@ -114,8 +114,10 @@ pub(crate) struct Job {
     computing_attempts: Attempts,
     /// What its work or its admission is waiting for, in words that follow "waiting for".
     waiting_for: Option<String>,
-    /// The memory that one of its steps needs, while slices leave that much on no node.
-    awaited_memory_bytes: Option<u64>,
+    /// How files that do not answer are holding it up, if they are. Only its status shows this.
+    awaited_read: Option<String>,
+    /// What one of its steps is waiting for, while it is [blocked](crate::ingest::BlockedStep).
+    awaited_memory: Option<String>,
     /// How a shortage of disk is holding it up, if one is.
     disk_wait: Option<DiskWait>,
     stall_state: StallState,
@@ -161,7 +163,8 @@ impl Job {
             reading_attempts: Attempts::default(),
             computing_attempts: Attempts::default(),
             waiting_for: None,
-            awaited_memory_bytes: None,
+            awaited_read: None,
+            awaited_memory: None,
             disk_wait: None,
             stall_state: StallState::Unblocked,
             submitted_at: None,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rotamax_base::{ByteSize, Error, Result};
+use rotamax_base::{Error, Result};
 use rotamax_wire::{
     JobState, JobView, LONGEST_READER_PAUSE, Located, ModelView, NormalizerShard, READ_PIN_TIME,
     Until, Validation, limits::printable, record::Progress,
@@ -86,7 +86,8 @@ impl Job {
                     .or_else(|| match &self.work.phase {
                         Phase::Validating(validating) => validating.waiting_for(),
                         _ => None,
-                    }),
+                    })
+                    .or_else(|| self.awaited_read.clone().filter(|_| self.is_active())),
             },
         }
     }
@@ -94,8 +95,8 @@ impl Job {
     /// A job whose laps can run is not held up by a step that makes something lost again.
     fn waiting_for_memory(&self) -> Option<String> {
         let is_held_up = self.has_steps() && !self.training().is_some_and(Training::is_placed);
-        let bytes = ByteSize(self.awaited_memory_bytes.filter(|_| is_held_up)?);
-        let memory = format!("{bytes} of memory on one node, where jobs' slices leave less");
+        let memory =
+            self.awaited_memory.clone().filter(|_| is_held_up && self.awaited_read.is_none())?;
         Some(match self.waiting_for.as_ref().filter(|_| self.training().is_some()) {
             Some(input) => format!("{}, and for {memory}", printable(input)),
             None => memory,
@@ -111,6 +112,8 @@ impl Job {
         is_unblocked: bool,
         any_running: bool,
     ) {
+        let awaited_read = || cluster.tasks.awaited_read(&cluster.members, self.id);
+        self.awaited_read = self.is_active().then(awaited_read).flatten();
         let delay = TIMEOUTS_BEFORE_STALLED * cluster.timeouts.failure_timeout;
         let may_be_blocked = self.is_active() && !is_unblocked;
         let reason = self.reason_for_waiting().filter(|_| may_be_blocked);

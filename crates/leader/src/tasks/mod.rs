@@ -105,6 +105,11 @@ struct Load {
     ingest_bytes: u64,
     /// Those of the steps that read a user's own files, each with its job.
     reading_files: BTreeMap<FencingToken, Option<JobId>>,
+    /// Those of them that are waiting for a file, each with the memory that it was given. They count
+    /// only for what they hold meanwhile.
+    stalled: BTreeMap<FencingToken, u64>,
+    /// What the node's threads hold that are still reading for steps which have been released.
+    abandoned_bytes: u64,
     /// Retired tokens that the node has not been told to release yet, each with whether its task is
     /// an accumulator.
     postponed: Vec<(FencingToken, bool)>,
@@ -246,6 +251,24 @@ impl Tasks {
         }
     }
 
+    /// Notes that a step is waiting for a user's file and holds only `held_bytes`, so that other tasks
+    /// can have the rest of its memory. `None` means that it goes on, with all that it was given.
+    pub fn note_stall(&mut self, session: SessionId, token: FencingToken, held_bytes: Option<u64>) {
+        let load = self.loads.get_mut(&session).filter(|it| it.reading_files.contains_key(&token));
+        let (Some(load), Some(task)) = (load, self.live.get_mut(&token)) else { return };
+        let given_bytes = load.stalled.remove(&token).unwrap_or(task.memory_bytes);
+        load.stalled.extend(held_bytes.map(|_| (token, given_bytes)));
+        let bytes = held_bytes.unwrap_or(given_bytes);
+        load.memory_bytes = load.memory_bytes - task.memory_bytes + bytes;
+        load.ingest_bytes = load.ingest_bytes - task.memory_bytes + bytes;
+        task.memory_bytes = bytes;
+    }
+
+    /// Notes the memory that threads hold which are still reading for steps that have been released.
+    pub fn note_abandoned(&mut self, session: SessionId, bytes: u64) {
+        self.loads.entry(session).or_default().abandoned_bytes = bytes;
+    }
+
     /// Counts and logs work that a node did under a token that is not live. The work is ignored
     /// whether or not this is called.
     pub fn reject(&mut self, node: &NodeName, token: FencingToken) {
@@ -286,6 +309,7 @@ impl Tasks {
             load.memory_bytes -= task.memory_bytes;
             load.ingest_steps -= u32::from(task.is_ingest);
             load.reading_files.remove(&token);
+            load.stalled.remove(&token);
             load.ingest_bytes -= u64::from(task.is_ingest) * task.memory_bytes;
             let has_run = matches!(&task.result, Some(Ok(Outcome::Stage(end))) if matches!(**end, StageEnd::Ran { .. }));
             if has_run || members[&task.node].is_suspected() {
@@ -321,9 +345,14 @@ impl Tasks {
         self.loads.get(&member.session?)
     }
 
-    /// The memory that the member can give to new tasks.
+    /// The memory that the member can give to new tasks of the current [`JobScope`]'s job. What a
+    /// stalled step has given up goes only to other jobs, so that no job crowds out its own slow reads.
     pub fn free_memory_bytes(&self, member: &Member) -> u64 {
-        let held = self.load(member).map_or(0, |load| load.memory_bytes);
+        let own = self.stalled_steps(member).filter(|it| it.0.job == JobScope::current().job());
+        let given_up: u64 = own.map(|(step, given)| given.saturating_sub(step.memory_bytes)).sum();
+        let held = self.load(member).map_or(0, |load| load.memory_bytes)
+            + given_up
+            + self.abandoned_bytes(member);
         task_budget_bytes(member.memory_bytes).saturating_sub(held)
     }
 
@@ -341,6 +370,76 @@ impl Tasks {
         let reading = self.load(member).into_iter().flat_map(|load| load.reading_files.values());
         let of_others = reading.filter(|&&other| other != job).count() as u32;
         self.ingest_steps(member) - of_others + of_others.min(threads) <= threads
+    }
+
+    fn abandoned_bytes(&self, member: &Member) -> u64 {
+        self.load(member).map_or(0, |load| load.abandoned_bytes)
+    }
+
+    /// Whether a step of the current [`JobScope`]'s job is waiting for a user's file.
+    pub fn has_stalled_step(&self) -> bool {
+        let mut tokens = self.loads.values().flat_map(|load| load.stalled.keys());
+        tokens.any(|token| self.live[token].job == JobScope::current().job())
+    }
+
+    /// The member's steps that are waiting for a user's file, each with the memory that it was given.
+    fn stalled_steps(&self, member: &Member) -> impl Iterator<Item = (&LiveTask, u64)> {
+        let stalled = self.load(member).into_iter().flat_map(|load| &load.stalled);
+        stalled.map(|(token, &given_bytes)| (&self.live[token], given_bytes))
+    }
+
+    /// If the member has no room for a step of `bytes` until some other job's files answer, this says
+    /// so, in words that follow "waiting for". The step is of the current [`JobScope`]'s job.
+    pub fn memory_held_for_files(&self, member: &Member, bytes: u64) -> Option<String> {
+        self.held_for_files(
+            member,
+            JobScope::current().job(),
+            self.ingest_memory_bytes(member),
+            bytes,
+        )
+    }
+
+    /// `room_bytes` is what a task of `job` could have if every file answered.
+    fn held_for_files(
+        &self,
+        member: &Member,
+        job: Option<JobId>,
+        room_bytes: u64,
+        bytes: u64,
+    ) -> Option<String> {
+        let others = || self.stalled_steps(member).map(|it| it.0).filter(|it| it.job != job);
+        let held_bytes =
+            others().map(|step| step.memory_bytes).sum::<u64>() + self.abandoned_bytes(member);
+        (bytes <= room_bytes && room_bytes < bytes + held_bytes).then(|| {
+            let largest =
+                others().filter(|it| it.memory_bytes > 0).max_by_key(|it| it.memory_bytes);
+            let holder = largest.and_then(|step| step.job);
+            let holder = holder.map_or("an earlier step".into(), |job| format!("job {job}"));
+            let node = member.name();
+            format!("memory on {node}, where {holder} holds some while its files are slow or hang")
+        })
+    }
+
+    /// How stalled steps are holding up the tasks that a job has been given, if they are. They are
+    /// either its own, or hold memory that one of its tasks is waiting for on its node.
+    pub fn awaited_read(&self, members: &Membership, job: JobId) -> Option<String> {
+        let has_stalls =
+            |it: &&Member| self.stalled_steps(it).next().is_some() || self.abandoned_bytes(it) > 0;
+        let with_stalls = || members.up().filter(has_stalls);
+        let has_own = |it: &&Member| self.stalled_steps(it).any(|it| it.0.job == Some(job));
+        if let Some(member) = with_stalls().find(has_own) {
+            return Some(format!("its files, whose reading on {} is slow or hangs", member.name()));
+        }
+        // A slice is given to a node whatever steps are there, and a step that is slow may grow.
+        with_stalls().find_map(|member| {
+            let there = || self.live.values().filter(|it| Some(it.session) == member.session);
+            let running = there().filter(|it| it.job == Some(job) && it.result.is_none());
+            let kept = there().filter(|it| !it.is_ingest && it.result.is_some());
+            let room_bytes = task_budget_bytes(member.memory_bytes)
+                .saturating_sub(kept.map(|it| it.memory_bytes).sum());
+            let bytes = running.map(|it| it.memory_bytes).max().filter(|&bytes| bytes > 0)?;
+            self.held_for_files(member, Some(job), room_bytes, bytes)
+        })
     }
 
     /// The number of steps of ingest that the member has been given.

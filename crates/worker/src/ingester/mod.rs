@@ -30,13 +30,14 @@ use rotamax_wire::{
 };
 
 use self::{
-    source_threads::SourceThreads,
+    source_threads::{SourceThreads, StallReports},
     sources::{Gathered, Indexes, MovedSources, SourceReader},
 };
 use crate::{
     host::{Machine, Shared},
     memory::{GrowingPermit, Memory, Need},
     peer_client::PeerClient,
+    reports::Reports,
     store::ObjectStore,
 };
 
@@ -72,18 +73,21 @@ impl Ingester {
         &self.moved_sources
     }
 
-    /// Runs any step, once `memory_bytes` are free for it.
+    /// Runs any step, once `memory_bytes` are free for it. If it has to wait for a user's file, it
+    /// says so in `reports`.
     pub async fn run(
         &self,
         token: FencingToken,
         step: IngestStep,
         memory_bytes: u64,
+        reports: Reports,
     ) -> Result<StepOutput, Failure> {
+        let stalls = StallReports { token, reports };
         if let Some(path) = step.users_path() {
-            self.source_threads.await_turn(path).await?;
+            self.source_threads.await_turn(path, &stalls).await?;
         }
         let permit = GrowingPermit::new(self.memory.permit(memory_bytes).await?);
-        let cx = &StepContext { ingester: self, token, permit };
+        let cx = &StepContext { ingester: self, token, permit, stalls };
         match &step {
             IngestStep::ListParts(it) => output_of(it, parse::list(cx, it)).await,
             IngestStep::Parse(it) => output_of(it, parse::parse(cx, it)).await,
@@ -119,6 +123,7 @@ struct StepContext<'a> {
     /// The step's fencing token, which pins the objects that it saves.
     token: FencingToken,
     permit: Arc<GrowingPermit>,
+    stalls: StallReports,
 }
 
 impl StepContext<'_> {
@@ -142,7 +147,7 @@ impl StepContext<'_> {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Failure> {
         let Some(path) = path else { return Ok(self.compute(work).await) };
-        let read = self.ingester.source_threads.read(path, &self.permit, work).await;
+        let read = self.ingester.source_threads.read(path, &self.permit, &self.stalls, work).await;
         read.map_err(|error| self.permit.take_shortage().unwrap_or(error.into()))
     }
 

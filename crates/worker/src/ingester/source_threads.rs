@@ -4,23 +4,50 @@
 //! gets a new thread, whose stack is part of its step's memory. If the step is released first, the
 //! thread is *abandoned*, and keeps only the memory that it really uses. A node allows a few of
 //! those, and then takes no more steps that read files.
+//!
+//! A step that is not released, but whose read takes long, is *stalled*. It too keeps only the memory
+//! that it uses, and tells the leader, which gives the rest to other jobs. When the read returns, the
+//! step takes its memory back, or else fails and is run again. So that a slow file is still read to
+//! its end, its job's reads may from then on take twice as long before they count as stalled.
 
 use std::{
+    collections::BTreeMap,
+    pin::pin,
     sync::{Arc, Mutex, Weak},
     time::Duration,
 };
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, JobScope, Result};
 use rotamax_planner::side_bytes;
 use rotamax_runtime::{Runtime, STACK_BYTES};
-use rotamax_wire::Timeouts;
+use rotamax_wire::{FencingToken, JobId, Report, Timeouts};
 
 use crate::{
     host::Shared,
     memory::{GrowingPermit, Need},
+    reports::Reports,
 };
 
 const MOST_ABANDONED: u64 = 16;
+/// A read is stalled after this many heartbeats, unless its job is known to have slow files.
+const HEARTBEATS_TO_STALL: u32 = 2;
+const MOST_SLOW_JOBS: usize = 256;
+
+/// Tells the leader when one step stalls, and when it goes on.
+pub(super) struct StallReports {
+    pub token: FencingToken,
+    pub reports: Reports,
+}
+
+impl StallReports {
+    fn stalled(&self, held_bytes: u64) {
+        self.reports.send(Report::Stalled(self.token, held_bytes));
+    }
+
+    fn resumed(&self) {
+        self.reports.send(Report::Resumed(self.token));
+    }
+}
 
 /// Call [`await_turn`](Self::await_turn) when a step begins, and then [`read`](Self::read).
 pub(super) struct SourceThreads {
@@ -29,6 +56,8 @@ pub(super) struct SourceThreads {
     most_abandoned: usize,
     /// The path that each abandoned thread is reading. The thread holds it until it ends.
     abandoned: Mutex<Vec<Weak<str>>>,
+    /// For the latest jobs with slow files, the time after which one of their reads is stalled.
+    stall_timeouts: Mutex<BTreeMap<Option<JobId>, Duration>>,
 }
 
 /// Notes that a thread is abandoned if this is dropped before the thread has ended.
@@ -41,7 +70,7 @@ struct Running<'a> {
 impl Drop for Running<'_> {
     fn drop(&mut self) {
         if self.path.strong_count() > 0 {
-            self.permit.shrink_to_needs();
+            self.permit.abandon();
             self.threads.abandoned.lock().unwrap().push(self.path.clone());
         }
     }
@@ -56,12 +85,17 @@ impl SourceThreads {
             timeouts: shared.timeouts,
             most_abandoned: fitting.min(MOST_ABANDONED) as usize,
             abandoned: Mutex::default(),
+            stall_timeouts: Mutex::default(),
         }
     }
 
     /// Waits while a thread is stuck on this path, or too many are stuck on others. It fails if that
     /// lasts, so that the job's status names the file and the leader tries another node.
-    pub async fn await_turn(&self, path: &str) -> Result<()> {
+    pub async fn await_turn(&self, path: &str, stalls: &StallReports) -> Result<()> {
+        if self.obstacle(path).is_none() {
+            return Ok(());
+        }
+        stalls.stalled(0);
         let deadline: Duration = self.runtime.now() + self.timeouts.failure_timeout;
         while let Some(stuck) = self.obstacle(path) {
             if self.runtime.now() >= deadline {
@@ -72,6 +106,7 @@ impl SourceThreads {
             }
             self.runtime.sleep(self.timeouts.heartbeat() / 8).await;
         }
+        stalls.resumed();
         Ok(())
     }
 
@@ -90,12 +125,62 @@ impl SourceThreads {
         &self,
         path: &str,
         permit: &Arc<GrowingPermit>,
+        stalls: &StallReports,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T> {
         permit.set(Need::Thread, STACK_BYTES as u64)?;
         let held = (Arc::<str>::from(path), permit.clone());
         let _running = Running { threads: self, path: Arc::downgrade(&held.0), permit };
-        Ok(self.runtime.blocking_apart(move || (work(), held).0)?.await)
+        let mut reading = pin!(self.runtime.blocking_apart(move || (work(), held).0)?);
+        let (given_bytes, timeout, mut held_bytes) = (permit.bytes(), self.stall_timeout(), None);
+        let output = loop {
+            tokio::select! {
+                biased;
+                output = &mut reading => break output,
+                () = async { self.runtime.sleep(timeout).await } => permit.shrink_to_needs(),
+            }
+            // A read that is only slow goes on taking memory.
+            let bytes = permit.bytes();
+            if held_bytes.replace(bytes) != Some(bytes) {
+                stalls.stalled(bytes);
+            }
+        };
+        if held_bytes.is_some() {
+            self.raise_stall_timeout(2 * timeout);
+            stalls.resumed();
+            self.take_back(permit, given_bytes).await?;
+        }
+        Ok(output)
+    }
+
+    /// The time after which a read for the current job is stalled.
+    fn stall_timeout(&self) -> Duration {
+        let raised = self.stall_timeouts.lock().unwrap().get(&JobScope::current().job()).copied();
+        raised.unwrap_or(HEARTBEATS_TO_STALL * self.timeouts.heartbeat())
+    }
+
+    fn raise_stall_timeout(&self, timeout: Duration) {
+        let (job, mut timeouts) = (JobScope::current().job(), self.stall_timeouts.lock().unwrap());
+        let timeout = timeouts.remove(&job).unwrap_or_default().max(timeout);
+        if timeouts.len() >= MOST_SLOW_JOBS {
+            timeouts.pop_first();
+        }
+        timeouts.insert(job, timeout);
+    }
+
+    /// Gets a step that was stalled its memory again. It does not wait long, because whatever has that
+    /// memory may be waiting for the rest of the step's.
+    async fn take_back(&self, permit: &GrowingPermit, bytes: u64) -> Result<()> {
+        let deadline = self.runtime.now() + self.timeouts.failure_timeout;
+        while !permit.restore(bytes) {
+            if self.runtime.now() >= deadline {
+                return Err(Error::unavailable(
+                    "a file was slow to answer, and other work has taken its step's memory meanwhile",
+                ));
+            }
+            self.runtime.sleep(self.timeouts.heartbeat() / 8).await;
+        }
+        Ok(())
     }
 }
 
@@ -104,7 +189,7 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
-    use crate::testing::{FakeRuntime, World, spec};
+    use crate::testing::{FakeRuntime, World, spec, token};
 
     #[test]
     fn abandoned_reads_keep_little_memory_and_only_hold_up_their_own_file_until_they_are_many() {
@@ -114,16 +199,54 @@ mod tests {
             let shared =
                 Shared::new(spec("a"), Timeouts::default(), runtime.clone(), world.clone());
             let threads = SourceThreads::new(&shared);
+            let stalls = StallReports { token: token(1), reports: Reports::channel().0 };
             for number in 0..threads.most_abandoned {
                 let path = number.to_string();
                 assert_eq!(threads.obstacle(&path), None);
                 let permit = GrowingPermit::new(shared.memory.try_permit(150 << 20).unwrap());
-                assert!(threads.read(&path, &permit, || ()).now_or_never().is_none());
+                assert!(threads.read(&path, &permit, &stalls, || ()).now_or_never().is_none());
                 assert_eq!(threads.obstacle(&path), Some(path));
             }
             assert!(threads.obstacle("another").is_some());
+            let stack_bytes = (threads.most_abandoned * STACK_BYTES) as u64;
+            assert_eq!(shared.memory.abandoned_bytes(), stack_bytes);
             runtime.run_threads();
-            assert_eq!(threads.obstacle("0"), None);
+            assert_eq!((threads.obstacle("0"), shared.memory.abandoned_bytes()), (None, 0));
+        });
+    }
+
+    #[test]
+    fn a_stalled_read_lends_its_spare_memory_and_a_slow_file_is_given_longer_each_time() {
+        World::run(async |world| {
+            let (runtime, timeouts) = (Arc::new(FakeRuntime::default()), Timeouts::default());
+            let shared = Shared::new(spec("a"), timeouts, runtime.clone(), world.clone());
+            let (threads, (reports, mut sent)) = (SourceThreads::new(&shared), Reports::channel());
+            let stalls = StallReports { token: token(1), reports };
+            let mut timeout = HEARTBEATS_TO_STALL * timeouts.heartbeat();
+            for is_given_back in [true, false] {
+                let permit = GrowingPermit::new(shared.memory.try_permit(150 << 20).unwrap());
+                let mut read = pin!(threads.read("slow", &permit, &stalls, || 7));
+                let mut poll_after = |time| {
+                    runtime.advance(time);
+                    runtime.end_due_sleeps();
+                    read.as_mut().now_or_never()
+                };
+                assert_eq!([Duration::ZERO, timeout * 3 / 4].map(&mut poll_after), [None, None]);
+                assert!(sent.try_next().is_none() && shared.memory.try_permit(150 << 20).is_none());
+                assert_eq!(poll_after(timeout / 4), None);
+                let Some(Report::Stalled(_, held_bytes)) = sent.try_next() else { panic!() };
+                assert_eq!(held_bytes, STACK_BYTES as u64);
+                let lent = shared.memory.try_permit(150 << 20).unwrap();
+
+                runtime.run_threads();
+                assert_eq!(poll_after(Duration::ZERO), None, "it went on without its memory");
+                assert!(matches!(sent.try_next(), Some(Report::Resumed(_))));
+                let _kept = (!is_given_back).then_some(lent);
+                let output = poll_after(timeouts.failure_timeout).unwrap();
+                assert_eq!(output.ok(), is_given_back.then_some(7));
+                assert_eq!(permit.bytes() == 150 << 20, is_given_back);
+                timeout *= 2;
+            }
         });
     }
 }

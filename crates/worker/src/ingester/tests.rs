@@ -14,6 +14,10 @@ fn ingester(node: &TestNode) -> Ingester {
     Ingester::new(&node.shared, &node.store, &node.peers)
 }
 
+fn unread() -> Reports {
+    Reports::channel().0
+}
+
 /// Stores a source whose three sections are `a`, `b` and `c`, each followed by its position.
 async fn put_source(node: &TestNode, position: u32) -> SourcesAt {
     let sections = ["a", "b", "c"].map(|name| format!("{name}{position}").into_bytes());
@@ -28,8 +32,9 @@ async fn gather(
     may_wait: bool,
 ) -> Result<String, Failure> {
     let permit = GrowingPermit::new(ingester.memory.permit(0).await?);
+    let stalls = StallReports { token: token(1), reports: unread() };
     let (cx, sources) = (
-        StepContext { ingester, token: token(1), permit },
+        StepContext { ingester, token: token(1), permit, stalls },
         Sources { nodes: nodes.into(), may_wait },
     );
     let gathered = cx.gather(&sources, 1..3, |_| 0).await?;
@@ -78,7 +83,12 @@ fn a_step_waits_for_its_memory_and_fails_if_the_node_can_never_have_it() {
         let node = world.node("a");
         let (ingester, schedule) = (ingester(&node), node.put(&tiny_job().0.to_bytes()).await);
         let run = |bytes| {
-            ingester.run(token(1), ReadSchedule { schedule: schedule.clone() }.into(), bytes)
+            ingester.run(
+                token(1),
+                ReadSchedule { schedule: schedule.clone() }.into(),
+                bytes,
+                unread(),
+            )
         };
         assert_eq!(run(1 << 30).await.unwrap_err().memory_bytes, Some(1 << 30));
 
@@ -97,7 +107,8 @@ fn a_step_waits_for_its_memory_and_fails_if_the_node_can_never_have_it() {
 fn a_path_that_the_machine_does_not_allow_is_not_listed() {
     World::run(async |world| {
         let step = ListParts { paths: vec![env!("CARGO_MANIFEST_DIR").to_owned()] };
-        let failure = ingester(&world.node("a")).run(token(1), step.into(), 0).await.unwrap_err();
+        let failure =
+            ingester(&world.node("a")).run(token(1), step.into(), 0, unread()).await.unwrap_err();
         assert_eq!(failure.error.kind, ErrorKind::Denied);
     });
 }
@@ -106,7 +117,9 @@ fn a_path_that_the_machine_does_not_allow_is_not_listed() {
 fn a_step_is_not_started_on_a_path_whose_earlier_reading_has_not_returned() {
     World::run(async |world| {
         let ingester = ingester(&world.node("a"));
-        let list = || ingester.run(token(1), ListParts { paths: vec!["/hung".into()] }.into(), 0);
+        let list = || {
+            ingester.run(token(1), ListParts { paths: vec!["/hung".into()] }.into(), 0, unread())
+        };
         // No thread runs before the test waits for something, so this one has not returned.
         assert!(list().now_or_never().is_none());
         let mut second = std::pin::pin!(list());
@@ -152,7 +165,8 @@ fn an_upload_that_a_disk_has_changed_is_not_the_fault_of_the_job() {
             }
             let piece = Piece::whole("a.svm", upload.bytes);
             let step = Parse { upload: Some(upload), ..parsing_of(piece) };
-            let error = ingester(&node).run(token(1), step.into(), 0).await.unwrap_err().error;
+            let error =
+                ingester(&node).run(token(1), step.into(), 0, unread()).await.unwrap_err().error;
             assert!(
                 matches!(error.kind, ErrorKind::Unavailable | ErrorKind::NotFound),
                 "{error:?}"
@@ -200,7 +214,9 @@ fn a_step_reports_that_any_of_its_files_was_touched_after_they_were_listed() {
                 Shared::new(spec("a"), node.shared.timeouts, runtime, Arc::new(OpenMachine));
             let first = parsing_of(pieces.next().unwrap());
             let step = Parse { followers: pieces.map(|piece| (piece, None)).collect(), ..first };
-            let output = ingester(&TestNode { shared, ..node }).run(token(1), step.into(), 0).await;
+            let output = ingester(&TestNode { shared, ..node })
+                .run(token(1), step.into(), 0, unread())
+                .await;
             let parsed = Parse::unwrap(output.unwrap()).unwrap();
             assert_eq!((parsed.rows, parsed.was_touched), (3, touched.is_some()), "{touched:?}");
         });

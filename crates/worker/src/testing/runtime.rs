@@ -42,6 +42,11 @@ impl FakeRuntime {
         *self.now.lock().unwrap() += time;
     }
 
+    /// Ends the sleeps whose time has come, for a test that does not call `block_on`.
+    pub fn end_due_sleeps(&self) {
+        self.timers.lock().unwrap().retain(|time, _| *time > self.now());
+    }
+
     /// Runs `test`, and every task that is spawned, until `test` ends.
     pub fn block_on(self: &Arc<Self>, test: impl Future<Output = ()>) {
         let (mut test, mut tasks) = (pin!(test), Vec::new());
