@@ -44,6 +44,10 @@ Two new tests (ed390ff) use jobs that declare nearly their real size with `--max
 
 The second has only one job, so plain reservations would not make that remedy unnecessary.
 
+That test used to lose its normalizers after 180 of the epoch's 300 laps. The epoch is now committed first in those runs, so
+they stay as a test of their own. The loss now comes earlier, and the test looks at the disks just before the job starts over.
+In four runs at least 180 of the epoch's class blocks must be there. All 300 were, and it still hangs without the remedy.
+
 ## A job was refused for disk that was only reserved
 
 A running job's reservation is for the largest model that its data allows, and shrinks to the real size when it ends. A new job that did

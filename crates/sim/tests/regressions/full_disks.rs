@@ -1,6 +1,6 @@
 //! A job that was admitted finishes on the least disk that admits it, or says why it cannot.
 
-use std::rc::Rc;
+use std::{cell::Cell, rc::Rc};
 
 use rotamax_base::ErrorKind;
 use rotamax_planner::Needs;
@@ -234,27 +234,52 @@ fn rebuilds_that_fill_the_disks_are_preempted_by_the_first() {
     });
 }
 
+/// Loses the normalizers of epochs 2 and 3 once epoch 4 has saved this many of its 300 class blocks.
+/// If the job had to start over, returns how many of them were on the disks just before it did.
+fn blocks_dropped_for_a_rebuild(seed: u64, laps_before_the_loss: u32) -> Option<usize> {
+    let dropped = Rc::new(Cell::new(None));
+    let found = dropped.clone();
+    let regression_test = async move {
+        let (cluster, job) = start_tightly(&snug_job(0), 2, 0).await;
+        as_soon_as("epoch 3 is committed", async || counter(job) >= 3).await;
+        let is_due = async || cluster.status(job).await.unwrap().laps_done >= laps_before_the_loss;
+        as_soon_as("epoch 4 has saved enough class blocks", is_due).await;
+        lose_normalizers_together(&cluster, &[(job, 2), (job, 3)], 1).await;
+        let has_started_over = || count_of("recovered: full disks, by starting over") > 0;
+        let (mut on_disk, deadline) = (BTreeSet::new(), now() + seconds(300));
+        while !has_started_over() && counter(job) == 3 && now() < deadline {
+            on_disk = disk::all_copies().iter().map(|(_, copy)| copy.object.digest).collect();
+            sleep(Duration::from_millis(100)).await;
+        }
+        let was_dropped = has_started_over() && counter(job) == 3;
+        assert_finishes(&cluster, job).await;
+        cluster.settle().await;
+        let records = records(job).unwrap();
+        let saved = records.blocks(4).filter(|block| on_disk.contains(&block.object.digest));
+        found.set(was_dropped.then(|| saved.count()));
+    };
+    simulate(seed, regression_test).assert_clean();
+    dropped.get()
+}
+
 /// The working space holds either the next epoch or a rebuild, but not both.
 #[test]
 fn a_half_written_epoch_is_dropped_if_a_rebuild_needs_its_disk() {
-    let regression_test = || async {
-        let (cluster, job) = start_tightly(&snug_job(0), 2, 0).await;
-        as_soon_as("epoch 3 is committed", async || counter(job) >= 3).await;
-        // Writes must stop before its normalizers are saved, or it could still be committed. Its other
-        // laps run meanwhile, and are saved before the rebuild begins.
-        let has_begun = async || cluster.status(job).await.unwrap().laps_done > 0;
-        as_soon_as("epoch 4 has saved a class block", has_begun).await;
-        lose_normalizers_together(&cluster, &[(job, 2), (job, 3)], 1).await;
-        assert_finishes(&cluster, job).await;
-        cluster.settle().await;
-    };
-    // Where the copies happen to lie, a rebuild may just fit. Every run must be clean, and they go on
-    // until four have needed the remedy.
-    let runs =
-        (0..10).map(|seed| simulate(seed, regression_test())).inspect(|it| it.assert_clean());
-    let remedied =
-        runs.filter(|run| run.counts.contains_key("recovered: full disks, by starting over"));
-    assert_eq!(remedied.take(4).count(), 4, "the disks seldom filled");
+    // Writes stop early, before the epoch's normalizers are saved, or it could still be committed. Its
+    // other laps run meanwhile, and are saved before the rebuild can go on. Where the copies happen to
+    // lie, a rebuild may just fit, so the runs go on until four have needed the remedy.
+    let dropped = (0..10).filter_map(|seed| blocks_dropped_for_a_rebuild(seed, 1));
+    let dropped = Vec::from_iter(dropped.take(4));
+    assert!(dropped.len() == 4 && dropped.iter().all(|&it| it >= 180), "{dropped:?}");
+}
+
+/// The epoch may be committed first or be dropped, but the job must finish in either case.
+#[test]
+fn a_job_with_no_disk_to_spare_finishes_if_normalizers_are_lost_late_in_an_epoch() {
+    for seed in 0..4 {
+        let dropped = blocks_dropped_for_a_rebuild(seed, 180);
+        assert!(dropped.is_none_or(|it| it >= 180), "{dropped:?}");
+    }
 }
 
 /// No real job has been found that outgrows its reservation, so admission is made to reserve too
