@@ -20,6 +20,10 @@ const MAX_OWN_FAULTS: u32 = 40;
 /// A failing disk causes that many failures within seconds. So for a disk's errors, the failures must
 /// also have lasted for this many repair delays.
 const REPAIR_DELAYS_FOR_A_DISK: u32 = 20;
+/// A step may run for long before it meets a full disk. So the data is also measured once the failures
+/// have lasted for that long, and one step has had this many. Steps that fail side by side say less,
+/// because they were all started before other disks were tried.
+const FEWEST_FAULTS_FOR_FULL_DISKS: u32 = 5;
 
 /// Summaries and profiles are saved in parts, of which this many fill a disk of the mean size.
 const PARTS_OF_A_DISK: u64 = 32;
@@ -38,6 +42,8 @@ pub(super) const CANNOT_FIT: &str = "the job cannot fit";
 pub(super) struct Slot<S: Variant<Of = IngestStep>> {
     task: Option<TaskHandle<Ingest>>,
     output: Option<S::Reply>,
+    /// How often in a row the step has failed.
+    faults: u32,
     /// The memory that the step wanted, its error, and what it found by looking ahead, if it last
     /// failed for lack of memory.
     shortage: Option<Box<(u64, Error, Option<PieceForecast>)>>,
@@ -45,7 +51,7 @@ pub(super) struct Slot<S: Variant<Of = IngestStep>> {
 
 impl<S: Variant<Of = IngestStep>> Default for Slot<S> {
     fn default() -> Self {
-        Self { task: None, output: None, shortage: None }
+        Self { task: None, output: None, faults: 0, shortage: None }
     }
 }
 
@@ -364,9 +370,10 @@ impl StepScheduler {
         slot.shortage = failure.and_then(|it| {
             Some(Box::new((it.memory_bytes?, it.error.clone(), it.forecast.as_deref().copied())))
         });
+        slot.faults = if result.is_ok() { 0 } else { slot.faults.saturating_add(1) };
         match result {
             Ok(output) => slot.output = Some(S::unwrap(output)?),
-            Err(fault) => return self.record_fault(cluster, &fault).map(|()| false),
+            Err(fault) => return self.record_fault(cluster, &fault, slot.faults).map(|()| false),
         }
         (self.own_faults, self.last_fault) = (0, None);
         self.retries.reset();
@@ -380,8 +387,9 @@ impl StepScheduler {
         Some(forecast.map_or(0, |it| it.memory_bytes).max(*wanted_bytes))
     }
 
-    /// Prepares to retry a step that has failed, or returns the error with which the job must fail.
-    fn record_fault(&mut self, cluster: &mut Cluster, fault: &Fault) -> Result<()> {
+    /// Prepares to retry a step that has failed `faults` times, or returns the error with which the job
+    /// must fail.
+    fn record_fault(&mut self, cluster: &mut Cluster, fault: &Fault, faults: u32) -> Result<()> {
         let error = &fault.failure.error;
         tracing::warn!("an ingest step failed on {}: {error}", fault.node);
         cluster.members.blame(&fault.node, &fault.failure);
@@ -406,7 +414,10 @@ impl StepScheduler {
             self.own_faults += 1;
             let is_full = error.kind == ErrorKind::NoCapacity && self.scratch != Scratch::OwnDisk;
             self.scratch = if is_full { Scratch::CountsOnly } else { Scratch::AnyDisk };
-            if self.own_faults > MAX_OWN_FAULTS && error.kind == ErrorKind::NoCapacity {
+            let is_enough = self.own_faults > MAX_OWN_FAULTS
+                || (self.own_faults.min(faults) >= FEWEST_FAULTS_FOR_FULL_DISKS
+                    && self.have_faults_lasted(cluster));
+            if is_enough && error.kind == ErrorKind::NoCapacity {
                 (self.own_faults, self.lack_of_disk) = (0, Some(error.clone().at(&fault.node)));
             } else if self.own_faults > MAX_OWN_FAULTS
                 && !self.is_admitted
@@ -422,12 +433,42 @@ impl StepScheduler {
         Ok(())
     }
 
+    /// Whether the failures in a row have gone on for longer than a disk is given to recover.
+    fn have_faults_lasted(&self, cluster: &Cluster) -> bool {
+        let timeout = REPAIR_DELAYS_FOR_A_DISK * cluster.timeouts.repair_delay();
+        cluster.now >= self.first_own_fault_at + timeout
+    }
+
     /// Whether this error may be temporary. A failing disk may recover, or a node that is down may
     /// return with one that is sound and has room.
     fn may_pass(&self, cluster: &Cluster, error: &Error) -> bool {
-        let timeout = REPAIR_DELAYS_FOR_A_DISK * cluster.timeouts.repair_delay();
-        (error.kind == ErrorKind::Io && cluster.now < self.first_own_fault_at + timeout)
+        (error.kind == ErrorKind::Io && !self.have_faults_lasted(cluster))
             || (matches!(error.kind, ErrorKind::Io | ErrorKind::NoCapacity)
                 && !cluster.members.are_all_up())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{cluster_of, node, spec};
+
+    /// Each step runs for `step` and then meets a full disk. Returns how many have failed when the data
+    /// is to be measured.
+    fn faults_until_measured(step: Duration, is_one_step: bool) -> Option<u32> {
+        let (cluster, mut steps) = (&mut cluster_of([spec(0)]), StepScheduler::new(false));
+        let fault = Fault { node: node(0), failure: Error::no_capacity("it is full").into() };
+        (1..100).find(|&count| {
+            cluster.set_time(count * step);
+            steps.record_fault(cluster, &fault, if is_one_step { count } else { 1 }).unwrap();
+            steps.take_lack_of_disk().is_some()
+        })
+    }
+
+    #[test]
+    fn the_data_is_measured_after_fewer_faults_if_steps_are_slow_to_meet_full_disks() {
+        let steps = [100, 9_000, 600_000].map(Duration::from_millis);
+        assert_eq!(steps.map(|it| faults_until_measured(it, true)), [Some(41), Some(8), Some(5)]);
+        assert_eq!(steps.map(|it| faults_until_measured(it, false)), [Some(41); 3]);
     }
 }

@@ -71,6 +71,23 @@ fn the_disk_that_a_refusal_advises_is_enough_even_if_the_files_could_not_be_coun
     }
 }
 
+/// The leader does not see the disks as full, because no step leaves anything on them.
+#[test]
+fn a_job_that_cannot_fit_is_refused_soon_though_its_steps_are_slow_to_fail() {
+    on_a_few_seeds(|| async {
+        let slow = |plan| NodePlan { longest_work: seconds(10), ..plan };
+        let cluster = Cluster::start(with_disks(3, 20_000).into_iter().map(slow).collect()).await;
+        let full = Some(ErrorKind::NoCapacity);
+        cluster.nodes().into_iter().for_each(|node| disk::fail_writes(node, full));
+        let job = table(1000, 1).prepare();
+        let job = cluster.submit_with(&job, Some(cluster.share(&job)), None).await.unwrap();
+        // Forty tries take over twice as long.
+        sleep(seconds(300)).await;
+        let error = cluster.status(job).await.unwrap().error.expect("it has been refused");
+        assert!(error.message.contains("would fit with"), "{error}");
+    });
+}
+
 #[test]
 fn a_job_that_fits_outlasts_file_systems_that_are_full_for_a_while_and_is_told_if_they_stay_so() {
     on_a_few_seeds(|| fill_the_file_systems(NodePlan::large(3)));
