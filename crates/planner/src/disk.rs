@@ -69,9 +69,8 @@ impl Needs {
         let models = if self.keep_epochs { u64::from(self.epochs) } else { 1 };
         let normalizers = self.per_row_bytes::<Normalizer>() * u64::from(self.epochs);
         let weights = weights_bytes.saturating_mul(models);
-        self.on_disk(
-            weights.saturating_add(self.data_set_bytes() + self.schedule_bytes() + normalizers),
-        )
+        let inputs = self.data_set_bytes() + self.schedule_bytes() + self.model_header_bytes();
+        self.on_disk(weights.saturating_add(inputs + normalizers))
     }
 
     /// The job's reservation on these nodes, for the largest model that it may have.
@@ -152,7 +151,7 @@ impl Needs {
         let layout = self.footprint.layout();
         let example_block = layout.shape.data_bytes() / u64::from(layout.shape.example_blocks);
         let class_block = layout.blocks().iter().map(|block| block.max_stored_bytes).max();
-        class_block.unwrap_or(0).max(example_block)
+        class_block.unwrap_or(0).max(example_block).max(self.model_header_bytes())
     }
 
     fn largest_shard_bytes(&self, memory_bytes: u64) -> u64 {
@@ -163,6 +162,14 @@ impl Needs {
 
     fn schedule_bytes(&self) -> u64 {
         self.footprint.schedule_bytes() + u64::from(self.measured.scaled_columns) * 24
+    }
+
+    /// A warm start whose data does not name its columns saves its own header, with its parent's names.
+    fn model_header_bytes(&self) -> u64 {
+        match self.parent_header_bytes {
+            0 => 0,
+            parent_bytes => parent_bytes + self.measured.header_bytes,
+        }
     }
 
     fn catalogue_bytes(&self) -> u64 {

@@ -19,6 +19,8 @@ pub struct Needs {
     pub max_model_bytes: Option<u64>,
     /// Whether it starts from a parent model's weights.
     pub warm_start: bool,
+    /// The size of that model's header, or 0. The job may save a header with the names that it has.
+    pub parent_header_bytes: u64,
     /// How many nodes must hold each slice in memory, if the user has fixed that.
     pub replicas_per_slice: Option<u32>,
     /// The most nodes that it trains on, if it is kept to fewer than there are.

@@ -195,6 +195,8 @@ pub struct TinyJob {
     /// The catalogue and the class blocks of the final model, from which a warm start begins.
     catalogue: Catalogue,
     blocks: Vec<ClassBlock>,
+    /// The size of that catalogue's header.
+    header_bytes: u64,
 }
 
 impl JobPlan {
@@ -272,6 +274,7 @@ impl JobPlan {
                 steps: StepMemory::new(&admitted, measured),
                 max_model_bytes: self.max_model_bytes,
                 warm_start: parent.is_some(),
+                parent_header_bytes: parent.as_ref().map_or(0, |(parent, _)| parent.header_bytes),
                 footprint: Footprint::estimated(Arc::new(admitted)),
                 epochs,
                 replicas,
@@ -288,6 +291,7 @@ impl JobPlan {
             oracles,
             catalogue,
             blocks: last.blocks,
+            header_bytes,
         })
     }
 

@@ -130,6 +130,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     let needs = Needs {
         steps: StepMemory::new(footprint.layout(), Measured { shuffle, ..measured }),
         warm_start: config.parent.is_some(),
+        parent_header_bytes: 0,
         footprint,
         upload_bytes: args.upload.map_or(0, |size| size.0),
         epochs: config.last_epoch(),

@@ -320,8 +320,10 @@ impl Job {
             true => self.sizes.get_or_init(|| self.work_out_sizes(shape, measured)).clone(),
             false => self.work_out_sizes(shape, measured),
         };
+        let parent_header = self.parent.as_ref().and_then(|parent| parent.catalogue.first());
         Needs {
             warm_start: config.parent.is_some(),
+            parent_header_bytes: parent_header.map_or(0, |header| header.bytes),
             footprint,
             epochs: self.planned_epochs(),
             replicas,

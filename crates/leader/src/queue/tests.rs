@@ -247,6 +247,23 @@ fn a_refused_job_keeps_neither_its_data_nor_its_parent() {
     assert_eq!(bench.queue.bytes_of(&bench.cluster, "ada"), 0);
 }
 
+/// The parent has many long names of columns, which the job will save in a header of its own.
+#[test]
+fn a_warm_start_is_admitted_only_with_the_disk_for_its_own_header() {
+    let header = Object { bytes: 100 << 20, ..Object::of(b"names") };
+    let is_admitted = |disk_bytes| {
+        let spec = |node| NodeSpec { memory_bytes: 16 << 30, disk_bytes, ..spec(node) };
+        let cluster = cluster_of([0, 1].map(spec));
+        let mut records = warm_start(100, 0);
+        records.parent.as_mut().unwrap().catalogue = vec![header];
+        Bench { queue: JobQueue::default(), cluster, quota_bytes: None }
+            .add(records)
+            .unwrap()
+            .admitted
+    };
+    assert_eq!([2 * header.bytes, 5 * header.bytes].map(is_admitted), [false, true]);
+}
+
 #[test]
 fn a_quota_counts_each_parent_once() {
     let mut bench = Bench::with_memories(&[1024; 2]);
