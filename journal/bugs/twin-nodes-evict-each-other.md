@@ -34,8 +34,7 @@ At first an election forgot the twin, and the job then failed. So a process whos
 now recorded as the absent node `NAME@ADDRESS` (`a_node_whose_name_a_running_clone_has_taken_is_absent_until_it_returns`).
 The call to a node's own address also waited only for a heartbeat, which a short pause of the first node outlasted.
 
-Two cases remain, as [`clone-takes-a-name-at-an-election`](../../docs/known-issues.md#clone-takes-a-name-at-an-election).
-Recording every change of address would close the first, but `--local-parts` jobs wait for absent nodes, so that needs more care. If the leader never saw both running, a changed address looks like a replaced machine, and is waited for
-only ten failure timeouts. And a clone still shuts out a first node that answers nothing for a whole failure timeout.
+Two cases remained, and were fixed as [`clone-takes-a-name-at-an-election`](clone-takes-a-name-at-an-election.md). That
+replaced the waits after a change of address, and the test of the last paragraph.
 
 **Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -8,8 +8,9 @@ use std::{collections::BTreeSet, time::Duration};
 use rotamax_base::Variant;
 use rotamax_planner::Metadata;
 use rotamax_wire::{
-    Command, Defect, Destination, Durability, Located, MakeCopy, NodeName, NormalizerShard, Object,
-    Peer, StoredCopy, Task, Term, Timeouts, limits::MAX_STORAGE_NODES, record::Key,
+    Command, Defect, Destination, Durability, Located, MakeCopy, NodeName, NodeSpec,
+    NormalizerShard, Object, Peer, StoredCopy, Task, Term, Timeouts, limits::MAX_STORAGE_NODES,
+    record::AbsentNode,
 };
 
 use crate::{
@@ -38,6 +39,8 @@ pub(crate) struct Cluster {
     pub actions: Vec<Action>,
     /// The metadata that belongs to no job, as of the last review.
     pub other_metadata: Metadata,
+    /// The part of it that is old audit events, which are dropped rather than a job be refused.
+    pub spare_metadata: Metadata,
     /// The metadata that the jobs have or have been promised, as of the last review or admission.
     pub jobs_metadata: Metadata,
     pub term: Term,
@@ -58,6 +61,7 @@ impl Cluster {
             log: WriteLog::default(),
             actions: Vec::new(),
             other_metadata: Metadata::default(),
+            spare_metadata: Metadata::default(),
             jobs_metadata: Metadata::default(),
             term,
             timeouts,
@@ -99,6 +103,15 @@ impl Cluster {
     pub fn has_second_clock(&self) -> bool {
         let heard = self.members.iter().filter(|it| it.up || it.clock_origin.is_some());
         heard.take(2).count() == self.members.iter().take(2).count()
+    }
+
+    /// Returns what `judge` would if the [spare metadata](Self::spare_metadata) had been dropped.
+    pub fn without_spare_metadata<T>(&mut self, judge: impl FnOnce(&Self) -> T) -> T {
+        let all = self.other_metadata;
+        self.other_metadata = all.without(self.spare_metadata);
+        let judgement = judge(self);
+        self.other_metadata = all;
+        judgement
     }
 
     /// Advances the turn, and returns it. The turn is a counter that breaks ties between equally
@@ -174,28 +187,45 @@ impl Cluster {
         self.members.subtract_stored_bytes(node, bytes);
     }
 
-    /// Changes the set of [absent](Membership::absent) nodes, and records it if it has changed.
-    pub fn change_absent(&mut self, change: impl FnOnce(&mut BTreeSet<NodeName>)) {
+    /// Changes the set of [absent](Membership::absent) nodes, and records what has changed.
+    pub fn change_absent(&mut self, change: impl FnOnce(&mut BTreeSet<AbsentNode>)) {
         let mut nodes = self.members.absent().clone();
         change(&mut nodes);
-        if nodes != *self.members.absent() {
-            self.log.put(Key::Absent, &nodes);
-            self.members.set_absent(nodes);
+        let before = self.members.absent();
+        if nodes == *before {
+            return;
         }
+        let keys = BTreeSet::from_iter(nodes.iter().map(AbsentNode::key));
+        nodes.difference(before).for_each(|node| self.log.put(node.key(), node));
+        let removed = before.difference(&nodes).map(AbsentNode::key);
+        removed.filter(|key| !keys.contains(key)).for_each(|key| self.log.delete(key));
+        self.members.set_absent(nodes);
     }
 
-    /// Call it before a node joins. It is no longer absent. If it takes its name from another running
-    /// process, that one becomes absent as `NAME@ADDRESS`, so that later leaders wait for its disk too.
-    pub fn note_arrival(&mut self, peer: &Peer) {
-        let label = |peer: &Peer| NodeName::from(format!("{}@{}", peer.name, peer.address));
-        let displaced = self.members.displaced_by(peer).map(label);
-        if displaced.is_some() || !self.members.absent().is_empty() {
-            self.change_absent(|nodes| {
-                nodes.remove(&peer.name);
-                nodes.remove(&label(peer));
-                nodes.extend(displaced.filter(|_| nodes.len() < MAX_ABSENT_NODES));
-            });
-        }
+    /// Call it before a node joins. It is no longer absent. But only its address shows that it is the
+    /// machine which last had its name. If it may be another, the former one is absent from now on, so
+    /// that this leader and later ones wait for that disk. Returns whether the name may have changed
+    /// machines.
+    pub fn note_arrival(&mut self, spec: &NodeSpec, has_its_address: bool) -> bool {
+        let Peer { name, address } = &spec.peer;
+        let former = self.members.get(name).map(|member| &member.spec);
+        let former = former.filter(|it| it.incarnation != spec.incarnation || it.peer != spec.peer);
+        let former = former.map(|it| AbsentNode::new(&it.peer, true));
+        let may_be_another = |it: &AbsentNode| {
+            it.address.as_ref().is_some_and(|had| had != address || !has_its_address)
+        };
+        let displaced = |members: &Membership| {
+            let absent = members.absent().iter();
+            Vec::from_iter(absent.filter(|it| it.name == *name && it.is_displaced).cloned())
+        };
+        let before = displaced(&self.members);
+        self.change_absent(|nodes| {
+            let listed = Vec::from_iter(nodes.extract_if(.., |it| it.name == *name));
+            let others = listed.into_iter().chain(former).filter(may_be_another);
+            let room = MAX_ABSENT_NODES.saturating_sub(nodes.len());
+            nodes.extend(others.take(room).map(|it| AbsentNode { is_displaced: true, ..it }));
+        });
+        displaced(&self.members) != before
     }
 
     /// Whether a node that is not suspected has the object. If none does, a task that needs the
@@ -205,8 +235,8 @@ impl Cluster {
     }
 
     /// Whether the object has no copy, and none can still turn up, not even on a node that has been
-    /// down for so long that it is no longer a member, or on one whose name another has taken. A copy with wrong bytes can, because nothing
-    /// tells a rotten file from a disk that misreads it for a while.
+    /// down for so long that it is no longer a member, or on one whose name another has taken. A copy
+    /// with wrong bytes can, because nothing tells a rotten file from a disk that misreads it for a while.
     pub fn is_gone_for_good(&self, object: &Object) -> bool {
         self.is_missing(object)
             && !self.members.may_gain_a_disk()

@@ -283,6 +283,9 @@ impl Leader {
         self.jobs.collect(&mut self.cluster);
         let quota_bytes = |user: &str| self.accounts.quota_bytes(user);
         self.dirty = self.jobs.admit(&mut self.cluster, review_is_due, quota_bytes);
+        if self.jobs.take_need_of_spare_metadata() {
+            self.dirty |= self.accounts.drop_spare_events(&mut self.cluster);
+        }
         if let Some(totals) = totals {
             self.review(totals);
         }
@@ -352,6 +355,7 @@ impl Leader {
         }
         accounts.note_review();
         cluster.other_metadata = accounts.metadata();
+        cluster.spare_metadata = accounts.spare_metadata();
         jobs.set_overhead(cluster)
     }
 
@@ -397,7 +401,7 @@ impl Leader {
 
     fn join(&mut self, session: SessionId, hello: Hello) -> Result<Welcome> {
         self.check_hello(&hello)?;
-        let Hello { spec, held, slice, epoch, crashed_by, .. } = hello;
+        let Hello { spec, has_its_address, held, slice, epoch, crashed_by, .. } = hello;
         let name = spec.peer.name.clone();
         let known = self.cluster.members.get(&name);
         let replaced = known.and_then(|member| Some((member.session?, member.spec.incarnation)));
@@ -416,10 +420,13 @@ impl Leader {
         {
             job.backdate(cluster.now, epoch, age);
         }
+        // This comes first, because the node's record is all that is known of a node which it displaces.
+        if cluster.note_arrival(&spec, has_its_address) {
+            self.jobs.list_local_parts_again(cluster);
+        }
         if cluster.members.get(&name).is_none_or(|known| known.spec != spec) {
             cluster.log.put(Key::Node(name.clone()), &spec);
         }
-        cluster.note_arrival(&spec.peer);
         cluster.members.join(session, spec, slice);
         if let Some((_, incarnation)) = replaced {
             cluster.members.note_replaced(&name, incarnation);

@@ -7,7 +7,7 @@ use rotamax_base::{Error, Result};
 use rotamax_wire::{
     AuditEvent, JobId, Policy, SavedBlock, Source, Users,
     pages::Pages,
-    record::{ClusterRecord, JobKey, Key, Progress, StoredRecord},
+    record::{AbsentNode, ClusterRecord, JobKey, Key, Progress, StoredRecord},
 };
 use serde::de::DeserializeOwned;
 
@@ -176,7 +176,12 @@ pub(crate) fn restore(
         cluster.log.put(Key::Cluster, &record);
         record
     });
-    cluster.members.set_absent(records.take_if_readable(Key::Absent).unwrap_or_default());
+    let unknown = |name| AbsentNode { name, address: None, is_displaced: false };
+    let absent = keys.iter().filter_map(|key| {
+        let Key::Absent(name) = key else { return None };
+        Some(records.take_if_readable(key.clone()).unwrap_or_else(|| unknown(name.clone())))
+    });
+    cluster.members.set_absent(absent.collect());
     let memory = OwnMemory::new(records.take_if_readable(Key::LeaderMemory).unwrap_or_default());
     let policy: Policy = records.take(Key::Policy)?.unwrap_or_default();
     let (mut jobs, mut users, mut events) = (JobQueue::default(), Users::default(), Vec::new());
@@ -186,7 +191,7 @@ pub(crate) fn restore(
             Key::Node(name) => match records.take_if_readable(Key::Node(name.clone())) {
                 Some(spec) => cluster.members.restore(spec),
                 // Its record is written again when it joins.
-                None => cluster.change_absent(|nodes| _ = nodes.insert(name)),
+                None => cluster.change_absent(|nodes| _ = nodes.insert(unknown(name))),
             },
             Key::User(_) => users.insert(records.require(key)?),
             Key::Event(_) => events.extend(records.take_if_readable(key)),

@@ -1,5 +1,6 @@
 //! The leader alone, given records and events that a simulated cluster would take too long to reach.
 
+mod clones;
 mod lists;
 mod timing;
 
@@ -119,6 +120,7 @@ fn joining(session: u64) -> [Event; 3] {
     };
     let hello = Hello {
         spec,
+        has_its_address: true,
         cluster: None,
         records: Default::default(),
         term: 0,
@@ -868,4 +870,74 @@ fn a_flood_beside_a_job_that_just_fits_pushes_out_no_events_of_another_kind() {
     }
     assert!((1..=12_000).all(|number| etcd.contains_key(&Key::Event(number))));
     assert!(etcd.keys().filter(|key| matches!(key, Key::Event(_))).count() < 19_000);
+}
+
+#[test]
+fn a_long_audit_log_gives_way_to_a_later_job_but_keeps_many_events_of_each_user() {
+    let mut short = records(1, 4);
+    short.extend([record(JobKey::Submission, &submission(1))]);
+    let cluster = ClusterRecord { next_job: 2, ..ClusterRecord::new(0) };
+    short.insert(Key::Cluster, serde_json::to_vec(&cluster).unwrap());
+    let mut long = short.clone();
+    for number in 1..=19_000 {
+        let user = Some(if number <= 900 { "ann" } else { "mallory" }.to_owned());
+        let (action, detail) = (AuditAction::Keep, String::new());
+        let event = AuditEvent { number, time: 0, user, action, job: None, detail };
+        let json = serde_json::to_vec(&event).unwrap();
+        short.extend((number <= 2000).then(|| (Key::Event(number), json.clone())));
+        long.insert(Key::Event(number), json);
+    }
+    // Returns whether a second job is admitted, and the events that are then left.
+    let submit_on = |etcd: &BTreeMap<Key, Vec<u8>>, memory_bytes: u64| {
+        let (mut leader, mut etcd) = (leader_with_memory(etcd, memory_bytes, true), etcd.clone());
+        let second = Submission { key: 1, source: Source::SameAs(1), ..submission(1) };
+        awaited_after(&mut leader, 0, [], &mut etcd);
+        awaited_after(&mut leader, 1, [submit(second)], &mut etcd);
+        let view =
+            tell_at(Duration::from_secs(1), &mut leader, [asked(GetJob { job: 2 })], &mut etcd);
+        let is_admitted = view.unwrap().is_ok_and(|it| GetJob::unwrap(it).unwrap().admitted);
+        assert!((1..=900).all(|number| etcd.contains_key(&Key::Event(number))));
+        (is_admitted, etcd.keys().filter(|key| matches!(key, Key::Event(_))).count())
+    };
+    let least_bytes = (32..100).map(|it| it << 20).find(|&it| submit_on(&short, it).0).unwrap();
+    let (is_admitted, events) = submit_on(&long, least_bytes);
+    assert!(is_admitted && (1900..19_000).contains(&events), "{is_admitted}, {events} events");
+    // No event is dropped for a job that does not need it, or that is refused in any case.
+    assert_eq!(submit_on(&long, 1 << 30), (true, 19_001));
+    assert!(matches!(submit_on(&long, least_bytes - (2 << 20)), (false, 19_000..)));
+}
+
+#[test]
+fn one_more_epoch_is_pinned_only_if_the_leader_and_the_admitted_jobs_can_spare_the_memory() {
+    let running = |epochs| {
+        let mut etcd = records_of_a_wide_model(epochs, false);
+        etcd.extend([record(JobKey::Submission, &submission(epochs + 1))]);
+        etcd
+    };
+    let runs = |bytes: &u64| {
+        let mut leader = leader_with_memory(&running(1), *bytes, true);
+        awaited_after(&mut leader, 0, [], &mut BTreeMap::new()).is_none()
+    };
+    let least_bytes = (32..100).map(|it| it << 20).find(runs).unwrap();
+    for (epochs, memory_bytes, are_small, is_refused) in
+        [(25, 1 << 30, false, false), (25, 96 << 20, false, true), (2, least_bytes, true, true)]
+    {
+        let mut etcd = running(epochs);
+        let mut leader = leader_with_memory(&etcd, memory_bytes, are_small);
+        let mut read = |second, epoch| {
+            awaited_after(&mut leader, second, [], &mut etcd);
+            let request = [asked(GetModel { job: 1, epoch })];
+            tell_at(Duration::from_secs(second), &mut leader, request, &mut etcd).unwrap().map(drop)
+        };
+        // Those who are reading the old epochs may go on, while the last one's pin lapses.
+        for second in 0..60 {
+            (1..epochs).for_each(|epoch| read(second, Some(epoch)).unwrap());
+        }
+        let refusal = read(60, None).err();
+        assert_eq!(refusal.is_some(), is_refused, "{epochs} epochs, {memory_bytes} bytes");
+        assert!(refusal.is_none_or(
+            |it| it.kind == ErrorKind::Unavailable && it.message.contains("old epochs")
+        ));
+        assert_eq!(read(120, None), Ok(()), "the others have finished");
+    }
 }

@@ -2,13 +2,13 @@
 //!
 //! No record says where copies are. A new leader learns that from the nodes themselves.
 
-use std::{borrow::Cow, collections::VecDeque, fmt, str::FromStr};
+use std::{borrow::Cow, collections::VecDeque, fmt, str::FromStr, sync::Arc};
 
 use rotamax_algorithm::Shape;
 use rotamax_base::{Digest, Error};
 use serde::{Deserialize, Serialize};
 
-use crate::{JobId, NodeName, Object, SliceView};
+use crate::{JobId, NodeName, Object, Peer, SliceView};
 
 /// A model's class blocks are listed in records of this many, each of which is one etcd value.
 pub const BLOCKS_PER_PAGE: usize = 1024;
@@ -31,9 +31,8 @@ pub enum Key {
     /// One page of a long record, by the hash and the page number that its
     /// [`Pages`](crate::pages::Pages) give.
     Page(u64, u32),
-    /// The [`NodeName`]s of the nodes that were forgotten for being down too long, and that may have
-    /// copies which are missing.
-    Absent,
+    /// An [`AbsentNode`], by its name and any address, as `NAME@ADDRESS`.
+    Absent(NodeName),
     /// A [`LeaderMemory`], once there are more than a few records.
     LeaderMemory,
 }
@@ -157,6 +156,42 @@ impl Revision {
         self.nonces.extend(nonce);
         if self.nonces.len() > Self::NONCES_KEPT {
             self.nonces.pop_front();
+        }
+    }
+}
+
+/// A node that is no longer a member, and whose disk may have copies that are missing. It was down
+/// for too long, or another process has taken its name.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AbsentNode {
+    /// The name that it had.
+    pub name: NodeName,
+    /// The address that it had, unless its record could not be read.
+    pub address: Option<Arc<str>>,
+    /// Whether another process has joined under its name since.
+    pub is_displaced: bool,
+}
+
+impl AbsentNode {
+    /// Returns the record of a node that had this name and address.
+    pub fn new(peer: &Peer, is_displaced: bool) -> Self {
+        Self { name: peer.name.clone(), address: Some(peer.address.clone()), is_displaced }
+    }
+
+    /// The key of its record.
+    pub fn key(&self) -> Key {
+        Key::Absent(self.full_name())
+    }
+
+    /// What messages and `cluster forget` call it. That is `NAME@ADDRESS` if another has its name.
+    pub fn label(&self) -> NodeName {
+        if self.is_displaced { self.full_name() } else { self.name.clone() }
+    }
+
+    fn full_name(&self) -> NodeName {
+        match &self.address {
+            Some(address) => format!("{}@{address}", self.name).into(),
+            None => self.name.clone(),
         }
     }
 }
@@ -356,7 +391,7 @@ impl fmt::Display for Key {
             Self::User(name) => return write!(f, "users/{name}"),
             Self::LeaderMemory => return write!(f, "leader-memory"),
             Self::Policy => return write!(f, "policy"),
-            Self::Absent => return write!(f, "absent"),
+            Self::Absent(node) => return write!(f, "absent/{node}"),
             Self::Event(number) => return write!(f, "events/{number}"),
             Self::Page(name, page) => return write!(f, "pages/{name}/{page}"),
             Self::Job(job, key) => (job, key),
@@ -389,13 +424,15 @@ fn parse_key(text: &str) -> Option<Key> {
     if let Some(name) = text.strip_prefix("nodes/") {
         return Some(Key::Node(name.into()));
     }
+    if let Some(name) = text.strip_prefix("absent/") {
+        return Some(Key::Absent(name.into()));
+    }
     let parts: Vec<&str> = text.split('/').collect();
     let key = match parts[..] {
         ["cluster"] => return Some(Key::Cluster),
         ["users", name] => return Some(Key::User(name.to_owned())),
         ["leader-memory"] => return Some(Key::LeaderMemory),
         ["policy"] => return Some(Key::Policy),
-        ["absent"] => return Some(Key::Absent),
         ["events", number] => return Some(Key::Event(number.parse().ok()?)),
         ["pages", name, page] => return Some(Key::Page(name.parse().ok()?, page.parse().ok()?)),
         ["jobs", _, "submission"] => JobKey::Submission,

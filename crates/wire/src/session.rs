@@ -20,6 +20,9 @@ use crate::{
 pub struct Hello {
     /// The node's name, address and size.
     pub spec: NodeSpec,
+    /// Whether this process has called its own address and been reached. If it has not, the address
+    /// may be that of another process with the same name, which is paused or down.
+    pub has_its_address: bool,
     /// The cluster that this node's disk belongs to, once it has joined one.
     pub cluster: Option<u64>,
     /// How far the records had got, according to the node's disk.

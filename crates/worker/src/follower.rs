@@ -76,6 +76,18 @@ struct State {
     has_checked_format: bool,
     /// How many requests this process has been given for a leader of its own.
     requests_for_own_leader: u64,
+    own_address: OwnAddress,
+}
+
+/// Whom calls to this node's address reach. A cloned machine may advertise the address of the first.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum OwnAddress {
+    /// Nobody has answered. Some networks do not let a machine call its own public address, but the
+    /// address may also be that of a node which is paused or down.
+    #[default]
+    Unanswered,
+    ThisProcess,
+    AnotherNode,
 }
 
 impl Follower {
@@ -233,10 +245,11 @@ impl Follower {
 
     /// Follows one leader after another, and never returns.
     pub async fn run(self: Arc<Self>) {
-        self.await_own_address().await;
+        self.call_own_address().await;
         let (mut known, mut waiting_since) = (None, self.runtime.now());
         let (mut reported_term, mut logged_denial) = (0, None);
         loop {
+            self.await_own_address().await;
             let found = self.find_or_become_leader().await;
             let reaches_etcd = found.is_ok();
             match found {
@@ -309,29 +322,48 @@ impl Follower {
         }
     }
 
-    /// Waits for as long as another node answers at this one's address, as it does for a cloned machine.
-    /// The leader would take this process for a restart of that one, and shut that one out.
+    /// Finds out whom calls to this node's address reach, and returns whether anyone has answered.
+    async fn call_own_address(&self) -> bool {
+        let before = self.state().requests_for_own_leader;
+        let request = Ask { client_request: ListUsers.into(), passed_on_for: Some(Caller::Node) };
+        let call = self.peers.dialer().call(&self.spec.peer.address, request);
+        let is_answered = self.runtime.within(self.timeouts.failure_timeout, call).await.is_ok();
+        let mut state = self.state();
+        state.own_address = match state.requests_for_own_leader > before {
+            true => OwnAddress::ThisProcess,
+            false if is_answered => OwnAddress::AnotherNode,
+            false => return false,
+        };
+        true
+    }
+
+    /// If another node has answered at this one's address, waits until calls to it come here. The leader
+    /// would take this process for a restart of that one, and shut that one out.
     async fn await_own_address(&self) {
-        let (address, mut is_taken) = (&self.spec.peer.address, false);
-        loop {
-            let before = self.state().requests_for_own_leader;
-            let request =
-                Ask { client_request: ListUsers.into(), passed_on_for: Some(Caller::Node) };
-            let call = self.peers.dialer().call(address, request);
-            let limit = self.timeouts.failure_timeout;
-            let is_answered = self.runtime.within(limit, call).await.is_ok();
-            // Some networks do not let a machine call its own public address.
-            if self.state().requests_for_own_leader > before || !(is_answered || is_taken) {
-                return;
-            }
-            if !std::mem::replace(&mut is_taken, true) {
-                tracing::error!(
-                    "another node answers at this one's address, {address}, so this one does not join; \
-                     give each its own --advertise and --name"
-                );
-            }
-            self.runtime.sleep(self.timeouts.failure_timeout).await;
+        let is_taken = || self.state().own_address == OwnAddress::AnotherNode;
+        if is_taken() {
+            tracing::error!(
+                "another node answers at this one's address, {}, so this one does not join; give \
+                 each its own --advertise and --name",
+                self.spec.peer.address
+            );
         }
+        while is_taken() {
+            self.runtime.sleep(self.timeouts.failure_timeout).await;
+            self.call_own_address().await;
+        }
+    }
+
+    /// Keeps calling this node's address if nobody has answered there yet, and fails once somebody
+    /// does. The node must then make way for the other one, or tell the leader that there is none.
+    async fn watch_own_address(&self) -> Result<Infallible> {
+        while self.state().own_address == OwnAddress::Unanswered {
+            self.runtime.sleep(self.timeouts.failure_timeout).await;
+            if self.call_own_address().await {
+                return Err(Error::unavailable("this node's address has begun to answer"));
+            }
+        }
+        std::future::pending().await
     }
 
     /// Sleeps for at least `least_heartbeats`, and for up to `spread_heartbeats` more.
@@ -407,8 +439,10 @@ impl Follower {
 
     /// Opens a session with the leader, and marks this node's disk as belonging to its cluster.
     async fn join(&self, leader: &Peer) -> Result<Connection> {
+        let has_its_address = self.state().own_address == OwnAddress::ThisProcess;
         let hello = Hello {
             spec: NodeSpec::clone(&self.spec),
+            has_its_address,
             cluster: self.store.cluster(),
             records: self.records.positions(),
             term: self.state().term,
@@ -439,6 +473,7 @@ impl Follower {
             ended = self.take_commands(connection.receiver, &reports) => ended,
             ended = send_reports(connection.sender, unsent) => ended,
             ended = self.send_heartbeats(&reports) => ended,
+            ended = self.watch_own_address() => ended,
         };
         let mut state = self.state();
         state.leader_address = None;
@@ -550,7 +585,8 @@ mod tests {
         let driver = LeaderDriver::new(shared, &world.etcd, &records);
         let follower = Follower::new(shared, store, peers, &slices, tasks, &records, &driver);
         world.runtime.spawn_boxed(follower.clone().run().boxed());
-        world.runtime.sleep(TIMEOUT / 2).await;
+        // It first waits for an answer at its own address.
+        world.runtime.sleep(TIMEOUT + TIMEOUT / 2).await;
         follower
     }
 
@@ -645,6 +681,55 @@ mod tests {
             assert!(follower.driver.is_abstaining());
             assert!(world.etcd.peek(UNREACHED_PREFIX).await.unwrap().is_empty());
         });
+    }
+
+    /// Has every call to the node `a` answered, after `note` has been called.
+    fn answer_calls_to_a(world: &World, note: impl Fn() + Send + Sync + 'static) {
+        world.listen("a", move |connection, request| {
+            let Request::Ask(it) = request else { panic!("{request:?} was not expected") };
+            note();
+            let response = Err(Error::unavailable("it has no leader"));
+            let reply = AskReply { response, timeouts: Timeouts::default() };
+            async move { Ok(Responder::new(connection, &it).reply(Ok(reply)).await?) }.boxed()
+        });
+    }
+
+    /// The process that has the address is paused when this one starts.
+    #[test]
+    fn a_node_whose_address_was_silent_says_so_and_makes_way_if_another_answers_there() {
+        for is_its_own in [false, true] {
+            World::run(async |world| {
+                let claims = Arc::new(Mutex::new(Vec::new()));
+                let (seen, runtime) = (claims.clone(), world.runtime.clone());
+                world.listen("leader", move |connection, request| {
+                    let Request::Join(it) = request else { panic!("{request:?} was not expected") };
+                    seen.lock().unwrap().push(it.hello.has_its_address);
+                    let runtime = runtime.clone();
+                    let serve = async move {
+                        let welcome = Welcome { cluster: 7, term: TERM };
+                        Responder::new(connection, &it).reply(Ok(welcome)).await?;
+                        loop {
+                            connection.sender.send(&Command::Heartbeat).await?;
+                            runtime.sleep(TIMEOUT / 4).await;
+                        }
+                    };
+                    serve.boxed()
+                });
+                let follower = follow(world, "leader").await;
+                world.runtime.sleep(5 * TIMEOUT).await;
+                assert_eq!(*claims.lock().unwrap(), [false]);
+                let called = follower.clone();
+                answer_calls_to_a(world, move || {
+                    called.state().requests_for_own_leader += u64::from(is_its_own)
+                });
+                world.runtime.sleep(10 * TIMEOUT).await;
+                assert_eq!(follower.state().leader_address.is_some(), is_its_own);
+                assert_eq!(
+                    claims.lock().unwrap()[1..],
+                    *Vec::from_iter(is_its_own.then_some(true))
+                );
+            });
+        }
     }
 
     #[test]

@@ -111,6 +111,18 @@ impl AuditLog {
         Some(self.note_dropped(dropped))
     }
 
+    /// How many events the groups have beyond their latest `kept`, and what those take in a message.
+    pub fn surplus(&self, kept: usize) -> (usize, usize) {
+        let events = self.groups.values().flat_map(|group| group.events.iter().rev().skip(kept));
+        events.fold((0, 0), |(count, bytes), event| (count + 1, bytes + message_bytes(event)))
+    }
+
+    /// Removes the oldest event of the group that has the most, if that is more than `kept`.
+    pub fn drop_one_of_surplus(&mut self, kept: usize) -> Option<AuditEvent> {
+        let has_surplus = self.groups.values().any(|group| group.events.len() > kept);
+        has_surplus.then(|| self.drop_one(false))?
+    }
+
     fn note_dropped(&mut self, dropped: AuditEvent) -> AuditEvent {
         self.bytes -= message_bytes(&dropped);
         self.count -= 1;

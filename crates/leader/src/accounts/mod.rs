@@ -26,6 +26,8 @@ const MAX_USERS: usize = 4000;
 const LEAST_EVENTS: usize = 1000;
 const MOST_SHARE_OF_METADATA: f64 = 0.6;
 const EVENTS_DROPPED_AT_ONCE: usize = 16;
+/// A job is judged again each time that this many have been dropped for it.
+const SPARE_EVENTS_DROPPED_AT_ONCE: usize = 256;
 /// The usual size of a user's or an event's record, with its key.
 const RECORD_BYTES: u64 = 250;
 /// That allows for an event that takes this much in a message.
@@ -80,8 +82,32 @@ impl Accounts {
 
     /// What the users' records and the audit events take.
     pub fn metadata(&self) -> Metadata {
-        let records = (self.users.iter().count() + self.audit.len()) as u64;
-        let long_texts = (self.audit.bytes() as u64).saturating_sub(records * USUAL_EVENT_BYTES);
+        self.metadata_with(self.audit.len(), self.audit.bytes())
+    }
+
+    /// The part of [`Self::metadata`] that gives way to a job which would otherwise be refused. Each
+    /// user keeps many events of each kind, so that nobody can empty the log by submitting a job.
+    pub fn spare_metadata(&self) -> Metadata {
+        let (count, bytes) = self.audit.surplus(LEAST_EVENTS);
+        let rest = self.metadata_with(self.audit.len() - count, self.audit.bytes() - bytes);
+        self.metadata().without(rest)
+    }
+
+    /// Drops some of those events. Returns whether there were any.
+    pub fn drop_spare_events(&mut self, cluster: &mut Cluster) -> bool {
+        let before = self.metadata();
+        let dropped = std::iter::from_fn(|| self.audit.drop_one_of_surplus(LEAST_EVENTS));
+        let dropped = dropped.take(SPARE_EVENTS_DROPPED_AT_ONCE);
+        let count = dropped.map(|event| cluster.log.delete(Key::Event(event.number))).count();
+        let freed = before.without(self.metadata());
+        cluster.other_metadata = cluster.other_metadata.without(freed);
+        cluster.spare_metadata = cluster.spare_metadata.without(freed);
+        count > 0
+    }
+
+    fn metadata_with(&self, events: usize, event_bytes: usize) -> Metadata {
+        let records = (self.users.iter().count() + events) as u64;
+        let long_texts = (event_bytes as u64).saturating_sub(records * USUAL_EVENT_BYTES);
         let bytes = (records * RECORD_BYTES + long_texts).saturating_sub(UNCOUNTED_BYTES);
         Metadata::of_records(bytes, bytes.midpoint(long_texts.min(bytes)))
     }

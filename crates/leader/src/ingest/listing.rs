@@ -113,9 +113,17 @@ impl Listing {
                 || self.local.get(*node).and_then(Slot::output).is_some()
         };
         let members = &cx.cluster.members;
-        let unheard = members.names().chain(members.absent()).find(|node| !has_answered(node));
-        if let Some(node) = unheard.filter(|_| parts.len() < expected) {
-            cx.waiting_for = Some(format!("{node}, which is down and may have the missing parts"));
+        let down = members.names().find(|node| !has_answered(node));
+        let down = down.map(|node| format!("{node}, which is down and may have the missing parts"));
+        let absent = members.absent().iter().find(|it| it.is_displaced || !has_answered(&&it.name));
+        let absent = absent.map(|it| it.label()).map(|node| {
+            format!(
+                "{node}, which is down and may have the missing parts. If it is gone for good, run \
+                 `rotamax cluster forget {node}`"
+            )
+        });
+        if let Some(unheard) = down.or(absent).filter(|_| parts.len() < expected) {
+            cx.waiting_for = Some(unheard);
             return Ok(None);
         }
         let found = parts.len();

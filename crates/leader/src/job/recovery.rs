@@ -435,12 +435,13 @@ fn describe(cluster: &Cluster, Lost { part, object, .. }: &Lost, why: &str) -> S
         0 => String::new(),
         count => format!(" or {count} other nodes"),
     };
-    let absence = match node.contains('@') {
-        true => "whose name a second node has taken. Stop that second node",
+    let absence = match node.is_displaced {
+        true => "whose name a second node has taken. Stop that second node if it is a clone",
         false => "down for longer than --forget-after. Start such a node",
     };
+    let node = node.label();
     format!(
-        "{part} ({digest}) is on no node, unless on {node}{others}, {absence}, or run `rotamax cluster forget NODE` if it is gone for \
-         good. The object cannot be made again{why}"
+        "{part} ({digest}) is on no node, unless on {node}{others}, {absence}, or run `rotamax \
+         cluster forget {node}` if it is gone for good. The object cannot be made again{why}"
     )
 }

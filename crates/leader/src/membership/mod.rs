@@ -28,6 +28,7 @@ use rotamax_base::{Digest, Error, ErrorKind, Result};
 use rotamax_planner::{ASSUMED_LEADER_CORES, Overhead, task_budget_bytes};
 use rotamax_wire::{
     BlockRun, Command, Failure, NodeMetrics, NodeName, NodeSpec, Object, Peer, Timeouts,
+    record::AbsentNode,
 };
 
 pub(crate) use self::member::Member;
@@ -41,7 +42,7 @@ const ANNOUNCEMENT_INTERVAL_PER_SESSION: Duration = Duration::from_micros(100);
 const MAX_NAMED_NODES: usize = 3;
 /// The length of a quarantine, in failure timeouts.
 const QUARANTINE_TIMEOUTS: u32 = 10;
-/// After a sign of a second process with a member's name, it is expected for this many failure timeouts.
+/// After a second process with a member's name has been refused, it is expected for this many failure timeouts.
 const TIMEOUTS_FOR_A_NAMESAKE: u32 = 10;
 /// The leader's messages keep its machine busy once there are this many nodes for each core of it.
 const NODES_PER_CORE_OF_A_BUSY_LEADER: usize = 32;
@@ -61,9 +62,9 @@ pub(crate) struct Membership {
     timeouts: Timeouts,
     now: Duration,
     members: BTreeMap<NodeName, Member>,
-    /// The nodes that stopped being members only because time passed, while something was missing
-    /// that they may have. Nobody has said that their disks are gone.
-    absent: BTreeSet<NodeName>,
+    /// The nodes that stopped being members only because time passed or another took their name,
+    /// while something was missing that they may have. Nobody has said that their disks are gone.
+    absent: BTreeSet<AbsentNode>,
     /// For each name that a second process may have, the time until which that is expected to call.
     namesakes: BTreeMap<NodeName, Duration>,
     sessions: BTreeMap<SessionId, NodeName>,
@@ -136,15 +137,15 @@ impl Membership {
 
     /// Whether the node is a member, or is [absent](Self::absent).
     pub fn may_return(&self, node: &NodeName) -> bool {
-        self.members.contains_key(node) || self.absent.contains(node)
+        self.members.contains_key(node) || self.absent.iter().any(|it| it.name == *node)
     }
 
     /// The former members that may yet come back with copies which no member has.
-    pub fn absent(&self) -> &BTreeSet<NodeName> {
+    pub fn absent(&self) -> &BTreeSet<AbsentNode> {
         &self.absent
     }
 
-    pub fn set_absent(&mut self, nodes: BTreeSet<NodeName>) {
+    pub fn set_absent(&mut self, nodes: BTreeSet<AbsentNode>) {
         self.absent = nodes;
     }
 
@@ -157,19 +158,6 @@ impl Membership {
     /// Whether a disk that belongs to no member may yet come back.
     pub fn may_gain_a_disk(&self) -> bool {
         !self.absent.is_empty() || self.namesake().is_some()
-    }
-
-    /// The member whose name this node would take from another address, if two processes of that name
-    /// have lately been running at once.
-    pub fn displaced_by(&self, peer: &Peer) -> Option<&Peer> {
-        let is_contested = self.namesakes.get(&peer.name).is_some_and(|until| self.now < *until);
-        let member = self.get(&peer.name).map(|it| &it.spec.peer);
-        member.filter(|it| is_contested && it.address != peer.address)
-    }
-
-    fn expect_namesake(&mut self, name: &NodeName, time: Duration) {
-        let until = self.namesakes.entry(name.clone()).or_default();
-        *until = (*until).max(self.now + time);
     }
 
     /// Every member, up or down, in the order of their names.
@@ -293,7 +281,8 @@ impl Membership {
             "two running nodes are called {name}, one at {other} and this one at {address}; give \
              each its own --name"
         ));
-        self.expect_namesake(name, TIMEOUTS_FOR_A_NAMESAKE * self.timeouts.failure_timeout);
+        let until = self.now + TIMEOUTS_FOR_A_NAMESAKE * self.timeouts.failure_timeout;
+        self.namesakes.insert(name.clone(), until);
         Err(error)
     }
 
@@ -306,14 +295,6 @@ impl Membership {
     /// `slice` is what the node says it has in memory.
     pub fn join(&mut self, session: SessionId, spec: NodeSpec, slice: Option<(Digest, BlockRun)>) {
         let name = spec.peer.name.clone();
-        if self.get(&name).is_some_and(|it| it.spec.peer.address != spec.peer.address) {
-            // If two processes were running at once, the former is waited for like a node that is down.
-            let time = match self.displaced_by(&spec.peer) {
-                Some(_) => self.timeouts.forget,
-                None => TIMEOUTS_FOR_A_NAMESAKE * self.timeouts.failure_timeout,
-            };
-            self.expect_namesake(&name, time);
-        }
         let member = Member { session: Some(session), slice, ..Member::new(spec, self.now) };
         self.members.insert(name.clone(), member);
         self.sessions.insert(session, name);

@@ -79,6 +79,8 @@ pub(crate) struct JobQueue {
     /// and how far it had got. They go last in the next shortages, until they have got further.
     passed_over: BTreeMap<JobId, (Duration, DurableProgress)>,
     loans: Loans,
+    /// Whether a job has been left without a verdict, because it fits only once old events are dropped.
+    needs_spare_metadata: bool,
 }
 
 /// Jobs are served in ascending order of this.
@@ -233,6 +235,16 @@ impl JobQueue {
         capacity::lack_of_capacity_for_upload(&self.jobs, cluster, bytes, replicas)
     }
 
+    /// Starts the jobs again that are reading local parts, because a node's name no longer says which
+    /// machine has the files that it listed.
+    pub fn list_local_parts_again(&mut self, cluster: &mut Cluster) {
+        self.for_each(|job| {
+            if job.is_reading_local_parts() {
+                job.stop(cluster);
+            }
+        });
+    }
+
     /// Takes in what the nodes have finished for every job.
     pub fn collect(&mut self, cluster: &mut Cluster) {
         self.for_each(|job| collect_if_recorded(job, cluster));
@@ -301,6 +313,12 @@ impl JobQueue {
                     continue;
                 }
             };
+            if matches!(verdict, Verdict::Never(_))
+                && self.fits_without_spare_metadata(cluster, id, quota_bytes)
+            {
+                self.needs_spare_metadata = true;
+                continue;
+            }
             let is_change = match &verdict {
                 Verdict::Undecided(_) => !job.is_queued(),
                 Verdict::Fits if !is_blocked => true,
@@ -339,6 +357,32 @@ impl JobQueue {
             }
         }
         false
+    }
+
+    /// Whether a job that is about to be refused would not be, if the audit log gave way to it.
+    fn fits_without_spare_metadata(
+        &self,
+        cluster: &mut Cluster,
+        id: JobId,
+        quota_bytes: Option<u64>,
+    ) -> bool {
+        let job = &self.jobs[&id];
+        let judge = |cluster: &Cluster| {
+            JobScope::enter(Some(id), || {
+                Judge::default().verdict(&self.jobs, cluster, job, quota_bytes)
+            })
+        };
+        !job.is_admitted()
+            && cluster.spare_metadata != Metadata::default()
+            && !matches!(
+                cluster.without_spare_metadata(judge),
+                Some(Judgement::Verdict(Verdict::Never(_), _))
+            )
+    }
+
+    /// Whether [`Self::admit`] has found a job, since the last call, that waits for old events to be dropped.
+    pub fn take_need_of_spare_metadata(&mut self) -> bool {
+        std::mem::take(&mut self.needs_spare_metadata)
     }
 
     /// Returns an admitted job that would no longer fit in the nodes' memory if what is held beside
@@ -385,13 +429,15 @@ impl JobQueue {
     /// Fails each job whose files are being parsed, if the rows that it has already cannot fit.
     fn refuse_partly_parsed_jobs(&mut self, cluster: &mut Cluster) {
         let judge = Judge::default();
-        let refusal = |job: &Job| {
+        let refusal = |cluster: &Cluster, job: &Job| {
             let rows = job.rows_parsed_after(JUDGE_PARSED_ROWS_AFTER, cluster.now);
             let size = LeastSize::of_rows(rows.filter(|&rows| rows > 0)?);
             let source = "the part that has been read";
             Some((job.id(), judge.early_refusal((&self.jobs, cluster), job, size, 0, source)?))
         };
-        for (id, error) in Vec::from_iter(self.iter().filter_map(refusal)) {
+        let refusals =
+            |cluster: &Cluster| Vec::from_iter(self.iter().filter_map(|job| refusal(cluster, job)));
+        for (id, error) in cluster.without_spare_metadata(refusals) {
             self.job_mut(id).fail(cluster, error);
         }
     }

@@ -117,61 +117,22 @@ fn an_object_is_not_given_up_while_a_copy_of_it_is_being_made() {
     assert!(cluster.is_gone_for_good(&object()));
 }
 
-/// The first node has the only copy. A clone with its name and an empty disk takes its place.
+/// The first node has the only copy, and is being refused because a clone has its name.
 #[test]
 fn an_object_is_not_given_up_while_a_second_node_of_its_holders_name_may_have_it() {
-    let Timeouts { failure_timeout, forget, .. } = Timeouts::default();
+    let failure_timeout = Timeouts::default().failure_timeout;
     let mut clone = NodeSpec { incarnation: 99, ..spec(0) };
     clone.peer.address = "elsewhere.example:7470".into();
-    for (was_refused, wait) in [(false, 10 * failure_timeout), (true, forget)] {
-        let mut bench = Bench::new((0..2).map(spec), &[0]);
-        let Cluster { members, replicas, .. } = &mut bench.cluster;
-        assert!(!was_refused || members.check_name_is_free(&clone).is_err());
-        members.leave(0);
-        replicas.forget(&node(0));
-        members.join(7, clone.clone(), None);
-        members.mark_up(&node(0));
-        bench.review(TWO);
-        let cluster = &mut bench.cluster;
-        cluster.set_time(wait - failure_timeout);
-        assert!(cluster.is_missing(&object()) && !cluster.is_gone_for_good(&object()));
-        cluster.set_time(wait);
-        assert!(cluster.is_gone_for_good(&object()));
-        cluster.members.check_name_is_free(&spec(0)).unwrap_err();
-        assert!(!cluster.is_gone_for_good(&object()), "the first node is calling");
-    }
-}
-
-/// This is `clone-takes-a-name-at-an-election` in docs/known-issues.md, so it is expected to fail. The
-/// leader that refused the clone has gone, and this one has only the first node's record.
-#[test]
-#[should_panic(expected = "nothing records the first node")]
-fn a_node_whose_name_a_clone_takes_under_a_new_leader_is_absent() {
-    let cluster = &mut cluster_of([spec(0)]);
-    cluster.members.restore(spec(1));
-    let mut clone = NodeSpec { incarnation: 99, ..spec(1) };
-    clone.peer.address = "elsewhere.example:7470".into();
-    cluster.note_arrival(&clone.peer);
-    cluster.members.join(7, clone, None);
-    assert!(!cluster.members.absent().is_empty(), "nothing records the first node");
-}
-
-/// The list of absent nodes is a record, so the next leader has it too.
-#[test]
-fn a_node_whose_name_a_running_clone_has_taken_is_absent_until_it_returns() {
-    let cluster = &mut cluster_of((0..2).map(spec));
-    let mut clone = NodeSpec { incarnation: 99, ..spec(0) };
-    clone.peer.address = "elsewhere.example:7470".into();
-    cluster.members.check_name_is_free(&clone).unwrap_err();
-    let first = NodeName::from("node-0@nowhere.example:7470");
-    for (session, spec, is_absent) in
-        [(7, clone.clone(), true), (8, clone, true), (9, spec(0), false)]
-    {
-        cluster.members.leave(cluster.members[&node(0)].session.unwrap());
-        cluster.note_arrival(&spec.peer);
-        cluster.members.join(session, spec, None);
-        assert_eq!(cluster.members.absent().contains(&first), is_absent);
-    }
+    let mut bench = Bench::new([clone, spec(1)], &[]);
+    bench.review(TWO);
+    let cluster = &mut bench.cluster;
+    cluster.set_time(10 * failure_timeout);
+    assert!(cluster.is_gone_for_good(&object()));
+    cluster.members.check_name_is_free(&spec(0)).unwrap_err();
+    cluster.set_time(19 * failure_timeout);
+    assert!(cluster.is_missing(&object()) && !cluster.is_gone_for_good(&object()));
+    cluster.set_time(20 * failure_timeout);
+    assert!(cluster.is_gone_for_good(&object()));
 }
 
 #[test]

@@ -15,7 +15,7 @@ use rotamax_wire::{
     AbandonUpload, AuditAction, CancelJob, CheckSize, ClientRequest, ClientResponse, ClusterView,
     DeleteJob, ForgetNode, GetModel, GetNormalizers, JobId, JobView, KeepJob, NodeName, Policy,
     Submission, SubmitJob, Submitted, UserView,
-    record::{ClusterRecord, JobKey, Key},
+    record::{AbsentNode, ClusterRecord, JobKey, Key},
     upload_key,
 };
 
@@ -110,7 +110,9 @@ impl RequestHandler<'_> {
                 Ok(())
             }),
             R::CheckSize(it) => it.answer(|CheckSize { submission, sampled, upload_bytes }| {
-                self.jobs.check_size(self.cluster, &submission, sampled, upload_bytes)
+                self.cluster.without_spare_metadata(|cluster| {
+                    self.jobs.check_size(cluster, &submission, sampled, upload_bytes)
+                })
             }),
             R::SubmitJob(it) => it.answer(|it| self.submit(user, it)),
             R::GetNextJob(it) => it.answer(|_| Ok(self.record.next_job)),
@@ -145,10 +147,11 @@ impl RequestHandler<'_> {
                 Ok(ClusterView { waiting_for: self.memory.awaited(self.cluster), ..view })
             }),
             R::ForgetNode(it) => it.answer(|ForgetNode { node }| {
-                let was_absent = self.cluster.members.absent().contains(&node);
-                self.cluster.change_absent(|nodes| _ = nodes.remove(&node));
-                if self.forget(&node)? || was_absent {
-                    let key = if was_absent { Key::Absent } else { Key::Node(node.clone()) };
+                let absent = self.cluster.members.absent().iter().find(|it| it.label() == node);
+                let absent = absent.map(AbsentNode::key);
+                self.cluster.change_absent(|nodes| nodes.retain(|it| it.label() != node));
+                if self.forget(&node)? || absent.is_some() {
+                    let key = absent.unwrap_or(Key::Node(node.clone()));
                     let action = AuditAction::ForgetNode;
                     self.accounts.record(self.cluster, key, Some(user), action, node.to_string());
                 }
@@ -192,13 +195,16 @@ impl RequestHandler<'_> {
         }
         self.record.check_not_deleted(request.submission.nonce, request.next_job)?;
         let submission = *request.submission;
-        let mut records = match submission::check(self.cluster, self.jobs, submission)? {
+        let check = |cluster: &Cluster| submission::check(cluster, self.jobs, submission);
+        let mut records = match self.cluster.without_spare_metadata(check)? {
             Checked::Ready(records) => *records,
             Checked::UploadsMissing(digests) => return Ok(Submitted::UploadsMissing(digests)),
         };
         records.progress.submitted_by = (records.submission.user != user).then(|| user.to_owned());
         let job = Job::submitted(self.record.next_job, records, self.cluster);
-        self.jobs.check_first_records(self.cluster, &job)?;
+        let check = |cluster: &Cluster| self.jobs.check_first_records(cluster, &job);
+        self.cluster.without_spare_metadata(check)?;
+        while check(self.cluster).is_err() && self.accounts.drop_spare_events(self.cluster) {}
         self.record.next_job += 1;
         let mut writes = vec![put(Key::Cluster, self.record)];
         writes.extend(job.first_writes());
@@ -260,8 +266,12 @@ impl RequestHandler<'_> {
         let long_gone = self.cluster.members.long_gone();
         let is_missing_something = self.cluster.replicas.shortages().len() > 0
             || self.jobs.iter().any(|job| job.is_reading_local_parts() || job.is_damaged());
+        let members = long_gone.iter().map(|node| &self.cluster.members[node]);
+        let absent = Vec::from_iter(members.map(|it| AbsentNode::new(&it.spec.peer, false)));
         self.cluster.change_absent(|nodes| match is_missing_something {
-            true => nodes.extend(long_gone.iter().take(MAX_ABSENT_NODES - nodes.len()).cloned()),
+            true => {
+                nodes.extend(absent.into_iter().take(MAX_ABSENT_NODES.saturating_sub(nodes.len())))
+            }
             false => nodes.clear(),
         });
         for node in long_gone {

@@ -193,6 +193,7 @@ pub fn spec(name: &str) -> NodeSpec {
 pub fn hello(name: &str) -> Box<Hello> {
     Box::new(Hello {
         spec: spec(name),
+        has_its_address: true,
         cluster: None,
         records: DiskPositions::default(),
         term: 0,
