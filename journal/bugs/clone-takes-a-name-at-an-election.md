@@ -20,6 +20,9 @@ another node answers, it leaves and stays out. If it reaches itself, it joins ag
 A `--local-parts` job that is loading lists its files again when a name changes machines. It would otherwise ask the clone
 for the first node's part, and fail because there is no such file.
 
+The record also says whether the name was taken. That was once guessed from an `@`, so a forgotten node that had one in its
+own name was said to have a clone. A tester of the recent fixes found that.
+
 An identity on each disk was considered, to tell a node that has only moved. A cloned disk would have it too.
 
 **Tests.** Those in `crates/leader/tests/clones`, and

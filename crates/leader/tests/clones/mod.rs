@@ -178,3 +178,15 @@ fn a_clone_is_not_asked_for_a_local_part_that_the_first_node_has_listed() {
     parsers(vec![Event::Left(2)], 1);
     assert_eq!(parsers(takes_the_name(3, FIRST), 3), [3]);
 }
+
+/// Nodes that Ray starts have such names.
+#[test]
+fn a_forgotten_node_with_an_at_sign_in_its_name_is_not_said_to_have_a_clone() {
+    let mut bench = Bench::new();
+    let [Event::Joined(_, mut hello), ..] = joining(2) else { unreachable!() };
+    hello.spec.peer.name = "ray@host".into();
+    bench.tell([Event::Joined(2, hello), Event::Left(2), Event::Left(1)]);
+    bench.join_empty(FIRST, true);
+    let error = bench.wait().error.unwrap();
+    assert!(error.message.contains("on ray@host, down for longer than --forget-after"), "{error}");
+}
