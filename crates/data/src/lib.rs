@@ -65,6 +65,7 @@ pub use ingest::{
     ingest, ingest_rows,
     numbering::{Counts, Numbered, NumberedFeatures, Numbering},
     parser::{Forecast, Parser},
+    rows_hash::RowsHash,
     sections,
     shard::{count_terms, counting_memory_bytes, listed_terms, rank_bytes, term_list_bytes},
     shuffle::{Run, Scatterer, assemble, assemble_page},

@@ -56,6 +56,12 @@ impl Cluster {
         Source::Shared(vec![path])
     }
 
+    /// Changes the files that the nodes read for a job which still needs them. The job cannot finish.
+    pub fn change_files_before_they_are_stored(&self, job: JobId, files: Files) {
+        let records = promises::records(job).expect("it has been submitted");
+        files.write(&records.job, Path::new(records.folder.as_ref().expect("it has files")));
+    }
+
     /// Changes the files of a job whose data is stored, if the nodes have read them. Returns whether
     /// there are such files.
     pub fn change_files(&self, job: JobId, files: Files) -> bool {

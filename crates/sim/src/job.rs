@@ -402,7 +402,8 @@ fn measure(parts: &[(String, Vec<u8>)], options: &ReadOptions) -> Result<Measure
             sketch: Default::default(),
         };
         let chunks = Vec::from_iter((rows > 0).then_some(chunk));
-        Ok(Parsed { chunks, rows, summary, was_touched: false, limits: None })
+        let rows_hash = Default::default();
+        Ok(Parsed { chunks, rows, rows_hash, summary, was_touched: false, limits: None })
     };
     Ok(Measured::of_pieces(parts.iter().map(parsed).collect::<Result<Vec<_>>>()?.iter()))
 }

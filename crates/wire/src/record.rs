@@ -237,6 +237,10 @@ pub struct Progress {
     /// The sizes that ingest has measured. They are set together with `shape`.
     #[serde(default)]
     pub measured: crate::Measured,
+    /// Identifies the rows with which it was admitted. Until its data is stored, the files may have to
+    /// be read again, and must then give the same.
+    #[serde(default)]
+    pub rows_digest: Option<Digest>,
     /// The most nodes that it trains on, if its records would not fit with more. Each node that
     /// trains adds a shard of normalizers to every epoch.
     #[serde(default)]

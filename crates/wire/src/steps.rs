@@ -128,6 +128,8 @@ pub struct Parsed {
     pub chunks: Vec<StoredChunk>,
     /// How many rows they have in all.
     pub rows: u64,
+    /// The hash of those rows.
+    pub rows_hash: rotamax_data::RowsHash,
     /// The summary of those rows.
     pub summary: StoredSummary,
     /// See [`rotamax_data::Parser::was_touched`].

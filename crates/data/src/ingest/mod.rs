@@ -11,6 +11,7 @@ mod noise;
 pub(crate) mod numbering;
 pub(crate) mod parser;
 mod rescaler;
+pub(crate) mod rows_hash;
 mod sample;
 mod sample_columns;
 pub mod sections;

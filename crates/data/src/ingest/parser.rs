@@ -5,7 +5,7 @@ use std::{io::Read, sync::Arc};
 use rotamax_base::{Error, ErrorKind, Result};
 
 use crate::{
-    Holding, MemoryLimit, OpenFile, Piece, RawRow, ReadOptions, StoredBytes, Summary,
+    Holding, MemoryLimit, OpenFile, Piece, RawRow, ReadOptions, RowsHash, StoredBytes, Summary,
     features::Featuriser,
     ingest::{
         chunk::{Chunk, ChunkBuilder},
@@ -40,6 +40,7 @@ pub struct Parser<'a> {
     bad_rows: BadRowLog,
     bad_row_limit: u64,
     most_nonzeros: u64,
+    rows_hash: RowsHash,
     chunk: ChunkBuilder,
     /// The summary of the piece that is being read, and those of the pieces before it.
     summary: SummaryBuilder,
@@ -109,6 +110,7 @@ impl<'a> Parser<'a> {
             bad_rows: BadRowLog::default(),
             bad_row_limit: options.bad_row_limit(),
             most_nonzeros: 0,
+            rows_hash: RowsHash::default(),
             chunk: ChunkBuilder::default(),
             summary: SummaryBuilder::default(),
             earlier_summaries: SummaryStack::default(),
@@ -170,6 +172,7 @@ impl<'a> Parser<'a> {
                 break;
             }
             self.chunk.prefetch(&self.row);
+            self.rows_hash.add(&self.row);
             // A number is shared between two bins.
             let numbers = self.row.text.as_ref().map_or(0, |terms| terms.numbers.len());
             self.most_nonzeros += (self.row.keys.len() + numbers) as u64;
@@ -327,6 +330,11 @@ impl<'a> Parser<'a> {
     /// The most non-zeros that the rows so far can have, once their features are numbered.
     pub fn most_nonzeros(&self) -> u64 {
         self.most_nonzeros
+    }
+
+    /// The hash of the rows in the chunks given out so far.
+    pub fn rows_hash(&self) -> RowsHash {
+        self.rows_hash
     }
 
     /// The summary of the chunks given out so far.

@@ -37,7 +37,7 @@ mod validate;
 use std::{collections::BTreeMap, time::Duration};
 
 use rotamax_algorithm::Shape;
-use rotamax_base::{Error, Result};
+use rotamax_base::{Digest, Error, Result};
 use rotamax_data::{ReadReport, catalogue_digest, data_hash};
 use rotamax_planner::HARMLESS_ROW_SPREAD;
 
@@ -122,6 +122,14 @@ impl Ingest {
     /// The size of the data, once its features are numbered.
     pub fn shape(&self) -> Option<Shape> {
         self.pipeline()?.numbered().map(|(data, _)| data.shape)
+    }
+
+    /// Identifies the rows and the names of their columns, once the features are numbered. It does not
+    /// depend on how the files were cut.
+    pub fn rows_digest(&self) -> Option<Digest> {
+        let pipeline = self.pipeline()?;
+        let (header, rows) = (pipeline.numbered()?.0.digest, pipeline.parsing.rows_hash()?);
+        Some(Digest::of(&[&header.0[..], &rows.to_bytes()].concat()))
     }
 
     /// How many rows have been parsed so far.
@@ -352,9 +360,7 @@ impl Pipeline {
         cx.ended.push(IngestPhase::Catalogue);
 
         if progress.shape.is_some_and(|admitted| admitted != data.shape) {
-            return Err(Error::bad_input(
-                "the files have changed since the job was admitted; submit the job again",
-            ));
+            return Err(changed_files());
         }
         if !progress.started && !cx.steps.is_on_trial() {
             return Ok(None);
@@ -368,6 +374,14 @@ impl Pipeline {
         cx.waiting_for = Some(format!("capacity for its data on {replicas} machines"));
         Ok(None)
     }
+}
+
+/// The error of a job whose files do not give the rows with which it was admitted.
+pub(super) fn changed_files() -> Error {
+    Error::bad_input(
+        "the files have changed since the job was admitted; submit the job again, and leave its \
+         files as they are until it is training",
+    )
 }
 
 fn data_record(data: &NumberedData, shuffled: Shuffled) -> DataRecord {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use rotamax_base::{Error, ErrorKind, Result};
-use rotamax_data::{Piece, PieceSize, ReadOptions, bucket_count};
+use rotamax_data::{Piece, PieceSize, ReadOptions, RowsHash, bucket_count};
 use rotamax_planner::{CHUNK_MEMORY_FACTOR, fitting_chunk_bytes};
 use rotamax_wire::{
     Keep, Located, Measured, MergeSummaries, NodeName, Object, Parse, Parsed, SUMMARY_FAN_IN,
@@ -95,6 +95,8 @@ struct PieceState {
     slot: Slot<Parse>,
     /// The chunks that it gave at first. It must give the same whenever it is parsed again.
     first_chunks: Option<Vec<StoredChunk>>,
+    /// The hash of their rows.
+    rows_hash: Option<RowsHash>,
     /// Whether no member has the memory to parse it.
     is_too_large: bool,
 }
@@ -138,6 +140,7 @@ impl Parsing {
             input,
             slot: Slot::default(),
             first_chunks: None,
+            rows_hash: None,
             is_too_large: false,
         };
         let mut lanes: BTreeMap<Option<&[NodeName]>, BTreeSet<usize>> = BTreeMap::new();
@@ -262,6 +265,12 @@ impl Parsing {
         self.pieces.iter().flat_map(|state| state.slot.output())
     }
 
+    /// The hash of all the rows, once every piece has been parsed.
+    pub fn rows_hash(&self) -> Option<RowsHash> {
+        let mut hashes = self.pieces.iter().map(|state| state.rows_hash);
+        hashes.try_fold(RowsHash::default(), |all, piece| Some(all.followed_by(piece?)))
+    }
+
     /// The chunks in [`outputs`](Self::outputs).
     pub fn chunks(&self) -> impl Iterator<Item = &StoredChunk> + Clone {
         self.outputs().flat_map(|parsed| &parsed.chunks)
@@ -275,7 +284,7 @@ impl Parsing {
     /// Collects the steps that have ended.
     pub fn collect(&mut self, cx: &mut Context) -> Result<()> {
         for &index in &self.running {
-            let PieceState { input, slot, first_chunks, is_too_large, .. } =
+            let PieceState { input, slot, first_chunks, rows_hash, is_too_large, .. } =
                 &mut self.pieces[index];
             if self.first_bad_piece.as_ref().is_some_and(|(bad, _)| *bad <= index) {
                 slot.cancel();
@@ -294,6 +303,7 @@ impl Parsing {
                 }
                 Ok(is_new) => is_new,
             };
+            *rows_hash = rows_hash.or(slot.output().map(|parsed| parsed.rows_hash));
             if is_new && first_chunks.is_none() && slot.output().is_some_and(|it| it.was_touched) {
                 self.touched_files.extend(input.pieces().map(|piece| piece.name.clone()));
             }
@@ -578,7 +588,8 @@ mod tests {
         let summary =
             StoredSummary { parts: vec![object()], memory_bytes: 100, sketch: Default::default() };
         let chunks = vec![StoredChunk { rows: object(), term_list: object() }; chunks];
-        Parsed { chunks, rows: 0, summary, was_touched, limits: None }
+        let rows_hash = RowsHash::default();
+        Parsed { chunks, rows: 0, rows_hash, summary, was_touched, limits: None }
     }
 
     #[test]

@@ -20,7 +20,7 @@ use super::{
 use crate::{
     cluster::Cluster,
     committed_epochs::{CommittedEpochs, Rebuild},
-    ingest::{BlockedStep, Ingest, Inheriting, Scheduling, Validating},
+    ingest::{BlockedStep, Ingest, Inheriting, Scheduling, Validating, changed_files},
     repair::{DesiredObjects, DesiredReplicas},
     training::Training,
 };
@@ -117,6 +117,12 @@ impl Job {
     fn advance_ingest(&mut self, cluster: &mut Cluster) -> Result<()> {
         let Phase::Ingesting(ingest) = &mut self.work.phase else { return Ok(()) };
         let data = ingest.advance(cluster, &self.submission, &self.progress)?;
+        // A job reads its files again after waiting in the queue, after a pre-emption and under a new leader.
+        match (ingest.rows_digest(), self.progress.shape.and(self.progress.rows_digest)) {
+            (Some(read), Some(admitted)) if read != admitted => return Err(changed_files()),
+            (Some(read), _) => self.progress.rows_digest = Some(read),
+            (None, _) => {}
+        }
         if let Some(report) = ingest.report().filter(|_| self.progress.shape.is_none()) {
             self.progress.warnings = report.warnings.iter().map(|it| printable(it)).collect();
             self.progress.chosen_features = report.chosen_features.as_deref().map(printable);

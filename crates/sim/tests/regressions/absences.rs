@@ -365,3 +365,25 @@ fn jobs_name_the_nodes_that_cannot_read_what_they_wait_for() {
         }
     });
 }
+
+/// The rows are only put in another order, so the data keeps its shape and its catalogue.
+#[test]
+fn a_job_does_not_train_on_files_that_have_changed_since_it_was_admitted() {
+    let regression_test = || async {
+        let slow = |plan| NodePlan { longest_work: Duration::from_millis(200), ..plan };
+        let cluster = Cluster::start(NodePlan::large(3).into_iter().map(slow).collect()).await;
+        let job = submit_shared(&cluster, JobPlan::default()).await;
+        let is_admitted = async || records(job).unwrap().progress.shape.is_some();
+        as_soon_as("it is admitted", is_admitted).await;
+        cluster.nodes().into_iter().for_each(|node| cluster.crash(node));
+        assert!(records(job).unwrap().data.is_none());
+        cluster.change_files_before_they_are_stored(job, Files::Reordered);
+        cluster.nodes().into_iter().for_each(|node| cluster.boot(node));
+        cluster.finish_jobs().await;
+    };
+    for seed in 0..4 {
+        // The checker allows no job to fail like this, but it would name a wrong model first.
+        let violation = simulate(seed, regression_test()).violation.expect("it cannot finish");
+        assert!(violation.contains("the files have changed since"), "{violation}");
+    }
+}

@@ -132,12 +132,12 @@ pub(super) async fn parse(cx: &StepContext<'_>, step: &Parse) -> Result<Parsed, 
         let saved = save_chunk(cx, chunk, step).await;
         chunks.push(saved.map_err(|it| Failure { error: it.error.at(&step.piece.name), ..it })?);
     }
-    let nonzeros = parser.most_nonzeros();
+    let (nonzeros, rows_hash) = (parser.most_nonzeros(), parser.rows_hash());
     let (was_touched, summary) =
         cx.read(path, move || (parser.was_touched(), parser.finish())).await?;
     if step.keep != Keep::Nothing {
         let summary = cx.save_summary(summary, step.part_bytes, &step.to).await?;
-        return Ok(Parsed { chunks, rows, summary, was_touched, limits: None });
+        return Ok(Parsed { chunks, rows, rows_hash, summary, was_touched, limits: None });
     }
     let measure = move || {
         let chunk_bytes = || chunks.iter().map(|chunk| chunk.rows.bytes);
@@ -161,6 +161,7 @@ pub(super) async fn parse(cx: &StepContext<'_>, step: &Parse) -> Result<Parsed, 
         Parsed {
             chunks,
             rows,
+            rows_hash,
             summary: StoredSummary { parts, memory_bytes, sketch: size.sketch },
             was_touched,
             limits,
