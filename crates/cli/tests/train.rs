@@ -181,6 +181,26 @@ fn tune_refuses_before_its_trials_if_none_could_be_trained_on_all_the_rows() {
 }
 
 #[test]
+fn tune_refuses_a_parent_that_is_replaced_before_a_trial() {
+    let folder = Folder::with_data("--rows 300 --features 100 --classes 9");
+    folder.json("train data/train --epochs 1 --out parent");
+    let pipe = folder.0.path().join("held-out");
+    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let line = "tune data/train --local --validation held-out --warm-start parent --try C=1,2";
+    let mut tune = folder.command(&format!("{line} --out model"));
+    let tune = tune.stderr(Stdio::piped()).spawn().unwrap();
+    // This waits until the sweep has read its training rows, and wants the held-out ones.
+    let mut held_out = fs::File::create(&pipe).unwrap();
+    folder.json("train data/train --epochs 2 --out parent");
+    let mut rows = fs::File::open(folder.0.path().join("data/test.svm")).unwrap();
+    std::io::copy(&mut rows, &mut held_out).unwrap();
+    drop(held_out);
+    let output = tune.wait_with_output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.code() == Some(2) && said.contains("was replaced"), "{said}");
+}
+
+#[test]
 fn it_trains_where_proc_is_not_mounted() {
     let folder = Folder::with_data("--rows 300 --features 100 --classes 9");
     let job = "train data/train --out model";

@@ -73,7 +73,8 @@ fn open_parent(path: Option<&Path>, named: Option<Digest>) -> Result<Option<Fold
             named.short()
         ))),
         (Some(named), Some(found)) if named != found => Err(Error::bad_input(format!(
-            "the job starts from model {}, but --warm-start gives model {}",
+            "the job starts from model {}, but --warm-start gives model {}; if the folder was \
+             replaced meanwhile, start again from a copy that stays as it is",
             named.short(),
             found.short()
         ))),

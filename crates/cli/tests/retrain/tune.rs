@@ -66,7 +66,8 @@ fn without_validation_rows_are_held_out_and_the_best_is_trained_on_all() {
 
     let there = cluster.json("tune data/train --epochs 2 --step 4 --keep-jobs --out there");
     assert_eq!(without_job(there), without_job(here));
-    assert_eq!(cluster.json("status 1")["shape"]["rows"], 3000 - held_out);
+    // Job 1 only showed that all the rows fit.
+    assert_eq!(cluster.json("status 2")["shape"]["rows"], 3000 - held_out);
     assert_eq!(cluster.json("evaluate tune data/test.svm")["fingerprint"], single["fingerprint"]);
 
     for (options, complaint) in [
@@ -106,7 +107,7 @@ fn features_are_tried_on_the_same_held_out_rows() {
 
     let there = cluster.json(&format!("{sweep} --keep-jobs --out there"));
     assert_eq!(without_job(there), without_job(here.clone()));
-    let shapes = [1, 3, 5].map(|job| cluster.json(&format!("status {job}"))["shape"].clone());
+    let shapes = [2, 4, 6].map(|job| cluster.json(&format!("status {job}"))["shape"].clone());
     for pair in shapes.windows(2) {
         assert_ne!(pair[0]["features"], pair[1]["features"]);
         assert_eq!(pair[0]["rows"], 3000 - here["held_out_rows"].as_u64().unwrap());
@@ -169,4 +170,29 @@ fn a_label_may_have_a_weight_although_all_its_rows_are_held_out() {
     assert_eq!(here["fingerprint"], single["fingerprint"]);
     let misspelt = format!("tune {job} --label-weight typo=2 --try epochs=2 --local --out here");
     assert!(cluster.error(2, &misspelt).contains("`typo` has a weight"));
+}
+
+#[test]
+fn a_sweep_whose_last_job_cannot_fit_is_refused_before_its_trials() {
+    let cluster = Cluster::start(TINY, 2, "--memory 64MiB");
+    // A feature needs all four of its rows, so half of the rows have few of the features.
+    let row = |row: u64| {
+        let words = (0..20).map(|it| format!(" {it}x{}", row % 15_000));
+        format!("{}\t{} only{row}\n", row % 2, String::from_iter(words))
+    };
+    fs::write(cluster.path("rows.tsv"), String::from_iter((0..60_000).map(row))).unwrap();
+    let tune = |axis: &str| {
+        let options = "--ngrams 1 --min-count 4 --hold-out 2 --epochs 1 --out model";
+        let line = format!("tune rows.tsv --try {axis} {options}");
+        let output = cluster.command(&line).output().unwrap();
+        (output.status.code(), String::from_utf8(output.stderr).unwrap())
+    };
+    let (status, said) = tune("C=1,2");
+    assert!(status == Some(3) && !said.contains("1 of 2"), "{said}");
+    assert_eq!(cluster.json("jobs")["jobs"], serde_json::json!([]));
+
+    // The best trial may be one that fits.
+    let (_, said) = tune("max-features=1000000,100");
+    let warning = said.find("if max_features=1000000 is the best");
+    assert!(warning.is_some() && warning < said.find("1 of 2"), "{said}");
 }

@@ -51,6 +51,11 @@ impl Folder {
         Ok(Catalogue::reading_bytes(manifest.shape, stored_bytes))
     }
 
+    /// Returns the fingerprint of the model at `path`, without reading its catalogue.
+    pub fn fingerprint_at(path: &Path) -> Result<Digest> {
+        Ok(SavedBlocks::open(path)?.manifest.provenance.fingerprint)
+    }
+
     /// Returns the path that it was opened at.
     pub fn path(&self) -> &Path {
         &self.saved.files.path

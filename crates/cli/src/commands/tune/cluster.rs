@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeSet, num::NonZero, sync::Arc};
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_client::{Blocking, Data, Input, ModelName, NewJob, Until, outcome};
 use rotamax_data::ReadOptions;
 use rotamax_model::{Folder, Parts, Scorer, default_memory};
@@ -12,8 +12,9 @@ use rotamax_wire::{JobId, Source, limits::check_job_name};
 use super::{
     Sweep,
     grid::{Grid, Trial},
-    options_for_all_rows,
+    in_final_training, options_for_all_rows,
     results::{Report, Results},
+    warn_of_refusal,
 };
 use crate::{
     Global,
@@ -107,6 +108,9 @@ struct Jobs<'a> {
 impl Jobs<'_> {
     fn run(&mut self, global: &Global) -> Result<Report> {
         let sweep = self.sweep;
+        if sweep.needs_final_training() {
+            self.check_final_training()?;
+        }
         let mut progress =
             Progress { trials: Vec::new(), submitted: Vec::new(), results: sweep.empty_results() };
         sweep.grids.iter().try_for_each(|grid| self.run_grid(grid, &mut progress))?;
@@ -116,13 +120,46 @@ impl Jobs<'_> {
         if sweep.needs_final_training() {
             submitted.into_iter().try_for_each(|job| self.discard(job))?;
             let last = NewJob { name: Some(self.name().into()), ..self.trial_job(&trials[best]) };
-            job = self.submit_files(last, &options_for_all_rows(&trials[best]))?;
-            outcome(&follow(&self.cluster, job, Until::Ended)?)?;
+            let at = |error| in_final_training(error, &trials[best]);
+            job = self.submit_files(last, &options_for_all_rows(&trials[best])).map_err(at)?;
+            outcome(&follow(&self.cluster, job, Until::Ended)?).map_err(at)?;
         }
         self.disposable.remove(&job);
         let fingerprint =
             export(global, ModelName { job, epoch: None }, &sweep.out, Parts::All)?.fingerprint;
         Ok(results.report(&sweep.out, fingerprint, Some(job)))
+    }
+
+    /// Fails if no trial would be admitted when it is trained again on all the rows. Each check reads
+    /// the data, so it stops at the first that would be, and warns of those before it.
+    fn check_final_training(&mut self) -> Result<()> {
+        let trials = self.sweep.grids.iter().flat_map(|grid| match grid {
+            Grid::Chosen(trials) => trials.clone(),
+            Grid::Usual(_) => vec![grid.first()],
+        });
+        let mut refusals = Vec::new();
+        for trial in trials {
+            match self.check_admission(&trial) {
+                Err(error) if error.kind == ErrorKind::NoCapacity => refusals.push((trial, error)),
+                Err(error) => return Err(error),
+                Ok(()) => {
+                    refusals.iter().for_each(|(trial, error)| warn_of_refusal(trial, error));
+                    return Ok(());
+                }
+            }
+        }
+        Err(refusals.swap_remove(0).1.at("training the best settings on all the rows"))
+    }
+
+    /// Submits a trial's job on all the rows, and deletes it once it is admitted or refused.
+    fn check_admission(&mut self, trial: &Trial) -> Result<()> {
+        let job =
+            NewJob { name: Some(format!("{}/all rows", self.name())), ..self.trial_job(trial) };
+        let id = self.send_files(job, &options_for_all_rows(trial))?;
+        let view = follow(&self.cluster, id, Until::Admitted)?;
+        self.cluster.run(self.cluster.delete(id))?;
+        self.disposable.remove(&id);
+        outcome(&view)
     }
 
     /// Runs trials that share one data set, and adds them to `progress`.
@@ -199,6 +236,13 @@ impl Jobs<'_> {
 
     /// Submits a job that reads the files, and waits until it is known to fit.
     fn submit_files(&mut self, job: NewJob, read: &ReadOptions) -> Result<JobId> {
+        let id = self.send_files(job, read)?;
+        let view = follow(&self.cluster, id, Until::Admitted)?;
+        crate::job_view::warnings(&view).for_each(|warning| tracing::warn!("{warning}"));
+        outcome(&view).map(|()| id)
+    }
+
+    fn send_files(&mut self, job: NewJob, read: &ReadOptions) -> Result<JobId> {
         let job = NewJob { bounds: self.sweep.bounds, ..self.reading_with(job, read)? };
         let paths = &self.sweep.data;
         let data = match self.args.shared {
@@ -207,10 +251,7 @@ impl Jobs<'_> {
             )),
             false => Data::Streamed(Input::list(paths, &job.options)?),
         };
-        let id = self.submit(&job, &data)?;
-        let view = follow(&self.cluster, id, Until::Admitted)?;
-        crate::job_view::warnings(&view).for_each(|warning| tracing::warn!("{warning}"));
-        outcome(&view).map(|()| id)
+        self.submit(&job, &data)
     }
 
     fn submit(&mut self, job: &NewJob, data: &Data) -> Result<JobId> {

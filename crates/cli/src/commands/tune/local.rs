@@ -11,7 +11,7 @@ use std::{
     thread,
 };
 
-use rotamax_base::{ByteSize, Error, ErrorKind, Result, guard::WorkFolder};
+use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Result, guard::WorkFolder};
 use rotamax_data::Dataset;
 use rotamax_local::{Event, Machine, Options, Rehearsal, Source, read_data, train};
 use rotamax_model::{Folder, LocalModel, ModelWriter, Parts, default_memory};
@@ -20,8 +20,9 @@ use super::{
     Sweep,
     grid::{Grid, Trial},
     held_out::HeldOut,
-    options_for_all_rows,
+    in_final_training, options_for_all_rows,
     results::{Report, Results},
+    warn_of_refusal,
 };
 use crate::training_view::TrainingView;
 
@@ -48,6 +49,7 @@ pub fn run(sweep: &Sweep, machine: Machine) -> Result<Report> {
     if sweep.needs_final_training() {
         check_final_training(sweep, &options)?;
     }
+    let parent = options.warm_start.as_deref().map(Folder::fingerprint_at).transpose()?;
     let (mut trials, mut results) = (Vec::new(), sweep.empty_results());
     for grid in &sweep.grids {
         let options = Options { machine, read: grid.first().read().clone(), ..options.clone() };
@@ -68,6 +70,7 @@ pub fn run(sweep: &Sweep, machine: Machine) -> Result<Report> {
             results: Mutex::new(results),
             has_failed: AtomicBool::new(false),
             options,
+            parent,
             scratch: scratch.path(),
             data,
         };
@@ -79,7 +82,8 @@ pub fn run(sweep: &Sweep, machine: Machine) -> Result<Report> {
         drop(scratch);
         let options = Options { read: options_for_all_rows(&trials[best]), ..options };
         let (view, config) = (TrainingView::new(), trials[best].config());
-        train(Source::Files(&sweep.data), config, &options, &|event| view.show(event))?.fingerprint
+        let report = train(Source::Files(&sweep.data), config, &options, &|event| view.show(event));
+        report.map_err(|error| in_final_training(error, &trials[best]))?.fingerprint
     } else {
         let model = Folder::open(&scratch.path().join(best.to_string()))?;
         model.copy_to(&sweep.out, Parts::All)?;
@@ -105,17 +109,13 @@ fn check_final_training(sweep: &Sweep, options: &Options) -> Result<()> {
             let fit =
                 rehearsal.as_ref().map_err(Error::clone).and_then(|it| it.check(trial.config()));
             let refusal = fit.err().filter(|error| error.kind == ErrorKind::NoCapacity);
-            refusals.extend(refusal.map(|error| (trial.describe(), error)));
+            refusals.extend(refusal.map(|error| (trial, error)));
         }
     }
     if refusals.len() == sweep.grids.iter().map(Grid::len).sum::<usize>() {
         return Err(refusals.swap_remove(0).1.at("training the best settings on all the rows"));
     }
-    for (trial, error) in refusals {
-        tracing::warn!(
-            "if {trial} is the best, it cannot be trained again on all the rows: {error}"
-        );
-    }
+    refusals.iter().for_each(|(trial, error)| warn_of_refusal(trial, error));
     Ok(())
 }
 
@@ -138,6 +138,8 @@ fn share_machine(machine: Machine, parallel: Option<NonZero<usize>>) -> (usize, 
 struct Runner<'a> {
     data: Arc<Dataset>,
     options: Options,
+    /// The model that `--warm-start` had when the sweep began. A trial that finds another fails.
+    parent: Option<Digest>,
     held_out: HeldOut<'a>,
     /// The memory in which each trial's model is scored.
     scoring_memory: Option<ByteSize>,
@@ -175,7 +177,8 @@ impl Runner<'_> {
             true => Err(Error::cancelled("another trial failed")),
             false => Ok(()),
         };
-        let adapted = self.held_out.adapt(trial);
+        let adapted =
+            self.held_out.adapt(trial).with_config(|it| it.parent = it.parent.or(self.parent));
         let report = train(Source::Read(&self.data), adapted.config(), &options, &carry_on)?;
 
         let threads = options.machine.threads;

@@ -115,6 +115,16 @@ fn options_for_all_rows(trial: &Trial) -> ReadOptions {
     ReadOptions { hold_out: None, ..trial.read().clone() }
 }
 
+/// Names the best trial in an error of the last job, because no table is printed then.
+fn in_final_training(error: Error, best: &Trial) -> Error {
+    error.at(format_args!("training the best settings, {}, on all the rows", best.describe()))
+}
+
+fn warn_of_refusal(trial: &Trial, error: &Error) {
+    let trial = trial.describe();
+    tracing::warn!("if {trial} is the best, it cannot be trained again on all the rows: {error}");
+}
+
 pub fn run(args: Args, global: &Global) -> Result<()> {
     ModelWriter::check_destination(&args.out)?;
     global.check_output(&args.out, &[&args.data[..], &args.validation].concat(), &[])?;
