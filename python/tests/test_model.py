@@ -7,10 +7,12 @@ import warnings
 from contextlib import suppress
 from pathlib import Path
 
+import boto3
 import numpy as np
 import pandas as pd
 import pytest
 from conftest import COMMAND, command, examples, files
+from moto.server import ThreadedMotoServer
 from scipy import sparse
 from sklearn.datasets import load_wine
 
@@ -149,6 +151,30 @@ def test_a_model_works_after_a_fork(catalogue):
     child.start()
     child.join(120)
     assert child.exitcode == 0
+
+
+def test_s3_is_read_on_both_sides_of_a_fork(monkeypatch):
+    store = ThreadedMotoServer("127.0.0.1", 0, verbose=False)
+    store.start()
+    endpoint = f"http://127.0.0.1:{store.get_host_and_port()[1]}"
+    keys = {"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test"}
+    for name, value in (keys | {"AWS_ENDPOINT_URL": endpoint, "NO_PROXY": "127.0.0.1"}).items():
+        monkeypatch.setenv(name, value)
+    s3 = boto3.client("s3", endpoint_url=endpoint)
+    s3.create_bucket(Bucket="forked")
+    s3.put_object(Bucket="forked", Key="rows.svm", Body=b"0 1:1\n1 2:1\n" * 50)
+    expected = rotamax.train("s3://forked/rows.svm").fingerprint
+
+    def check():
+        assert rotamax.train("s3://forked/rows.svm").fingerprint == expected
+
+    child = multiprocessing.get_context("fork").Process(target=check, daemon=True)
+    child.start()
+    child.join(60)
+    child.kill()
+    assert child.exitcode == 0
+    check()
+    store.stop()
 
 
 def test_it_warns_if_every_call_would_read_the_weights_again(tmp_path):

@@ -1,6 +1,7 @@
 //! Against moto's S3 server on loopback. It is a program of its own because it sets the environment.
 
 use std::{
+    fs,
     io::{BufRead, BufReader, Write},
     path::Path,
     process::{Child, Command, Stdio},
@@ -28,6 +29,8 @@ folder = pathlib.Path(sys.argv[1])
 for path in filter(pathlib.Path.is_file, folder.rglob("*")):
     s3.put_object(Bucket="data", Key=str(path.relative_to(folder)), Body=path.read_bytes())
 s3.put_object(Bucket="data", Key="train/", Body=b"")
+s3.put_object(Bucket="data", Key="train", Body=b"")
+s3.put_object(Bucket="data", Key="train-old", Body=b"0 1:1\n")
 print(port, flush=True)
 for key in sys.stdin:
     s3.put_object(Bucket="data", Key=key.strip(), Body=b"0 1:1\n" * 999_999)
@@ -53,6 +56,10 @@ fn write_files(folder: &Path) {
     synth.write_file(10..30_000, &folder.join("train/day=2/part-0.svm")).unwrap();
     synth.write_file(0..10, &folder.join("train/_temporary/part-0.svm")).unwrap();
     synth.write_file(0..10, &folder.join("train-old/part-0.svm")).unwrap();
+    let lines = fs::read_to_string(folder.join("train-old/part-0.svm")).unwrap();
+    fs::write(folder.join("returns.svm"), lines.replace('\n', "\r")).unwrap();
+    fs::write(folder.join("packed.svm"), zstd::encode_all(lines.as_bytes(), 1).unwrap()).unwrap();
+    fs::write(folder.join("empty.svm"), "").unwrap();
 }
 
 #[test]
@@ -69,11 +76,24 @@ fn objects_give_the_same_data_as_files() {
     set_variable("AWS_ENDPOINT_URL", &format!("http://127.0.0.1:{}", next_line(&mut server)));
 
     let hash = |path: &Path| ingest(&[path], &IngestOptions::default()).map(|data| data.hash());
-    for name in
-        ["train", "train/", "text.tsv", "text.parquet", "sparse-v2.parquet", "sparse-zstd.parquet"]
-    {
+    for name in [
+        "train",
+        "train/",
+        "train-old/",
+        "text.tsv",
+        "text.parquet",
+        "sparse-v2.parquet",
+        "sparse-zstd.parquet",
+    ] {
         let expected = hash(&folder.path().join(name)).unwrap();
         assert_eq!(hash(format!("s3://data/{name}").as_ref()), Ok(expected), "{name}");
+    }
+    let with_empty = ingest(&["s3://data/empty.svm", "s3://data/train"], &IngestOptions::default());
+    assert_eq!(with_empty.map(|data| data.hash()), hash(&folder.path().join("train")));
+    for name in ["returns.svm", "packed.svm"] {
+        let address = format!("s3://data/{name}");
+        assert_eq!(cut_pieces(&list_parts(&[&address]).unwrap(), 100).len(), 1, "{name}");
+        assert_eq!(hash(address.as_ref()), hash(&folder.path().join("train-old")), "{name}");
     }
     for (address, complaint) in [
         ("s3://data/nothing", "s3://data/nothing: the folder has no data files"),

@@ -194,12 +194,13 @@ fn describe(Entry { name, kind }: Entry, access: FileAccess) -> Result<Part> {
             (bytes, version, start.transpose()?.flatten())
         }
         // In S3 the extension decides where it can. Reading the start of an object costs two
-        // requests, and there may be thousands of objects.
+        // requests, and there may be thousands of objects. But only its start shows whether text
+        // can be cut.
         Kind::Object(s3::Listed { bytes, version }) => {
             let detected = match name.rsplit('.').next() {
+                _ if bytes == 0 => None,
                 Some("gz" | "zst" | "bz2") => None,
                 Some("parquet") => Some(Detected::surely(Format::Parquet)),
-                Some("svm") => Some(Detected::surely(Format::Libsvm)),
                 _ => sniff::detect_plain(&name, OpenFile::open(&name, access)?.stream_from(0))?,
             };
             (bytes, version, detected)

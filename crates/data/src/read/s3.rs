@@ -5,7 +5,8 @@ use std::{
     collections::BTreeMap,
     io::{self, Read},
     ops::Range,
-    sync::{Arc, LazyLock, Mutex, mpsc},
+    process,
+    sync::{Arc, LazyLock, Mutex, OnceLock, mpsc},
 };
 
 use bytes::{Buf, Bytes};
@@ -33,17 +34,45 @@ const MOST_EMPTY_ANSWERS: u32 = 3;
 const THREADS: usize = 2;
 const STACK_BYTES: usize = 512 << 10;
 
-/// Requests run on threads of their own, so a caller may be inside another runtime or none.
-static RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
-    // An error means that the program has chosen a provider already.
-    #[allow(deprecated, reason = "ring builds without CMake, and the cluster uses it already")]
-    let _ = rustls::crypto::ring::default_provider().install_default();
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    builder.worker_threads(THREADS).max_blocking_threads(THREADS).thread_stack_size(STACK_BYTES);
-    builder.thread_name("s3").enable_all().build()
-});
-/// A client for each bucket that has been used, so that its connections are reused.
-static BUCKETS: Mutex<BTreeMap<String, Arc<AmazonS3>>> = Mutex::new(BTreeMap::new());
+/// The threads and connections through which one process reaches S3.
+struct Connections {
+    process: u32,
+    /// Requests run on threads of their own, so a caller may be inside another runtime or none.
+    runtime: io::Result<Runtime>,
+    /// A client for each bucket that has been used, so that its connections are reused.
+    buckets: Mutex<BTreeMap<String, Arc<AmazonS3>>>,
+    /// A forked child has none of its parent's threads, and must neither use nor close its sockets.
+    /// So it leaves those alone, and keeps its own here.
+    after_fork: OnceLock<Box<Self>>,
+}
+
+impl Connections {
+    fn new() -> Self {
+        // An error means that the program has chosen a provider already.
+        #[allow(deprecated, reason = "ring builds without CMake, and the cluster uses it already")]
+        let _ = rustls::crypto::ring::default_provider().install_default();
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        builder
+            .worker_threads(THREADS)
+            .max_blocking_threads(THREADS)
+            .thread_stack_size(STACK_BYTES);
+        Self {
+            process: process::id(),
+            runtime: builder.thread_name("s3").enable_all().build(),
+            buckets: Mutex::default(),
+            after_fork: OnceLock::new(),
+        }
+    }
+
+    fn of_this_process() -> &'static Self {
+        static FIRST: LazyLock<Connections> = LazyLock::new(Connections::new);
+        let mut newest = &*FIRST;
+        while newest.after_fork.get().is_some() || newest.process != process::id() {
+            newest = newest.after_fork.get_or_init(|| Box::new(Self::new()));
+        }
+        newest
+    }
+}
 
 pub fn is_address(name: &str) -> bool {
     name.starts_with(SCHEME)
@@ -59,25 +88,31 @@ fn version_of(object: &ObjectMeta) -> Option<FileVersion> {
     object.e_tag.as_deref().map(|e_tag| FileVersion::of_object(object.size, e_tag))
 }
 
-/// Lists the object at `address` or, if there is none, the objects under it as if it were a folder.
+/// Lists the object at `address`, or the objects under it as if it were a folder. It is a folder if it
+/// ends in a slash, or if it has no bytes of its own and there is something under it.
 pub fn list(address: &str) -> Result<Vec<(String, Listed)>> {
     let (bucket_name, bucket, key) = resolve(address)?;
     let depth = key.parts().count();
+    let is_folder = depth == 0 || address.ends_with('/');
     let objects = wait_for(async move {
-        match if depth == 0 { None } else { Some(bucket.head(&key).await) } {
-            Some(Ok(object)) => Ok(vec![object]),
-            None | Some(Err(object_store::Error::NotFound { .. })) => {
-                bucket.list(Some(&key)).try_collect().await
-            }
-            Some(Err(error)) => Err(error),
+        let named = match if is_folder { None } else { Some(bucket.head(&key).await) } {
+            Some(Ok(object)) if object.size > 0 => return Ok(vec![object]),
+            Some(Ok(empty)) => Some(empty),
+            None | Some(Err(object_store::Error::NotFound { .. })) => None,
+            Some(Err(error)) => return Err(error),
+        };
+        let mut objects: Vec<ObjectMeta> = bucket.list(Some(&key)).try_collect().await?;
+        if objects.is_empty() {
+            return Ok(Vec::from_iter(named));
         }
+        objects.retain(|object| {
+            let mut names = object.location.parts().skip(depth);
+            // Web consoles and Hadoop create an empty object for each folder.
+            object.size > 0 && !names.any(|name| is_bookkeeping(name.as_ref()))
+        });
+        Ok(objects)
     });
-    let mut objects: Vec<ObjectMeta> = objects.map_err(|error| error.at(address))?;
-    objects.retain(|object| {
-        let mut names = object.location.parts().skip(depth);
-        // Web consoles and Hadoop create an empty object for each folder.
-        object.size > 0 && !names.any(|name| is_bookkeeping(name.as_ref()))
-    });
+    let objects = objects.map_err(|error| error.at(address))?;
     let name = |object: &ObjectMeta| format!("{SCHEME}{bucket_name}/{}", object.location);
     let listed = |object: &ObjectMeta| Listed { bytes: object.size, version: version_of(object) };
     Ok(objects.iter().map(|object| (name(object), listed(object))).collect())
@@ -89,8 +124,7 @@ fn resolve(address: &str) -> Result<(&str, Arc<AmazonS3>, Path)> {
     let rest = &address[SCHEME.len()..];
     let (name, key) = rest.split_once('/').unwrap_or((rest, ""));
     let key = Path::parse(key).map_err(|error| bad(&error))?;
-    LazyLock::force(&RUNTIME);
-    let mut buckets = BUCKETS.lock().expect("no thread panicked");
+    let mut buckets = Connections::of_this_process().buckets.lock().expect("no thread panicked");
     if !buckets.contains_key(name) {
         buckets.insert(name.to_owned(), Arc::new(connect(name).map_err(|error| bad(&error))?));
     }
@@ -112,7 +146,8 @@ fn wait_for<T: Send + 'static>(
 ) -> Result<T> {
     use object_store::Error::{NotFound, PermissionDenied, Precondition, Unauthenticated};
     let (sender, receiver) = mpsc::sync_channel(1);
-    RUNTIME
+    Connections::of_this_process()
+        .runtime
         .as_ref()
         .map_err(Error::unavailable)?
         .spawn(async move { sender.send(work.await).is_ok() });
@@ -122,12 +157,16 @@ fn wait_for<T: Send + 'static>(
     answer.map_err(|error| match error {
         _ if error.to_string().contains("NoSuchBucket") => Error::bad_input("no such bucket"),
         NotFound { .. } => Error::bad_input("no such object"),
-        Precondition { .. } => Error::bad_input("the object changed while it was being read"),
+        Precondition { .. } => changed(),
         PermissionDenied { .. } | Unauthenticated { .. } => {
             Error::bad_input("access denied; check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
         }
         other => Error::unavailable(other),
     })
+}
+
+fn changed() -> Error {
+    Error::bad_input("the object changed while it was being read")
 }
 
 /// One version of an object. Reading fails if the object has been replaced since it was opened.
@@ -162,6 +201,20 @@ impl Object {
     pub fn stream_from(self, start: u64) -> impl Read + Send {
         let end = self.len();
         Download::new(self, start..end, FIRST_REQUEST_BYTES)
+    }
+
+    /// Whether an answer that describes its object so is of this version. Some stores and proxies
+    /// ignore `If-Match`, and some mark an ETag as weak.
+    fn is_described_by(&self, answer: &ObjectMeta) -> bool {
+        fn bare(e_tag: &str) -> &str {
+            e_tag.trim_start_matches("W/").trim_matches('"')
+        }
+        let is_same = match (&self.about.e_tag, &answer.e_tag) {
+            (Some(ours), Some(theirs)) => bare(ours) == bare(theirs),
+            (None, None) => self.about.last_modified == answer.last_modified,
+            _ => true,
+        };
+        is_same && self.about.size == answer.size
     }
 
     fn get(
@@ -233,7 +286,11 @@ impl Download {
         let end = self.missing.end.min(self.missing.start + self.request_bytes);
         self.request_bytes = FULL_REQUEST_BYTES;
         self.fruitless_requests += 1;
-        Ok((wait_for(self.object.get(self.missing.start..end))?.into_stream(), end))
+        let answer = wait_for(self.object.get(self.missing.start..end))?;
+        if !self.object.is_described_by(&answer.meta) {
+            return Err(changed());
+        }
+        Ok((answer.into_stream(), end))
     }
 
     fn receive(&mut self, bytes: Bytes, body: Body, end: u64) -> Result<()> {
@@ -294,7 +351,7 @@ mod tests {
                 let _ = socket.write_all(&[head.as_bytes(), &contents()[first..][..sent]].concat());
             }
         });
-        LazyLock::force(&RUNTIME);
+        Connections::of_this_process();
         let bucket = AmazonS3Builder::new()
             .with_bucket_name("data")
             .with_endpoint(endpoint)
@@ -329,6 +386,17 @@ mod tests {
     #[test]
     fn a_download_outlasts_any_number_of_broken_answers_that_bring_some_bytes() {
         check_whole(object_with(|bytes| (bytes, bytes.min(9000))));
+    }
+
+    #[test]
+    fn an_answer_of_another_version_is_refused_although_the_store_ignores_if_match() {
+        let changes: [fn(&mut ObjectMeta); 2] =
+            [|it| it.e_tag = Some("\"0\"".into()), |it| it.size -= 1];
+        for change in changes {
+            let mut object = object_with(|bytes| (bytes, bytes));
+            change(&mut object.about);
+            assert_eq!(object.read(0..10), Err(changed()));
+        }
     }
 
     #[test]

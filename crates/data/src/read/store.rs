@@ -174,7 +174,7 @@ impl OpenFile {
     }
 
     /// Fails if the file has been written to since [`require`](Self::require). Call it after the
-    /// last read. An object in S3 needs no such check, because every request names its ETag.
+    /// last read. An object in S3 needs no such check, because every answer's ETag is checked.
     pub(super) fn check_unchanged(&self) -> Result<()> {
         match (&self.handle, &self.version) {
             (Handle::File(file), Some(version)) => {
