@@ -151,13 +151,13 @@ def _has_columns_of(parent: Reading, X: Any, rows: Matrix, options: Mapping[str,
 
 def _options_for_child(
     parent: Features, rows: Matrix, width: int, options: Mapping[str, Any]
-) -> dict[str, bool]:
-    """Checks a warm start's matrix, and says if it must not take the names of its parent's."""
+) -> dict[str, int]:
+    """Checks a warm start's matrix, and gives its width if its parent has names for it to take."""
     if not options.get("same_indices"):
         advice = "put the columns in that order, or pass same_indices=True if they are right"
         _numbers.check_order(rows.index_names, parent.parents_columns, advice)
-    is_other = parent.names and not rows.index_names and width != len(parent.names)
-    return {"has_other_width": True} if is_other else {}
+    lacks_names = (parent.names or parent.parents_columns) and not rows.index_names
+    return {"matrix_width": width} if lacks_names else {}
 
 
 def is_numbered_as(parent: Reading, table: Table) -> bool:
@@ -315,7 +315,7 @@ def validation_files(
     `stored` says how another job read the training data, if that job's data is used.
     `parent` describes the model that a warm start begins from.
     """
-    options = {**inherited, "has_other_width": False}
+    options = {**inherited, "matrix_width": 0}
     if any(key in training.options for key in FEATURE_KEYS):
         options |= dict.fromkeys(FEATURE_KEYS, ())
     options = {"label_column": None, **options, **training.options}
@@ -332,12 +332,13 @@ def validation_files(
         has_text = is_texts(data) or (table is not None and "text" in table.columns)
         model = Reading(options, columns or (["text"] if has_text else []))
     if parent and not model.columns and not model.features.names:
-        # Only ingest finds out whether the parent's names are true of a file.
-        names, own = parent.features.names, model.features
-        if names and isinstance(training.rows, Matrix) and not options["has_other_width"]:
+        names, own, width = parent.features.names, model.features, options["matrix_width"]
+        if names and width == len(names):
             own = own._replace(names=names, are_inherited=True)
         else:
-            own = own._replace(parents_columns=names or parent.features.parents_columns)
+            # Only ingest finds out whether the parent's names are true of a file.
+            earlier = names or parent.features.parents_columns
+            own = own._replace(parents_columns=earlier, width=width, is_undecided=not width)
         model = model._replace(features=own)
     with test_files(data, y, model) as files:
         yield files
@@ -369,9 +370,13 @@ def _matrix_for(X: Any, y: ArrayLike | None, model: Reading) -> Matrix:
             "the model reads numbers, but was given text; transform the rows as the training rows "
             "were, or train on the text itself"
         )
+    names_to_check = None
     if table:
         X = _numbers.matrix_of(table, model.features)
-    rows = _data.matrix(X, y)
+        if model.features.is_undecided and _numbers.has_parents_columns(table, model.features):
+            # The job checks these once it has its model.
+            names_to_check = None if _numbers.is_numbered(table) else list(table.columns)
+    rows = _data.matrix(X, y, None, names_to_check)
     if names and not model.features.are_inherited and np.shape(X)[1] != len(names):
         raise BadInputError(f"X has {np.shape(X)[1]} columns, but the model has {len(names)}")
     return rows

@@ -316,3 +316,74 @@ def test_a_file_whose_columns_are_shifted_beside_an_unused_one_takes_no_names(co
     assert all(name.isdigit() for name in child.feature_names)
     with pytest.raises(BadInputError, match="does not know which"):
         child.predict(frame)
+
+
+# Each is in a smaller share of the rows than the one before.
+STEPS = {"e": 2, "f": 5, "g": 15, "h": 100}
+FADING = {name: (np.arange(600) % step == 0) * 1.0 for name, step in STEPS.items()}
+WIDE = frame_of(NAMES).assign(**FADING, z=0.0, y=0.0, n=X[::-1, 0], m=X[::-1, 1], i=1.0)
+
+
+@pytest.mark.parametrize(
+    ("parents", "own", "form", "asked"),
+    [
+        ("abcdh", "bcdh", "file", "abcdh"),
+        ("abcdh", "cdh", "file", "abcdh"),
+        ("abcdefgh", "abdefgh", "file", "abcdefgh"),
+        ("abcdz", "nabcdz", "file", "nabcdz"),
+        ("abcdz", "abncdz", "file", "abcdz"),
+        ("abcdzy", "nmabcdzy", "file", "abcdzy"),
+        ("abcdz", "nabcdz", "matrix", "abcdz"),
+        ("abcd", "abcd", "file from 1", "abcdi"),
+        ("abcd", "abc", "file from 1", "abcd"),
+        ("abcdn", "bcd", "file", "abcd"),
+        ("abcdn", "bcd", "matrix", "abcd"),
+    ],
+)
+def test_a_warm_start_on_moved_columns_reads_no_table_wrongly(parents, own, form, asked, tmp_path):
+    parent, rows = rotamax.train(WIDE[list(parents)], Y), WIDE[list(own)].to_numpy()
+    file = file_of(rows, tmp_path, zero_based=form == "file")
+    child = rotamax.train(*((rows, Y) if form == "matrix" else (file,)), warm_start=parent)
+    assert all(name.isdigit() for name in child.feature_names)
+    with pytest.raises(BadInputError, match="give a matrix in the order of training"):
+        child.predict(WIDE[list(asked)])
+
+
+@pytest.mark.parametrize("columns", ["abcdz", "zabcd", "abcdefghzy", "hgfeabcd"])
+def test_a_file_of_other_rows_keeps_its_parents_names(columns, tmp_path):
+    frame = WIDE[list(columns)]
+    parent = rotamax.train(frame[:350], Y[:350])
+    dump_svmlight_file(frame[401:500].to_numpy(), Y[401:500], str(tmp_path / "rows.svm"))
+    child = rotamax.train(tmp_path / "rows.svm", warm_start=parent)
+    check_same(child, backwards(frame), frame.to_numpy())
+
+
+def test_a_matrix_needs_no_guess_at_its_width():
+    parent = rotamax.train(WIDE[list("abcdzy")], Y)
+    in_use = WIDE[list("abcdzy")].assign(z=WIDE["n"])
+    child = rotamax.train(in_use.to_numpy(), Y, warm_start=parent)
+    check_same(child, backwards(in_use), in_use.to_numpy())
+    narrower = WIDE[list("abcdz")]
+    child = rotamax.train(narrower.to_numpy(), Y, warm_start=parent)
+    check_same(child, narrower, narrower.to_numpy())
+
+
+def test_a_warm_start_is_not_validated_on_columns_that_its_file_has_elsewhere(cluster, tmp_path):
+    client = rotamax.Client(cluster)
+    jobs = [client.submit(frame_of(NAMES), Y, wait=True)]
+
+    def validated(own, asked, **options):
+        file = file_of(WIDE[list(own)].to_numpy(), tmp_path, **options)
+        held_out = {"validation": WIDE[list(asked)], "validation_y": Y}
+        jobs.append(client.submit(file, warm_start=jobs[0], **held_out))
+        found = client.wait(jobs[-1], progress=False).validation["top1"]
+        assert found == client.model(jobs[-1]).evaluate(file)["top1"]
+
+    for own, asked in ("abcd", "abcd"), ("abcd", "abcdi"), ("abcdn", "abcdn"), ("bcd", "bcd"):
+        validated(own, asked)
+    for own, asked, zero_based in ("abcd", "abcd", False), ("bcd", "abcd", True):
+        with pytest.raises(BadInputError, match="in the order of training"):
+            validated(own, asked, zero_based=zero_based)
+        assert client.model(jobs[-1]).evaluate(tmp_path / "rows.svm")["top1"] > 0.3
+    for job in reversed(jobs):
+        client.delete(job)

@@ -404,3 +404,42 @@ def test_the_triton_example_in_the_documentation(compact):
     with serving(compact) as server:
         code = examples("serving.md")["The Open Inference Protocol"]
         exec(code.replace("localhost:8080", server.address), {})
+
+
+@contextmanager
+def serving_column(folder, name, values, kind):
+    """Serves a model of one column, in which each value's class is its place among them."""
+    table = pd.DataFrame({name: np.tile(values, 20), "label": np.tile(range(len(values)), 20)})
+    table.to_parquet(folder / "rows.parquet")
+    command("train", folder / "rows.parquet", f"--{kind}-column", name, "--out", folder / "model")
+    with serving(folder / "model") as server:
+        yield server, triton.InferenceServerClient(server.address)
+
+
+@pytest.mark.parametrize("binary", [True, False])
+def test_a_large_float32_is_the_category_that_it_is_in_parquet(binary, tmp_path):
+    values = np.array([123456790, 987654300, 555555500, 0.1], np.float32)
+    with serving_column(tmp_path, "code", values, "category") as (_, client):
+        labels = client.infer("model", [tensor("code", values, "FP32", binary)]).as_numpy("labels")
+        assert list(map(int, labels[:, 0])) == [0, 1, 2, 3]
+
+
+def test_a_long_number_in_json_keeps_all_its_digits(tmp_path):
+    values = [str(10**21 + 1), str(10**21 + 2), "0.12345678901234567891", "0.12345678901234567892"]
+    with serving_column(tmp_path, "code", values, "category") as (server, _):
+        rows = ",".join(f'{{"code": {value}}}' for value in values)
+        answer = server.ask("/predict", f'{{"rows": [{rows}]}}'.encode())[1]
+        assert [row[0]["label"] for row in answer["predictions"]] == list("0123")
+        for name, data in ("code", ",".join(values)), ("rows", rows):
+            column = f'{{"name": "{name}", "shape": [4], "datatype": "BYTES", "data": [{data}]}}'
+            answer = server.ask("/v2/models/model/infer", f'{{"inputs": [{column}]}}'.encode())[1]
+            assert answer["outputs"][0]["data"] == list("0123")
+
+
+@pytest.mark.parametrize("name", ["title", "rows"])
+def test_the_only_text_column_of_a_table_is_listed_and_may_have_tabs(name, tmp_path):
+    values = ["cup\tnew", "kite\tnew", "shoe\tnew"]
+    with serving_column(tmp_path, name, values, "text") as (_, client):
+        assert [it["name"] for it in client.get_model_metadata("model")["inputs"]] == [name]
+        labels = client.infer("model", [tensor(name, values, "BYTES", True)]).as_numpy("labels")
+        assert list(map(int, labels[:, 0])) == [0, 1, 2]

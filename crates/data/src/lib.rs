@@ -52,7 +52,7 @@ mod support;
 pub mod synth;
 
 pub use catalogue::{
-    Catalogue, CatalogueHeader, CataloguePages, Feature, FeatureMatcher, IndexSpan, NO_MATCH,
+    Catalogue, CatalogueHeader, CataloguePages, Feature, FeatureMatcher, IndexShares, NO_MATCH,
     PagedEncoder, Pages, UnseenValues, catalogue_digest, data_hash,
     row_reader::{QueryOptions, RowReader},
 };
@@ -88,7 +88,7 @@ pub use read::{
 };
 pub use row::{
     EncodedRow, RawRow, RowId,
-    cell::{rounded_label, standard_label},
+    cell::{rounded_label, standard_f32, standard_label},
     memory_limit::{Holding, LocalLimit, MemoryLimit, StoredBytes},
     value_counts::ValueCounts,
 };

@@ -40,6 +40,8 @@ pub struct StepMemory {
     /// What scoring the held-out rows holds throughout: the header and one page of the catalogue, the
     /// figures for each class, and one line of input.
     pub validation_fixed_bytes: u64,
+    /// The stored size of the header that this allows for.
+    pub validation_header_bytes: u64,
     /// The memory to read the headers of the job's catalogue and its parent's. The next two sizes
     /// include it.
     pub headers_bytes: u64,
@@ -134,9 +136,17 @@ impl StepMemory {
         let reading_schedule = schedule_bytes(layout.shape, layout.class_blocks().into());
         Self {
             validation_fixed_bytes,
+            validation_header_bytes: measured.header_bytes,
             validating_bytes: scoring_bytes.max(reading_schedule),
             ..self
         }
+    }
+
+    /// `validation_fixed_bytes` for a model whose header has this stored size. A warm start's may be
+    /// larger than its data's, by the names of its parent's columns.
+    pub fn validation_bytes_with(&self, header_bytes: u64) -> u64 {
+        let more_bytes = header_bytes.saturating_sub(self.validation_header_bytes);
+        self.validation_fixed_bytes + CatalogueHeader::most_memory_bytes(0, more_bytes)
     }
 
     /// The memory for one batch of held-out rows, on a node that has this much for its tasks.

@@ -114,11 +114,11 @@ pub(crate) fn model_metadata(name: &str, model: &Model) -> Value {
     })
 }
 
-/// Returns the inputs that the model takes: whole rows if one line of text can stand for a row, and
-/// otherwise columns.
+/// Returns the inputs that the model takes: columns if it was trained on a table, and otherwise whole
+/// rows.
 fn inputs_of(catalogue: &Catalogue) -> Vec<Value> {
     let input = |name, datatype| json!({ "name": name, "datatype": datatype, "shape": [-1] });
-    if catalogue.reads_lines() {
+    if !catalogue.has_named_columns() {
         return vec![input(ROWS_INPUT, "BYTES")];
     }
     let is_number = |name| catalogue.options().number_columns.iter().any(|column| column == name);
@@ -273,10 +273,12 @@ impl<'a> Request<'a> {
 
     fn encode(&self, model: &Model, tensors: &[Elements], row: usize) -> Result<EncodedRow> {
         let (catalogue, first) = (model.scorer().catalogue(), &self.inputs[0]);
-        if self.is_whole_rows() && first.datatype == Datatype::Bytes {
-            return catalogue.encode_json(&tensors[0].get(row)?);
+        let is_bytes = first.datatype == Datatype::Bytes;
+        if self.is_whole_rows() && is_bytes && !catalogue.input_columns().eq([ROWS_INPUT]) {
+            let parse = if catalogue.is_text() { Elements::cells } else { Elements::get };
+            return catalogue.encode_json(&parse(&tensors[0], row)?);
         }
-        if self.is_whole_rows() {
+        if self.is_whole_rows() && !is_bytes {
             let columns = first.shape[1];
             let number = |column: usize| {
                 let number = tensors[0].get(row * columns + column)?.as_f64().map(|it| it as f32);
@@ -286,7 +288,11 @@ impl<'a> Request<'a> {
         }
         let (mut object, mut text_bytes) = (Map::new(), 0);
         for (input, tensor) in self.inputs.iter().zip(tensors) {
-            let value = tensor.get(row)?;
+            let value = if catalogue.is_text() {
+                tensor.cell(row, input.datatype)
+            } else {
+                tensor.get(row)
+            }?;
             if value.is_array() || value.is_object() {
                 return Err(Error::bad_input(format!("`{}` is not a single value", input.name)));
             }

@@ -1,6 +1,6 @@
 //! `POST /predict`, and what it shares with the Open Inference Protocol.
 
-use std::fmt;
+use std::{collections::BTreeMap, fmt};
 
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_data::UnseenValues;
@@ -20,6 +20,9 @@ use crate::{
 pub(crate) const LONGEST_ROW_BYTES: usize = 256 << 10;
 /// The most rows in one request, which bounds the time that it can take.
 pub(crate) const MOST_ROWS: usize = 100_000;
+
+/// A 64-bit float tells apart all numbers of this many digits.
+const FLOAT_DIGITS: usize = f64::DIGITS as usize;
 
 /// The body of an answer.
 pub(crate) struct Answer {
@@ -68,7 +71,8 @@ impl<'a> Request<'a> {
 
     pub fn answer(&self, model: &Model, memory: &mut Reservation) -> Result<Answer, Refusal> {
         let catalogue = model.scorer().catalogue();
-        let encode = |row: usize| catalogue.encode_json(&parse_value(self.rows.kept[row])?);
+        let parse = if catalogue.is_text() { parse_cells } else { parse_value };
+        let encode = |row: usize| catalogue.encode_json(&parse(self.rows.kept[row])?);
         let predictions = model.predict(self.rows(), encode, self.wanted(), memory)?;
 
         let mut bytes = serde_json::to_vec(&model.identity())?;
@@ -107,6 +111,26 @@ pub(crate) fn check_row_bytes(bytes: usize) -> Result<()> {
 pub(crate) fn parse_value(raw: &RawValue) -> Result<Value> {
     check_row_bytes(raw.get().len())?;
     serde_json::from_str(raw.get()).map_err(Error::bad_input)
+}
+
+/// Parses a table's row, whose values are cells.
+pub(crate) fn parse_cells(raw: &RawValue) -> Result<Value> {
+    if !raw.get().starts_with('{') {
+        return parse_value(raw);
+    }
+    check_row_bytes(raw.get().len())?;
+    let cells: BTreeMap<String, &RawValue> =
+        serde_json::from_str(raw.get()).map_err(Error::bad_input)?;
+    cells.into_iter().map(|(name, cell)| Ok((name, parse_cell(cell)?))).collect()
+}
+
+/// Parses one value of a table. A number that a float may round stays text, and so means what it
+/// would in a CSV file.
+pub(crate) fn parse_cell(raw: &RawValue) -> Result<Value> {
+    let value = parse_value(raw)?;
+    let digits = raw.get().trim_start_matches(['-', '0', '.']).bytes();
+    let digits = digits.take_while(|byte| !byte.is_ascii_alphabetic()).filter(u8::is_ascii_digit);
+    Ok(if value.is_f64() && digits.count() > FLOAT_DIGITS { raw.get().into() } else { value })
 }
 
 impl<'de: 'a, 'a> Deserialize<'de> for Rows<'a> {

@@ -1,12 +1,13 @@
 //! An input tensor of the Open Inference Protocol, sent as JSON or as binary data.
 
 use rotamax_base::{Error, Result};
+use rotamax_data::standard_f32;
 use serde::Deserialize;
 use serde_json::{Value, value::RawValue};
 
 use crate::{
     budget::Reservation,
-    predict::{check_row_bytes, parse_value},
+    predict::{check_row_bytes, parse_cell, parse_cells, parse_value},
     refusal::Refusal,
 };
 
@@ -116,6 +117,25 @@ impl<'a> Elements<'a> {
         }
         check_count(strings.len() + bytes.len(), count)?;
         check_count(strings.len(), count).map(|()| Self::Strings(strings))
+    }
+
+    /// Returns an element of type `datatype` as the value that it would be in a table's file.
+    pub fn cell(&self, index: usize, datatype: Datatype) -> Result<Value> {
+        let value = self.get(index)?;
+        let narrow = |wide: f64| Some(wide as f32).filter(|&it| f64::from(it) == wide);
+        match (value.as_f64().and_then(narrow), self) {
+            (Some(number), _) if datatype == Datatype::Fp32 => Ok(standard_f32(number).into()),
+            (_, Self::Json(items)) if value.is_f64() => parse_cell(items[index]),
+            _ => Ok(value),
+        }
+    }
+
+    /// Returns an element that is a whole row of a table.
+    pub fn cells(&self, index: usize) -> Result<Value> {
+        match self {
+            Self::Json(items) => parse_cells(items[index]),
+            _ => self.get(index),
+        }
     }
 
     pub fn get(&self, index: usize) -> Result<Value> {

@@ -2,47 +2,95 @@
 //!
 //! Such a child takes its parent's weights by index, so the parent's names are usually true of it
 //! too. But data of another width may have gained or lost a column anywhere, or may count from 1.
-//! The child then takes no names. It only keeps them, to refuse a table that is in another order.
+//! The child then takes no names. It only keeps them, to refuse a table that it might misread.
+//!
+//! A matrix says how wide it is, but a file does not. So for a file we compare how often each index
+//! is used, and ask whether moved columns explain that better than columns that stayed in place.
 
 use std::sync::OnceLock;
 
-use rotamax_base::Result;
+use rotamax_base::{Error, Result};
 
 use super::{
     Catalogue, CatalogueHeader,
-    header::{Inherited, index_named, take_name},
+    header::{Inherited, PageReader, index_named},
     matching::LEAST_EXPECTED_ROWS,
 };
 use crate::support::names::Names;
 
-/// The lowest and the highest index of the first features in a catalogue of numbered ones.
-#[derive(Clone, Copy)]
-pub struct IndexSpan {
-    features_left: u64,
-    lowest: u64,
-    /// The highest index plus one.
-    end: u64,
+/// For each column that a parent has a name for, the share of a data set's rows that use its index.
+pub struct IndexShares {
+    pages: PageReader,
+    rows: f64,
+    shares: Vec<f32>,
+    /// Whether the data set also uses a higher index.
+    is_wider: bool,
 }
 
-impl IndexSpan {
-    fn of_first(features: u64) -> Self {
-        Self { features_left: features, lowest: u64::MAX, end: 0 }
+impl IndexShares {
+    /// Starts to count for the catalogue that has `header`, which is `parent` or its child's.
+    pub fn new(header: &CatalogueHeader, parent: &CatalogueHeader) -> Self {
+        let (rows, columns) = (header.stats().shape.rows as f64, parent.stored_names().len());
+        Self { pages: PageReader::default(), rows, shares: vec![0.0; columns], is_wider: false }
     }
 
-    /// Whether it needs the catalogue's next page.
-    pub fn wants_page(&self) -> bool {
-        self.features_left > 0
+    /// The memory that one of these takes.
+    pub fn memory_bytes(parent: &CatalogueHeader) -> u64 {
+        (size_of::<f32>() * parent.stored_names().len()) as u64
     }
 
-    /// Takes the next page, or several of them end to end.
-    pub fn with_page(mut self, mut page: &[u8]) -> Result<Self> {
-        while self.wants_page() && !page.is_empty() {
-            let index = index_named(take_name(&mut page)?);
-            (self.lowest, self.end) =
-                (self.lowest.min(index), self.end.max(index.saturating_add(1)));
-            self.features_left -= 1;
-        }
+    /// Takes that catalogue's next page, or several of them end to end.
+    pub fn with_page(mut self, header: &CatalogueHeader, page: &[u8]) -> Result<Self> {
+        self.pages.read(header, page, |run, _, name| {
+            match self.shares.get_mut(index_named(name) as usize) {
+                Some(share) => *share = (header.contents.runs[run].rows as f64 / self.rows) as f32,
+                None => self.is_wider = true,
+            }
+        })?;
         Ok(self)
+    }
+
+    fn at(&self, index: usize) -> f64 {
+        self.shares.get(index).map_or(0.0, |&share| share.into())
+    }
+
+    /// Whether this file may have lost or gained a column since `parent` was trained.
+    fn may_have_moved(&self, parent: &Self) -> bool {
+        let last = self.shares.len() - 1;
+        let may_have_lost = self.at(last) == 0.0;
+        // A gained column pushes the last one out, which shows only if that is common. A file that
+        // counts from 1 has in effect gained an empty first column.
+        let may_have_gained =
+            parent.at(last) * self.rows < LEAST_EXPECTED_ROWS || self.at(0) == 0.0;
+        self.is_wider
+            || (may_have_lost && self.fits_better_moved(parent, 1))
+            || (may_have_gained && self.fits_better_moved(parent, -1))
+    }
+
+    /// Whether the columns from some index to the end are much more like the parent's at `offset`
+    /// from them than like those at their own indices. One step finds longer moves too, because the
+    /// last column that differs from its neighbour has then left its place as well.
+    fn fits_better_moved(&self, parent: &Self, offset: isize) -> bool {
+        // Chance gives so large a difference in any of the columns only a few times in a hundred.
+        let least_difference = 5.0 + 1.4 * f64::from(self.shares.len().ilog2());
+        // The square of the number of standard errors between two shares, or 0 if it may be chance.
+        let difference = |ours: f64, theirs: f64| {
+            let mean = (ours + theirs) / 2.0;
+            let variance = mean * (1.0 - mean) * (1.0 / self.rows + 1.0 / parent.rows);
+            let squared = (ours - theirs) * (ours - theirs);
+            if squared > least_difference * variance { squared / variance } else { 0.0 }
+        };
+        let (mut in_place, mut moved) = (0.0, 0.0);
+        (0..self.shares.len()).rev().any(|index| {
+            let (same, neighbour) =
+                (parent.at(index), parent.at(index.wrapping_add_signed(offset)));
+            // Between two columns that were alike, a move leaves no trace.
+            if difference(same, neighbour) > 0.0 {
+                in_place += difference(self.at(index), same);
+                moved += difference(self.at(index), neighbour);
+            }
+            in_place > 2.0 * moved
+        })
     }
 }
 
@@ -52,30 +100,48 @@ impl CatalogueHeader {
         !self.is_text() && self.stored_names().len() == 0 && parent.stored_names().len() > 0
     }
 
-    /// The spans that [`Self::inherit_names`] needs, still to be given their pages: that of this data
-    /// set's features, and that of the parent's which are too common to be absent here by chance.
-    pub fn spans_to_compare(&self, parent: &Self) -> [IndexSpan; 2] {
-        let scale = self.stats().shape.rows as f64 / parent.stats().shape.rows as f64;
-        let runs = parent.contents.runs.iter();
-        let common = runs.take_while(|run| run.rows as f64 * scale >= LEAST_EXPECTED_ROWS);
-        [self.stats().shape.features.into(), common.map(|run| u64::from(run.features)).sum()]
-            .map(IndexSpan::of_first)
-    }
-
     /// Turns the header of a data set that [lacks](Self::lacks_names_of) its parent's names into that
-    /// of its model.
-    pub fn inherit_names(&mut self, parent: &Self, [own, common]: [IndexSpan; 2]) {
+    /// of its model. The shares are its own and the parent's.
+    pub fn inherit_names(&mut self, parent: &Self, [own, parents]: [IndexShares; 2]) {
         let names: Names = parent.stored_names().clone();
-        // A file does not say how wide it is, or where it starts to count.
-        let reaches_both_ends = own.lowest <= common.lowest && own.end >= common.end;
-        let is_as_wide =
-            own.end <= names.len() as u64 && (reaches_both_ends || self.options.same_indices);
+        let is_as_wide = match self.options.matrix_width {
+            0 if self.options.same_indices => !own.is_wider,
+            0 => !own.may_have_moved(&parents),
+            width => width == names.len() as u64,
+        };
         self.options.had_numbered_columns |= parent.options.had_numbered_columns;
-        if parent.has_index_names() && is_as_wide && !self.options.has_other_width {
+        if parent.has_index_names() && is_as_wide {
             (self.index_names, self.inherited) = (names, Inherited::Names);
         } else {
             self.inherited = Inherited::Order(names);
         }
+    }
+
+    /// Refuses rows that were taken by position from a table with these columns, unless that is how
+    /// a warm start reads them. `learnt` has the lowest and the highest index of its features.
+    ///
+    /// A job's validation table is sent before anyone can know whether the model takes its parent's
+    /// names. Python's `_check_width` has the same rule for other tables.
+    pub(super) fn check_positions(
+        &self,
+        columns: &Names,
+        learnt: Option<(u64, u64)>,
+    ) -> Result<()> {
+        let (width, names) = (columns.len() as u64, &self.index_names);
+        let is_in_place = match (&self.inherited, self.options.matrix_width) {
+            (Inherited::Nothing, _) => true,
+            (Inherited::Names, _) => columns.iter().take(names.len()).eq(names.iter()),
+            (Inherited::Order(parents), 0) => {
+                learnt == Some((0, width - 1)) && columns.len() != parents.len()
+            }
+            (Inherited::Order(_), matrix_width) => matrix_width == width,
+        };
+        is_in_place.then_some(()).ok_or_else(|| {
+            Error::bad_input(
+                "the table's columns may not be those that the model was trained on; evaluate the \
+                 model on a matrix or a file in the order of training",
+            )
+        })
     }
 }
 
@@ -84,9 +150,10 @@ impl Catalogue {
     /// [`CatalogueHeader::inherit_names`].
     pub(crate) fn inherit_names(&mut self, parent: &Self) -> Result<()> {
         if self.header.lacks_names_of(&parent.header) {
-            let [own, common] = self.header.spans_to_compare(&parent.header);
-            let spans = [own.with_page(&self.pages)?, common.with_page(&parent.pages)?];
-            self.header.inherit_names(&parent.header, spans);
+            let shares = |of: &Self| {
+                IndexShares::new(&of.header, &parent.header).with_page(&of.header, &of.pages)
+            };
+            self.header.inherit_names(&parent.header, [shares(self)?, shares(parent)?]);
             self.index_by_name = OnceLock::new();
         }
         Ok(())

@@ -29,7 +29,7 @@ use self::header::{MARK, VERSION, damaged};
 pub use self::{
     feature::{CataloguePages, Feature},
     header::{CatalogueHeader, Pages, catalogue_digest},
-    inherited_names::IndexSpan,
+    inherited_names::IndexShares,
     matching::{FeatureMatcher, NO_MATCH},
     paged::PagedEncoder,
     unseen::UnseenValues,

@@ -46,9 +46,9 @@ impl Catalogue {
         self.encode(&row)
     }
 
-    /// Whether a line can stand for a row. It cannot if the model reads a table of several columns.
-    pub fn reads_lines(&self) -> bool {
-        !self.is_text() || self.featuriser.reads_one_text()
+    /// Whether the model was trained on a table, and not on lines or on numbered features.
+    pub fn has_named_columns(&self) -> bool {
+        self.is_text() && self.options().expects_header()
     }
 
     /// If the feature is a category or the bin of a number, returns a number that it shares with

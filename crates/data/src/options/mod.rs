@@ -147,9 +147,9 @@ pub struct ReadOptions {
     pub untyped_cells: bool,
     /// Whether the label `nan` is a missing value, as it is if all the other labels are numbers.
     pub nan_is_missing: bool,
-    /// Whether Python was given a matrix without names, which is not as wide as that of the warm
-    /// start's parent. The parent's names may then not be true of its columns.
-    pub has_other_width: bool,
+    /// The number of columns, if Python was given a matrix without names for a warm start whose parent
+    /// has some, and otherwise 0. It decides whether those names are true of the matrix.
+    pub matrix_width: u64,
     /// Whether Python's `feature_names` replaced names that were numbers, and not the columns'
     /// positions. In a query, a number could then mean either, so it cannot stand for a name.
     pub had_numbered_columns: bool,

@@ -3,9 +3,7 @@
 use rotamax_base::{Error, Result};
 use rotamax_model::Metrics;
 use rotamax_planner::StepMemory;
-use rotamax_wire::{
-    Object, Submission, Validate, Validation, limits::printable, record::DataRecord,
-};
+use rotamax_wire::{Object, Submission, Validate, Validation, limits::printable};
 
 use super::steps::{BlockedStep, Slot, StepScheduler};
 use crate::{cluster::Cluster, committed_epochs::Committed};
@@ -47,7 +45,7 @@ impl Validating {
         &mut self,
         cluster: &mut Cluster,
         submission: &Submission,
-        model: (&DataRecord, Object, &Committed),
+        model: (&[Object], Object, &Committed),
         loss: Option<&Error>,
     ) -> Option<Validation> {
         match self.run(cluster, submission, model, loss) {
@@ -67,7 +65,7 @@ impl Validating {
         &mut self,
         cluster: &mut Cluster,
         submission: &Submission,
-        (data, schedule, model): (&DataRecord, Object, &Committed),
+        (catalogue, schedule, model): (&[Object], Object, &Committed),
         loss: Option<&Error>,
     ) -> Result<Option<Metrics>> {
         self.steps.collect(cluster, &mut self.slot)?;
@@ -76,7 +74,7 @@ impl Validating {
         }
         let rows = || submission.validation.iter().map(|(_, object)| object);
         let blocks = || model.blocks.iter().map(|block| &block.object);
-        let inputs = || rows().chain(&data.catalogue).chain([&schedule]);
+        let inputs = || rows().chain(catalogue).chain([&schedule]);
         if rows().any(|it| cluster.is_gone_for_good(it)) {
             return Err(Error::not_found("every copy of some of the held-out rows is gone"));
         }
@@ -102,18 +100,19 @@ impl Validating {
         }
         let batch_bytes = self.memory.validation_batch_bytes(cluster.members.largest_task_bytes());
         // Weights are usually far under their bound, so the step asks for more when it has seen them.
-        let memory_bytes = self.memory.validation_fixed_bytes + batch_bytes;
+        let fixed_bytes = self.memory.validation_bytes_with(catalogue[0].bytes);
+        let memory_bytes = fixed_bytes + batch_bytes;
         let Some(on) = self.steps.pick_any(cluster, memory_bytes) else {
             return Ok(None);
         };
         let mut locate = |object: &Object| cluster.locate(*object);
         let step = Validate {
             schedule: locate(&schedule),
-            fixed_bytes: self.memory.validation_fixed_bytes,
+            fixed_bytes,
             batch_bytes,
             reading: submission.validation_needs,
             format: submission.options.format,
-            catalogue: data.catalogue.iter().map(&mut locate).collect(),
+            catalogue: catalogue.iter().map(&mut locate).collect(),
             blocks: blocks().map(&mut locate).collect(),
             pieces: submission.validation.iter().map(|(it, at)| (it.clone(), locate(at))).collect(),
         };

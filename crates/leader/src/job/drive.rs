@@ -300,8 +300,9 @@ impl Job {
         if let Phase::Validating(validating) = &mut self.work.phase
             && let (Some(data), Some(schedule)) = (&self.data, self.schedule)
             && let Some(model) = self.committed_epochs.epochs.last()
+            && let catalogue = self.progress.catalogue(data)
             && let Some(result) =
-                validating.advance(cluster, &self.submission, (data, schedule, model), loss)
+                validating.advance(cluster, &self.submission, (&catalogue, schedule, model), loss)
         {
             self.end_validation(cluster, result);
         }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use rotamax_algorithm::{ClassBlock, ParentBlock, Schedule};
 use rotamax_base::Error;
-use rotamax_data::{CatalogueHeader, FeatureMatcher, catalogue_digest};
+use rotamax_data::{CatalogueHeader, FeatureMatcher, IndexShares, catalogue_digest};
 use rotamax_model::Inheritance;
 use rotamax_planner::PAGES_AT_ONCE;
 use rotamax_wire::{Destination, Failure, Inherit, Located, ModelHeader, Object, ParentModel};
@@ -52,7 +52,7 @@ pub(super) async fn read_parent(
 async fn save_model_header(
     cx: &StepContext<'_>,
     model: &ParentModel,
-    [mut child, parent]: [CatalogueHeader; 2],
+    [child, parent]: [CatalogueHeader; 2],
     to: &Destination,
 ) -> Result<Option<ModelHeader>, Failure> {
     if !child.lacks_names_of(&parent) {
@@ -60,24 +60,33 @@ async fn save_model_header(
     }
     let (pages, parent_pages) = (&model.child_catalogue[1..], &model.catalogue[1..]);
     let page_bytes = pages.iter().chain(parent_pages).map(|page| page.object.bytes).max();
-    cx.reserve(model.headers_bytes + page_bytes.unwrap_or(0))?;
-    let mut spans = child.spans_to_compare(&parent);
-    for (span, pages) in spans.iter_mut().zip([pages, parent_pages]) {
-        for page in pages {
-            if span.wants_page() {
-                let (before, page) = (*span, cx.fetch(page).await?);
-                *span = cx.compute(move || before.with_page(&page)).await?;
-            }
-        }
-    }
+    let shares_bytes = 2 * IndexShares::memory_bytes(&parent);
+    cx.reserve(model.headers_bytes + shares_bytes + page_bytes.unwrap_or(0))?;
+    let (own, parents) = (IndexShares::new(&child, &parent), IndexShares::new(&parent, &parent));
+    let (own, mut child) = add_pages(cx, (own, child), pages).await?;
+    let (parents, parent) = add_pages(cx, (parents, parent), parent_pages).await?;
     let name = move || {
-        child.inherit_names(&parent, spans);
+        child.inherit_names(&parent, [own, parents]);
         drop(parent);
         (child.prediction_digest(), child.to_bytes())
     };
     let (digest, bytes) = cx.compute(name).await;
     let catalogue_digest = catalogue_digest(digest, pages.iter().map(|page| page.object.digest));
     Ok(Some(ModelHeader { object: cx.save(bytes, to).await?, catalogue_digest }))
+}
+
+/// Gives `shares` all the pages of the catalogue that has `header`, and returns both.
+async fn add_pages(
+    cx: &StepContext<'_>,
+    (mut shares, mut header): (IndexShares, CatalogueHeader),
+    pages: &[Located],
+) -> Result<(IndexShares, CatalogueHeader), Failure> {
+    for page in pages {
+        let page = cx.fetch(page).await?;
+        let add = move || shares.with_page(&header, &page).map(|shares| (shares, header));
+        (shares, header) = cx.compute(add).await?;
+    }
+    Ok((shares, header))
 }
 
 /// Makes and saves the step's class blocks, and returns them in order.

@@ -43,13 +43,19 @@ pub(crate) enum Cell<'a> {
     Text(&'a [u8]),
 }
 
+/// Returns the number that a 32-bit float in a table stands for, which is the one that a CSV file
+/// would show for it.
+pub fn standard_f32(number: f32) -> f64 {
+    match number.abs() > LARGEST_EXACT_F32 {
+        true => number.to_string().parse().expect("a float reads its own spelling"),
+        false => number.into(),
+    }
+}
+
 impl<'a> Cell<'a> {
     /// A 32-bit float, as the number that a CSV file would show for it.
     pub fn of_f32(number: f32) -> Self {
-        Self::Float(match number.abs() > LARGEST_EXACT_F32 {
-            true => number.to_string().parse().expect("a float reads its own spelling"),
-            false => number.into(),
-        })
+        Self::Float(standard_f32(number))
     }
 
     /// Returns the cell as a number, or `None` if it is missing. The number may be infinite. Dates,

@@ -1,0 +1,38 @@
+# shifted-child-misreads-frames
+
+**How it showed.** A parent had the columns `a b c d rare`, and its child's file lacked `a`. The child took the parent's
+names, and top-1 was 0.76 on its own rows and 0.17 on the frame. The same happened when a file gained a column and the
+parent's last was all 0. A child without names read the parent's frame by position if the frame had one more column. A
+job's validation table was never checked against the job's file.
+
+**The cause.** [Two earlier fixes](warm-start-on-a-matrix-drops-the-names.md) looked only at the lowest and the highest
+index in use, so one rare value could stand in for a whole column. And a table was accepted unless it matched one of a
+list of bad cases.
+
+**The fix.**
+
+- A matrix records its width, which alone decides whether it takes the names.
+- For a file, every column's share of the rows is compared with the parent's. It takes no names if, from some index to the
+  end, the parent's neighbouring columns fit much better than the same ones. Differences that may be chance do not count,
+  and nor do columns that were like their neighbours. A first version counted those, and missed a move by two.
+- A child without names refuses a table that has any of its parent's columns, unless it is exactly as wide as the child's
+  data. For a file, the first and the last of those columns must be in use, and they must not be as many as the parent's.
+- A validation table is sent with its names, and the job applies that rule once it has its model. Refusing at submission
+  was rejected, because it would refuse every such table, including the usual one that is right.
+
+It was tried on 60 random parents of 6 to 400 columns. All 120 files of new rows with the same columns kept the names,
+although in half of them the shares had changed by up to 40%. None of the 240 that had lost or gained columns did.
+
+Data without names cannot show that two columns were swapped, or that one replaced another. As with any model without
+names, a table of the right width must have the columns in the order of training.
+
+**The tests.** `test_a_warm_start_on_moved_columns_reads_no_table_wrongly` and the three after it, in
+`python/tests/test_numbers.py`.
+
+**The cost.** A child without names refuses a table that has further columns at its end. A file in which an unused last
+column has become common takes no names without `same_indices`, because that is just how a new first column looks. The
+reading options have `matrix_width` in place of a flag, in the protocol and in the records. A validation table that cannot
+be matched is refused only after training. The step that compares the shares reads all of the
+parent's catalogue, and takes 8 bytes for each name.
+
+**Found by:** a tester of the recent fixes.
