@@ -157,6 +157,28 @@ Three tests could not fail for their bugs, and have been mended:
 | [refused-cluster-up-rewrites-its-settings](bugs/refused-cluster-up-rewrites-its-settings.md) | The early check | `a_node_refuses_a_folder_of_another_version_and_leaves_it_alone` |
 | [replaced-etcd-member-stays-a-voter](bugs/replaced-etcd-member-stays-a-voter.md) | (1be4038) | `a_member_at_a_new_address_takes_the_old_ones_place_once_all_have_the_new_list` |
 
+## The guards of a warm start
+
+These were taken out in the same way, when [the guards were last changed](bugs/changed-column-wrecks-a-warm-start.md).
+
+| Bug | What was taken out | The test that failed |
+|---|---|---|
+| [spikes-in-a-useful-tiny-column-give-extreme-scores](bugs/spikes-in-a-useful-tiny-column-give-extreme-scores.md) | Leaving out a column that lacks its limit; doing so with `--exact` | `weights_that_need_their_limits_do_not_wreck_a_child_that_lacks_them` |
+|  | The column that has gone; the one that has moved; the centre in the intercepts | `a_column_far_from_zero_may_go_or_move_before_a_warm_start` |
+|  | Comparing the widths of the limits | **`a_tiny_column_may_grow_or_be_penalised_in_a_warm_start`** |
+|  | Trusting a like limit; counting the child's factor; keeping a wide column | **`a_child_inherits_a_column_whenever_that_is_safe`** |
+|  | A node's ignoring the limits of an exact parent's data | `test_a_cluster_clamps_and_measures_as_one_machine_does` |
+| [changed-column-wrecks-a-warm-start](bugs/changed-column-wrecks-a-warm-start.md) | The wider bound for a dense column | **`a_sentinel_in_a_small_column_does_not_wreck_a_small_child`** |
+|  | Sparing a sparse column; a child of few rows; a column that is not centred | **`a_child_inherits_a_column_whenever_that_is_safe`** |
+|  | Asking whether the job has its own `C` | **`a_tiny_column_may_grow_or_be_penalised_in_a_warm_start`** |
+|  | The column that has grown; moved; gone | **`an_ordinary_column_may_change_or_go_before_a_warm_start`** |
+|  | Sparing rows that have grown as a whole | `a_warm_start_adds_up_the_class_blocks_at_any_scale` |
+|  | Auditing a child of e5a49b2c without the guards | **`models_of_an_early_build_of_this_recipe_pass`** |
+| [first-loss-is-low-on-rows-of-another-scale](bugs/first-loss-is-low-on-rows-of-another-scale.md) | The floating sum | `a_warm_start_adds_up_the_class_blocks_at_any_scale` |
+|  | The fixed one for e5a49b2c | `models_of_an_early_build_of_this_recipe_pass` |
+| [warm-start-forgets-a-rounded-label](bugs/warm-start-forgets-a-rounded-label.md) | Matching as the parent reads | `it_inherits_a_class_whose_label_the_parent_has_rounded`, `a_warm_start_matches_the_categories_that_its_parent_has_rounded` |
+|  | Choosing the commonest label | **`it_inherits_a_class_whose_label_the_parent_has_rounded`** |
+
 ## What no test showed
 
 - Unmapping a small node's code ([small-leader-passes-its-memory](bugs/small-leader-passes-its-memory.md)).
@@ -176,4 +198,4 @@ Three tests could not fail for their bugs, and have been mended:
 - The two later fixes to what a recovery replaces (d46a0b13).
 - The bound on the long reports that wait for the leader, the two connections for each MiB, and the smaller parts of the
   other fixes that the tables do not name.
-- The fixes before 1be4038, apart from those in the tables, and those after e5a49b2c.
+- The fixes before 1be4038, apart from those in the tables, and the other fixes after e5a49b2c.

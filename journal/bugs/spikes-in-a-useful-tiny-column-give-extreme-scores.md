@@ -18,6 +18,7 @@ that is tiny and clearly useful without its spikes is also measured without them
 - A warm start does not inherit a column if it lacks the parent's limit and would see weights over 100 times as large as
   the others. They go into the intercepts, at the column's centre, and the first loss is that of a parent without them.
   The same is done if the child lacks the column, or its range lies wholly outside the parent's.
+  [That was not enough](changed-column-wrecks-a-warm-start.md).
 - A row that lacks a column has a zero there, which is a spike for a latitude. Such a row is given the nearer limit.
 
 Limits at 16 times the usual value were tried first. Beside tf-idf that was so far out that log-loss still rose from 0.46

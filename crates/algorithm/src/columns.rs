@@ -122,7 +122,7 @@ pub(crate) struct Units {
     pub scale: f64,
     /// Whether the penalty is on the user's weights even for a column that was scaled up. If not,
     /// such a column is penalised as if the user had scaled it.
-    penalises_small_columns: bool,
+    pub penalises_small_columns: bool,
 }
 
 impl Units {

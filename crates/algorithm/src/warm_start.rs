@@ -2,7 +2,7 @@
 
 use rotamax_kernel::{Calibration, LANES, WeightRow};
 
-use crate::{ClassBlock, Schedule};
+use crate::{ClassBlock, Column, Schedule};
 
 /// An inherited block's unit is chosen so that its largest weight is at most this multiple of it.
 const LARGEST_INHERITED_WEIGHT: f64 = 16_000.0;
@@ -14,11 +14,15 @@ impl Schedule {
         self.block_members[class_block as usize].parent
     }
 
-    /// The factor on a feature's values in this job's tiles, which divides its weights.
-    pub fn factor_of(&self, feature: u32) -> f32 {
+    /// How this job's tiles see a feature, if it is one of the rescaled columns.
+    pub fn column(&self, feature: u32) -> Option<Column> {
         let columns = &self.recipe.units.columns;
-        let place = columns.binary_search_by_key(&feature, |column| column.feature);
-        place.map_or(1.0, |place| columns[place].factor)
+        Some(columns[columns.binary_search_by_key(&feature, |column| column.feature).ok()?])
+    }
+
+    /// Whether the job clamps tiny columns, and lets their weights be as large as they need.
+    pub fn has_room_for_tiny_columns(&self) -> bool {
+        !self.recipe.units.penalises_small_columns
     }
 
     /// A class block at epoch 0 of a warm start.

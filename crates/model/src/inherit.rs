@@ -1,7 +1,9 @@
 //! Makes a warm start's first weights from those of a parent model, matching classes by label and
 //! features by name.
 
-use rotamax_algorithm::{Calibration, ClassBlock, LANES, Limit, ParentBlock, Schedule, Shape};
+use rotamax_algorithm::{
+    Calibration, ClassBlock, Column, DataStats, LANES, Limit, ParentBlock, Schedule, Shape,
+};
 use rotamax_base::{Error, Result};
 use rotamax_data::{Catalogue, CatalogueHeader, NO_MATCH};
 
@@ -9,9 +11,19 @@ use crate::Weights;
 
 /// A child's limit is like its parent's unless it is this many times as wide.
 const LIKE_WIDTH: f32 = 8.0;
-/// Without such a limit, a child does not inherit a column if the whole of the parent's range is under
-/// this share of a usual value for it. The column's weights are then over 100 times as large as others.
+/// Without such a limit, or with a `C` of its own, a child does not inherit a column if the whole of the
+/// parent's range is under this share of a usual value for it. The column's weights are then over 100 times
+/// as large as others.
 const LEAST_INHERITED_WIDTH: f64 = 1.0 / 8.0;
+/// Ingest gives a dense column that is narrower than this a limit, if it has this many rows. So if the
+/// child's data has no like limit for one, it has large values there, and the column is not inherited.
+const LEAST_UNLIMITED_WIDTH: f64 = 1.0;
+const LEAST_LIMITED_ROWS: u64 = 32;
+/// A column that the parent does not clamp is not inherited if its size has grown by the first factor,
+/// or its centre has moved by the second times its size. journal/bugs/changed-column-wrecks-a-warm-start.md
+/// has the measurements.
+const MOST_GROWTH: f64 = 64.0;
+const MOST_SHIFT: f64 = 16.0;
 
 /// The correspondence between a parent model's classes and features and those of the new job, its
 /// *child*. A warm start uses it in two steps:
@@ -29,10 +41,11 @@ pub struct Inheritance {
     /// The limits of the parent model, and those of the child's data.
     parent_limits: Vec<Limit>,
     child_limits: Vec<Limit>,
-    /// The centre of each column that has one of the parent's limits.
-    parent_centres: Vec<f32>,
-    /// The size of a usual value in the child's example blocks.
+    parent_columns: Vec<Column>,
+    /// The size of a usual value in the child's example blocks, and in the parent's.
     usual_value: f64,
+    parent_usual_value: f64,
+    child_rows: u64,
 }
 
 impl Inheritance {
@@ -48,20 +61,16 @@ impl Inheritance {
         if child_classes.iter().all(Option::is_none) {
             return Err(Error::bad_input("the parent model has none of the data's labels"));
         }
-        let centre = |limit: &Limit| {
-            let columns = &parent.stats().columns;
-            let place = columns.binary_search_by_key(&limit.feature, |column| column.feature);
-            place.map_or(0.0, |place| columns[place].centre)
-        };
-        let (stats, shape) = (child.stats(), child.stats().shape);
-        let row_nonzeros = (shape.nonzeros as f64 / shape.rows as f64).max(1.0);
+        let (stats, parent) = (child.stats(), parent.stats());
         Ok(Self {
             child_classes,
             child_features: Vec::new(),
-            parent_limits: parent.stats().limits.clone(),
-            parent_centres: parent.stats().limits.iter().map(centre).collect(),
+            parent_limits: parent.limits.clone(),
+            parent_columns: parent.columns.clone(),
             child_limits: stats.limits.clone(),
-            usual_value: (stats.typical_norm / row_nonzeros).sqrt(),
+            usual_value: usual_value(stats),
+            parent_usual_value: usual_value(parent),
+            child_rows: stats.shape.rows,
         })
     }
 
@@ -119,22 +128,58 @@ impl Inheritance {
         Ok(schedule.inherited_block(class_block, parent.calibration(), &intercepts, rows))
     }
 
-    /// The weights of a feature that the parent clamps are sound only within its limit. If they would
-    /// wreck the child, or it lacks the feature, this returns the value at which they go into the
-    /// intercepts instead.
+    /// If a feature's weights would wreck the child, or it lacks a column that the parent has centred,
+    /// this returns the value at which they go into the intercepts instead.
     fn stand_in(&self, schedule: &Schedule, parent_feature: u32, feature: u32) -> Option<f32> {
-        let find = |limits: &[Limit], feature| {
-            let place = limits.binary_search_by_key(&feature, |limit| limit.feature).ok()?;
-            Some((place, limits[place]))
+        if schedule.is_early() {
+            return None;
+        }
+        let unchanged = |feature| Column { feature, centre: 0.0, factor: 1.0 };
+        let old = find(&self.parent_columns, parent_feature, |column| column.feature);
+        let old = old.unwrap_or(unchanged(parent_feature));
+        if feature == NO_MATCH {
+            return (old.centre != 0.0).then_some(old.centre);
+        }
+        let own = schedule.column(feature).unwrap_or(unchanged(feature));
+        let is_unsound = match find(&self.parent_limits, parent_feature, |limit| limit.feature) {
+            Some(limit) => self.has_left_limit(schedule, own, limit, old.centre != 0.0),
+            None => self.has_grown_or_moved(own, old),
         };
-        let (place, old) = find(&self.parent_limits, parent_feature)?;
-        let own = find(&self.child_limits, feature).filter(|_| schedule.has_limits());
+        is_unsound.then_some(old.centre)
+    }
+
+    /// Whether the parent's limit, `old`, is too narrow for the child's column, or lies elsewhere. The
+    /// weights are sound only within it.
+    fn has_left_limit(
+        &self,
+        schedule: &Schedule,
+        column: Column,
+        old: Limit,
+        is_dense: bool,
+    ) -> bool {
         let width = old.high - old.low;
-        let is_alike = own.is_some_and(|(_, own)| own.high - own.low < LIKE_WIDTH * width);
-        let has_moved = own.is_some_and(|(_, own)| own.low > old.high || own.high < old.low);
-        let seen_width = f64::from(width) * f64::from(schedule.factor_of(feature));
-        let is_too_narrow = !is_alike && seen_width < LEAST_INHERITED_WIDTH * self.usual_value;
-        (feature == NO_MATCH || has_moved || is_too_narrow).then(|| self.parent_centres[place])
+        let own = find(&self.child_limits, column.feature, |limit| limit.feature);
+        let is_alike = own.is_some_and(|own| own.high - own.low < LIKE_WIDTH * width);
+        let has_moved = own.is_some_and(|own| own.low > old.high || own.high < old.low);
+        let least_width = if is_alike && schedule.has_room_for_tiny_columns() {
+            0.0
+        } else if !is_alike && is_dense && self.child_rows >= LEAST_LIMITED_ROWS {
+            LEAST_UNLIMITED_WIDTH
+        } else {
+            LEAST_INHERITED_WIDTH
+        };
+        let seen_width = f64::from(width) * f64::from(column.factor);
+        has_moved || seen_width < least_width * self.usual_value
+    }
+
+    /// Whether the child has had to scale down or centre a column that is nothing like the parent's.
+    fn has_grown_or_moved(&self, own: Column, old: Column) -> bool {
+        // These are the sizes that count as usual in the column, in the user's units.
+        let own_size = self.usual_value / f64::from(own.factor);
+        let old_size = self.parent_usual_value / f64::from(old.factor);
+        let shift = (f64::from(own.centre) - f64::from(old.centre)).abs();
+        (own.factor < 1.0 && own_size > MOST_GROWTH * old_size)
+            || (own.centre != 0.0 && shift > MOST_SHIFT * old_size)
     }
 
     /// Returns the most memory that [`Self::inherit`] uses for a parent block with this many rows.
@@ -149,7 +194,7 @@ impl Inheritance {
         size_of_val(&self.child_classes[..])
             + size_of_val(&self.child_features[..])
             + size_of::<Limit>() * (self.parent_limits.len() + self.child_limits.len())
-            + size_of_val(&self.parent_centres[..])
+            + size_of_val(&self.parent_columns[..])
     }
 
     /// Returns a bound on [`Self::memory_bytes`] for a parent of this shape, before anything is
@@ -161,4 +206,15 @@ impl Inheritance {
     fn child_class(&self, parent_class: u32) -> Option<u32> {
         self.child_classes.get(parent_class as usize).copied().flatten()
     }
+}
+
+/// The size of a usual value in a data set's example blocks.
+fn usual_value(stats: &DataStats) -> f64 {
+    let row_nonzeros = (stats.shape.nonzeros as f64 / stats.shape.rows as f64).max(1.0);
+    (stats.typical_norm / row_nonzeros).sqrt()
+}
+
+/// The entry for `feature` in a list that is in order of feature.
+fn find<T: Copy>(list: &[T], feature: u32, feature_of: impl FnMut(&T) -> u32) -> Option<T> {
+    list.binary_search_by_key(&feature, feature_of).ok().map(|place| list[place])
 }

@@ -28,6 +28,8 @@ const OUTLIER_SHARE: f64 = 0.001;
 /// A column can be centred if this share of the rows have it. The other rows then gain a non-zero
 /// for it.
 const DENSE_SHARE: f64 = 0.875;
+/// No value in a row of length 1 is near a centre beyond this.
+const LEAST_BIASED_CENTRE: f32 = 2.0;
 /// A column is out of scale at twice the usual size if this share of the rows have it. A rarer
 /// one does less harm and is known less well, so it must be four times the size.
 const FREQUENT_SHARE: f64 = 1.0 / 32.0;
@@ -279,7 +281,11 @@ impl Guesser {
 /// is if some columns are large or, with `for_small`, if some are small.
 fn choose(scan: ColumnScan, for_small: bool) -> Option<Rescaling> {
     let summary = scan.summary;
-    let scale = Scale::of(&scan.profiles, summary.rows())?;
+    let mut scale = Scale::of(&scan.profiles, summary.rows())?;
+    if scan.may_clamp {
+        scale.count_centred(&scan.profiles, summary.rows());
+        scale.leave_room_for_small(&scan.profiles);
+    }
     let large = scale.columns(scan.profiles.iter().filter(|p| p.exceeds(scale.usual_size)));
     let norms = scan.norms(&[]).zip(scan.norms(&large));
     let halved = norms.filter(|(before, after)| *before > 2.0 * after).count();
@@ -492,13 +498,20 @@ impl<'a> ColumnScan<'a> {
         let cells = SampleColumns::new(sample);
         let profile = |kept: &KeptIndex| {
             let values = Vec::from_iter(cells.of(kept.index).iter().map(|it| f64::from(it.value)));
-            let whole =
-                (!values.is_empty()).then(|| Profile::new(kept, summary.rows(), &values))?;
-            Some(if may_clamp {
-                whole.without_spikes(kept, summary.rows(), &values)
-            } else {
-                whole
-            })
+            let rows = summary.rows();
+            let whole = (!values.is_empty()).then(|| Profile::new(kept, rows, &values))?;
+            if !may_clamp {
+                return Some(whole);
+            }
+            let profile = whole.without_spikes(kept, rows, &values);
+            // If many rows have length 1, the sample may hold only those with a sentinel. The others are
+            // nowhere near such a centre, and count as lacking the column.
+            let is_biased = (sample.offered as f64) < DENSE_SHARE * rows as f64;
+            if is_biased && profile.centre.abs() > LEAST_BIASED_CENTRE {
+                let kept = KeptIndex { rows: sample.offered, ..*kept };
+                return Some(Profile::new(&kept, rows, &values));
+            }
+            Some(profile)
         };
         let mut by_index = Vec::from_iter(0..sampled.len() as u32);
         by_index.sort_unstable_by_key(|&place| sampled[place as usize].index);
@@ -533,6 +546,9 @@ impl<'a> ColumnScan<'a> {
         if has_changed {
             scan.profiles.iter_mut().for_each(|profile| profile.verdict = Verdict::NotTiny);
             scan.ordinary_size = scan.judge();
+            // A column that is measured without its spikes must be clamped, even if it is tiny no longer.
+            let spiked = scan.profiles.iter_mut().filter(|profile| profile.spikes.is_some());
+            spiked.for_each(|profile| profile.verdict = Verdict::Useful);
         }
         for constant in scan.profiles.iter_mut().filter(|profile| !profile.is_varied()) {
             (constant.spread, constant.verdict) = (constant.size * LEAST_SPREAD, Verdict::NotTiny);
@@ -797,19 +813,47 @@ impl Scale {
     fn around(usual_size: f64, least_size: f64, profiles: &[Profile], rows: u64) -> Self {
         let (large, rest): (Vec<_>, Vec<_>) = profiles.iter().partition(|p| p.exceeds(usual_size));
         let large_in_a_row: f64 = large.iter().map(|profile| profile.density).sum();
-        let share = SHARE_OF_EACH.min(SHARE_OF_ALL / large_in_a_row);
+        let share = match large.is_empty() {
+            true => 0.0,
+            false => SHARE_OF_EACH.min(SHARE_OF_ALL / large_in_a_row),
+        };
         let rest_energy: f64 = rest.iter().map(|profile| profile.energy()).sum();
         let rest_in_a_row: f64 = rest.iter().map(|profile| profile.density).sum();
         let share_of_the_rest = (share * rest_energy).max(least_size * least_size);
         // Where all columns are dense, the large ones need only be made like the small ones.
         let small = profiles.iter().filter(|profile| profile.spread <= usual_size);
         let usual_value = (rest_energy / rest_in_a_row).sqrt().max(least_size).min(usual_size);
-        let ordinary = profiles.iter().filter(|p| p.is_varied() && !p.is_small(usual_value));
         Self {
             usual_size,
             usual_value,
-            rare_reach: rare_reach(ordinary, rows),
+            rare_reach: Self::rare_reach_beside(usual_value, profiles, rows),
             most_energy: small.map(Profile::energy).fold(share_of_the_rest, f64::max),
+        }
+    }
+
+    fn rare_reach_beside(usual_value: f64, profiles: &[Profile], rows: u64) -> f64 {
+        rare_reach(profiles.iter().filter(|p| p.is_varied() && !p.is_small(usual_value)), rows)
+    }
+
+    /// Raises the usual value if it is far larger once the columns count that are large only until they
+    /// are centred. They keep their spread, so the tiny columns would otherwise be lost beside them.
+    fn count_centred(&mut self, profiles: &[Profile], rows: u64) {
+        let is_kept = |it: &&Profile| !it.exceeds(self.usual_size) || it.spread <= self.usual_size;
+        let energy: f64 = profiles.iter().filter(is_kept).map(Profile::energy).sum();
+        let in_a_row: f64 = profiles.iter().filter(is_kept).map(|profile| profile.density).sum();
+        let usual_value = (energy / in_a_row).sqrt();
+        if usual_value > 2.0 * self.usual_value {
+            self.usual_value = usual_value.min(self.usual_size);
+            self.rare_reach = Self::rare_reach_beside(self.usual_value, profiles, rows);
+        }
+    }
+
+    /// Gives each small column its share of `‖x‖²` if no column is large. The others may all be a little
+    /// over the usual size, and the small ones would then be made only like each other.
+    fn leave_room_for_small(&mut self, profiles: &[Profile]) {
+        if !profiles.iter().any(|profile| profile.exceeds(self.usual_size)) {
+            let energy: f64 = profiles.iter().map(Profile::energy).sum();
+            self.most_energy = self.most_energy.max(SHARE_OF_EACH * energy);
         }
     }
 

@@ -187,7 +187,11 @@ fn only_a_whole_audit_checks_the_last_normalizers() {
 #[test]
 fn models_of_an_early_build_of_this_recipe_pass() {
     let saved = Path::new(env!("CARGO_MANIFEST_DIR")).join("../model/tests");
-    for (name, parent) in [("spiked", None), ("unit", Some(saved.join("format-3/numbers")))] {
+    for (name, parent) in [
+        ("spiked", None),
+        ("unit", Some(saved.join("format-3/numbers"))),
+        ("moved", Some(saved.join("early-5/spiked"))),
+    ] {
         let model = saved.join("early-5").join(name);
         let fixture = Fixture::of(&fs::read_to_string(model.with_extension("svm")).unwrap());
         let report =

@@ -96,7 +96,8 @@ fn the_bits_are_the_references_and_pinned() {
 #[test]
 fn a_warm_start_keeps_the_parents_units_and_passes_its_audit() {
     // This week's column is wider and elsewhere, so it gets another centre and another factor.
-    let (last_week, fixture) = (beside_words(YEAR, 700), beside_words(PRICE, 700));
+    let wider: Extra = |class, draw| vec![(1001, 1940.0 + class + 100.0 * draw)];
+    let (last_week, fixture) = (beside_words(YEAR, 700), beside_words(wider, 700));
     last_week.train(&exact(5), &last_week.saving("model")).unwrap();
     let parent = last_week.path("model");
     let keep_epochs = Some(fixture.path("kept"));

@@ -1,7 +1,7 @@
 //! Rows are drawn from a known softmax model, and what is learnt from them must be nearly as
 //! accurate as that model. Equal bits show only that two runs agree, and not that either is right.
 
-use std::fmt::Write;
+use std::{fmt::Write, ops::Range};
 
 use rotamax_algorithm::Config;
 use rotamax_base::ErrorKind;
@@ -302,7 +302,7 @@ fn spikes_do_no_harm_in_tiny_columns_that_may_be_useful() {
 fn a_tiny_column_that_marks_only_a_rare_class_is_learnt() {
     let row = dense(40);
     let truth = Truth::new(4, 0.4, &row);
-    let marked = |rows: std::ops::Range<u64>, rare_every: u64| {
+    let marked = |rows: Range<u64>, rare_every: u64| {
         let drawn = truth.draw(rows.clone());
         let text = std::fs::read_to_string(&drawn.fixture.data[0]).unwrap();
         let lines = text.lines().zip(rows).map(|(line, number)| {
@@ -504,11 +504,28 @@ fn weights_that_need_their_limits_do_not_wreck_a_child_that_lacks_them() {
     for (every, config) in [(10, epochs(3)), (200, exact(3))] {
         let [train, test] =
             [10_000..20_000, 20_000..30_000].map(|it| with_spikes(truth.draw(it), every, 0.5));
-        let warm = Options { warm_start: Some(parent.path("model")), ..Options::default() };
-        let (found, cold) =
-            (quality_with(&train, &test, &config, warm), quality(&train, &test, &config));
-        assert!(found.1 < 1.05 * cold.1, "{found:?} against {cold:?}");
+        assert_as_good_as_cold(&parent, &train, &test, &config);
     }
+}
+
+/// The options of a warm start from the model that `parent` has saved.
+fn warm_from(parent: &Fixture) -> Options {
+    let mut warm = Options { warm_start: Some(parent.path("model")), ..Options::default() };
+    warm.read.same_indices = true;
+    warm
+}
+
+#[track_caller]
+fn assert_as_good_as_cold(parent: &Fixture, train: &Drawn, test: &Drawn, config: &Config) {
+    let (_, warm) = quality_with(train, test, config, warm_from(parent));
+    let (_, cold) = quality(train, test, config);
+    assert!(warm < 1.05 * cold, "{warm} against {cold}, with {config:?}");
+}
+
+/// Trains on these rows, and saves the model for a warm start.
+fn parent_of(drawn: Drawn) -> Fixture {
+    drawn.fixture.train(&epochs(10), &drawn.fixture.saving("model")).unwrap();
+    drawn.fixture
 }
 
 /// Writes the rows again. `line` takes a row's number and its label.
@@ -534,13 +551,8 @@ fn a_column_far_from_zero_may_go_or_move_before_a_warm_start() {
     };
     let parent = week(0, Some(48.0)).fixture;
     parent.train(&epochs(10), &parent.saving("model")).unwrap();
-    for centre in [None, Some(49.0)] {
-        let (train, test) = (week(5000, centre), week(10_000, centre));
-        let mut warm = Options { warm_start: Some(parent.path("model")), ..Options::default() };
-        warm.read.same_indices = true;
-        let (found, cold) =
-            (quality_with(&train, &test, &epochs(3), warm), quality(&train, &test, &epochs(3)));
-        assert!(found.1 < 1.05 * cold.1, "{found:?} against {cold:?}");
+    for (centre, config) in [(None, epochs(3)), (Some(49.0), epochs(3)), (Some(49.0), exact(3))] {
+        assert_as_good_as_cold(&parent, &week(5000, centre), &week(10_000, centre), &config);
     }
 }
 
@@ -590,7 +602,7 @@ fn spikes_whose_sizes_tell_classes_apart_are_not_clamped() {
 fn assert_spikes_are_learnt(usual_effect: f64) {
     let row = dense(10);
     let truth = Truth::new(4, 0.4, &row);
-    let marked = |rows: std::ops::Range<u64>, rare_every: u64| {
+    let marked = |rows: Range<u64>, rare_every: u64| {
         let drawn = truth.draw(rows.clone());
         let text = std::fs::read_to_string(&drawn.fixture.data[0]).unwrap();
         let lines = text.lines().zip(rows).map(|(line, number)| {
@@ -637,4 +649,143 @@ fn spikes_do_no_harm_beside_rows_of_length_one() {
     let [train, test] =
         [0..20_000, 20_000..30_000].map(|it| with_spikes(truth.draw(it), 1000, 0.5));
     assert_close(&train, &test, &epochs(10), 1.1);
+}
+
+/// Draws these rows, and writes `value(row, index, x)` in the place of each value.
+fn draw_with(truth: &Truth, rows: Range<u64>, value: impl Fn(u64, u64, f64) -> f64) -> Drawn {
+    rewritten(truth.draw(rows.clone()), |number, label| {
+        let number = rows.start + number;
+        let cells = (truth.row)(number).into_iter().map(|(it, x)| (it, value(number, it, x)));
+        let cells = cells.filter(|&(_, x)| x != 0.0).map(|(index, x)| format!(" {index}:{x:e}"));
+        label.to_owned() + &String::from_iter(cells)
+    })
+}
+
+/// Most columns look large only because they are far from zero, so the tiny ones are the usual ones.
+#[test]
+fn tiny_columns_are_learnt_beside_columns_that_are_large_until_they_are_centred() {
+    let row = dense(10);
+    let truth = Truth::new(5, 0.7, &row);
+    let value = |_, index, x| if index <= 7 { 100.0 + x } else { 1e-4 * x };
+    let [train, test] = [0..10_000, 10_000..20_000].map(|it| draw_with(&truth, it, value));
+    assert_close(&train, &test, &epochs(10), 1.1);
+}
+
+/// The larger columns look useful only without their spikes. They are not tiny, so they get those back.
+#[test]
+fn a_column_with_spikes_is_clamped_even_if_no_larger_one_is_useful_with_its_own() {
+    let row = dense(6);
+    let truth = Truth::new(3, 1.0, &row);
+    let value = |number, index, x| match index {
+        _ if index < 6 && hash_words(&[number, index]).is_multiple_of(200) => -999.0,
+        ..=3 => 0.1 * x,
+        _ => 1e-4 * x,
+    };
+    let [train, test] = [0..8000, 8000..18_000].map(|it| draw_with(&truth, it, value));
+    let (_, log_loss) = quality(&train, &test, &epochs(10));
+    assert!(log_loss < 3_f64.ln(), "{log_loss} is worse than a guess");
+}
+
+/// Only the rows with a sentinel are not of length 1, so the column is constant in the sample of those.
+#[test]
+fn sentinels_in_a_small_column_do_not_wreck_rows_of_length_one() {
+    let row = beside_unit_rows(false);
+    let truth = Truth::new(4, 2.0, &row);
+    let loss_with = |usual: f64, sentinel: f64| {
+        let value = |number: u64, index, x| match index {
+            ..=100 => x,
+            _ if number.is_multiple_of(10) => sentinel,
+            _ => usual * x,
+        };
+        let [train, test] = [0..5000, 5000..10_000].map(|it| draw_with(&truth, it, value));
+        quality(&train, &test, &epochs(10)).1
+    };
+    let (found, without_column) = (loss_with(0.01, -999.0), loss_with(0.0, 0.0));
+    assert!(found < 1.02 * without_column, "{found} against {without_column}");
+}
+
+/// The parent scales the column up only a little. The child has too few rows to show that it is useful,
+/// so its one sentinel leaves it without a limit.
+#[test]
+fn a_sentinel_in_a_small_column_does_not_wreck_a_small_child() {
+    let row = dense(10);
+    let truth = Truth::new(5, 1.0, &row);
+    let week = |rows, has_sentinels: bool| {
+        draw_with(&truth, rows, |number, index, x| match index {
+            10 if has_sentinels && number.is_multiple_of(100) => -999.0,
+            10 => 0.03 * x,
+            _ => x,
+        })
+    };
+    let parent = parent_of(week(0..5000, false));
+    assert_as_good_as_cold(&parent, &week(5000..5060, true), &week(6000..16_000, true), &epochs(3));
+}
+
+/// The parent has no limit for the column. This week it has sentinels, or has grown, moved or gone.
+#[test]
+fn an_ordinary_column_may_change_or_go_before_a_warm_start() {
+    let row = dense(10);
+    let truth = Truth::new(5, 0.5, &row);
+    let week = |first: u64, change: fn(u64, f64) -> f64| {
+        let value = |number, index, x| if index == 1 { change(number, 500.0 + x) } else { x };
+        draw_with(&truth, first..first + 5000, value)
+    };
+    let parent = parent_of(week(0, |_, x| x));
+    let with_sentinels = |number: u64, x| if number.is_multiple_of(10) { -999.0 } else { x };
+    for change in
+        [with_sentinels, |_, x| 500.0 + 1000.0 * (x - 500.0), |_, x| x + 200.0, |_, _| 0.0]
+    {
+        assert_as_good_as_cold(&parent, &week(5000, change), &week(10_000, change), &epochs(3));
+    }
+}
+
+/// A warm start's first epoch changes no weight, so its loss is the parent's if every column is inherited.
+#[test]
+fn a_child_inherits_a_column_whenever_that_is_safe() {
+    let (dense_row, large_c) = (dense(4), Config { c: Some(1e20), ..exact(1) });
+    let sparse_row = |number: u64| dense_row(number)[..3 + usize::from(number % 4 == 1)].to_vec();
+    for (case, row, (centre, size), rows, config) in [
+        ("muted", &dense_row as &dyn Fn(u64) -> Row, (0.0, 1e-6), 5000, epochs(1)),
+        ("scaled up but not clamped", &dense_row, (0.0, 1e-6), 5000, large_c),
+        ("too few rows for limits", &dense_row, (0.0, 0.03), 14, epochs(1)),
+        ("too few values for a limit", &sparse_row, (0.0, 0.03), 40, epochs(1)),
+        ("too few rows for centring", &dense_row, (100.0, 1.0), 14, epochs(1)),
+    ] {
+        let truth = Truth::new(3, 1.5, row);
+        let week = |rows, is_noise| {
+            draw_with(&truth, rows, |number, index, x| match index {
+                4 => centre + size * if is_noise { normal(&[7, number]) } else { x },
+                _ => 0.9 * x,
+            })
+        };
+        let (last_week, test) = (week(0..5000, false), week(10_000..15_000, false));
+        let ((_, expected), parent) =
+            (quality(&last_week, &test, &epochs(10)), parent_of(last_week));
+        let options = Options { validation: test.fixture.data.to_vec(), ..warm_from(&parent) };
+        let report = week(5000..5000 + rows, case == "muted").fixture.train(&config, &options);
+        let found = report.unwrap().epochs.remove(0).validation.unwrap().log_loss;
+        assert!(found < 1.05 * expected, "{case}: {found} against {expected}");
+    }
+}
+
+/// The child has a limit for the column, but a far wider one, or its `C` allows no large weights.
+#[test]
+fn a_tiny_column_may_grow_or_be_penalised_in_a_warm_start() {
+    let row = dense(5);
+    let truth = Truth::new(5, 1.0, &row);
+    let week = |rows, size: f64| {
+        draw_with(&truth, rows, |_, index, x| if index == 5 { size * x } else { x })
+    };
+    let parent = parent_of(week(0..5000, 1e-6));
+    for (size, c) in [(1e-3, None), (1e-6, Some(1.0))] {
+        let [train, test] = [5000..10_000, 10_000..15_000].map(|it| week(it, size));
+        assert_as_good_as_cold(&parent, &train, &test, &Config { c, ..epochs(3) });
+    }
+}
+
+/// The usual size is then 1, and no column is large enough to be scaled down.
+#[test]
+fn a_tiny_column_is_learnt_beside_columns_whose_spread_is_a_little_over_one() {
+    let (row, unit) = (dense(4), |index| if index == 4 { 1e-3 } else { 1.5 });
+    Truth { unit: &unit, ..Truth::new(3, 1.5, &row) }.assert_is_learnt(5000, &[epochs(10)]);
 }

@@ -112,6 +112,6 @@ fn it_inherits_a_class_whose_label_the_parent_has_rounded() {
     let respelt = text.replace("\n0 ", "\n3E-401 ");
     assert_eq!(inherited(respelt.clone(), "3E-401"), expected);
     // Of the labels that the parent took for one, the commonest gets what it has learnt.
-    let split = format!("{respelt}0 1:1 3:0.5 6:1\n2E-401 1:1 3:0.5 6:1\n");
+    let split = format!("{respelt}0 1:1 3:0.5 6:1\n2E-401 1:1 3:0.5 6:1\n4E-401 1:1 3:0.5 6:1\n");
     assert!(!inherited(split.clone(), "3E-401").is_empty() && inherited(split, "0").is_empty());
 }
