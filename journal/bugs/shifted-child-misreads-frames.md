@@ -15,21 +15,23 @@ list of bad cases.
 - For a file, every column's share of the rows is compared with the parent's. It takes no names if, from some index to the
   end, the parent's neighbouring columns fit much better than the same ones. Differences that may be chance do not count,
   and nor do columns that were like their neighbours. A first version counted those, and missed a move by two.
-- A child without names refuses a table that has any of its parent's columns, unless it is exactly as wide as the child's
-  data. For a file, the first and the last of those columns must be in use, and they must not be as many as the parent's.
+- A child without names refuses every table that has one of its parent's columns. A first version allowed a table that was
+  exactly as wide as the child's data. But a child of `new a b c d` cannot be told from one of `a b c d new`, so that
+  version misread the frame of the second.
 - A validation table is sent with its names, and the job applies that rule once it has its model. Refusing at submission
   was rejected, because it would refuse every such table, including the usual one that is right.
 
 It was tried on 60 random parents of 6 to 400 columns. All 120 files of new rows with the same columns kept the names,
 although in half of them the shares had changed by up to 40%. None of the 240 that had lost or gained columns did.
 
-Data without names cannot show that two columns were swapped, or that one replaced another. As with any model without
-names, a table of the right width must have the columns in the order of training.
+Data without names cannot show that two columns were swapped, or that one replaced another. So data of the parent's
+width is taken to have the parent's order, as the warm start's weights are.
 
 **The tests.** `test_a_warm_start_on_moved_columns_reads_no_table_wrongly` and the three after it, in
 `python/tests/test_numbers.py`.
 
-**The cost.** A child without names refuses a table that has further columns at its end. A file in which an unused last
+**The cost.** A child without names refuses even its own frame, and needs `X.to_numpy()`. So
+`test_a_warm_start_of_another_width_takes_no_names` now expects that refusal. A file in which an unused last
 column has become common takes no names without `same_indices`, because that is just how a new first column looks. The
 reading options have `matrix_width` in place of a flag, in the protocol and in the records. A validation table that cannot
 be matched is refused only after training. The step that compares the shares reads all of the

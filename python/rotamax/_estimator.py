@@ -333,8 +333,7 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
     def _features(self, names: Sequence[str]) -> _numbers.Features:
         """Describes the columns of `fit`. Unlike the model, it counts those that were all 0."""
         own = self.model_._reading.features
-        width = self.n_features_in_
-        return own._replace(names=names, indices=lambda: np.arange(width), width=width)
+        return own._replace(names=names, indices=lambda: np.arange(self.n_features_in_))
 
     def _threads(self) -> int:
         return 0 if self.n_jobs == -1 else int(effective_n_jobs(self.n_jobs))

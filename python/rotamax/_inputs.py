@@ -156,7 +156,7 @@ def _options_for_child(
     if not options.get("same_indices"):
         advice = "put the columns in that order, or pass same_indices=True if they are right"
         _numbers.check_order(rows.index_names, parent.parents_columns, advice)
-    lacks_names = (parent.names or parent.parents_columns) and not rows.index_names
+    lacks_names = parent.names and not rows.index_names
     return {"matrix_width": width} if lacks_names else {}
 
 
@@ -338,7 +338,7 @@ def validation_files(
         else:
             # Only ingest finds out whether the parent's names are true of a file.
             earlier = names or parent.features.parents_columns
-            own = own._replace(parents_columns=earlier, width=width, is_undecided=not width)
+            own = own._replace(parents_columns=earlier, is_undecided=bool(names) and not width)
         model = model._replace(features=own)
     with test_files(data, y, model) as files:
         yield files

@@ -153,7 +153,6 @@ class Model:
             indices,
             options["had_numbered_columns"],
             *native.inheritance(),
-            options["matrix_width"],
         )
         return _inputs.Reading(options, native.input_columns(), features)
 

@@ -30,8 +30,6 @@ class Features(NamedTuple):
     """Whether the names are those of its parent. Its own matrix may then have been narrower."""
     parents_columns: Sequence[str] = ()
     """The names of its parent's columns, if they may not be true of its own."""
-    width: int = 0
-    """How many columns its matrix had, if that is known."""
     is_undecided: bool = False
     """Whether its job has yet to find out if `parents_columns` are true of its files."""
 
@@ -153,7 +151,7 @@ def _places_by_index(table: Table, features: Features) -> dict[str, int]:
     if is_all_numbered and (is_complete or table.records is not None or not features.indices):
         return _each_once(numbers)
     if not features.indices:
-        check_order(list(positions), features.parents_columns, _GIVE_A_MATRIX)
+        _check_parents_columns(table, features)
         return positions
 
     learnt = features.indices()
@@ -173,31 +171,27 @@ def _places_by_index(table: Table, features: Features) -> dict[str, int]:
             "be meant by position or by index; give a matrix, such as `X.to_numpy()`, for the "
             "first, or a list of dictionaries from index to value for the second"
         )
-    check_order(list(positions), features.parents_columns, _GIVE_A_MATRIX)
-    if has_parents_columns(table, features) and not features.is_undecided:
-        _check_width(len(positions), range(int(learnt.min(initial=width)), width), features)
+    _check_parents_columns(table, features)
     return positions
+
+
+def _check_parents_columns(table: Table, features: Features) -> None:
+    """Refuses to take a parent's columns by position, because the child may have them anywhere.
+
+    `CatalogueHeader::check_positions` does the same for the validation table of an undecided job.
+    """
+    check_order(list(table.columns), features.parents_columns, _GIVE_A_MATRIX)
+    if has_parents_columns(table, features) and not features.is_undecided:
+        raise BadInputError(
+            "the model's data may have had other columns than its parent's "
+            f"{len(features.parents_columns)}, and it does not know which is where; "
+            f"{_GIVE_A_MATRIX}"
+        )
 
 
 def has_parents_columns(table: Table, features: Features) -> bool:
     """Whether a table has columns that a model without names knows only from its parent."""
     return not table.columns.keys().isdisjoint(features.parents_columns)
-
-
-def _check_width(columns: int, learnt: range, features: Features) -> None:
-    """Refuses a table unless it has exactly as many columns as a warm start's own data had.
-
-    A file does not say how wide it is, so it must use the first and the last of those columns. If
-    they are as many as the parent's, the model lacks names only because the file's seemed to have
-    moved. `Catalogue::check_positions` has the same rule for a job's validation table.
-    """
-    parents = len(features.parents_columns)
-    is_as_wide_as_file = learnt == range(columns) and columns != parents
-    if not (columns == features.width if features.width else is_as_wide_as_file):
-        raise BadInputError(
-            f"the model's data may have had other columns than its parent's {parents}, and it does "
-            f"not know which of the table's {columns} they were; {_GIVE_A_MATRIX}"
-        )
 
 
 def _index(name: str) -> int | None:

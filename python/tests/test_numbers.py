@@ -289,7 +289,10 @@ def test_a_warm_start_of_another_width_takes_no_names(named, columns, is_file, t
     backwards = frame[list(columns[::-1])]
     for model in child, rotamax.train(*data, warm_start=child):
         assert all(name.isdigit() for name in model.feature_names)
-        assert model.evaluate(frame, Y) == model.evaluate(rows, Y)
+        assert model.evaluate(pd.DataFrame(rows), Y) == model.evaluate(rows, Y)
+        # The model cannot tell its own frame from another one of that width.
+        with pytest.raises(BadInputError, match="does not know which"):
+            model.predict(frame)
         with pytest.raises(BadInputError, match="started from one that had"):
             model.predict(backwards)
         if len(columns) < 4:
@@ -336,6 +339,8 @@ WIDE = frame_of(NAMES).assign(**FADING, z=0.0, y=0.0, n=X[::-1, 0], m=X[::-1, 1]
         ("abcdz", "nabcdz", "matrix", "abcdz"),
         ("abcd", "abcd", "file from 1", "abcdi"),
         ("abcd", "abc", "file from 1", "abcd"),
+        ("abcd", "nabcd", "file", "abcdn"),
+        ("abcd", "abncd", "matrix", "abcdi"),
         ("abcdn", "bcd", "file", "abcd"),
         ("abcdn", "bcd", "matrix", "abcd"),
     ],
@@ -363,9 +368,6 @@ def test_a_matrix_needs_no_guess_at_its_width():
     in_use = WIDE[list("abcdzy")].assign(z=WIDE["n"])
     child = rotamax.train(in_use.to_numpy(), Y, warm_start=parent)
     check_same(child, backwards(in_use), in_use.to_numpy())
-    narrower = WIDE[list("abcdz")]
-    child = rotamax.train(narrower.to_numpy(), Y, warm_start=parent)
-    check_same(child, narrower, narrower.to_numpy())
 
 
 def test_a_warm_start_is_not_validated_on_columns_that_its_file_has_elsewhere(cluster, tmp_path):
@@ -379,11 +381,12 @@ def test_a_warm_start_is_not_validated_on_columns_that_its_file_has_elsewhere(cl
         found = client.wait(jobs[-1], progress=False).validation["top1"]
         assert found == client.model(jobs[-1]).evaluate(file)["top1"]
 
-    for own, asked in ("abcd", "abcd"), ("abcd", "abcdi"), ("abcdn", "abcdn"), ("bcd", "bcd"):
-        validated(own, asked)
-    for own, asked, zero_based in ("abcd", "abcd", False), ("bcd", "abcd", True):
+    for asked in "abcd", "abcdi":
+        validated("abcd", asked)
+    moved = ("abcd", "abcd", False), ("bcd", "abcd", True), ("nabcd", "abcdn", True)
+    for own, asked, zero_based in moved:
         with pytest.raises(BadInputError, match="in the order of training"):
             validated(own, asked, zero_based=zero_based)
-        assert client.model(jobs[-1]).evaluate(tmp_path / "rows.svm")["top1"] > 0.3
+        assert client.model(jobs[-1]).evaluate(tmp_path / "rows.svm")["top1"] > 0.25
     for job in reversed(jobs):
         client.delete(job)

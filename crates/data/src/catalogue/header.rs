@@ -65,7 +65,7 @@ pub(crate) enum Inherited {
     Nothing,
     /// They are its own `index_names`.
     Names,
-    /// They may not be true of its indices. A table that has them must have them in this order.
+    /// They may not be true of its indices. They only serve to refuse a table that has them.
     Order(Names),
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Such a child takes its parent's weights by index, so the parent's names are usually true of it
 //! too. But data of another width may have gained or lost a column anywhere, or may count from 1.
-//! The child then takes no names. It only keeps them, to refuse a table that it might misread.
+//! The child then takes no names. It only keeps them, to refuse a table that has any of them.
 //!
 //! A matrix says how wide it is, but a file does not. So for a file we compare how often each index
 //! is used, and ask whether moved columns explain that better than columns that stayed in place.
@@ -117,24 +117,14 @@ impl CatalogueHeader {
         }
     }
 
-    /// Refuses rows that were taken by position from a table with these columns, unless that is how
-    /// a warm start reads them. `learnt` has the lowest and the highest index of its features.
-    ///
-    /// A job's validation table is sent before anyone can know whether the model takes its parent's
-    /// names. Python's `_check_width` has the same rule for other tables.
-    pub(super) fn check_positions(
-        &self,
-        columns: &Names,
-        learnt: Option<(u64, u64)>,
-    ) -> Result<()> {
-        let (width, names) = (columns.len() as u64, &self.index_names);
-        let is_in_place = match (&self.inherited, self.options.matrix_width) {
-            (Inherited::Nothing, _) => true,
-            (Inherited::Names, _) => columns.iter().take(names.len()).eq(names.iter()),
-            (Inherited::Order(parents), 0) => {
-                learnt == Some((0, width - 1)) && columns.len() != parents.len()
-            }
-            (Inherited::Order(_), matrix_width) => matrix_width == width,
+    /// Refuses rows that were taken by position from a table with these columns, unless a warm start
+    /// has those names there. A job's validation table is sent before anyone can know that.
+    pub(super) fn check_positions(&self, columns: &Names) -> Result<()> {
+        let names = &self.index_names;
+        let is_in_place = match self.inherited {
+            Inherited::Nothing => true,
+            Inherited::Names => columns.iter().take(names.len()).eq(names.iter()),
+            Inherited::Order(_) => false,
         };
         is_in_place.then_some(()).ok_or_else(|| {
             Error::bad_input(

@@ -10,7 +10,6 @@ use crate::{
     EncodedRow, Format, Holding, MemoryLimit, Piece, RawRow, ReadOptions, RowReader, StoredBytes,
     features::NumberedRow,
     read::{Origin, PieceReader, Purpose},
-    support::names::Names,
 };
 
 /// The memory for each non-zero of a batch: its key and its value.
@@ -34,10 +33,6 @@ pub struct PagedEncoder {
     /// The model's catalogue without its pages.
     catalogue: Arc<Catalogue>,
     batch: Batch,
-    /// The columns of the table that the rows were taken from by position, if a piece names them.
-    columns: Option<Names>,
-    /// The lowest and the highest key on the pages so far.
-    key_span: Option<(u64, u64)>,
 }
 
 /// The rows that are waiting for their features, and how far the pages have been searched for them.
@@ -67,15 +62,14 @@ impl MemoryLimit for LinesReserved {
 impl PagedEncoder {
     /// Makes an encoder for the catalogue that has this header.
     pub fn new(header: CatalogueHeader) -> Self {
-        let catalogue = Arc::new(Catalogue::without_pages(header));
-        Self { catalogue, batch: Batch::default(), columns: None, key_span: None }
+        Self { catalogue: Arc::new(Catalogue::without_pages(header)), batch: Batch::default() }
     }
 
     /// Opens a piece that a client has uploaded, for [`fill`](Self::fill) to read. The reader never
     /// touches the piece's path, and refuses a line of more than `longest_line` bytes. The caller
     /// must have reserved [`crate::ReadingNeeds::line_memory_bytes`].
     pub fn open(
-        &mut self,
+        &self,
         piece: &Piece,
         upload: Arc<dyn StoredBytes>,
         format: Format,
@@ -93,7 +87,9 @@ impl PagedEncoder {
             Some(Arc::new(LinesReserved(memory_limit))),
         )?;
         reader.set_longest_line(longest_line);
-        self.columns = reader.take_index_names().or(self.columns.take());
+        if let Some(columns) = reader.take_index_names() {
+            self.catalogue.header().check_positions(&columns)?;
+        }
         Ok(RowReader::of_piece(reader, options, self.catalogue.clone()))
     }
 
@@ -143,21 +139,11 @@ impl PagedEncoder {
         let (header, Batch { features, pages, next_feature, .. }) =
             (self.catalogue.header(), &mut self.batch);
         pages.read(header, page, |run, offset, name| {
-            let key = header.key_of(run, offset, name);
-            let (lowest, highest) = self.key_span.unwrap_or((key, key));
-            self.key_span = Some((lowest.min(key), highest.max(key)));
-            if let Some(found) = features.get_mut(&key) {
+            if let Some(found) = features.get_mut(&header.key_of(run, offset, name)) {
                 *found = (*next_feature, run as u32);
             }
             *next_feature += 1;
         })
-    }
-
-    /// Fails if the rows came from a table whose columns may not be the model's. Call it once a batch
-    /// has been given every page.
-    pub fn check_columns(&self) -> Result<()> {
-        let check = |columns| self.catalogue.header().check_positions(columns, self.key_span);
-        self.columns.as_ref().map_or(Ok(()), check)
     }
 
     /// Returns each row of the batch with its label. The next batch starts empty.

@@ -99,7 +99,6 @@ async fn encode_batch(
         let page = cx.fetch(page).await?;
         encoder = cx.compute(move || encoder.add_page(&page).map(|()| encoder)).await?;
     }
-    encoder.check_columns()?;
     Ok(cx.compute(move || (encoder.take_rows().collect(), encoder)).await)
 }
 
