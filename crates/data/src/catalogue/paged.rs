@@ -77,7 +77,7 @@ impl PagedEncoder {
         longest_line: usize,
     ) -> Result<RowReader<'static>> {
         let options = ReadOptions { format, ..self.catalogue.options().clone() };
-        let purpose = Purpose::Query { text: self.catalogue.is_text() };
+        let purpose = Purpose::Query { text: self.catalogue.is_text(), held_out: false };
         let mut reader = PieceReader::open(
             piece,
             Origin::Stored(upload),

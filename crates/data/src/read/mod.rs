@@ -53,7 +53,16 @@ pub(crate) enum Purpose {
     /// The rows are training data, so each needs a label.
     Training,
     /// A model is to score the rows. They need no labels, and must be text if the model reads text.
-    Query { text: bool },
+    /// They are `held_out` if they are the data from which its training held rows out.
+    Query { text: bool, held_out: bool },
+}
+
+impl Purpose {
+    /// Whether sample weights are read. A row of the training data that is bad for its weight must
+    /// not come back as a held-out row.
+    fn reads_weights(self) -> bool {
+        matches!(self, Self::Training | Self::Query { held_out: true, .. })
+    }
 }
 
 /// Says whether the model that is to score the rows has a label. Training has none yet.
@@ -390,13 +399,13 @@ fn decoder<'a>(
         return Ok(Box::new(libsvm::Libsvm::new(Lines::new(stream, true), options)));
     }
     let seen = match (detected.is_sure, purpose, piece.format) {
-        (false, Purpose::Query { text: false }, _) => Format::Auto,
+        (false, Purpose::Query { text: false, .. }, _) => Format::Auto,
         (true, ..) | (false, _, Format::Auto) => detected.format,
         (false, _, of_data_set) => of_data_set,
     };
     let has_first_line = piece.range.is_none() || piece.as_table;
     let format = match (options.format_of(&piece.name, seen), purpose) {
-        (Format::Auto | Format::Tsv, Purpose::Query { text: true }) => {
+        (Format::Auto | Format::Tsv, Purpose::Query { text: true, .. }) => {
             // The first line will show whether it is a table or plain text.
             if has_first_line && options.format == Format::Auto { Format::Csv } else { Format::Tsv }
         }

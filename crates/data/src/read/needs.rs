@@ -152,7 +152,8 @@ fn costliest_row(
     options: &ReadOptions,
     stream: Box<dyn Read + Send>,
 ) -> Result<TextCost> {
-    let (origin, purpose) = (Origin::Stream(stream), Purpose::Query { text: true });
+    let (origin, purpose) =
+        (Origin::Stream(stream), Purpose::Query { text: true, held_out: false });
     let options = &ReadOptions { format: options.format, ..options.for_model(true) };
     let mut reader = PieceReader::open(piece, origin, options, purpose, &|_| false, None)?;
     let (featuriser, mut row, mut most) =
@@ -222,7 +223,7 @@ mod tests {
             let fits = |bytes| {
                 let (origin, limit) =
                     (Origin::Stream(open()), Some(crate::LocalLimit::new(bytes) as _));
-                let purpose = Purpose::Query { text: true };
+                let purpose = Purpose::Query { text: true, held_out: false };
                 let mut reader =
                     PieceReader::open(&piece, origin, &options, purpose, &|_| false, limit)
                         .unwrap();

@@ -51,7 +51,9 @@ impl Piece {
         let mut position = start.saturating_sub(1);
         let mut stream = BufReader::new(file.stream_from(position));
         if start > 0 {
-            position += stream.skip_until(b'\n').map_err(read_error)? as u64;
+            // A long line may span many pieces, which must not all read to its end.
+            let mut own_bytes = (&mut stream).take(end.saturating_sub(position));
+            position += own_bytes.skip_until(b'\n').map_err(read_error)? as u64;
         }
         let left = end.saturating_sub(position);
         Ok(Box::new(WholeLines { stream, left, mid_line: false }))

@@ -2,10 +2,11 @@
 
 use std::{
     cmp::Ordering,
-    io::{self, BufReader, Cursor, Read},
+    io::{self, BufRead, BufReader, Cursor, Read},
     sync::Arc,
 };
 
+use flate2::bufread::GzDecoder;
 use rotamax_base::{Error, Result};
 use zstd::{
     stream::{
@@ -316,9 +317,7 @@ fn decompress(
 ) -> io::Result<Stream> {
     let stream = BufReader::with_capacity(COMPRESSED_BUFFER_BYTES, Stored(stream));
     Ok(match compression {
-        Compression::Gzip => {
-            Box::new(Decoded(flate2::bufread::MultiGzDecoder::new(stream), "gzip"))
-        }
+        Compression::Gzip => Box::new(Decoded(Members(Some(GzDecoder::new(stream))), "gzip")),
         Compression::Bzip2 => {
             ask(memory_limit.as_ref(), Holding::Window, BZIP2_BYTES).map_err(io::Error::other)?;
             Box::new(Decoded(bzip2::bufread::MultiBzDecoder::new(stream), "bzip2"))
@@ -328,6 +327,33 @@ fn decompress(
             Box::new(Decoded(zio::Reader::new(stream, frames), "zstd"))
         }
     })
+}
+
+/// Unpacks the members of a gzip file in turn. Like `gzip -d`, it ignores zeros after the last, with
+/// which tapes and some archivers fill a block.
+struct Members<R>(Option<GzDecoder<R>>);
+
+impl<R: BufRead> Read for Members<R> {
+    fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
+        while let Some(member) = &mut self.0 {
+            let count = member.read(out)?;
+            if count > 0 || out.is_empty() {
+                return Ok(count);
+            }
+            let rest = member.get_mut();
+            if rest.fill_buf()?.first().is_some_and(|&byte| byte != 0) {
+                self.0 = self.0.take().map(|ended| GzDecoder::new(ended.into_inner()));
+                continue;
+            }
+            for byte in rest.bytes() {
+                if byte? != 0 {
+                    return Err(io::Error::other("there are zeros in the middle of it"));
+                }
+            }
+            self.0 = None;
+        }
+        Ok(0)
+    }
 }
 
 /// A zstd decoder that asks for each frame's window before the library allocates it.

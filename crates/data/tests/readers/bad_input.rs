@@ -64,6 +64,20 @@ fn threads_report_the_first_of_many_errors() {
 }
 
 #[test]
+fn zeros_may_follow_the_last_member_of_a_gzip_file_and_no_other() {
+    let (folder, member) = (Folder::new(), gzip(synthetic(50)));
+    let hash = |parts: &[&[u8]]| load(folder.write("a.gz", parts.concat())).map(|it| it.hash());
+    let expected = hash(&[&member, &member]).unwrap();
+    for zeros in [1, 512, 200_000].map(|count| vec![0; count]) {
+        assert_eq!(hash(&[&member, &member, &zeros]).unwrap(), expected);
+        // Zeros that something follows may have taken the place of rows.
+        for rest in [&member[..], b"x"] {
+            assert!(folder.refusal(hash(&[&member, &zeros, rest])).contains("or damaged"));
+        }
+    }
+}
+
+#[test]
 fn damaged_compression_is_refused_wherever_it_ends() {
     let (folder, text) = (Folder::new(), synthetic(500));
     let files = [

@@ -415,3 +415,52 @@ fn one_of_many_files_may_well_start_with_a_rare_label_and_one_word() {
     }
     assert_eq!(load(folder.path()).unwrap().catalogue().shape().rows, 10_000);
 }
+
+#[test]
+fn the_pieces_within_a_long_line_do_not_each_read_the_rest_of_it() {
+    use std::io::Read;
+
+    use rotamax_data::{cut_pieces, list_parts};
+
+    let bytes_read = || -> usize {
+        let counts = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+        counts.split_whitespace().nth(1).unwrap().parse().unwrap()
+    };
+    let (folder, long) = (Folder::new(), "x".repeat(32 << 20));
+    for (name, head) in [("a.svm", "1 1:1\n"), ("a.csv", "label,text\n"), ("a.tsv", "a\tb\n")] {
+        let text = format!("{head}{}{long}\n{head}", head.trim_end());
+        let part = list_parts(&[folder.write(name, &text)]).unwrap().remove(0);
+        for part in [part.clone(), part.read_by_any_model()] {
+            let (mut joined, before) = (String::new(), bytes_read());
+            for piece in cut_pieces(&[part], 512 << 10) {
+                let mut own = String::new();
+                piece.open().unwrap().read_to_string(&mut own).unwrap();
+                let has_header = piece.as_table && piece.range.is_some_and(|it| it.0 > 0);
+                joined += &own[if has_header { head.len() } else { 0 }..];
+            }
+            assert!(joined == text, "{name}");
+            let times = (bytes_read() - before) / text.len();
+            assert!(times < 20, "{name} was read {times} times");
+        }
+    }
+}
+
+#[test]
+fn a_row_that_is_bad_for_its_weight_is_not_among_the_held_out_rows() {
+    let rows = |label: &str, weights: &[&str]| {
+        let rows = (0..300).zip(weights.iter().cycle());
+        String::from_iter(rows.map(|(row, weight)| format!("{label},{label}{row},{weight}\n")))
+    };
+    let (good, bad) = (rows("a", &["1"]) + &rows("b", &["2"]), rows("c", &["", "-1", "x"]));
+    let folder = Folder::new();
+    let path = folder.write("a.csv", format!("label,text,w\n{good}{bad}"));
+    let (weight_column, max_bad_rows) = (Some("w".into()), Some(300));
+    let read = ReadOptions { weight_column, max_bad_rows, hold_out: Some(3), ..Default::default() };
+    let data = load_with(&path, &read).unwrap();
+    let count =
+        |mut rows: RowReader| std::iter::from_fn(|| rows.next_row().unwrap()).count() as u64;
+    let open = || RowReader::open(&[&path], data.catalogue()).unwrap();
+    assert_eq!(data.catalogue().shape().rows + count(open().only_held_out()), 600);
+    // Rows that are not the training data's need no weight.
+    assert_eq!(count(open().labelled()), 900);
+}

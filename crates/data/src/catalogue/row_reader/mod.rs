@@ -155,7 +155,8 @@ impl<'a> RowReader<'a> {
                 Ok(true) => return Ok(true),
                 Ok(false) => {
                     let Some(piece) = self.waiting.next() else { return Ok(false) };
-                    let purpose = Purpose::Query { text: self.catalogue.is_text() };
+                    let (text, held_out) = (self.catalogue.is_text(), self.only_held_out);
+                    let purpose = Purpose::Query { text, held_out };
                     let mut reader = PieceReader::open(
                         &piece,
                         Origin::Path,

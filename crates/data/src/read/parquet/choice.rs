@@ -71,7 +71,7 @@ impl Columns<usize> {
             role => role.find(schema, options.label_name())?,
         };
         let (indices, values) = match purpose {
-            Purpose::Query { text: true } => (None, None),
+            Purpose::Query { text: true, .. } => (None, None),
             _ if options.has_feature_columns() => (None, None),
             _ => match map_of_values(schema, options) {
                 Some((keys, values)) => (Some(keys), Some(values)),
@@ -87,7 +87,7 @@ impl Columns<usize> {
                 "{flag} applies to text, but the file's lists are read; name a --text-column"
             )));
         }
-        if purpose == (Purpose::Query { text: false }) && !has_lists {
+        if matches!(purpose, Purpose::Query { text: false, .. }) && !has_lists {
             VALUES.require(schema, "values", purpose)?;
         }
         let inputs = featuriser.inputs().iter().filter(|_| !has_lists);
@@ -95,7 +95,8 @@ impl Columns<usize> {
             inputs.map(|it| Role::scalar(it.kind.flag()).require(schema, &it.name, purpose));
         let inputs = inputs.collect::<Result<_>>()?;
         // In a table of products, a column that is called `weight` is not a sample weight.
-        let weight = match training && (has_lists || options.weight_column.is_some()) {
+        let may_have_weights = has_lists || options.weight_column.is_some();
+        let weight = match purpose.reads_weights() && may_have_weights {
             true => optional(&WEIGHT, &options.weight_column, "weight")?,
             false => None,
         };

@@ -41,12 +41,23 @@ pub(crate) fn open_range(
     range: Range<u64>,
 ) -> Result<Stream<'static>> {
     let cutter = Cutter::new(name, file).map_err(read_error)?;
+    // A long line may span many pieces, which must not all read it to find that they are empty.
+    if is_within_a_line(file, &range).map_err(read_error)? {
+        return Ok(Box::new(Cursor::new(cutter.header)));
+    }
     let start = cutter.cut_at(range.start).map_err(read_error)?;
     let end = cutter.cut_at(range.end).map_err(read_error)?;
     // The cuts are in order, unless the file is being written to.
     let bytes = end.checked_sub(start).ok_or_else(|| read_error(shortened()))?;
     let header = Cursor::new(if start > 0 { cutter.header } else { Vec::new() });
     Ok(Box::new(header.chain(Exactly(file.stream_from(start).take(bytes)))))
+}
+
+/// Whether no line starts in `range`.
+fn is_within_a_line(file: &OpenFile, range: &Range<u64>) -> io::Result<bool> {
+    let Some(before) = range.start.checked_sub(1) else { return Ok(false) };
+    let bytes = range.end.saturating_sub(before);
+    Ok(BufReader::new(file.stream_from(before).take(bytes)).skip_until(b'\n')? as u64 == bytes)
 }
 
 /// Where the piece whose range starts at `offset` has its first record.

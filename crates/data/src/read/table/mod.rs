@@ -42,7 +42,7 @@ pub(super) fn is_table(
     purpose: Purpose,
     is_label: IsLabel,
 ) -> Result<bool> {
-    if purpose == (Purpose::Query { text: false }) {
+    if matches!(purpose, Purpose::Query { text: false, .. }) {
         return Err(Error::bad_input(
             "the model was trained on numbered features, so it cannot read a table",
         ));
@@ -142,7 +142,7 @@ impl<'a> Table<'a> {
         };
         let (featuriser, training) = (Featuriser::new(options), purpose == Purpose::Training);
         let label = find(options.label_name(), "--label-column", training)?;
-        let weight = options.weight_column.as_deref().filter(|_| training);
+        let weight = options.weight_column.as_deref().filter(|_| purpose.reads_weights());
         let weight = weight.map_or(Ok(None), |name| find(name, "--weight-column", true))?;
         let id = options.id_column.as_deref();
         let id = id.map_or(Ok(None), |name| find(name, "--id-column", true))?;
