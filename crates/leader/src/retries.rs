@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use rotamax_base::{Error, ErrorKind, Result};
+use rotamax_planner::task_budget_bytes;
 
 use crate::{cluster::Cluster, tasks::Fault};
 
@@ -20,15 +21,31 @@ const TIMEOUTS_OF_FAILURES: u32 = 20;
 pub(crate) struct RetryLimit {
     failures: u32,
     first_at: Duration,
+    /// See [`rotamax_wire::record::Progress::admitted_memory_bytes`].
+    admitted_memory_bytes: u64,
 }
 
 impl RetryLimit {
+    /// Sets the memory of the largest node that the job was admitted on.
+    pub fn set_admitted_memory(&mut self, bytes: u64) {
+        self.admitted_memory_bytes = bytes;
+    }
+
+    /// Whether a task that needs this much memory would fail on every member, and also on a larger
+    /// node that the job was admitted on. That one may have been forgotten, and still come back.
+    pub fn fits_no_node(&self, cluster: &Cluster, bytes: u64) -> bool {
+        let may_fit_former_node = self.admitted_memory_bytes
+            > cluster.members.largest_memory_bytes()
+            && bytes <= task_budget_bytes(self.admitted_memory_bytes);
+        bytes > cluster.members.largest_known_task_bytes() && !may_fit_former_node
+    }
+
     /// Counts a failed task, unless the cluster explains its failure. An error means that the limit
     /// has been reached, and that the job must fail with that error.
     pub fn record_failure(&mut self, cluster: &Cluster, fault: &Fault) -> Result<()> {
         let Fault { node, failure } = fault;
         let is_its_own = match failure.memory_bytes {
-            Some(bytes) => bytes > cluster.members.largest_known_task_bytes(),
+            Some(bytes) => self.fits_no_node(cluster, bytes),
             None => {
                 matches!(failure.error.kind, ErrorKind::BadInput | ErrorKind::Damaged)
                     && failure.peer.is_none()

@@ -1,7 +1,9 @@
 //! The leader alone, given records and events that a simulated cluster would take too long to reach.
 
+mod accounts;
 mod clones;
 mod lists;
+mod outages;
 mod timing;
 
 use std::{collections::BTreeMap, time::Duration};

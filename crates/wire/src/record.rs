@@ -84,16 +84,38 @@ pub struct ClusterRecord {
     /// Guards the changes that only an admin may make.
     #[serde(default)]
     pub revision: Revision,
+    /// The nodes that were forgotten most recently, oldest first. They tell a repeated request to
+    /// forget a node from a mistyped one.
+    #[serde(default, skip_serializing_if = "VecDeque::is_empty")]
+    pub forgotten_nodes: VecDeque<NodeName>,
 }
 
 impl ClusterRecord {
     /// The lists are bounded, because this record is written with every submission.
     const DELETIONS_REMEMBERED: usize = 256;
+    const NODES_REMEMBERED: usize = 64;
 
     /// The record of a cluster that has had no job yet.
     pub fn new(id: u64) -> Self {
-        let (deleted, deleted_numbers, revision) = Default::default();
-        Self { id, next_job: 1, deleted, deleted_numbers, highest_forgotten: 0, revision }
+        let (deleted, deleted_numbers, revision, forgotten_nodes) = Default::default();
+        Self {
+            id,
+            next_job: 1,
+            deleted,
+            deleted_numbers,
+            highest_forgotten: 0,
+            revision,
+            forgotten_nodes,
+        }
+    }
+
+    /// Remembers that a node has been forgotten.
+    pub fn note_forgotten(&mut self, node: &NodeName) {
+        self.forgotten_nodes.retain(|other| other != node);
+        self.forgotten_nodes.push_back(node.clone());
+        if self.forgotten_nodes.len() > Self::NODES_REMEMBERED {
+            self.forgotten_nodes.pop_front();
+        }
     }
 
     /// Remembers a deleted job. A paused node may deliver a repeat of its submission much later, and
@@ -245,6 +267,10 @@ pub struct Progress {
     /// trains adds a shard of normalizers to every epoch.
     #[serde(default)]
     pub most_nodes: Option<u32>,
+    /// The `--memory` of the largest member when the job was admitted. A task that would fit on such
+    /// a node waits for one, even if that member has been forgotten.
+    #[serde(default)]
+    pub admitted_memory_bytes: u64,
     /// Whether the job has left the queue, and so has its disk reserved.
     pub started: bool,
     /// Whether a user has stopped the job.

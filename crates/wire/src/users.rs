@@ -90,6 +90,8 @@ pub struct UserView {
     pub admin: bool,
     /// Whether the certificate has been revoked.
     pub revoked: bool,
+    /// Whether the certificate is from credentials that have been replaced, so that no node accepts it.
+    pub outdated: bool,
     /// When the certificate expires, in seconds since 1970.
     pub expires_at: u64,
     /// The user's own quota, or else the default.

@@ -143,6 +143,7 @@ fn user_table(users: &[UserView]) -> String {
     let cells = |user: &UserView| {
         let certificate = match user {
             UserView { revoked: true, .. } => "revoked".to_owned(),
+            UserView { outdated: true, .. } => "from former credentials".to_owned(),
             _ if now > user.expires_at => "expired".to_owned(),
             _ => format!("valid until {}", utc_time(user.expires_at)),
         };

@@ -35,9 +35,9 @@ impl Group {
 
 /// The events that are kept.
 ///
-/// They are grouped by user and action. When the log is full, the largest group loses its oldest
-/// event. So a user who repeats an action pushes out only their own earlier repeats, and cannot
-/// erase other users' events, or their own events of another kind.
+/// They are grouped by user and action. When the log is full, the user who has the most loses the
+/// oldest event of their largest group. So a user who repeats actions cannot erase the events of a
+/// user who has fewer, or their own events of a rarer kind.
 #[derive(Default)]
 pub(super) struct AuditLog {
     /// No group is empty.
@@ -93,11 +93,23 @@ impl AuditLog {
         self.drop_one(has_too_many_bytes)
     }
 
-    /// Removes the oldest event of the group that has the most, or with `by_bytes` the most bytes.
+    /// Finds the user who has the most events, or with `by_bytes` the most bytes, and removes the
+    /// oldest event of that user's largest group.
     pub fn drop_one(&mut self, by_bytes: bool) -> Option<AuditEvent> {
+        self.drop_one_beyond(0, by_bytes)
+    }
+
+    /// Like [`Self::drop_one`], among the groups that have more than `kept` events.
+    fn drop_one_beyond(&mut self, kept: usize, by_bytes: bool) -> Option<AuditEvent> {
         let size = |it: &Group| if by_bytes { it.bytes } else { it.events.len() };
-        let groups = self.groups.values_mut().filter(|it| it.events[0].number != self.last_number);
-        let largest = groups.max_by_key(|it| (size(it), Reverse(it.events[0].number)))?;
+        let mut groups = Vec::from_iter(&mut self.groups);
+        let of_users = groups.chunk_by_mut(|(a, _), (b, _)| a.0 == b.0).flat_map(|groups| {
+            let total: usize = groups.iter().map(|(_, group)| size(group)).sum();
+            groups.iter_mut().map(move |(_, group)| (total, group))
+        });
+        let (_, largest) = of_users
+            .filter(|(_, it)| it.events.len() > kept && it.events[0].number != self.last_number)
+            .max_by_key(|(total, it)| (*total, size(it), Reverse(it.events[0].number)))?;
         let dropped = largest.pop()?;
         Some(self.note_dropped(dropped))
     }
@@ -117,10 +129,9 @@ impl AuditLog {
         events.fold((0, 0), |(count, bytes), event| (count + 1, bytes + message_bytes(event)))
     }
 
-    /// Removes the oldest event of the group that has the most, if that is more than `kept`.
+    /// Removes one of those events, from the user who has the most in all.
     pub fn drop_one_of_surplus(&mut self, kept: usize) -> Option<AuditEvent> {
-        let has_surplus = self.groups.values().any(|group| group.events.len() > kept);
-        has_surplus.then(|| self.drop_one(false))?
+        self.drop_one_beyond(kept, false)
     }
 
     fn note_dropped(&mut self, dropped: AuditEvent) -> AuditEvent {

@@ -141,11 +141,17 @@ impl Accounts {
     }
 
     /// Describes every user. `used_bytes` gives the disk that the user with a given name takes.
-    pub fn list_users(&self, used_bytes: impl Fn(&str) -> u64) -> Vec<UserView> {
+    pub fn list_users(&self, caller: &Caller, used_bytes: impl Fn(&str) -> u64) -> Vec<UserView> {
+        // The nodes trust one authority, and it has signed the caller's certificate.
+        let is_outdated = |on_record: &UserCertificate| match caller {
+            Caller::User(own) => !on_record.lacks_digest() && on_record.authority != own.authority,
+            Caller::Node => false,
+        };
         let view = |user: &UserRecord| UserView {
             name: user.certificate.name.clone(),
             admin: user.admin,
             revoked: user.revoked,
+            outdated: is_outdated(&user.certificate),
             expires_at: user.certificate.expires_at,
             quota_bytes: self.quota_bytes(&user.certificate.name),
             used_bytes: used_bytes(&user.certificate.name),

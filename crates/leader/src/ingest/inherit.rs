@@ -50,6 +50,7 @@ impl Inheriting {
         needs: &Needs,
         (data, parent): (&DataRecord, &ParentRecord),
         parent_blocks: &[u32],
+        admitted_memory_bytes: u64,
     ) -> Self {
         let layout = needs.footprint.layout();
         let class_blocks = layout.class_blocks();
@@ -68,8 +69,10 @@ impl Inheriting {
             slot: Slot::default(),
             made: Vec::new(),
         };
+        let mut steps = StepScheduler::new(true);
+        steps.set_admitted_memory(admitted_memory_bytes);
         Self {
-            steps: StepScheduler::new(true),
+            steps,
             schedule,
             memory: needs.steps,
             block_bytes: layout.blocks().iter().map(|it| it.max_stored_bytes).max().unwrap_or(0),
@@ -204,7 +207,8 @@ mod tests {
         let records = JobRecords::new(submission.clone(), Progress::default());
         let needs = Job::submitted(1, records, &cluster).needs(data.shape);
         let origins = Vec::from_iter((0..900).rev());
-        let mut inheriting = Inheriting::new(&cluster, object(), &needs, (&data, parent), &origins);
+        let mut inheriting =
+            Inheriting::new(&cluster, object(), &needs, (&data, parent), &origins, 0);
         inheriting.advance(&mut cluster, &submission, &data, parent).unwrap();
         let step = |action| {
             let Action::Command(_, Command::Start(_, _, task)) = action else { return None };

@@ -1,6 +1,6 @@
 //! Finds a job's files, and cuts them into pieces. The order of the pieces is the order of the rows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_data::{Part, Piece, compare_names, cut_pieces, share_format};
@@ -43,14 +43,14 @@ pub(super) struct Listing {
 
 impl Listing {
     /// Returns the pieces once they are known. There is at least one.
-    pub fn advance(&mut self, cx: &mut Context) -> Result<Option<Vec<Input>>> {
+    pub fn advance(&mut self, cx: &mut Context, is_admitted: bool) -> Result<Option<Vec<Input>>> {
         let pieces = match &cx.submission.source {
             Source::Uploaded(pieces) => Some(
                 pieces.iter().map(|(it, upload)| (it.clone(), Origin::Upload(*upload))).collect(),
             ),
             Source::Shared(paths) => self.list_shared(cx, paths)?.map(|parts| cut(cx, parts)),
             Source::Local { paths, parts } => {
-                self.list_local(cx, paths, *parts as usize)?.map(|parts| cut(cx, parts))
+                self.list_local(cx, paths, *parts as usize, is_admitted)?.map(|it| cut(cx, it))
             }
             Source::SameAs(_) => unreachable!("such a job has its data from the start"),
         };
@@ -100,13 +100,23 @@ impl Listing {
         cx: &mut Context,
         paths: &[String],
         expected: usize,
+        is_admitted: bool,
     ) -> Result<Option<Vec<(Part, Origin)>>> {
         if !self.ask_every_node(cx, paths)? {
             return Ok(None);
         }
         let parts = self.distinct_parts(cx.cluster)?;
         if parts.len() == expected {
-            return Ok(Some(parts));
+            // The number may be right only because a node that is down has not listed its files. For
+            // an admitted job, they have all been counted before.
+            let Some(node) = self.unheard_machine(cx.cluster).filter(|_| !is_admitted) else {
+                return Ok(Some(parts));
+            };
+            cx.waiting_for = Some(format!(
+                "{node}, which is down and may have more parts than were expected. If it is gone \
+                 for good, run `rotamax cluster forget {node}`"
+            ));
+            return Ok(None);
         }
         let has_answered = |node: &&NodeName| {
             self.refusals.contains_key(*node)
@@ -135,6 +145,18 @@ impl Listing {
         Err(Error::bad_input(format!(
             "{problem}: {expected} were expected, and the nodes have {found}{reason}"
         )))
+    }
+
+    /// A node that may have files which nobody has listed, because neither it nor another node of
+    /// its machine has answered.
+    fn unheard_machine(&self, cluster: &Cluster) -> Option<NodeName> {
+        let has_listed = |node: &NodeName| self.local.get(node).and_then(Slot::output).is_some();
+        let members = &cluster.members;
+        let listed = members.iter().filter(|it| has_listed(it.name()));
+        let hosts = BTreeSet::from_iter(listed.map(|it| &it.spec.host));
+        let others = members.iter().filter(|it| !hosts.contains(&it.spec.host)).map(|it| it.name());
+        let absent = members.absent().iter().filter(|it| !it.is_displaced).map(|it| &it.name);
+        others.chain(absent).find(|it| !has_listed(it) && !self.refusals.contains_key(*it)).cloned()
     }
 
     /// The parts that the nodes have listed, in order. The nodes of one machine share its disk, so

@@ -251,6 +251,7 @@ impl Ingest {
     ) -> Result<Option<DataRecord>> {
         if progress.shape.is_some() {
             self.steps.admit();
+            self.steps.set_admitted_memory(progress.admitted_memory_bytes);
         }
         let is_admitted = progress.shape.is_some();
         if let Some(error) = self.steps.take_lack_of_disk() {
@@ -259,7 +260,7 @@ impl Ingest {
         let (waiting_for, steps) = (self.steps.last_fault(), &mut self.steps);
         let mut cx = Context { cluster, submission, steps, waiting_for, ended: Vec::new() };
         if let State::Listing(listing) = &mut self.state
-            && let Some(pieces) = listing.advance(&mut cx)?
+            && let Some(pieces) = listing.advance(&mut cx, is_admitted)?
         {
             let parsing = Parsing::new(cx.cluster, pieces, submission.options.clone());
             self.state = State::Reading(Box::new(Pipeline::new(parsing)));

@@ -33,13 +33,10 @@ pub(crate) struct Scheduling {
 }
 
 impl Scheduling {
-    pub fn new(memory: StepMemory) -> Self {
-        Self {
-            steps: StepScheduler::new(true),
-            memory,
-            making: Slot::default(),
-            reading: Slot::default(),
-        }
+    pub fn new(memory: StepMemory, admitted_memory_bytes: u64) -> Self {
+        let mut steps = StepScheduler::new(true);
+        steps.set_admitted_memory(admitted_memory_bytes);
+        Self { steps, memory, making: Slot::default(), reading: Slot::default() }
     }
 
     /// Returns the schedule and its layout once they are known. `recorded` has the schedule that

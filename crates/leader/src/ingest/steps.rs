@@ -87,6 +87,11 @@ impl<S: Variant<Of = IngestStep>> Slot<S> {
         fault.is_some_and(|fault| fault.failure.memory_bytes.is_some())
     }
 
+    /// The memory that its task wanted, if it last failed for lack of memory.
+    pub fn wanted_bytes(&self) -> Option<u64> {
+        Some(self.shortage.as_ref()?.0)
+    }
+
     /// What its task found by looking ahead, if it last failed for lack of memory.
     pub fn forecast(&self) -> Option<&PieceForecast> {
         self.shortage.as_ref()?.2.as_ref()
@@ -205,6 +210,11 @@ impl StepScheduler {
         self.is_admitted = true;
     }
 
+    /// See [`RetryLimit::set_admitted_memory`].
+    pub fn set_admitted_memory(&mut self, bytes: u64) {
+        self.retries.set_admitted_memory(bytes);
+    }
+
     /// See [`super::Ingest::put_on_trial`]. Admission has found the disk for the job, so it waits
     /// for that as an admitted one does.
     pub fn put_on_trial(&mut self, refusal: Option<Error>) {
@@ -272,7 +282,7 @@ impl StepScheduler {
     ) -> Result<Option<Picked>> {
         let members = || cluster.members.iter().filter(|it| nodes.contains(it.name()));
         let task_bytes = |member: &Member| task_budget_bytes(member.spec.memory_bytes);
-        let wanted_bytes = slot.shortage.as_ref().map_or(0, |shortage| shortage.0);
+        let wanted_bytes = slot.wanted_bytes().unwrap_or(0);
         if let Some((_, error, _)) = slot.shortage.as_deref()
             && !self.is_admitted
             && members().all(|member| task_bytes(member) < wanted_bytes)
@@ -398,7 +408,7 @@ impl StepScheduler {
         }
         self.retries.record_failure(cluster, fault)?;
         if let Some(wanted_bytes) = fault.failure.memory_bytes {
-            if wanted_bytes > cluster.members.largest_known_task_bytes() {
+            if self.retries.fits_no_node(cluster, wanted_bytes) {
                 if let Some(refusal) = &self.refusal_on_trial {
                     return Err(refusal.clone());
                 } else if !self.is_admitted || self.is_on_trial {

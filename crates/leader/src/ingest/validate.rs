@@ -1,6 +1,6 @@
 //! Has one node score a finished model on the held-out rows that were submitted with it.
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{ByteSize, Error, Result};
 use rotamax_model::Metrics;
 use rotamax_planner::StepMemory;
 use rotamax_wire::{Object, Submission, Validate, Validation, limits::printable};
@@ -19,23 +19,27 @@ pub(crate) struct Validating {
     slot: Slot<Validate>,
     /// The nodes that cannot read some of the held-out rows, while no other node has those.
     unreadable_on: Option<String>,
+    /// The memory that the step needs, while no node that is up has that much.
+    lacking_bytes: Option<u64>,
 }
 
 impl Validating {
-    pub fn new(memory: StepMemory) -> Self {
+    pub fn new(memory: StepMemory, admitted_memory_bytes: u64) -> Self {
         // The model is saved already, so a step that cannot fit or keeps failing is given up, as it
-        // is for a job that has not been admitted.
-        Self {
-            steps: StepScheduler::new(false),
-            memory,
-            slot: Slot::default(),
-            unreadable_on: None,
-        }
+        // is for a job that has not been admitted. It waits only for a node that the job was admitted on.
+        let mut steps = StepScheduler::new(false);
+        steps.set_admitted_memory(admitted_memory_bytes);
+        Self { steps, lacking_bytes: None, memory, slot: Slot::default(), unreadable_on: None }
     }
 
     /// What an operator must see to before it can go on, in words that follow "waiting for".
     pub fn waiting_for(&self) -> Option<String> {
-        let nodes = self.unreadable_on.as_ref()?;
+        let Some(nodes) = &self.unreadable_on else {
+            let bytes = ByteSize(self.lacking_bytes?);
+            return Some(format!(
+                "a node that has {bytes} of memory for scoring the held-out rows"
+            ));
+        };
         Some(printable(&format!("the held-out rows, which cannot be read on {nodes}")))
     }
 
@@ -69,6 +73,8 @@ impl Validating {
         loss: Option<&Error>,
     ) -> Result<Option<Metrics>> {
         self.steps.collect(cluster, &mut self.slot)?;
+        self.lacking_bytes =
+            self.slot.wanted_bytes().filter(|&bytes| bytes > cluster.members.largest_task_bytes());
         if !self.slot.is_idle() {
             return Ok(self.slot.take_output());
         }

@@ -29,9 +29,10 @@ impl Job {
     /// The first phase whose result is missing, with a new driver.
     fn next_phase(&self) -> Phase {
         let steps = |shape| self.needs(shape).steps;
+        let admitted_bytes = self.progress.admitted_memory_bytes;
         match &self.data {
             Some(data) if !self.is_active() && self.awaits_validation() => {
-                Phase::Validating(Validating::new(steps(data.shape)))
+                Phase::Validating(Validating::new(steps(data.shape), admitted_bytes))
             }
             _ if !self.is_active() => Phase::Ended,
             _ if self.is_queued() || self.is_preempted() => Phase::Waiting,
@@ -40,7 +41,7 @@ impl Job {
             Some(_) if !self.progress.started => Phase::Waiting,
             Some(data) => match self.new_laps() {
                 Some(laps) => Phase::Training(laps),
-                None => Phase::Scheduling(Scheduling::new(steps(data.shape))),
+                None => Phase::Scheduling(Scheduling::new(steps(data.shape), admitted_bytes)),
             },
         }
     }
@@ -61,6 +62,7 @@ impl Job {
         let footprint = self.needs(data.shape).footprint;
         let mut training = Training::new(self.id, &self.submission, data, schedule, footprint);
         training.set_next_epoch(self.next_epoch());
+        training.set_admitted_memory(self.progress.admitted_memory_bytes);
         Some(Box::new(Laps { training, inheriting: None }))
     }
 
@@ -257,7 +259,9 @@ impl Job {
         let new = (laps.training.inherits() && laps.inheriting.is_none()).then(|| {
             let data = laps.training.data();
             let needs = self.needs(data.shape);
-            Inheriting::new(cluster, schedule, &needs, (data, parent), &self.parent_blocks)
+            let (blocks, admitted_bytes) =
+                (&self.parent_blocks, self.progress.admitted_memory_bytes);
+            Inheriting::new(cluster, schedule, &needs, (data, parent), blocks, admitted_bytes)
         });
         let Laps { training, inheriting } = self.work.laps_mut().expect("it has just been seen");
         *inheriting = inheriting.take().filter(|_| training.inherits()).or(new);

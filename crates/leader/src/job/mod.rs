@@ -498,6 +498,9 @@ impl Job {
         let was_admitted = self.is_admitted();
         (self.progress.shape, self.progress.measured) = (self.shape(), self.measured());
         self.progress.started = waiting_for.is_none();
+        if !was_admitted {
+            self.progress.admitted_memory_bytes = cluster.members.largest_memory_bytes();
+        }
         self.waiting_for = waiting_for;
         if !self.progress.started || self.is_deferred() {
             // A job that waits drops its parsed rows, or they would take the disk of those ahead.
@@ -566,7 +569,7 @@ impl Job {
     }
 
     /// Ends the job, and keeps its committed epochs. A job that is done only gives up a validation that
-    /// is held up by its inputs. Returns false if nothing has changed.
+    /// is held up by its inputs or by a lack of memory. Returns false if nothing has changed.
     pub fn cancel(&mut self, cluster: &mut Cluster) -> bool {
         let was_active = self.is_active();
         if was_active {
@@ -576,7 +579,8 @@ impl Job {
         } else if let Phase::Validating(validating) = &self.work.phase
             && (validating.waiting_for().is_some() || self.loss.is_beyond_help())
         {
-            let error = Error::cancelled("it was cancelled while its inputs could not be read");
+            let error =
+                Error::cancelled("it was cancelled while it lacked its inputs or the memory");
             self.end_validation(cluster, Validation::Failed(error));
             return true;
         }

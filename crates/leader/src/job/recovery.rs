@@ -250,7 +250,9 @@ impl Job {
             && !matches!(self.work.phase, Phase::Scheduling(_));
         match (&self.data, &self.work.rebuilding.schedule) {
             (Some(data), None) if is_needed => {
-                self.work.rebuilding.schedule = Some(Scheduling::new(self.needs(data.shape).steps));
+                let (steps, bytes) =
+                    (self.needs(data.shape).steps, self.progress.admitted_memory_bytes);
+                self.work.rebuilding.schedule = Some(Scheduling::new(steps, bytes));
                 self.computing_attempts.begin(cluster.now);
             }
             (_, Some(_)) if !is_needed => {

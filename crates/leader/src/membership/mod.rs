@@ -567,6 +567,11 @@ impl Membership {
         task_budget_bytes(memories.max().unwrap_or(0))
     }
 
+    /// The `--memory` of the largest member, up or down.
+    pub fn largest_memory_bytes(&self) -> u64 {
+        self.iter().map(|it| it.spec.memory_bytes).max().unwrap_or(0)
+    }
+
     /// Records which example blocks a node has in memory, for the job with this schedule.
     pub fn set_slice(&mut self, node: &NodeName, schedule: Object, blocks: Option<BlockRun>) {
         self.get_mut(node).slice = blocks.map(|blocks| (schedule.digest, blocks));

@@ -21,7 +21,9 @@ impl RequestHandler<'_> {
                 Change::Keep(keep) => {
                     self.job_view(keep.job).map(|view| ClientResponse::KeepJob(Box::new(view)))
                 }
-                Change::Admin(_) => Ok(ClientResponse::AdminChange(Box::new(self.list_users()))),
+                Change::Admin(_) => {
+                    Ok(ClientResponse::AdminChange(Box::new(self.list_users(caller))))
+                }
                 Change::Forget(_) => Ok(ClientResponse::ForgetNode(Box::new(()))),
             };
             return response.map(GuardedReply::Done);

@@ -13,8 +13,9 @@ mod waiters;
 use rotamax_base::{ByteSize, Caller, Error, Result, Variant};
 use rotamax_wire::{
     AbandonUpload, AuditAction, CancelJob, CheckSize, ClientRequest, ClientResponse, ClusterView,
-    DeleteJob, ForgetNode, GetModel, GetNormalizers, JobId, JobView, KeepJob, NodeName, Policy,
-    Submission, SubmitJob, Submitted, UserView,
+    DeleteJob, GetModel, GetNormalizers, JobId, JobView, KeepJob, NodeName, Policy, Submission,
+    SubmitJob, Submitted, UserView,
+    limits::printable,
     record::{AbsentNode, ClusterRecord, JobKey, Key},
     upload_key,
 };
@@ -146,19 +147,9 @@ impl RequestHandler<'_> {
                 let view = view::of_cluster(self.cluster, self.jobs, self.repair, self.reports);
                 Ok(ClusterView { waiting_for: self.memory.awaited(self.cluster), ..view })
             }),
-            R::ForgetNode(it) => it.answer(|ForgetNode { node }| {
-                let absent = self.cluster.members.absent().iter().find(|it| it.label() == node);
-                let absent = absent.map(AbsentNode::key);
-                self.cluster.change_absent(|nodes| nodes.retain(|it| it.label() != node));
-                if self.forget(&node)? || absent.is_some() {
-                    let key = absent.unwrap_or(Key::Node(node.clone()));
-                    let action = AuditAction::ForgetNode;
-                    self.accounts.record(self.cluster, key, Some(user), action, node.to_string());
-                }
-                Ok(())
-            }),
+            R::ForgetNode(it) => it.answer(|it| self.forget_for_good(user, &it.node)),
             R::AdminChange(it) => it.answer(|change| {
-                self.accounts.change(self.cluster, caller, change).map(|()| self.list_users())
+                self.accounts.change(self.cluster, caller, change).map(|()| self.list_users(caller))
             }),
             R::Guarded(it) => it.answer(|it| self.change_once(caller, it)),
             R::NoteReader(it) => it.answer(|it| {
@@ -166,7 +157,7 @@ impl RequestHandler<'_> {
                 job.note_reader(self.cluster, it);
                 Ok(self.cluster.term)
             }),
-            R::ListUsers(it) => it.answer(|_| Ok(self.list_users())),
+            R::ListUsers(it) => it.answer(|_| Ok(self.list_users(caller))),
             R::ListEvents(it) => it.answer(|it| Ok(self.accounts.events(it.after))),
         }
     }
@@ -180,12 +171,12 @@ impl RequestHandler<'_> {
         self.jobs.iter().find(|job| is_same(job.submission())).map(|job| Box::new(job.view()))
     }
 
-    fn list_users(&self) -> (Vec<UserView>, Policy) {
+    fn list_users(&self, caller: &Caller) -> (Vec<UserView>, Policy) {
         let used_bytes = |user: &str| {
             let upload_bytes = self.cluster.replicas.uploads().bytes_of(user);
             self.jobs.bytes_of(self.cluster, user).saturating_add(upload_bytes)
         };
-        (self.accounts.list_users(used_bytes), self.accounts.policy())
+        (self.accounts.list_users(caller, used_bytes), self.accounts.policy())
     }
 
     /// Creates a job. If the submission is a repeat, returns the job that it created before.
@@ -249,6 +240,30 @@ impl RequestHandler<'_> {
         self.accounts.record(self.cluster, key, user, action, detail);
     }
 
+    /// Takes an admin's word that a node will not come back.
+    fn forget_for_good(&mut self, user: &str, node: &NodeName) -> Result<()> {
+        let absent = self.cluster.members.absent().iter().find(|it| it.label() == *node);
+        let absent = absent.map(AbsentNode::key);
+        self.cluster.change_absent(|nodes| nodes.retain(|it| it.label() != *node));
+        if self.forget(node)? || absent.is_some() {
+            let key = absent.unwrap_or(Key::Node(node.clone()));
+            let action = AuditAction::ForgetNode;
+            self.accounts.record(self.cluster, key, Some(user), action, node.to_string());
+            self.note_forgotten(node);
+        } else if !self.record.forgotten_nodes.contains(node) {
+            return Err(Error::not_found(format!(
+                "the cluster knows no node {}; `rotamax cluster status` lists the nodes",
+                printable(node)
+            )));
+        }
+        Ok(())
+    }
+
+    fn note_forgotten(&mut self, node: &NodeName) {
+        self.record.note_forgotten(node);
+        self.cluster.log.put(Key::Cluster, self.record);
+    }
+
     /// Removes a node that is down from the cluster. Returns whether it was a member.
     fn forget(&mut self, node: &NodeName) -> Result<bool> {
         let was_member = self.cluster.members.forget(node)?;
@@ -276,6 +291,7 @@ impl RequestHandler<'_> {
         });
         for node in long_gone {
             self.forget(&node).expect("the node is down");
+            self.note_forgotten(&node);
         }
     }
 

@@ -138,6 +138,11 @@ impl Training {
         }
     }
 
+    /// See [`RetryLimit::set_admitted_memory`].
+    pub fn set_admitted_memory(&mut self, bytes: u64) {
+        self.retries.set_admitted_memory(bytes);
+    }
+
     pub fn job(&self) -> JobId {
         self.job
     }
