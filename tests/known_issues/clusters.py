@@ -7,6 +7,7 @@ import re
 import signal
 import socket
 import subprocess
+import sys
 import tempfile
 import time
 from contextlib import ExitStack, suppress
@@ -36,21 +37,29 @@ class Outcome:
     peak_memory_bytes: int
 
 
+# A child's peak memory starts at its parent's, so a small process must stand between it and pytest.
+_MEASURE = """
+import os, sys
+_, status, usage = os.wait4(os.posix_spawnp(sys.argv[2], sys.argv[2:], os.environ), 0)
+os.write(int(sys.argv[1]), b"%d %d" % (os.waitstatus_to_exitcode(status), usage.ru_maxrss))
+"""
+
+
 def attempt(*arguments, limit_seconds=LIMIT_SECONDS) -> Outcome:
     """Runs a command that may fail. One that passes its limit is stopped, and has status 124."""
     command = ["timeout", "--kill-after=10", limit_seconds, PROGRAM, *arguments]
-    with tempfile.TemporaryFile("w+") as output, tempfile.TemporaryFile("w+") as error:
+    with ExitStack() as stack:
+        files = [stack.enter_context(tempfile.TemporaryFile("w+")) for _ in range(3)]
+        output, error, figures = files
+        command = [sys.executable, "-S", "-c", _MEASURE, figures.fileno(), *command]
+        streams = {"stdin": subprocess.DEVNULL, "stdout": output, "stderr": error}
         start = time.monotonic()
-        process = subprocess.Popen(
-            list(map(str, command)), stdin=subprocess.DEVNULL, stdout=output, stderr=error
-        )
-        _, status, usage = os.wait4(process.pid, 0)
-        process.returncode = os.waitstatus_to_exitcode(status)
+        subprocess.run(list(map(str, command)), pass_fds=[figures.fileno()], check=True, **streams)
         seconds = time.monotonic() - start
-        output.seek(0)
-        error.seek(0)
-        peak = usage.ru_maxrss * 1024
-        return Outcome(process.returncode, output.read(), error.read(), seconds, peak)
+        for file in files:
+            file.seek(0)
+        status, peak_kib = map(int, figures.read().split())
+        return Outcome(status, output.read(), error.read(), seconds, peak_kib * KIB)
 
 
 def run(*arguments) -> dict:
