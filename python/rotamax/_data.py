@@ -106,10 +106,14 @@ def paths(data: Paths) -> list[str]:
 def options_json(options: Mapping[str, Any]) -> str:
     """Writes a job's options as JSON. `class_weight` may be a dictionary, as in scikit-learn."""
     options = {key: value for key, value in options.items() if value is not None}
-    if isinstance(options.get("class_weight"), Mapping):
-        options["label_weights"] = options.pop("class_weight")
     if isinstance(weights := options.get("label_weights"), Mapping):
         options["label_weights"] = {label_of(label): w for label, w in weights.items()}
+    # The labels' weights are further factors on those of the classes.
+    factors = options.get("label_weights", {})
+    if isinstance(options.get("class_weight"), Mapping) and isinstance(factors, Mapping):
+        weights = {label_of(label): w for label, w in options.pop("class_weight").items()}
+        both = {label: weights[label] * factors[label] for label in weights.keys() & factors}
+        options["label_weights"] = {**weights, **factors, **both}
     if isinstance(lengths := options.get("char_ngrams"), int | tuple | list):
         options["char_ngrams"] = "-".join(map(str, np.atleast_1d(lengths)))
     for key, value in options.items():

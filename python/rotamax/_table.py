@@ -10,7 +10,7 @@ import numbers
 import re
 import warnings
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from datetime import timedelta
+from datetime import datetime, timedelta, timezone
 from pathlib import Path
 from typing import Any
 
@@ -179,9 +179,17 @@ def _values(column: Any, start: int, stop: int) -> list[Any]:
     # `tolist` turns numpy's nanoseconds into integers, and gives a float32 too many digits.
     if isinstance(part, np.ndarray) and part.dtype.kind in "mM":
         return list(part)
-    if str(getattr(part, "dtype", getattr(part, "type", ""))).lower() in _FLOAT32_NAMES:
+    if _value_type(part) in _FLOAT32_NAMES:
         return [it if is_missing(it) or abs(it) <= 2**24 else np.float32(it) for it in listed(part)]
     return listed(part)
+
+
+def _value_type(part: Any) -> str:
+    """Names the type of a column's values, even if it is a categorical of pandas or of Arrow."""
+    kind: Any = getattr(part, "dtype", getattr(part, "type", ""))
+    kind = getattr(getattr(kind, "categories", None), "dtype", kind)
+    arrow = getattr(kind, "pyarrow_dtype", kind)
+    return str(arrow.value_type if hasattr(arrow, "index_type") else kind).lower()
 
 
 def listed(part: Any) -> list[Any]:
@@ -221,6 +229,9 @@ def _spelling(value: Any) -> str:
     """Like `str`, but writes numpy's durations and half floats as Python's own types would be."""
     if isinstance(value, np.timedelta64):
         value = value.astype("timedelta64[us]").item()
+    # Some zones were once not a whole number of minutes ahead, which the readers do not take.
+    if isinstance(value, datetime) and (value.utcoffset() or timedelta()).seconds % 60:
+        value = value.astimezone(timezone.utc)
     return str(float(value) if isinstance(value, np.float16) else value)
 
 

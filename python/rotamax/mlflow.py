@@ -14,8 +14,10 @@ from typing import Any
 import mlflow.pyfunc
 import numpy as np
 import pandas as pd
+from mlflow.exceptions import MlflowException
 from mlflow.models import ModelSignature
 from mlflow.models.model import ModelInfo
+from mlflow.protos.databricks_pb2 import BAD_REQUEST
 from mlflow.types import ParamSchema, ParamSpec
 
 from ._data import StrPath
@@ -31,6 +33,8 @@ _PARAMETERS = [
 ]
 _CSV_TEXT = "rotamax_csv_text"
 """The key under which a frame that MLflow's server has parsed from CSV carries that text."""
+_EXACT_ROWS = "rotamax_exact_rows"
+"""The key under which one from JSON or Parquet carries a function that gives its rows as sent."""
 
 
 def log_model(model: Model, name: str = "model", *, compact: bool = True, **more: Any) -> ModelInfo:
@@ -83,17 +87,27 @@ class _Pyfunc:
     def predict(self, data: Any, params: Mapping[str, Any] | None = None) -> pd.DataFrame:
         """Returns what `Model.predict_frame` does."""
         params = params or {}
-        if self._model._reading.columns and (text := getattr(data, "attrs", {}).get(_CSV_TEXT)):
-            data = _as_written(text, data, self._model._reading.options)
+        attached, is_table = getattr(data, "attrs", {}), bool(self._model._reading.columns)
+        if text := attached.get(_CSV_TEXT):
+            _check_widths(text)
+            data = _as_written(text, data, self._model._reading.options) if is_table else data
+        exact_rows = attached.get(_EXACT_ROWS) if is_table else None
         least, separator = params.get("min_probability"), params.get("label_separator")
         frame: pd.DataFrame = self._model.predict_frame(
-            _rows(data),
+            exact_rows() if exact_rows else _rows(data),
             int(params.get("top", 1)),
             min_probability=least or None,
             label_separator=separator or None,
         )
         # pandas matches rows by index when the result is assigned to the caller's frame.
         return frame.set_axis(data.index) if isinstance(data, pd.DataFrame | pd.Series) else frame
+
+
+def _check_widths(text: str) -> None:
+    """Refuses CSV whose rows are wider than its header. pandas would shift their cells."""
+    if not isinstance(pd.read_csv(io.StringIO(text), dtype=str, nrows=1).index, pd.RangeIndex):
+        # The server shows its client the message of no other kind of error.
+        raise MlflowException("the rows have more fields than the header", BAD_REQUEST)
 
 
 def _as_written(text: str, parsed: pd.DataFrame, options: Mapping[str, Any]) -> pd.DataFrame:
@@ -129,16 +143,39 @@ def _scalar(value: Any) -> Any:
     return value.item() if isinstance(value, np.ndarray) and value.ndim == 0 else value
 
 
-def _keep_csv_texts() -> None:
-    """Has MLflow's server, if this process is one, attach a CSV request's text to its frame.
+def _with_every_key(request: Any) -> Any:
+    """Gives all `instances` the same keys. MLflow would close up the gaps in each column."""
+    rows = request.get("instances")
+    if not isinstance(rows, list) or not all(isinstance(row, dict) for row in rows):
+        return request
+    missing = dict.fromkeys(name for row in rows for name in row)
+    return request | {"instances": [missing | row for row in rows]}
+
+
+def _named_rows(request: Any) -> list[Any] | None:
+    """Returns the rows of a JSON request for a frame, if it has some and names their columns."""
+    rows, split = request.get("dataframe_records"), request.get("dataframe_split")
+    if isinstance(split, dict) and (names := split.get("columns")):
+        are_names = all(isinstance(name, str) for name in names) and len(set(names)) == len(names)
+        if are_names and all(isinstance(row, list) for row in split["data"]):
+            rows = [dict(zip(names, row, strict=False)) for row in split["data"]]
+    return rows if rows and all(isinstance(row, dict) for row in rows) else None
+
+
+def _keep_requests() -> None:
+    """Has MLflow's server, if this process is one, attach what was sent to a request's frame.
 
     The server lets pandas guess each column's type, so that `007` becomes 7 and `NA` is missing.
     An input schema would not stop the second, and MLflow would enforce it on all other requests.
+    And one null turns a column of integers into floats, which rounds the long ones.
     """
     server: Any = sys.modules.get("mlflow.pyfunc.scoring_server")
     parse = getattr(server, "parse_csv_input", None)
     if parse is None or parse.__module__ == __name__:
         return
+
+    parse_json: Any = getattr(server, "infer_and_parse_data", None)
+    parse_parquet: Any = getattr(server, "parse_parquet_input", None)
 
     def parse_and_keep(csv_input: Any, schema: Any = None) -> Any:
         frame = parse(csv_input, schema)
@@ -146,10 +183,26 @@ def _keep_csv_texts() -> None:
             frame.attrs[_CSV_TEXT] = csv_input.getvalue()
         return frame
 
+    def parse_json_and_keep(request: Any, schema: Any = None) -> Any:
+        parsed = parse_json(request if schema else _with_every_key(request), schema)
+        if schema is None and isinstance(parsed, pd.DataFrame) and (rows := _named_rows(request)):
+            parsed.attrs[_EXACT_ROWS] = lambda: rows
+        return parsed
+
+    def parse_parquet_and_keep(parquet_input: Any) -> Any:
+        frame = parse_parquet(parquet_input)
+        frame.attrs[_EXACT_ROWS] = lambda: pd.read_parquet(parquet_input, dtype_backend="pyarrow")
+        return frame
+
     server.parse_csv_input = parse_and_keep
+    # Not every version of MLflow has these.
+    if parse_json:
+        server.infer_and_parse_data = parse_json_and_keep
+    if parse_parquet:
+        server.parse_parquet_input = parse_parquet_and_keep
 
 
 def _load_pyfunc(path: str) -> _Pyfunc:
     """Loads a logged model. MLflow calls this function by its name."""
-    _keep_csv_texts()
+    _keep_requests()
     return _Pyfunc(Model.load(path))

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import secrets
 import shutil
 import subprocess
@@ -47,7 +48,9 @@ class RayClient(Client):
 
     def __init__(self, folder: Path, keepers: list[Any]) -> None:
         self._keepers = keepers
-        self._stop = weakref.finalize(self, _stop, folder, keepers)
+        # The cluster outlives this object, since other clients may be using its `path`. So the
+        # finalizer is tied to the class, and runs only when it is called or the program ends.
+        self._stop = weakref.finalize(RayClient, _stop, folder, keepers, os.getpid())
         super().__init__(folder / "connection.toml")
 
     def stop(self) -> None:
@@ -205,7 +208,10 @@ def _credentials(run: Run, *arguments: str) -> Path:
     return folder
 
 
-def _stop(folder: Path, keepers: list[Any]) -> None:
+def _stop(folder: Path, keepers: list[Any], owner: int) -> None:
+    # A forked child does not own its parent's cluster.
+    if os.getpid() != owner:
+        return
     shutil.rmtree(folder, ignore_errors=True)
     if keepers and ray.is_initialized():
         stopped = [keeper.stop.remote() for keeper in keepers]

@@ -1,5 +1,6 @@
 """Logging a model to a real MLflow, and serving it with MLflow's own server."""
 
+import io
 import json
 import os
 import signal
@@ -9,8 +10,12 @@ import urllib.request
 
 import mlflow
 import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from conftest import COMMAND, command, eventually
+from mlflow.exceptions import MlflowException
+from mlflow.pyfunc import scoring_server
 
 import rotamax.mlflow
 from rotamax import Model
@@ -97,3 +102,29 @@ def test_mlflow_serves_a_model_of_a_table(tmp_path):
             assert invoke("title,price\ndog,#N/A\n") == invoke({"inputs": records[2:]})
         finally:
             os.killpg(server.pid, signal.SIGKILL)
+
+
+def test_no_row_of_a_request_changes_the_values_of_another(tmp_path):
+    ids = [2**60 + 1 + number for number in range(4)]
+    table = {"seller": ids * 50, "price": [5] * 200, "label": list("abcd") * 50}
+    model = rotamax.train(table, category_column="seller", number_column="price")
+    rotamax.mlflow.save_model(model, tmp_path / "saved", compact=False)
+    loaded = mlflow.pyfunc.load_model(str(tmp_path / "saved"))
+
+    def labels(body, kind="application/json"):
+        body = json.dumps(body) if isinstance(body, dict) else body
+        response = scoring_server.invocations(body, kind, loaded, None).response
+        return [answer["label"] for answer in json.loads(response)["predictions"]]
+
+    rows = [{"seller": seller, "price": 5} for seller in [*ids, None]]
+    split = {"columns": ["seller", "price"], "data": [list(row.values()) for row in rows]}
+    pq.write_table(pa.Table.from_pylist(rows), parquet := io.BytesIO())
+    for answers in (
+        labels({"dataframe_records": rows}),
+        labels({"dataframe_split": split}),
+        labels(parquet.getvalue(), scoring_server.CONTENT_TYPE_PARQUET),
+    ):
+        assert answers[:-1] == list("abcd")
+    assert labels({"instances": [{"price": 5}, rows[1], {"seller": ids[2]}]})[1:] == ["b", "c"]
+    with pytest.raises(MlflowException, match="more fields than the header"):
+        labels("seller,price\n0,5,\n1,5,\n", "text/csv")

@@ -127,6 +127,25 @@ sys.stdin.read()
     eventually(lambda: all(it["namespace"] != run for it in actors(all_namespaces=True)))
 
 
+def test_a_cluster_outlives_its_variable_and_a_forked_child(raylets, tmp_path):
+    script = f"""
+import gc, os, signal, sys, weakref, ray, rotamax.ray
+ray.init(address={raylets.address!r}, _node_ip_address={HEAD!r}, log_to_driver=False)
+path = rotamax.ray.start(memory="256MiB", folder={str(tmp_path)!r}).path
+gc.collect()
+assert path.exists(), "it ended with its variable"
+if not (child := os.fork()):
+    # Ray's own handlers do not work in a child.
+    signal.alarm(60)
+    weakref.finalize._exitfunc()
+    os._exit(0)
+os.waitpid(child, 0)
+assert rotamax.Client(path).jobs() == []
+"""
+    subprocess.run([sys.executable, "-c", script], check=True, timeout=300)
+    eventually(lambda: not processes_under(tmp_path) and not any(tmp_path.iterdir()))
+
+
 def test_the_example_runs_under_ray_job_submit(raylets, catalogue, tmp_path):
     shutil.copytree(catalogue.train, tmp_path / "catalogue/train")
     (tmp_path / "retrain.py").write_text(examples("ray.md")["A whole retrain"])

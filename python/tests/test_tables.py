@@ -6,6 +6,7 @@ import numpy as np
 import pandas as pd
 import polars as pl
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from conftest import command
 from sklearn.feature_extraction.text import TfidfVectorizer
@@ -310,3 +311,24 @@ def test_a_columns_name_may_have_spaces_tabs_and_line_breaks(name, tmp_path):
     for file in tmp_path / "rows.csv", tmp_path / "rows.parquet":
         assert rotamax.train(file, **options).fingerprint == model.fingerprint
         assert model.evaluate(file) == model.evaluate(frame)
+
+
+@pytest.mark.parametrize(
+    "column",
+    [
+        pa.array(np.array([123456792, 2.5e10, 987654336, 3.3e9] * 50, "f4")).dictionary_encode(),
+        pa.array(np.arange(200) % 4 * 10**6 - 3 * 10**9, pa.timestamp("s", "Europe/Paris")),
+    ],
+)
+def test_rare_kinds_of_value_mean_the_same_in_a_frame_as_in_its_file(column, tmp_path):
+    table = pa.table({"value": column, "label": list("abcd") * 50})
+    pq.write_table(table, tmp_path / "t.parquet")
+    model = rotamax.train(tmp_path / "t.parquet", category_column="value")
+    for rows in table, table.to_pandas():
+        assert model.evaluate(rows)["top1"] == 1
+
+
+def test_class_weights_and_label_weights_are_multiplied():
+    weights = {"class_weight": {0: 5, 1: 2}, "label_weights": {"1": 3, 2: 4}}
+    model = rotamax.train(np.eye(3), [0, 1, 2], **weights)
+    assert model.config["label_weights"] == {"0": 5, "1": 6, "2": 4}

@@ -1,0 +1,14 @@
+# A cluster on Ray ended with its variable, or with a forked child
+
+**How it showed.** A function started a cluster and returned a plain client for it. The cluster and its finished models were
+deleted as the function returned. A forked child that ended normally deleted the credentials too, and then hung.
+
+**Cause.** The finalizer ran when the `RayClient` was collected, and in any process that had inherited it.
+
+**Fix.** It runs only at `stop()` or at the program's end, and only in the process that started the cluster.
+
+**Test.** `test_a_cluster_outlives_its_variable_and_a_forked_child`.
+
+**Cost.** A cluster whose client is dropped keeps Ray's processors until the program ends.
+
+**Found by:** a tester of the clients and connectors.
