@@ -239,6 +239,41 @@ fn the_gate_does_not_pass_on_a_handful_of_rows() {
 }
 
 #[test]
+fn a_row_that_only_one_model_cannot_read_is_left_out_for_both() {
+    let folder = shop();
+    let write = |name: &str, bad_prices: &[u64], bad_weights: &[u64]| {
+        let line = |row: u64| {
+            let cell = |bad: &[u64]| {
+                if bad.contains(&row) { "?!".to_owned() } else { (row % 2).to_string() }
+            };
+            let (class, word) =
+                (row / 500, if row.is_multiple_of(5) { 1 - row / 500 } else { row / 500 });
+            format!("c{class},w{word},{},{}\n", cell(bad_prices), cell(bad_weights))
+        };
+        let table = format!("label,text,price,kilos\n{}", String::from_iter((0..1000).map(line)));
+        std::fs::write(folder.path().join(name), table).unwrap();
+    };
+    let run = |line: &str| rotamax(&folder, line).output().unwrap();
+    write("clean.csv", &[], &[]);
+    for it in ["price", "kilos"] {
+        let line = format!("train clean.csv --text-column text --number-column {it} --out {it}");
+        assert!(run(&line).status.success());
+    }
+    for (prices, weights, bad) in
+        [(&[3][..], &[490][..], 2), (&[0, 999], &[], 2), (&[7], &[7, 998, 999], 3)]
+    {
+        write("dirty.csv", prices, weights);
+        let compare =
+            |most| run(&format!("compare price kilos dirty.csv --json --max-bad-rows {most}"));
+        let report: serde_json::Value = serde_json::from_slice(&compare(bad).stdout).unwrap();
+        let figures =
+            ["rows", "bad_rows", "fixed_rows", "broken_rows"].map(|it| &report["test"][it]);
+        assert_eq!(figures.map(|it| it.as_u64().unwrap()), [1000 - bad, bad, 0, 0]);
+        assert_eq!(compare(bad - 1).status.code(), Some(2));
+    }
+}
+
+#[test]
 fn the_gate_does_not_pass_on_rows_that_no_model_understands() {
     let folder = shop();
     let write = |name: &str, row: &dyn Fn(u64) -> (u64, String)| {

@@ -82,6 +82,8 @@ pub struct Batch {
     pub queries: Vec<Query>,
     /// The indexes of the rows that could not be read. Their queries are empty.
     pub bad_rows: Vec<usize>,
+    /// How many bad rows the reader had met before each row.
+    pub bad_rows_before: Vec<u64>,
     /// How much of each column the model knows, counted over the rows that could be read.
     pub counts: ValueCounts,
 }
@@ -92,6 +94,7 @@ pub struct BatchRow {
     id: RowId,
     query: Query,
     is_bad: bool,
+    bad_rows_before: u64,
     counts: ValueCounts,
 }
 
@@ -104,6 +107,7 @@ impl BatchRow {
             id: raw.id.clone(),
             query: encoded.into(),
             is_bad: raw.is_bad,
+            bad_rows_before: raw.bad_rows_before,
         }
     }
 
@@ -123,6 +127,7 @@ impl Batch {
             true => self.bad_rows.push(self.queries.len()),
             false => self.counts.add(&row.counts),
         }
+        self.bad_rows_before.push(row.bad_rows_before);
         self.labels.push(row.label);
         self.ids.push(row.id);
         self.queries.push(row.query);
@@ -226,7 +231,8 @@ pub struct Answers<'a> {
     model: &'a dyn Scorer,
     batches: Batches<'a>,
     top: u32,
-    ready: Box<dyn Iterator<Item = Answer> + 'a>,
+    ready: Box<dyn Iterator<Item = (u64, Answer)> + 'a>,
+    scored_rows: u64,
     counts: ValueCounts,
 }
 
@@ -239,6 +245,7 @@ impl<'a> Answers<'a> {
             batches,
             top,
             ready: Box::new(std::iter::empty()),
+            scored_rows: 0,
             counts: ValueCounts::default(),
         }
     }
@@ -255,17 +262,30 @@ impl<'a> Answers<'a> {
 
     /// Returns the next row's answer, or `None` at the end of the data.
     pub fn next_answer(&mut self) -> Result<Option<Answer>> {
+        Ok(self.next_numbered()?.map(|(_, answer)| answer))
+    }
+
+    /// Returns how many rows have been read so far, including the bad ones that were left out.
+    pub(crate) fn rows(&self) -> u64 {
+        self.scored_rows + self.bad_rows()
+    }
+
+    /// Returns the next row's answer, with its number among those that [`Self::rows`] counts.
+    pub(crate) fn next_numbered(&mut self) -> Result<Option<(u64, Answer)>> {
         if let Some(answer) = self.ready.next() {
             return Ok(Some(answer));
         }
         // Frees the last batch before the next is read.
         self.ready = Box::new(std::iter::empty());
-        let Some(batch) = self.batches.next_batch(self.model.batch_bytes(), self.top)? else {
+        let Some(mut batch) = self.batches.next_batch(self.model.batch_bytes(), self.top)? else {
             return Ok(None);
         };
         let partials = score_all_classes(self.model, &batch.queries, self.top)?;
         self.counts.add(&batch.counts);
-        self.ready = Box::new(batch.answered(partials, self.model.catalogue()));
+        let numbers = (self.scored_rows..).zip(std::mem::take(&mut batch.bad_rows_before));
+        self.scored_rows += partials.len() as u64;
+        let numbers = numbers.map(|(good, bad)| good + bad);
+        self.ready = Box::new(numbers.zip(batch.answered(partials, self.model.catalogue())));
         Ok(self.ready.next())
     }
 }

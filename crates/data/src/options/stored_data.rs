@@ -52,28 +52,28 @@ impl ReadOptions {
         ];
         // Columns that a parent has passed on do not apply to LIBSVM.
         let has_columns = !self.remembered || is_text || stored.column_flag().is_some();
-        let column_flag = self.other_columns_than(stored).filter(|_| has_columns);
+        let column_flag = self.other_columns_than(stored, is_warm_start).filter(|_| has_columns);
         column_flag.or(text_flag).or(first_flag(differences))
     }
 
-    /// The flag of columns that are named here, and are not those that `stored` reads.
-    fn other_columns_than(&self, stored: &Self) -> Option<&'static str> {
-        let names = self.has_feature_columns();
+    /// The flag of columns that these options mean, and that are not those that `stored` reads.
+    fn other_columns_than(&self, stored: &Self, is_warm_start: bool) -> Option<&'static str> {
+        // As on files, naming any column of features leaves out all that are not named.
+        let is_whole_list = is_warm_start || self.has_feature_columns();
         let differ = |ours: &[String], theirs: &[String]| {
-            // Naming only some kinds of column leaves the others as they were.
-            (!ours.is_empty() || (names && self.remembered))
-                && BTreeSet::from_iter(ours) != BTreeSet::from_iter(theirs)
+            is_whole_list && BTreeSet::from_iter(ours) != BTreeSet::from_iter(theirs)
         };
         let is_other = |ours: &Option<String>, theirs: &Option<String>, usual: &str| {
-            ours.as_ref().is_some_and(|name| name != theirs.as_deref().unwrap_or(usual))
+            let ours = ours.as_deref().or(is_warm_start.then_some(usual));
+            ours.is_some_and(|name| name != theirs.as_deref().unwrap_or(usual))
         };
         first_flag([
             (
                 "--label-column",
-                is_other(&self.label_column, &stored.label_column, stored.label_name()),
+                is_other(&self.label_column, &stored.label_column, Self::default().label_name()),
             ),
             ("--weight-column", is_other(&self.weight_column, &stored.weight_column, "")),
-            ("--text-column", differ(&self.text_columns, &stored.text_names())),
+            ("--text-column", differ(&self.text_names(), &stored.text_names())),
             ("--category-column", differ(&self.category_columns, &stored.category_columns)),
             ("--number-column", differ(&self.number_columns, &stored.number_columns)),
             ("--indices-column", is_other(&self.indices_column, &stored.indices_column, "indices")),
@@ -130,6 +130,26 @@ mod tests {
             options(keys).difference_from(&stored, chosen, false)
         };
         assert_eq!([with("a"), with("b")], [Some("--text-features"), None]);
+    }
+
+    #[test]
+    fn a_column_that_is_left_out_is_not_read_all_the_same() {
+        let stored = options(json!({"text_column": "a", "category_column": "b"}));
+        let with = |keys| options(keys).difference_from(&stored, CHOSEN, false);
+        assert_eq!(with(json!({"text_column": "a"})), Some("--category-column"));
+        assert_eq!(with(json!({"category_column": "b"})), Some("--text-column"));
+        assert_eq!(with(json!({"text_column": "a", "category_column": "b"})), None);
+        assert_eq!(with(json!({})), None);
+
+        let child = ReadOptions::default().inheriting(&options(json!({})).for_model(true));
+        for (stored, flag) in [
+            (json!({"weight_column": "w"}), Some("--weight-column")),
+            (json!({"label_column": "other"}), Some("--label-column")),
+            (json!({"text_column": "text", "number_column": "n"}), Some("--number-column")),
+            (json!({"text_column": "text", "label_column": "label"}), None),
+        ] {
+            assert_eq!(child.difference_from(&options(stored), CHOSEN, true), flag);
+        }
     }
 
     #[test]

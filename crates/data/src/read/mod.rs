@@ -105,7 +105,8 @@ trait Decoder: Send {
         false
     }
 
-    /// Makes a blank line of LIBSVM a row that has no label and no features.
+    /// Makes a blank line of LIBSVM or raw text a row that has no label and no features, so that a
+    /// model's answers can be pasted beside its input.
     fn keep_blank_lines(&mut self) {}
 
     /// How far it has come, if it reads lines and is between two rows. Such a decoder can go on

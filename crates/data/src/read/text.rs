@@ -49,6 +49,7 @@ pub(super) struct Text<'a> {
     format: Format,
     purpose: Purpose,
     first_label: bool,
+    keeps_blank_lines: bool,
     /// Whether to refuse lines that look like a table of numbers. That is done only when training
     /// on a file whose format was guessed from its tabs.
     may_be_table: bool,
@@ -71,6 +72,7 @@ impl<'a> Text<'a> {
             format,
             purpose,
             first_label,
+            keeps_blank_lines: false,
             may_be_table,
             is_guessed: options.format == Format::Auto,
             expects_header: options.expects_header(),
@@ -110,9 +112,7 @@ impl Decoder for Text<'_> {
                     self.warning = Some(no_header_warning(line, &self.featuriser));
                 }
             }
-            // Blank lines are skipped only in training. A model answers every line, so that its
-            // answers can be pasted beside the input.
-            if self.purpose == Purpose::Training && line.trim_ascii().is_empty() {
+            if !self.keeps_blank_lines && line.trim_ascii().is_empty() {
                 continue;
             }
             let (name, text) = if self.format == Format::Fasttext {
@@ -139,6 +139,10 @@ impl Decoder for Text<'_> {
             self.featuriser.fill_with_text(text, row)?;
             return Ok(true);
         }
+    }
+
+    fn keep_blank_lines(&mut self) {
+        self.keeps_blank_lines = true;
     }
 
     fn line_progress(&self) -> Option<LineProgress> {

@@ -52,6 +52,8 @@ pub struct RawRow {
     /// Whether the row could not be read. It then has no label and no features, but it may have its
     /// id.
     pub is_bad: bool,
+    /// How many bad rows a [`crate::RowReader`] had met when it gave this one.
+    pub bad_rows_before: u64,
     /// The row's value in [`crate::ReadOptions::id_column`].
     pub id: RowId,
     /// If this is `Some`, a reader leaves the row's texts here without cutting them into terms, so

@@ -236,6 +236,17 @@ fn a_blank_line_of_libsvm_is_answered_but_not_evaluated() {
     assert_eq!(std::iter::from_fn(|| reader.next_row().unwrap()).count(), 2);
 }
 
+#[test]
+fn a_blank_line_of_raw_text_is_answered_but_not_evaluated() {
+    let (data, folder) = (load_bytes("a", "a\tred\nb\tred\n"), Folder::new());
+    for rows in ["a\tred\n\nb\tred\n \n", "__label__a red\n\n__label__b red\n \n"] {
+        let path = folder.write("q", rows);
+        assert_eq!(asked(&data, &path).unwrap(), ["a", "", "b", ""]);
+        let mut reader = RowReader::open(&[path], data.catalogue()).unwrap().labelled();
+        assert_eq!(std::iter::from_fn(|| reader.next_row().unwrap()).count(), 2);
+    }
+}
+
 /// Rows that differ from those of another label only in one row, which is in no file's sample.
 pub fn rows_with(label: &str) -> String {
     format!("label,text\n{}{label},red\n{}", "a,red\n".repeat(2000), "b,red\n".repeat(18_000))

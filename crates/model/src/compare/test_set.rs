@@ -105,9 +105,9 @@ impl TestSet {
                 "the data is read once for each model, so it must be files",
             ));
         }
-        // Both models must skip the same rows.
+        // Both models have the same limit on bad rows.
         options.max_bad_rows = options.max_bad_rows.or(new.catalogue().options().max_bad_rows);
-        options.max_bad_rows.get_or_insert(0);
+        let most_bad_rows = *options.max_bad_rows.get_or_insert(0);
         let rows = |model, data: &[P]| {
             RowReader::open(data, Scorer::catalogue(model))
                 .map(|it| it.with_options(options).labelled())
@@ -118,23 +118,42 @@ impl TestSet {
         };
         let mut old_answers = Answers::new(old, Batches::new(old_rows), EVALUATED_TOP);
         let mut new_answers = Answers::new(new, Batches::new(rows(new, data)?), EVALUATED_TOP);
-        let mut counts = Counts::default();
+        let (mut old_next, mut new_next) =
+            (old_answers.next_numbered()?, new_answers.next_numbered()?);
+        let (mut counts, mut paired) = (Counts::default(), 0);
+        let disagree = || Error::bad_input("the two models read different rows from the data");
+        // The models may read different columns. A row that either cannot read is left out for both.
         loop {
-            match (old_answers.next_answer()?, new_answers.next_answer()?) {
-                (Some(a), Some(b)) if are_one_label(&a.label, &b.label) => {
-                    counts.add([(old, &a), (new, &b)])
+            match (&old_next, &new_next) {
+                (Some((row, a)), Some((same_row, b))) if row == same_row => {
+                    if !are_one_label(&a.label, &b.label) {
+                        return Err(disagree());
+                    }
+                    counts.add([(old, a), (new, b)]);
+                    paired += 1;
+                    old_next = old_answers.next_numbered()?;
+                    new_next = new_answers.next_numbered()?;
                 }
-                (None, None) if old_answers.bad_rows() == new_answers.bad_rows() => {
-                    let [old, new] = [&old_answers, &new_answers].map(Answers::unseen_values);
-                    return counts.finish(new_answers.bad_rows(), OldAndNew { old, new });
+                (Some((row, _)), Some((later_row, _))) if row < later_row => {
+                    old_next = old_answers.next_numbered()?
                 }
-                _ => {
-                    return Err(Error::bad_input(
-                        "the two models read different rows from the data",
-                    ));
-                }
+                (_, Some(_)) => new_next = new_answers.next_numbered()?,
+                (Some(_), None) => old_next = old_answers.next_numbered()?,
+                (None, None) => break,
             }
         }
+        if old_answers.rows() != new_answers.rows() {
+            return Err(disagree());
+        }
+        let bad_rows = new_answers.rows() - paired;
+        if bad_rows > most_bad_rows {
+            return Err(Error::bad_input(format!(
+                "one model or the other cannot read {bad_rows} of the rows, and at most \
+                 {most_bad_rows} may be left out; mend them, or pass --max-bad-rows {bad_rows}"
+            )));
+        }
+        let [old, new] = [&old_answers, &new_answers].map(Answers::unseen_values);
+        counts.finish(bad_rows, OldAndNew { old, new })
     }
 }
 

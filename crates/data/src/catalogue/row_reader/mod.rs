@@ -152,7 +152,10 @@ impl<'a> RowReader<'a> {
         loop {
             match self.read_row() {
                 Ok(true) if self.only_held_out && !self.row.is_held_out(self.options.hold_out) => {}
-                Ok(true) => return Ok(true),
+                Ok(true) => {
+                    self.row.bad_rows_before = self.bad_rows.count();
+                    return Ok(true);
+                }
                 Ok(false) => {
                     let Some(piece) = self.waiting.next() else { return Ok(false) };
                     let (text, held_out) = (self.catalogue.is_text(), self.only_held_out);
