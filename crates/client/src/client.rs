@@ -5,6 +5,7 @@
 
 use std::{
     collections::BTreeMap,
+    collections::VecDeque,
     sync::{
         Arc, Mutex,
         atomic::{AtomicBool, AtomicUsize, Ordering},
@@ -149,12 +150,12 @@ impl Client {
             None => client_request,
         };
         let mut request = Ask { client_request, passed_on_for: None };
-        let mut last_failure = None;
+        let (mut last_failure, last_tried) = (None, AtomicUsize::new(0));
         let rounds = async {
             let mut backoff = Backoff::new();
             let mut first = self.preferred.load(Ordering::Relaxed);
             loop {
-                match self.ask_some_nodes(first, &request, hedge).await {
+                match self.ask_some_nodes(first, &last_tried, &request, hedge).await {
                     Err(error) if is_transient(&error) => last_failure = Some(error),
                     Ok(ClientResponse::Guarded(reply)) => {
                         match (*reply, &mut request.client_request) {
@@ -185,6 +186,8 @@ impl Client {
             self.dialer.close_idle();
         }
         response.unwrap_or_else(|| {
+            // A caller that asks again must not meet only the same silent nodes.
+            self.preferred.store(last_tried.into_inner() + 1, Ordering::Relaxed);
             let waited = self.deadline(began, limit).saturating_sub(began);
             let silence = || Error::unavailable(format!("no answer within {waited:.1?}"));
             let why = last_failure.unwrap_or_else(silence);
@@ -192,18 +195,30 @@ impl Client {
         })
     }
 
-    /// Sleeps until `limit` has passed since `began`. A reply may stretch the limit meanwhile.
+    /// Sleeps until `limit` has passed since `began`. A reply may stretch the limit meanwhile. Time
+    /// for which this process was paused does not count, since it could not ask then.
     async fn sleep_until_past(&self, began: Duration, limit: Duration) {
-        let left = || self.deadline(began, limit).saturating_sub(self.runtime.now());
-        while !left().is_zero() {
-            self.runtime.sleep(left()).await;
+        let mut paused = Duration::ZERO;
+        loop {
+            let (now, deadline) = (self.runtime.now(), self.deadline(began, limit) + paused);
+            if now >= deadline {
+                return;
+            }
+            let step = (deadline - now).min(CALL_TIMEOUT);
+            self.runtime.sleep(step).await;
+            let slept = self.runtime.now().saturating_sub(now);
+            if slept > step + CALL_TIMEOUT {
+                paused += slept;
+            }
         }
     }
 
     /// When a request that began at `began` gives up.
     fn deadline(&self, began: Duration, limit: Duration) -> Duration {
         let own = began + self.stretch(limit);
-        self.command_began.map_or(own, |began| own.min(began + self.stretch(COMMAND_LIMIT)))
+        // A pause may have used up the command's time, so each request gets at least one call's.
+        let command = |at| Duration::max(at + self.stretch(COMMAND_LIMIT), began + CALL_TIMEOUT);
+        self.command_began.map_or(own, |at| own.min(command(at)))
     }
 
     /// Whether more than `limit`, stretched, has passed since `began`.
@@ -216,17 +231,21 @@ impl Client {
         self.timeouts.lock().unwrap().stretch(limit)
     }
 
-    /// Makes one round of tries, beginning with the node at position `first`.
+    /// Makes one round of tries, beginning with the node whose turn is `first`. It notes each turn
+    /// in `last_tried`.
     async fn ask_some_nodes(
         &self,
         first: usize,
+        last_tried: &AtomicUsize,
         request: &Ask,
         hedge: Duration,
     ) -> Result<ClientResponse> {
         let count = self.nodes.len();
         let attempts = (first..first + count.min(NODES_PER_ROUND)).map(|turn| async move {
+            last_tried.store(turn % count, Ordering::Relaxed);
+            let address = &self.nodes[position_in_turn(turn, count)];
             let AskReply { response, timeouts } =
-                self.dialer.call(&self.nodes[turn % count], request.clone()).await?;
+                self.dialer.call(address, request.clone()).await?;
             *self.timeouts.lock().unwrap() = timeouts;
             self.dialer.set_timeout(timeouts.stretch(CALL_TIMEOUT));
             let response = self.unwrap_unsaved(response?);
@@ -242,15 +261,22 @@ impl Client {
     pub async fn recover(&self, options: RecoverOptions) -> Result<Recovery> {
         let (request, began) = (Recover { options }, self.runtime.now());
         let mut refusal = None;
-        for address in self.nodes.iter().cycle() {
+        let mut addresses = VecDeque::from_iter(self.nodes.iter());
+        while let Some(address) = addresses.pop_front() {
             let error = match self.ask_to_recover(address, request.clone()).await {
                 Ok(Ok(recovery)) => return self.await_leader().await.map(|()| recovery),
+                // A node that cannot hold the records is not asked again.
+                Ok(Err(error)) if error.kind == ErrorKind::NoCapacity && !addresses.is_empty() => {
+                    refusal.get_or_insert(Error::unavailable(error));
+                    continue;
+                }
                 Ok(Err(error)) => refusal.insert(error).clone(),
                 Err(error) => refusal.clone().unwrap_or(error.at(address)),
             };
             if !is_transient(&error) || self.has_passed(began, ASK_LIMIT) {
                 return Err(error);
             }
+            addresses.push_back(address);
             self.runtime.sleep(ASK_HEDGE).await;
         }
         unreachable!("a client has a node to ask")
@@ -286,5 +312,31 @@ impl Client {
     pub(crate) fn is_suspect(&self, address: &str) -> bool {
         let since = self.suspects.lock().unwrap().get(address).copied();
         since.is_some_and(|since| self.runtime.now() < since + SUSPECT_TIME)
+    }
+}
+
+/// Returns the position of the node whose turn it is, among `count`. Neighbours in a long list often
+/// share a rack, and fall silent together. So successive turns are far apart, and yet `count` of them
+/// reach every node.
+fn position_in_turn(turn: usize, count: usize) -> usize {
+    let is_coprime = |stride: &usize| (2..=*stride).all(|it| stride % it + count % it > 0);
+    let stride = (count * 3 / 8..count).find(is_coprime).filter(|_| count > 2 * NODES_PER_ROUND);
+    turn % count * stride.unwrap_or(1) % count
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn turns_reach_every_node_and_two_rounds_leave_any_half_of_the_list() {
+        for count in 1..=100 {
+            let turns =
+                |turns: std::ops::Range<usize>| turns.map(move |it| position_in_turn(it, count));
+            assert_eq!(std::collections::BTreeSet::from_iter(turns(0..count)).len(), count);
+            for first in 0..count {
+                assert!(turns(first..first + 2 * NODES_PER_ROUND).any(|it| it >= count / 2));
+            }
+        }
     }
 }

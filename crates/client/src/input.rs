@@ -9,7 +9,7 @@ use std::{
     sync::Arc,
 };
 
-use rotamax_base::{Error, Hasher, Result};
+use rotamax_base::{Error, ErrorKind, Hasher, Result};
 use rotamax_data::{Part, Piece, ReadOptions, cut_pieces, list_parts};
 use rotamax_model::{Folder, StoredBlock};
 use rotamax_runtime::PIECE_BYTES;
@@ -216,6 +216,17 @@ pub(crate) fn next_chunk(reader: &mut impl Read) -> io::Result<Vec<u8>> {
     Ok(chunk)
 }
 
+/// Converts a failure to read a piece. A fault of the disk or the network is not bad input.
 pub(crate) fn piece_error(piece: &Piece, error: io::Error) -> Error {
-    Error::bad_input(error).at(&piece.name)
+    let error = match error.kind() {
+        io::ErrorKind::InvalidData => Error::bad_input(error),
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Error::new(
+            ErrorKind::Io,
+            format!(
+                "a temporary copy cannot be written: {error}; set TMPDIR to a folder with room"
+            ),
+        ),
+        _ => error.downcast().unwrap_or_else(|error| Error::new(ErrorKind::Io, error)),
+    };
+    error.at(&piece.name)
 }

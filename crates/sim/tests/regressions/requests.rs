@@ -1,5 +1,6 @@
 //! Requests at the edge of what is allowed.
 
+use futures::{FutureExt, future::join_all};
 use rotamax_model::Query;
 use rotamax_sim::{Values, network};
 use rotamax_wire::{AdminChange, GetModel, IngestPhase, ListEvents, NoteReader, Until};
@@ -232,5 +233,19 @@ fn a_reader_that_finishes_during_an_outage_says_so_afterwards() {
         drop(cut);
         sleep(seconds(30)).await;
         cluster.query(name, Duration::ZERO).await.unwrap_err();
+    });
+}
+
+#[test]
+fn a_wait_finds_the_few_nodes_that_are_not_silent() {
+    on_many_seeds(|| async {
+        let (cluster, job) = finished_job(24).await;
+        let leader = cluster.leader().await;
+        let wait = cluster.client.wait(job, Until::Ended, |_| {});
+        let (began, wait) = (now(), sleep(seconds(1)).then(|()| wait).shared());
+        let silent = cluster.others(&[leader, (leader + 1) % 24]).into_iter();
+        join_all(silent.map(|node| cluster.pause(node, wait.clone().map(drop)))).await;
+        wait.await.unwrap();
+        assert!(now() - began < seconds(30), "it took {:?}", now() - began);
     });
 }
