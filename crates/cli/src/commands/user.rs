@@ -6,7 +6,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use rotamax_base::{ByteSize, Error, Result, text_table};
+use rotamax_base::{ByteSize, Error, ErrorKind, Result, text_table};
 use rotamax_client::Blocking;
 use rotamax_transport::{ConnectionFile, Credentials, Role};
 use rotamax_wire::{AdminChange, UserView};
@@ -122,8 +122,27 @@ fn add(args: AddArgs, global: &Global) -> Result<()> {
     ConnectionFile { nodes: own.nodes, tls: Some(identity) }.save(&args.out)?;
     let added =
         cluster.run(cluster.change(AdminChange::AddUser { certificate, admin: args.admin }));
-    let (users, _) = added.inspect_err(|_| drop(fs::remove_file(&args.out)))?;
-    report_user(&args.name, users, global)
+    match added {
+        Ok((users, _)) => report_user(&args.name, users, global),
+        // Only these show that the certificate has not been registered.
+        Err(error)
+            if matches!(
+                error.kind,
+                ErrorKind::BadInput | ErrorKind::Denied | ErrorKind::NoCapacity
+            ) =>
+        {
+            let _ = fs::remove_file(&args.out);
+            Err(error)
+        }
+        Err(error) => Err(Error::new(
+            error.kind,
+            format!(
+                "{error}. The new certificate may have been registered all the same, so {} is kept. \
+                 If that file does not work, remove it and add the user again",
+                args.out.display()
+            ),
+        )),
+    }
 }
 
 /// Reads the first admin's connection file. `rotamax credentials` puts it among the credentials,

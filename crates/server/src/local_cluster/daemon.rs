@@ -3,6 +3,7 @@
 use std::{
     ffi::OsString,
     fs::{self, File},
+    io::{Cursor, Write},
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
@@ -46,20 +47,22 @@ impl Daemon {
         let mut command = Command::new(std::env::current_exe()?);
         command.args(&self.arguments).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let memory_bytes = self.memory_bytes;
-        // SAFETY: `setsid` and `setrlimit` are async-signal-safe, and nothing here allocates.
+        // The child writes its own pid before it leaves this session. Otherwise an interrupted
+        // command could leave a process that no later one can find.
+        let mut pid_file = File::create(&self.pid_file)
+            .map_err(|error| Error::from(error).at(self.pid_file.display()))?;
+        // SAFETY: `getpid`, `write`, `setsid` and `setrlimit` are async-signal-safe, and nothing here
+        // allocates.
         unsafe {
             command.pre_exec(move || {
+                let mut line = Cursor::new([0; 16]);
+                writeln!(line, "{}", std::process::id())?;
+                pid_file.write_all(&line.get_ref()[..line.position() as usize])?;
                 libc::setsid();
                 memory_bytes.map_or(Ok(()), |bytes| rlimit::Resource::DATA.set(bytes, bytes))
             });
         }
-        let mut child = command.spawn().map_err(|error| Error::from(error).at(&self.name))?;
-        if let Err(error) = fs::write(&self.pid_file, format!("{}\n", child.id())) {
-            // Without a pid file, no later command could find the process to end it.
-            let _ = child.kill();
-            return Err(Error::from(error).at(self.pid_file.display()));
-        }
-        Ok(child)
+        command.spawn().map_err(|error| Error::from(error).at(&self.name))
     }
 
     /// Sends SIGKILL. Nodes and etcd are built to be killed at any moment, so no gentler way is

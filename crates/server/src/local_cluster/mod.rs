@@ -254,9 +254,13 @@ impl LocalCluster {
         self.prepare_folder()?;
         write_private(&self.folder.join(SETTINGS_FILE), &self.settings.to_json())?;
         let nodes = self.settings.nodes.iter().take(NODES_IN_CONNECTION_FILE);
+        // The admin may have put a renewed certificate there, with the only copy of its key.
+        let first_admin = self.credentials().identity(Role::Client)?;
+        let present = ConnectionFile::load(&self.folder).ok().and_then(|file| file.tls);
+        let present = present.filter(|it| it.authority == first_admin.authority);
         let file = ConnectionFile {
             nodes: nodes.map(|node| Address::loopback(node.port).to_string()).collect(),
-            tls: Some(self.credentials().identity(Role::Client)?),
+            tls: present.or(Some(first_admin)),
         };
         file.save(&self.folder.join(ConnectionFile::NAME))?;
         Ok(file)
