@@ -3,15 +3,18 @@
 import json
 import select
 import shutil
+import signal
 import socket
+import subprocess
 import threading
+import time
 from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
 from sklearn.datasets import dump_svmlight_file
 
-from .clusters import MIB, PATIENT, attempt, eventually, run, write_connection, write_table
+from .clusters import MIB, PATIENT, PROGRAM, attempt, eventually, run, write_connection, write_table
 
 
 class _FailingRelay:
@@ -184,3 +187,112 @@ def test_a_cluster_clamps_and_measures_as_one_machine_does(local_cluster):
     trials = run("tune", "rows.svm", *sweep, "--threads", 2, "--out", "best")["trials"]
     expected = {run("evaluate", name, "test.svm")["log_loss"] for name in ["clamped", "exact"]}
     assert {trial["log_loss"] for trial in trials} == expected
+
+
+def test_a_backup_is_restored_beside_the_cluster_that_it_came_from(
+    local_cluster, rows, folder, clean_up
+):
+    live, second = local_cluster(nodes=3), folder / "second"
+    live.run("submit", rows, "--wait")
+    answers = live.attempt("predict", 1, rows.parent / "test.svm").output
+    live.run("cluster", "down")
+    second.mkdir()
+    subprocess.run(["cp", "-a", live.folder / "credentials", live.folder / "nodes", second])
+    live.up()
+    live.run("delete", 1)
+
+    clean_up.callback(attempt, "cluster", "down", "--dir", second)
+    attempt("cluster", "up", "--dir", second, "--nodes", 3, "--memory", "128MiB")
+    assert run("cluster", "recover", "--cluster", second)["recovered"]
+
+    def ask_second():
+        return attempt("predict", 1, rows.parent / "test.svm", "--cluster", second).output
+
+    assert [job["job"] for job in run("jobs", "--cluster", second)["jobs"]] == [1]
+    assert eventually("the restored model answers", ask_second) == answers
+    assert live.run("jobs")["jobs"] == []
+
+
+def test_a_node_that_is_later_than_the_backup_does_not_undo_its_restore(local_cluster, rows):
+    cluster = local_cluster()
+    cluster.run("submit", rows, "--wait")
+    cluster.run("cluster", "down")
+    subprocess.run(["cp", "-a", cluster.folder / "nodes", "backup"], check=True)
+    cluster.up("--nodes", 3)
+    cluster.run("delete", 1)
+    records = cluster.folder / "nodes/node-2/records"
+    eventually("the third node has a replica", lambda: list(records.glob("records.*")))
+    cluster.run("cluster", "down")
+    for node in cluster.nodes:
+        shutil.rmtree(cluster.folder / "nodes" / node)
+        Path("backup", node).rename(cluster.folder / "nodes" / node)
+
+    def recover_without(*folders):
+        for it in folders:
+            shutil.rmtree(cluster.folder / it)
+        attempt("cluster", "up", "--dir", cluster.folder)
+        waiting = ["get", "--prefix", "--keys-only", "rotamax/recovery/nodes/"]
+        eventually("all wait", lambda: (cluster.etcdctl("etcd-0", *waiting) or "").count("-") == 3)
+        return cluster.attempt("cluster", "recover")
+
+    assert "node-0, node-1 have gone back" in recover_without("etcd").error
+    cluster.run("cluster", "down")
+    assert recover_without("etcd", "nodes/node-2").status == 0
+    eventually("it answers", lambda: cluster.attempt("predict", 1, rows).output)
+
+
+def test_cluster_up_keeps_a_renewed_key(local_cluster):
+    cluster = local_cluster()
+    name = cluster.run("user", "list")["users"][0]["name"]
+    renewal = ["--admin", "--as-operator", "--credentials", cluster.folder, "--out", "new.toml"]
+    cluster.run("user", "add", name, *renewal)
+    Path("new.toml").rename(cluster.folder / "connection.toml")
+    cluster.up("--nodes", 3)
+    assert len(cluster.run("cluster", "status")["nodes"]) == 3
+    assert cluster.run("jobs")["jobs"] == []
+
+
+def test_user_add_keeps_a_key_that_the_cluster_may_have_registered(local_cluster):
+    cluster = local_cluster()
+    cluster.kill(*cluster.nodes)
+    added = cluster.attempt("user", "add", "ann", "--credentials", cluster.folder, "--out", "ann")
+    assert added.status == 1 and "may have been registered" in added.error
+    assert Path("ann").exists()
+
+
+def test_a_killed_cluster_up_leaves_no_node_that_the_next_cannot_find(local_cluster):
+    cluster = local_cluster(nodes=6, memory="64MiB")
+    pid_file = cluster.folder / "pids/node-1.pid"
+    for milliseconds in range(1, 9):
+        cluster.kill(*cluster.nodes)
+        pid_file.unlink()
+        with subprocess.Popen([PROGRAM, "cluster", "up", "--dir", cluster.folder]) as command:
+            while command.poll() is None and not pid_file.exists():
+                time.sleep(0.0005)
+            time.sleep(milliseconds / 2000)
+            command.kill()
+        time.sleep(1)
+        cluster.up()
+
+
+def test_a_paused_command_does_not_blame_the_cluster(local_cluster):
+    cluster = local_cluster()
+    cluster.kill(*cluster.nodes)
+    with subprocess.Popen([PROGRAM, "jobs", "--cluster", cluster.folder]) as command:
+        time.sleep(2)
+        command.send_signal(signal.SIGSTOP)
+        try:
+            cluster.up()
+            time.sleep(26)
+        finally:
+            command.send_signal(signal.SIGCONT)
+        assert command.wait() == 0
+
+
+def test_a_full_temporary_folder_is_not_called_bad_input(local_cluster, rows):
+    cluster = local_cluster()
+    Path("small").mkdir()
+    submit = f"cat {rows}/* | TMPDIR=small {PROGRAM} submit - --cluster {cluster.folder}"
+    script = f"mount -t tmpfs -o size=8k none small && {submit}"
+    done = subprocess.run(["unshare", "-m", "sh", "-c", script], capture_output=True, text=True)
+    assert done.returncode == 1 and "set TMPDIR" in done.stderr, done.stderr

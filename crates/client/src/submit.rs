@@ -164,6 +164,7 @@ impl NewJob {
             uploaded_parent: None,
             validation: Vec::new(),
             validation_needs: Default::default(),
+            validation_format: self.options.format,
         })
     }
 }

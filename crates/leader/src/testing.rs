@@ -64,6 +64,7 @@ pub fn submission() -> Submission {
         uploaded_parent: None,
         validation: Vec::new(),
         validation_needs: Default::default(),
+        validation_format: Default::default(),
     }
 }
 

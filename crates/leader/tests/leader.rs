@@ -50,6 +50,7 @@ fn submission(epochs: u32) -> Submission {
         uploaded_parent: None,
         validation: Vec::new(),
         validation_needs: Default::default(),
+        validation_format: Default::default(),
     }
 }
 

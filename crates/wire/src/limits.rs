@@ -298,6 +298,7 @@ mod tests {
             uploaded_parent: None,
             validation: Vec::new(),
             validation_needs: Default::default(),
+            validation_format: Default::default(),
         }
     }
 

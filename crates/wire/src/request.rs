@@ -24,7 +24,7 @@ request_enum! {
         Pull -> Vec<u64>,
         Score -> Scores,
         SaveRecords -> bool,
-        ScanRecords -> (NodeName, DiskPositions),
+        ScanRecords -> ScanReply,
         ReadRecords -> Vec<RecordChange>,
         Recover -> Recovery,
     }
@@ -134,7 +134,22 @@ pub struct SaveRecords {
 
 /// Asks a node to check its replica of the records, and to say how far its disk has got.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ScanRecords;
+pub struct ScanRecords {
+    /// The random number with which a recovery has taken its fence. A node whose etcd does not have
+    /// that number refuses, because it is of another cluster that was copied from the same disks.
+    pub recovery: Option<u64>,
+}
+
+/// What a node's disk knows of the records.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ScanReply {
+    /// The node that answers.
+    pub name: NodeName,
+    /// How far its disk has got.
+    pub positions: DiskPositions,
+    /// The incarnations of the last processes that have started on that disk.
+    pub incarnations: Vec<u64>,
+}
 
 /// Reads a node's replica of the records. Each page is a reply, and an empty page is the last.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -150,6 +150,10 @@ pub struct Submission {
     /// The memory that reading those rows takes, as the client has measured it.
     #[serde(default)]
     pub validation_needs: ReadingNeeds,
+    /// Their format, as the user gave it. With [`Source::SameAs`], `options` become the earlier job's,
+    /// whose format says nothing about these rows.
+    #[serde(default)]
+    pub validation_format: rotamax_data::Format,
 }
 
 /// Where a job's data comes from.

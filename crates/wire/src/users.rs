@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fmt, str::FromStr};
 
-use rotamax_base::{ByteSize, Error, Result, UserCertificate};
+use rotamax_base::{ByteSize, Digest, Error, Result, UserCertificate};
 use serde::{Deserialize, Serialize};
 
 use crate::JobId;
@@ -18,6 +18,47 @@ pub struct UserRecord {
     pub revoked: bool,
     /// The disk that the user's jobs may keep, in place of the default of the [`Policy`].
     pub quota_bytes: Option<u64>,
+    /// The other authorities that have signed this user's certificates, oldest first. The operator may
+    /// put their credentials back, and that must not undo a revocation.
+    #[serde(default)]
+    pub former_authorities: Vec<FormerAuthority>,
+}
+
+/// An authority that signed an earlier certificate of a user.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormerAuthority {
+    /// See [`UserCertificate::authority`].
+    pub authority: Digest,
+    /// Whether that certificate was the first admin's, and the user has not been revoked since.
+    pub admits_first_admin: bool,
+}
+
+impl UserRecord {
+    /// A user remembers this many changes of the credentials.
+    const MOST_FORMER_AUTHORITIES: usize = 16;
+
+    /// Returns the record of a user who gets this certificate, in place of any `earlier` one.
+    pub fn new(certificate: UserCertificate, admin: bool, earlier: Option<&Self>) -> Self {
+        let mut former_authorities = Vec::new();
+        if let Some(earlier) = earlier {
+            let UserCertificate { authority, is_first_admin, .. } = earlier.certificate;
+            former_authorities.extend(&earlier.former_authorities);
+            former_authorities
+                .push(FormerAuthority { authority, admits_first_admin: is_first_admin });
+            former_authorities.iter_mut().for_each(|it| it.admits_first_admin &= !earlier.revoked);
+            former_authorities.retain(|it| it.authority != certificate.authority);
+            let surplus = former_authorities.len().saturating_sub(Self::MOST_FORMER_AUTHORITIES);
+            former_authorities.drain(..surplus);
+        }
+        let quota_bytes = earlier.and_then(|it| it.quota_bytes);
+        Self { certificate, admin, revoked: false, quota_bytes, former_authorities }
+    }
+
+    /// Whether a first admin of this name and of a former authority has been revoked or replaced.
+    fn bars_first_admin_of(&self, authority: Digest) -> bool {
+        let former = self.former_authorities.iter().find(|it| it.authority == authority);
+        former.is_some_and(|it| self.revoked || !it.admits_first_admin)
+    }
 }
 
 /// Every user, by name. The leader keeps the users in etcd, and gives each node a copy.
@@ -54,7 +95,7 @@ impl Users {
     }
 
     /// Whether this is the first admin's certificate, and nobody has been registered under its name
-    /// since the present credentials were made.
+    /// with the present credentials, unless with this very certificate and without being revoked.
     pub fn lacks_first_admin(&self, certificate: &UserCertificate) -> bool {
         let is_former = |on_record: &UserCertificate| match on_record.lacks_digest() {
             // Such a record names no authority, but each authority has only one first admin.
@@ -62,7 +103,9 @@ impl Users {
             false => on_record.authority != certificate.authority,
         };
         certificate.is_first_admin
-            && self.0.get(&certificate.name).is_none_or(|user| is_former(&user.certificate))
+            && self.0.get(&certificate.name).is_none_or(|user| {
+                is_former(&user.certificate) && !user.bars_first_admin_of(certificate.authority)
+            })
     }
 
     /// The user with this name.
@@ -108,6 +151,36 @@ pub struct Policy {
     pub default_quota_bytes: Option<u64>,
     /// A job is deleted this long after it ended, unless it is kept.
     pub expire_after_seconds: Option<u64>,
+    /// When that time begins.
+    pub expiry_start: ExpiryStart,
+}
+
+/// The moment from which a job's age is counted for its expiry.
+///
+/// A restored backup lacks the later marks of `keep` and the later changes of the policy, and nobody
+/// can make any before the recovery. So a recovery gives every job its whole time again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ExpiryStart {
+    /// The job's end.
+    #[default]
+    EndOfJob,
+    /// A recovery that no leader has dated yet. No job expires until one has.
+    UndatedRecovery,
+    /// The job's end, or the recovery at this time if that is later, in seconds since 1970.
+    Recovery(u64),
+}
+
+impl Policy {
+    /// Returns the time after which a job that ended at `ended_at` expires, unless it is kept.
+    pub fn expiry_of(&self, ended_at: u64) -> Option<u64> {
+        let start = match self.expiry_start {
+            ExpiryStart::EndOfJob => ended_at,
+            ExpiryStart::UndatedRecovery => return None,
+            ExpiryStart::Recovery(at) => at.max(ended_at),
+        };
+        Some(start.saturating_add(self.expire_after_seconds?))
+    }
 }
 
 /// A change that only an admin may make. The reply is the same as that to
@@ -127,7 +200,7 @@ pub enum AdminChange {
     SetQuota(String, Option<u64>),
     /// Sets [`Policy::default_quota_bytes`].
     SetDefaultQuota(Option<u64>),
-    /// Sets [`Policy::expire_after_seconds`].
+    /// Sets [`Policy::expire_after_seconds`], and has it count from the end of each job.
     SetExpiry(Option<u64>),
 }
 

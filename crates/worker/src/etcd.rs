@@ -79,13 +79,14 @@ impl Fence {
         self.has_sequence_between(0, u64::MAX)
     }
 
+    /// Returns conditions that hold only in an etcd whose latest series is `owner`'s.
+    pub fn has_owner(owner: u64) -> Vec<Compare> {
+        sequence_between(owner, 0, u64::MAX).into()
+    }
+
     fn has_sequence_between(self, above: u64, below: u64) -> Vec<Compare> {
-        let key = || SEQUENCE_KEY.to_owned();
-        vec![
-            self.key_is_unchanged(),
-            Compare::ValueAbove { key: key(), value: sequence_value(self.owner, above) },
-            Compare::ValueBelow { key: key(), value: sequence_value(self.owner, below) },
-        ]
+        let sequence = sequence_between(self.owner, above, below);
+        [self.key_is_unchanged()].into_iter().chain(sequence).collect()
     }
 
     /// Returns the transaction with this number, counting from 1. It stores the number plus one.
@@ -109,6 +110,14 @@ pub(crate) fn number(value: u64) -> Vec<u8> {
 
 fn sequence_value(owner: u64, sequence: u64) -> Vec<u8> {
     [number(owner), number(sequence)].join(&b'/')
+}
+
+fn sequence_between(owner: u64, above: u64, below: u64) -> [Compare; 2] {
+    let key = || SEQUENCE_KEY.to_owned();
+    [
+        Compare::ValueAbove { key: key(), value: sequence_value(owner, above) },
+        Compare::ValueBelow { key: key(), value: sequence_value(owner, below) },
+    ]
 }
 
 /// Returns the operations that read every record, and their lineage.

@@ -599,12 +599,7 @@ mod tests {
                         let welcome = Welcome { cluster: 7, term: TERM };
                         Responder::new(connection, &it).reply(Ok(welcome)).await?;
                         let (mut users, certificate) = (Users::default(), certificate("ada"));
-                        users.insert(UserRecord {
-                            certificate,
-                            admin: false,
-                            revoked: false,
-                            quota_bytes: None,
-                        });
+                        users.insert(UserRecord::new(certificate, false, None));
                         connection.sender.send(&Command::Users(Arc::new(users))).await?;
                         std::future::pending().await
                     }

@@ -56,10 +56,15 @@ impl Node {
         let Host { runtime, network, disk, records_disk, etcd, machine } = host;
         let (store_runtime, capacity_bytes) = (runtime.clone(), spec.disk_bytes);
         let most_copies = rotamax_planner::most_copies(spec.memory_bytes);
+        let incarnation = spec.incarnation;
         let open = move || -> Result<_> {
             let store =
                 ObjectStore::open(store_runtime, timeouts, disk, capacity_bytes, most_copies)?;
-            Ok((RecordFiles::open(store.watchdog().watch(records_disk))?, store))
+            let record_files = RecordFiles::open(store.watchdog().watch(records_disk))?;
+            if let Err(error) = record_files.note_start(incarnation) {
+                tracing::warn!("cannot note this start in the node's folder: {error}");
+            }
+            Ok((record_files, store))
         };
         let (record_files, store) = runtime.blocking(open).await?;
 
@@ -341,7 +346,8 @@ impl Node {
                 Box::pin(watchdog.guard(save)).await
             }
             Request::ScanRecords(it) => {
-                Box::pin(watchdog.guard(records.serve_scan(Responder::new(connection, &it)))).await
+                Box::pin(watchdog.guard(records.serve_scan(Responder::new(connection, &it), it)))
+                    .await
             }
             Request::ReadRecords(it) => {
                 Box::pin(watchdog.guard(records.serve_read(Responder::new(connection, &it)))).await

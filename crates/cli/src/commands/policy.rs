@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use rotamax_base::{ByteSize, Error, Result};
-use rotamax_wire::{AdminChange, Policy};
+use rotamax_wire::{AdminChange, ExpiryStart, Policy};
 
-use crate::Global;
+use crate::{Global, output::utc_time};
 
 /// Show the default disk quota and the age at which jobs expire. An admin may change them
 #[derive(clap::Args)]
@@ -30,8 +30,13 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
 fn describe(policy: &Policy) -> String {
     let quota = policy.default_quota_bytes.map(|bytes| ByteSize(bytes).to_string());
     let age = policy.expire_after_seconds.map(Duration::from_secs).map(humantime::format_duration);
+    let start = match policy.expiry_start {
+        ExpiryStart::EndOfJob => String::new(),
+        ExpiryStart::UndatedRecovery => ", counted from the recovery".to_owned(),
+        ExpiryStart::Recovery(at) => format!(", counted from the recovery at {}", utc_time(at)),
+    };
     format!(
-        "default quota  {}\nexpire after   {}",
+        "default quota  {}\nexpire after   {}{start}",
         quota.as_deref().unwrap_or("none"),
         age.map_or_else(|| "never".to_owned(), |age| age.to_string())
     )

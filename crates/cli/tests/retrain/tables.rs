@@ -139,3 +139,14 @@ fn the_same_bad_rows_are_skipped_and_named_everywhere() {
     assert!(validate(2).to_string().contains(&format!("dirty.csv:{}: ", lines[2])));
     assert_eq!(validate(3)["done"]["bad_rows"], 3);
 }
+
+#[test]
+fn held_out_rows_are_not_read_in_the_format_of_an_earlier_job() {
+    let cluster = Cluster::start(TINY, 2, "--memory 128MiB");
+    fs::write(cluster.path("rows.csv"), format!("label,text\n{}", "a,red\nb,blue\n".repeat(50)))
+        .unwrap();
+    fs::write(cluster.path("held.txt"), "__label__a red\n__label__b blue\n").unwrap();
+    cluster.exits(0, "submit rows.csv --format csv --wait");
+    let job = cluster.json("submit --data-of 1 --validation held.txt --wait");
+    assert!(job["validation"].to_string().contains(r#""top1":1.0"#), "{job}");
+}

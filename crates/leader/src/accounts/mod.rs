@@ -9,7 +9,8 @@ use std::sync::Arc;
 use rotamax_base::{Caller, Error, Result, UserCertificate};
 use rotamax_planner::Metadata;
 use rotamax_wire::{
-    AdminChange, AuditAction, AuditEvent, Command, Policy, UserRecord, UserView, Users, record::Key,
+    AdminChange, AuditAction, AuditEvent, Command, ExpiryStart, Policy, UserRecord, UserView,
+    Users, record::Key,
 };
 
 use self::audit::AuditLog;
@@ -32,6 +33,8 @@ const SPARE_EVENTS_DROPPED_AT_ONCE: usize = 256;
 const RECORD_BYTES: u64 = 250;
 /// That allows for an event that takes this much in a message.
 const USUAL_EVENT_BYTES: u64 = 100;
+/// What each former authority adds to a user's record.
+const FORMER_AUTHORITY_BYTES: u64 = 110;
 /// This much is part of what a node keeps for its process, so that there is room for a log beside any job.
 const UNCOUNTED_BYTES: u64 = LEAST_EVENTS as u64 * RECORD_BYTES;
 
@@ -108,6 +111,8 @@ impl Accounts {
     fn metadata_with(&self, events: usize, event_bytes: usize) -> Metadata {
         let records = (self.users.iter().count() + events) as u64;
         let long_texts = (event_bytes as u64).saturating_sub(records * USUAL_EVENT_BYTES);
+        let authorities: usize = self.users.iter().map(|it| it.former_authorities.len()).sum();
+        let long_texts = long_texts + authorities as u64 * FORMER_AUTHORITY_BYTES;
         let bytes = (records * RECORD_BYTES + long_texts).saturating_sub(UNCOUNTED_BYTES);
         Metadata::of_records(bytes, bytes.midpoint(long_texts.min(bytes)))
     }
@@ -132,6 +137,15 @@ impl Accounts {
 
     pub fn policy(&self) -> Policy {
         self.policy
+    }
+
+    /// Notes the time of a recovery, once a second clock can vouch for it.
+    pub fn date_recovery(&mut self, cluster: &mut Cluster) {
+        if self.policy.expiry_start == ExpiryStart::UndatedRecovery && cluster.has_second_clock() {
+            let [_, latest] = cluster.unix_seconds_bounds();
+            let expiry_start = ExpiryStart::Recovery(latest);
+            self.save_policy(cluster, Policy { expiry_start, ..self.policy });
+        }
     }
 
     /// The disk that a user may keep: their own quota, or else the policy's default. `None` means
@@ -201,7 +215,8 @@ impl Accounts {
                 (AuditAction::SetPolicy, changed)
             }
             AdminChange::SetExpiry(expire_after_seconds) => {
-                let policy = Policy { expire_after_seconds, ..self.policy };
+                let expiry_start = ExpiryStart::EndOfJob;
+                let policy = Policy { expire_after_seconds, expiry_start, ..self.policy };
                 (AuditAction::SetPolicy, self.save_policy(cluster, policy))
             }
         };
@@ -235,8 +250,8 @@ impl Accounts {
                 "no user can be added, because the cluster has reached its limit of {MAX_USERS}"
             )));
         }
-        let quota_bytes = earlier.and_then(|user| user.quota_bytes);
-        Ok(self.save_user(cluster, UserRecord { certificate, admin, revoked: false, quota_bytes }))
+        let user = UserRecord::new(certificate, admin, earlier);
+        Ok(self.save_user(cluster, user))
     }
 
     /// Stores a user's record and tells every node. Returns the record's key if it has changed.

@@ -100,13 +100,36 @@ fn a_replaced_first_admin_stays_out_until_the_credentials_are_new() {
 }
 
 #[test]
+fn former_credentials_bring_back_only_a_first_admin_who_was_never_revoked_or_replaced() {
+    let (old, new) = (first_admin("2026"), first_admin("2027"));
+    let revoke = AdminChange::RevokeUser("root".into());
+    let certificate = UserCertificate { authority: old.authority, ..certificate("root", 77) };
+    let replace = AdminChange::AddUser { certificate, admin: false };
+    for (before, between, returns) in [
+        (None, None, true),
+        (Some(revoke.clone()), None, false),
+        (Some(replace), None, false),
+        (None, Some(revoke), false),
+    ] {
+        let (mut accounts, mut cluster) = after([]);
+        for (admin, change) in [(&old, before), (&new, between)] {
+            assert_eq!(accounts.authenticate(&mut cluster, admin), Ok(true));
+            change.map(|it| accounts.change(&mut cluster, &Caller::Node, it)).transpose().unwrap();
+        }
+        assert_eq!(accounts.authenticate(&mut cluster, &old).is_ok(), returns);
+        assert_eq!(accounts.authenticate(&mut cluster, &first_admin("2028")), Ok(true));
+        assert_eq!(accounts.authenticate(&mut cluster, &old).is_ok(), returns);
+    }
+}
+
+#[test]
 fn a_record_without_a_hash_gets_one_at_first_use_and_keeps_its_revocation() {
     let mut users = Users::default();
     for (name, serial, revoked) in [("ann", 77, false), ("root", 1, true)] {
         let certificate =
             serde_json::json!({ "name": name, "serial": serial, "expires_at": u64::MAX });
         let certificate = serde_json::from_value(certificate).unwrap();
-        users.insert(UserRecord { certificate, admin: false, revoked, quota_bytes: None });
+        users.insert(UserRecord { revoked, ..UserRecord::new(certificate, false, None) });
     }
     let mut accounts = Accounts::restored(users, Policy::default(), Vec::new());
     let mut admits = |it| accounts.authenticate(&mut cluster_of([spec(0)]), &it).is_ok();

@@ -117,7 +117,7 @@ impl Validating {
             fixed_bytes,
             batch_bytes,
             reading: submission.validation_needs,
-            format: submission.options.format,
+            format: submission.validation_format,
             catalogue: catalogue.iter().map(&mut locate).collect(),
             blocks: blocks().map(&mut locate).collect(),
             pieces: submission.validation.iter().map(|(it, at)| (it.clone(), locate(at))).collect(),

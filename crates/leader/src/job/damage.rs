@@ -182,5 +182,6 @@ fn stand_in(id: JobId, json: &[u8], events: &[AuditEvent]) -> Submission {
         uploaded_parent: None,
         validation: Vec::new(),
         validation_needs: Default::default(),
+        validation_format: Default::default(),
     }
 }

@@ -297,10 +297,13 @@ impl RequestHandler<'_> {
 
     /// Deletes the jobs that ended longer ago than the policy allows, unless they are kept.
     pub fn expire_jobs(&mut self) {
-        let Some(age) = self.accounts.policy().expire_after_seconds else { return };
-        let [now, _] = self.cluster.unix_seconds_bounds();
-        let is_old =
-            |job: &Job| job.progress().ended_at.is_some_and(|at| now > at.saturating_add(age));
+        if self.accounts.policy().expire_after_seconds.is_none() {
+            return;
+        }
+        self.accounts.date_recovery(self.cluster);
+        let (policy, [now, _]) = (self.accounts.policy(), self.cluster.unix_seconds_bounds());
+        let expiry = |job: &Job| policy.expiry_of(job.progress().ended_at?);
+        let is_old = |job: &Job| expiry(job).is_some_and(|at| now > at);
         let expired = self.jobs.iter().filter(|job| is_old(job) && !job.progress().kept);
         for id in Vec::from_iter(expired.map(Job::id).take(MAX_EXPIRIES_PER_REVIEW)) {
             self.delete(id, None, AuditAction::Expire);

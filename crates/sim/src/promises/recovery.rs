@@ -6,7 +6,8 @@
 
 use std::{cell::RefCell, collections::BTreeMap};
 
-use rotamax_wire::JobId;
+use rotamax_wire::{ExpiryStart, JobId, Policy, record::Key};
+use rotamax_worker::STATE_PREFIX;
 
 use super::{CHECKER, JobRecords};
 use crate::{
@@ -44,13 +45,21 @@ pub(super) fn checkpoint(changes: u64, state: Records) {
 pub(super) fn check_recovery(changes: u64, state: Records) {
     trace::count("recoveries of etcd");
     let mut later = CHECKPOINTS.with_borrow_mut(|all| all.split_off(&changes));
-    let Some(then) = later.remove(&changes) else {
+    let Some(mut then) = later.remove(&changes) else {
         return trace::violate(format_args!(
             "etcd was recovered to change {changes}, which is not a recent state"
         ));
     };
     if !later.is_empty() {
         trace::count("recoveries of etcd that left out unseen changes");
+    }
+    // If jobs expire, a recovery must also mark the policy.
+    if let Some(json) = then.state.get_mut(&format!("{STATE_PREFIX}{}", Key::Policy))
+        && let Ok(policy @ Policy { expire_after_seconds: Some(_), .. }) =
+            serde_json::from_slice(json)
+    {
+        let policy = Policy { expiry_start: ExpiryStart::UndatedRecovery, ..policy };
+        *json = serde_json::to_vec(&policy).expect("records are plain data");
     }
     require!(then.state == state, "the recovered records are not those of change {changes}");
     CHECKER.with_borrow_mut(|checker| {

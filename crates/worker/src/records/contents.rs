@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use rotamax_base::{Error, Result};
 use rotamax_runtime::KeyValue;
 use rotamax_wire::{
-    JobId, LogPosition, RecordChange, RecordLineage, RecordSum,
+    ExpiryStart, JobId, LogPosition, Policy, RecordChange, RecordLineage, RecordSum,
     record::{ClusterRecord, Key, StoredRecord},
     versions::RECORDS,
 };
@@ -48,12 +48,18 @@ pub(super) fn into_pages_by<V>(
     pages
 }
 
+/// Whether this key of etcd is one of the [`Records`].
+pub(super) fn is_record(key: &str) -> bool {
+    key.starts_with(STATE_PREFIX) || [LINEAGE_KEY, ARCHIVE_KEY].contains(&key)
+}
+
 /// The leader's state and its lineage, by their etcd keys.
 #[derive(Default)]
 pub(crate) struct Records(pub(super) BTreeMap<String, Value>);
 
 impl Records {
     /// Keeps those of `found` that are records.
+    #[cfg(test)]
     pub fn from_etcd(found: Vec<KeyValue>) -> Self {
         let mut records = Self::default();
         found.into_iter().for_each(|it| records.add_from_etcd(it, false));
@@ -62,7 +68,7 @@ impl Records {
 
     /// Keeps `found` if it is a record. With `compresses`, that takes less memory and more time.
     pub fn add_from_etcd(&mut self, KeyValue { key, value, .. }: KeyValue, compresses: bool) {
-        if key.starts_with(STATE_PREFIX) || [LINEAGE_KEY, ARCHIVE_KEY].contains(&&*key) {
+        if is_record(&key) {
             let value =
                 if compresses { Value::compressed(value) } else { Value::Plain(value.into()) };
             self.0.insert(key, value);
@@ -146,8 +152,9 @@ impl Records {
 
     /// Returns the records, other than the lineage, that a recovery may alter.
     pub(super) fn altered_by_recovery(&self) -> impl Iterator<Item = RecordChange> {
-        let keys = [format!("{STATE_PREFIX}{}", Key::Cluster), ARCHIVE_KEY.to_owned()];
-        keys.into_iter().filter_map(|key| Some((key.clone(), Some(self.get(&key)?))))
+        let keys = [Key::Cluster, Key::Policy].map(|key| format!("{STATE_PREFIX}{key}"));
+        let keys = keys.into_iter().chain([ARCHIVE_KEY.to_owned()]);
+        keys.filter_map(|key| Some((key.clone(), Some(self.get(&key)?))))
     }
 
     /// Returns whether a job has ever been submitted. If none has, the records are safe to
@@ -159,6 +166,17 @@ impl Records {
     /// Returns the number that the next job will get.
     pub(super) fn next_job(&self) -> Result<JobId> {
         Ok(self.cluster_record()?.map_or(1, |record| record.next_job))
+    }
+
+    /// Gives every job its whole time again before it expires, if jobs expire at all.
+    pub(super) fn restart_expiry(&mut self) {
+        let key = format!("{STATE_PREFIX}{}", Key::Policy);
+        let policy = self.get(&key).and_then(|json| serde_json::from_slice::<Policy>(&json).ok());
+        if let Some(policy) = policy.filter(|it| it.expire_after_seconds.is_some()) {
+            let policy = Policy { expiry_start: ExpiryStart::UndatedRecovery, ..policy };
+            let json = serde_json::to_vec(&policy).expect("records are plain data");
+            self.apply((key, Some(json.into())));
+        }
     }
 
     /// Makes sure that no job number below `next_job` is given out.

@@ -5,6 +5,7 @@
 //! position.P        empty; P is the latest position that the node has been told
 //! records.P         every record as it was at position P
 //! records.P.Q       the changes that lead from position Q to position P
+//! start.N.I         empty; the node's N-th process on this disk had the incarnation I
 //! reserve           space that is kept for the changes that come when the disk is full
 //! ```
 //!
@@ -18,6 +19,9 @@ use rotamax_wire::{DiskPositions, LogPosition, RecordChange};
 
 const POSITION_PREFIX: &str = "position.";
 const RECORDS_PREFIX: &str = "records.";
+const START_PREFIX: &str = "start.";
+/// A node that starts this often without joining a leader looks as if its disk had gone back.
+const STARTS_REMEMBERED: usize = 64;
 const RESERVE: &str = "reserve";
 /// This holds some thirty small changes.
 const RESERVE_BYTES: usize = 128 << 10;
@@ -133,6 +137,28 @@ impl RecordFiles {
         positions.known.latest = positions.known.latest.max(positions.saved);
         positions.known.replica = files.chain.last().map(|file| file.position);
         Ok(())
+    }
+
+    /// Notes that a process with this incarnation has started on this disk. The records name each
+    /// node's last incarnation, so a recovery can tell a disk that has gone back from one that was down.
+    pub fn note_start(&self, incarnation: u64) -> Result<()> {
+        let name = |(number, incarnation)| format!("{START_PREFIX}{number}.{incarnation}");
+        let starts = self.starts()?;
+        let number = starts.last().map_or(0, |(number, _)| number + 1);
+        self.disk.create()?.finish(&name((number, incarnation)), true)?;
+        let oldest = starts.into_iter().rev().skip(STARTS_REMEMBERED - 1);
+        oldest.map(name).try_for_each(|name| self.disk.remove(&name))
+    }
+
+    /// Returns the number and the incarnation of each start that is remembered, oldest first.
+    pub fn starts(&self) -> Result<Vec<(u64, u64)>> {
+        let parse = |(name, _): (String, u64)| {
+            let (number, incarnation) = name.strip_prefix(START_PREFIX)?.split_once('.')?;
+            Some((number.parse().ok()?, incarnation.parse().ok()?))
+        };
+        let mut starts = Vec::from_iter(self.disk.list()?.into_iter().filter_map(parse));
+        starts.sort_unstable();
+        Ok(starts)
     }
 
     /// Removes what is left of any other cluster, when the node joins this one.

@@ -88,8 +88,8 @@ impl RecordReplica {
         let nodes = damaged.below("nodes/").flat_map(|(_, it)| serde_json::from_slice(&it.json()));
         let others = nodes.map(|node: NodeSpec| node.peer.address.to_string());
         let addresses = [self.spec.peer.address.to_string()].into_iter().chain(others).collect();
-        for (address, answer) in self.scan_all(addresses).await {
-            if answer.is_ok_and(|(_, positions)| positions.replica == Some(position))
+        for (address, answer) in self.scan_all(addresses, None).await {
+            if answer.is_ok_and(|it| it.positions.replica == Some(position))
                 && let Ok(replica) = self.read_replica(&address).await
                 && replica.get(LINEAGE_KEY) == damaged.get(LINEAGE_KEY)
                 && replica.lineage().is_ok()

@@ -11,6 +11,7 @@ mod alarm;
 mod contents;
 mod files;
 mod mend;
+mod reader;
 mod recover;
 mod replicator;
 #[cfg(test)]
@@ -24,10 +25,13 @@ use rotamax_base::Result;
 use rotamax_runtime::{Etcd, Runtime};
 use rotamax_wire::{DiskPositions, LogPosition, NodeSpec, Timeouts};
 
+use self::reader::RecordReader;
 pub(crate) use self::{
     alarm::Alarm, contents::Records, files::RecordFiles, replicator::Replicator,
 };
-use crate::{host::Shared, metrics::Counters, peer_client::PeerClient, store::ObjectStore};
+use crate::{
+    host::Shared, memory::Memory, metrics::Counters, peer_client::PeerClient, store::ObjectStore,
+};
 
 /// What this node knows about the records, apart from etcd: the latest log position that it has
 /// been told, and a replica if the leader has chosen it to keep one. It also raises and checks the
@@ -36,6 +40,7 @@ pub(crate) struct RecordReplica {
     spec: Arc<NodeSpec>,
     timeouts: Timeouts,
     runtime: Arc<dyn Runtime>,
+    memory: Arc<Memory>,
     counters: Arc<Counters>,
     etcd: Arc<dyn Etcd>,
     store: Arc<ObjectStore>,
@@ -55,6 +60,7 @@ impl RecordReplica {
             spec: shared.spec.clone(),
             timeouts: shared.timeouts,
             runtime: shared.runtime.clone(),
+            memory: shared.memory.clone(),
             counters: shared.counters.clone(),
             etcd: etcd.clone(),
             store: store.clone(),
@@ -69,6 +75,10 @@ impl RecordReplica {
         let mut positions = self.files.positions();
         positions.latest = positions.latest.or(self.store.cluster().map(LogPosition::start));
         positions
+    }
+
+    fn record_reader(&self) -> RecordReader {
+        RecordReader::new(&self.spec, &self.memory)
     }
 
     /// Remembers the position that the leader has announced, and saves it in the background.

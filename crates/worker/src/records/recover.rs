@@ -9,13 +9,13 @@ use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_runtime::{Compare, KeyValue, Operation, Transaction};
 use rotamax_wire::{
     DiskPositions, LogPosition, NodeName, NodeSpec, RecordChange, RecordLineage, RecoverOptions,
-    Recovery,
+    Recovery, ScanReply,
 };
 
 use super::{
     RecordReplica,
     alarm::{Alarm, ReplacedCluster, is_stranger},
-    contents::{Records, into_pages},
+    contents::{Records, into_pages_by, is_record},
     value::Value,
 };
 use crate::etcd::{
@@ -32,6 +32,8 @@ struct ReplicaScan {
     asked: BTreeSet<String>,
     /// Each node's address and answer.
     answers: BTreeMap<NodeName, (String, DiskPositions)>,
+    /// The incarnations that each node's disk remembers.
+    incarnations: BTreeMap<NodeName, Vec<u64>>,
 }
 
 impl ReplicaScan {
@@ -53,6 +55,20 @@ impl ReplicaScan {
     fn absent(&self, records: &Records) -> Result<Vec<NodeName>> {
         let names = nodes_in(records)?.into_iter().map(|node| node.peer.name);
         Ok(names.filter(|name| !self.answers.contains_key(name)).collect())
+    }
+
+    /// Returns the nodes whose disks are of this cluster, but from before the start that the records
+    /// name. It returns none if they are all on one machine, since every object is on two.
+    fn gone_back(&self, source: &Source) -> Result<Vec<NodeName>> {
+        let cluster = source.lineage.position().cluster();
+        let mut nodes = nodes_in(&source.records)?;
+        nodes.retain(|NodeSpec { peer, incarnation, .. }| {
+            let latest = self.answers.get(&peer.name).and_then(|(_, it)| it.latest);
+            latest.is_some_and(|it| it.cluster() == cluster && it < source.lineage.position())
+                && !self.incarnations[&peer.name].contains(incarnation)
+        });
+        let are_apart = nodes.iter().any(|it| it.host != nodes[0].host);
+        Ok(nodes.into_iter().filter(|_| are_apart).map(|it| it.peer.name).collect())
     }
 
     /// Returns every position of this cluster that some node knows of.
@@ -110,6 +126,14 @@ fn objections(source: &Source, scan: &ReplicaScan, alarm: &Alarm) -> Result<Vec<
             "the records on {source} lack changes that were seen by {ahead}"
         )));
     }
+    let gone_back = list(&scan.gone_back(source)?);
+    if !gone_back.is_empty() {
+        let source = source.node.as_deref().unwrap_or("etcd");
+        objections.push(Error::unavailable(format!(
+            "the disks of {gone_back} have gone back to before the records on {source}; if they are \
+             a backup that you want to restore, empty etcd and the folders of all other nodes"
+        )));
+    }
     Ok(objections)
 }
 
@@ -142,27 +166,16 @@ impl RecordReplica {
         // Taking the fence stops any other recovery.
         let owner = self.runtime.random();
         let fence = Fence::new(ALARM_KEY, revision, owner);
-        let verdict = self.etcd.transact(Transaction {
-            when: vec![fence.key_is_unchanged()],
-            then: vec![
-                Fence::first_sequence(owner),
-                Operation::Read { prefix: KEY_PREFIX.to_owned() },
-            ],
-        });
-        let verdict = verdict.await?;
-        if !verdict.applied {
-            return Err(Error::unavailable("another recovery has just finished"));
-        }
+        let (in_etcd, others) = self.take_fence_and_read(fence).await?;
         // The alarm that was found may be out of date, and lack an earlier recovery's note.
-        if let Some(found) = verdict.read.iter().find(|found| found.key == ALARM_KEY) {
+        if let Some(found) = others.iter().find(|found| found.key == ALARM_KEY) {
             alarm = serde_json::from_slice(&found.value).map_err(Error::damaged)?;
         }
         let is_address = |found: &&KeyValue| {
             [WAITING_PREFIX, STRANGERS_PREFIX].iter().any(|prefix| found.key.starts_with(prefix))
         };
-        let mut addresses = Vec::from_iter(verdict.read.iter().filter(is_address).map(address_in));
+        let mut addresses = Vec::from_iter(others.iter().filter(is_address).map(address_in));
         addresses.push(self.spec.peer.address.to_string());
-        let in_etcd = Records::from_etcd(verdict.read);
         let etcd_keys: Vec<String> = in_etcd.0.keys().cloned().collect();
 
         // An interrupted recovery leaves records without a lineage. Those are of no use, and nor are
@@ -173,7 +186,7 @@ impl RecordReplica {
         let own = own.map(|lineage| Source { node: None, records: in_etcd, lineage });
         // The node that the operator had to name may have an old replica, or none.
         let from = options.from.filter(|node| !alarm.is_operators || *node != alarm.reporting_node);
-        let (source, scan) = self.find_source(own, addresses, cluster, from).await?;
+        let (source, scan) = self.find_source(fence, own, addresses, cluster, from).await?;
 
         let objections = match &source {
             Some(source) => objections(source, &scan, &alarm)?,
@@ -215,6 +228,7 @@ impl RecordReplica {
             let next_job = records.next_job()? + lost;
             records
                 .skip_job_numbers_below(next_job.max(alarm.replaced.map_or(0, |it| it.next_job)))?;
+            records.restart_expiry();
             let replaced = alarm.replaced.map(|it| it.position);
             let next = lineage.recovered(known(), &absent, self.runtime.random(), replaced);
             if let Some(archive) = next.archive_since(&lineage) {
@@ -226,16 +240,19 @@ impl RecordReplica {
             if recovery.source.is_some() {
                 // The old lineage goes in the first page, so nobody takes a mixture for the old
                 // records. The alarm then remembers which cluster they were of.
-                let note = (ALARM_KEY.to_owned(), Some(alarm.to_json().into()));
+                let note = (ALARM_KEY.to_owned(), Some(Value::Plain(alarm.to_json().into())));
                 let stale = etcd_keys.into_iter().filter(|key| !records.0.contains_key(key));
-                let changes = stale.map(|key| (key, None)).chain(records.all());
-                pages = into_pages([note].into_iter().chain(changes));
+                let values = records.0.iter().map(|(key, it)| (key.clone(), Some(it.clone())));
+                let changes = stale.map(|key| (key, None)).chain(values);
+                pages = into_pages_by([note].into_iter().chain(changes), Value::len);
             } else {
                 last.extend(records.altered_by_recovery());
             }
         }
-        pages.push(last);
-        for (sequence, page) in (1..).zip(pages) {
+        // Only one page at a time is decompressed.
+        let plain = |(key, value): (String, Option<Value>)| (key, value.map(|it| it.to_plain()));
+        let pages = pages.into_iter().map(|page| Vec::from_iter(page.into_iter().map(plain)));
+        for (sequence, page) in (1..).zip(pages.chain([last])) {
             self.write_page(fence, sequence, page).await?;
         }
         let source = recovery.source.as_deref().unwrap_or("etcd");
@@ -244,6 +261,29 @@ impl RecordReplica {
             tracing::warn!("the recovery was forced, although {warning}");
         }
         Ok(recovery)
+    }
+
+    /// Starts the fence's series of transactions. Returns etcd's records, and its other keys.
+    async fn take_fence_and_read(&self, fence: Fence) -> Result<(Records, Vec<KeyValue>)> {
+        let transaction = Transaction {
+            when: vec![fence.key_is_unchanged()],
+            then: vec![
+                Fence::first_sequence(fence.owner()),
+                Operation::Read { prefix: KEY_PREFIX.to_owned() },
+            ],
+        };
+        let (mut reader, mut others, mut fits) = (self.record_reader(), Vec::new(), Ok(()));
+        let take = &mut |found: KeyValue| {
+            if !is_record(&found.key) {
+                others.push(found);
+            } else if fits.is_ok() {
+                fits = reader.apply(found.key, Some(found.value));
+            }
+        };
+        if !self.etcd.transact_reading(transaction, take).await?.applied {
+            return Err(Error::unavailable("another recovery has just finished"));
+        }
+        fits.map(|()| (reader.finish(), others))
     }
 
     /// Looks for nodes that are refused because their disks are of another cluster than etcd's
@@ -257,9 +297,12 @@ impl RecordReplica {
         let Some(lineage) = self.peek_lineage().await? else { return Ok(None) };
         let announced = self.etcd.peek(STRANGERS_PREFIX).await?;
         let addresses = announced.iter().map(address_in).collect();
-        let answers = self.scan_all(addresses).await.into_iter().flat_map(|(_, answer)| answer);
-        let strangers: BTreeMap<_, _> =
-            answers.filter(|(_, it)| is_stranger(it.latest, &lineage)).collect();
+        let answers =
+            self.scan_all(addresses, None).await.into_iter().flat_map(|(_, answer)| answer);
+        let strangers: BTreeMap<_, _> = answers
+            .map(|it| (it.name, it.positions))
+            .filter(|(_, it)| is_stranger(it.latest, &lineage))
+            .collect();
         if strangers.is_empty() {
             return Ok(None);
         }
@@ -307,9 +350,11 @@ impl RecordReplica {
     }
 
     /// Scans the replicas of the nodes at `addresses`, and those that the best records found so far
-    /// name, until there are no better records.
+    /// name, until there are no better records. A restored backup names the nodes of the cluster that
+    /// it was copied from, which may still run. They do not see `fence`, and so do not count.
     async fn find_source(
         &self,
+        fence: Fence,
         mut source: Option<Source>,
         mut addresses: Vec<String>,
         cluster: u64,
@@ -323,9 +368,14 @@ impl RecordReplica {
                 );
             }
             addresses.retain(|address| scan.asked.insert(address.clone()));
-            for (address, answer) in self.scan_all(std::mem::take(&mut addresses)).await {
+            for (address, answer) in
+                self.scan_all(std::mem::take(&mut addresses), Some(fence)).await
+            {
                 match answer {
-                    Ok((name, positions)) => drop(scan.answers.insert(name, (address, positions))),
+                    Ok(ScanReply { name, positions, incarnations }) => {
+                        scan.incarnations.insert(name.clone(), incarnations);
+                        scan.answers.insert(name, (address, positions));
+                    }
                     Err(error) => tracing::warn!("cannot scan a node's replica: {error}"),
                 }
             }

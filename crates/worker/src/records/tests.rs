@@ -1,5 +1,5 @@
 use futures::FutureExt;
-use rotamax_base::ErrorKind;
+use rotamax_base::{Digest, ErrorKind};
 use rotamax_runtime::{Disk, KeyValue, Responder, Transaction};
 use rotamax_wire::{
     Object, RecordLineage, RecoverOptions, Recovery, Request,
@@ -29,7 +29,7 @@ fn serve(world: &World, name: &str, replica: Arc<RecordReplica>) -> Arc<RecordRe
                     replica.serve_update(Responder::new(connection, &it), it).await
                 }
                 Request::ScanRecords(it) => {
-                    replica.serve_scan(Responder::new(connection, &it)).await
+                    replica.serve_scan(Responder::new(connection, &it), it).await
                 }
                 Request::ReadRecords(it) => {
                     replica.serve_read(Responder::new(connection, &it)).await
@@ -104,6 +104,29 @@ fn a_recovery_writes_the_latest_replica_of_any_node_back_to_etcd() {
         assert_eq!(recover(&behind, false).await.unwrap().source.as_deref(), Some("b"));
         assert_eq!(policy_in_etcd(world).await, b"new");
         assert_eq!(behind.check_alarm().await, Ok(()));
+    });
+}
+
+#[test]
+fn a_node_that_cannot_hold_the_records_leaves_the_recovery_to_another() {
+    World::run(async |world| {
+        let (large, mut replicator) = (replica(world, "a"), replicator(&["a"]));
+        for job in 0..40 {
+            let noise =
+                (0..1 << 15).flat_map(|it: u64| Digest::of(&(job << 32 | it).to_le_bytes()).0);
+            replicator.begin(vec![(Key::Job(job, JobKey::Progress), Some(noise.collect()))]);
+            replicator.confirm();
+            write(&mut replicator, &large, "saved").await;
+        }
+        raise_alarm(world, &large, replicator.position()).await;
+
+        let mut small = world.node("small");
+        Arc::make_mut(&mut small.shared.spec).memory_bytes = 40 << 20;
+        let small = serve(world, "small", world.records(&small));
+        large.check_alarm().await.unwrap_err();
+        assert_eq!(recover(&small, true).await.unwrap_err().kind, ErrorKind::NoCapacity);
+        assert_eq!(recover(&large, false).await.unwrap().records, 41);
+        assert_eq!(policy_in_etcd(world).await, b"saved");
     });
 }
 

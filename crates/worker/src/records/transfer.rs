@@ -3,11 +3,14 @@
 
 use futures::{StreamExt, stream};
 use rotamax_base::{Error, ErrorKind, Result};
-use rotamax_runtime::Responder;
-use rotamax_wire::{DiskPositions, NodeName, ReadRecords, RecordChange, SaveRecords, ScanRecords};
+use rotamax_runtime::{Responder, Transaction};
+use rotamax_wire::{ReadRecords, RecordChange, SaveRecords, ScanRecords, ScanReply};
 
 use super::{RecordReplica, Records, replicator::Update, value::Value};
-use crate::call::{CallError, Served, reply_with, wait_for};
+use crate::{
+    call::{CallError, Served, reply_with, wait_for},
+    etcd::Fence,
+};
 
 impl RecordReplica {
     /// Sends the leader's update to one replica. Returns whether that replica wants all the records
@@ -64,35 +67,63 @@ impl RecordReplica {
     }
 
     /// Has the nodes at these addresses check their replicas. Returns each address, with the node's
-    /// name and its positions.
+    /// reply. With a recovery's fence, only nodes that use the same etcd answer.
     pub(super) async fn scan_all(
         &self,
         addresses: Vec<String>,
-    ) -> Vec<(String, Result<(NodeName, DiskPositions)>)> {
+        recovery: Option<Fence>,
+    ) -> Vec<(String, Result<ScanReply>)> {
+        let recovery = recovery.map(Fence::owner);
         let ask = async |address: String| {
-            let answer = self.peers.dialer().call(&address, ScanRecords).await;
+            let answer = self.peers.dialer().call(&address, ScanRecords { recovery }).await;
             (address, answer)
         };
         stream::iter(addresses).map(ask).buffered(self.peers.calls_at_once()).collect().await
     }
 
     /// Serves [`ScanRecords`].
-    pub async fn serve_scan(&self, mut connection: Responder<'_, ScanRecords>) -> Served {
+    pub async fn serve_scan(
+        &self,
+        mut connection: Responder<'_, ScanRecords>,
+        ScanRecords { recovery }: ScanRecords,
+    ) -> Served {
+        if let Some(owner) = recovery {
+            wait_for(&mut connection, self.check_same_etcd(owner)).await?;
+        }
         let files = self.files.clone();
-        wait_for(&mut connection, self.runtime.blocking(move || files.scan())).await?;
-        Ok(connection.reply(Ok((self.spec.peer.name.clone(), self.positions()))).await?)
+        let scan = self.runtime.blocking(move || files.scan().and_then(|()| files.starts()));
+        let starts = wait_for(&mut connection, scan).await?;
+        let reply = ScanReply {
+            name: self.spec.peer.name.clone(),
+            positions: self.positions(),
+            incarnations: starts.into_iter().map(|(_, incarnation)| incarnation).collect(),
+        };
+        Ok(connection.reply(Ok(reply)).await?)
+    }
+
+    /// Fails unless this node's etcd is the one in which a recovery has taken its fence as `owner`.
+    async fn check_same_etcd(&self, owner: u64) -> Result<()> {
+        let check = Transaction { when: Fence::has_owner(owner), then: Vec::new() };
+        match self.etcd.transact(check).await?.applied {
+            true => Ok(()),
+            false => Err(Error::unavailable(format!(
+                "{} uses another etcd, or another recovery has begun",
+                self.spec.peer.name
+            ))),
+        }
     }
 
     /// Reads all the records from the replica at this address.
     pub(super) async fn read_replica(&self, address: &str) -> Result<Records> {
         let (mut call, mut page) = self.peers.dialer().open(address, ReadRecords).await?;
-        let mut records = Records::default();
+        let mut reader = self.record_reader();
         while !page.is_empty() {
-            page.into_iter().for_each(|change| records.apply(change));
+            page.into_iter()
+                .try_for_each(|(key, value)| reader.apply(key, value.map(|it| it.to_vec())))?;
             page = call.next_reply().await?;
         }
         call.end();
-        Ok(records)
+        Ok(reader.finish())
     }
 
     /// Serves [`ReadRecords`].

@@ -35,6 +35,12 @@ impl Value {
         }
     }
 
+    /// Its length in memory.
+    pub fn held_bytes(&self) -> usize {
+        let (Self::Plain(bytes) | Self::Compressed(bytes, _)) = self;
+        bytes.len()
+    }
+
     pub fn to_plain(&self) -> Arc<[u8]> {
         match self {
             Self::Plain(bytes) => bytes.clone(),

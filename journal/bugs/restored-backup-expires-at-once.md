@@ -1,0 +1,16 @@
+# The jobs of a restored backup expired at once
+
+**How it showed.** With `--expire-after`, the first leader after a restore deleted every job that was too old by then, even
+one that had been marked with `keep` after the backup. `policy` and `keep` were refused before the recovery, and came too
+late after it.
+
+**Cause.** Expiry counted from a job's end, whatever had happened to the records since.
+
+**Fix.** A recovery marks the policy, and the next leader dates the mark. Expiry counts from that date if it is later than
+the job's end. Setting the expiry again removes the mark. Nothing tells a restore from any other recovery, so all do this.
+
+**Test.** `a_recovery_gives_every_job_its_whole_time_again_until_the_policy_is_set`.
+
+**Cost.** The policy has a new field. After a recovery, jobs can keep their disk for up to one more period.
+
+**Found by:** a tester of the operator's tools.
