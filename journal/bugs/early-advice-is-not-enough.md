@@ -46,3 +46,5 @@ Their tests are `the_advice_for_uploaded_lines_that_no_node_can_hold_is_enough`,
 the rows behind it. The stored size gives no useful bound, since it would have to be taken for one row. That refusal still
 says "at least", and the known issue keeps its name. The refusals that come within seconds, by declared bounds, a sample or
 the rows read so far, still give lower bounds and say so.
+
+**Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.
