@@ -13,12 +13,14 @@ use std::{
     time::Duration,
 };
 
+use futures::{FutureExt, future::BoxFuture};
 use rotamax_base::{Error, ErrorKind, Result, Variant};
 use rotamax_runtime::{Dialer, Network, Runtime};
 use rotamax_wire::{
     Ask, AskReply, Change, ClientRequest, ClientResponse, Guarded, GuardedReply, ListJobs, Recover,
     RecoverOptions, Recovery, Timeouts, versions::PROTOCOL,
 };
+use tokio::sync::Notify;
 
 use crate::{
     hedge::{Backoff, first_response, is_transient},
@@ -40,6 +42,16 @@ const IDLE_CONNECTIONS: usize = 2048;
 const NODES_PER_ROUND: usize = 4;
 /// After a node has failed or been slow, it is tried last for this long.
 const SUSPECT_TIME: Duration = Duration::from_secs(10);
+
+/// How a round of tries has ended well.
+enum Answer<'a> {
+    Whole(Box<ClientResponse>),
+    /// The node of this turn has sent a part of a long reply.
+    Arriving {
+        turn: usize,
+        rest: BoxFuture<'a, Result<ClientResponse>>,
+    },
+}
 
 /// A handle on a cluster. Clones share their connections.
 #[derive(Clone)]
@@ -104,7 +116,8 @@ impl Client {
         self.ask_within(ASK_LIMIT, request).await
     }
 
-    /// Like [`Self::ask`], but gives up after `limit`, or later if the nodes have long timeouts.
+    /// Like [`Self::ask`], but gives up after `limit`, or later if the nodes have long timeouts
+    /// or a long reply is still arriving.
     pub async fn ask_within<R: Variant<Of = ClientRequest>>(
         &self,
         limit: Duration,
@@ -151,11 +164,25 @@ impl Client {
         };
         let mut request = Ask { client_request, passed_on_for: None };
         let (mut last_failure, last_tried) = (None, AtomicUsize::new(0));
+        // Is held while a long reply arrives. The call's own timeout then bounds each step of it.
+        let arrival = tokio::sync::Mutex::new(());
         let rounds = async {
             let mut backoff = Backoff::new();
             let mut first = self.preferred.load(Ordering::Relaxed);
             loop {
-                match self.ask_some_nodes(first, &last_tried, &request, hedge).await {
+                let round = self.ask_some_nodes(first, &last_tried, &request, hedge);
+                first += NODES_PER_ROUND;
+                let response = match round.await {
+                    Ok(Answer::Whole(response)) => Ok(*response),
+                    Ok(Answer::Arriving { turn, rest }) => {
+                        // If the rest fails to come, the next round begins with the next node.
+                        first = turn + 1;
+                        let _arriving = arrival.lock().await;
+                        rest.await
+                    }
+                    Err(error) => Err(error),
+                };
+                match response {
                     Err(error) if is_transient(&error) => last_failure = Some(error),
                     Ok(ClientResponse::Guarded(reply)) => {
                         match (*reply, &mut request.client_request) {
@@ -170,7 +197,6 @@ impl Client {
                     }
                     response => return response,
                 }
-                first += NODES_PER_ROUND;
                 backoff.pause(&*self.runtime).await;
             }
         };
@@ -178,7 +204,7 @@ impl Client {
         let response = tokio::select! {
             biased;
             response = rounds => Some(response),
-            () = self.sleep_until_past(began, limit) => None,
+            _ = self.sleep_until_past(began, limit).then(|()| arrival.lock()) => None,
         };
         if self.runtime.now() >= began + hedge {
             // The delay may have been an outage, after which idle connections can be dead. They are
@@ -232,27 +258,46 @@ impl Client {
     }
 
     /// Makes one round of tries, beginning with the node whose turn is `first`. It notes each turn
-    /// in `last_tried`.
+    /// in `last_tried`. The round ends when a long reply has begun to arrive, because further copies
+    /// of it would only share the link.
     async fn ask_some_nodes(
         &self,
         first: usize,
         last_tried: &AtomicUsize,
         request: &Ask,
         hedge: Duration,
-    ) -> Result<ClientResponse> {
+    ) -> Result<Answer<'_>> {
         let count = self.nodes.len();
         let attempts = (first..first + count.min(NODES_PER_ROUND)).map(|turn| async move {
             last_tried.store(turn % count, Ordering::Relaxed);
-            let address = &self.nodes[position_in_turn(turn, count)];
-            let AskReply { response, timeouts } =
-                self.dialer.call(address, request.clone()).await?;
-            *self.timeouts.lock().unwrap() = timeouts;
-            self.dialer.set_timeout(timeouts.stretch(CALL_TIMEOUT));
-            let response = self.unwrap_unsaved(response?);
-            self.preferred.store(turn % count, Ordering::Relaxed);
-            Ok(response)
+            let has_begun = Arc::new(Notify::new());
+            let mut rest = self.ask_node(turn % count, request.clone(), has_begun.clone()).boxed();
+            tokio::select! {
+                biased;
+                response = &mut rest => response.map(|it| Answer::Whole(it.into())),
+                () = has_begun.notified() => Ok(Answer::Arriving { turn, rest }),
+            }
         });
         first_response(|| self.runtime.sleep(hedge), attempts.collect()).await
+    }
+
+    /// Asks the node whose turn it is, and tells `has_begun` if a part of a long reply arrives.
+    async fn ask_node(
+        &self,
+        turn: usize,
+        request: Ask,
+        has_begun: Arc<Notify>,
+    ) -> Result<ClientResponse> {
+        let address = &self.nodes[position_in_turn(turn, self.nodes.len())];
+        let AskReply { response, timeouts } = self
+            .dialer
+            .call_with_progress(address, request, move || has_begun.notify_one())
+            .await?;
+        *self.timeouts.lock().unwrap() = timeouts;
+        self.dialer.set_timeout(timeouts.stretch(CALL_TIMEOUT));
+        let response = self.unwrap_unsaved(response?);
+        self.preferred.store(turn, Ordering::Relaxed);
+        Ok(response)
     }
 
     /// Has a node write the latest replica of the records back to etcd, if etcd has lost changes,

@@ -91,8 +91,9 @@ impl Client {
     }
 
     /// Follows a job through changes of leader and restarts, until it has got as far as `until`. It
-    /// calls `watch` with each new view of the job, or with the reason why there is none. A job
-    /// that has failed is returned like any other, so pass the result to [`outcome`].
+    /// calls `watch` with each new view of the job, or with the reason why there is none. Only the
+    /// last view is whole, as [`WaitForJob`] explains. A job that has failed is returned like any
+    /// other, so pass the result to [`outcome`].
     pub async fn wait(
         &self,
         job: JobId,

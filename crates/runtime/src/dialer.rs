@@ -15,6 +15,7 @@ use rotamax_base::{FormatVersion, Replies, Result, Variant};
 use crate::{
     Connection, LONGEST_WAIT, Runtime, Sender, Stream,
     call::{expect_go_ahead, expect_reply},
+    framing::OnStep,
 };
 
 /// The default limit on idle connections. It keeps a node's connections from growing with the size
@@ -121,19 +122,31 @@ impl Dialer {
         Ok(reply)
     }
 
+    /// Like [`Self::call`], and runs `on_step` each time that a part of a long reply has arrived.
+    pub async fn call_with_progress<R: Variant>(
+        &self,
+        address: &str,
+        request: R,
+        on_step: impl Fn() + Send + Sync + 'static,
+    ) -> Result<R::Reply> {
+        let (call, received) =
+            self.begin::<R>(address, request.into(), Some(Arc::new(on_step))).await?;
+        expect_reply::<R>(received).inspect(|_| call.end())
+    }
+
     /// Begins a call in which the peer has more to send after its first reply.
     pub async fn open<R: Variant>(
         &self,
         address: &str,
         request: R,
     ) -> Result<(Call<'_, R>, R::Reply)> {
-        let (call, received) = self.begin(address, request.into()).await?;
+        let (call, received) = self.begin(address, request.into(), None).await?;
         Ok((call, expect_reply::<R>(received)?))
     }
 
     /// Begins a call in which the caller has more to send, and waits for the peer's go-ahead.
     pub async fn open_to_send<R: Variant>(&self, address: &str, request: R) -> Result<Call<'_, R>> {
-        let (call, received) = self.begin(address, request.into()).await?;
+        let (call, received) = self.begin(address, request.into(), None).await?;
         expect_go_ahead::<R>(received).map(|()| call)
     }
 
@@ -142,6 +155,7 @@ impl Dialer {
         &self,
         address: &str,
         request: R::Of,
+        on_step: Option<OnStep>,
     ) -> Result<(Call<'_, R>, Option<Replies<R>>)> {
         let mut reused = self.take_idle(address);
         loop {
@@ -154,6 +168,7 @@ impl Dialer {
             if self.has_slow_link {
                 connection.allow_slow_link();
             }
+            connection.receiver.set_on_step(on_step.clone());
             let started = self.runtime.now();
             let exchange = async {
                 connection.sender.send(&request).await?;

@@ -197,9 +197,18 @@ pub struct Receiver {
     timeout: Timeout,
     /// How much of a message must arrive within the timeout.
     step_bytes: usize,
+    /// Is called each time that a step of a message has arrived, and more is to come.
+    on_step: Option<OnStep>,
 }
 
+/// See [`Dialer::call_with_progress`](crate::Dialer::call_with_progress).
+pub(crate) type OnStep = Arc<dyn Fn() + Send + Sync>;
+
 impl Receiver {
+    pub(crate) fn set_on_step(&mut self, on_step: Option<OnStep>) {
+        self.on_step = on_step;
+    }
+
     /// Receives the next message, which must begin within the connection's timeout.
     pub async fn receive<T: DeserializeOwned>(&mut self) -> Result<T> {
         self.receive_within(self.timeout.limit).await
@@ -251,6 +260,9 @@ impl Receiver {
             let filled = body.len();
             body.resize(frame.bytes.min(filled + self.step_bytes), 0);
             self.timeout.allow(self.stream.read_exact(&mut body[filled..])).await?;
+            if let Some(on_step) = self.on_step.as_ref().filter(|_| body.len() < frame.bytes) {
+                on_step();
+            }
         }
         verify(&body, frame.checksum)?;
         Ok(body)
@@ -343,7 +355,7 @@ impl Connection {
         let (read, write) = tokio::io::split(stream);
         Self {
             sender: Sender { stream: write, unsent: Vec::new(), timeout: timeout.clone() },
-            receiver: Receiver { stream: read, timeout, step_bytes: PIECE_BYTES },
+            receiver: Receiver { stream: read, timeout, step_bytes: PIECE_BYTES, on_step: None },
         }
     }
 

@@ -148,7 +148,8 @@ pub struct GetJob {
     pub job: JobId,
 }
 
-/// Like [`GetJob`], but the leader holds the reply back until the job has got far enough.
+/// Like [`GetJob`], but the leader holds the reply back until the job has got far enough. A reply
+/// that comes before then lacks the view's lists, except for the last epoch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WaitForJob {
     /// The job's number.

@@ -49,6 +49,8 @@ const MAX_ITEMS: u64 = 1 << 18;
 const SHORT_REPLIES: u64 = 32;
 /// A long reply is large if it takes more than one part in this many of the node's memory.
 const LARGE_REPLY_SHARE: u64 = 512;
+/// A reply to another node that is longer than this waits for its turn on the link.
+const PROMPT_REPLY_BYTES: u64 = 4 << 10;
 
 /// The places of one reply, which must be kept until it has been sent.
 #[derive(Default)]
@@ -85,6 +87,8 @@ pub(crate) struct Intake {
     /// A request keeps its place while it is passed on. If it then needed one of the same kind, two
     /// nodes that had each passed requests to the other would wait for each other.
     passed_on: ReplyPlaces,
+    /// For replies that are being sent to other nodes. See [`Self::await_link`].
+    sending: Shares,
     large_reply_bytes: u64,
     /// The size of the longest reply so far, for each kind that may be long.
     longest_replies: Mutex<BTreeMap<&'static str, u64>>,
@@ -121,6 +125,7 @@ impl Intake {
             direct: places(2),
             // A node reads its reply at once.
             passed_on: places(1),
+            sending: Shares::new(runtime, 2, 2),
             large_reply_bytes: memory_bytes / LARGE_REPLY_SHARE,
             longest_replies: Mutex::default(),
         }
@@ -250,13 +255,20 @@ impl Intake {
         longest.is_some_and(|bytes| bytes <= self.large_reply_bytes)
     }
 
+    /// Waits until a reply may be sent to the node that passed on this user's request. Only a few
+    /// long ones are sent at once. If many shared the link, all could time out and be asked for again.
+    pub async fn await_link(&self, user: &str, response: &Result<ClientResponse>) -> Option<Share> {
+        match response.as_ref().is_ok_and(|it| encoded_bytes(it) > PROMPT_REPLY_BYTES) {
+            true => Some(self.sending.take(user, 1).await),
+            false => None,
+        }
+    }
+
     /// Learns from the response that has been made in this turn how large the next may be.
     pub fn note_response(&self, turn: &mut Turn, response: &Result<ClientResponse>) {
         let mut bytes = 0;
         if let (Some(kind), Ok(response)) = (turn.long_kind, response) {
-            let size =
-                postcard::serialize_with_flavor(response, postcard::ser_flavors::Size::default());
-            bytes = size.map_or(u64::MAX, |bytes: usize| bytes as u64);
+            bytes = encoded_bytes(response);
             let mut all = self.longest_replies.lock().unwrap();
             let longest = all.entry(kind).or_default();
             *longest = bytes.max(*longest);
@@ -269,6 +281,11 @@ impl Intake {
             turn.large_place = Some(place);
         }
     }
+}
+
+fn encoded_bytes(response: &ClientResponse) -> u64 {
+    let size = postcard::serialize_with_flavor(response, postcard::ser_flavors::Size::default());
+    size.map_or(u64::MAX, |bytes: usize| bytes as u64)
 }
 
 fn too_long() -> Error {

@@ -274,6 +274,7 @@ impl Node {
                 let turn = self.intake.await_turn(user, &mut it);
                 let mut turn = Box::pin(connection.keep_waiting(turn)).await?;
                 let is_user = caller != Caller::Node;
+                let is_passed_on = it.passed_on_for.is_some();
                 let reply = async {
                     let response = match it.passed_on_for {
                         Some(caller) => follower.ask_own_leader(caller, it.client_request).await,
@@ -283,6 +284,11 @@ impl Node {
                 };
                 let reply = Box::pin(wait_for(&mut connection, reply)).await?;
                 self.intake.note_response(&mut turn, &reply.response);
+                let mut _link = None;
+                if is_passed_on {
+                    let link = self.intake.await_link(user, &reply.response);
+                    _link = Box::pin(connection.keep_waiting(link)).await?;
+                }
                 let [place, large_place] =
                     [&turn.place, &turn.large_place].map(|it| it.as_ref().filter(|_| is_user));
                 let send = async { Ok(connection.reply(Ok(reply)).await?) };

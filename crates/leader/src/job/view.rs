@@ -199,6 +199,16 @@ impl Job {
         }
     }
 
+    /// The job's status without its lists, except for the last epoch. Each client that waits is sent
+    /// this up to ten times a second, over the link that the job's own data needs.
+    pub fn progress_view(&self) -> JobView {
+        let mut view = self.view();
+        view.epochs = Vec::from_iter(view.epochs.pop());
+        (view.options, view.sources, view.warnings) = Default::default();
+        (view.first_bad_rows, view.ingest_steps, view.slices) = Default::default();
+        view
+    }
+
     /// Locates the model of `epoch`, or of the last committed one, and takes a read pin on it.
     ///
     /// This keeps promise 4, because it reads only `committed_epochs`, to which only a commit adds.

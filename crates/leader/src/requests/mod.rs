@@ -119,7 +119,10 @@ impl RequestHandler<'_> {
             R::GetNextJob(it) => it.answer(|_| Ok(self.record.next_job)),
             R::GetJob(it) => it.answer(|it| self.job_view(it.job)),
             R::GetJobByKey(it) => it.answer(|it| Ok(self.job_with_key(&it.user, it.key))),
-            R::WaitForJob(it) => it.answer(|it| self.job_view(it.job)),
+            R::WaitForJob(it) => it.answer(|wait| {
+                let job = self.jobs.get(wait.job).ok_or_else(|| no_such_job(wait.job))?;
+                Ok(if job.has_reached(wait.until) { job.view() } else { job.progress_view() })
+            }),
             R::ListJobs(it) => it.answer(|_| Ok(self.jobs.list(self.memory.bytes()))),
             R::CancelJob(it) => it.answer(|it| self.cancel(user, it)),
             R::KeepJob(it) => it.answer(|it| self.keep(user, it)),

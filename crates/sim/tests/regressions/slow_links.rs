@@ -2,6 +2,7 @@
 
 use rotamax_model::Query;
 use rotamax_sim::network;
+use rotamax_wire::{JobState, JobView, Until};
 
 use crate::*;
 
@@ -85,6 +86,28 @@ fn the_requests_of_a_quick_command_share_one_time_limit() {
         let _second = outage();
         client.job(job).await.unwrap_err();
         assert!((20..30).contains(&(now() - began).as_secs()), "it took {:?}", now() - began);
+    };
+    simulate(0, regression_test).assert_clean();
+}
+
+#[test]
+fn a_wait_is_sent_a_long_history_only_once_and_for_as_long_as_that_takes() {
+    let regression_test = async {
+        let plan = JobPlan { rows: 20, classes: 2, parts: 1, epochs: 2000, ..JobPlan::default() };
+        let (cluster, job) = start_job(NodePlan::large(3), plan).await;
+        let mut unfinished = Vec::new();
+        let watch = |view: Result<&JobView, &_>| {
+            let view = view.ok().filter(|it| it.state != JobState::Done);
+            unfinished.extend(view.map(|it| it.epochs.len()));
+        };
+        let view = cluster.client.wait(job, Until::Ended, watch).await.unwrap();
+        assert_eq!(view.epochs.len(), 2000);
+
+        let (slow, began) = (cluster.over_slow_link(BYTES_PER_SECOND / 4), now());
+        let watch = |view: Result<&_, &_>| assert!(view.is_ok(), "{view:?}");
+        assert_eq!(slow.client.wait(job, Until::Ended, watch).await.unwrap().epochs.len(), 2000);
+        assert!((5..9).contains(&(now() - began).as_secs()), "it took {:?}", now() - began);
+        assert_eq!(unfinished.into_iter().max(), Some(1));
     };
     simulate(0, regression_test).assert_clean();
 }
