@@ -39,8 +39,10 @@ class Outcome:
 
 # A child's peak memory starts at its parent's, so a small process must stand between it and pytest.
 _MEASURE = """
-import os, sys
-_, status, usage = os.wait4(os.posix_spawnp(sys.argv[2], sys.argv[2:], os.environ), 0)
+import os, signal, sys
+ignored_by_python = signal.SIGPIPE, signal.SIGXFSZ
+pid = os.posix_spawnp(sys.argv[2], sys.argv[2:], os.environ, setsigdef=ignored_by_python)
+_, status, usage = os.wait4(pid, 0)
 os.write(int(sys.argv[1]), b"%d %d" % (os.waitstatus_to_exitcode(status), usage.ru_maxrss))
 """
 

@@ -384,6 +384,10 @@ mod tests {
                 assert_eq!(unread_replies(&intake, 10), 6);
                 assert_eq!(unread_replies(&intake, large_bytes), 2);
             }
+            // A small reply does not make it forget a large one that is still held.
+            let _held = respond(&intake, turn_of(&intake, "d").await, large_bytes);
+            respond(&intake, turn_of(&intake, "e").await, 10);
+            assert_eq!(unread_replies(&intake, large_bytes), 1);
         });
     }
 }

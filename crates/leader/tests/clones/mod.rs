@@ -88,6 +88,7 @@ impl Bench {
 
     fn assert_goes_on_with_the_first_node(&mut self) {
         self.join_first();
+        assert!(!self.etcd.contains_key(&Key::Absent(format!("node-1@{FIRST}").into())));
         let view = self.wait();
         assert!(view.state != JobState::Failed && view.error.is_none(), "{:?}", view.error);
     }

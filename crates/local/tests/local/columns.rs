@@ -114,6 +114,12 @@ fn a_warm_start_keeps_the_parents_units_and_passes_its_audit() {
     assert!(old.0 > 4.0 * new.0 && old.1.iter().any(|weight| weight.abs() > 0.1));
     assert!(old.1.iter().zip(&new.1).all(|(a, b)| (a - b).abs() < 0.01), "{old:?} {new:?}");
     audit::run(&fixture, "model", Sample::All, Some(&parent)).unwrap();
+
+    // This column has changed so much that it is not inherited.
+    let changed = beside_words(PRICE, 700);
+    let warm = Options { warm_start: Some(parent.clone()), ..changed.saving("model") };
+    changed.train(&exact(1), &warm).unwrap();
+    audit::run(&changed, "model", Sample::All, Some(&parent)).unwrap();
 }
 
 #[test]

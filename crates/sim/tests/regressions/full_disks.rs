@@ -253,6 +253,7 @@ fn blocks_dropped_for_a_rebuild(seed: u64, laps_before_the_loss: u32) -> Option<
         }
         let was_dropped = has_started_over() && counter(job) == 3;
         assert_finishes(&cluster, job).await;
+        assert!(now() < deadline, "the job took over 300 s after the loss");
         cluster.settle().await;
         let records = records(job).unwrap();
         let saved = records.blocks(4).filter(|block| on_disk.contains(&block.object.digest));
