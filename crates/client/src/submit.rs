@@ -82,6 +82,8 @@ pub struct NewJob {
     /// How many copies of each object are saved on disk.
     pub replicas: u8,
     /// Whether to keep every epoch's weights, and not only the latest.
+    // Off by default. `--keep-epochs` in crates/cli/src/commands/submit.rs says what it gains, why
+    // it is off and when to turn it on. No journal entry covers it.
     pub keep_epochs: bool,
     /// A limit on the model's size. See [`Submission::max_model_bytes`].
     pub max_model_bytes: Option<u64>,

@@ -52,6 +52,8 @@ pub struct Options {
     /// The model to start from. Its fingerprint becomes the configuration's `parent`.
     pub warm_start: Option<PathBuf>,
     /// Whether to run [`rotamax_algorithm::reference`] instead of the parallel trainer.
+    // Off by default. `--reference` in crates/cli/src/commands/train.rs says what it gains, why it
+    // is off and when to turn it on, and names the journal entry.
     pub reference: bool,
 }
 

@@ -50,6 +50,9 @@ struct RequestParameters {
     top: Option<u32>,
     min_probability: Option<f64>,
     label_separator: Option<String>,
+    // It saves writing and parsing the answers as JSON. It is off because the protocol says so, and
+    // not every client reads binary tensors. Turn it on for large batches. Its gain was not
+    // measured, and no journal entry covers it.
     binary_data_output: Option<bool>,
     #[serde(rename = "content_type")]
     _content_type: Option<IgnoredAny>,
@@ -86,6 +89,7 @@ struct RequestedOutput {
 #[derive(Clone, Copy, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct OutputParameters {
+    // Off by default. It is `RequestParameters::binary_data_output` for one output; see there.
     binary_data: Option<bool>,
     /// Triton's way to ask for the best classes. It is refused, since `top` does that here.
     classification: Option<u32>,

@@ -138,6 +138,9 @@ fn shape<'a>(roots: impl IntoIterator<Item = &'a str>) -> String {
 fn check(format: &str, version: FormatVersion, shape: &str) {
     let name = format!("wire/tests/formats/{format}-{}.txt", version.number());
     let path = crates_folder().join(&name);
+    // The variable saves writing the file by hand. It is off because a missing file must fail the
+    // test. Turn it on after a deliberate change of a format. Its gain was not measured, and no
+    // journal entry covers it.
     if !path.exists() && env::var_os("ROTAMAX_RECORD_FORMATS").is_some() {
         fs::write(&path, shape).unwrap();
     }

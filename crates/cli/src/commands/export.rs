@@ -18,10 +18,10 @@ pub struct Args {
     #[arg(long, value_name = "MODEL")]
     out: PathBuf,
     /// Leave out the normalizers, which are most of the bytes and which only `audit` reads
-    // It makes the folder smaller and the export shorter, by about 2 bytes for each row and epoch.
-    // The time that it saves was not measured. It is off because the job may be deleted after its
-    // export, and could then never be audited. Turn it on for a copy that is only to predict. See
-    // journal/normalizers.md.
+    // It makes the folder smaller and the export shorter, by about 2 bytes for each row and epoch
+    // with the default recipe on sparse rows, and more otherwise. The time that it saves was not
+    // measured. It is off because the job may be deleted after its export, and could then never be
+    // audited. Turn it on for a copy that is only to predict. See journal/normalizers.md.
     #[arg(long)]
     no_normalizers: bool,
 }

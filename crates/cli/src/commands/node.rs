@@ -45,6 +45,9 @@ pub struct Args {
     #[arg(long, value_name = "PATH")]
     data_root: Vec<String>,
     /// Who may have this node read under its data roots
+    // `admins` keeps other users from reading the node's files back as labels. It is off because a
+    // data root is usually named for everyone. Turn it on if the roots hold private files, as
+    // `cluster up` does when it is given none. Its gain was not measured. See journal/users.md.
     #[arg(long, default_value = "all", value_parser = ["all", "admins"])]
     data_readers: String,
     #[command(flatten)]

@@ -121,8 +121,9 @@ pub struct ReadOptions {
     /// Match features with a warm start's parent by index, even if they seem to be renumbered.
     // It lets a warm start go on that the check for renumbered features has refused wrongly. It is
     // off because the check stops weights from going to the wrong features: fitting a vectoriser
-    // again on 0.1% more rows moved 91% of the non-zeros. Turn it on if you know that each index
-    // means what it did. How often the check is wrong was not measured. See journal/tables.md.
+    // again on 0.1% more rows moved 91% of the common features' non-zeros. Turn it on if you know
+    // that each index means what it did. How often the check is wrong was not measured. See
+    // journal/tables.md.
     pub same_indices: bool,
     /// Leave one row in this many out of training, so that settings can be judged on those rows. A
     /// row is chosen by a hash of its cells or features, so rows that differ only in their labels

@@ -258,6 +258,9 @@ fn report() {
                 time.tail_seconds,
                 time.commit_seconds,
             );
+            // `TRACE` shows where each run's time went. It is off because that buries the table.
+            // Turn it on when a figure is odd. Its gain was not measured, and no journal entry
+            // covers it.
             if std::env::var_os("TRACE").is_some() {
                 text.extend(runs.iter().map(|run| format!("{}\n", run.trace)));
             }
