@@ -37,4 +37,10 @@ reading options have `matrix_width` in place of a flag, in the protocol and in t
 be matched is refused only after training. The step that compares the shares reads all of the
 parent's catalogue, and takes 8 bytes for each name.
 
-**Found by:** a tester of the recent fixes.
+**A hole in the first version.** It tried only moves of one column. A parent whose last two or three columns were unused then
+passed its names to a file with as many new ones in front, and top-1 fell from 0.61 to 0.28. Each number of gained columns is
+now tried, up to the number of rare ones at the end, or 64. The same tester showed two valid files that lose their names,
+because a flag beside an unused last column had become ten times rarer, or a one-hot month had changed. A lost column looks the
+same, so that stays, and the refusal now names `same_indices`.
+
+**Found by:** a tester of the recent fixes, and the hole by a tester of this fix.

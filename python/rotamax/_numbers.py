@@ -185,7 +185,8 @@ def _check_parents_columns(table: Table, features: Features) -> None:
         raise BadInputError(
             "the model's data may have had other columns than its parent's "
             f"{len(features.parents_columns)}, and it does not know which is where; "
-            f"{_GIVE_A_MATRIX}"
+            f"{_GIVE_A_MATRIX}. If a file had just the parent's columns, train on it again with "
+            "same_indices=True"
         )
 
 

@@ -324,7 +324,7 @@ def test_a_file_whose_columns_are_shifted_beside_an_unused_one_takes_no_names(co
 # Each is in a smaller share of the rows than the one before.
 STEPS = {"e": 2, "f": 5, "g": 15, "h": 100}
 FADING = {name: (np.arange(600) % step == 0) * 1.0 for name, step in STEPS.items()}
-WIDE = frame_of(NAMES).assign(**FADING, z=0.0, y=0.0, n=X[::-1, 0], m=X[::-1, 1], i=1.0)
+WIDE = frame_of(NAMES).assign(**FADING, z=0.0, y=0.0, x=0.0, n=X[::-1, 0], m=X[::-1, 1], i=1.0)
 
 
 @pytest.mark.parametrize(
@@ -336,6 +336,8 @@ WIDE = frame_of(NAMES).assign(**FADING, z=0.0, y=0.0, n=X[::-1, 0], m=X[::-1, 1]
         ("abcdz", "nabcdz", "file", "nabcdz"),
         ("abcdz", "abncdz", "file", "abcdz"),
         ("abcdzy", "nmabcdzy", "file", "abcdzy"),
+        ("abcdfegzy", "nmabcdfegzy", "file", "abcdfegzy"),
+        ("abcdegzyx", "nmiabcdegzyx", "file", "abcdegzyx"),
         ("abcdz", "nabcdz", "matrix", "abcdz"),
         ("abcd", "abcd", "file from 1", "abcdi"),
         ("abcd", "abc", "file from 1", "abcd"),

@@ -18,6 +18,9 @@ use super::{
 };
 use crate::support::names::Names;
 
+/// Each number of gained columns that is tried takes one pass over all the columns.
+const MOST_GAINED_COLUMNS: usize = 64;
+
 /// For each column that a parent has a name for, the share of a data set's rows that use its index.
 pub struct IndexShares {
     pages: PageReader,
@@ -58,18 +61,19 @@ impl IndexShares {
     fn may_have_moved(&self, parent: &Self) -> bool {
         let last = self.shares.len() - 1;
         let may_have_lost = self.at(last) == 0.0;
-        // A gained column pushes the last one out, which shows only if that is common. A file that
+        // Gained columns push the last ones out, which shows only if those are common. A file that
         // counts from 1 has in effect gained an empty first column.
-        let may_have_gained =
-            parent.at(last) * self.rows < LEAST_EXPECTED_ROWS || self.at(0) == 0.0;
+        let is_rare = |&index: &usize| parent.at(index) * self.rows < LEAST_EXPECTED_ROWS;
+        let rare_at_end = (0..=last).rev().take_while(is_rare).take(MOST_GAINED_COLUMNS).count();
+        let most_gained = rare_at_end.max(usize::from(self.at(0) == 0.0)) as isize;
         self.is_wider
             || (may_have_lost && self.fits_better_moved(parent, 1))
-            || (may_have_gained && self.fits_better_moved(parent, -1))
+            || (1..=most_gained).any(|gained| self.fits_better_moved(parent, -gained))
     }
 
     /// Whether the columns from some index to the end are much more like the parent's at `offset`
-    /// from them than like those at their own indices. One step finds longer moves too, because the
-    /// last column that differs from its neighbour has then left its place as well.
+    /// from them than like those at their own indices. One step finds the loss of several columns too,
+    /// because the last one that differs from its neighbour has then left its place as well.
     fn fits_better_moved(&self, parent: &Self, offset: isize) -> bool {
         // Chance gives so large a difference in any of the columns only a few times in a hundred.
         let least_difference = 5.0 + 1.4 * f64::from(self.shares.len().ilog2());
