@@ -12,6 +12,9 @@ is wider than its header is refused, as the command refuses it.
 
 **Test.** `test_no_row_of_a_request_changes_the_values_of_another`.
 
+A tester of the fix found that its first version refused Parquet with one unnamed column of texts
+(`test_a_parquet_request_may_have_bare_texts`).
+
 **Cost.** The package wraps two more functions of MLflow's server, and a Parquet request is parsed twice.
 
 **Found by:** a tester of the clients and connectors.

@@ -94,7 +94,7 @@ class _Pyfunc:
         exact_rows = attached.get(_EXACT_ROWS) if is_table else None
         least, separator = params.get("min_probability"), params.get("label_separator")
         frame: pd.DataFrame = self._model.predict_frame(
-            exact_rows() if exact_rows else _rows(data),
+            _rows(exact_rows() if exact_rows else data),
             int(params.get("top", 1)),
             min_probability=least or None,
             label_separator=separator or None,

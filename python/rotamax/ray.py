@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import ctypes
 import os
 import secrets
 import shutil
@@ -209,8 +210,10 @@ def _credentials(run: Run, *arguments: str) -> Path:
 
 
 def _stop(folder: Path, keepers: list[Any], owner: int) -> None:
-    # A forked child does not own its parent's cluster.
+    # A forked child does not own its parent's cluster. Ray would even end the actors if the child
+    # freed its handles to them, so it keeps those for good.
     if os.getpid() != owner:
+        ctypes.pythonapi.Py_IncRef(ctypes.py_object(keepers))
         return
     shutil.rmtree(folder, ignore_errors=True)
     if keepers and ray.is_initialized():

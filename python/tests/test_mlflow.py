@@ -128,3 +128,12 @@ def test_no_row_of_a_request_changes_the_values_of_another(tmp_path):
     assert labels({"instances": [{"price": 5}, rows[1], {"seller": ids[2]}]})[1:] == ["b", "c"]
     with pytest.raises(MlflowException, match="more fields than the header"):
         labels("seller,price\n0,5,\n1,5,\n", "text/csv")
+
+
+def test_a_parquet_request_may_have_bare_texts(tmp_path):
+    model = rotamax.train(["dog", "soup"] * 20, ["pet", "food"] * 20)
+    rotamax.mlflow.save_model(model, tmp_path / "saved")
+    loaded = mlflow.pyfunc.load_model(str(tmp_path / "saved"))
+    body, kind = pd.DataFrame(["soup", "dog"]).to_parquet(), scoring_server.CONTENT_TYPE_PARQUET
+    answers = json.loads(scoring_server.invocations(body, kind, loaded, None).response)
+    assert [it["label"] for it in answers["predictions"]] == ["food", "pet"]

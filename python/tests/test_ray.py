@@ -129,18 +129,22 @@ sys.stdin.read()
 
 def test_a_cluster_outlives_its_variable_and_a_forked_child(raylets, tmp_path):
     script = f"""
-import gc, os, signal, sys, weakref, ray, rotamax.ray
+import atexit, gc, os, signal, sys, time, weakref, ray, rotamax.ray
 ray.init(address={raylets.address!r}, _node_ip_address={HEAD!r}, log_to_driver=False)
-path = rotamax.ray.start(memory="256MiB", folder={str(tmp_path)!r}).path
-gc.collect()
-assert path.exists(), "it ended with its variable"
+client = rotamax.ray.start(memory="256MiB", folder={str(tmp_path)!r})
+job = client.submit([[0, 1], [1, 0]], [0, 1], wait=True)
 if not (child := os.fork()):
-    # Ray's own handlers do not work in a child.
-    signal.alarm(60)
-    weakref.finalize._exitfunc()
-    os._exit(0)
+    # Ray's own code hangs or crashes as a child ends, so the child's fate is not judged.
+    signal.alarm(20)
+    atexit._clear()
+    atexit.register(weakref.finalize._exitfunc)
+    sys.exit()
 os.waitpid(child, 0)
-assert rotamax.Client(path).jobs() == []
+path = client.path
+del client
+gc.collect()
+time.sleep(10)
+assert rotamax.Client(path).status(job).state == "done"
 """
     subprocess.run([sys.executable, "-c", script], check=True, timeout=300)
     eventually(lambda: not processes_under(tmp_path) and not any(tmp_path.iterdir()))
