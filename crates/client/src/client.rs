@@ -224,19 +224,27 @@ impl Client {
     /// Sleeps until `limit` has passed since `began`. A reply may stretch the limit meanwhile. Time
     /// for which this process was paused does not count, since it could not ask then.
     async fn sleep_until_past(&self, began: Duration, limit: Duration) {
-        let mut paused = Duration::ZERO;
+        let (mut paused, mut last_awake) = (Duration::ZERO, began);
         loop {
-            let (now, deadline) = (self.runtime.now(), self.deadline(began, limit) + paused);
-            if now >= deadline {
+            let now = self.runtime.now();
+            let gap = now.saturating_sub(std::mem::replace(&mut last_awake, now));
+            if gap > 2 * CALL_TIMEOUT {
+                paused += gap;
+            }
+            let left = (self.deadline(began, limit) + paused).saturating_sub(now);
+            if left.is_zero() {
                 return;
             }
-            let step = (deadline - now).min(CALL_TIMEOUT);
-            self.runtime.sleep(step).await;
-            let slept = self.runtime.now().saturating_sub(now);
-            if slept > step + CALL_TIMEOUT {
-                paused += slept;
-            }
+            self.runtime.sleep(left.min(CALL_TIMEOUT)).await;
         }
+    }
+
+    /// Counts the time of one try against [`ASK_LIMIT`], and returns whether that is used up. No try
+    /// counts for more than half, because it may have been this process that was paused.
+    fn spend_try(&self, spent: &mut Duration, last_ended: &mut Duration) -> bool {
+        let (now, limit) = (self.runtime.now(), self.stretch(ASK_LIMIT));
+        *spent += now.saturating_sub(std::mem::replace(last_ended, now)).min(limit / 2);
+        *spent > limit
     }
 
     /// When a request that began at `began` gives up.
@@ -304,7 +312,8 @@ impl Client {
     /// and then waits for a leader. It needs a node's credentials. It retries for a while, because
     /// nodes may still be starting.
     pub async fn recover(&self, options: RecoverOptions) -> Result<Recovery> {
-        let (request, began) = (Recover { options }, self.runtime.now());
+        let request = Recover { options };
+        let (mut spent, mut last_ended) = (Duration::ZERO, self.runtime.now());
         let mut refusal = None;
         let mut addresses = VecDeque::from_iter(self.nodes.iter());
         while let Some(address) = addresses.pop_front() {
@@ -318,7 +327,7 @@ impl Client {
                 Ok(Err(error)) => refusal.insert(error).clone(),
                 Err(error) => refusal.clone().unwrap_or(error.at(address)),
             };
-            if !is_transient(&error) || self.has_passed(began, ASK_LIMIT) {
+            if !is_transient(&error) || self.spend_try(&mut spent, &mut last_ended) {
                 return Err(error);
             }
             addresses.push_back(address);
@@ -334,12 +343,12 @@ impl Client {
 
     /// Waits until a leader answers. Nodes take a moment to see that a recovery has ended.
     async fn await_leader(&self) -> Result<()> {
-        let began = self.runtime.now();
+        let (mut spent, mut last_ended) = (Duration::ZERO, self.runtime.now());
         loop {
             match self.ask(ListJobs).await {
                 Err(error)
                     if error.kind == ErrorKind::NeedsRecovery
-                        && !self.has_passed(began, ASK_LIMIT) => {}
+                        && !self.spend_try(&mut spent, &mut last_ended) => {}
                 response => return response.map(drop),
             }
             self.runtime.sleep(ASK_HEDGE).await;

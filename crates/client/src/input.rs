@@ -219,7 +219,7 @@ pub(crate) fn next_chunk(reader: &mut impl Read) -> io::Result<Vec<u8>> {
 /// Converts a failure to read a piece. A fault of the disk or the network is not bad input.
 pub(crate) fn piece_error(piece: &Piece, error: io::Error) -> Error {
     let error = match error.kind() {
-        io::ErrorKind::InvalidData => Error::bad_input(error),
+        io::ErrorKind::InvalidData | io::ErrorKind::IsADirectory => Error::bad_input(error),
         io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Error::new(
             ErrorKind::Io,
             format!(
