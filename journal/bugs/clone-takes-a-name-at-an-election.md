@@ -25,6 +25,10 @@ own name was said to have a clone. A tester of the recent fixes found that.
 
 An identity on each disk was considered, to tell a node that has only moved. A cloned disk would have it too.
 
+The first version named the absent node only for a job's stored parts. A tester of the fix replaced two machines that had an
+upload or held-out rows, and no status said what to forget. Both waits now name it, and such a validation can be cancelled
+(`a_validation_whose_rows_only_a_displaced_node_may_have_names_it_and_can_be_cancelled`).
+
 **Tests.** Those in `crates/leader/tests/clones`, and
 `a_node_whose_address_was_silent_says_so_and_makes_way_if_another_answers_there` in `crates/worker/src/follower.rs`.
 

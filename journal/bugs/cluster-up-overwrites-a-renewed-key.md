@@ -9,6 +9,7 @@
 
 **Test.** `test_cluster_up_keeps_a_renewed_key`.
 
-**Cost.** None.
+**Cost.** After a backup from before the renewal is restored, the kept certificate is not the registered one, and the admin
+must be added again with `--as-operator`.
 
 **Found by:** a tester of the operator's tools.

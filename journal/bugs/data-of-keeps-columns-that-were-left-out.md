@@ -10,7 +10,11 @@ list.
 **Fix.** All three lists are compared once any is given. In a warm start every column is compared, and one that is not named
 means the default. A difference is refused, with its flag.
 
-**Test.** `a_column_that_is_left_out_is_not_read_all_the_same`.
+A tester of the fix found that numbered features in Parquet were taken for LIBSVM, which has no columns, so a parent's label
+column was still ignored. A job's record now says whether its data has Parquet.
+
+**Test.** `a_column_that_is_left_out_is_not_read_all_the_same` and
+`test_a_warm_start_takes_no_stored_parquet_with_other_labels`.
 
 **Cost.** A command that named only some of the stored columns must now name all or none.
 

@@ -12,6 +12,9 @@ disks of two machines lack theirs, and are behind the records, the recovery refu
 Refusing whenever two nodes are behind the last leader was considered. But stopping a cluster one node at a time leaves them
 so, and that recovery must not need `--force`.
 
+A tester of the fix showed that one of two restored nodes may have been forgotten since, so that the records do not name it.
+Such a node now counts as the second machine.
+
 **Test.** `test_a_node_that_is_later_than_the_backup_does_not_undo_its_restore`.
 
 **Cost.** One synced file at each start, and a changed reply. A recovery needs `--force` if two machines' disks have gone

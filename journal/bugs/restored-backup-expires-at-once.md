@@ -7,9 +7,12 @@ late after it.
 **Cause.** Expiry counted from a job's end, whatever had happened to the records since.
 
 **Fix.** A recovery marks the policy, and the next leader dates the mark. Expiry counts from that date if it is later than
-the job's end. Setting the expiry again removes the mark. Nothing tells a restore from any other recovery, so all do this.
+the job's end. Nothing tells a restore from any other recovery, so all do this.
 
-**Test.** `a_recovery_gives_every_job_its_whole_time_again_until_the_policy_is_set`.
+At first, setting the expiry again removed the mark. A tester of the fix put a later, longer age back after the restore, and
+so deleted the jobs after all. The mark now stays.
+
+**Test.** `a_recovery_gives_every_job_its_whole_time_again_even_if_the_policy_is_then_set`.
 
 **Cost.** The policy has a new field. After a recovery, jobs can keep their disk for up to one more period.
 

@@ -12,6 +12,9 @@ from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
 from sklearn.datasets import dump_svmlight_file
 
 from .clusters import MIB, PATIENT, PROGRAM, attempt, eventually, run, write_connection, write_table
@@ -213,13 +216,21 @@ def test_a_backup_is_restored_beside_the_cluster_that_it_came_from(
     assert live.run("jobs")["jobs"] == []
 
 
-def test_a_node_that_is_later_than_the_backup_does_not_undo_its_restore(local_cluster, rows):
+@pytest.mark.parametrize("forgets", [False, True])
+def test_a_node_that_is_later_than_the_backup_does_not_undo_its_restore(
+    local_cluster, rows, forgets
+):
     cluster = local_cluster()
     cluster.run("submit", rows, "--wait")
     cluster.run("cluster", "down")
     subprocess.run(["cp", "-a", cluster.folder / "nodes", "backup"], check=True)
     cluster.up("--nodes", 3)
     cluster.run("delete", 1)
+    if forgets:
+        cluster.kill("node-1")
+        eventually(
+            "it is forgotten", lambda: not cluster.attempt("cluster", "forget", "node-1").status
+        )
     records = cluster.folder / "nodes/node-2/records"
     eventually("the third node has a replica", lambda: list(records.glob("records.*")))
     cluster.run("cluster", "down")
@@ -235,7 +246,8 @@ def test_a_node_that_is_later_than_the_backup_does_not_undo_its_restore(local_cl
         eventually("all wait", lambda: (cluster.etcdctl("etcd-0", *waiting) or "").count("-") == 3)
         return cluster.attempt("cluster", "recover")
 
-    assert "node-0, node-1 have gone back" in recover_without("etcd").error
+    names = "node-0" if forgets else "node-0, node-1"
+    assert f"{names} have gone back" in recover_without("etcd").error
     cluster.run("cluster", "down")
     assert recover_without("etcd", "nodes/node-2").status == 0
     eventually("it answers", lambda: cluster.attempt("predict", 1, rows).output)
@@ -289,6 +301,16 @@ def test_a_paused_command_does_not_blame_the_cluster(local_cluster):
         assert command.wait() == 0
 
 
+def test_a_paused_recovery_goes_on_trying(local_cluster):
+    cluster = local_cluster()
+    cluster.kill(*cluster.nodes)
+    with subprocess.Popen([PROGRAM, "cluster", "recover", "--cluster", cluster.folder]) as command:
+        for seconds, then in (2, signal.SIGSTOP), (21, signal.SIGCONT), (2, signal.SIGKILL):
+            time.sleep(seconds)
+            command.send_signal(then)
+    assert command.returncode == -signal.SIGKILL
+
+
 def test_a_full_temporary_folder_is_not_called_bad_input(local_cluster, rows):
     cluster = local_cluster()
     Path("small").mkdir()
@@ -296,3 +318,17 @@ def test_a_full_temporary_folder_is_not_called_bad_input(local_cluster, rows):
     script = f"mount -t tmpfs -o size=8k none small && {submit}"
     done = subprocess.run(["unshare", "-m", "sh", "-c", script], capture_output=True, text=True)
     assert done.returncode == 1 and "set TMPDIR" in done.stderr, done.stderr
+
+
+def test_a_warm_start_takes_no_stored_parquet_with_other_labels(local_cluster):
+    columns = {"label": [0, 1], "y": [1, 0], "indices": [[1], [2]], "values": [[1.0], [1.0]]}
+    pq.write_table(pa.table({name: it * 50 for name, it in columns.items()}), "rows.parquet")
+    Path("rows.svm").write_text("1 1:1\n0 2:1\n" * 50)
+    cluster = local_cluster(memory="256MiB")
+    for data in ["rows.parquet", "--label-column", "y"], ["rows.parquet"], ["rows.svm"]:
+        cluster.run("submit", *data, "--wait")
+    copy = cluster.run("submit", "--data-of", 2, "--warm-start", 2, "--wait")["job"]
+    for job in 2, copy:
+        refused = cluster.attempt("submit", "--data-of", job, "--warm-start", 1)
+        assert refused.status == 2 and "--label-column" in refused.error
+    cluster.run("submit", "--data-of", 3, "--warm-start", 1)

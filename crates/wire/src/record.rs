@@ -299,6 +299,9 @@ pub struct Progress {
     /// See [`rotamax_data::ReadReport::chosen_features`].
     #[serde(default)]
     pub chosen_features: Option<String>,
+    /// Whether some of the data is Parquet, whose numbered features have columns, unlike LIBSVM's.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_parquet: bool,
     /// When the job was submitted, in seconds since 1970 by the leader's clock.
     #[serde(default)]
     pub submitted_at: Option<u64>,

@@ -200,7 +200,7 @@ pub enum AdminChange {
     SetQuota(String, Option<u64>),
     /// Sets [`Policy::default_quota_bytes`].
     SetDefaultQuota(Option<u64>),
-    /// Sets [`Policy::expire_after_seconds`], and has it count from the end of each job.
+    /// Sets [`Policy::expire_after_seconds`].
     SetExpiry(Option<u64>),
 }
 

@@ -50,14 +50,15 @@ impl ReadOptions {
             ("--first-label", self.first_label && !stored.first_label),
             ("--same-indices", self.same_indices && !stored.same_indices),
         ];
-        // Columns that a parent has passed on do not apply to LIBSVM.
+        // Columns that a parent has passed on do not apply to LIBSVM. They do to numbered features in
+        // Parquet, which only the caller can tell from it.
         let has_columns = !self.remembered || is_text || stored.column_flag().is_some();
         let column_flag = self.other_columns_than(stored, is_warm_start).filter(|_| has_columns);
         column_flag.or(text_flag).or(first_flag(differences))
     }
 
     /// The flag of columns that these options mean, and that are not those that `stored` reads.
-    fn other_columns_than(&self, stored: &Self, is_warm_start: bool) -> Option<&'static str> {
+    pub fn other_columns_than(&self, stored: &Self, is_warm_start: bool) -> Option<&'static str> {
         // As on files, naming any column of features leaves out all that are not named.
         let is_whole_list = is_warm_start || self.has_feature_columns();
         let differ = |ours: &[String], theirs: &[String]| {

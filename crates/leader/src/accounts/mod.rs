@@ -215,8 +215,7 @@ impl Accounts {
                 (AuditAction::SetPolicy, changed)
             }
             AdminChange::SetExpiry(expire_after_seconds) => {
-                let expiry_start = ExpiryStart::EndOfJob;
-                let policy = Policy { expire_after_seconds, expiry_start, ..self.policy };
+                let policy = Policy { expire_after_seconds, ..self.policy };
                 (AuditAction::SetPolicy, self.save_policy(cluster, policy))
             }
         };

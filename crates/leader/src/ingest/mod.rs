@@ -132,6 +132,11 @@ impl Ingest {
         Some(Digest::of(&[&header.0[..], &rows.to_bytes()].concat()))
     }
 
+    /// Whether any of the files that have been listed is Parquet.
+    pub fn has_parquet(&self) -> bool {
+        self.pipeline().is_some_and(|pipeline| pipeline.parsing.has_parquet())
+    }
+
     /// How many rows have been parsed so far.
     pub fn parsed_rows(&self) -> u64 {
         let rows = |parsing: &Parsing| parsing.outputs().map(|parsed| parsed.rows).sum();

@@ -245,6 +245,12 @@ impl Parsing {
         self.buckets
     }
 
+    /// Whether any piece is Parquet.
+    pub fn has_parquet(&self) -> bool {
+        let mut pieces = self.pieces.iter().flat_map(|state| state.input.pieces());
+        pieces.any(|piece| piece.format == rotamax_data::Format::Parquet)
+    }
+
     /// How many pieces there are.
     pub fn piece_count(&self) -> usize {
         self.pieces.len()
@@ -553,7 +559,16 @@ impl PieceState {
                          those disks, or cancel the job and submit it again"
                     ),
                     Some(nodes) => format!("the upload of {name}, which cannot be read on {nodes}"),
-                    None => format!("a node that has the upload of {name}"),
+                    None => {
+                        let advice = cluster
+                            .members
+                            .advice_on_absent()
+                            .filter(|_| cluster.is_missing(object));
+                        format!(
+                            "a node that has the upload of {name}{}",
+                            advice.unwrap_or_default()
+                        )
+                    }
                 }
             }
             _ => {

@@ -17,8 +17,8 @@ pub(crate) struct Validating {
     steps: StepScheduler,
     memory: StepMemory,
     slot: Slot<Validate>,
-    /// The nodes that cannot read some of the held-out rows, while no other node has those.
-    unreadable_on: Option<String>,
+    /// The held-out rows and why they cannot be had, if an operator must see to that.
+    awaited_rows: Option<String>,
     /// The memory that the step needs, while no node that is up has that much.
     lacking_bytes: Option<u64>,
 }
@@ -29,18 +29,18 @@ impl Validating {
         // is for a job that has not been admitted. It waits only for a node that the job was admitted on.
         let mut steps = StepScheduler::new(false);
         steps.set_admitted_memory(admitted_memory_bytes);
-        Self { steps, lacking_bytes: None, memory, slot: Slot::default(), unreadable_on: None }
+        Self { steps, lacking_bytes: None, memory, slot: Slot::default(), awaited_rows: None }
     }
 
     /// What an operator must see to before it can go on, in words that follow "waiting for".
     pub fn waiting_for(&self) -> Option<String> {
-        let Some(nodes) = &self.unreadable_on else {
+        let Some(rows) = &self.awaited_rows else {
             let bytes = ByteSize(self.lacking_bytes?);
             return Some(format!(
                 "a node that has {bytes} of memory for scoring the held-out rows"
             ));
         };
-        Some(printable(&format!("the held-out rows, which cannot be read on {nodes}")))
+        Some(printable(rows))
     }
 
     /// Starts the step, or starts it again after a fault. Returns its result once there is one.
@@ -99,8 +99,11 @@ impl Validating {
             )));
         }
         let mut missing = rows().filter(|it| !cluster.replicas.has(it));
-        self.unreadable_on =
-            missing.find_map(|it| cluster.replicas.set_aside().nodes_with(&it.digest));
+        self.awaited_rows = missing.find_map(|it| match set_aside.nodes_with(&it.digest) {
+            Some(nodes) => Some(format!("the held-out rows, which cannot be read on {nodes}")),
+            None => (cluster.members.advice_on_absent().filter(|_| cluster.is_missing(it)))
+                .map(|advice| format!("a node that has the held-out rows{advice}")),
+        });
         if !inputs().chain(blocks()).all(|object| cluster.replicas.has(object)) {
             return loss.map_or(Ok(None), |error| Err(error.clone()));
         }

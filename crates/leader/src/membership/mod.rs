@@ -145,6 +145,15 @@ impl Membership {
         &self.absent
     }
 
+    /// If a node is absent, what to add to the name of something that no member has.
+    pub fn advice_on_absent(&self) -> Option<String> {
+        let name = self.absent.first()?.label();
+        Some(format!(
+            ", such as {name}, which is no longer a member. Start it, or run `rotamax cluster forget \
+             {name}` if it is gone for good"
+        ))
+    }
+
     pub fn set_absent(&mut self, nodes: BTreeSet<AbsentNode>) {
         self.absent = nodes;
     }

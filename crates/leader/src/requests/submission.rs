@@ -40,9 +40,10 @@ pub(super) fn check(
         (data, files) = (earlier.data().cloned(), earlier.files().cloned());
         // The new job says how its data was read and what was found, even after the other is deleted.
         submission.options = earlier.submission().options.clone();
-        let Progress { bad_rows, warnings, chosen_features, measured, .. } =
+        let Progress { bad_rows, warnings, chosen_features, has_parquet, measured, .. } =
             earlier.progress().clone();
-        progress = Progress { bad_rows, warnings, chosen_features, measured, ..progress };
+        progress =
+            Progress { bad_rows, warnings, chosen_features, has_parquet, measured, ..progress };
     }
     if !submission.bounds.is_empty() {
         jobs.check_size(cluster, &submission, Default::default(), 0)?;
@@ -88,7 +89,10 @@ fn job_with_data<'a>(jobs: &'a JobQueue, id: JobId, submission: &Submission) -> 
     }
     let (stored, chosen) = (&job.submission().options, job.progress().chosen_features.as_deref());
     let is_warm_start = submission.config.parent.is_some();
-    if let Some(flag) = submission.options.difference_from(stored, chosen, is_warm_start) {
+    let other_columns = submission.options.other_columns_than(stored, is_warm_start);
+    let other_columns = other_columns.filter(|_| job.progress().has_parquet);
+    let difference = submission.options.difference_from(stored, chosen, is_warm_start);
+    if let Some(flag) = other_columns.or(difference) {
         let (origin, remedy) = match is_warm_start {
             true => (", given or taken from the parent,", ", or give that job's options"),
             false => ("", ""),

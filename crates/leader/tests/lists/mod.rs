@@ -338,3 +338,22 @@ fn a_validation_whose_inputs_cannot_be_read_ends_by_itself_or_can_be_cancelled()
         assert!(!is_pending(bench.ask(CancelJob { job: 1 })));
     }
 }
+
+#[test]
+fn a_validation_whose_rows_only_a_displaced_node_may_have_names_it_and_can_be_cancelled() {
+    let mut records = records_of_a_wide_model(1, false);
+    let validation = vec![(Piece::whole("held-out", 8), Object::of(b"held-out rows"))];
+    let source = Source::Uploaded(Vec::new());
+    let address = Some("old:7470".into());
+    let absent =
+        rotamax_wire::record::AbsentNode { name: "node-1".into(), address, is_displaced: true };
+    records.extend([
+        record(JobKey::Submission, &Submission { validation, source, ..submission(1) }),
+        (absent.key(), serde_json::to_vec(&absent).unwrap()),
+    ]);
+    let mut bench = Bench::new(records, 1 << 30, &[0..2, 0..2]);
+    bench.run_for(60);
+    let awaited = bench.ask(GetJob { job: 1 }).waiting_for.unwrap();
+    assert!(awaited.contains("`rotamax cluster forget node-1@old:7470`"), "{awaited}");
+    assert!(matches!(bench.ask(CancelJob { job: 1 }).validation, Some(Validation::Failed(_))));
+}

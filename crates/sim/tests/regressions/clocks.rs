@@ -119,30 +119,25 @@ fn a_step_of_every_clock_expires_a_job_only_if_it_lasts() {
 
 /// Nobody can run `keep` between the restoring of a backup and its recovery.
 #[test]
-fn a_recovery_gives_every_job_its_whole_time_again_until_the_policy_is_set() {
-    for is_set_again in [false, true] {
-        let regression_test = async move {
-            let cluster = cluster_with_expiry().await;
-            let job = run_job(&cluster).await;
-            etcd::snapshot();
-            cluster.settle().await;
-            cluster.nodes().into_iter().for_each(|node| cluster.crash(node));
-            etcd::erase();
-            cluster.nodes().into_iter().for_each(|node| cluster.boot(node));
-            set_every_clock(&cluster, TWO_DAYS);
-            sleep(seconds(400)).await;
-            assert!(cluster.recover(RecoverOptions::default()).await.unwrap().recovered);
-            assert_outlasts_an_election(job).await;
+fn a_recovery_gives_every_job_its_whole_time_again_even_if_the_policy_is_then_set() {
+    let regression_test = async {
+        let cluster = cluster_with_expiry().await;
+        let job = run_job(&cluster).await;
+        etcd::snapshot();
+        cluster.settle().await;
+        cluster.nodes().into_iter().for_each(|node| cluster.crash(node));
+        etcd::erase();
+        cluster.nodes().into_iter().for_each(|node| cluster.boot(node));
+        set_every_clock(&cluster, TWO_DAYS);
+        sleep(seconds(400)).await;
+        assert!(cluster.recover(RecoverOptions::default()).await.unwrap().recovered);
+        cluster.client.change(AdminChange::SetExpiry(Some(100_000))).await.unwrap();
+        assert_outlasts_an_election(job).await;
 
-            rotamax_sim::give_up(job);
-            if is_set_again {
-                cluster.client.change(AdminChange::SetExpiry(Some(86_400))).await.unwrap();
-            } else {
-                set_every_clock(&cluster, 2 * TWO_DAYS);
-                sleep(seconds(300)).await;
-            }
-            eventually("it expires", async || records(job).is_none()).await;
-        };
-        simulate(0, regression_test).assert_clean();
-    }
+        rotamax_sim::give_up(job);
+        set_every_clock(&cluster, 2 * TWO_DAYS);
+        sleep(seconds(300)).await;
+        eventually("it expires", async || records(job).is_none()).await;
+    };
+    simulate(0, regression_test).assert_clean();
 }

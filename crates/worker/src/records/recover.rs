@@ -60,15 +60,21 @@ impl ReplicaScan {
     /// Returns the nodes whose disks are of this cluster, but from before the start that the records
     /// name. It returns none if they are all on one machine, since every object is on two.
     fn gone_back(&self, source: &Source) -> Result<Vec<NodeName>> {
-        let cluster = source.lineage.position().cluster();
-        let mut nodes = nodes_in(&source.records)?;
-        nodes.retain(|NodeSpec { peer, incarnation, .. }| {
-            let latest = self.answers.get(&peer.name).and_then(|(_, it)| it.latest);
-            latest.is_some_and(|it| it.cluster() == cluster && it < source.lineage.position())
-                && !self.incarnations[&peer.name].contains(incarnation)
-        });
-        let are_apart = nodes.iter().any(|it| it.host != nodes[0].host);
-        Ok(nodes.into_iter().filter(|_| are_apart).map(|it| it.peer.name).collect())
+        let position = source.lineage.position();
+        let is_behind = |name: &NodeName| {
+            let latest = self.answers.get(name).and_then(|(_, it)| it.latest);
+            latest.is_some_and(|it| it.cluster() == position.cluster() && it < position)
+        };
+        let members = nodes_in(&source.records)?;
+        let gone_back =
+            Vec::from_iter(members.iter().filter(|NodeSpec { peer, incarnation, .. }| {
+                is_behind(&peer.name) && !self.incarnations[&peer.name].contains(incarnation)
+            }));
+        // The records say nothing of a node that they have forgotten, but it may be of the same backup.
+        let names = BTreeSet::from_iter(members.iter().map(|it| &it.peer.name));
+        let has_forgotten = self.answers.keys().any(|it| !names.contains(it) && is_behind(it));
+        let are_several = has_forgotten || gone_back.iter().any(|it| it.host != gone_back[0].host);
+        Ok(gone_back.iter().filter(|_| are_several).map(|it| it.peer.name.clone()).collect())
     }
 
     /// Returns every position of this cluster that some node knows of.
