@@ -567,3 +567,43 @@ The numbered data is `synth --rows 1000000 --classes 2000 --features 100000`, an
 | `train` on the text | 4.50 (4.47 to 4.93) | 4.70 (4.27 to 4.81) |
 | The numbered data on four local nodes, each of 1 GiB and four threads | 3.90 (3.87 to 4.01) | 4.07 (3.88 to 4.32) |
 | Processor time of all three | 149.5 (146.3 to 155.4) | 147.8 (146.0 to 157.7) |
+
+## The review of the changes since e5a49b2c
+
+Second readers, who had not written them, read each changed fault test and checker. Nobody planted a bug.
+
+| The change | Is the new one as strict? |
+|---|---|
+| The simulator's tests of split laps and of the queue, and its users' handling of damaged inputs | Yes |
+| `a_node_that_founded_a_cluster_in_the_emptied_etcd_joins_after_an_interrupted_recovery` asks throughout 200 ms | Stricter than the sleep that first replaced it. It allows only empty answers, from before the leader can know of the old nodes |
+| `models_of_an_early_build_of_this_recipe_pass` | Yes. Its message now pins the real reason |
+| `a_half_written_epoch_is_dropped_if_a_rebuild_needs_its_disk` counts the blocks that are dropped | Its assertions are stricter. But **no,** at first: it could spend 300 s before its limit began. The limit now covers both |
+| The three tests of clones became `crates/leader/tests/clones` | **No,** at first: nothing checked that the absent node's record goes. That is back |
+| `only_two_large_replies_are_held_at_once_even_after_small_ones_of_their_kind` | **No,** at first: it no longer checked that a small reply leaves a large one remembered. That is back |
+| `a_warm_start_keeps_the_parents_units_and_passes_its_audit` has a milder change of its column | **No,** at first: the audit of the former case had gone. That is back |
+| The follower's tests wait one more failure timeout | Yes. That is the node's call to its own address, which the tests leave unanswered |
+| `test_hung_files_hold_memory` has a harder case | Yes. The former case must now pass |
+| The simulator's check of a recovery expects the mark in the policy | Stricter. The records must still be equal |
+| `tests/known_issues` measures a command's memory through a small process | Yes. The figure used to start at pytest's own size, which failed a test once that had grown. The limits are the same |
+| A warm start of another width refuses its own frame, and the jobs of `tune` have other numbers | Yes |
+
+### The checks
+
+The independent checker passed all nine of its profiles at 8aa304c8, on the seeds 270170 to 270179, with 1,938 jobs and 178
+faults. One more run had no verdict, because the machine's disk filled while its record was being saved.
+
+Testers then read the code and attacked the real programs, each with a part of their own. One extended that checker with disk
+errors, clock steps, twin nodes and recoveries, and ran 2,017 jobs under 171 faults. Together they wrote up 34 finds. Others
+attacked the fixes of those, and wrote up ten more. Each file in [bugs](bugs/) says who found its bug.
+
+### What those fixes cost
+
+e5a49b2c and f1eb4da1 ran in turns on an idle machine of 32 cores, five times each, on the data of the last section. These are
+medians and ranges, in seconds. Which fix slowed the cluster was not looked into. Hashing the rows at admission is new there.
+
+| | e5a49b2c | f1eb4da1 |
+|---|---|---|
+| `train` on the numbered data | 1.81 (1.66 to 1.82) | 1.70 (1.67 to 1.82) |
+| `train` on the text | 4.22 (4.16 to 4.34) | 4.10 (4.06 to 4.19) |
+| The numbered data on four local nodes | 3.80 (3.75 to 3.95) | 4.15 (3.85 to 4.45) |
+| Processor time of all three | 141.6 (138.6 to 146.7) | 144.8 (137.5 to 148.7) |

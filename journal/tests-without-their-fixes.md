@@ -199,3 +199,10 @@ These were taken out in the same way, when [the guards were last changed](bugs/c
 - The bound on the long reports that wait for the leader, the two connections for each MiB, and the smaller parts of the
   other fixes that the tables do not name.
 - The fixes before 1be4038, apart from those in the tables, and the other fixes after e5a49b2c.
+
+## Recovery, the client and Python
+
+Nine Rust tests of the fixes from dc6834c9 to f1eb4da1 ran in one build that had each fix taken out, and all nine failed. The
+tests of those fixes in `tests/known_issues` and `python/tests` ran against the program and the package from before them, and
+all failed too. So did those of the later mends, except two that were not run without theirs: the validation that waits for a
+displaced node, and the expiry that is set again after a recovery. The testers' scripts showed both on the earlier program.
