@@ -25,10 +25,10 @@ left out. Its second column is still wider and elsewhere, but no longer that far
 **The cost.** Such a column is learnt afresh, which a child of few rows does badly. The first loss is that of the parent
 without the column. A child that e5a49b2c trained is audited without any guard.
 
-**What is left.** A child of very few rows keeps such weights without their limit (`small-child-loses-its-parents-limits`).
+**What was left.** A child of very few rows kept such weights without their limit.
 Its log-loss went from 0.46 to 195 on rows with sentinels, where e5a49b2c had never learnt the column. To leave the column
-out there too took a child without sentinels from 0.41 to 0.96. The real cure is to inherit the limit, which would make
-the child's catalogue depend on its parent's.
+out there too took a child without sentinels from 0.41 to 0.96. The cure was
+[to inherit the limit](small-child-loses-its-parents-limits.md).
 
 **The measurements.** The tables had 1 to 20 dense columns of sizes from 1e-6 to 1e4, some with offsets, heavy tails or
 sentinels, alone or beside flags or rows of length 1. Children had 40 to 6,000 rows, and most had a changed column. A run

@@ -16,10 +16,11 @@ These are four faults of ingest. The first two were made, or made commoner, by
 **The cost.** Such data gets another fingerprint. Models of e5a49b2c are audited by their own rules.
 [The measurements](changed-column-wrecks-a-warm-start.md) are with those of warm starts.
 
-**What is left.** A column's size leaves out its largest value, but with under 1,000 rows its centre does not. One
-sentinel then shifts the column in every row, and the column is not scaled down (`one-sentinel-shifts-its-column`). That
+**What was left.** A column's size leaves out its largest value, but with under 1,000 rows its centre did not. One
+sentinel then shifted the column in every row, and the column was not scaled down. That
 took top-1 from 62.1 to 38.9, as it does in e5a49b2c. With tiny columns beside it, one table went from 25.8 there to 9.2.
 
 To leave the value out of the centre too was tried, and undone. The column was then learnt at its usual size, with no
 limit, so later sentinels got extreme scores. Of 400 small data sets, 10 were better and 23 were worse, one of them by a
-log-loss of 4 million. Such a column needs a limit as well, or to be scaled down.
+log-loss of 4 million. Such a column needs a limit as well, or to be scaled down, and
+[it now gets one or the other](one-sentinel-shifts-its-column.md).

@@ -5,9 +5,7 @@ import io
 import json
 from pathlib import Path
 
-import numpy as np
 import pytest
-from sklearn.datasets import dump_svmlight_file
 
 from . import known_issue, symptom
 from .clusters import attempt, run, write_table
@@ -66,41 +64,3 @@ def test_unusual_tsv_header_becomes_a_class(lines):
     outcome = attempt("train", "rows.tsv", "--out", "model")
     is_row = outcome.status == 0 and run("evaluate", "model", "rows.tsv")["rows"] > len(lines)
     symptom(is_row and "aisle" in _classes("model"), "the header is a row of a class")
-
-
-@known_issue("small-child-loses-its-parents-limits")
-def test_small_child_loses_its_parents_limits():
-    """The child's few rows happen to have no sentinel, so it sees no reason for a limit."""
-    random = np.random.default_rng(1)
-    x = random.normal(size=(8012, 5))
-    y = (x @ random.normal(size=(5, 3)) + random.gumbel(size=(8012, 3))).argmax(axis=1)
-    x[:, 4] *= 0.03
-    x[:8000:200, 4] = -999
-    for name, rows in [
-        ("last", slice(5000)),
-        ("test", slice(5000, 8000)),
-        ("this", slice(8000, None)),
-    ]:
-        dump_svmlight_file(x[rows], y[rows], f"{name}.svm")
-    run("train", "last.svm", "--out", "parent")
-    run("train", "this.svm", "--warm-start", "parent", "--epochs", 1, "--out", "child")
-    parent, child = (run("evaluate", it, "test.svm")["log_loss"] for it in ["parent", "child"])
-    assert parent < 1
-    symptom(child > 5 * parent, f"the log-loss has gone from {parent:.2f} to {child:.2f}")
-
-
-@known_issue("one-sentinel-shifts-its-column")
-def test_one_sentinel_shifts_its_column():
-    """It is left out of its column's size, but not out of the centre that every row is given."""
-    random = np.random.default_rng(1)
-    x = random.normal(size=(3500, 6))
-    y = (x[:, :5] @ random.normal(size=(5, 4)) + random.gumbel(size=(3500, 4))).argmax(axis=1)
-    x[:, 4] *= 1000
-    dump_svmlight_file(x[500:], y[500:], "test.svm")
-    found = []
-    for value in [0.5, 99_999]:
-        x[7, 5] = value
-        dump_svmlight_file(x[:500], y[:500], "rows.svm")
-        run("train", "rows.svm", "--out", "model")
-        found.append(run("evaluate", "model", "test.svm")["top1"])
-    symptom(found[1] < found[0] - 0.1, f"top-1 has gone from {found[0]:.2f} to {found[1]:.2f}")

@@ -100,8 +100,13 @@ pub fn train(
         let kernel = options.machine.kernel.unwrap_or_else(Kernel::fastest);
         let layout = schedule.layout();
 
-        let mut outputs =
-            Outputs::open(&schedule, &config, &data, options, budget.room_beside(&data))?;
+        let mut outputs = Outputs::open(
+            &schedule,
+            &config,
+            (&data, parent.as_ref()),
+            options,
+            budget.room_beside(&data),
+        )?;
         let resumed_epoch = outputs.epoch() - 1;
         progress(Event::Started { layout, epochs: schedule.epochs(), resumed_epoch })?;
         let job = Job {

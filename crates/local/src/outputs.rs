@@ -15,6 +15,7 @@ use crate::{
     EpochReport, Options,
     checkpoint::{Checkpoint, EpochState, Identity, kept_path},
     engine::{each, map},
+    parent::{Parent, inherited_limits},
     validation::Validation,
 };
 
@@ -50,7 +51,7 @@ impl<'a> Outputs<'a> {
     pub fn open(
         schedule: &'a Schedule,
         config: &'a Config,
-        data: &'a Dataset,
+        (data, parent): (&'a Dataset, Option<&Parent>),
         options: &'a Options,
         room_bytes: u64,
     ) -> Result<Self> {
@@ -59,7 +60,8 @@ impl<'a> Outputs<'a> {
             let check = |epoch| guard::check_not_input(&kept_path(all, epoch), &[parent]);
             (1..=schedule.epochs()).try_for_each(check).map_err(|it| it.at("--keep-epochs"))?;
         }
-        let catalogue = data.catalogue().for_job(config);
+        let catalogue =
+            data.catalogue().for_job(config, &inherited_limits(config, schedule, parent));
         let read =
             || Validation::read(&options.validation, options.read.format, &catalogue, room_bytes);
         let validation = (!options.validation.is_empty()).then(read).transpose()?;

@@ -19,17 +19,20 @@ const LEAST_INHERITED_WIDTH: f64 = 1.0 / 8.0;
 /// child's data has no like limit for one, it has large values there, and the column is not inherited.
 const LEAST_UNLIMITED_WIDTH: f64 = 1.0;
 const LEAST_LIMITED_ROWS: u64 = 32;
-/// A column that the parent does not clamp is not inherited if its size has grown by the first factor,
+/// A column that either does not clamp is not inherited if its size has grown by the first factor,
 /// or its centre has moved by the second times its size. journal/bugs/changed-column-wrecks-a-warm-start.md
 /// has the measurements.
 const MOST_GROWTH: f64 = 64.0;
 const MOST_SHIFT: f64 = 16.0;
+/// If the child has values enough of a column and yet no limit for it, they may be of the usual size. The
+/// parent's limit is then widened to this many times that.
+const USUAL_REACH: f64 = 4.0;
 
 /// The correspondence between a parent model's classes and features and those of the new job, its
 /// *child*. A warm start uses it in two steps:
 ///
 /// 1. Describe each of the parent's blocks with [`Self::parent_block`], and give the list to
-///    [`Schedule::new`].
+///    [`Schedule::new`]. Add its [`Self::limits`] to the schedule, and to the model's catalogue.
 /// 2. For each of the child's blocks, [`Schedule::parent_block`] names the block to give to
 ///    [`Self::inherit`]. If it names none, the classes are new: use [`Schedule::initial_block`].
 #[derive(Clone, Debug)]
@@ -42,10 +45,15 @@ pub struct Inheritance {
     parent_limits: Vec<Limit>,
     child_limits: Vec<Limit>,
     parent_columns: Vec<Column>,
+    child_columns: Vec<Column>,
     /// The size of a usual value in the child's example blocks, and in the parent's.
     usual_value: f64,
     parent_usual_value: f64,
     child_rows: u64,
+    /// How many of the child's features, from the commonest, are in every row, and how many are in
+    /// [`LEAST_LIMITED_ROWS`].
+    full_features: u32,
+    measured_features: u32,
 }
 
 impl Inheritance {
@@ -67,10 +75,13 @@ impl Inheritance {
             child_features: Vec::new(),
             parent_limits: parent.limits.clone(),
             parent_columns: parent.columns.clone(),
+            child_columns: stats.columns.clone(),
             child_limits: stats.limits.clone(),
             usual_value: usual_value(stats),
             parent_usual_value: usual_value(parent),
             child_rows: stats.shape.rows,
+            full_features: child.features_in(stats.shape.rows),
+            measured_features: child.features_in(LEAST_LIMITED_ROWS),
         })
     }
 
@@ -89,6 +100,41 @@ impl Inheritance {
     ) -> ParentBlock {
         let classes = classes.iter().filter_map(|&class| self.child_class(class));
         ParentBlock { classes: classes.collect(), bytes, calibration }
+    }
+
+    /// Whether the parent clamps any column.
+    pub fn has_parent_limits(&self) -> bool {
+        !self.parent_limits.is_empty()
+    }
+
+    /// The limits that the child takes from its parent, if its recipe has limits. They are for the columns
+    /// whose weights it inherits, and for which its own data gives none.
+    pub fn limits(&self, schedule: &Schedule) -> Vec<Limit> {
+        // A model may have only a few limits that exclude zero, so these are all from one source.
+        let excludes_zero = self.child_limits.iter().any(|it| it.low > 0.0 || it.high < 0.0);
+        let inherit = |old: &Limit| {
+            let feature = self.child_features[old.feature as usize];
+            if feature == NO_MATCH
+                || find(&self.child_limits, feature, |limit| limit.feature).is_some()
+                || self.stand_in(schedule, old.feature, feature).is_some()
+            {
+                return None;
+            }
+            let (mut low, mut high) = (old.low, old.high);
+            if feature < self.measured_features {
+                let own = find(&self.child_columns, feature, |column| column.feature);
+                let Column { centre, factor, .. } = own.unwrap_or(unchanged(feature));
+                let reach = (USUAL_REACH * self.usual_value / f64::from(factor)) as f32;
+                low = low.min(centre - reach).max(f32::MIN);
+                high = high.max(centre + reach).min(f32::MAX);
+            }
+            // Training does not clamp the zero of a row that lacks the column, so predictions must not.
+            if excludes_zero || feature >= self.full_features {
+                (low, high) = (low.min(0.0), high.max(0.0));
+            }
+            Some(Limit { feature, low, high })
+        };
+        self.parent_limits.iter().filter_map(inherit).collect()
     }
 
     /// Makes the child's block at epoch 0. Features that the parent lacks start with no weights.
@@ -134,7 +180,6 @@ impl Inheritance {
         if schedule.is_early() {
             return None;
         }
-        let unchanged = |feature| Column { feature, centre: 0.0, factor: 1.0 };
         let old = find(&self.parent_columns, parent_feature, |column| column.feature);
         let old = old.unwrap_or(unchanged(parent_feature));
         if feature == NO_MATCH {
@@ -142,7 +187,11 @@ impl Inheritance {
         }
         let own = schedule.column(feature).unwrap_or(unchanged(feature));
         let is_unsound = match find(&self.parent_limits, parent_feature, |limit| limit.feature) {
-            Some(limit) => self.has_left_limit(schedule, own, limit, old.centre != 0.0),
+            Some(limit) => {
+                let is_limited = find(&self.child_limits, feature, |it| it.feature).is_some();
+                self.has_left_limit(schedule, own, limit, old.centre != 0.0)
+                    || (!is_limited && self.has_grown_or_moved(own, old))
+            }
             None => self.has_grown_or_moved(own, old),
         };
         is_unsound.then_some(old.centre)
@@ -194,7 +243,7 @@ impl Inheritance {
         size_of_val(&self.child_classes[..])
             + size_of_val(&self.child_features[..])
             + size_of::<Limit>() * (self.parent_limits.len() + self.child_limits.len())
-            + size_of_val(&self.parent_columns[..])
+            + size_of::<Column>() * (self.parent_columns.len() + self.child_columns.len())
     }
 
     /// Returns a bound on [`Self::memory_bytes`] for a parent of this shape, before anything is
@@ -206,6 +255,11 @@ impl Inheritance {
     fn child_class(&self, parent_class: u32) -> Option<u32> {
         self.child_classes.get(parent_class as usize).copied().flatten()
     }
+}
+
+/// A column that is neither centred nor scaled.
+fn unchanged(feature: u32) -> Column {
+    Column { feature, centre: 0.0, factor: 1.0 }
 }
 
 /// The size of a usual value in a data set's example blocks.

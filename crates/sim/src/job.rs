@@ -215,7 +215,6 @@ impl JobPlan {
         let text = Vec::from_iter(header.as_bytes().iter().chain(rows).copied());
         let Ingested { catalogue, stats, example_blocks: stored, order, header_bytes, page_bytes } =
             ingest(&parts[0].0, &text, &options)?;
-        let catalogue = catalogue.for_job(&config).into_owned();
         let inheritance =
             parent.map(|it| Inheritance::new(&catalogue, &it.catalogue)).transpose()?;
         let parent = parent.zip(inheritance);
@@ -226,7 +225,12 @@ impl JobPlan {
             parent.blocks.iter().map(describe)
         });
         let parent_blocks = Vec::from_iter(parent_blocks);
-        let schedule = Arc::new(Schedule::new(&config, &stats, &order, &parent_blocks)?);
+        let mut schedule = Schedule::new(&config, &stats, &order, &parent_blocks)?;
+        let limited_by = parent.as_ref().filter(|_| config.has_limits());
+        let limits = limited_by.map(|(_, it)| it.limits(&schedule)).unwrap_or_default();
+        schedule.add_limits(&limits, &stats);
+        let catalogue = catalogue.for_job(&config, &limits).into_owned();
+        let schedule = Arc::new(schedule);
         let (layout, epochs) = (schedule.layout(), schedule.epochs());
         let query = |index: u32| Query {
             class: Some(index % layout.shape.classes),

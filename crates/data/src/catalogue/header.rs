@@ -167,6 +167,17 @@ impl CatalogueHeader {
         self
     }
 
+    /// Adds the limits that a warm start takes from its parent, for features that have none.
+    pub fn add_limits(&mut self, limits: &[Limit]) {
+        self.contents.stats.limits.extend(limits);
+        self.contents.stats.limits.sort_unstable_by_key(|limit| limit.feature);
+    }
+
+    /// How many features are in at least this many rows. They have the lowest numbers.
+    pub fn features_in(&self, rows: u64) -> u32 {
+        self.contents.runs.iter().take_while(|run| run.rows >= rows).map(|run| run.features).sum()
+    }
+
     /// The names of its indices, or else those of its parent's columns.
     pub(super) fn stored_names(&self) -> &Names {
         match &self.inherited {

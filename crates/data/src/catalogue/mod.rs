@@ -119,9 +119,17 @@ impl Catalogue {
         }
     }
 
-    /// The catalogue of the model that a job with these options trains on this data.
-    pub fn for_job(&self, config: &Config) -> Cow<'_, Self> {
-        if config.has_limits() { Cow::Borrowed(self) } else { self.without_limits() }
+    /// The catalogue of the model that a job with these options trains on this data. A warm start
+    /// may have `inherited` some limits.
+    pub fn for_job(&self, config: &Config, inherited: &[Limit]) -> Cow<'_, Self> {
+        if !config.has_limits() {
+            return self.without_limits();
+        }
+        let mut catalogue = Cow::Borrowed(self);
+        if !inherited.is_empty() {
+            catalogue.to_mut().header.add_limits(inherited);
+        }
+        catalogue
     }
 
     /// A catalogue that encodes rows as this one does, but clamps no value.

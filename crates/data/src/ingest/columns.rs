@@ -65,6 +65,9 @@ const LIMIT_SPREADS: f64 = 8.0;
 /// values on either side.
 const SPIKE_RATIO: f64 = 64.0;
 const SPIKE_SHARE: f64 = 0.02;
+/// A column is *shifted* if its spread about its centre is this many times its size. The centre then
+/// comes from a few huge values that the size leaves out, and would make every row long.
+const SHIFTED_SPREAD: f64 = 2.0;
 /// Divided by the root of the number of spikes, this is about three standard errors of the difference in
 /// [`Profile::has_telling_spikes`].
 const TELLING_AGREEMENT: f64 = 2.5;
@@ -357,8 +360,8 @@ fn rescale(mut scan: ColumnScan, scale: &Scale) -> Rescaling {
 /// Chooses the limits of the columns that are scaled up, have spikes, or are tiny beside others.
 ///
 /// They are beyond all of the training rows' values, unless the column is clearly useful and some of
-/// those lie very far out. Even then they leave the room that the other columns need, which is much if
-/// some rows are long as a whole.
+/// those lie very far out, or its spikes would shift it. Even then they leave the room that the other
+/// columns need, which is much if some rows are long as a whole.
 fn limits(scan: &ColumnScan, scale: &Scale) -> Vec<Limit> {
     let largest = scan.profiles.iter().map(Profile::variation).fold(0.0, f64::max);
     let tiny_size = SMALL_SHARE * largest.min(1.0);
@@ -377,8 +380,8 @@ fn limits(scan: &ColumnScan, scale: &Scale) -> Vec<Limit> {
     let mut without_zero = limited.iter().filter(|profile| profile.has_far_zeros()).count();
     let limit_of = |profile: &Profile| {
         let far = SPIKE_RATIO.max(4.0 * usual_reach) * profile.variation();
-        let has_spikes = profile.spikes.is_some() || profile.full_reach > far;
-        let is_clamped = has_spikes && profile.verdict == Verdict::Useful;
+        let is_clamped = profile.spikes.is_some()
+            || (profile.full_reach > far && profile.verdict == Verdict::Useful);
         let reach = if is_clamped { profile.reach } else { profile.full_reach };
         let spreads = LIMIT_SPREADS.max(2.0 * usual_reach);
         let radius = (spreads * profile.variation()).max(2.0 * reach);
@@ -436,11 +439,12 @@ fn add_unchanged(columns: &mut Vec<Column>, features: impl Iterator<Item = u32>)
     columns.dedup_by_key(|column| column.feature);
 }
 
-/// Tells the user of the useful tiny columns that have rare large values.
+/// Tells the user of the columns whose rare large values are clamped.
 fn spike_warning(scan: &ColumnScan) -> Option<String> {
     let far = scan.rare_reach() / SMALL_SHARE;
-    let useful = scan.profiles.iter().filter(|profile| profile.verdict == Verdict::Useful);
-    let mut spiked = useful.filter(|profile| profile.full_reach > far * profile.spread);
+    let clamped =
+        scan.profiles.iter().filter(|it| it.verdict == Verdict::Useful || it.spikes.is_some());
+    let mut spiked = clamped.filter(|profile| profile.full_reach > far * profile.spread);
     let Profile { index, spread, full_reach, .. } = spiked.next()?;
     let others = match spiked.count() {
         0 => String::new(),
@@ -533,8 +537,11 @@ impl<'a> ColumnScan<'a> {
         let (mut has_changed, mut without_zero) = (false, 0);
         for profile in &mut scan.profiles {
             // Unless a column is tiny and useful without its spikes, they may be what matters in it.
-            let mut may_clamp =
-                profile.verdict == Verdict::Useful && !profile.has_telling_spikes(&scan.cells);
+            // But those that would shift it are too few to learn from.
+            let would_shift = kind == RowKind::Plain
+                && profile.spikes.as_ref().is_some_and(|spikes| spikes.whole.is_shifted());
+            let mut may_clamp = (profile.verdict == Verdict::Useful || would_shift)
+                && !profile.has_telling_spikes(&scan.cells);
             if may_clamp && profile.has_far_zeros() {
                 without_zero += 1;
                 may_clamp = without_zero <= MOST_LIMITS_WITHOUT_ZERO;
@@ -544,11 +551,19 @@ impl<'a> ColumnScan<'a> {
             }
         }
         if has_changed {
+            // A useful column that is measured without its spikes stays so, even if it is tiny no longer.
+            let is_settled = |it: &Profile| it.spikes.is_some() && it.verdict == Verdict::Useful;
+            let settled = Vec::from_iter(scan.profiles.iter().map(is_settled));
             scan.profiles.iter_mut().for_each(|profile| profile.verdict = Verdict::NotTiny);
             scan.ordinary_size = scan.judge();
-            // A column that is measured without its spikes must be clamped, even if it is tiny no longer.
-            let spiked = scan.profiles.iter_mut().filter(|profile| profile.spikes.is_some());
-            spiked.for_each(|profile| profile.verdict = Verdict::Useful);
+            let settled =
+                scan.profiles.iter_mut().zip(settled).filter(|(_, is_settled)| *is_settled);
+            settled.for_each(|(profile, _)| profile.verdict = Verdict::Useful);
+        }
+        if may_clamp && kind == RowKind::Plain {
+            // A column that is still shifted is as large as its centre makes it, and is scaled down.
+            let shifted = scan.profiles.iter_mut().filter(|profile| profile.is_shifted());
+            shifted.for_each(|profile| profile.size = profile.spread);
         }
         for constant in scan.profiles.iter_mut().filter(|profile| !profile.is_varied()) {
             (constant.spread, constant.verdict) = (constant.size * LEAST_SPREAD, Verdict::NotTiny);
@@ -733,6 +748,10 @@ impl Profile {
 
     fn has_far_zeros(&self) -> bool {
         self.spikes.as_ref().is_some_and(|spikes| spikes.has_zeros)
+    }
+
+    fn is_shifted(&self) -> bool {
+        self.spread > SHIFTED_SPREAD * self.size
     }
 
     fn exceeds(&self, usual_size: f64) -> bool {

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use rotamax_algorithm::{ClassBlock, ParentBlock, Schedule};
+use rotamax_algorithm::{ClassBlock, Limit, ParentBlock, Schedule};
 use rotamax_base::Error;
 use rotamax_data::{CatalogueHeader, FeatureMatcher, IndexShares, catalogue_digest};
 use rotamax_model::Inheritance;
@@ -14,17 +14,18 @@ use rotamax_wire::{Destination, Failure, Inherit, Located, ModelHeader, Object, 
 
 use super::StepContext;
 
-/// Describes the parent's class blocks for the child's [`Schedule::new`], and saves the child's
-/// [`ModelHeader`] if it needs one.
+/// Describes the parent's class blocks for the child's [`Schedule::new`]. If the child may inherit
+/// limits, this also returns the correspondence that gives them.
 pub(super) async fn read_parent(
     cx: &StepContext<'_>,
     (parent, blocks): &(ParentModel, Vec<Located>),
     has_limits: bool,
-    to: &Destination,
-) -> Result<(Vec<ParentBlock>, Option<ModelHeader>), Failure> {
-    let (inheritance, [child, parent_header]) = match_classes(cx, parent).await?;
-    let headers = [child.keeping_limits(has_limits), parent_header];
-    let header = save_model_header(cx, parent, headers, to).await?;
+) -> Result<(Vec<ParentBlock>, Option<Inheritance>), Failure> {
+    let (mut inheritance, _) = match_classes(cx, parent).await?;
+    let inherits_limits = has_limits && inheritance.has_parent_limits();
+    if inherits_limits {
+        inheritance = match_parent(cx, parent).await?;
+    }
     // A schedule takes a few times its stored size once it is read, and so does the result.
     let held_bytes = inheritance.memory_bytes() as u64 + 4 * parent.schedule.object.bytes;
     // All blocks have the same calibration, so the smallest one is read to find it.
@@ -43,21 +44,42 @@ pub(super) async fn read_parent(
         let block = |(classes, bytes): (Vec<u32>, _)| {
             inheritance.parent_block(&classes, bytes, calibration)
         };
-        Ok(classes.into_iter().zip(sizes).map(block).collect())
+        let blocks = classes.into_iter().zip(sizes).map(block).collect();
+        Ok((blocks, inherits_limits.then_some(inheritance)))
     };
-    Ok((cx.compute(describe).await?, header))
+    Ok(cx.compute(describe).await?)
 }
 
-/// Gives the child's header the names of the parent's columns and saves it, if it lacks them.
-async fn save_model_header(
+/// Gives the child's header the `inherited` limits, and the names of the parent's columns if it lacks
+/// them. Saves it unless that changes nothing.
+pub(super) async fn save_model_header(
+    cx: &StepContext<'_>,
+    model: &ParentModel,
+    (has_limits, inherited): (bool, &[Limit]),
+    to: &Destination,
+) -> Result<Option<ModelHeader>, Failure> {
+    let (_, [child, parent]) = match_classes(cx, model).await?;
+    let lacks_names = child.lacks_names_of(&parent);
+    if !lacks_names && inherited.is_empty() {
+        return Ok(None);
+    }
+    let mut child = child.keeping_limits(has_limits);
+    child.add_limits(inherited);
+    if lacks_names {
+        child = inherit_names(cx, model, [child, parent]).await?;
+    }
+    let (digest, bytes) = cx.compute(move || (child.prediction_digest(), child.to_bytes())).await;
+    let pages = model.child_catalogue[1..].iter().map(|page| page.object.digest);
+    let catalogue_digest = catalogue_digest(digest, pages);
+    Ok(Some(ModelHeader { object: cx.save(bytes, to).await?, catalogue_digest }))
+}
+
+/// Returns the child's header with the names of the parent's columns.
+async fn inherit_names(
     cx: &StepContext<'_>,
     model: &ParentModel,
     [child, parent]: [CatalogueHeader; 2],
-    to: &Destination,
-) -> Result<Option<ModelHeader>, Failure> {
-    if !child.lacks_names_of(&parent) {
-        return Ok(None);
-    }
+) -> Result<CatalogueHeader, Failure> {
     let (pages, parent_pages) = (&model.child_catalogue[1..], &model.catalogue[1..]);
     let page_bytes = pages.iter().chain(parent_pages).map(|page| page.object.bytes).max();
     let shares_bytes = 2 * IndexShares::memory_bytes(&parent);
@@ -67,12 +89,9 @@ async fn save_model_header(
     let (parents, parent) = add_pages(cx, (parents, parent), parent_pages).await?;
     let name = move || {
         child.inherit_names(&parent, [own, parents]);
-        drop(parent);
-        (child.prediction_digest(), child.to_bytes())
+        child
     };
-    let (digest, bytes) = cx.compute(name).await;
-    let catalogue_digest = catalogue_digest(digest, pages.iter().map(|page| page.object.digest));
-    Ok(Some(ModelHeader { object: cx.save(bytes, to).await?, catalogue_digest }))
+    Ok(cx.compute(name).await)
 }
 
 /// Gives `shares` all the pages of the catalogue that has `header`, and returns both.
