@@ -13,7 +13,8 @@ data has none. They go into the schedule and the model's catalogue, so they pass
 them in the header that a warm start already had for its parent's names, and the data set stays as it is.
 
 - If the child has 32 values of the column, their having no limit shows that it is not tiny. The limit is then widened to
-  4 times the usual size, so that a column which has grown is not cut off.
+  4 times the usual size, so that a column which has grown is not cut off. A narrow one
+  [is not widened](warm-start-forgets-a-weekly-rate.md).
 - The limit includes zero unless every row has the column, because training does not clamp a value that a row lacks.
 - A limit that is inherited may be wide, so such a column is also left out if it has
   [grown or moved](changed-column-wrecks-a-warm-start.md) as much as one without a limit would have to.

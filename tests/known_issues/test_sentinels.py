@@ -7,6 +7,7 @@ import pytest
 from sklearn.datasets import dump_svmlight_file
 
 from .clusters import run
+from .weekly_rate import retrain_with_a_weekly_rate
 
 
 def _write_weeks(size: float, child_rows: int, growth: float = 1):
@@ -88,3 +89,8 @@ def test_a_few_sentinels_do_not_shift_their_column(rows, sentinels, spread):
         found.append(run("evaluate", "model", "test.svm"))
     assert found[1]["top1"] > found[0]["top1"] - 0.02
     assert found[1]["log_loss"] < 1.2 * found[0]["log_loss"]
+
+
+def test_a_child_keeps_a_small_column_that_is_constant_in_its_week():
+    parent, child = retrain_with_a_weekly_rate(jitter=0)
+    assert child < 1.25 * parent

@@ -16,7 +16,8 @@ const LIKE_WIDTH: f32 = 8.0;
 /// as large as others.
 const LEAST_INHERITED_WIDTH: f64 = 1.0 / 8.0;
 /// Ingest gives a dense column that is narrower than this a limit, if it has this many rows. So if the
-/// child's data has no like limit for one, it has large values there, and the column is not inherited.
+/// child's limit for one is far wider, it has large values there, and the column is not inherited. If it has
+/// none, the column may just as well be constant, so it is inherited with the parent's limit as it is.
 const LEAST_UNLIMITED_WIDTH: f64 = 1.0;
 const LEAST_LIMITED_ROWS: u64 = 32;
 /// A column that either does not clamp is not inherited if its size has grown by the first factor,
@@ -121,9 +122,11 @@ impl Inheritance {
                 return None;
             }
             let (mut low, mut high) = (old.low, old.high);
-            if feature < self.measured_features {
-                let own = find(&self.child_columns, feature, |column| column.feature);
-                let Column { centre, factor, .. } = own.unwrap_or(unchanged(feature));
+            let own = find(&self.child_columns, feature, |column| column.feature);
+            let Column { centre, factor, .. } = own.unwrap_or(unchanged(feature));
+            let is_narrow =
+                f64::from((high - low) * factor) < LEAST_UNLIMITED_WIDTH * self.usual_value;
+            if feature < self.measured_features && !is_narrow {
                 let reach = (USUAL_REACH * self.usual_value / f64::from(factor)) as f32;
                 low = low.min(centre - reach).max(f32::MIN);
                 high = high.max(centre + reach).min(f32::MAX);
@@ -210,9 +213,12 @@ impl Inheritance {
         let own = find(&self.child_limits, column.feature, |limit| limit.feature);
         let is_alike = own.is_some_and(|own| own.high - own.low < LIKE_WIDTH * width);
         let has_moved = own.is_some_and(|own| own.low > old.high || own.high < old.low);
+        let is_in_place = column.centre == 0.0 || (old.low..=old.high).contains(&column.centre);
+        let may_be_constant = own.is_none() && column.factor >= 1.0 && is_in_place;
         let least_width = if is_alike && schedule.has_room_for_tiny_columns() {
             0.0
-        } else if !is_alike && is_dense && self.child_rows >= LEAST_LIMITED_ROWS {
+        } else if !is_alike && !may_be_constant && is_dense && self.child_rows >= LEAST_LIMITED_ROWS
+        {
             LEAST_UNLIMITED_WIDTH
         } else {
             LEAST_INHERITED_WIDTH
