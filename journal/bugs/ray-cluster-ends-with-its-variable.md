@@ -8,7 +8,8 @@ deleted as the function returned. A forked child that ended normally deleted the
 **Fix.** It runs only at `stop()` or at the program's end, and only in the process that started the cluster.
 
 That was not enough for the child, as a tester of the fix showed. It still freed its handles to Ray's actors, which ended them.
-It now keeps them. Such a child may itself crash or hang as it ends, which it also does with Ray alone.
+It now keeps them. Such a child may itself crash or hang as it ends, which it also does with Ray alone. So the test's child
+runs its finalizers and frees its objects, and leaves out Ray's own destructors.
 
 **Test.** `test_a_cluster_outlives_its_variable_and_a_forked_child`.
 

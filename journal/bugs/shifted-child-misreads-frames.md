@@ -41,6 +41,8 @@ parent's catalogue, and takes 8 bytes for each name.
 passed its names to a file with as many new ones in front, and top-1 fell from 0.61 to 0.28. Each number of gained columns is
 now tried, up to the number of rare ones at the end, or 64. The same tester showed two valid files that lose their names,
 because a flag beside an unused last column had become ten times rarer, or a one-hot month had changed. A lost column looks the
-same, so that stays, and the refusal now names `same_indices`.
+same, so that stays, and the refusal now names `same_indices`. Trying more moves has a price too. In 30 random tables in which
+one rare flag became common, 7 valid files lost their names, where 1 had. Files with gained columns that were misread fell from 2
+of 30 to none.
 
 **Found by:** a tester of the recent fixes, and the hole by a tester of this fix.

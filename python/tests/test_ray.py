@@ -43,13 +43,14 @@ def raylets():
 
 def processes_under(folder):
     found = {}
-    for path in Path("/proc").glob("[0-9]*/cmdline"):
+    # `glob` fails if a process ends just as it looks at it.
+    for pid in filter(str.isdigit, os.listdir("/proc")):
         try:
-            words = path.read_text().split("\0")
+            words = Path("/proc", pid, "cmdline").read_text().split("\0")
         except OSError:
             continue
         if any(word.startswith(str(folder)) for word in words):
-            found[int(path.parent.name)] = words
+            found[int(pid)] = words
     return found
 
 
@@ -129,22 +130,26 @@ sys.stdin.read()
 
 def test_a_cluster_outlives_its_variable_and_a_forked_child(raylets, tmp_path):
     script = f"""
-import atexit, gc, os, signal, sys, time, weakref, ray, rotamax.ray
+import gc, os, signal, sys, time, weakref, ray, rotamax.ray
 ray.init(address={raylets.address!r}, _node_ip_address={HEAD!r}, log_to_driver=False)
+sys.excepthook = lambda *error: (sys.__excepthook__(*error), os._exit(1))
 client = rotamax.ray.start(memory="256MiB", folder={str(tmp_path)!r})
-job = client.submit([[0, 1], [1, 0]], [0, 1], wait=True)
+job, path = client.submit([[0, 1], [1, 0]], [0, 1], wait=True), client.path
 if not (child := os.fork()):
-    # Ray's own code hangs or crashes as a child ends, so the child's fate is not judged.
+    # It runs the finalizers and frees its objects, as at a normal end. The rest of that is left
+    # out, because Ray's own destructors crash in a child, and can make its parent's Ray hang.
     signal.alarm(20)
-    atexit._clear()
-    atexit.register(weakref.finalize._exitfunc)
-    sys.exit()
+    weakref.finalize._exitfunc()
+    del client
+    gc.collect()
+    time.sleep(1)
+    os._exit(0)
 os.waitpid(child, 0)
-path = client.path
 del client
 gc.collect()
 time.sleep(10)
 assert rotamax.Client(path).status(job).state == "done"
+os._exit(0)
 """
     subprocess.run([sys.executable, "-c", script], check=True, timeout=300)
     eventually(lambda: not processes_under(tmp_path) and not any(tmp_path.iterdir()))
