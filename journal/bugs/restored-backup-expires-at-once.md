@@ -12,9 +12,7 @@ the job's end. Nothing tells a restore from any other recovery, so all do this.
 At first, setting the expiry again removed the mark. A tester of the fix put a later, longer age back after the restore, and
 so deleted the jobs after all. The mark now stays.
 
-**Still open,** as `expiry-that-is-set-after-a-restore-deletes-kept-jobs`. Another tester restored a backup that had no expiry,
-and then set one. Only a policy with an expiry is marked, so the jobs went at once. Marking every recovery would mend it, but
-the first leader must then date the mark even while nothing expires. That has not been tried.
+A backup that had no expiry at all was [a further case](expiry-that-is-set-after-a-restore-deletes-kept-jobs.md).
 
 **Test.** `a_recovery_gives_every_job_its_whole_time_again_even_if_the_policy_is_then_set`.
 

@@ -1,15 +1,13 @@
-"""What is left of the bugs of restoring a backup."""
+"""A bug of restoring a backup, which is fixed."""
 
 import shutil
 import subprocess
 import time
 
-from . import known_issue, symptom
 from .clusters import attempt, eventually
 
 
-@known_issue("expiry-that-is-set-after-a-restore-deletes-kept-jobs")
-def test_expiry_that_is_set_after_a_restore_deletes_kept_jobs(local_cluster, rows):
+def test_an_expiry_that_is_set_after_a_restore_gives_jobs_their_whole_time(local_cluster, rows):
     cluster = local_cluster()
     cluster.run("submit", rows, "--wait")
     cluster.run("cluster", "down")
@@ -22,10 +20,11 @@ def test_expiry_that_is_set_after_a_restore_deletes_kept_jobs(local_cluster, row
     shutil.move("backup", cluster.folder / "nodes")
     time.sleep(40)
     attempt("cluster", "up", "--dir", cluster.folder)
+    recovery_began = time.monotonic()
     eventually("it is recovered", lambda: cluster.attempt("cluster", "recover").status == 0)
 
-    deadline, is_gone = time.monotonic() + 30, False
     cluster.run("policy", "--expire-after", "40s")
-    while not is_gone and time.monotonic() < deadline:
-        is_gone = cluster.ask("jobs")["jobs"] == []
-    symptom(is_gone, "the job has expired before it has had its whole time again")
+    while cluster.ask("jobs")["jobs"]:
+        assert time.monotonic() < recovery_began + 180, "the job never expires"
+        time.sleep(0.2)
+    assert time.monotonic() > recovery_began + 39, "the job has not had its whole time again"

@@ -24,7 +24,7 @@ pub enum Key {
     Job(JobId, JobKey),
     /// A [`UserRecord`](crate::UserRecord).
     User(String),
-    /// The [`Policy`](crate::Policy), once an admin has set one.
+    /// The [`Policy`](crate::Policy), once an admin has set one or etcd has been recovered.
     Policy,
     /// An [`AuditEvent`](crate::AuditEvent), by its number.
     Event(u64),

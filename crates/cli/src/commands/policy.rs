@@ -31,6 +31,7 @@ fn describe(policy: &Policy) -> String {
     let quota = policy.default_quota_bytes.map(|bytes| ByteSize(bytes).to_string());
     let age = policy.expire_after_seconds.map(Duration::from_secs).map(humantime::format_duration);
     let start = match policy.expiry_start {
+        _ if age.is_none() => String::new(),
         ExpiryStart::EndOfJob => String::new(),
         ExpiryStart::UndatedRecovery => ", counted from the recovery".to_owned(),
         ExpiryStart::Recovery(at) => format!(", counted from the recovery at {}", utc_time(at)),

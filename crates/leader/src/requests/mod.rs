@@ -300,10 +300,10 @@ impl RequestHandler<'_> {
 
     /// Deletes the jobs that ended longer ago than the policy allows, unless they are kept.
     pub fn expire_jobs(&mut self) {
+        self.accounts.date_recovery(self.cluster);
         if self.accounts.policy().expire_after_seconds.is_none() {
             return;
         }
-        self.accounts.date_recovery(self.cluster);
         let (policy, [now, _]) = (self.accounts.policy(), self.cluster.unix_seconds_bounds());
         let expiry = |job: &Job| policy.expiry_of(job.progress().ended_at?);
         let is_old = |job: &Job| expiry(job).is_some_and(|at| now > at);

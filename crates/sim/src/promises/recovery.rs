@@ -53,11 +53,10 @@ pub(super) fn check_recovery(changes: u64, state: Records) {
     if !later.is_empty() {
         trace::count("recoveries of etcd that left out unseen changes");
     }
-    // If jobs expire, a recovery must also mark the policy.
-    if let Some(json) = then.state.get_mut(&format!("{STATE_PREFIX}{}", Key::Policy))
-        && let Ok(policy @ Policy { expire_after_seconds: Some(_), .. }) =
-            serde_json::from_slice(json)
-    {
+    // A recovery must also mark the policy.
+    let json = then.state.entry(format!("{STATE_PREFIX}{}", Key::Policy));
+    let json = json.or_insert_with(|| b"{}".into());
+    if let Ok(policy) = serde_json::from_slice(json) {
         let policy = Policy { expiry_start: ExpiryStart::UndatedRecovery, ..policy };
         *json = serde_json::to_vec(&policy).expect("records are plain data");
     }

@@ -117,27 +117,57 @@ fn a_step_of_every_clock_expires_a_job_only_if_it_lasts() {
     simulate(0, regression_test).assert_clean();
 }
 
+/// Runs a job, loses etcd, and recovers it two days later.
+async fn run_job_and_recover(cluster: &Cluster) -> JobId {
+    let job = run_job(cluster).await;
+    etcd::snapshot();
+    cluster.settle().await;
+    cluster.nodes().into_iter().for_each(|node| cluster.crash(node));
+    etcd::erase();
+    cluster.nodes().into_iter().for_each(|node| cluster.boot(node));
+    set_every_clock(cluster, TWO_DAYS);
+    sleep(seconds(400)).await;
+    assert!(cluster.recover(RecoverOptions::default()).await.unwrap().recovered);
+    job
+}
+
+async fn assert_recovery_gives_the_whole_time(cluster: Cluster) {
+    let job = run_job_and_recover(&cluster).await;
+    cluster.client.change(AdminChange::SetExpiry(Some(100_000))).await.unwrap();
+    assert_outlasts_an_election(job).await;
+
+    rotamax_sim::give_up(job);
+    set_every_clock(&cluster, 2 * TWO_DAYS);
+    sleep(seconds(300)).await;
+    eventually("it expires", async || records(job).is_none()).await;
+}
+
 /// Nobody can run `keep` between the restoring of a backup and its recovery.
 #[test]
 fn a_recovery_gives_every_job_its_whole_time_again_even_if_the_policy_is_then_set() {
-    let regression_test = async {
-        let cluster = cluster_with_expiry().await;
-        let job = run_job(&cluster).await;
-        etcd::snapshot();
-        cluster.settle().await;
-        cluster.nodes().into_iter().for_each(|node| cluster.crash(node));
-        etcd::erase();
-        cluster.nodes().into_iter().for_each(|node| cluster.boot(node));
-        set_every_clock(&cluster, TWO_DAYS);
-        sleep(seconds(400)).await;
-        assert!(cluster.recover(RecoverOptions::default()).await.unwrap().recovered);
-        cluster.client.change(AdminChange::SetExpiry(Some(100_000))).await.unwrap();
-        assert_outlasts_an_election(job).await;
+    let regression_test =
+        async { assert_recovery_gives_the_whole_time(cluster_with_expiry().await).await };
+    simulate(0, regression_test).assert_clean();
+}
 
+#[test]
+fn a_recovery_gives_every_job_its_whole_time_even_if_the_records_had_no_expiry() {
+    let regression_test = async {
+        assert_recovery_gives_the_whole_time(Cluster::start(NodePlan::large(3)).await).await;
+    };
+    simulate(0, regression_test).assert_clean();
+}
+
+#[test]
+fn a_recovery_of_long_ago_does_not_delay_the_first_expiry() {
+    let regression_test = async {
+        let cluster = Cluster::start(NodePlan::large(3)).await;
+        let job = run_job_and_recover(&cluster).await;
+        sleep(seconds(2000)).await;
         rotamax_sim::give_up(job);
-        set_every_clock(&cluster, 2 * TWO_DAYS);
-        sleep(seconds(300)).await;
-        eventually("it expires", async || records(job).is_none()).await;
+        cluster.client.change(AdminChange::SetExpiry(Some(1500))).await.unwrap();
+        sleep(seconds(10)).await;
+        assert!(records(job).is_none());
     };
     simulate(0, regression_test).assert_clean();
 }

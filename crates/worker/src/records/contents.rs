@@ -168,11 +168,12 @@ impl Records {
         Ok(self.cluster_record()?.map_or(1, |record| record.next_job))
     }
 
-    /// Gives every job its whole time again before it expires, if jobs expire at all.
+    /// Gives every job its whole time again before it expires. The policy is marked even if it has no
+    /// expiry, because a backup may be from before one was set.
     pub(super) fn restart_expiry(&mut self) {
         let key = format!("{STATE_PREFIX}{}", Key::Policy);
-        let policy = self.get(&key).and_then(|json| serde_json::from_slice::<Policy>(&json).ok());
-        if let Some(policy) = policy.filter(|it| it.expire_after_seconds.is_some()) {
+        let policy = self.get(&key).map_or(Ok(Policy::default()), |it| serde_json::from_slice(&it));
+        if let Ok(policy) = policy {
             let policy = Policy { expiry_start: ExpiryStart::UndatedRecovery, ..policy };
             let json = serde_json::to_vec(&policy).expect("records are plain data");
             self.apply((key, Some(json.into())));
