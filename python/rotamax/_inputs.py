@@ -113,10 +113,11 @@ def training_data(
 
     if table is None and y is not None:
         rows = _data.matrix(data, y, sample_weight, feature_names)
-        if feature_names is None and parent and _has_columns_of(parent, data, rows, options):
-            rows = _data.matrix(data, y, sample_weight, parent.features.names)
-        if parent:
-            options |= _options_for_child(parent.features, rows, np.shape(data)[1], options)
+        if parent and not options.get("same_indices"):
+            advice = "put the columns in that order, or pass same_indices=True if they are right"
+            _numbers.check_order(rows.index_names, parent.features.parents_columns, advice)
+        # This job may have no parent, but one that takes its stored data may.
+        options["matrix_width"] = 0 if rows.index_names else np.shape(data)[1]
         yield Prepared(rows, options)
     elif feature_names is not None:
         raise BadInputError("feature_names is for the columns of a matrix")
@@ -134,30 +135,6 @@ def training_data(
         with _temporary_file("table.csv") as path:
             table.write_csv(names, path)
             yield Prepared([str(path)], options, path)
-
-
-def _has_columns_of(parent: Reading, X: Any, rows: Matrix, options: Mapping[str, Any]) -> bool:
-    """Whether a matrix without names can be given those of its parent's columns as its own.
-
-    Those would turn off the check that rare columns have not been renumbered. So the user must have
-    turned it off already, or no column may be rare. Other matrices inherit the names in training.
-    """
-    height, width = np.shape(X)
-    if not width or width != len(parent.features.names):
-        return False
-    counts = np.bincount(rows.indices, minlength=width)
-    return bool(options.get("same_indices") or 2 * counts.min() >= height)
-
-
-def _options_for_child(
-    parent: Features, rows: Matrix, width: int, options: Mapping[str, Any]
-) -> dict[str, int]:
-    """Checks a warm start's matrix, and gives its width if its parent has names for it to take."""
-    if not options.get("same_indices"):
-        advice = "put the columns in that order, or pass same_indices=True if they are right"
-        _numbers.check_order(rows.index_names, parent.parents_columns, advice)
-    lacks_names = parent.names and not rows.index_names
-    return {"matrix_width": width} if lacks_names else {}
 
 
 def is_numbered_as(parent: Reading, table: Table) -> bool:
@@ -315,14 +292,20 @@ def validation_files(
     `stored` says how another job read the training data, if that job's data is used.
     `parent` describes the model that a warm start begins from.
     """
-    options = {**inherited, "matrix_width": 0}
+    options = {**inherited, "matrix_width": inherited.get("matrix_width", 0) if stored else 0}
     if any(key in training.options for key in FEATURE_KEYS):
         options |= dict.fromkeys(FEATURE_KEYS, ())
     options = {"label_column": None, **options, **training.options}
     options |= {key: _listed(options.get(key, ())) for key in FEATURE_KEYS}
     columns = [name for key in FEATURE_KEYS for name in options[key]]
     if stored:
-        model = stored
+        # What that job has from its own parent is not part of its data.
+        own = stored.features
+        is_its_own = not (own.are_inherited or options["matrix_width"])
+        had_numbers = bool(inherited.get("had_numbered_columns"))
+        had_numbers |= bool(parent and parent.features.had_numbers)
+        features = Features(own.names if is_its_own else (), own.indices, had_numbers)
+        model = stored._replace(features=features)
     elif isinstance(rows := training.rows, Matrix):
         had_numbers = any(it.get("had_numbered_columns") for it in (inherited, options))
         features = Features(rows.index_names, lambda: np.unique(rows.indices), had_numbers)
@@ -334,7 +317,7 @@ def validation_files(
     if parent and not model.columns and not model.features.names:
         names, own, width = parent.features.names, model.features, options["matrix_width"]
         if names and width == len(names):
-            own = own._replace(names=names, are_inherited=True)
+            own = own._replace(names=names, are_inherited=not _takes_names_as_own(training, width))
         else:
             # Only ingest finds out whether the parent's names are true of a file.
             earlier = names or parent.features.parents_columns
@@ -342,6 +325,15 @@ def validation_files(
         model = model._replace(features=own)
     with test_files(data, y, model) as files:
         yield files
+
+
+def _takes_names_as_own(training: Prepared, width: int) -> bool:
+    """Whether `CatalogueHeader::inherit_names` will find this matrix certain to have its names."""
+    if training.options.get("same_indices"):
+        return True
+    if not isinstance(rows := training.rows, Matrix):
+        return False
+    return bool(2 * np.bincount(rows.indices, minlength=width).min() >= len(rows.row_labels))
 
 
 def _table_for(X: Any, model: Reading) -> Table:

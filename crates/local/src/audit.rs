@@ -153,7 +153,7 @@ fn check(
         ClosedModel::check(open(None)?, options)?;
     let parent = ClosedParent::check(options.warm_start.as_deref(), named_parent, &budget)?;
     let parent = parent.filter(|_| named_parent.is_some());
-    let (data, _) =
+    let (mut data, _) =
         source.ingest((&read, None), Default::default(), &budget, &scratch, progress)?;
 
     let folder = open(Some(&data))?;
@@ -166,6 +166,10 @@ fn check(
     let budget =
         budget.holding((folder.catalogue().memory_bytes() + stored_schedule.memory_bytes()) as u64);
     check_data(&folder, &data)?;
+    // Rows that were read for training, and so are shared, have their names already.
+    if let Some(data) = Arc::get_mut(&mut data).filter(|_| parent.is_some()) {
+        data.name_as(folder.catalogue());
+    }
     let parent =
         parent.map(|it| Parent::new(it.open(&budget, &data)?, &data, &budget)).transpose()?;
     let schedule = make_schedule(&provenance.config, &data, parent.as_ref())?;

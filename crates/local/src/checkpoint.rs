@@ -46,6 +46,9 @@ pub(crate) struct Identity {
     pub config: Config,
     /// The hash of the schedule, which another build may have made differently. Early ones saved none.
     pub schedule: Option<Digest>,
+    /// For a warm start whose columns have names, a hash that covers them, and `same_indices`. They
+    /// decide which of the parent's weights it takes, but the data's hash does not cover them.
+    pub names: Option<(Digest, bool)>,
     pub keep_epochs: Option<String>,
     /// Whether the job runs the reference, which must never resume from the trainer's weights.
     pub reference: bool,

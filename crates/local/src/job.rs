@@ -58,7 +58,7 @@ impl Source<'_> {
             Self::Read(data) => return Ok((data.clone(), open_parent(data)?)),
         };
         let parent = open_parent(&data)?;
-        parent.as_ref().map_or(Ok(()), |parent| data.inherit_names(parent.catalogue()))?;
+        parent.as_ref().map_or(Ok(()), |parent| data.start_from(parent.catalogue(), read))?;
         data.report().lines().for_each(|line| tracing::warn!("{line}"));
         Ok((Arc::new(data), parent))
     }

@@ -71,6 +71,9 @@ impl<'a> Outputs<'a> {
             data_hash: data.hash(),
             config: config.clone(),
             schedule: Some(Digest::of(&schedule.to_bytes())),
+            names: (config.parent.is_some() && catalogue.has_index_names()).then(|| {
+                (catalogue.header().prediction_digest(), catalogue.options().same_indices)
+            }),
             keep_epochs,
             reference: options.reference,
         };

@@ -164,7 +164,7 @@ impl Needs {
         self.footprint.schedule_bytes() + u64::from(self.measured.scaled_columns) * 24
     }
 
-    /// A warm start whose data does not name its columns saves its own header, with its parent's names.
+    /// A warm start may save its own header, which may have its parent's names.
     fn model_header_bytes(&self) -> u64 {
         match self.parent_header_bytes {
             0 => 0,

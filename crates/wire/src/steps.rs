@@ -384,8 +384,9 @@ pub struct Scheduled {
     pub header: Option<Box<ModelHeader>>,
 }
 
-/// The header of the catalogue of a warm start that has its parent's limits or names of columns. It is
-/// not part of the data set, because jobs with other parents may share that.
+/// The header of the catalogue of a warm start that has `same_indices`, or something from its parent,
+/// such as limits or names of columns. It is not part of the data set, because jobs with other parents
+/// may share that.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ModelHeader {
     /// It takes the place of the first part of the data set's catalogue.

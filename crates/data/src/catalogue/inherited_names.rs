@@ -16,7 +16,7 @@ use super::{
     header::{Inherited, PageReader, index_named},
     matching::LEAST_EXPECTED_ROWS,
 };
-use crate::support::names::Names;
+use crate::{ReadOptions, support::names::Names};
 
 /// Each number of gained columns that is tried takes one pass over all the columns.
 const MOST_GAINED_COLUMNS: usize = 64;
@@ -99,6 +99,17 @@ impl IndexShares {
 }
 
 impl CatalogueHeader {
+    /// Adds the options that concern a job's parent. A data set's header has none of them, because
+    /// jobs with other parents may share it. See [`ReadOptions::same_indices`] and
+    /// [`ReadOptions::matrix_width`].
+    pub fn start_from(&mut self, parent: &Self, same_indices: bool, matrix_width: u64) {
+        self.options.same_indices = same_indices;
+        self.options.had_numbered_columns |= parent.options.had_numbered_columns;
+        if self.lacks_names_of(parent) {
+            self.options.matrix_width = matrix_width;
+        }
+    }
+
     /// Whether this is the header of numbered features without names, and `parent` has some for it.
     pub fn lacks_names_of(&self, parent: &Self) -> bool {
         !self.is_text() && self.stored_names().len() == 0 && parent.stored_names().len() > 0
@@ -113,9 +124,13 @@ impl CatalogueHeader {
             0 => !own.may_have_moved(&parents),
             width => width == names.len() as u64,
         };
-        self.options.had_numbered_columns |= parent.options.had_numbered_columns;
+        // Names of its own turn off the check that rare columns have not been renumbered. So a matrix
+        // gets those only if the user has turned it off already, or if no column is rare.
+        let is_certain = self.options.matrix_width > 0
+            && (self.options.same_indices || own.shares.iter().all(|&share| share >= 0.5));
         if parent.has_index_names() && is_as_wide {
-            (self.index_names, self.inherited) = (names, Inherited::Names);
+            self.inherited = if is_certain { Inherited::Nothing } else { Inherited::Names };
+            self.index_names = names;
         } else {
             self.inherited = Inherited::Order(names);
         }
@@ -140,17 +155,26 @@ impl CatalogueHeader {
 }
 
 impl Catalogue {
-    /// Takes the names of the parent's columns, if this data set has none. See
+    /// Does [`CatalogueHeader::start_from`] and, if this data set has no names for its columns,
     /// [`CatalogueHeader::inherit_names`].
-    pub(crate) fn inherit_names(&mut self, parent: &Self) -> Result<()> {
+    pub(crate) fn start_from(&mut self, parent: &Self, options: &ReadOptions) -> Result<()> {
+        self.header.start_from(&parent.header, options.same_indices, options.matrix_width);
+        self.index_by_name = OnceLock::new();
         if self.header.lacks_names_of(&parent.header) {
             let shares = |of: &Self| {
                 IndexShares::new(&of.header, &parent.header).with_page(&of.header, &of.pages)
             };
             self.header.inherit_names(&parent.header, [shares(self)?, shares(parent)?]);
-            self.index_by_name = OnceLock::new();
         }
         Ok(())
+    }
+
+    /// Takes from `model` all that decides how its columns are matched to a parent's.
+    pub(crate) fn name_as(&mut self, model: &Self) {
+        self.header.options.same_indices = model.options().same_indices;
+        self.header.index_names.clone_from(&model.header.index_names);
+        self.header.inherited.clone_from(&model.header.inherited);
+        self.index_by_name = OnceLock::new();
     }
 
     /// Whether its [`index_names`](Self::index_names) are its parent's. They then do not say how wide

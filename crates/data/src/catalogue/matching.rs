@@ -16,6 +16,7 @@ use super::{
     Catalogue, CatalogueHeader,
     header::{Inherited, PageReader, damaged, index_named},
 };
+use crate::support::names::Names;
 
 /// Stands for a feature of the parent model that the new data does not have.
 pub const NO_MATCH: u32 = u32::MAX;
@@ -68,6 +69,16 @@ fn hash(value: impl std::hash::Hash) -> u64 {
     FixedState::default().hash_one(value)
 }
 
+/// Returns the indices of `names`, by the hashes of the names.
+fn indices_by_name(names: &Names) -> HashTable<u32> {
+    let (mut indices, hash_name) =
+        (HashTable::with_capacity(names.len()), |&index: &u32| hash(names.get(index as usize)));
+    for index in 0..names.len() as u32 {
+        indices.insert_unique(hash_name(&index), index, hash_name);
+    }
+    indices
+}
+
 impl FeatureMatcher<CatalogueHeader> {
     /// An upper bound on the memory that a matcher takes for data of these shapes, without the
     /// headers or a page.
@@ -86,12 +97,7 @@ impl<H: Borrow<CatalogueHeader>> FeatureMatcher<H> {
         let by_name = parent_names.len() > 0
             && !child.borrow().options.same_indices
             && matches!(child.borrow().inherited, Inherited::Nothing);
-        let named = if by_name { names.len() } else { 0 };
-        let (mut child_indices, hash_name) =
-            (HashTable::with_capacity(named), |&index: &u32| hash(names.get(index as usize)));
-        for index in 0..named as u32 {
-            child_indices.insert_unique(hash_name(&index), index, hash_name);
-        }
+        let child_indices = if by_name { indices_by_name(names) } else { HashTable::new() };
         let features = |header: &H| header.borrow().stats().shape.features as usize;
         Self {
             child_pages: PageReader::default(),
@@ -172,7 +178,8 @@ impl<H: Borrow<CatalogueHeader>> FeatureMatcher<H> {
         drop((child_keys, child_features));
         let is_by_index = !child.is_text() && !parent.is_text() && child_indices.is_empty();
         if is_by_index && !child.options.same_indices {
-            check_numbering(child, parent, &matches).map_err(|error| {
+            let order = check_order(&child.index_names, &parent.inherited);
+            order.and_then(|()| check_numbering(child, parent, &matches)).map_err(|error| {
                 let advice = "If the indices do mean the same, pass --same-indices";
                 Error::bad_input(format!("{error}. {advice}"))
             })?;
@@ -213,6 +220,29 @@ impl Catalogue {
         let matches = other.keys.iter().map(|&key| self.feature_of(key).unwrap_or(NO_MATCH));
         check_numbering(&self.header, &other.header, &Vec::from_iter(matches)).map(|()| None)
     }
+}
+
+/// Refuses to match columns by index if the parent has no names, but an earlier model had these
+/// `names` elsewhere. Python's `check_order` says so sooner, if it is given the rows.
+fn check_order(names: &Names, parents: &Inherited) -> Result<()> {
+    let Inherited::Order(earlier) = parents else { return Ok(()) };
+    let indices = indices_by_name(earlier);
+    let before = |name: &str| {
+        indices.find(hash(name), |&it| earlier.get(it as usize) == name).map(|&it| it as usize)
+    };
+    // Some may have been left out.
+    if names.iter().all(|name| before(name).is_some()) && names.iter().map(before).is_sorted() {
+        return Ok(());
+    }
+    for (position, name) in names.iter().enumerate() {
+        if let Some(index) = before(name).filter(|&index| index != position) {
+            return Err(Error::bad_input(format!(
+                "the parent has no names for its columns, but it was started from a model that had \
+                 `{name}` as column {index}, and here that is column {position}"
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Fails if two data sets of numbered features evidently give their indices different meanings.

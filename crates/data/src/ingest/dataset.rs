@@ -45,10 +45,16 @@ impl Dataset {
         &self.catalogue
     }
 
-    /// Makes the catalogue that of a model which starts from `parent`, by giving it the names of the
-    /// parent's columns if it has none. The data's hash does not depend on them.
-    pub fn inherit_names(&mut self, parent: &Catalogue) -> Result<()> {
-        self.catalogue.inherit_names(parent)
+    /// Makes the catalogue that of a model which starts from `parent` with these options. It takes the
+    /// names of the parent's columns if it has none. The data's hash does not depend on them.
+    pub fn start_from(&mut self, parent: &Catalogue, options: &crate::ReadOptions) -> Result<()> {
+        self.catalogue.start_from(parent, options)
+    }
+
+    /// Gives the columns the names that they had when `model` was trained on these rows, so that they
+    /// are matched to its parent's as they were then. A file of numbered features has no names.
+    pub fn name_as(&mut self, model: &Catalogue) {
+        self.catalogue.name_as(model);
     }
 
     /// The classes, with similar ones next to each other.

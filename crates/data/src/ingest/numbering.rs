@@ -531,6 +531,8 @@ impl NumberedFeatures {
         };
         let trusted_lines = summary.trusted_lines(options);
         let mut options = ReadOptions { trusted_lines, ..options.for_model(counts.is_text()) };
+        // See `CatalogueHeader::start_from`.
+        (options.same_indices, options.matrix_width) = (false, 0);
         options.nan_is_missing = counts.summary.has_number_labels();
         options.had_header =
             summary.has_tables && counts.is_text() && !options.has_feature_columns();

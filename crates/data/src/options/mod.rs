@@ -148,8 +148,8 @@ pub struct ReadOptions {
     pub untyped_cells: bool,
     /// Whether the label `nan` is a missing value, as it is if all the other labels are numbers.
     pub nan_is_missing: bool,
-    /// The number of columns, if Python was given a matrix without names for a warm start whose parent
-    /// has some, and otherwise 0. It decides whether those names are true of the matrix.
+    /// The number of columns, if Python was given a matrix without names, and otherwise 0. It decides
+    /// whether a parent's names are true of the matrix, and a model keeps it only if there were some.
     pub matrix_width: u64,
     /// Whether Python's `feature_names` replaced names that were numbers, and not the columns'
     /// positions. In a query, a number could then mean either, so it cannot stand for a name.
@@ -287,7 +287,6 @@ impl ReadOptions {
             options.indices_column.clone_from(&parent.indices_column);
             options.values_column.clone_from(&parent.values_column);
         }
-        options.had_numbered_columns |= parent.had_numbered_columns;
         if self.format != Format::Csv {
             options.trusted_lines = options.trusted_lines.max(parent.trusted_lines);
         }

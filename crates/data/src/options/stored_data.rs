@@ -48,7 +48,7 @@ impl ReadOptions {
             ),
             ("--max-bad-rows", self.max_bad_rows.is_some_and(|it| it != stored.bad_row_limit())),
             ("--first-label", self.first_label && !stored.first_label),
-            ("--same-indices", self.same_indices && !stored.same_indices),
+            ("--same-indices", self.same_indices && !stored.same_indices && is_text),
         ];
         // Columns that a parent has passed on do not apply to LIBSVM. They do to numbered features in
         // Parquet, which only the caller can tell from it.

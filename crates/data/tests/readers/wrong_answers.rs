@@ -209,7 +209,9 @@ fn renumbered_features_are_matched_by_name_or_refused() {
     let refusal = shared(&unnamed(1), &unnamed(0)).unwrap_err().message;
     assert!(refusal.contains("number their features differently"), "{refusal}");
     assert!(shared(&unnamed(101), &unnamed(0)).is_err());
-    assert!(shared(&vectorised(101, false, json!({"same_indices": true})), &unnamed(0)).is_ok());
+    let mut trusted = unnamed(101);
+    trusted.start_from(unnamed(0).catalogue(), &options(json!({"same_indices": true}))).unwrap();
+    assert!(shared(&trusted, &unnamed(0)).is_ok());
 
     let (old, new) = (vectorised(0, true, json!({})), vectorised(1, true, json!({})));
     let pairs = shared(&new, &old).unwrap();

@@ -131,7 +131,7 @@ impl Inheriting {
             let step = Inherit {
                 schedule: cluster.locate(self.schedule),
                 class_blocks: class_blocks.clone(),
-                parent: locate_parent(cluster, data, parent, self.memory),
+                parent: locate_parent(cluster, submission, data, parent, self.memory),
                 parent_blocks: parent_blocks
                     .iter()
                     .map(|it| Some(cluster.locate((*it)?)))
@@ -171,6 +171,7 @@ impl Inheriting {
 /// Tells a step where to read the parent model and the catalogue of the new data.
 pub(super) fn locate_parent(
     cluster: &mut Cluster,
+    submission: &Submission,
     data: &DataRecord,
     parent: &ParentRecord,
     memory: StepMemory,
@@ -179,6 +180,8 @@ pub(super) fn locate_parent(
         ignores_limits: parent.ignores_limits,
         headers_bytes: memory.headers_bytes,
         child_catalogue: cluster.locate_all(&data.catalogue),
+        same_indices: submission.options.same_indices,
+        matrix_width: submission.options.matrix_width,
         catalogue: cluster.locate_all(&parent.catalogue),
         schedule: cluster.locate(parent.schedule),
     }

@@ -112,7 +112,7 @@ impl Scheduling {
             stats: cluster.locate(data.stats),
             order: cluster.locate(data.order),
             parent: parent.map(|parent| {
-                let model = inherit::locate_parent(cluster, data, parent, self.memory);
+                let model = inherit::locate_parent(cluster, submission, data, parent, self.memory);
                 (model, cluster.locate_all(&parent.blocks))
             }),
             to: cluster.destination(&on.node, bytes, submission.replicas, Durability::Fsynced),

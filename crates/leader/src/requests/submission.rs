@@ -39,7 +39,10 @@ pub(super) fn check(
         let earlier = job_with_data(jobs, id, &submission)?;
         (data, files) = (earlier.data().cloned(), earlier.files().cloned());
         // The new job says how its data was read and what was found, even after the other is deleted.
+        // Only `same_indices` stays its own, because that is a statement about its parent.
+        let same_indices = submission.options.same_indices;
         submission.options = earlier.submission().options.clone();
+        submission.options.same_indices = same_indices;
         let Progress { bad_rows, warnings, chosen_features, has_parquet, measured, .. } =
             earlier.progress().clone();
         progress =

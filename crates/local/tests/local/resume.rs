@@ -116,3 +116,40 @@ fn a_job_starts_afresh_if_a_kept_epoch_is_gone() {
     fixture.train(&config, &options).unwrap();
     assert!(fixture.path("kept/epoch-1").exists());
 }
+
+#[test]
+fn a_warm_start_is_not_resumed_with_its_columns_matched_in_another_way() {
+    let (fixture, config) = (Fixture::small(), epochs(4));
+    let is_first = |row: u32| row.is_multiple_of(3);
+    let values = (0..300).flat_map(|row| if is_first(row) { [1.0, 0.5] } else { [0.5, 1.0] });
+    let (values, indices) = (Vec::from_iter(values), [0, 1].repeat(300));
+    let run = |names: [&str; 2], options: &Options, last_epoch: u32| {
+        let rows = rotamax_data::CsrRows {
+            row_starts: &Vec::from_iter((0..=300).map(|row| 2 * row)),
+            indices: &indices,
+            values: &values,
+            labels: &["x".into(), "y".into()],
+            row_labels: &Vec::from_iter((0..300).map(|row| u32::from(is_first(row)))),
+            weights: None,
+            index_names: &names.map(String::from),
+        };
+        let stop = |event: Event| match event {
+            Event::Tiles { epoch, .. } if epoch > last_epoch => Err(Error::cancelled("")),
+            _ => Ok(()),
+        };
+        train(Source::Rows(rows), &config, options, &stop)
+    };
+    run(["a", "b"], &fixture.saving("parent"), u32::MAX).unwrap();
+    let warm = |same_indices| {
+        let mut options =
+            Options { warm_start: Some(fixture.path("parent")), ..fixture.saving("model") };
+        options.read.same_indices = same_indices;
+        options
+    };
+    for (names, same_indices, resumed_epoch) in
+        [(["b", "a"], false, 2), (["a", "b"], false, 0), (["b", "a"], true, 0)]
+    {
+        assert_eq!(run(["b", "a"], &warm(false), 2).unwrap_err().kind, ErrorKind::Cancelled);
+        assert_eq!(run(names, &warm(same_indices), u32::MAX).unwrap().resumed_epoch, resumed_epoch);
+    }
+}

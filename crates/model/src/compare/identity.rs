@@ -1,5 +1,6 @@
 //! Whether two models are the same, and if not, which of their inputs differ.
 
+use rotamax_base::Hasher;
 use rotamax_data::Catalogue;
 use serde::Serialize;
 use serde_json::Value;
@@ -37,7 +38,7 @@ pub struct Side {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Input {
-    /// The training rows.
+    /// The training rows, and the names of a matrix's columns.
     Data,
     /// The training options and the reading options, other than the seed.
     Configuration,
@@ -110,10 +111,12 @@ fn inputs(model: &dyn Scorer) -> Vec<(Input, String, Value)> {
         (Input::Data, "nonzeros", shape.nonzeros.into()),
         (Input::Data, "features", shape.features.into()),
         (Input::Data, "classes", shape.classes.into()),
+        (Input::Data, "feature names", names_of(model.catalogue()).into()),
         (Input::Configuration, "text features", options.text_feature_flags().into()),
         (Input::Configuration, "columns", Value::from_iter(model.catalogue().input_columns())),
         (Input::Configuration, "min_count", options.min_count.into()),
         (Input::Configuration, "max_features", options.max_features.into()),
+        (Input::Configuration, "same_indices", options.same_indices.into()),
         (Input::Epoch, "epoch", (*epoch).into()),
         (Input::Compaction, "compact, with prune", model.compaction().map(|it| it.prune).into()),
     ];
@@ -127,6 +130,17 @@ fn inputs(model: &dyn Scorer) -> Vec<(Input, String, Value)> {
     });
     let fixed = fixed.into_iter().map(|(input, key, value)| (input, key.to_owned(), value));
     fixed.chain(configured).collect()
+}
+
+/// Describes the names of a matrix's columns, if it has any. There may be millions, so it gives their
+/// number and a hash.
+fn names_of(catalogue: &Catalogue) -> Option<String> {
+    let (mut hasher, mut count) = (Hasher::default(), 0_u64);
+    for name in catalogue.index_names() {
+        hasher.update(&(name.len() as u64).to_le_bytes()).update(name.as_bytes());
+        count += 1;
+    }
+    (count > 0).then(|| format!("{count} with hash {}", hasher.finish().short()))
 }
 
 fn only_in(catalogue: &Catalogue, other: &Catalogue) -> Vec<String> {

@@ -60,7 +60,8 @@ pub(super) async fn save_model_header(
 ) -> Result<Option<ModelHeader>, Failure> {
     let (_, [child, parent]) = match_classes(cx, model).await?;
     let lacks_names = child.lacks_names_of(&parent);
-    if !lacks_names && inherited.is_empty() {
+    let has_own_options = model.same_indices || parent.options().had_numbered_columns;
+    if !lacks_names && !has_own_options && inherited.is_empty() {
         return Ok(None);
     }
     let mut child = child.keeping_limits(has_limits);
@@ -140,17 +141,17 @@ async fn match_classes(
 ) -> Result<(Inheritance, [CatalogueHeader; 2]), Failure> {
     cx.reserve(parent.headers_bytes)?;
     let has_limits = !parent.ignores_limits;
+    let ParentModel { same_indices, matrix_width, .. } = *parent;
     let (Some(child), Some(parent)) = (parent.child_catalogue.first(), parent.catalogue.first())
     else {
         return Err(Error::bad_input("the parent model has no catalogue").into());
     };
     let (child, parent) = futures::try_join!(cx.fetch(child), cx.fetch(parent))?;
     let parse = move || -> Result<_, Failure> {
-        let headers = [
-            CatalogueHeader::from_bytes(&child)?,
-            CatalogueHeader::from_bytes(&parent)?.keeping_limits(has_limits),
-        ];
-        Ok((Inheritance::of_classes(&headers[0], &headers[1])?, headers))
+        let mut child = CatalogueHeader::from_bytes(&child)?;
+        let parent = CatalogueHeader::from_bytes(&parent)?.keeping_limits(has_limits);
+        child.start_from(&parent, same_indices, matrix_width);
+        Ok((Inheritance::of_classes(&child, &parent)?, [child, parent]))
     };
     cx.compute(parse).await
 }

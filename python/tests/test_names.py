@@ -1,0 +1,119 @@
+"""The names of a matrix's columns, and `same_indices`, are inputs of a model like any other."""
+
+import numpy as np
+import pandas as pd
+import pytest
+from conftest import command, files
+
+import rotamax
+from rotamax.errors import BadInputError
+
+X = np.random.default_rng(0).normal(size=(600, 4)).astype(np.float32)
+Y = X.argmax(axis=1)
+FRAME = pd.DataFrame(X, columns=list("abcd"))
+BACKWARDS = FRAME[list("dcba")]
+# Only the even words are common, so a shift by one is found.
+WORDS = np.eye(80, dtype=np.float32)[np.arange(600) % 40 * 2]
+SHIFTED = np.roll(WORDS, 1, axis=1)
+
+
+@pytest.fixture(scope="module")
+def parent():
+    return rotamax.train(FRAME, Y)
+
+
+@pytest.fixture
+def client(cluster):
+    """A client whose jobs are deleted afterwards."""
+    client = rotamax.Client(cluster)
+    before = {job.id for job in client.jobs()}
+    yield client
+    for job in client.jobs():
+        if job.id not in before:
+            client.delete(job)
+
+
+def check_stored(client, folder, data, first, second):
+    """Checks that a job on another's data exports what it would have if it had read the data."""
+    stored = client.submit(data, Y, epochs=1, wait=True, **first)
+    job = client.submit(data_of=stored, epochs=2, wait=True, **second)
+    here = rotamax.train(data, Y, epochs=2, out=folder / "here", **second)
+    assert job.fingerprint == here.fingerprint
+    client.export(job, folder / "there")
+    assert files(folder / "there") == files(folder / "here")
+
+
+@pytest.mark.parametrize("is_first", [True, False])
+def test_same_indices_belongs_to_a_job_and_not_to_its_data(client, parent, tmp_path, is_first):
+    jobs = {"warm_start": parent, "same_indices": True}, {"warm_start": parent}
+    check_stored(client, tmp_path, BACKWARDS, *(jobs if is_first else jobs[::-1]))
+
+
+def test_stored_data_does_not_hide_that_a_parent_is_renumbered(client):
+    trusted = {"warm_start": rotamax.train(WORDS, Y), "same_indices": True}
+    stored = client.submit(WORDS, Y, wait=True, **trusted)
+    with pytest.raises(BadInputError, match="number their features differently"):
+        client.submit(data_of=stored, warm_start=rotamax.train(SHIFTED, Y), wait=True)
+
+
+@pytest.mark.parametrize(
+    "matrix",
+    [X, X * [1, 1, 1, 0], np.c_[X[::-1, 0], X * [1, 1, 1, 0]]],
+    ids=["full", "last column empty", "and one more in front"],
+)
+def test_a_stored_matrix_takes_a_parents_names_by_its_width(client, parent, tmp_path, matrix):
+    check_stored(client, tmp_path, matrix, {}, {"warm_start": parent})
+
+
+@pytest.mark.parametrize("same_indices", [False, True])
+def test_a_stored_matrix_has_nothing_of_its_first_jobs_parent(client, tmp_path, same_indices):
+    renamed = rotamax.train(pd.DataFrame(X, columns=[4, 3, 2, 1]), Y, feature_names=list("abcd"))
+    check_stored(client, tmp_path, X, {"warm_start": renamed, "same_indices": same_indices}, {})
+
+
+def test_a_stored_frame_is_refused_if_a_parent_without_names_had_another_order(client, parent):
+    nameless = rotamax.train(X[:, :3], Y, warm_start=parent)
+    stored = client.submit(BACKWARDS, Y, wait=True)
+    with pytest.raises(BadInputError, match="`d` as column 3, and here that is column 0"):
+        client.submit(data_of=stored, warm_start=nameless, wait=True)
+    client.submit(data_of=stored, warm_start=nameless, same_indices=True, wait=True)
+
+
+def test_validation_on_a_stored_matrix_goes_by_the_new_parents_names(client, parent):
+    renamed = FRAME.set_axis(list("dcba"), axis=1)
+    stored = client.submit(X, Y, warm_start=parent, wait=True)
+    held_out = {"validation": renamed[list("bdac")], "validation_y": Y}
+    job = client.submit(data_of=stored, warm_start=rotamax.train(renamed, Y), wait=True, **held_out)
+    assert job.validation["top1"] == client.model(job).evaluate(X, Y)["top1"] > 0.8
+
+
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [
+        (FRAME[list("bcd")], FRAME),
+        (pd.DataFrame(WORDS).add_prefix("w"), pd.DataFrame(WORDS).add_prefix("w").iloc[:, ::-1]),
+    ],
+    ids=["one more column", "renumbered"],
+)
+def test_a_warm_start_by_name_passes_its_audit_on_a_file(old, new, tmp_path):
+    parent = rotamax.train(old, Y, out=tmp_path / "parent")
+    child = rotamax.train(new, Y, warm_start=parent, out=tmp_path / "child")
+    lines = (
+        " ".join([str(label), *(f"{index}:{float(row[index])!r}" for index in row.nonzero()[0])])
+        for label, row in zip(Y, new.to_numpy(), strict=True)
+    )
+    (tmp_path / "rows.svm").write_text("\n".join(lines) + "\n")
+    paths = tmp_path / "child", tmp_path / "rows.svm", "--warm-start", tmp_path / "parent"
+    assert command("audit", *paths, "--blocks", "all")["fingerprint"] == child.fingerprint
+
+
+def test_compare_lists_the_names_and_same_indices(parent):
+    def differences(old, new):
+        report = old.compare(new)
+        assert not report["identical"]
+        return [it["key"] for it in report["differences"]]
+
+    for data in FRAME.rename(columns={"a": "z"}), X:
+        assert differences(parent, rotamax.train(data, Y)) == ["feature names"]
+    pair = (rotamax.train(BACKWARDS, Y, warm_start=parent, same_indices=it) for it in (False, True))
+    assert differences(*pair) == ["same_indices"]
