@@ -15,7 +15,11 @@ use serde::{Deserialize, Serialize};
 use crate::{
     ReadOptions,
     features::{FeatureGroups, Featuriser},
-    row::{LabelHash, cell::rounded_label, label_hash},
+    row::{
+        LabelHash,
+        cell::{quoted_label, rounded_label},
+        label_hash,
+    },
     support::names::Names,
 };
 
@@ -27,6 +31,8 @@ pub(super) const VERSION: FormatVersion =
 /// This key is added to the stored options of every model that does not have
 /// [`ReadOptions::rounds_numbers`]. Earlier models have that without saying so.
 const EXACT_NUMBERS: &str = "exact_numbers";
+/// The same, for [`ReadOptions::raw_cells`].
+const DECODED_CELLS: &str = "decoded_cells";
 /// Every model stores this option, unless it has [`ReadOptions::is_from_draft`].
 const STORED_SINCE_DRAFT: &str = "had_numbered_columns";
 /// This key is added to the stored options if the stored names are [`Inherited`].
@@ -137,6 +143,9 @@ impl CatalogueHeader {
         if !self.options.rounds_numbers {
             options.insert_str(1, &format!("\"{EXACT_NUMBERS}\":true,"));
         }
+        if !self.options.raw_cells {
+            options.insert_str(1, &format!("\"{DECODED_CELLS}\":true,"));
+        }
         match self.inherited {
             Inherited::Nothing => {}
             Inherited::Names => options.insert_str(1, &format!("\"{INHERITED}\":\"names\",")),
@@ -195,6 +204,7 @@ impl CatalogueHeader {
             (contents.stats.limits, rest) = postcard::take_from_bytes(rest).ok()?;
         }
         let rounds_numbers = keys.remove(EXACT_NUMBERS).is_none();
+        let raw_cells = keys.remove(DECODED_CELLS).is_none();
         let (index_names, inherited) = match keys.remove(INHERITED) {
             None => (names, Inherited::Nothing),
             Some(kind) if kind == "names" => (names, Inherited::Names),
@@ -203,7 +213,7 @@ impl CatalogueHeader {
         };
         let is_from_draft = !keys.contains_key(STORED_SINCE_DRAFT);
         let stored = serde_json::from_value(keys.into()).ok()?;
-        let options = ReadOptions { rounds_numbers, is_from_draft, ..stored };
+        let options = ReadOptions { rounds_numbers, raw_cells, is_from_draft, ..stored };
         Some((Self { options, index_names, inherited, contents }, rest))
     }
 
@@ -231,8 +241,11 @@ impl CatalogueHeader {
         let mut matches = vec![None; parent.contents.labels.len()];
         let find = |label: &str| parent_classes.get(&label_hash(label.as_bytes())).copied();
         let rank = |&class: &u32| (self.stats().classes[class as usize].rows, Reverse(class));
+        let may_have_quotes = parent.options.raw_cells && !self.options.raw_cells;
         for (class, label) in (0..).zip(&self.contents.labels) {
-            let found = find(label).or_else(|| find(&self.rounded_for(parent, label)?));
+            let found = find(label)
+                .or_else(|| find(&self.rounded_for(parent, label)?))
+                .or_else(|| may_have_quotes.then(|| find(&quoted_label(label)))?);
             if let Some(parent_class) = found {
                 let matched = &mut matches[parent_class as usize];
                 *matched = matched.iter().copied().chain([class]).max_by_key(rank);

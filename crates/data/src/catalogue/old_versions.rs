@@ -181,7 +181,8 @@ fn convert(
     };
     let groups = vocabulary
         .map(|old| FeatureGroups::of_old_model(old.groups, old.centres, typical_norm as f32));
-    let options = ReadOptions { untyped_cells: true, ..options.for_model(groups.is_some()) };
+    let options =
+        ReadOptions { untyped_cells: true, raw_cells: true, ..options.for_model(groups.is_some()) };
     let contents = Contents { stats, labels, groups, runs, term_counts: TermCounts::default() };
     Some((CatalogueHeader { options, index_names, inherited: Default::default(), contents }, pages))
 }

@@ -159,6 +159,10 @@ pub struct ReadOptions {
     /// header stores it.
     #[serde(skip)]
     pub rounds_numbers: bool,
+    /// Whether the model was trained when raw text kept its quotes even under a header. Its queries are
+    /// still read in that way. The catalogue's header stores it.
+    #[serde(skip)]
+    pub raw_cells: bool,
     /// Whether to do as commit e5a49b2c did, so that its models can be audited. It gave no column a
     /// limit, rescaled no column of rows of length 1, and matched no name by its rounded spelling.
     #[serde(skip)]

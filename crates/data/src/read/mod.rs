@@ -30,7 +30,7 @@ use rotamax_base::{Error, ErrorKind, Result};
 
 use self::{
     bad_rows::{BadRowLog, ReadError},
-    lines::Lines,
+    lines::{Lines, without_ending},
     place::{Place, Position},
     sniff::Detected,
     store::{OpenFile, Stream},
@@ -452,14 +452,18 @@ fn line_decoder<'a>(
     {
         return table::decoder(piece, lines, options, purpose);
     }
+    let mut follows_header = false;
     if piece.as_table && piece.start() > 0 {
-        // The copy of the first line is no header after all, and the first piece has that row.
+        // The copy of the first line is no table's header, and the first piece has that line.
+        follows_header = text::is_usual_header(without_ending(lines.peek_first()?));
         lines.forget_first(table::LONGEST_HEADER_BYTES + 1)?;
     }
     Ok(match format {
         Format::Auto | Format::Libsvm => Box::new(libsvm::Libsvm::new(lines, options)),
         Format::Fasttext => Box::new(text::Text::new(lines, format, options, purpose)),
-        _ => Box::new(text::Text::new(lines, Format::Tsv, options, purpose)),
+        _ => Box::new(
+            text::Text::new(lines, Format::Tsv, options, purpose).after_header(follows_header),
+        ),
     })
 }
 

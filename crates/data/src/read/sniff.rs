@@ -57,12 +57,14 @@ pub struct Detected {
     pub is_cuttable: bool,
     /// Whether the file has nothing but white space.
     pub is_blank: bool,
+    /// Whether it starts with the one header that raw text may have.
+    pub has_usual_header: bool,
 }
 
 impl Detected {
     /// A file that is stored as it is read, and certainly has this format.
     pub fn surely(format: Format) -> Self {
-        Self { format, is_sure: true, is_cuttable: format != Format::Rows, is_blank: false }
+        Self { format, is_sure: true, is_cuttable: format != Format::Rows, ..Self::default() }
     }
 }
 
@@ -256,19 +258,24 @@ fn format(name: &str, head: &[u8]) -> Detected {
     if let Some(format) = format_by_name(name).or_else(by_header) {
         return Detected::surely(format);
     }
-    match line_format(head) {
+    let detected = match line_format(head) {
         Format::Auto if extension(name) == "tsv" => Detected::surely(Format::Tsv),
         Format::Auto => {
             let format = if may_be_text_with_hashes(head) { Format::Tsv } else { Format::Auto };
             Detected { is_sure: false, ..Detected::surely(format) }
         }
         seen => Detected::surely(seen),
-    }
+    };
+    Detected { has_usual_header: is_usual_header(first_line(head)), ..detected }
+}
+
+fn first_line(head: &[u8]) -> &[u8] {
+    without_ending(head.split(|&byte| byte == b'\n').next().unwrap_or_default())
 }
 
 /// Whether the first line is the header of a table that has the columns `label` and `text`.
 fn names_default_columns(name: &str, head: &[u8]) -> bool {
-    let line = without_ending(head.split(|&byte| byte == b'\n').next().unwrap_or_default());
+    let line = first_line(head);
     let Ok((_, names)) = read_header(name, line) else { return false };
     let is_named = |column: &&str| names.iter().any(|name| name == column.as_bytes());
     !is_usual_header(line) && [DEFAULT_LABEL_COLUMN, DEFAULT_TEXT_COLUMN].iter().all(is_named)

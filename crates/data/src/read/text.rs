@@ -6,6 +6,7 @@ use super::{
     Decoder, LineProgress, Position, Purpose, ReadError,
     lines::{Lines, check_line_ends},
     number::any_value,
+    table::unquote_pair,
 };
 use crate::{
     Format, Piece, RawRow, ReadOptions,
@@ -56,11 +57,16 @@ pub(super) struct Text<'a> {
     is_guessed: bool,
     /// See [`ReadOptions::expects_header`].
     expects_header: bool,
+    /// Whether the file starts with `label<TAB>text`. It may then be a table that a program has
+    /// written, so a field that is properly quoted loses its quotes.
+    has_header: bool,
+    /// A copy of [`ReadOptions::raw_cells`].
+    raw_cells: bool,
     /// A warning for [`Decoder::take_warning`] to return.
     warning: Option<String>,
     featuriser: Featuriser,
-    /// Working memory for a fastText line without its labels.
-    unlabelled: Vec<u8>,
+    /// Working memory for a fastText line without its labels, or for a line without its quotes.
+    rewritten: Vec<u8>,
 }
 
 impl<'a> Text<'a> {
@@ -76,10 +82,18 @@ impl<'a> Text<'a> {
             may_be_table,
             is_guessed: options.format == Format::Auto,
             expects_header: options.expects_header(),
+            has_header: false,
+            raw_cells: options.raw_cells,
             warning: None,
             featuriser,
-            unlabelled: Vec::new(),
+            rewritten: Vec::new(),
         }
+    }
+
+    /// Says whether the file has a header that comes before these lines.
+    #[must_use]
+    pub fn after_header(self, has_header: bool) -> Self {
+        Self { has_header, ..self }
     }
 }
 
@@ -97,6 +111,7 @@ impl Decoder for Text<'_> {
             }
             if is_usual_header(line) {
                 if number == Some(1) {
+                    self.has_header = true;
                     continue;
                 }
                 return Err(ReadError::BadRow(repeated_header()));
@@ -116,8 +131,13 @@ impl Decoder for Text<'_> {
                 continue;
             }
             let (name, text) = if self.format == Format::Fasttext {
-                let name = take_labels(line, self.first_label, &mut self.unlabelled);
-                (name.map_err(ReadError::BadRow)?, &self.unlabelled[..])
+                let name = take_labels(line, self.first_label, &mut self.rewritten);
+                (name.map_err(ReadError::BadRow)?, &self.rewritten[..])
+            } else if self.has_header
+                && !self.raw_cells
+                && let Some(fields) = unquote_pair(line, &mut self.rewritten)
+            {
+                fields
             } else if let Some(tab) = memchr::memchr(b'\t', line) {
                 (&line[..tab], &line[tab + 1..])
             } else if self.purpose == Purpose::Training {

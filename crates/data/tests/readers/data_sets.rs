@@ -130,6 +130,43 @@ fn a_header_that_names_the_default_columns_makes_a_table_of_any_file() {
     }
 }
 
+/// Rows as pandas writes them with tabs, and two lines that are not properly quoted.
+const QUOTED: &str = "\"27\"\"\"\tred cup\nb\t\"red \"\"ball\"\"\"\n\"27\"\"\"\t\"blue\tcup\"\n\
+                      9\"\t\"blue ball\n\"b\"\t\"red\" ball\n";
+
+#[test]
+fn a_table_of_label_and_text_loses_its_quotes_however_it_is_cut() {
+    let folder = Folder::new();
+    let wider = String::from_iter(QUOTED.lines().map(|it| format!("7\t{it}\n")));
+    let expected = load_bytes("a.tsv", format!("id\tlabel\ttext\n{wider}"));
+    let labels = ["27\"", "b", "27\"", "9\"", "\"b\""];
+    let table = format!("label\ttext\n{QUOTED}");
+    for (name, bytes, keys) in [
+        ("a.tsv", table.clone().into(), json!({})),
+        ("a", format!("\u{feff}{table}").replace('\n', "\r\n").into(), json!({})),
+        ("a.gz", gzip(&table), json!({})),
+        ("a.tsv", table.clone().into(), json!({"format": "tsv"})),
+        ("a.csv", table.clone().into(), json!({"format": "tsv"})),
+    ] {
+        let path = folder.write(name, bytes);
+        check(&path, &options(keys), &expected);
+        assert_eq!(asked(&expected, &path).unwrap()[..], labels, "{name}");
+    }
+    assert_eq!(asked(&expected, &folder.write("bare.tsv", QUOTED)).unwrap()[0], "\"27\"\"\"");
+}
+
+#[test]
+fn a_model_that_was_trained_on_quotes_keeps_them_and_passes_its_classes_on() {
+    let (folder, earlier) = (Folder::new(), ReadOptions { raw_cells: true, ..Default::default() });
+    let path = folder.write("a.tsv", format!("label\ttext\n{QUOTED}"));
+    let (old, new) = (load_with(&path, &earlier).unwrap(), load(&path).unwrap());
+    let stored = rotamax_data::Catalogue::from_bytes(&old.catalogue().to_bytes()).unwrap();
+    check(&path, stored.options(), &load_bytes("bare.tsv", QUOTED));
+    assert_eq!(asked(&old, &path).unwrap()[0], "\"27\"\"\"");
+    let matches = new.catalogue().header().match_classes(stored.header());
+    assert_eq!(matches[0], new.catalogue().class_of("27\""));
+}
+
 #[test]
 fn a_first_row_whose_label_or_text_is_the_word_text_is_no_header() {
     let (folder, lines) = (Folder::new(), format!("{LINES}text\tred\n"));

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, path::Path};
 
 use rotamax_base::{Error, Result};
-use rotamax_data::{QueryOptions, RowReader, UnseenValues, rounded_label};
+use rotamax_data::{QueryOptions, RowReader, UnseenValues, quoted_label, rounded_label};
 use serde::Serialize;
 
 use super::{
@@ -157,9 +157,12 @@ impl TestSet {
     }
 }
 
-/// Whether two models may have read these from one cell. An earlier model rounds long numbers.
+/// Whether two models may have read these from one cell. An earlier model rounds long numbers,
+/// and keeps the quotes of raw text.
 fn are_one_label(a: &str, b: &str) -> bool {
-    a == b || rounded_label(a).as_deref() == Some(b) || rounded_label(b).as_deref() == Some(a)
+    let was_once =
+        |now, then| rounded_label(now).as_deref() == Some(then) || quoted_label(now) == then;
+    a == b || was_once(a, b) || was_once(b, a)
 }
 
 #[derive(Default)]

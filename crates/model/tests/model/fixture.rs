@@ -26,8 +26,9 @@ impl Fixture {
     /// Weights are rounded to 1/16,000 of the largest in their block.
     pub fn new(text: &str, config: Config, weight: impl Fn(&str, Option<u64>) -> f32) -> Self {
         let scratch = TempDir::new().unwrap();
-        fs::write(scratch.path().join("rows.svm"), text).unwrap();
-        let data = ingest(&[scratch.path().join("rows.svm")], &IngestOptions::default()).unwrap();
+        let name = if text.starts_with("label\ttext\n") { "rows.tsv" } else { "rows.svm" };
+        fs::write(scratch.path().join(name), text).unwrap();
+        let data = ingest(&[scratch.path().join(name)], &IngestOptions::default()).unwrap();
         let (catalogue, config) = (data.catalogue(), Config { epochs: EPOCHS, ..config });
         let schedule = schedule(&config, &data, &[]);
         let blocks = (0..schedule.layout().class_blocks()).map(|index| {

@@ -10,7 +10,10 @@ mod stray_quote;
 use rotamax_base::{Error, Result};
 
 pub(crate) use self::cut::{open_range, record_start};
-pub(super) use self::{header::LONGEST_HEADER_BYTES, record::read_header};
+pub(super) use self::{
+    header::LONGEST_HEADER_BYTES,
+    record::{read_header, unquote_pair},
+};
 use self::{
     header::{Header, on_one_line},
     records::{Records, RowLikeValues, Rules},

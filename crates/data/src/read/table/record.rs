@@ -72,6 +72,29 @@ impl Quoting {
     }
 }
 
+/// Returns the fields of a line of a table that has two columns and tabs, if it has quotes and they
+/// all are as RFC 4180 has them. The fields are kept in `text`.
+pub(in crate::read) fn unquote_pair<'a>(
+    line: &[u8],
+    text: &'a mut Vec<u8>,
+) -> Option<(&'a [u8], &'a [u8])> {
+    memchr::memchr(b'"', line)?;
+    text.clear();
+    text.reserve_exact(line.len());
+    let (mut state, mut middle) = (Quoting::FieldStart, None);
+    for &byte in line {
+        let (next, false) = state.step(byte, b'\t') else { return None };
+        match next {
+            Quoting::FieldStart if middle.is_some() => return None,
+            Quoting::FieldStart => middle = Some(text.len()),
+            _ if byte != b'"' || state == Quoting::AfterQuote => text.push(byte),
+            _ => {}
+        }
+        state = next;
+    }
+    middle.filter(|_| state != Quoting::Quoted).map(|middle| text.split_at(middle))
+}
+
 /// How a quoted value ends.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Closing {

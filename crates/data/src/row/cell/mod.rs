@@ -234,6 +234,12 @@ pub fn rounded_label(label: &str) -> Option<String> {
     (!is_kept).then(|| cell.rounded().to_string())
 }
 
+/// Returns the name that a model with [`raw_cells`](crate::ReadOptions::raw_cells) has for a label
+/// that its raw text had in quotes.
+pub fn quoted_label(label: &str) -> String {
+    format!("\"{}\"", label.replace('"', "\"\""))
+}
+
 /// Whether the label is one of the ways in which programs print a missing number.
 pub(crate) fn is_nan_label(label: &str) -> bool {
     label.strip_prefix('-').unwrap_or(label).eq_ignore_ascii_case("nan")
