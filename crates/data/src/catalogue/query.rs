@@ -27,12 +27,14 @@ impl Catalogue {
 
     /// Makes the features of one line as `predict` reads it: LIBSVM for a model of numbered
     /// features, or text for a model of one text column. The line may start with a label, which
-    /// in text is followed by a tab.
+    /// in text is followed by a tab. A line of text may also be in fastText's format.
     pub fn encode_line(&self, line: &str) -> Result<EncodedRow> {
         if self.is_text() {
-            let (label, text) = line.split_once('\t').unwrap_or(("", line));
-            let mut row = RawRow { label: crate::standard_label(label), ..RawRow::default() };
-            self.featuriser.clone().fill_with_text(text.as_bytes(), &mut row)?;
+            let (mut words, first_label) = (Vec::new(), self.options().first_label);
+            let (label, text) = read::text::split_line(line, first_label, &mut words)?;
+            let label = crate::standard_label(&String::from_utf8_lossy(label));
+            let mut row = RawRow { label, ..RawRow::default() };
+            self.featuriser.clone().fill_with_text(text, &mut row)?;
             return self.encode(&row);
         }
         let mut row = RawRow::default();

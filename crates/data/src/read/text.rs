@@ -285,6 +285,20 @@ fn is_numeric_table(text: &[u8]) -> bool {
     text.contains(&b'\t') && fields.all(|field| any_value(field).is_some_and(f32::is_finite))
 }
 
+/// Returns the label and the text of a line that comes by itself, in either format. The text may be
+/// kept in `words`.
+pub(crate) fn split_line<'a>(
+    line: &'a str,
+    first_label: bool,
+    words: &'a mut Vec<u8>,
+) -> Result<(&'a [u8], &'a [u8])> {
+    if line.split_ascii_whitespace().any(|word| word.as_bytes().starts_with(LABEL_PREFIX)) {
+        return Ok((take_labels(line.as_bytes(), first_label, words)?, words));
+    }
+    let (label, text) = line.split_once('\t').unwrap_or(("", line));
+    Ok((label.as_bytes(), text.as_bytes()))
+}
+
 /// Returns the line's label, which may be anywhere in it, and leaves the other words in `text`.
 fn take_labels<'a>(line: &'a [u8], first_label: bool, text: &mut Vec<u8>) -> Result<&'a [u8]> {
     let mut found = None;

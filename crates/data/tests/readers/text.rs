@@ -71,6 +71,21 @@ fn a_query_gets_the_values_that_training_rounded_and_every_line_is_a_query() {
 }
 
 #[test]
+fn a_line_by_itself_is_read_as_it_is_in_a_file() {
+    let (data, folder) =
+        (load_bytes("a", format!("{TITLES}toys\ttoys label\n").repeat(2)), Folder::new());
+    for line in
+        ["__label__toys red cup", "red\tcup __label__toys", "toys\tred cup", "a__label__toys"]
+    {
+        let path = folder.write("q", format!("{line}\n"));
+        let in_file = RowReader::open(&[path], data.catalogue()).unwrap().next_row().unwrap();
+        assert_eq!(data.catalogue().encode_line(line).ok(), in_file, "{line}");
+    }
+    let several = data.catalogue().encode_line("__label__toys __label__cups red");
+    assert!(folder.refusal(several).contains("several labels"));
+}
+
+#[test]
 fn a_catalogue_of_version_1_makes_the_same_features() {
     // Commit 655cc66 wrote it, from these titles with --ngrams 2 and --min-count 1.
     let old = rotamax_data::Catalogue::from_bytes(include_bytes!("catalogue-1.bin")).unwrap();
