@@ -55,6 +55,7 @@ vectors = [
 write("sparse-spark", {"label": [float(label) for label in labels], "features": vectors})
 write("weighted", {**sparse, "weight": weights, "text": texts})
 write("shipping", {**sparse, "weight": ["2 kg"] * ROWS})
+write("misspelt", {"label": labels, "index": indices, "values": values})
 write("binary", {"label": labels, "indices": indices})
 write("text", {"label": labels, "text": [text or None for text in texts]}, row_group_size=700)
 write("text-with-weight", {"label": labels, "text": texts, "weight": weights})

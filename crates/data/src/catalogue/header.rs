@@ -38,7 +38,12 @@ const STORED_SINCE_DRAFT: &str = "had_numbered_columns";
 /// This key is added to the stored options if the stored names are [`Inherited`].
 const INHERITED: &str = "inherited";
 /// These options are stored only if they are set, so that an earlier catalogue keeps its bytes.
-const OMITTED_OPTIONS: [&str; 2] = ["\"matrix_width\":0,", "\"trusted_lines\":0,"];
+const OMITTED_OPTIONS: [&str; 4] = [
+    "\"had_values\":false,",
+    "\"indexed_width\":0,",
+    "\"matrix_width\":0,",
+    "\"trusted_lines\":0,",
+];
 
 /// This key is added to the stored options if [`DataStats::limits`] follow the rest of the header. A program that
 /// does not know the key refuses the model.

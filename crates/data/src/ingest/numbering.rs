@@ -536,6 +536,10 @@ impl NumberedFeatures {
         options.nan_is_missing = counts.summary.has_number_labels();
         options.had_header =
             summary.has_tables && counts.is_text() && !options.has_feature_columns();
+        options.had_values = summary.lists.is_some_and(|it| it.values);
+        let had_indices = summary.lists.is_some_and(|it| it.indices);
+        options.indexed_width =
+            if had_indices { summary.highest_index.saturating_add(1) } else { 0 };
         let (index_names, inherited) = (counts.summary.index_names, Default::default());
         let header = CatalogueHeader { options, index_names, inherited, contents };
         for kept in &mut chosen.shards {

@@ -160,7 +160,11 @@ impl<'a> Parser<'a> {
 
     /// Adds rows to the chunk until it is full, or the piece ends. Returns whether it has ended.
     fn fill_chunk(&mut self, max_bytes: usize) -> Result<bool> {
-        self.summary.begin_chunk(self.reader.take_index_names(), self.reader.is_table());
+        self.summary.begin_chunk(
+            self.reader.take_index_names(),
+            self.reader.is_table(),
+            self.reader.lists(),
+        );
         // A merge briefly takes as much again.
         let earlier_bytes = 2 * self.earlier_summaries.memory_bytes();
 

@@ -15,6 +15,7 @@ use crate::{
         warnings::{DoubtfulValues, Suspect},
     },
     read::{
+        Lists,
         bad_rows::BadRowLog,
         place::{LineCounts, Place},
     },
@@ -76,6 +77,8 @@ pub struct Summary {
     pub(crate) text_rows: u64,
     /// Whether some of the rows come from a file that names its columns.
     pub(crate) has_tables: bool,
+    /// The columns that all the Parquet files of numbered features have.
+    pub(crate) lists: Option<Lists>,
     pub(crate) labels: Labels,
     /// The sum of the squares of the rows' lengths. See [`crate::Numbered::row_spread`].
     pub(crate) squared_lengths: u64,
@@ -143,6 +146,7 @@ impl Summary {
         self.text_rows = self.text_rows.saturating_add(other.text_rows);
         self.squared_lengths = self.squared_lengths.saturating_add(other.squared_lengths);
         self.has_tables |= other.has_tables;
+        self.lists = Lists::common(self.lists, other.lists);
         self.labels.merge(&other.labels);
         for (bucket, rows) in other.norms {
             let total = self.norms.entry(bucket).or_default();

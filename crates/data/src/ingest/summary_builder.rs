@@ -12,7 +12,7 @@ use crate::{
         summary::{LabelTotal, is_unit_length, may_have_tiny_column, norm_bucket},
         warnings::Suspect,
     },
-    read::{bad_rows::BadRowLog, place::Place},
+    read::{Lists, bad_rows::BadRowLog, place::Place},
     row::{LabelHash, LineShape, cell::is_nan_label, label_hash, term_memory::NONZERO_BYTES},
     support::names::Names,
 };
@@ -127,13 +127,19 @@ impl SummaryBuilder {
         self.summary.bad_rows.merge(bad_rows);
     }
 
-    /// Records what the reader knows about its file: the names of a matrix's columns, and whether
-    /// it is a table.
-    pub fn begin_chunk(&mut self, index_names: Option<Names>, is_table: bool) {
+    /// Records what the reader knows about its file: the names of a matrix's columns, whether
+    /// it is a table, and its lists.
+    pub fn begin_chunk(
+        &mut self,
+        index_names: Option<Names>,
+        is_table: bool,
+        lists: Option<Lists>,
+    ) {
         if let Some(names) = index_names {
             self.summary.index_names = names;
         }
         self.summary.has_tables |= is_table;
+        self.summary.lists = Lists::common(self.summary.lists, lists);
     }
 
     fn add_numbers(&mut self, row: &RawRow, label_key: u64) {

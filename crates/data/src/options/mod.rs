@@ -139,6 +139,13 @@ pub struct ReadOptions {
     /// if they look like rows. It is 0 unless the model, or one that it was started from, was trained
     /// with [`Format::MultilineCsv`].
     pub trusted_lines: u64,
+    /// Whether the model was trained on Parquet files that all had a column of values. Later ones must
+    /// have it too.
+    pub had_values: bool,
+    /// If the model was trained on Parquet files that all had a column of indices, one more than the
+    /// highest index, and otherwise 0. In a later file without that column, a row with fewer values
+    /// than this is not a dense row.
+    pub indexed_width: u64,
     /// Whether the features of some text columns were chosen from the data, in which case the user
     /// is told the choice.
     pub features_were_chosen: bool,
@@ -290,6 +297,7 @@ impl ReadOptions {
             options.number_columns.clone_from(&parent.number_columns);
             options.indices_column.clone_from(&parent.indices_column);
             options.values_column.clone_from(&parent.values_column);
+            (options.had_values, options.indexed_width) = (parent.had_values, parent.indexed_width);
         }
         if self.format != Format::Csv {
             options.trusted_lines = options.trusted_lines.max(parent.trusted_lines);

@@ -27,6 +27,7 @@ pub(crate) mod version;
 use std::{io, ops::Range, sync::Arc};
 
 use rotamax_base::{Error, ErrorKind, Result};
+use serde::{Deserialize, Serialize};
 
 use self::{
     bad_rows::{BadRowLog, ReadError},
@@ -105,6 +106,11 @@ trait Decoder: Send {
         false
     }
 
+    /// The columns of lists that the rows come from, if the file is Parquet and has any.
+    fn lists(&self) -> Option<Lists> {
+        None
+    }
+
     /// Makes a blank line of LIBSVM or raw text a row that has no label and no features, so that a
     /// model's answers can be pasted beside its input.
     fn keep_blank_lines(&mut self) {}
@@ -130,6 +136,24 @@ pub(crate) struct Outline {
     pub row_nonzeros: u64,
     /// The memory that the decoder takes to read the rows.
     pub decoder_bytes: u64,
+}
+
+/// Which of the two columns of numbered features some Parquet files all have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Lists {
+    pub indices: bool,
+    pub values: bool,
+}
+
+impl Lists {
+    /// The columns that two sets of files both have. `None` stands for no files.
+    pub fn common(a: Option<Self>, b: Option<Self>) -> Option<Self> {
+        let both = |a: Self, b: Self| Self {
+            indices: a.indices && b.indices,
+            values: a.values && b.values,
+        };
+        a.into_iter().chain(b).reduce(both)
+    }
 }
 
 /// See [`Decoder::line_progress`].
@@ -344,6 +368,11 @@ impl<'a> PieceReader<'a> {
     /// See [`Decoder::outline`].
     pub fn outline(&self, note_label: &mut dyn FnMut(&str)) -> Result<Option<Outline>> {
         self.decoder.outline(note_label)
+    }
+
+    /// See [`Decoder::lists`].
+    pub fn lists(&self) -> Option<Lists> {
+        self.decoder.lists()
     }
 
     /// See [`Decoder::is_table`].

@@ -72,6 +72,37 @@ fn columns_can_be_chosen_and_the_model_remembers_them() {
 }
 
 #[test]
+fn a_model_and_its_children_refuse_a_file_that_lacks_one_of_its_lists() {
+    let folder = files();
+    let path = |name: &str| folder.path().join(format!("{name}.parquet"));
+    let model_of = |names: &[&str]| {
+        let paths = Vec::from_iter(names.iter().map(|it| path(it)));
+        let data = rotamax_data::ingest(&paths, &Default::default()).unwrap();
+        rotamax_data::Catalogue::from_bytes(&data.catalogue().to_bytes()).unwrap()
+    };
+    let ask = |model: &rotamax_data::Catalogue, name| {
+        let mut reader = RowReader::open(&[path(name)], model)?;
+        while reader.next_row()?.is_some() {}
+        Ok(())
+    };
+    let model = model_of(&["sparse-none"]);
+    let child = |name, keys| load_with(path(name), &options(keys).inheriting(model.options()));
+    for (name, lacking, other) in [
+        ("misspelt", "column `indices`", json!({"values_column": "values"})),
+        ("binary", "column `values`", json!({"indices_column": "indices"})),
+    ] {
+        assert!(folder.refusal(ask(&model, name)).contains(lacking));
+        assert!(folder.refusal(child(name, json!({"max_bad_rows": 9999}))).contains(lacking));
+        assert!(child(name, other).is_ok());
+        assert_eq!(ask(&model_of(&["sparse-none", name]), name), Ok(()));
+    }
+    for name in ["sparse-dense", "sparse-spark", "sparse-nulls"] {
+        assert_eq!(ask(&model, name), Ok(()));
+        assert!(child(name, json!({})).is_ok());
+    }
+}
+
+#[test]
 fn a_table_gives_the_same_data_in_parquet_and_in_csv() {
     let folder = files();
     let options = crate::tables::listing_options();

@@ -90,6 +90,9 @@ impl Columns<usize> {
         if matches!(purpose, Purpose::Query { text: false, .. }) && !has_lists {
             VALUES.require(schema, "values", purpose)?;
         }
+        if has_lists && values.is_none() && options.had_values {
+            return Err(lacks_list("values", "--indices-column", purpose));
+        }
         let inputs = featuriser.inputs().iter().filter(|_| !has_lists);
         let inputs =
             inputs.map(|it| Role::scalar(it.kind.flag()).require(schema, &it.name, purpose));
@@ -161,6 +164,18 @@ impl Role {
         Kind::of(&column).is_some_and(|kind| self.kinds.contains(&kind))
             && column.max_rep_level() == i16::from(self.is_list)
     }
+}
+
+/// The error for a file that lacks a list which the model, or a warm start's parent, was trained on.
+/// `other_flag` names the other list, and a warm start that does so inherits neither.
+pub fn lacks_list(name: &str, other_flag: &str, purpose: Purpose) -> Error {
+    let problem = format!("the model was trained with a column `{name}`, and this file has none");
+    Error::bad_input(match purpose {
+        Purpose::Training => format!(
+            "{problem}; add it, or to train without it, name the other list with {other_flag}"
+        ),
+        Purpose::Query { .. } => format!("{problem}; add it, or correct its name"),
+    })
 }
 
 /// The columns of the keys and of the values, if `--values-column` names a map from indices to

@@ -24,10 +24,10 @@ use parquet::{
 use rotamax_base::{Error, Result};
 
 use self::{
-    choice::Columns,
+    choice::{Columns, lacks_list},
     column::{Column, Meanings},
 };
-use super::{Decoder, Outline, Position, Purpose, ReadError, read_error, weight_of};
+use super::{Decoder, Lists, Outline, Position, Purpose, ReadError, read_error, weight_of};
 use crate::{
     Format, Holding, OpenFile, Piece, RawRow, ReadOptions, features::Featuriser,
     read::store::Stream, row::cell::Cell,
@@ -46,6 +46,9 @@ struct Parquet {
     chosen: Columns<usize>,
     featuriser: Featuriser,
     meanings: Meanings,
+    purpose: Purpose,
+    /// See [`ReadOptions::indexed_width`]. It is 0 if the file has a column of indices.
+    least_dense_width: u64,
     /// The row groups of the piece that have not been opened yet.
     groups: Range<usize>,
     columns: Option<Columns<Column>>,
@@ -86,6 +89,8 @@ pub(super) fn decoder(
                 duration_units: durations::duration_units(metadata.file_metadata()),
                 untyped_cells: options.untyped_cells,
             },
+            purpose,
+            least_dense_width: if chosen.indices.is_none() { options.indexed_width } else { 0 },
             source: source.clone(),
             file,
             chosen,
@@ -175,12 +180,26 @@ impl Decoder for Parquet {
                 let rows = self.row - self.group_start;
                 columns.all_mut().try_for_each(|column| column.skip_to(rows))?;
             }
-            decoded.map(|()| true)
+            decoded?;
+            let (width, least) = (row.values.len() as u64, self.least_dense_width);
+            if columns.values.is_some() && (1..least).contains(&width) {
+                let reason =
+                    format!("the row has {width} values, where a dense row would have {least}");
+                return Err(lacks_list("indices", "--values-column", self.purpose)
+                    .at(reason)
+                    .into());
+            }
+            Ok(true)
         })
     }
 
     fn is_table(&self) -> bool {
         true
+    }
+
+    fn lists(&self) -> Option<Lists> {
+        let (indices, values) = (self.chosen.indices.is_some(), self.chosen.values.is_some());
+        (indices || values).then_some(Lists { indices, values })
     }
 
     fn position(&self, _: &Piece) -> Position {
