@@ -165,6 +165,9 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         does. A warm start and `Model.compare` then match features by name and not by position.
         """
         naming = _numbers.renaming_options(_table.frame_columns(X), feature_names)
+        if _table.period_metadata(y):
+            # `classes_` has the values that numpy makes of `y`, and the model must have the same.
+            y = _table.listed(y)
         if is_matrix := not self._makes_features(X):
             table, parent = _table.as_table(X), self._parent()
             reading = parent._reading if parent else None

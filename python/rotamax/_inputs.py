@@ -18,7 +18,7 @@ from scipy import sparse
 from . import _data, _native, _numbers
 from ._data import Matrix
 from ._numbers import Features
-from ._table import FEATURE_KEYS, Table, as_table, is_texts
+from ._table import FEATURE_KEYS, Table, as_table, is_texts, with_periods_spelt
 from .errors import BadInputError
 
 _WEIGHT_COLUMN = "sample_weight"
@@ -32,6 +32,8 @@ class Reading(NamedTuple):
     """The columns that it makes features from. There are none if it was trained on a matrix."""
     features: Features = Features()
     """What it knows of that matrix's columns."""
+    has_raw_cells: bool = False
+    """Whether it is an earlier model, which reads a period of pandas in Arrow as its ordinal."""
 
 
 @dataclass(frozen=True)
@@ -82,7 +84,7 @@ def training_data(
     describes the model that a warm start begins from, whose columns are the default.
     """
     options = {key: value for key, value in options.items() if value is not None}
-    table = as_table(data)
+    table, y = as_table(data), with_periods_spelt(y)
     names_columns = any(key in options for key in FEATURE_KEYS)
     is_list = table is None and y is not None and is_texts(data)
     if is_list:
@@ -126,6 +128,7 @@ def training_data(
             raise BadInputError("sample_weight needs y; in files, use weight_column")
         yield Prepared(_paths(data), options)
     else:
+        table.spell_periods(_only_numbers(options))
         names = _add_labels_and_weights(table, y, sample_weight, options, parent)
         names_a_column = parent and any(map(parent.options.get, (*FEATURE_KEYS, "label_column")))
         if is_list and not names_a_column and names == ["text", "label"]:
@@ -234,6 +237,7 @@ def test_files(
 
     Without `y`, a table's labels are in the label column of `labelled_for`, or else of the model.
     """
+    y = y if model.has_raw_cells else with_periods_spelt(y)
     if y is None and as_table(data) is None:
         yield _paths(data)
     elif not model.columns:
@@ -352,7 +356,15 @@ def _table_for(X: Any, model: Reading) -> Table:
         if set(table.columns) - known - {model.options["weight_column"]}:
             table.require(model.columns)
         return Table({name: [None] * len(X) for name in model.columns} | table.columns)
+    if not model.has_raw_cells:
+        table.spell_periods(_only_numbers(model.options))
     return table
+
+
+def _only_numbers(options: Mapping[str, Any]) -> set[str]:
+    """Returns the columns that are read as numbers, and in no other way."""
+    texts, categories, numbers = (set(_listed(options.get(key, ()))) for key in FEATURE_KEYS)
+    return numbers - texts - categories
 
 
 def _matrix_for(X: Any, y: ArrayLike | None, model: Reading) -> Matrix:

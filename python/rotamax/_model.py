@@ -154,7 +154,7 @@ class Model:
             options["had_numbered_columns"],
             *native.inheritance(),
         )
-        return _inputs.Reading(options, native.input_columns(), features)
+        return _inputs.Reading(options, native.input_columns(), features, native.has_raw_cells())
 
     def predict(
         self,

@@ -9,7 +9,7 @@ import json
 import numbers
 import re
 import warnings
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
 from typing import Any
@@ -26,17 +26,22 @@ _FLOAT32_NAMES = "float32", "float", "float[pyarrow]"
 # Line breaks become spaces, which every kind of column treats alike, so row N is on line N + 2.
 _ON_ONE_LINE = str.maketrans("\r\n\0", "   ")
 _NOT_IN_A_LABEL = re.compile("[\r\n\0]")
+_PERIOD_TYPE = "pandas.period"
 
 
 class Table:
     """Columns of equal length, by name."""
 
     def __init__(
-        self, columns: Mapping[Any, Any], records: Sequence[Mapping[Any, Any]] | None = None
+        self,
+        columns: Mapping[Any, Any],
+        records: Sequence[Mapping[Any, Any]] | None = None,
+        schema: Any = None,
     ) -> None:
         self.columns = {str(name): column for name, column in columns.items()}
         self.records = records
         """The rows, if they were given as dictionaries. Each may leave out some keys."""
+        self._schema = schema
         self._is_unnamed = all(
             isinstance(name, numbers.Integral) and int(name) == position
             for position, name in enumerate(columns)
@@ -45,6 +50,18 @@ class Table:
     def feature_names(self) -> list[str] | None:
         """Returns the columns' names, unless they are the 0, 1, 2... that pandas gives a matrix."""
         return None if self._is_unnamed else list(self.columns)
+
+    def spell_periods(self, as_numbers: Collection[str]) -> None:
+        """Replaces the ordinals that Arrow and Polars have for pandas' periods by their texts."""
+        # Until pandas has registered its type, Arrow gives integers, and notes it in the schema.
+        noted = {
+            field.name: field.metadata.get(b"ARROW:extension:metadata", b"").decode()
+            for field in (self._schema if hasattr(self._schema, "field") else ())
+            if (field.metadata or {}).get(b"ARROW:extension:name") == _PERIOD_TYPE.encode()
+        }
+        for name, column in self.columns.items():
+            if metadata := period_metadata(column) or noted.get(name):
+                self.columns[name] = _period_texts(column, metadata, name in as_numbers)
 
     def require(self, names: Iterable[str]) -> None:
         """Raises an error unless these are columns of one length."""
@@ -132,7 +149,32 @@ def as_table(data: Any) -> Table | None:
         return None
     if len(set(map(str, names))) < len(names):
         raise BadInputError("two of the table's columns have the same name")
-    return Table({name: data[name] for name in names})
+    schema = getattr(data, "schema", None) if hasattr(type(data), "column_names") else None
+    return Table({name: data[name] for name in names}, schema=schema)
+
+
+def period_metadata(column: Any) -> str | None:
+    """Returns the metadata of a column's type, if it holds pandas' periods as their ordinals."""
+    kind: Any = getattr(column, "dtype", getattr(column, "type", None))
+    kind = getattr(kind, "pyarrow_dtype", kind)
+    kind = kind.value_type if hasattr(kind, "index_type") else kind
+    if getattr(kind, "extension_name", None) == _PERIOD_TYPE:
+        return str(kind.__arrow_ext_serialize__().decode())
+    is_polars = hasattr(kind, "ext_name") and kind.ext_name() == _PERIOD_TYPE
+    return str(kind.ext_metadata()) if is_polars else None
+
+
+def with_periods_spelt(labels: Any) -> Any:
+    """Does what `Table.spell_periods` does, for one column of labels."""
+    metadata = period_metadata(labels)
+    return _period_texts(labels, metadata, as_number=False) if metadata else labels
+
+
+def _period_texts(column: Any, metadata: str, as_number: bool) -> list[str | None]:
+    return [
+        None if is_missing(it) else _native.period_text(metadata, it, as_number)
+        for it in listed(column)
+    ]
 
 
 def frame_columns(data: Any) -> list[Any] | None:

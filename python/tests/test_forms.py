@@ -151,6 +151,34 @@ def test_durations_and_16_bit_floats_mean_the_same_in_every_form_that_can_hold_t
     check_forms_agree(table, options, in_memory, files, tmp_path)
 
 
+@pytest.mark.filterwarnings("ignore:.*Period.*(BDay|B).*deprecated")
+@pytest.mark.parametrize("freq", "Y Q-MAR M 2M W W-WED B D h min s ms us ns".split())
+def test_a_period_of_pandas_means_the_same_in_every_form(freq, tmp_path):
+    ordinals = random.Random(0).choices([-9, -4, -1, 0, 1, 2, 7, 240], k=ROWS)
+    labels = pd.Series(pd.PeriodIndex.from_ordinals(ordinals, freq=freq))
+    frame = pd.DataFrame({"label": labels, "x": labels.shift()})
+    frame.to_csv(tmp_path / "pandas.csv", index=False)
+    frame.to_parquet(tmp_path / "pandas.parquet")
+    table = pa.table(frame)
+    # Arrow reads the file in this form if pandas has not registered its type.
+    noted = {"ARROW:extension:name": "pandas.period"}
+    noted["ARROW:extension:metadata"] = table["x"].type.__arrow_ext_serialize__()
+    schema = pa.schema(pa.field(name, pa.int64(), metadata=noted) for name in frame)
+    bare = pa.table([it.combine_chunks().storage for it in table.columns], schema=schema)
+    stored = [tmp_path / "pandas.parquet", table, bare, pl.from_arrow(table)]
+
+    options = {"category_column": "x", "text_column": "x", "epochs": 1, "threads": 1}
+    model = rotamax.train(frame, **options)
+    for data in [tmp_path / "pandas.csv", *stored]:
+        assert rotamax.train(data, **options).data_hash == model.data_hash
+        assert model.evaluate(data) == model.evaluate(frame)
+    assert rotamax.train(table, table["label"], **options).data_hash == model.data_hash
+    assert model.evaluate(table, table["label"]) == model.evaluate(frame)
+    # As text, a week, a month or a quarter is no number.
+    as_numbers = stored if freq.lstrip("2")[0] in "QMW" else [frame, *stored]
+    assert len({rotamax.train(it, number_column="x", epochs=1).data_hash for it in as_numbers}) == 1
+
+
 def test_json_numbers_that_python_has_widened_match_a_float32_column(tmp_path):
     sizes = np.array([1.1, 2.2, 3.3] * 9, np.float32)
     pd.DataFrame({"label": sizes, "size": sizes}).to_csv(tmp_path / "sizes.csv")

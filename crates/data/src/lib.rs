@@ -88,7 +88,7 @@ pub use read::{
 };
 pub use row::{
     EncodedRow, RawRow, RowId,
-    cell::{quoted_label, rounded_label, standard_f32, standard_label},
+    cell::{period_text, quoted_label, rounded_label, standard_f32, standard_label},
     memory_limit::{Holding, LocalLimit, MemoryLimit, StoredBytes},
     value_counts::ValueCounts,
 };

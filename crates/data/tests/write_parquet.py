@@ -115,3 +115,7 @@ write("long-prefixes", same, use_dictionary=False, column_encoding={"text": "DEL
 write("gzip-page", same, use_dictionary=False, compression="gzip", data_page_size=1 << 30)
 write("gzip-v2", good, compression="gzip", data_page_version="2.0")
 write("good", good)
+
+period = {"ARROW:extension:name": "pandas.period", "ARROW:extension:metadata": '{"freq": "M"}'}
+months = pa.schema([pa.field("label", pa.int64(), metadata=period), ("text", pa.string())])
+write("months", {"label": [614, -1], "text": ["red", "red"]}, months)

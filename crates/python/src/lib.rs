@@ -24,6 +24,7 @@ fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(train::read_job_file, module)?)?;
     module.add_function(wrap_pyfunction!(size_bytes, module)?)?;
     module.add_function(wrap_pyfunction!(standard_label, module)?)?;
+    module.add_function(wrap_pyfunction!(period_text, module)?)?;
     module.add_class::<cluster::Cluster>()?;
     module.add_class::<model::Model>()
 }
@@ -36,6 +37,11 @@ fn size_bytes(size: &str) -> PyResult<u64> {
 #[pyfunction]
 fn standard_label(label: &str) -> String {
     rotamax_data::standard_label(label)
+}
+
+#[pyfunction]
+fn period_text(metadata: &str, ordinal: i64, as_number: bool) -> String {
+    rotamax_data::period_text(metadata, ordinal, as_number)
 }
 
 /// Converts an error to the exception class for its kind, from `rotamax.errors`.

@@ -93,6 +93,11 @@ impl Model {
         to_json(self.catalogue().options())
     }
 
+    /// Returns whether the model reads a period of pandas in Arrow as its ordinal.
+    fn has_raw_cells(&self) -> bool {
+        self.catalogue().options().raw_cells
+    }
+
     /// Returns the columns that features are made from. There are none for numbered features.
     fn input_columns(&self) -> Vec<&str> {
         self.catalogue().input_columns().collect()

@@ -103,6 +103,16 @@ fn a_model_and_its_children_refuse_a_file_that_lacks_one_of_its_lists() {
 }
 
 #[test]
+fn a_period_is_spelt_as_pandas_does_except_for_an_earlier_model() {
+    let folder = files();
+    for (raw_cells, labels) in [(false, ["1969-12", "2021-03"]), (true, ["-1", "614"])] {
+        let options = ReadOptions { raw_cells, ..ReadOptions::default() };
+        let data = load_with(folder.path().join("months.parquet"), &options).unwrap();
+        assert_eq!(data.catalogue().labels(), labels);
+    }
+}
+
+#[test]
 fn a_table_gives_the_same_data_in_parquet_and_in_csv() {
     let folder = files();
     let options = crate::tables::listing_options();

@@ -20,7 +20,7 @@ use super::{failure, pages::CheckedPages, source::Source, unpacking::Unpacker};
 use crate::{
     RowId,
     read::bad_rows::ReadError,
-    row::cell::{Cell, MICROSECONDS_IN_A_DAY},
+    row::cell::{Cell, Frequency, MICROSECONDS_IN_A_DAY},
 };
 
 /// Long rows are read fewer at a time, so that a batch stays small.
@@ -72,6 +72,8 @@ impl Kind {
 pub struct Meanings {
     /// For each column of durations, by name, the nanoseconds in its unit.
     pub duration_units: BTreeMap<String, i64>,
+    /// The frequency of each column of periods, by name.
+    pub period_frequencies: BTreeMap<String, Frequency>,
     /// A copy of [`crate::ReadOptions::untyped_cells`].
     pub untyped_cells: bool,
 }
@@ -91,6 +93,7 @@ enum Meaning {
     Timestamp(i64),
     /// A duration or a time of day, with the number of nanoseconds in its unit.
     Duration(i64),
+    Period(Frequency),
 }
 
 impl Meaning {
@@ -115,7 +118,11 @@ impl Meaning {
             (ConvertedType::TIMESTAMP_MICROS, _) => Self::Timestamp(1000),
             (ConvertedType::TIME_MILLIS, _) => Self::Duration(1_000_000),
             (ConvertedType::TIME_MICROS, _) => Self::Duration(1000),
-            _ => duration_unit.map_or(Self::Signed, Self::Duration),
+            _ => match meanings.period_frequencies.get(&column.path().string()) {
+                Some(&Frequency::Fixed(unit)) => Self::Timestamp(unit),
+                Some(&frequency) => Self::Period(frequency),
+                None => duration_unit.map_or(Self::Signed, Self::Duration),
+            },
         }
     }
 
@@ -133,6 +140,7 @@ impl Meaning {
             Self::Date => Cell::Timestamp(signed.saturating_mul(MICROSECONDS_IN_A_DAY)),
             Self::Timestamp(unit) => Cell::Timestamp(microseconds(unit)),
             Self::Duration(unit) => Cell::Duration(microseconds(unit)),
+            Self::Period(frequency) => frequency.cell(signed),
         }
     }
 }

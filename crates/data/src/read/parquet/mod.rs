@@ -1,18 +1,18 @@
 //! Reads Parquet files. A row has a label, perhaps a weight, and either lists of indices and values
 //! or the columns of a table.
 
+mod arrow_schema;
 mod choice;
 mod column;
 mod cursor;
 mod decoded;
-mod durations;
 mod outline;
 mod pages;
 mod source;
 mod thrift;
 mod unpacking;
 
-use std::{cell, io, ops::Range, panic, sync::Once};
+use std::{cell, collections::BTreeMap, io, ops::Range, panic, sync::Once};
 
 use parquet::{
     errors::ParquetError,
@@ -86,7 +86,11 @@ pub(super) fn decoder(
         let row = metadata.row_groups()[..groups.start].iter().map(rows).sum();
         Ok(Box::new(Parquet {
             meanings: Meanings {
-                duration_units: durations::duration_units(metadata.file_metadata()),
+                duration_units: arrow_schema::duration_units(metadata.file_metadata()),
+                period_frequencies: match options.raw_cells {
+                    true => BTreeMap::new(),
+                    false => arrow_schema::period_frequencies(metadata.file_metadata()),
+                },
                 untyped_cells: options.untyped_cells,
             },
             purpose,

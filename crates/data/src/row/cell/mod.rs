@@ -5,13 +5,16 @@
 //! reader makes a [`Cell`], text is given the type that it spells, and each value has one
 //! **standard spelling**. Labels, categories and words are made from that spelling alone.
 
+mod period;
 mod time;
 
 use std::fmt::{self, Write};
 
 use rotamax_base::{Error, Result};
 
-pub(crate) use self::time::MICROSECONDS_IN_A_DAY;
+use self::period::LongFrequency;
+pub use self::period::period_text;
+pub(crate) use self::{period::Frequency, time::MICROSECONDS_IN_A_DAY};
 use crate::support::message::excerpt;
 
 /// How spreadsheets, pandas and R write a missing number. Case does not matter.
@@ -39,6 +42,8 @@ pub(crate) enum Cell<'a> {
     Timestamp(i64),
     /// A length of time in microseconds. A time of day is the time since midnight.
     Duration(i64),
+    /// A week, a month or a quarter of pandas, with its ordinal, which is also its value as a number.
+    Period(LongFrequency, i64),
     /// A string, or a field of a text file. It may spell any of the above.
     Text(&'a [u8]),
 }
@@ -65,6 +70,7 @@ impl<'a> Cell<'a> {
             Self::Missing => return Ok(None),
             Self::Boolean(truth) => truth.into(),
             Self::Integer(number) => number as f64,
+            Self::Period(_, ordinal) => ordinal as f64,
             Self::Float(number) => number,
             Self::Decimal { digits, places } => decimal_value(digits, places),
             Self::Timestamp(time) | Self::Duration(time) => {
@@ -209,6 +215,7 @@ impl fmt::Display for Cell<'_> {
             }
             Self::Timestamp(time) => time::write_timestamp(time, f),
             Self::Duration(time) => time::write_duration(time, f),
+            Self::Period(frequency, ordinal) => frequency.write(ordinal, f),
             Self::Text(text) => f.write_str(&String::from_utf8_lossy(text)),
         }
     }
