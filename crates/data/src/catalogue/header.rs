@@ -17,7 +17,7 @@ use crate::{
     features::{FeatureGroups, Featuriser},
     row::{
         LabelHash,
-        cell::{quoted_label, rounded_label},
+        cell::{quoted_label, rounded_label, without_idle_zeros},
         label_hash,
     },
     support::names::Names,
@@ -269,9 +269,11 @@ impl CatalogueHeader {
         let labels = &self.contents.labels;
         let label_keys = labels.iter().map(|label| label_hash(label.as_bytes()));
         // An old model may have a class `101.0`, which is now read as `101`.
-        let old_labels = labels.iter().filter(|_| self.options.untyped_cells);
-        let respelt = old_labels.map(|label| label_hash(crate::standard_label(label).as_bytes()));
-        respelt.zip(0..).chain(label_keys.zip(0..)).collect()
+        let is_old = |label: &str| self.options.untyped_cells || without_idle_zeros(label) != label;
+        let respelt = labels.iter().zip(0..).filter(|(label, _)| is_old(label));
+        let respelt = respelt
+            .map(|(label, class)| (label_hash(crate::standard_label(label).as_bytes()), class));
+        respelt.chain(label_keys.zip(0..)).collect()
     }
 
     /// See [`crate::Catalogue::is_text`].

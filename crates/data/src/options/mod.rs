@@ -166,9 +166,9 @@ pub struct ReadOptions {
     /// header stores it.
     #[serde(skip)]
     pub rounds_numbers: bool,
-    /// Whether the model was trained when raw text kept its quotes even under a header, and a period of
-    /// pandas in Parquet or Arrow was read as its ordinal. Its queries are still read in that way.
-    /// The catalogue's header stores it.
+    /// Whether the model was trained when raw text kept its quotes even under a header, a period of
+    /// pandas in Parquet or Arrow was read as its ordinal, and the label `0.00000010` kept its last
+    /// zero. Its queries are still read in that way. The catalogue's header stores it.
     #[serde(skip)]
     pub raw_cells: bool,
     /// Whether to do as commit e5a49b2c did, so that its models can be audited. It gave no column a

@@ -39,7 +39,7 @@ use self::{
 use crate::{
     CsrRows, Format, MemoryLimit, Piece, RawRow, ReadOptions, StoredBytes,
     row::{
-        cell::{Cell, is_nan_label, rounded_label},
+        cell::{Cell, is_nan_label, rounded_label, without_idle_zeros},
         memory_limit::InOrder,
     },
     support::{message::name_list, names::Names},
@@ -184,8 +184,10 @@ pub(crate) struct PieceReader<'a> {
     /// The piece's file, unless its bytes came from elsewhere.
     file: Option<OpenFile>,
     longest_line: usize,
-    /// Copies of [`ReadOptions::rounds_numbers`] and [`ReadOptions::nan_is_missing`].
+    /// Copies of [`ReadOptions::rounds_numbers`], [`ReadOptions::raw_cells`] and
+    /// [`ReadOptions::nan_is_missing`].
     rounds_numbers: bool,
+    raw_cells: bool,
     nan_is_missing: bool,
     memory_limit: Option<Arc<dyn MemoryLimit>>,
     decoder: Box<dyn Decoder + 'a>,
@@ -245,13 +247,14 @@ impl<'a> PieceReader<'a> {
     }
 
     fn new(piece: Piece, decoder: Box<dyn Decoder + 'a>, options: &ReadOptions) -> Self {
-        let ReadOptions { rounds_numbers, nan_is_missing, .. } = *options;
+        let ReadOptions { rounds_numbers, raw_cells, nan_is_missing, .. } = *options;
         let longest_line = LONGEST_LINE_BYTES;
         Self {
             piece,
             file: None,
             longest_line,
             rounds_numbers,
+            raw_cells,
             nan_is_missing,
             memory_limit: None,
             decoder,
@@ -299,6 +302,8 @@ impl<'a> PieceReader<'a> {
                 self.rounds_numbers.then(|| rounded_label(&row.label)).flatten()
             {
                 row.label = label;
+            } else if !self.raw_cells {
+                row.label.truncate(without_idle_zeros(&row.label).len());
             }
             row.tidy().map_err(ReadError::BadRow)?;
         } else if let Some(change) = change_of(&self.file) {

@@ -421,6 +421,19 @@ fn a_model_that_was_trained_on_rounded_numbers_still_rounds_them() {
 }
 
 #[test]
+fn a_tiny_decimal_is_one_label_with_or_without_an_exponent() {
+    let folder = Folder::new();
+    let path = folder.write("a.svm", "0.00000010 1:1\n1.10 2:1\n0.0000010 2:1\n");
+    let new = load_bytes("a.svm", "1.0E-7 1:1\n1.10 2:1\n0.0000010 2:1\n");
+    assert_eq!(new.catalogue().labels(), ["0.0000001", "0.0000010", "1.10"]);
+    check(&path, &ReadOptions::default(), &new);
+    assert_eq!(rotamax_data::standard_label("0.00000010"), "0.0000001");
+    let old = load_with(&path, &ReadOptions { raw_cells: true, ..Default::default() }).unwrap();
+    assert_eq!(old.catalogue().labels()[0], "0.00000010");
+    assert_eq!(old.catalogue().class_of("0.0000001"), Some(0));
+}
+
+#[test]
 fn a_warm_start_matches_the_categories_that_its_parent_has_rounded() {
     let (folder, read) = (Folder::new(), options(json!({"category_column": "x", "min_count": 1})));
     let load =

@@ -3,7 +3,9 @@
 use std::{cmp::Reverse, collections::BTreeMap, path::Path};
 
 use rotamax_base::{Error, Result};
-use rotamax_data::{QueryOptions, RowReader, UnseenValues, quoted_label, rounded_label};
+use rotamax_data::{
+    QueryOptions, RowReader, UnseenValues, quoted_label, rounded_label, standard_label,
+};
 use serde::Serialize;
 
 use super::{
@@ -158,10 +160,13 @@ impl TestSet {
 }
 
 /// Whether two models may have read these from one cell. An earlier model rounds long numbers,
-/// and keeps the quotes of raw text.
+/// and keeps the quotes of raw text and the last zeros of a tiny number.
 fn are_one_label(a: &str, b: &str) -> bool {
-    let was_once =
-        |now, then| rounded_label(now).as_deref() == Some(then) || quoted_label(now) == then;
+    let was_once = |now, then| {
+        rounded_label(now).as_deref() == Some(then)
+            || quoted_label(now) == then
+            || standard_label(then) == now
+    };
     a == b || was_once(a, b) || was_once(b, a)
 }
 

@@ -226,7 +226,18 @@ impl fmt::Display for Cell<'_> {
 pub fn standard_label(label: &str) -> String {
     let mut standard = String::new();
     let written = Cell::Text(label.as_bytes()).write_label(&mut standard);
+    standard.truncate(without_idle_zeros(&standard).len());
     if written.is_ok() { standard } else { label.to_owned() }
+}
+
+/// Drops the zeros that end a label which is a number under a millionth. Python and Arrow write such
+/// a decimal as `1.0E-7`, which cannot be told from a float, so its zeros cannot count in any format.
+pub(crate) fn without_idle_zeros(label: &str) -> &str {
+    let digits = label.strip_prefix('-').unwrap_or(label).strip_prefix("0.000000");
+    let is_tiny = |digits: &str| {
+        digits.bytes().all(|it| it.is_ascii_digit()) && digits.bytes().any(|it| it != b'0')
+    };
+    if digits.is_some_and(is_tiny) { label.trim_end_matches('0') } else { label }
 }
 
 /// Returns the name that a model with [`rounds_numbers`](crate::ReadOptions::rounds_numbers) has
