@@ -1,10 +1,15 @@
 //! `rotamax tune`, and models that are named by their jobs' names.
 
-use std::fs;
+use std::{
+    fs,
+    process::{Command, Stdio},
+    thread,
+};
 
+use rotamax_wire::READ_PIN_TIME;
 use serde_json::Value;
 
-use crate::harness::{Cluster, TINY, assert_same_files};
+use crate::harness::{Cluster, TINY, assert_same_files, eventually};
 
 fn without_job(mut report: Value) -> Value {
     report["job"].take();
@@ -195,4 +200,28 @@ fn a_sweep_whose_last_job_cannot_fit_is_refused_before_its_trials() {
     let (_, said) = tune("max-features=1000000,100");
     let warning = said.find("if max_features=1000000 is the best");
     assert!(warning.is_some() && warning < said.find("1 of 2"), "{said}");
+}
+
+#[test]
+fn a_sweep_keeps_the_epoch_of_a_running_parent_for_its_later_trials() {
+    let cluster = Cluster::start(TINY, 3, "--memory 128MiB --threads 1");
+    let parent = cluster.submit("data/train --epochs 2000 --name parent");
+    cluster.committed(parent, 1);
+    let trials = "--validation data/test.svm --epochs 5 --try C=1,10,100 --parallel 1 --keep-jobs";
+    let mut sweep =
+        cluster.command(&format!("tune data/train --warm-start {parent} {trials} --out t"));
+    let mut sweep = sweep.stdout(Stdio::null()).spawn().unwrap();
+    let signal = |name: &str| {
+        let kill = format!("kill {name} {}", sweep.id());
+        assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
+    };
+    // A pause after the first trial is submitted stands for a trial that outlasts a read pin.
+    eventually(|| match cluster.json("jobs")["jobs"].as_array().unwrap().len() {
+        1 => Err("no trial has been submitted".into()),
+        _ => Ok(()),
+    });
+    signal("-STOP");
+    thread::sleep(2 * READ_PIN_TIME);
+    signal("-CONT");
+    assert!(sweep.wait().unwrap().success());
 }

@@ -73,19 +73,23 @@ pub fn run(sweep: &Sweep, args: &ClusterArgs, global: &Global) -> Result<Report>
     args.name.as_deref().map_or(Ok(()), check_job_name)?;
     let cluster = global.connect()?;
     let (parent, parent_folder) = find_parent(sweep.warm_start.as_deref(), &cluster, global)?;
-    let parent = parent.map(|model| pinned_model(&cluster, model)).transpose()?;
-    let mut jobs =
-        Jobs { cluster, sweep, args, parent, parent_folder, disposable: BTreeSet::new() };
+    // All trials start from one epoch, even if its job is still running. The cluster keeps that epoch
+    // only while it is open, so it stays open to the end of the sweep.
+    let pinned = parent.map(|model| cluster.run(cluster.stored_model(model))).transpose()?;
+    let epoch = pinned.as_ref().map(|model| model.provenance().epoch);
+    let parent = parent.map(|model| ModelName { epoch, ..model });
+    let mut jobs = Jobs {
+        cluster: cluster.clone(),
+        sweep,
+        args,
+        parent,
+        parent_folder,
+        disposable: BTreeSet::new(),
+    };
     let report = jobs.run(global);
     // If the sweep failed, that is the error to show, and not a failure to delete its jobs.
     let tidied = jobs.disposable.clone().into_iter().try_for_each(|job| jobs.discard(job));
     report.and_then(|report| tidied.map(|()| report))
-}
-
-/// Names one epoch, so that all trials start from the same model even if its job is still running.
-fn pinned_model(cluster: &Blocking, model: ModelName) -> Result<ModelName> {
-    let epoch = cluster.run(cluster.stored_model(model))?.provenance().epoch;
-    Ok(ModelName { epoch: Some(epoch), ..model })
 }
 
 /// The trials so far, with their jobs in the same order.
