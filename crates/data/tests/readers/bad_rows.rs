@@ -264,6 +264,36 @@ fn a_few_swallowed_rows_are_known_by_their_labels() {
 }
 
 #[test]
+fn a_records_own_later_fields_do_not_show_that_its_last_line_is_a_row() {
+    let (folder, read) = (Folder::new(), options(json!({"ngrams": 1, "min_count": 1})));
+    let model = load_with(folder.write("m.csv", "label,text\na,red\nb,red\n"), &read).unwrap();
+    let outcomes = |value: &str| {
+        let write = |name, header, own| {
+            folder.write(name, format!("text,{header}\nred,{own}\nred,b\n\"{value}\",{own}\n"))
+        };
+        let (labelled, other) = (write("a.csv", "label", "a"), write("b.csv", "id", "7"));
+        let ask = |path| {
+            let mut reader = RowReader::open(&[path], model.catalogue())?;
+            while reader.next_row()?.is_some() {}
+            Ok(())
+        };
+        let trained = load_with(&labelled, &read).map(drop);
+        [trained, upload(&labelled, 9, 99, &read).map(drop), ask(&labelled), ask(&other)]
+    };
+    for first in ["Refund me.", "Hi Bob,", "Hi Bob,\n", "Hi, refund me", "Thanks, a", "Hi,Bob"] {
+        assert_eq!(
+            outcomes(&format!("{first}\nOrder 48213")),
+            [Ok(()), Ok(()), Ok(()), Ok(())],
+            "{first}"
+        );
+    }
+    for swallowing in ["big,b\nnail 5", "big, red,a\nnail 5"] {
+        assert!(outcomes(swallowing)[..3].iter().all(Result::is_err), "{swallowing}");
+    }
+    assert!(outcomes("big,6\nnail 5")[3].is_err());
+}
+
+#[test]
 fn a_quoted_value_whose_lines_have_commas_is_one_value() {
     let (folder, read) = (Folder::new(), options(json!({"ngrams": 1})));
     for line in ["red costs $1,300\n", "move(1,2)\n", "52.1,13.4\n"] {

@@ -41,15 +41,12 @@ impl RowLikeLines {
         Self { separator, columns, lines: 0, full: 0, row_like: 0, quotes }
     }
 
-    /// A line is like a row if it has a field for each column. Prose and verse have commas too, but
-    /// a space or the end of the line follows each of those.
+    /// A line is like a row if it has a field for each column, and is not prose.
     pub fn add(&mut self, line: &[u8]) {
-        let separators = || memchr::memchr_iter(self.separator, line);
-        let is_prose = separators().all(|at| line.get(at + 1).is_none_or(|&next| next == b' '));
-        let is_full = separators().count() + 1 == self.columns;
+        let is_full = memchr::memchr_iter(self.separator, line).count() + 1 == self.columns;
         self.quotes += memchr::memchr_iter(b'"', line).count();
         self.full += usize::from(is_full);
-        self.row_like += usize::from(is_full && !is_prose);
+        self.row_like += usize::from(is_full && !is_prose(line, self.separator));
         self.lines += usize::from(!line.is_empty());
     }
 
@@ -85,7 +82,25 @@ impl RowLikeLines {
             return Ok(None);
         }
         let refusal = || Err(HiddenRows::refusal(self.lines));
-        let column = |field| fields_of_further_lines(record, quoted, field);
+        // The closing line ends in the record's own later fields, so those are no evidence. If the
+        // lines were rows, the opening one would have such fields too.
+        let later_fields = self.columns - 1 - quoted;
+        let opening = record.field(quoted).split(|&it| it == b'\n').next().unwrap_or_default();
+        let from_end = || opening.rsplit(|&it| it == self.separator).map(<[u8]>::trim_ascii);
+        let is_pair = self.lines == 1 && later_fields > 0;
+        if (self.full < FEWEST_LINES_OF_A_TABLE && from_end().count() <= later_fields)
+            || (is_pair && label.is_none_or(|it| it > quoted) && is_prose(opening, self.separator))
+        {
+            return Ok(None);
+        }
+        let column = |field| {
+            fields_of_further_lines(record, quoted, field).map(move |further| {
+                match is_pair && field > quoted {
+                    true => from_end().nth(self.columns - 1 - field).unwrap_or_default(),
+                    false => further,
+                }
+            })
+        };
         let own = |field| match record.field(field) {
             // The quote is at the start of this field, which ends at the first separator.
             all if field == quoted => all.split(|&it| it == self.separator).next().unwrap_or(all),
@@ -123,6 +138,11 @@ impl RowLikeLines {
         let are_alike = is_most(labels.iter().filter(is_alike).count());
         Ok(Some(HiddenRows { are_alike, has_inch_mark, lines: self.lines, labels }))
     }
+}
+
+/// Prose and verse have commas too, but a space or the end of the line follows each of those.
+fn is_prose(line: &[u8], separator: u8) -> bool {
+    memchr::memchr_iter(separator, line).all(|at| line.get(at + 1).is_none_or(|&next| next == b' '))
 }
 
 /// What each further line of the field `quoted` would have in the column `field` if it were a row.
