@@ -23,6 +23,7 @@ brought the cluster down.
 **Cost.** A node that falls silent in the middle of a long answer is passed over after a call's timeout of 2 s, and not after 0.4 s.
 A command can pass its time limit while a long answer arrives. The protocol is the same.
 
-**Still open.** [Loops of `status` slow jobs down](../../docs/known-issues.md#polling-slows-jobs-on-slow-links) on such links.
+**Later.** That was not enough for longer histories, or for loops of `status`.
+[Answers now take turns on the link](polling-slows-jobs-on-slow-links.md).
 
 **Found by:** a tester of the clients and connectors.

@@ -46,7 +46,7 @@ const SUSPECT_TIME: Duration = Duration::from_secs(10);
 /// How a round of tries has ended well.
 enum Answer<'a> {
     Whole(Box<ClientResponse>),
-    /// The node of this turn has sent a part of a long reply.
+    /// The node of this turn has announced a long reply.
     Arriving {
         turn: usize,
         rest: BoxFuture<'a, Result<ClientResponse>>,
@@ -266,7 +266,7 @@ impl Client {
     }
 
     /// Makes one round of tries, beginning with the node whose turn is `first`. It notes each turn
-    /// in `last_tried`. The round ends when a long reply has begun to arrive, because further copies
+    /// in `last_tried`. The round ends when a node announces a long reply, because further copies
     /// of it would only share the link.
     async fn ask_some_nodes(
         &self,
@@ -289,7 +289,7 @@ impl Client {
         first_response(|| self.runtime.sleep(hedge), attempts.collect()).await
     }
 
-    /// Asks the node whose turn it is, and tells `has_begun` if a part of a long reply arrives.
+    /// Asks the node whose turn it is, and tells `has_begun` if it announces a long reply.
     async fn ask_node(
         &self,
         turn: usize,

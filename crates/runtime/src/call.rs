@@ -79,6 +79,15 @@ impl<'a, R: Variant> Responder<'a, R> {
     pub async fn reply(&mut self, result: Result<R::Reply>) -> Result<()> {
         self.connection.reply(result.map(|reply| Some(R::wrap(reply)))).await
     }
+
+    /// Sends the reply as [`Connection::reply_in_turns`] does.
+    pub async fn reply_in_turns<F: Future>(
+        &mut self,
+        reply: R::Reply,
+        take_turn: impl Fn() -> F,
+    ) -> Result<()> {
+        self.connection.reply_in_turns(Ok(Some(R::wrap(reply))), take_turn).await
+    }
 }
 
 impl<R> Deref for Responder<'_, R> {

@@ -15,7 +15,6 @@ use rotamax_base::{FormatVersion, Replies, Result, Variant};
 use crate::{
     Connection, LONGEST_WAIT, Runtime, Sender, Stream,
     call::{expect_go_ahead, expect_reply},
-    framing::OnStep,
 };
 
 /// The default limit on idle connections. It keeps a node's connections from growing with the size
@@ -122,15 +121,14 @@ impl Dialer {
         Ok(reply)
     }
 
-    /// Like [`Self::call`], and runs `on_step` each time that a part of a long reply has arrived.
+    /// Like [`Self::call`], and runs `on_coming` if the peer says that a long reply is on its way.
     pub async fn call_with_progress<R: Variant>(
         &self,
         address: &str,
         request: R,
-        on_step: impl Fn() + Send + Sync + 'static,
+        on_coming: impl Fn() + Sync,
     ) -> Result<R::Reply> {
-        let (call, received) =
-            self.begin::<R>(address, request.into(), Some(Arc::new(on_step))).await?;
+        let (call, received) = self.begin::<R>(address, request.into(), &on_coming).await?;
         expect_reply::<R>(received).inspect(|_| call.end())
     }
 
@@ -140,13 +138,13 @@ impl Dialer {
         address: &str,
         request: R,
     ) -> Result<(Call<'_, R>, R::Reply)> {
-        let (call, received) = self.begin(address, request.into(), None).await?;
+        let (call, received) = self.begin(address, request.into(), &|| ()).await?;
         Ok((call, expect_reply::<R>(received)?))
     }
 
     /// Begins a call in which the caller has more to send, and waits for the peer's go-ahead.
     pub async fn open_to_send<R: Variant>(&self, address: &str, request: R) -> Result<Call<'_, R>> {
-        let (call, received) = self.begin(address, request.into(), None).await?;
+        let (call, received) = self.begin(address, request.into(), &|| ()).await?;
         expect_go_ahead::<R>(received).map(|()| call)
     }
 
@@ -155,7 +153,7 @@ impl Dialer {
         &self,
         address: &str,
         request: R::Of,
-        on_step: Option<OnStep>,
+        on_coming: &(dyn Fn() + Sync),
     ) -> Result<(Call<'_, R>, Option<Replies<R>>)> {
         let mut reused = self.take_idle(address);
         loop {
@@ -168,11 +166,10 @@ impl Dialer {
             if self.has_slow_link {
                 connection.allow_slow_link();
             }
-            connection.receiver.set_on_step(on_step.clone());
             let started = self.runtime.now();
             let exchange = async {
                 connection.sender.send(&request).await?;
-                connection.await_reply().await
+                connection.await_long_reply(on_coming).await
             };
             match exchange.await {
                 Ok(reply) => {

@@ -22,7 +22,7 @@ pub use dialer::{Call, Dialer, Network};
 pub use disk::{Disk, NewFile, OpenFile};
 pub use etcd::{Compare, Etcd, KeyValue, LeaseId, Operation, Transaction, Verdict};
 pub use framing::{
-    Connection, Duplex, Frame, LONGEST_WAIT, MAX_FRAME_BYTES, PIECE_BYTES, Receiver, STEP_BYTES,
-    Sender, Stream, WRITE_BYTES, check_message_size,
+    Connection, Duplex, Frame, LONGEST_WAIT, MAX_FRAME_BYTES, PIECE_BYTES, Receiver,
+    SHORT_REPLY_BYTES, STEP_BYTES, Sender, Stream, WRITE_BYTES, check_message_size,
 };
 pub use runtime::{Runtime, STACK_BYTES, Spawned};

@@ -11,11 +11,9 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::world::{
     executor::Process,
-    network::{CLIENTS, Interface},
+    network::{CLIENTS, Interface, PACKET_BYTES},
 };
 
-/// The connections take turns, each with a packet of this size.
-const PACKET_BYTES: usize = 1500;
 /// A connection's buffer takes this much before the link has carried any of it.
 const BUFFER_BYTES: usize = 256 << 10;
 

@@ -176,11 +176,21 @@ impl Follower {
         caller: Caller,
         request: ClientRequest,
     ) -> Result<ClientResponse> {
+        self.ask_leader_with_progress(caller, request, || ()).await
+    }
+
+    /// Like [`Self::ask_leader`], and runs `on_coming` if a long response is on its way from another node.
+    pub async fn ask_leader_with_progress(
+        &self,
+        caller: Caller,
+        request: ClientRequest,
+        on_coming: impl Fn() + Sync,
+    ) -> Result<ClientResponse> {
         let leader = self.state().leader_address.clone();
         match leader.filter(|_| !self.driver.is_leading()) {
             Some(leader) => {
                 let request = Ask { client_request: request, passed_on_for: Some(caller) };
-                self.peers.dialer().call(&leader, request).await?.response
+                self.peers.dialer().call_with_progress(&leader, request, on_coming).await?.response
             }
             None => self.ask_own_leader(caller, request).await,
         }

@@ -14,7 +14,9 @@ use std::{
 use postcard::de_flavors::{Flavor, Slice};
 use rotamax_base::{ByteSize, Caller, Error, Result};
 use rotamax_planner::side_bytes;
-use rotamax_runtime::{Connection, Frame, LONGEST_WAIT as LONGEST_CALL, Runtime};
+use rotamax_runtime::{
+    Connection, Frame, LONGEST_WAIT as LONGEST_CALL, Runtime, SHORT_REPLY_BYTES,
+};
 use rotamax_wire::{Ask, ClientRequest, ClientResponse, LONGEST_WAIT, Request};
 use serde::Deserialize;
 
@@ -49,8 +51,10 @@ const MAX_ITEMS: u64 = 1 << 18;
 const SHORT_REPLIES: u64 = 32;
 /// A long reply is large if it takes more than one part in this many of the node's memory.
 const LARGE_REPLY_SHARE: u64 = 512;
-/// A reply to another node that is longer than this waits for its turn on the link.
-const PROMPT_REPLY_BYTES: u64 = 4 << 10;
+/// A user is *polling* if they look at the cluster more often than once in this time.
+const LOOK_INTERVAL: Duration = Duration::from_millis(200);
+/// A user may get this many looks ahead of that rate before they count as polling.
+const SPARE_LOOKS: u32 = 32;
 
 /// The places of one reply, which must be kept until it has been sent.
 #[derive(Default)]
@@ -87,8 +91,10 @@ pub(crate) struct Intake {
     /// A request keeps its place while it is passed on. If it then needed one of the same kind, two
     /// nodes that had each passed requests to the other would wait for each other.
     passed_on: ReplyPlaces,
-    /// For replies that are being sent to other nodes. See [`Self::await_link`].
+    /// For replies that are being sent. See [`Self::await_link`].
     sending: Shares,
+    /// For each user, when their looks so far would have ended at one in each [`LOOK_INTERVAL`].
+    looks_end: Mutex<BTreeMap<String, Duration>>,
     large_reply_bytes: u64,
     /// The size of the longest reply so far, for each kind that may be long.
     longest_replies: Mutex<BTreeMap<&'static str, u64>>,
@@ -102,6 +108,8 @@ struct ReplyPlaces {
     /// For the others, while they are being made, because any of them may be the first large one.
     unproven: Shares,
     short: Shares,
+    /// For a job's status. These may wait long for the link, and must not hold up the user's changes.
+    status: Shares,
     /// For replies that the leader holds back until a job has got further.
     held: Shares,
 }
@@ -114,6 +122,7 @@ impl Intake {
             unproven: Shares::new(runtime, (memory_bytes / (256 << 20)).max(1), large_replies),
             long: Shares::new(runtime, (memory_bytes / (128 << 20)).clamp(2, SHORT_REPLIES), 3),
             short: Shares::new(runtime, SHORT_REPLIES, 3),
+            status: Shares::new(runtime, SHORT_REPLIES, 3),
             held: Shares::new(runtime, SHORT_REPLIES, 2),
         };
         Self {
@@ -125,7 +134,8 @@ impl Intake {
             direct: places(2),
             // A node reads its reply at once.
             passed_on: places(1),
-            sending: Shares::new(runtime, 2, 2),
+            sending: Shares::new(runtime, 1, 2),
+            looks_end: Mutex::default(),
             large_reply_bytes: memory_bytes / LARGE_REPLY_SHARE,
             longest_replies: Mutex::default(),
         }
@@ -220,8 +230,9 @@ impl Intake {
                 }
                 // The wait is spent here, where it takes no place.
                 self.runtime.sleep(std::mem::take(&mut wait.within).min(LONGEST_WAIT)).await;
-                &all.short
+                &all.status
             }
+            ClientRequest::GetJob(_) => &all.status,
             ClientRequest::ListJobs(_)
             | ClientRequest::ListEvents(_)
             | ClientRequest::GetCluster(_)
@@ -255,13 +266,26 @@ impl Intake {
         longest.is_some_and(|bytes| bytes <= self.large_reply_bytes)
     }
 
-    /// Waits until a reply may be sent to the node that passed on this user's request. Only a few
-    /// long ones are sent at once. If many shared the link, all could time out and be asked for again.
-    pub async fn await_link(&self, user: &str, response: &Result<ClientResponse>) -> Option<Share> {
-        match response.as_ref().is_ok_and(|it| encoded_bytes(it) > PROMPT_REPLY_BYTES) {
-            true => Some(self.sending.take(user, 1).await),
-            false => None,
-        }
+    /// Counts a request that only looks at the cluster, and returns whether its user is polling.
+    pub fn is_polling(&self, user: &str, request: &ClientRequest) -> bool {
+        use ClientRequest::{GetCluster, GetJob, ListEvents, ListJobs, ListUsers, WaitForJob};
+        let (GetJob(_) | WaitForJob(_) | ListJobs(_) | GetCluster(_) | ListEvents(_)
+        | ListUsers(_)) = request
+        else {
+            return false;
+        };
+        let (now, mut all) = (self.runtime.now(), self.looks_end.lock().unwrap());
+        all.retain(|_, end| *end > now);
+        let (end, latest) =
+            (all.entry(user.to_owned()).or_insert(now), now + SPARE_LOOKS * LOOK_INTERVAL);
+        *end = latest.min(*end + LOOK_INTERVAL);
+        *end == latest
+    }
+
+    /// Waits for this user's turn to be sent some of a reply that [`needs_link`]. Each user has one turn at a time,
+    /// and two users have one at once. More would take the link from the jobs, and from each other.
+    pub async fn await_link(&self, user: &str) -> Share {
+        self.sending.take(user, 1).await
     }
 
     /// Learns from the response that has been made in this turn how large the next may be.
@@ -281,6 +305,11 @@ impl Intake {
             turn.large_place = Some(place);
         }
     }
+}
+
+/// Whether a response must wait for turns on the link. A short one need not, unless its user is polling.
+pub(crate) fn needs_link(response: &Result<ClientResponse>, is_polling: bool) -> bool {
+    response.as_ref().is_ok_and(|it| is_polling || encoded_bytes(it) > SHORT_REPLY_BYTES as u64)
 }
 
 fn encoded_bytes(response: &ClientResponse) -> u64 {

@@ -8,13 +8,14 @@ use rotamax_wire::{
     Ask, AskReply, ClientRequest, ListJobs, NodeName, NodeSpec, Pin, Request, Timeouts, WriteBatch,
     WriteObject, upload_key, versions::PROTOCOL,
 };
+use tokio::sync::Notify;
 
 use crate::{
     call::{CallError, Served, reply_with, wait_for},
     follower::Follower,
     host::{Host, Shared},
     ingester::Ingester,
-    intake::{Intake, Room, STRANGER_BYTES},
+    intake::{Intake, Room, STRANGER_BYTES, needs_link},
     leader_driver::LeaderDriver,
     memory::Memory,
     peer_client::PeerClient,
@@ -274,24 +275,33 @@ impl Node {
                 let turn = self.intake.await_turn(user, &mut it);
                 let mut turn = Box::pin(connection.keep_waiting(turn)).await?;
                 let is_user = caller != Caller::Node;
-                let is_passed_on = it.passed_on_for.is_some();
+                let is_polling = self.intake.is_polling(user, &it.client_request);
+                let is_coming = Notify::new();
                 let reply = async {
                     let response = match it.passed_on_for {
                         Some(caller) => follower.ask_own_leader(caller, it.client_request).await,
-                        None => follower.ask_leader(caller, it.client_request).await,
+                        None => {
+                            let on_coming = || is_coming.notify_one();
+                            follower
+                                .ask_leader_with_progress(caller, it.client_request, on_coming)
+                                .await
+                        }
                     };
-                    Ok(AskReply { response, timeouts: self.timeouts })
+                    AskReply { response, timeouts: self.timeouts }
                 };
-                let reply = Box::pin(wait_for(&mut connection, reply)).await?;
+                let reply = connection.keep_waiting_and_announce(reply, is_coming.notified());
+                let reply = Box::pin(reply).await?;
                 self.intake.note_response(&mut turn, &reply.response);
-                let mut _link = None;
-                if is_passed_on {
-                    let link = self.intake.await_link(user, &reply.response);
-                    _link = Box::pin(connection.keep_waiting(link)).await?;
-                }
                 let [place, large_place] =
                     [&turn.place, &turn.large_place].map(|it| it.as_ref().filter(|_| is_user));
-                let send = async { Ok(connection.reply(Ok(reply)).await?) };
+                let take_turn = || self.intake.await_link(user);
+                let send = async {
+                    match needs_link(&reply.response, is_polling) {
+                        true => connection.reply_in_turns(reply, take_turn).await?,
+                        false => connection.reply(Ok(reply)).await?,
+                    }
+                    Ok(())
+                };
                 Box::pin(unless_wanted(place, unless_wanted(large_place, send))).await
             }
             Request::ReadRanges(it) => {

@@ -35,6 +35,9 @@ pub const ETCD: usize = usize::MAX - 1;
 /// A machine that has a node's credentials, but runs no node.
 pub(crate) const OPERATOR: usize = usize::MAX - 2;
 const FRAME_HEADER_BYTES: usize = 8;
+/// On a link whose rate is limited, the connections take turns, each with a packet of this size.
+pub(crate) const PACKET_BYTES: usize = 1500;
+const HANDSHAKE_PACKETS: usize = 2;
 
 /// One direction of a connection.
 #[derive(Default)]
@@ -76,6 +79,8 @@ struct Net {
     cuts_made: u64,
     /// The readers that wait for a cut to heal.
     stalled: Vec<Waker>,
+    /// For each node whose link is slow, its bytes per second, and until when it is busy.
+    slow_links: BTreeMap<usize, (u64, Duration)>,
 }
 
 thread_local! {
@@ -192,6 +197,11 @@ pub fn reset_connections(node: usize, notice: Duration) {
     });
 }
 
+/// Limits how much a node sends on all its connections together, as `--link-rate` does.
+pub fn limit_rate(node: usize, bytes_per_second: u64) {
+    NET.with_borrow_mut(|net| net.slow_links.insert(node, (bytes_per_second, now())));
+}
+
 pub(crate) fn address(node: usize) -> String {
     format!("node{node}:1")
 }
@@ -251,7 +261,12 @@ fn open(caller: usize, server: usize, recording: Option<Vec<u8>>) -> Option<Sock
         recording,
     };
     let connection = NET.with_borrow_mut(|net| net.connections.insert(connection));
-    let [near, far] = [0, 1].map(|side| Socket { connection, side, alarm: None });
+    let [near, mut far] =
+        [0, 1].map(|side| Socket { connection, side, alarm: None, next_turn: None });
+    // On a slow link, the server's part of a TLS handshake counts.
+    for _ in 0..HANDSHAKE_PACKETS {
+        far.next_turn = far.take_turn(&mut &[0; PACKET_BYTES][..]).map(Sleep::until);
+    }
     let role = if caller == CLIENTS { Caller::User(first_admin()) } else { Caller::Node };
     process.spawn(async move { node.serve(Box::new(far), role).await });
     Some(near)
@@ -298,6 +313,8 @@ struct Socket {
     connection: usize,
     side: usize,
     alarm: Option<Sleep>,
+    /// When it may write again, if its node's link is slow.
+    next_turn: Option<Sleep>,
 }
 
 impl Socket {
@@ -327,6 +344,18 @@ impl Socket {
                 connection.pipes.iter_mut().for_each(|pipe| pipe.reset(now() + latency()));
             }
         });
+    }
+
+    /// If its node's link is slow, cuts `bytes` to one packet, and returns when that will have left.
+    fn take_turn(&self, bytes: &mut &[u8]) -> Option<Duration> {
+        NET.with_borrow_mut(|net| {
+            let node = net.connections[self.connection].ends[self.side];
+            let (rate, busy_until) = net.slow_links.get_mut(&node)?;
+            *bytes = &bytes[..bytes.len().min(PACKET_BYTES)];
+            let time = Duration::from_secs_f64(bytes.len() as f64 / *rate as f64);
+            *busy_until = now().max(*busy_until) + time;
+            Some(*busy_until)
+        })
     }
 
     /// Reads what has arrived. If nothing has, the error gives the time at which to look again, or
@@ -369,7 +398,15 @@ impl AsyncRead for Socket {
 }
 
 impl AsyncWrite for Socket {
-    fn poll_write(self: Pin<&mut Self>, _: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        mut bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        if let Some(turn) = &mut self.next_turn {
+            std::task::ready!(turn.poll_unpin(context));
+        }
+        self.next_turn = self.take_turn(&mut bytes).map(Sleep::until);
         self.with(|connection| connection.watch(self.side, bytes));
         self.send(bytes.to_vec());
         Poll::Ready(Ok(bytes.len()))

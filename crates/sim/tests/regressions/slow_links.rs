@@ -1,5 +1,6 @@
-//! Clients whose link is slow, or whose requests meet one outage after another.
+//! Slow links of clients and of nodes, and requests that meet one outage after another.
 
+use futures::{FutureExt, future::join_all};
 use rotamax_model::Query;
 use rotamax_sim::network;
 use rotamax_wire::{JobState, JobView, Until};
@@ -110,4 +111,97 @@ fn a_wait_is_sent_a_long_history_only_once_and_for_as_long_as_that_takes() {
         assert_eq!(unfinished.into_iter().max(), Some(1));
     };
     simulate(0, regression_test).assert_clean();
+}
+
+/// Returns a finished job whose history has about 130 bytes for each epoch.
+async fn job_with_history(nodes: usize, epochs: u32) -> (Cluster, JobId) {
+    let plan = JobPlan { rows: 20, classes: 2, parts: 1, epochs, ..JobPlan::default() };
+    let (cluster, job) = start_job(NodePlan::large(nodes), plan).await;
+    cluster.client.wait(job, Until::Ended, |_| ()).await.unwrap();
+    (cluster, job)
+}
+
+fn slow_down_every_node(cluster: &Cluster, bytes_per_second: u64) {
+    cluster.nodes().into_iter().for_each(|node| network::limit_rate(node, bytes_per_second));
+}
+
+/// Fails unless so many waits all end without an outage, and within `limit`.
+async fn assert_waits_end(cluster: &Cluster, job: JobId, count: usize, limit: Duration) {
+    let began = now();
+    let watch = |view: Result<&_, &_>| assert!(view.is_ok(), "{view:?}");
+    let wait = |_| cluster.client.wait(job, Until::Ended, watch);
+    for view in join_all((0..count).map(wait)).await {
+        let view = view.unwrap();
+        assert_eq!(view.epochs.len() as u32, view.planned_epochs);
+    }
+    assert!(now() - began < limit, "it took {:?}", now() - began);
+}
+
+#[test]
+fn many_waits_get_a_long_history_whichever_link_is_slow() {
+    let regression_test = async {
+        let (cluster, job) = job_with_history(3, 3000).await;
+        // The link needs over 2 s for each history.
+        assert_waits_end(&cluster.over_slow_link(BYTES_PER_SECOND), job, 30, seconds(110)).await;
+        slow_down_every_node(&cluster, BYTES_PER_SECOND);
+        // One that is passed on crosses two links, one after the other.
+        assert_waits_end(&cluster, job, 30, seconds(200)).await;
+        let _only_passed_on = network::cut(&[network::CLIENTS], &[cluster.leader().await]);
+        assert_waits_end(&cluster, job, 10, seconds(70)).await;
+    };
+    simulate(0, regression_test).assert_clean();
+}
+
+#[test]
+fn slow_and_silent_clients_do_not_hold_up_another_long_reply() {
+    let regression_test = async {
+        let (cluster, job) = job_with_history(2, 1000).await;
+        let _all_ask_the_leader =
+            network::cut(&[network::CLIENTS], &cluster.others(&[cluster.leader().await]));
+        // The last four get too little for a part to arrive in time, and keep asking again.
+        let poll = async |client: usize| {
+            let slow = cluster.over_slow_link(if client < 4 { 8 << 10 } else { 1 << 10 });
+            loop {
+                let _ = slow.client.job(job).await;
+            }
+        };
+        let quick_client = async {
+            for _ in 0..20 {
+                sleep(seconds(1)).await;
+                assert_waits_end(&cluster, job, 1, seconds(2)).await;
+            }
+        };
+        select(pin!(quick_client), join_all((0..8).map(poll))).await;
+    };
+    simulate(0, regression_test).assert_clean();
+}
+
+#[test]
+fn loops_of_status_leave_a_job_its_share_of_slow_links() {
+    let regression_test = |epochs: u32, loops: usize, reconnects: bool| async move {
+        let (cluster, old) = job_with_history(2, epochs).await;
+        slow_down_every_node(&cluster, 3 * BYTES_PER_SECOND);
+        let time_of_a_job = async |seed| {
+            let (plan, began) = (JobPlan { seed, epochs: 20, ..JobPlan::default() }, now());
+            let job = cluster.submit(&plan.prepare()).await.unwrap();
+            eventually("the job ends", async || counter(job) == 20).await;
+            now() - began
+        };
+        let quiet = time_of_a_job(1).await;
+        let poll = async |_| loop {
+            let client = match reconnects {
+                true => cluster.over_slow_link(1 << 30).client,
+                false => cluster.client.clone(),
+            };
+            assert_eq!(client.job(old).await.unwrap().epochs.len(), epochs as usize);
+        };
+        let polled = pin!(time_of_a_job(2));
+        let (polled, _) = select(polled, pin!(join_all((0..loops).map(poll)).map(|_| quiet)))
+            .await
+            .factor_first();
+        assert!(polled < 2 * quiet, "the job took {polled:?}, and not {quiet:?}");
+    };
+    for (epochs, loops, reconnects) in [(200, 20, true), (3, 100, false), (3, 60, true)] {
+        simulate(0, regression_test(epochs, loops, reconnects)).assert_clean();
+    }
 }

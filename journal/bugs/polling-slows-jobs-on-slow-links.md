@@ -1,0 +1,48 @@
+# Answers to clients took slow links from the jobs, and from each other
+
+**Found by:** a tester of the fix for [`wait` on a slow link](wait-never-ends-on-a-slow-link.md).
+
+**How it showed.** In two ways.
+
+- On three nodes with links of 1 Mbit/s, 15 waits for a finished job of 3,000 epochs had not ended after 80 s. Ten were
+  reported to hang too, but ended within 29 s in our trials.
+- On two nodes with links of 3 Mbit/s, twenty loops of `status` made another job's epochs take 2.0 s, and not 0.16 s.
+
+**Cause.** A link is shared by connections, and a node sent to any number of clients at once. So a job got only one part in
+twenty. And once no answer moved 16 KiB within a call's timeout, all were given up and asked for again. An answer that
+another node passed on was also given up, because the client saw nothing of it until that node had it all.
+
+**Fix.** An answer of over 4 KiB is sent in turns, of which each user has one at a time, and two users one at once
+(`Connection::reply_in_turns` and `Intake::await_link`).
+
+- The caller confirms each part. Otherwise the system's buffers would take the bytes and send them after the turn.
+- Between turns the caller is told to wait, so nothing times out. A turn ends after 0.2 s, even if the caller is silent.
+- The node says that the answer is coming, and a node in between passes that on. The client then asks nobody else.
+- Short answers take turns too, if they only look at the cluster and their user keeps asking more than five times a second.
+  Such a turn begins with a pause of two round trips, up to 0.1 s, which allows for the connection's handshake.
+- Requests for a job's status have places of their own, or a user's submission would wait behind that user's loops.
+
+The 15 waits then ended within 51 s. The polled job's epochs took 0.21 to 0.27 s, measured before the pause was added,
+which long answers do not have.
+
+**Failed attempts.** These are a job's epochs at 1 Mbit/s, beside loops of `status` for a job with a short history. Without the
+loops, it made 21 or 22 in 10 s.
+
+| | 20 loops | 60 loops |
+|---|---|---|
+| Before | 10 in 20 s | 4 in 20 s |
+| Turns for short answers, without the pause | 16 in 20 s | 4 in 21 s |
+| With the pause | 33 in 21 s | 31 in 22 s |
+
+Turns for long answers alone left such a job four times as slow, with 60 loops at 3 Mbit/s. We did not share `--link-rate`
+between users, because that would do nothing for a link that is really slow.
+
+**Tests.** `many_waits_get_a_long_history_whichever_link_is_slow` and `loops_of_status_leave_a_job_its_share_of_slow_links`,
+for which the simulator can now limit a node's link. The second replaces `test_polling_slows_jobs_on_slow_links`. It has the
+same rate and the same bound, and does not depend on the machine's load.
+`slow_and_silent_clients_do_not_hold_up_another_long_reply` checks the turns themselves.
+
+**Cost.** The protocol has two more kinds of reply. An answer that takes turns needs a round trip to begin, and one for each
+part of 4 to 64 KiB. One that is passed on crosses the two links one after the other. A user who polls gets fewer answers:
+the twenty loops above got 464, and not 2,293. Once a node has said that an answer is coming, the client waits for it even past
+its time limit, unless that node falls silent for 2 s.
