@@ -75,7 +75,7 @@ pub use ingest::{
     summary::{FeatureChoice, Summary},
     warnings::ReadReport,
 };
-pub use options::{CharNgrams, Format, ReadOptions, TextFeatures};
+pub use options::{CharNgrams, Format, ParentOptions, ReadOptions, TextFeatures};
 pub use read::{
     bad_rows::{BadRow, BadRows},
     csr::CsrRows,

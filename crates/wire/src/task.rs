@@ -88,10 +88,8 @@ pub struct ParentModel {
     /// The catalogue of the job that is starting. The parent's labels and features are matched
     /// against it.
     pub child_catalogue: Vec<Located>,
-    /// That job's [`rotamax_data::ReadOptions::same_indices`], which its data's catalogue lacks.
-    pub same_indices: bool,
-    /// Likewise its [`rotamax_data::ReadOptions::matrix_width`].
-    pub matrix_width: u64,
+    /// That job's options which its data's catalogue lacks.
+    pub child_options: rotamax_data::ParentOptions,
     /// The parent's catalogue: its header, and then its pages.
     pub catalogue: Vec<Located>,
     /// The parent's schedule, which says which classes each of its blocks has.

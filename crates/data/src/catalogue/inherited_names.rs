@@ -16,7 +16,7 @@ use super::{
     header::{Inherited, PageReader, index_named},
     matching::LEAST_EXPECTED_ROWS,
 };
-use crate::{ReadOptions, support::names::Names};
+use crate::{ParentOptions, ReadOptions, support::names::Names};
 
 /// Each number of gained columns that is tried takes one pass over all the columns.
 const MOST_GAINED_COLUMNS: usize = 64;
@@ -100,10 +100,14 @@ impl IndexShares {
 
 impl CatalogueHeader {
     /// Adds the options that concern a job's parent. A data set's header has none of them, because
-    /// jobs with other parents may share it. See [`ReadOptions::same_indices`] and
-    /// [`ReadOptions::matrix_width`].
-    pub fn start_from(&mut self, parent: &Self, same_indices: bool, matrix_width: u64) {
+    /// jobs with other parents may share it.
+    pub fn start_from(&mut self, parent: &Self, options: ParentOptions) {
+        let ParentOptions { same_indices, matrix_width, inherits_trust } = options;
         self.options.same_indices = same_indices;
+        if inherits_trust {
+            self.options.trusted_lines =
+                self.options.trusted_lines.max(parent.options.trusted_lines);
+        }
         self.options.had_numbered_columns |= parent.options.had_numbered_columns;
         if self.lacks_names_of(parent) {
             self.options.matrix_width = matrix_width;
@@ -158,7 +162,7 @@ impl Catalogue {
     /// Does [`CatalogueHeader::start_from`] and, if this data set has no names for its columns,
     /// [`CatalogueHeader::inherit_names`].
     pub(crate) fn start_from(&mut self, parent: &Self, options: &ReadOptions) -> Result<()> {
-        self.header.start_from(&parent.header, options.same_indices, options.matrix_width);
+        self.header.start_from(&parent.header, options.for_parent());
         self.index_by_name = OnceLock::new();
         if self.header.lacks_names_of(&parent.header) {
             let shares = |of: &Self| {

@@ -139,14 +139,14 @@ impl Summary {
         .at(self.lines.locate(place)))
     }
 
-    /// The model's [`ReadOptions::trusted_lines`]. It allows for values like those that the user has
+    /// The data's [`ReadOptions::trusted_lines`]. It allows for values like those that the user has
     /// vouched for, but not for a stray quote that takes in far more lines.
     pub(crate) fn trusted_lines(&self, options: &ReadOptions) -> u64 {
         if options.format != Format::MultilineCsv {
-            return options.trusted_lines;
+            return 0;
         }
         let longest = self.doubtful_values.0.first().map_or(0, |(value, _)| value.lines as u64);
-        (2 * longest).max(FEWEST_TRUSTED_LINES).max(options.trusted_lines)
+        (2 * longest).max(FEWEST_TRUSTED_LINES)
     }
 
     /// Finds a first line of labelled text that several files share, or that stands out from the

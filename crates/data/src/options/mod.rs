@@ -184,6 +184,17 @@ pub struct ReadOptions {
     pub id_column: Option<String>,
 }
 
+/// The part of a job's [`ReadOptions`] that concerns its parent, and that its data set does not keep.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ParentOptions {
+    /// See [`ReadOptions::same_indices`].
+    pub same_indices: bool,
+    /// See [`ReadOptions::matrix_width`].
+    pub matrix_width: u64,
+    /// Whether the job takes its parent's [`ReadOptions::trusted_lines`].
+    pub inherits_trust: bool,
+}
+
 /// Lets a job file say `text_column = "title"` as well as `text_column = ["title", "notes"]`.
 fn one_or_many<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<String>, D::Error> {
     #[derive(Deserialize)]
@@ -300,7 +311,7 @@ impl ReadOptions {
             options.values_column.clone_from(&parent.values_column);
             (options.had_values, options.indexed_width) = (parent.had_values, parent.indexed_width);
         }
-        if self.format != Format::Csv {
+        if self.for_parent().inherits_trust {
             options.trusted_lines = options.trusted_lines.max(parent.trusted_lines);
         }
         options.label_column = options.label_column.or_else(|| parent.label_column.clone());
@@ -323,6 +334,12 @@ impl ReadOptions {
         }
         options.remembered = self.column_flag().is_none() && options.column_flag().is_some();
         options
+    }
+
+    /// Returns what [`crate::CatalogueHeader::start_from`] needs of these options.
+    pub fn for_parent(&self) -> ParentOptions {
+        let Self { same_indices, matrix_width, format, .. } = *self;
+        ParentOptions { same_indices, matrix_width, inherits_trust: format != Format::Csv }
     }
 
     /// Refuses `same_indices` in a job that has no parent model to match features with.

@@ -192,7 +192,8 @@ fn a_model_remembers_that_its_values_may_look_like_rows() {
     assert!(answers(Format::Csv).is_err());
 
     let for_child = ReadOptions::default().inheriting(model.options());
-    let child = load_with(&path, &for_child).unwrap();
+    let mut child = load_with(&path, &for_child).unwrap();
+    child.start_from(&model, &for_child).unwrap();
     assert_eq!(upload(&path, 9, 99, &for_child), Ok(data.hash()));
     let for_grandchild = ReadOptions::default().inheriting(child.catalogue().options());
     for read in [&for_grandchild, model.options()] {

@@ -180,8 +180,7 @@ pub(super) fn locate_parent(
         ignores_limits: parent.ignores_limits,
         headers_bytes: memory.headers_bytes,
         child_catalogue: cluster.locate_all(&data.catalogue),
-        same_indices: submission.options.same_indices,
-        matrix_width: submission.options.matrix_width,
+        child_options: submission.options.for_parent(),
         catalogue: cluster.locate_all(&parent.catalogue),
         schedule: cluster.locate(parent.schedule),
     }

@@ -60,7 +60,9 @@ pub(super) async fn save_model_header(
 ) -> Result<Option<ModelHeader>, Failure> {
     let (_, [child, parent]) = match_classes(cx, model).await?;
     let lacks_names = child.lacks_names_of(&parent);
-    let has_own_options = model.same_indices || parent.options().had_numbered_columns;
+    let has_own_options = model.child_options.same_indices
+        || parent.options().had_numbered_columns
+        || parent.options().trusted_lines > 0;
     if !lacks_names && !has_own_options && inherited.is_empty() {
         return Ok(None);
     }
@@ -141,7 +143,7 @@ async fn match_classes(
 ) -> Result<(Inheritance, [CatalogueHeader; 2]), Failure> {
     cx.reserve(parent.headers_bytes)?;
     let has_limits = !parent.ignores_limits;
-    let ParentModel { same_indices, matrix_width, .. } = *parent;
+    let options = parent.child_options;
     let (Some(child), Some(parent)) = (parent.child_catalogue.first(), parent.catalogue.first())
     else {
         return Err(Error::bad_input("the parent model has no catalogue").into());
@@ -150,7 +152,7 @@ async fn match_classes(
     let parse = move || -> Result<_, Failure> {
         let mut child = CatalogueHeader::from_bytes(&child)?;
         let parent = CatalogueHeader::from_bytes(&parent)?.keeping_limits(has_limits);
-        child.start_from(&parent, same_indices, matrix_width);
+        child.start_from(&parent, options);
         Ok((Inheritance::of_classes(&child, &parent)?, [child, parent]))
     };
     cx.compute(parse).await
