@@ -18,4 +18,5 @@ sentinel, 5 were better and 4 were worse. The worst, on 60 rows, went from a log
 to 47.3. None of [the 400 tables](one-sentinel-shifts-its-column.md) changed.
 
 **What is left.** A column that varies a little within the week is scaled and clamped by that week alone, and a constant one
-whose limit is under an eighth of the usual size is still left out (`narrow-week-spoils-a-small-column`). No fix has been tried.
+whose limit is under an eighth of the usual size is still left out. [A general rule](narrow-week-spoils-a-small-column.md) has since
+replaced this fix, except with `--exact`.

@@ -9,7 +9,6 @@ import pytest
 
 from . import known_issue, symptom
 from .clusters import attempt, run, write_table
-from .weekly_rate import retrain_with_a_weekly_rate
 
 
 def _write_both_ways(header, stray, valid):
@@ -65,9 +64,3 @@ def test_unusual_tsv_header_becomes_a_class(lines):
     outcome = attempt("train", "rows.tsv", "--out", "model")
     is_row = outcome.status == 0 and run("evaluate", "model", "rows.tsv")["rows"] > len(lines)
     symptom(is_row and "aisle" in _classes("model"), "the header is a row of a class")
-
-
-@known_issue("narrow-week-spoils-a-small-column")
-def test_narrow_week_spoils_a_small_column():
-    parent, child = retrain_with_a_weekly_rate(jitter=0.1)
-    symptom(child > 1.25 * parent, f"the log-loss has gone from {parent:.2f} to {child:.2f}")

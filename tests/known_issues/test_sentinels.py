@@ -94,3 +94,25 @@ def test_a_few_sentinels_do_not_shift_their_column(rows, sentinels, spread):
 def test_a_child_keeps_a_small_column_that_is_constant_in_its_week():
     parent, child = retrain_with_a_weekly_rate(jitter=0)
     assert child < 1.25 * parent
+
+
+@pytest.mark.parametrize("jitter", [0.1, 0.001])
+def test_a_child_keeps_a_small_column_that_varies_little_in_its_week(jitter):
+    parent, child = retrain_with_a_weekly_rate(jitter)
+    assert child < 1.25 * parent
+
+
+@pytest.mark.parametrize("jitter", [0, 0.01])
+def test_a_cluster_inherits_a_columns_units_as_one_machine_does(local_cluster, jitter):
+    retrain_with_a_weekly_rate(jitter)
+    cluster = local_cluster(nodes=2)
+    cluster.run("submit", "past.svm", "--name", "parent-job", "--wait")
+    for name, parent, rows in [("one", "parent", "week.svm"), ("two", "one", "next.svm")]:
+        options = [rows, "--epochs", 2, "--warm-start"]
+        here = run("train", *options, parent, "--out", name)
+        there = cluster.run("submit", *options, f"{parent}-job", "--name", f"{name}-job", "--wait")
+        assert there["fingerprint"] == here["fingerprint"]
+        cluster.run("export", f"{name}-job", "--out", "copy")
+        for file in ["catalogue.bin", "schedule.bin"]:
+            assert Path(name, file).read_bytes() == Path("copy", file).read_bytes()
+        run("audit", "copy", rows, "--warm-start", parent)

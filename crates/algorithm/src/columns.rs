@@ -9,6 +9,8 @@
 //!
 //! Ingest chooses the factors, for any job. A job's penalty may call for others: see [`Units`].
 
+use std::f64::consts::SQRT_2;
+
 use rotamax_kernel::{WeightTable, exp, mix};
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +36,11 @@ impl Column {
             && self.factor.is_finite()
     }
 
+    /// Adds `new` columns to `columns`, in the place of any that their features have.
+    pub fn replace(columns: &mut Vec<Self>, new: impl IntoIterator<Item = Self>) {
+        replace_by_feature(columns, new, |column| column.feature);
+    }
+
     /// What an example block holds in place of `value`.
     pub fn rescale(&self, value: f32) -> f32 {
         let exact = (f64::from(value) - f64::from(self.centre)) * f64::from(self.factor);
@@ -56,6 +63,20 @@ pub struct Limit {
 }
 
 impl Limit {
+    /// A query that lacks a column is given it if zero is beyond its limit. No memory is reserved for
+    /// that, so a model has at most this many such limits.
+    pub const MOST_WITHOUT_ZERO: usize = 16;
+
+    /// Whether zero is beyond the limit.
+    pub fn excludes_zero(&self) -> bool {
+        self.low > 0.0 || self.high < 0.0
+    }
+
+    /// Adds `new` limits to `limits`, in the place of any that their features have.
+    pub fn replace(limits: &mut Vec<Self>, new: impl IntoIterator<Item = Self>) {
+        replace_by_feature(limits, new, |limit| limit.feature);
+    }
+
     /// Whether these could be the limits of a data set with this many features.
     pub fn are_sound(limits: &[Self], features: u32) -> bool {
         limits.iter().all(|limit| limit.feature < features && limit.low <= limit.high)
@@ -80,6 +101,56 @@ impl Limit {
         let rescale = |value| place.map_or(value, |place| columns[place].rescale(value));
         Self { low: rescale(self.low), high: rescale(self.high), ..self }
     }
+}
+
+/// What a sample of the rows shows of one column, in the user's units.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ColumnSummary {
+    /// The feature's number.
+    pub feature: u32,
+    /// The column's mean if nearly every row has it, and otherwise zero.
+    pub centre: f32,
+    /// The root mean square of its values' distances from that, without any spikes that are clamped.
+    pub spread: f32,
+    /// Roughly how far a change of one `spread` moves the scores. It is zero unless that is clear.
+    pub effect: f32,
+}
+
+/// What a warm start has in the place of its own data's columns and limits. Each list is in order.
+#[derive(Clone, Debug, Default)]
+pub struct InheritedColumns {
+    /// The columns whose units follow from the parent's too. A centre may differ from that of the
+    /// example blocks only if every row has the column.
+    pub columns: Vec<Column>,
+    /// How fast each of them is to change.
+    pub paces: Vec<Pace>,
+    /// The limits of those columns, and of others whose weights are inherited.
+    pub limits: Vec<Limit>,
+}
+
+impl InheritedColumns {
+    /// Whether the job is left as its own data would have it.
+    pub fn is_empty(&self) -> bool {
+        self.columns.is_empty() && self.limits.is_empty()
+    }
+}
+
+/// Slows the changes to a column's inherited weights, because the job's rows say little about them.
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    /// The power of two by which training multiplies the column's factor.
+    pub ratio: f32,
+    /// The share of the default penalties that the column pays.
+    pub penalty_share: f32,
+}
+
+/// How training treats one of the [`InheritedColumns::columns`], apart from its factor.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Adjustment {
+    feature: u32,
+    /// The job's centre, in the units of the example blocks.
+    shift: f32,
+    penalty_share: f32,
 }
 
 /// Tiny columns that would harm a model if they counted as much as the others, because they are
@@ -123,6 +194,9 @@ pub(crate) struct Units {
     /// Whether the penalty is on the user's weights even for a column that was scaled up. If not,
     /// such a column is penalised as if the user had scaled it.
     pub penalises_small_columns: bool,
+    /// A warm start's adjustments, in order. The schedule stores them after all the rest.
+    #[serde(skip)]
+    pub adjustments: Vec<Adjustment>,
 }
 
 impl Units {
@@ -162,7 +236,50 @@ impl Units {
         let adapted = Vec::from_iter(columns.iter().map(adapt));
         let changed = columns.iter().zip(&adapted).filter(|(old, new)| old != new);
         let ratios = changed.map(|(old, new)| (old.feature, new.factor / old.factor)).collect();
-        Self { columns: adapted, ratios, scale, penalises_small_columns }
+        Self { columns: adapted, ratios, scale, penalises_small_columns, adjustments: Vec::new() }
+    }
+
+    /// Gives a warm start the units that it inherits. `stored` are the columns of the example blocks.
+    pub fn inherit(&mut self, inherited: &InheritedColumns, stored: &[Column]) {
+        let find = |columns: &[Column], feature| {
+            let place = columns.binary_search_by_key(&feature, |column| column.feature);
+            place.map_or(Column { feature, centre: 0.0, factor: 1.0 }, |place| columns[place])
+        };
+        let (mut columns, mut ratios) = (Vec::new(), Vec::new());
+        for (column, pace) in inherited.columns.iter().zip(&inherited.paces) {
+            let feature = column.feature;
+            let (stored, own) = (find(stored, feature), find(&self.columns, feature));
+            // A column that is muted, or that the user's `C` holds down, must not be raised again.
+            let is_held_down = self.penalises_small_columns || own.factor < stored.factor;
+            let factor = column.factor * pace.ratio;
+            let factor = if is_held_down { factor.min(own.factor) } else { factor };
+            columns.push(Column { factor, ..*column });
+            ratios.push((feature, factor / stored.factor));
+            self.adjustments.push(Adjustment {
+                feature,
+                shift: stored.rescale(column.centre),
+                penalty_share: if self.penalises_small_columns { 1.0 } else { pace.penalty_share },
+            });
+        }
+        Column::replace(&mut self.columns, columns);
+        replace_by_feature(&mut self.ratios, ratios, |&(feature, _)| feature);
+    }
+
+    #[inline]
+    fn adjustment(&self, feature: u32) -> Option<&Adjustment> {
+        let place = self.adjustments.binary_search_by_key(&feature, |it| it.feature).ok()?;
+        Some(&self.adjustments[place])
+    }
+
+    /// Whether the feature is one of the [`InheritedColumns::columns`].
+    pub fn is_inherited(&self, feature: u32) -> bool {
+        self.adjustment(feature).is_some()
+    }
+
+    /// The share of the penalties that a feature pays. See [`Pace`].
+    #[inline]
+    pub fn penalty_share(&self, feature: u32) -> f64 {
+        self.adjustment(feature).map_or(1.0, |it| it.penalty_share.into())
     }
 
     /// The most by which the job has raised any column's factor, or 1.
@@ -172,7 +289,7 @@ impl Units {
 
     /// The memory that the lists of columns take.
     pub fn memory_bytes(&self) -> usize {
-        size_of_val(&*self.columns) + size_of_val(&*self.ratios)
+        size_of_val(&*self.columns) + size_of_val(&*self.ratios) + size_of_val(&*self.adjustments)
     }
 
     /// Turns the values of a row of an example block into those that tiles see.
@@ -183,7 +300,8 @@ impl Units {
         for (feature, value) in features.iter().zip(values) {
             let place = self.ratios.binary_search_by_key(feature, |&(feature, _)| feature);
             let factor = place.map_or(1.0, |place| f64::from(self.ratios[place].1)) * self.scale;
-            *value = ((f64::from(*value) * factor) as f32).clamp(f32::MIN, f32::MAX);
+            let shift = self.adjustment(*feature).map_or(0.0, |it| f64::from(it.shift));
+            *value = (((f64::from(*value) - shift) * factor) as f32).clamp(f32::MIN, f32::MAX);
         }
     }
 
@@ -199,13 +317,14 @@ impl Units {
     fn refund_of(&self, column: &Column, log_decay: f64) -> f64 {
         let factor = f64::from(column.factor);
         let factor = if self.penalises_small_columns { factor } else { factor.min(1.0) };
-        exp((factor * factor - 1.0) * log_decay)
+        exp((factor * factor * self.penalty_share(column.feature) - 1.0) * log_decay)
     }
 
     /// Applies each rescaled column's [`Self::refund`] to its weights. Call it when a tile is about
     /// to multiply the weights' unit by `exp(log_decay)`. `key` seeds the rounding.
     pub fn refund_penalty(&self, weights: &mut WeightTable, log_decay: f64, key: u64) {
-        for column in self.columns.iter().filter(|column| column.factor != 1.0) {
+        let is_owed = |it: &&Column| it.factor != 1.0 || self.penalty_share(it.feature) != 1.0;
+        for column in self.columns.iter().filter(is_owed) {
             let Some(row) = weights.row_mut(column.feature) else { continue };
             let refund = self.refund_of(column, log_decay);
             let dither =
@@ -213,6 +332,23 @@ impl Units {
             row.0 = row.0.map(|weight| (f64::from(weight) * refund + dither).floor() as i16);
         }
     }
+}
+
+/// Adds `new` entries to a list that is in order of feature, in the place of any that their features have.
+fn replace_by_feature<T>(
+    list: &mut Vec<T>,
+    new: impl IntoIterator<Item = T>,
+    feature: fn(&T) -> u32,
+) {
+    list.splice(..0, new);
+    // The sort is stable, so a new entry comes first, and stays.
+    list.sort_by_key(feature);
+    list.dedup_by_key(|entry| feature(entry));
+}
+
+/// Rounds `x` to a power of two, as a [`Column::factor`] must be. It must be within an `f32`'s range.
+pub fn nearest_power_of_two(x: f64) -> f32 {
+    f32::from_bits(((x * SQRT_2) as f32).to_bits() & 0x7f80_0000)
 }
 
 /// The largest power of two that is at most `x`, which must be a positive normal number.

@@ -145,6 +145,12 @@ impl Layout {
         }
     }
 
+    /// Makes room in each class block for this many more rescaled columns.
+    pub(crate) fn add_columns(&mut self, columns: usize) {
+        let bytes = (columns * size_of::<ScaledColumn>()) as u64;
+        self.blocks.iter_mut().for_each(|block| block.max_stored_bytes += bytes);
+    }
+
     /// The layout that a job would have if its classes were all of one size. Use it before the data
     /// has been read. Classes of unequal size take no more bytes in all, but can have split laps.
     pub fn estimate(config: &Config, shape: Shape) -> Self {

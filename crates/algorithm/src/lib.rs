@@ -43,7 +43,9 @@ mod warm_start;
 pub use block_members::ParentBlock;
 pub use block_stream::{BlockStream, STREAM_PIECE_BYTES};
 pub use class_block::{ClassBlock, FeatureWeights, fingerprint};
-pub use columns::{Column, Limit, MutedColumns};
+pub use columns::{
+    Column, ColumnSummary, InheritedColumns, Limit, MutedColumns, Pace, nearest_power_of_two,
+};
 pub use combine::Combiner;
 pub use config::{ClassWeight, Config, RECIPE, program_with_recipe};
 pub use example_block::{ExampleBlock, ExampleBlockBuilder, Row};

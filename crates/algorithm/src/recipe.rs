@@ -498,6 +498,7 @@ mod tests {
             muted: None,
             limits: Vec::new(),
             unclamped_ratios: Vec::new(),
+            summaries: Vec::new(),
             frequency_steps: Vec::new(),
         };
         let config = Config::default();

@@ -5,7 +5,7 @@ use rotamax_kernel::{mix, scale_hash};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Column, Limit, MutedColumns,
+    Column, ColumnSummary, Limit, MutedColumns,
     example_block::{HEADER_BYTES, ROW_BYTES, feature_bytes},
 };
 
@@ -112,6 +112,9 @@ pub struct DataStats {
     /// The `columns` whose factors suit only clamped values, in order. A job without limits multiplies
     /// each factor by the power of two that is given here. A stored catalogue leaves them out.
     pub unclamped_ratios: Vec<(u32, f32)>,
+    /// What the sample shows of each numbered column that it has enough values of, in order. Only a warm
+    /// start needs them, so a stored catalogue leaves them out.
+    pub summaries: Vec<ColumnSummary>,
     /// Entry `k` is how many features are in at least `2^k` rows. Features are numbered from the
     /// commonest, so this tells any feature's count to within a factor of two.
     pub frequency_steps: Vec<u32>,

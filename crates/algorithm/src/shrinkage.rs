@@ -36,11 +36,12 @@ impl Shrinkage {
         Self { ranges: recipe.frequency_steps.iter().enumerate().map(range).collect(), key }
     }
 
-    /// The shrunken row, rounded at random.
+    /// The shrunken row, rounded at random. The feature pays only this `share` of the penalty.
     #[inline]
-    pub fn apply(&mut self, feature: u32, row: &WeightRow) -> WeightRow {
+    pub fn apply(&mut self, feature: u32, row: &WeightRow, share: f64) -> WeightRow {
         while self.ranges.pop_if(|&mut (end, _)| end <= feature).is_some() {}
         let Some(&(_, factor)) = self.ranges.last() else { return *row };
+        let factor = ONE as i32 - ((ONE - f64::from(factor)) * share) as i32;
         let dither = (mix(self.key ^ u64::from(feature)) >> 49) as i32;
         let mut shrunken = *row;
         for weight in &mut shrunken.0 {

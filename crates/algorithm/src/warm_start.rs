@@ -20,6 +20,11 @@ impl Schedule {
         Some(columns[columns.binary_search_by_key(&feature, |column| column.feature).ok()?])
     }
 
+    /// Whether a feature is one of those that [`Self::inherit_columns`] has given units.
+    pub fn has_inherited_column(&self, feature: u32) -> bool {
+        self.recipe.units.is_inherited(feature)
+    }
+
     /// Whether the job clamps tiny columns, and lets their weights be as large as they need.
     pub fn has_room_for_tiny_columns(&self) -> bool {
         !self.recipe.units.penalises_small_columns

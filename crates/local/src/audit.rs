@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
 };
 
-use rotamax_algorithm::{Kernel, Limit, Schedule};
+use rotamax_algorithm::{InheritedColumns, Kernel, Schedule};
 use rotamax_base::{Digest, Error, ErrorKind, Result};
 use rotamax_data::{Dataset, Format, ReadOptions};
 use rotamax_kernel::hash_words;
@@ -19,7 +19,7 @@ use crate::{
     Event, Machine, Progress, Source,
     budget::Budget,
     engine::Engine,
-    parent::{ClosedParent, Parent, inherited_limits, initial_block, make_schedule},
+    parent::{ClosedParent, Parent, initial_block, make_schedule},
 };
 
 const FAILED: &str = "the audit failed: ";
@@ -172,13 +172,9 @@ fn check(
     }
     let parent =
         parent.map(|it| Parent::new(it.open(&budget, &data)?, &data, &budget)).transpose()?;
-    let schedule = make_schedule(&provenance.config, &data, parent.as_ref())?;
+    let (schedule, inherited) = make_schedule(&provenance.config, &data, parent.as_ref())?;
     let schedule = Arc::new(if is_early { schedule.into_early() } else { schedule });
-    check_limits(
-        &folder,
-        &data,
-        &inherited_limits(&provenance.config, &schedule, parent.as_ref()),
-    )?;
+    check_catalogue(&folder, &data, &inherited)?;
     check_schedule(manifest, &stored_schedule, &schedule)?;
     check_saved_blocks(&folder)?;
 
@@ -258,9 +254,6 @@ fn check_data(folder: &Folder, data: &Dataset) -> Result<()> {
             data.catalogue().shape().rows,
         )));
     }
-    if folder.catalogue().digest() != data.catalogue().digest() {
-        return Err(failed("the model's labels and features are not the data's"));
-    }
     // The same rows in another format have no names for their columns.
     let [saved, found] = [folder.catalogue(), data.catalogue()];
     if saved.has_index_names()
@@ -272,9 +265,12 @@ fn check_data(folder: &Folder, data: &Dataset) -> Result<()> {
     Ok(())
 }
 
-/// Fails unless the model's limits are the data's and those that it has `inherited`.
-fn check_limits(folder: &Folder, data: &Dataset, inherited: &[Limit]) -> Result<()> {
+/// Fails unless the model's catalogue is the data's, with the columns and limits that it has `inherited`.
+fn check_catalogue(folder: &Folder, data: &Dataset, inherited: &InheritedColumns) -> Result<()> {
     let expected = data.catalogue().for_job(&folder.manifest().provenance.config, inherited);
+    if folder.catalogue().digest() != expected.digest() {
+        return Err(failed("the model's labels and features are not the data's"));
+    }
     if folder.catalogue().stats().limits != expected.stats().limits {
         return Err(failed("the limits of the model's columns are not those that the data gives"));
     }

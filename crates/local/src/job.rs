@@ -96,14 +96,15 @@ pub fn train(
             source.ingest((read, parent.as_ref()), options.bounds, &budget, &scratch, progress)?;
         let ingest_seconds = started.elapsed().as_secs_f64();
         let parent = parent.map(|folder| Parent::new(folder, &data, &budget)).transpose()?;
-        let schedule = Arc::new(make_schedule(&config, &data, parent.as_ref())?);
+        let (schedule, columns) = make_schedule(&config, &data, parent.as_ref())?;
+        let schedule = Arc::new(schedule);
         let kernel = options.machine.kernel.unwrap_or_else(Kernel::fastest);
         let layout = schedule.layout();
 
         let mut outputs = Outputs::open(
             &schedule,
             &config,
-            (&data, parent.as_ref()),
+            (&data, &columns),
             options,
             budget.room_beside(&data),
         )?;
@@ -167,7 +168,7 @@ impl Rehearsal {
 
     /// Fails as [`train`] would, if this job does not fit.
     pub fn check(&self, config: &Config) -> Result<()> {
-        let schedule = make_schedule(config, &self.data, None)?;
+        let (schedule, _) = make_schedule(config, &self.data, None)?;
         self.budget.plan(&self.data, &schedule, ParentMemory::default(), 0).map(drop)
     }
 }

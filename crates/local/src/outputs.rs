@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use rotamax_algorithm::{Config, Schedule, fingerprint};
+use rotamax_algorithm::{Config, InheritedColumns, Schedule, fingerprint};
 use rotamax_base::{Digest, Result, guard};
 use rotamax_data::{Catalogue, Dataset};
 use rotamax_model::ModelWriter;
@@ -15,7 +15,6 @@ use crate::{
     EpochReport, Options,
     checkpoint::{Checkpoint, EpochState, Identity, kept_path},
     engine::{each, map},
-    parent::{Parent, inherited_limits},
     validation::Validation,
 };
 
@@ -51,7 +50,7 @@ impl<'a> Outputs<'a> {
     pub fn open(
         schedule: &'a Schedule,
         config: &'a Config,
-        (data, parent): (&'a Dataset, Option<&Parent>),
+        (data, inherited): (&'a Dataset, &InheritedColumns),
         options: &'a Options,
         room_bytes: u64,
     ) -> Result<Self> {
@@ -60,8 +59,7 @@ impl<'a> Outputs<'a> {
             let check = |epoch| guard::check_not_input(&kept_path(all, epoch), &[parent]);
             (1..=schedule.epochs()).try_for_each(check).map_err(|it| it.at("--keep-epochs"))?;
         }
-        let catalogue =
-            data.catalogue().for_job(config, &inherited_limits(config, schedule, parent));
+        let catalogue = data.catalogue().for_job(config, inherited);
         let read =
             || Validation::read(&options.validation, options.read.format, &catalogue, room_bytes);
         let validation = (!options.validation.is_empty()).then(read).transpose()?;

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use rotamax_algorithm::{ClassBlock, Config, Limit, Schedule};
+use rotamax_algorithm::{ClassBlock, Config, InheritedColumns, Schedule};
 use rotamax_base::{Digest, Error, Result};
 use rotamax_data::{Dataset, FeatureMatcher, ReadOptions};
 use rotamax_model::{BlockEntry, Folder, Inheritance};
@@ -110,29 +110,22 @@ impl Parent {
     }
 }
 
-/// Makes the schedule of a job on this data, with a warm start from `parent` if there is one.
+/// Makes the schedule of a job on this data, with a warm start from `parent` if there is one. It also
+/// returns the columns that the job inherits.
 pub(crate) fn make_schedule(
     config: &Config,
     data: &Dataset,
     parent: Option<&Parent>,
-) -> Result<Schedule> {
+) -> Result<(Schedule, InheritedColumns)> {
     let stats = data.catalogue().stats();
     Schedule::check(config, stats)?;
     let blocks = parent.map(|it| it.folder.parent_blocks(&it.inheritance, it.blocks_at_once));
     let blocks = blocks.transpose()?.unwrap_or_default();
     let mut schedule = Schedule::new(config, stats, data.class_order(), &blocks)?;
-    schedule.add_limits(&inherited_limits(config, &schedule, parent), stats);
-    Ok(schedule)
-}
-
-/// The limits that a job takes from its parent, if it has one.
-pub(crate) fn inherited_limits(
-    config: &Config,
-    schedule: &Schedule,
-    parent: Option<&Parent>,
-) -> Vec<Limit> {
-    let parent = parent.filter(|_| config.has_limits());
-    parent.map(|it| it.inheritance.limits(schedule)).unwrap_or_default()
+    let parent = parent.filter(|_| config.has_limits() && !data.catalogue().options().is_early);
+    let inherited = parent.map(|it| it.inheritance.columns(&schedule, stats)).unwrap_or_default();
+    schedule.inherit_columns(&inherited, stats);
+    Ok((schedule, inherited))
 }
 
 /// Makes a class block of epoch 0, with the parent's weights if it has them.

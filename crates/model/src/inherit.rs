@@ -2,12 +2,16 @@
 //! features by name.
 
 use rotamax_algorithm::{
-    Calibration, ClassBlock, Column, DataStats, LANES, Limit, ParentBlock, Schedule, Shape,
+    Calibration, ClassBlock, Column, ColumnSummary, DataStats, InheritedColumns, LANES, Limit,
+    Pace, ParentBlock, Schedule, Shape, nearest_power_of_two,
 };
 use rotamax_base::{Error, Result};
 use rotamax_data::{Catalogue, CatalogueHeader, NO_MATCH};
 
-use crate::Weights;
+use crate::{
+    Weights,
+    column_range::{ColumnRange, LEAST_FULL_SIZE},
+};
 
 /// A child's limit is like its parent's unless it is this many times as wide.
 const LIKE_WIDTH: f32 = 8.0;
@@ -16,8 +20,7 @@ const LIKE_WIDTH: f32 = 8.0;
 /// as large as others.
 const LEAST_INHERITED_WIDTH: f64 = 1.0 / 8.0;
 /// Ingest gives a dense column that is narrower than this a limit, if it has this many rows. So if the
-/// child's limit for one is far wider, it has large values there, and the column is not inherited. If it has
-/// none, the column may just as well be constant, so it is inherited with the parent's limit as it is.
+/// child has left the parent's range and has no like limit, it has large values, and the column is not inherited.
 const LEAST_UNLIMITED_WIDTH: f64 = 1.0;
 const LEAST_LIMITED_ROWS: u64 = 32;
 /// A column that either does not clamp is not inherited if its size has grown by the first factor,
@@ -28,12 +31,18 @@ const MOST_SHIFT: f64 = 16.0;
 /// If the child has values enough of a column and yet no limit for it, they may be of the usual size. The
 /// parent's limit is then widened to this many times that.
 const USUAL_REACH: f64 = 4.0;
+/// Ingest sums up no column that has fewer values than this.
+const LEAST_SUMMED_UP_ROWS: u64 = 16;
+/// A job keeps its data's factor for a column unless another is this many times as large or as small.
+const LEAST_CHANGE_OF_FACTOR: f32 = 4.0;
+/// Nor does it change a factor by more than this, which keeps the ratio within an `f32`.
+const MOST_CHANGE_OF_FACTOR: f64 = (1_u64 << 60) as f64;
 
 /// The correspondence between a parent model's classes and features and those of the new job, its
 /// *child*. A warm start uses it in two steps:
 ///
 /// 1. Describe each of the parent's blocks with [`Self::parent_block`], and give the list to
-///    [`Schedule::new`]. Add its [`Self::limits`] to the schedule, and to the model's catalogue.
+///    [`Schedule::new`]. Add its [`Self::columns`] to the schedule, and to the model's catalogue.
 /// 2. For each of the child's blocks, [`Schedule::parent_block`] names the block to give to
 ///    [`Self::inherit`]. If it names none, the classes are new: use [`Schedule::initial_block`].
 #[derive(Clone, Debug)]
@@ -51,10 +60,13 @@ pub struct Inheritance {
     usual_value: f64,
     parent_usual_value: f64,
     child_rows: u64,
-    /// How many of the child's features, from the commonest, are in every row, and how many are in
-    /// [`LEAST_LIMITED_ROWS`].
+    /// How many of the child's features, from the commonest, are in every row, in
+    /// [`LEAST_LIMITED_ROWS`] and in [`LEAST_SUMMED_UP_ROWS`].
     full_features: u32,
     measured_features: u32,
+    summed_up_features: u32,
+    /// How many of the parent's features are in every one of its rows.
+    parent_full_features: u32,
 }
 
 impl Inheritance {
@@ -70,6 +82,7 @@ impl Inheritance {
         if child_classes.iter().all(Option::is_none) {
             return Err(Error::bad_input("the parent model has none of the data's labels"));
         }
+        let parent_full_features = parent.features_in(parent.stats().shape.rows);
         let (stats, parent) = (child.stats(), parent.stats());
         Ok(Self {
             child_classes,
@@ -83,6 +96,8 @@ impl Inheritance {
             child_rows: stats.shape.rows,
             full_features: child.features_in(stats.shape.rows),
             measured_features: child.features_in(LEAST_LIMITED_ROWS),
+            summed_up_features: child.features_in(LEAST_SUMMED_UP_ROWS),
+            parent_full_features,
         })
     }
 
@@ -103,41 +118,140 @@ impl Inheritance {
         ParentBlock { classes: classes.collect(), bytes, calibration }
     }
 
-    /// Whether the parent clamps any column.
-    pub fn has_parent_limits(&self) -> bool {
-        !self.parent_limits.is_empty()
+    /// Whether [`Self::columns`] may find any, for a child with these `stats`.
+    pub fn may_give_columns(&self, stats: &DataStats) -> bool {
+        !self.parent_limits.is_empty() || !stats.summaries.is_empty()
     }
 
-    /// The limits that the child takes from its parent, if its recipe has limits. They are for the columns
-    /// whose weights it inherits, and for which its own data gives none.
-    pub fn limits(&self, schedule: &Schedule) -> Vec<Limit> {
-        // A model may have only a few limits that exclude zero, so these are all from one source.
-        let excludes_zero = self.child_limits.iter().any(|it| it.low > 0.0 || it.high < 0.0);
-        let inherit = |old: &Limit| {
-            let feature = self.child_features[old.feature as usize];
-            if feature == NO_MATCH
-                || find(&self.child_limits, feature, |limit| limit.feature).is_some()
-                || self.stand_in(schedule, old.feature, feature).is_some()
-            {
-                return None;
+    /// The columns and the limits that the child takes from its parent, if its recipe has limits. The
+    /// schedule must not have them yet, and `stats` are those of its data.
+    pub fn columns(&self, schedule: &Schedule, stats: &DataStats) -> InheritedColumns {
+        let mut inherited = InheritedColumns::default();
+        if !self.may_give_columns(stats) {
+            return inherited;
+        }
+        let shared = (0..).zip(&self.child_features).filter(|&(_, &feature)| feature != NO_MATCH);
+        let is_wanted = |&(old, &feature): &(u32, &u32)| {
+            find(&stats.summaries, feature, |it| it.feature).is_some()
+                || find(&self.parent_limits, old, |it| it.feature).is_some()
+        };
+        let mut shared = Vec::from_iter(shared.filter(is_wanted).map(|(old, &new)| (old, new)));
+        shared.sort_unstable_by_key(|&(_, feature)| feature);
+        let shrinkage = self.shrinkage(&shared, stats);
+        let mut without_zero = self.child_limits.iter().filter(|it| it.excludes_zero()).count();
+        for (parent_feature, feature) in shared {
+            let summary = find(&stats.summaries, feature, |it| it.feature);
+            let limit =
+                match self.continued(schedule, (parent_feature, feature), summary, shrinkage) {
+                    Some((column, pace, limit)) => {
+                        inherited.columns.push(column);
+                        inherited.paces.push(pace);
+                        limit
+                    }
+                    None => self.limit_of_changed(schedule, parent_feature, feature),
+                };
+            let Some(mut limit) = limit else { continue };
+            let own = find(&self.child_limits, feature, |limit| limit.feature);
+            if limit.excludes_zero() && own.is_none() {
+                without_zero += 1;
+                // Training does not clamp the zero of a row that lacks the column, so predictions must not.
+                if without_zero > Limit::MOST_WITHOUT_ZERO || feature >= self.full_features {
+                    (limit.low, limit.high) = (limit.low.min(0.0), limit.high.max(0.0));
+                }
             }
-            let (mut low, mut high) = (old.low, old.high);
+            inherited.limits.push(limit);
+        }
+        inherited
+    }
+
+    /// If every one of the `shared` columns has shrunk, the user has changed the units of whole rows. This
+    /// returns the factor by which they have, and otherwise 1.
+    fn shrinkage(&self, shared: &[(u32, u32)], stats: &DataStats) -> f64 {
+        let ratio = |&(parent_feature, feature): &(u32, u32)| {
+            let summary = find(&stats.summaries, feature, |it| it.feature)?;
+            Some(f64::from(summary.spread) / self.parent_range(parent_feature).size())
+        };
+        let ratios = Vec::from_iter(shared.iter().filter_map(ratio));
+        let largest = ratios.iter().copied().fold(0.0, f64::max);
+        if ratios.len() > 1 && largest > 0.0 { largest.min(1.0) } else { 1.0 }
+    }
+
+    fn parent_range(&self, parent_feature: u32) -> ColumnRange {
+        let column = find(&self.parent_columns, parent_feature, |column| column.feature);
+        let limit = find(&self.parent_limits, parent_feature, |limit| limit.feature);
+        ColumnRange::of_model(column, limit, self.parent_usual_value)
+    }
+
+    /// If the child's values of a column lie in the parent's range, this gives the column the units and
+    /// the limit that suit both, and its pace. It returns `None` if they do not, or if
+    /// there is nothing to change.
+    fn continued(
+        &self,
+        schedule: &Schedule,
+        (parent_feature, feature): (u32, u32),
+        summary: Option<ColumnSummary>,
+        shrinkage: f64,
+    ) -> Option<(Column, Pace, Option<Limit>)> {
+        let (old, usual) = (self.parent_range(parent_feature), self.usual_value);
+        let own = find(&self.child_columns, feature, |it| it.feature).unwrap_or(unchanged(feature));
+        let own_limit = find(&self.child_limits, feature, |limit| limit.feature);
+        let old_limit = find(&self.parent_limits, parent_feature, |limit| limit.feature);
+        let is_limited = own_limit.is_some() || old_limit.is_some();
+        // A few values show nothing. They are clamped, so they cannot be far from the parent's.
+        let few = ColumnSummary { feature, centre: old.centre(), spread: 0.0, effect: 0.0 };
+        let summary = summary.or((feature >= self.summed_up_features).then_some(few))?;
+        let is_too_penalised = !schedule.has_room_for_tiny_columns()
+            && old_limit.is_some_and(|it| {
+                self.has_left_limit(schedule, schedule.column(feature).unwrap_or(own), it, false)
+            });
+        if is_too_penalised || !(is_limited || summary.centre != 0.0) || usual <= 0.0 {
+            return None;
+        }
+        let range = old.continued(summary, shrinkage)?;
+
+        let may_move = own.centre == 0.0 && feature < self.full_features;
+        let centre = if may_move { summary.centre } else { own.centre };
+        let offset = f64::from(summary.centre) - f64::from(centre);
+        let spread = f64::from(summary.spread);
+        let spread = (spread * spread + offset * offset).sqrt();
+        // The step was chosen for the rows as they are stored, so they must get hardly any longer.
+        let most = if is_limited { LEAST_FULL_SIZE * usual / spread } else { 0.0 };
+        let factor =
+            changed_factor(own.factor, (usual / range.size()).min(most.max(own.factor.into())));
+        let ratio = range.trust(summary);
+        // A column learns in proportion to the square of its size, and must not forget faster than that.
+        let fullness = spread * f64::from(factor) / (LEAST_FULL_SIZE * usual);
+        let share = fullness * f64::from(ratio);
+        let pace = Pace { ratio, penalty_share: (share * share).min(1.0) as f32 };
+        let is_needed = is_limited || factor != own.factor || fullness < 1.0;
+        let limit = is_limited.then(|| range.limit(feature, own_limit));
+        let column = Column { feature, centre, factor };
+        (is_needed && (factor * ratio).is_normal()).then_some((column, pace, limit))
+    }
+
+    /// The limit of a column that has left the parent's range, or may have. It is the parent's if the
+    /// weights are inherited, and the child's data gives none.
+    fn limit_of_changed(
+        &self,
+        schedule: &Schedule,
+        parent_feature: u32,
+        feature: u32,
+    ) -> Option<Limit> {
+        let Limit { mut low, mut high, .. } =
+            find(&self.parent_limits, parent_feature, |it| it.feature)?;
+        if find(&self.child_limits, feature, |limit| limit.feature).is_some()
+            || self.stand_in(schedule, parent_feature, feature).is_some()
+        {
+            return None;
+        }
+        if feature < self.measured_features {
             let own = find(&self.child_columns, feature, |column| column.feature);
             let Column { centre, factor, .. } = own.unwrap_or(unchanged(feature));
-            let is_narrow =
-                f64::from((high - low) * factor) < LEAST_UNLIMITED_WIDTH * self.usual_value;
-            if feature < self.measured_features && !is_narrow {
-                let reach = (USUAL_REACH * self.usual_value / f64::from(factor)) as f32;
-                low = low.min(centre - reach).max(f32::MIN);
-                high = high.max(centre + reach).min(f32::MAX);
-            }
-            // Training does not clamp the zero of a row that lacks the column, so predictions must not.
-            if excludes_zero || feature >= self.full_features {
-                (low, high) = (low.min(0.0), high.max(0.0));
-            }
-            Some(Limit { feature, low, high })
-        };
-        self.parent_limits.iter().filter_map(inherit).collect()
+            let reach = (USUAL_REACH * self.usual_value / f64::from(factor)) as f32;
+            low = low.min(centre - reach).max(f32::MIN);
+            high = high.max(centre + reach).min(f32::MAX);
+        }
+        Some(Limit { feature, low, high })
     }
 
     /// Makes the child's block at epoch 0. Features that the parent lacks start with no weights.
@@ -180,13 +294,18 @@ impl Inheritance {
     /// If a feature's weights would wreck the child, or it lacks a column that the parent has centred,
     /// this returns the value at which they go into the intercepts instead.
     fn stand_in(&self, schedule: &Schedule, parent_feature: u32, feature: u32) -> Option<f32> {
-        if schedule.is_early() {
+        if schedule.is_early() || schedule.has_inherited_column(feature) {
             return None;
         }
         let old = find(&self.parent_columns, parent_feature, |column| column.feature);
         let old = old.unwrap_or(unchanged(parent_feature));
         if feature == NO_MATCH {
-            return (old.centre != 0.0).then_some(old.centre);
+            // The parent knows what a zero means if some of its own rows had one, as with a flag.
+            let knows_zero = || {
+                parent_feature >= self.parent_full_features
+                    && self.parent_range(parent_feature).contains(0.0)
+            };
+            return (old.centre != 0.0 && !knows_zero()).then_some(old.centre);
         }
         let own = schedule.column(feature).unwrap_or(unchanged(feature));
         let is_unsound = match find(&self.parent_limits, parent_feature, |limit| limit.feature) {
@@ -213,8 +332,10 @@ impl Inheritance {
         let own = find(&self.child_limits, column.feature, |limit| limit.feature);
         let is_alike = own.is_some_and(|own| own.high - own.low < LIKE_WIDTH * width);
         let has_moved = own.is_some_and(|own| own.low > old.high || own.high < old.low);
+        // The exact recipe keeps its data's units, so it comes here with a constant column too.
         let is_in_place = column.centre == 0.0 || (old.low..=old.high).contains(&column.centre);
-        let may_be_constant = own.is_none() && column.factor >= 1.0 && is_in_place;
+        let may_be_constant =
+            schedule.layout().exact && own.is_none() && column.factor >= 1.0 && is_in_place;
         let least_width = if is_alike && schedule.has_room_for_tiny_columns() {
             0.0
         } else if !is_alike && !may_be_constant && is_dense && self.child_rows >= LEAST_LIMITED_ROWS
@@ -261,6 +382,14 @@ impl Inheritance {
     fn child_class(&self, parent_class: u32) -> Option<u32> {
         self.child_classes.get(parent_class as usize).copied().flatten()
     }
+}
+
+/// The power of two that is nearest to `wanted`, or the data's `own` factor if that is near enough.
+fn changed_factor(own: f32, wanted: f64) -> f32 {
+    let change =
+        (wanted / f64::from(own)).clamp(1.0 / MOST_CHANGE_OF_FACTOR, MOST_CHANGE_OF_FACTOR);
+    let change = nearest_power_of_two(change);
+    if change.max(1.0 / change) < LEAST_CHANGE_OF_FACTOR { own } else { own * change }
 }
 
 /// A column that is neither centred nor scaled.

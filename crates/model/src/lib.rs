@@ -11,6 +11,7 @@
 #![warn(missing_docs)]
 
 mod block_weights;
+mod column_range;
 mod compact;
 pub mod compare;
 mod coverage;

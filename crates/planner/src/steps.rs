@@ -87,11 +87,13 @@ impl StepMemory {
         let block_bytes = parent.blocks.iter().map(|block| block.bytes).max().unwrap_or(0);
         let held_bytes = block_bytes + self.scheduling_bytes;
         let describing_bytes = schedule_bytes(parent.shape, parent.blocks.len() as u64);
-        let converting_bytes = Inheritance::most_memory_bytes(parent.shape)
-            + Inheritance::working_bytes(parent.most_block_rows);
+        let inheritance_bytes = Inheritance::most_memory_bytes(parent.shape);
+        let converting_bytes =
+            inheritance_bytes + Inheritance::working_bytes(parent.most_block_rows);
         Self {
             headers_bytes,
-            scheduling_bytes: (headers_bytes + page_bytes).max(held_bytes + describing_bytes),
+            // The features are matched for the schedule too, which has the columns that the job inherits.
+            scheduling_bytes: matching_bytes.max(held_bytes + describing_bytes + inheritance_bytes),
             inheriting_bytes: matching_bytes.max(held_bytes + converting_bytes),
             ..self
         }

@@ -227,9 +227,9 @@ impl JobPlan {
         let parent_blocks = Vec::from_iter(parent_blocks);
         let mut schedule = Schedule::new(&config, &stats, &order, &parent_blocks)?;
         let limited_by = parent.as_ref().filter(|_| config.has_limits());
-        let limits = limited_by.map(|(_, it)| it.limits(&schedule)).unwrap_or_default();
-        schedule.add_limits(&limits, &stats);
-        let catalogue = catalogue.for_job(&config, &limits).into_owned();
+        let columns = limited_by.map(|(_, it)| it.columns(&schedule, &stats)).unwrap_or_default();
+        schedule.inherit_columns(&columns, &stats);
+        let catalogue = catalogue.for_job(&config, &columns).into_owned();
         let schedule = Arc::new(schedule);
         let (layout, epochs) = (schedule.layout(), schedule.epochs());
         let query = |index: u32| Query {

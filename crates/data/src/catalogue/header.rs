@@ -7,7 +7,8 @@ use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
 
 use foldhash::HashMap;
 use rotamax_algorithm::{
-    ClassStats, Column, DataStats, Limit, MAX_EXAMPLE_BLOCKS, MutedColumns, Shape, varint,
+    ClassStats, Column, ColumnSummary, DataStats, InheritedColumns, Limit, MAX_EXAMPLE_BLOCKS,
+    MutedColumns, Shape, varint,
 };
 use rotamax_base::{Digest, Error, FormatVersion, Hasher, Result};
 use serde::{Deserialize, Serialize};
@@ -113,6 +114,8 @@ struct StoredStats {
     limits: Vec<Limit>,
     #[serde(skip)]
     unclamped_ratios: Vec<(u32, f32)>,
+    #[serde(skip)]
+    summaries: Vec<ColumnSummary>,
     frequency_steps: Vec<u32>,
 }
 
@@ -181,10 +184,10 @@ impl CatalogueHeader {
         self
     }
 
-    /// Adds the limits that a warm start takes from its parent, for features that have none.
-    pub fn add_limits(&mut self, limits: &[Limit]) {
-        self.contents.stats.limits.extend(limits);
-        self.contents.stats.limits.sort_unstable_by_key(|limit| limit.feature);
+    /// Turns a data set's header into that of a warm start's model, which passes on what it has inherited.
+    pub fn inherit_columns(&mut self, inherited: &InheritedColumns) {
+        Column::replace(&mut self.contents.stats.columns, inherited.columns.iter().copied());
+        Limit::replace(&mut self.contents.stats.limits, inherited.limits.iter().copied());
     }
 
     /// How many features are in at least this many rows. They have the lowest numbers.
@@ -325,6 +328,7 @@ impl CatalogueHeader {
         let labels: usize = names.map(|name| name.len() + LABEL_BYTES).sum();
         let tables = size_of_val(&runs[..])
             + size_of_val(&stats.columns[..])
+            + size_of_val(&stats.summaries[..])
             + size_of_val(&stats.limits[..]);
         labels + tables + FEATURE_BYTES * stats.shape.features as usize
     }

@@ -19,7 +19,7 @@ use std::{
 };
 
 use foldhash::HashMap;
-use rotamax_algorithm::{Config, DataStats, Limit, Shape};
+use rotamax_algorithm::{Config, DataStats, InheritedColumns, Limit, Shape};
 use rotamax_base::{Digest, Error, Hasher, Result};
 
 pub(crate) use self::header::{
@@ -120,14 +120,14 @@ impl Catalogue {
     }
 
     /// The catalogue of the model that a job with these options trains on this data. A warm start
-    /// may have `inherited` some limits.
-    pub fn for_job(&self, config: &Config, inherited: &[Limit]) -> Cow<'_, Self> {
+    /// may have `inherited` some columns and limits.
+    pub fn for_job(&self, config: &Config, inherited: &InheritedColumns) -> Cow<'_, Self> {
         if !config.has_limits() {
             return self.without_limits();
         }
         let mut catalogue = Cow::Borrowed(self);
         if !inherited.is_empty() {
-            catalogue.to_mut().header.add_limits(inherited);
+            catalogue.to_mut().header.inherit_columns(inherited);
         }
         catalogue
     }
@@ -384,7 +384,7 @@ impl Catalogue {
     pub fn clamp(&self, features: &mut Vec<u32>, values: &mut Vec<f32>) {
         let limits = &self.stats().limits;
         // A feature that the row lacks is zero, which may be beyond its limit too.
-        for limit in limits.iter().filter(|limit| limit.low > 0.0 || limit.high < 0.0) {
+        for limit in limits.iter().filter(|limit| limit.excludes_zero()) {
             if !features.contains(&limit.feature) {
                 features.push(limit.feature);
                 values.push(0.0);
@@ -442,6 +442,7 @@ mod tests {
             muted: None,
             limits: Vec::new(),
             unclamped_ratios: Vec::new(),
+            summaries: Vec::new(),
             row_length: 0.0,
             has_bins: false,
             classes: vec![ClassStats::new("a", 10_000, 10_000.0)],

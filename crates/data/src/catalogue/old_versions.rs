@@ -173,6 +173,7 @@ fn convert(
         muted: None,
         limits: Vec::new(),
         unclamped_ratios: Vec::new(),
+        summaries: Vec::new(),
         row_length,
         has_bins: false,
         classes,

@@ -4,10 +4,10 @@
 //! Only exactly rounded arithmetic is used, in a fixed order. The constants are measured in
 //! journal/columns.md.
 
-use std::{f64::consts::SQRT_2, ops::Range};
+use std::ops::Range;
 
 use foldhash::HashSet;
-use rotamax_algorithm::{Column, Limit, MutedColumns};
+use rotamax_algorithm::{Column, ColumnSummary, Limit, MutedColumns, nearest_power_of_two};
 
 use crate::{
     ReadOptions, Summary,
@@ -71,9 +71,6 @@ const SHIFTED_SPREAD: f64 = 2.0;
 /// Divided by the root of the number of spikes, this is about three standard errors of the difference in
 /// [`Profile::has_telling_spikes`].
 const TELLING_AGREEMENT: f64 = 2.5;
-/// A query that lacks a column is given it if zero is beyond its limits. No memory is reserved for
-/// that, so only this many columns have such limits.
-const MOST_LIMITS_WITHOUT_ZERO: usize = 16;
 /// At most this many columns that the sample missed are rescaled. Each rescaled column costs every
 /// tile about as much as a few non-zeros do.
 const MOST_GUESSES: usize = 1 << 15;
@@ -113,9 +110,9 @@ pub(crate) enum ColumnSearch {
     /// The first pass finds the features that the samples have. See [`ReadOptions::is_early`].
     Sampled { is_early: bool, indices: HashSet<u64>, found: Vec<KeptIndex> },
     /// The second pass finds the features that the sample missed, and that are probably large too.
-    Unsampled { rescaling: Rescaling, guesser: Guesser },
-    /// The search is over. The result is `None` if nothing is to be rescaled.
-    Done(Option<Rescaling>),
+    Unsampled { rescaling: Rescaling, guesser: Guesser, summaries: Vec<ColumnSummary> },
+    /// The search is over. See [`Self::finish`].
+    Done(Option<Rescaling>, Vec<ColumnSummary>),
 }
 
 /// The kinds of row of which a summary has a sample.
@@ -153,7 +150,7 @@ impl ColumnSearch {
         let all = RowKind::sampled_in(summary).flat_map(|kind| kind.indices(summary));
         all.for_each(|index| _ = indices.insert(index));
         if indices.is_empty() {
-            return Self::Done(None);
+            return Self::Done(None, Vec::new());
         }
         Self::Sampled {
             is_early: options.is_early,
@@ -171,7 +168,7 @@ impl ColumnSearch {
 
     /// Whether the search needs another pass.
     pub fn is_searching(&self) -> bool {
-        !matches!(self, Self::Done(_))
+        !matches!(self, Self::Done(..))
     }
 
     /// Considers one feature.
@@ -182,13 +179,13 @@ impl ColumnSearch {
                 found.extend(indices.get(&kept.index).map(|_| kept))
             }
             Self::Unsampled { guesser, .. } => guesser.add(kept),
-            Self::Done(_) => {}
+            Self::Done(..) => {}
         }
     }
 
     /// Ends a pass, in which every feature must have been added.
     pub fn end_pass(&mut self, summary: &Summary) {
-        *self = match std::mem::replace(self, Self::Done(None)) {
+        *self = match std::mem::replace(self, Self::Done(None, Vec::new())) {
             Self::Sampled { is_early, mut found, indices } => {
                 drop(indices);
                 found.sort_unstable_by_key(|kept| kept.feature);
@@ -197,13 +194,19 @@ impl ColumnSearch {
                     (is_wanted && RowKind::sampled_in(summary).any(|it| it == kind))
                         .then(|| ColumnScan::new(summary, kind, &found, !is_early))
                 };
+                let has_plain_rows = summary.sample.offered >= summary.unit_sample.offered;
+                let commonest = if has_plain_rows { RowKind::Plain } else { RowKind::Unit };
+                let summaries = scan(commonest).map(|it| it.summaries()).unwrap_or_default();
                 // So few plain rows may only be those that have spikes, and show no more than that.
                 let are_few = (summary.sample.offered as f64) < SPIKE_SHARE * summary.rows() as f64;
                 let plain = |for_small| choose(scan(RowKind::Plain)?, for_small);
                 let rescaling = plain(!are_few)
                     .or_else(|| choose_tiny(scan(RowKind::Unit)?))
                     .or_else(|| are_few.then(|| plain(true))?);
-                let Some(rescaling) = rescaling else { return };
+                let Some(rescaling) = rescaling else {
+                    *self = Self::Done(None, summaries);
+                    return;
+                };
                 // Only the plain rows show which columns are large.
                 if RowKind::sampled_in(summary).count() > 1 {
                     let plain = HashSet::from_iter(RowKind::Plain.indices(summary));
@@ -211,24 +214,26 @@ impl ColumnSearch {
                 }
                 let guesser = Guesser::new(&rescaling.columns, &found, summary.rows());
                 match guesser.gaps.is_empty() {
-                    true => Self::Done(Some(rescaling)),
-                    false => Self::Unsampled { rescaling, guesser },
+                    true => Self::Done(Some(rescaling), summaries),
+                    false => Self::Unsampled { rescaling, guesser, summaries },
                 }
             }
-            Self::Unsampled { mut rescaling, mut guesser } => {
+            Self::Unsampled { mut rescaling, mut guesser, summaries } => {
                 guesser.keep_commonest();
                 rescaling.columns.append(&mut guesser.guesses);
                 rescaling.columns.sort_unstable_by_key(|column| column.feature);
-                Self::Done(Some(rescaling))
+                Self::Done(Some(rescaling), summaries)
             }
             done => done,
         };
     }
 
-    /// What is to be rescaled, if anything.
-    pub fn finish(self) -> Option<Rescaling> {
-        let Self::Done(rescaling) = self else { panic!("the search has a pass still to make") };
-        rescaling
+    /// What is to be rescaled, if anything, and the [`rotamax_algorithm::DataStats::summaries`].
+    pub fn finish(self) -> (Option<Rescaling>, Vec<ColumnSummary>) {
+        let Self::Done(rescaling, summaries) = self else {
+            panic!("the search has a pass still to make")
+        };
+        (rescaling, summaries)
     }
 }
 
@@ -389,7 +394,7 @@ fn limits(scan: &ColumnScan, scale: &Scale) -> Vec<Limit> {
             .map(|it| ((f64::from(profile.centre) + it) as f32).clamp(f32::MIN, f32::MAX));
         if (low > 0.0 || high < 0.0) && !profile.has_far_zeros() {
             without_zero += 1;
-            if without_zero > MOST_LIMITS_WITHOUT_ZERO {
+            if without_zero > Limit::MOST_WITHOUT_ZERO {
                 (low, high) = (low.min(0.0), high.max(0.0));
             }
         }
@@ -473,10 +478,6 @@ fn usual_reach<'a>(profiles: impl Iterator<Item = &'a Profile>) -> f64 {
     if reaches.is_empty() { 0.0 } else { quantile(&reaches, 0.5) }
 }
 
-fn nearest_power_of_two(x: f64) -> f32 {
-    f32::from_bits(((x * SQRT_2) as f32).to_bits() & 0x7f80_0000)
-}
-
 /// The sample of one kind of row, column by column.
 struct ColumnScan<'a> {
     summary: &'a Summary,
@@ -544,7 +545,7 @@ impl<'a> ColumnScan<'a> {
                 && !profile.has_telling_spikes(&scan.cells);
             if may_clamp && profile.has_far_zeros() {
                 without_zero += 1;
-                may_clamp = without_zero <= MOST_LIMITS_WITHOUT_ZERO;
+                may_clamp = without_zero <= Limit::MOST_WITHOUT_ZERO;
             }
             if let Some(spikes) = profile.spikes.take_if(|_| !may_clamp) {
                 (*profile, has_changed) = (spikes.whole, true);
@@ -582,6 +583,34 @@ impl<'a> ColumnScan<'a> {
         let (ordinary_size, verdicts) = labels.judge(&sizes, values_of)?;
         varied.into_iter().zip(verdicts).for_each(|(profile, verdict)| profile.verdict = verdict);
         Some(ordinary_size)
+    }
+
+    /// Sums up each column of which the sample has enough values, and stands for most of the rows.
+    fn summaries(&self) -> Vec<ColumnSummary> {
+        let (rows, classes) = (self.summary.rows(), self.summary.labels.len());
+        let labels = SampledLabels::new(self.cells.labels(), rows, classes);
+        let is_known = |profile: &&Profile| {
+            profile.sampled >= LEAST_SMALL_VALUES
+                && 2.0 * f64::from(profile.sampled) * self.row_weight()
+                    >= profile.density * rows as f64
+        };
+        let known = Vec::from_iter(self.profiles.iter().filter(is_known));
+        let values_of = |place: usize| known[place].clamped(self.cells.of(known[place].index));
+        let effects = labels.map(|labels| labels.effects(known.len(), values_of));
+        let sum_up = |(place, profile): (usize, &&Profile)| {
+            let cells = self.cells.of(profile.index);
+            let mut spread = profile.spread;
+            if !profile.is_varied() {
+                // Its profile has only a bound.
+                let values = Vec::from_iter(cells.iter().map(|cell| f64::from(cell.value)));
+                spread = spread.min(mean_square(&values, profile.centre.into()).sqrt());
+            }
+            // Rounding may give a constant column any share.
+            let effect = effects.as_ref().filter(|_| spread > 0.0).map_or(0.0, |it| it[place]);
+            let (feature, centre) = (profile.feature, profile.centre);
+            ColumnSummary { feature, centre, spread: spread as f32, effect: effect as f32 }
+        };
+        known.iter().enumerate().map(sum_up).collect()
     }
 
     /// The [`rare_reach`] of the columns that the labels were asked about.

@@ -16,6 +16,9 @@ const TINY_SHARE: f64 = 1.0 / 8.0;
 const LEAST_REPEATS: f64 = 32.0;
 /// A share or a correlation is clearly not chance if it is this many standard errors from zero.
 const CLEAR: f64 = 6.0;
+/// With few classes, chance gives a large share far more often than its standard error suggests. So an
+/// effect also needs this much, divided by the number of rows.
+const SKEW_ALLOWANCE: f64 = 12.0;
 /// A sum of shares is perhaps not chance if it is this many standard errors above zero.
 const SUSPICIOUS: f64 = 3.0;
 /// The true sum is taken to be at most this many standard errors above the estimate.
@@ -134,6 +137,52 @@ impl SampledLabels {
         }
         suspects.iter().for_each(|&place| verdicts[place] = Verdict::Noise);
         (!tiny.is_empty()).then_some((ordinary_size, verdicts))
+    }
+
+    /// The [`rotamax_algorithm::ColumnSummary::effect`] of each of this many `columns`. `values_of` is as
+    /// for [`Self::judge`].
+    pub fn effects(
+        &self,
+        columns: usize,
+        values_of: impl Fn(usize) -> Vec<(u32, f64)>,
+    ) -> Vec<f64> {
+        let clear_share = |values: &[(u32, f64)]| {
+            let share = self.share(values);
+            if share > CLEAR * self.error + SKEW_ALLOWANCE / self.rows { share } else { 0.0 }
+        };
+        let shares = Vec::from_iter((0..columns).map(|place| clear_share(&values_of(place))));
+        let mut partners = Vec::from_iter((0..columns).filter(|&place| shares[place] > 0.0));
+        partners.sort_by(|&a, &b| shares[b].total_cmp(&shares[a]));
+        partners.truncate(MOST_PARTNERS);
+        let effect = |(place, mut share): (usize, f64)| {
+            let values = values_of(place);
+            // A column may only echo others. To check every sparse one would take too long.
+            if share > 0.0 && 2.0 * values.len() as f64 > self.rows {
+                let others = partners.iter().filter(|&&it| it != place).map(|&it| values_of(it));
+                share = share.min(clear_share(&self.residual(&values, others)));
+            }
+            // The other columns hide about half of the effect.
+            2.0 * share.sqrt()
+        };
+        shares.iter().copied().enumerate().map(effect).collect()
+    }
+
+    /// What is left of a column once it has lost, in turn, what it clearly shares with each of the `others`.
+    fn residual(
+        &self,
+        values: &[(u32, f64)],
+        others: impl Iterator<Item = Vec<(u32, f64)>>,
+    ) -> Vec<(u32, f64)> {
+        let mut column = self.standardised(values);
+        let rows = || (0..self.classes.len()).filter(|&row| self.classes[row].is_some());
+        for other in others {
+            let other = self.standardised(&other);
+            let slope = rows().map(|row| column[row] * other[row]).sum::<f64>() / self.rows;
+            if slope.abs() * self.rows.sqrt() > SUSPICIOUS {
+                rows().for_each(|row| column[row] -= slope * other[row]);
+            }
+        }
+        rows().map(|row| (row as u32, column[row])).collect()
     }
 
     /// Whether the columns at these `places` show no sign of use, and a model would do as well without

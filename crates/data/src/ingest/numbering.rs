@@ -484,8 +484,9 @@ impl NumberedFeatures {
         let classes = labels.iter().map(|(it, sum)| ClassStats::new(it, sum.rows, sum.weight()));
         let classes = Vec::from_iter(classes);
         check_label_keys(&classes)?;
+        let (rescaling, summaries) = search.finish();
         let Rescaling { columns, norms, filled_nonzeros, muted, limits, unclamped_ratios, warning } =
-            search.finish().unwrap_or_else(|| Rescaling {
+            rescaling.unwrap_or_else(|| Rescaling {
                 columns: Vec::new(),
                 // The rows of text and of tables are scaled to much the same length.
                 norms: groups.as_ref().map_or(summary.row_norms(), |groups| {
@@ -513,6 +514,7 @@ impl NumberedFeatures {
             muted,
             limits,
             unclamped_ratios,
+            summaries,
             frequency_steps: frequency_steps(&chosen.runs),
         };
 

@@ -789,3 +789,84 @@ fn a_tiny_column_is_learnt_beside_columns_whose_spread_is_a_little_over_one() {
     let (row, unit) = (dense(4), |index| if index == 4 { 1e-3 } else { 1.5 });
     Truth { unit: &unit, ..Truth::new(3, 1.5, &row) }.assert_is_learnt(5000, &[epochs(10)]);
 }
+
+/// Trains on all of a column's range, and then on each of some weeks, which have only a part of it.
+/// The column is `centre + size * z`, and in a week `z` is `level + jitter * noise`. Half of the noise
+/// follows another column. Returns the log-loss of the first and the last model on the whole range.
+fn losses_after_weeks((centre, size): (f64, f64), weeks: &[(f64, f64)]) -> (f64, f64) {
+    let whole = dense(5);
+    let draw = |rows, week: Option<(f64, f64)>| {
+        let row = |number| {
+            let mut row = whole(number);
+            if let Some((level, jitter)) = week {
+                row[4].1 = level + jitter * 0.7 * (row[4].1 + row[0].1);
+            }
+            row
+        };
+        let value = |_, index, x| if index == 5 { centre + size * x } else { x };
+        draw_with(&Truth::new(4, 1.0, &row), rows, value)
+    };
+    let (first, test) = (draw(0..5000, None), draw(5000..10_000, None));
+    let ((_, expected), mut parent) = (quality(&first, &test, &epochs(10)), parent_of(first));
+    let mut found = f64::NAN;
+    for (&week, number) in weeks.iter().zip(2..) {
+        let child = draw(5000 * number..5000 * (number + 1), Some(week)).fixture;
+        let (out, validation) = (Some(child.path("model")), test.fixture.data.to_vec());
+        let report = child.train(&epochs(3), &Options { out, validation, ..warm_from(&parent) });
+        found = report.unwrap().epochs.pop().unwrap().validation.unwrap().log_loss;
+        parent = child;
+    }
+    (expected, found)
+}
+
+#[test]
+fn a_week_that_has_little_of_a_columns_range_does_not_spoil_it() {
+    for column in [(0.1, 0.03), (3e-5, 1e-5), (48.0, 0.01), (0.0, 1.0), (1000.0, 300.0)] {
+        for jitter in [0.0, 0.001, 0.03] {
+            let (parent, child) = losses_after_weeks(column, &[(0.5, jitter)]);
+            assert!(child < 1.1 * parent, "{column:?}, {jitter}: {child} against {parent}");
+        }
+    }
+}
+
+#[test]
+fn a_long_chain_of_narrow_weeks_keeps_a_column() {
+    let week = |number: u64| (normal(&[9, number]), [0.0, 0.01, 0.001][number as usize % 3]);
+    for column in [(3e-5, 1e-5), (0.0, 1.0), (1000.0, 300.0)] {
+        let (parent, child) = losses_after_weeks(column, &Vec::from_iter((0..15).map(week)));
+        assert!(child < 1.1 * parent, "{column:?}: {child} against {parent}");
+    }
+}
+
+/// Unlike that of a narrow week, such a column still has its whole effect.
+#[test]
+fn a_column_whose_units_have_shrunk_is_learnt_in_the_new_ones() {
+    let row = dense(5);
+    let truth = Truth::new(4, 1.0, &row);
+    let week = |rows, size: f64| {
+        draw_with(&truth, rows, |_, index, x| if index == 5 { size * x } else { x })
+    };
+    let [train, test] = [5000..10_000, 10_000..15_000].map(|it| week(it, 1e-4));
+    assert_as_good_as_cold(&parent_of(week(0..5000, 1.0)), &train, &test, &epochs(3));
+}
+
+/// The flag is centred, because it is nearly always set and another column is large.
+#[test]
+fn a_flag_that_is_never_set_in_a_week_counts_as_zero() {
+    let others = dense(5);
+    let draw = |rows, is_set: fn(u64) -> bool| {
+        let row = |number| {
+            let mut row = others(number);
+            row[4].1 = if is_set(number) { 2.0 } else { 0.0 };
+            row
+        };
+        let value = |_, index, x| x * [100.0, 1.0, 1.0, 1.0, 0.5][index as usize - 1];
+        draw_with(&Truth::new(4, 1.0, &row), rows, value)
+    };
+    let (last_week, test) = (draw(0..5000, |it| it % 10 > 0), draw(5000..10_000, |_| false));
+    let ((_, expected), parent) = (quality(&last_week, &test, &epochs(10)), parent_of(last_week));
+    let options = Options { validation: test.fixture.data.to_vec(), ..warm_from(&parent) };
+    let report = draw(10_000..10_100, |_| false).fixture.train(&epochs(1), &options);
+    let found = report.unwrap().epochs.remove(0).validation.unwrap().log_loss;
+    assert!(found < 1.01 * expected, "{found} against {expected}");
+}

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use rotamax_algorithm::{ClassBlock, Limit, ParentBlock, Schedule};
+use rotamax_algorithm::{ClassBlock, DataStats, InheritedColumns, ParentBlock, Schedule};
 use rotamax_base::Error;
 use rotamax_data::{CatalogueHeader, FeatureMatcher, IndexShares, catalogue_digest};
 use rotamax_model::Inheritance;
@@ -15,15 +15,16 @@ use rotamax_wire::{Destination, Failure, Inherit, Located, ModelHeader, Object, 
 use super::StepContext;
 
 /// Describes the parent's class blocks for the child's [`Schedule::new`]. If the child may inherit
-/// limits, this also returns the correspondence that gives them.
+/// columns or limits, this also returns the correspondence that gives them.
 pub(super) async fn read_parent(
     cx: &StepContext<'_>,
     (parent, blocks): &(ParentModel, Vec<Located>),
-    has_limits: bool,
+    (has_limits, stats): (bool, &DataStats),
 ) -> Result<(Vec<ParentBlock>, Option<Inheritance>), Failure> {
     let (mut inheritance, _) = match_classes(cx, parent).await?;
-    let inherits_limits = has_limits && inheritance.has_parent_limits();
-    if inherits_limits {
+    let inherits_columns = has_limits && inheritance.may_give_columns(stats);
+    if inherits_columns {
+        drop(inheritance);
         inheritance = match_parent(cx, parent).await?;
     }
     // A schedule takes a few times its stored size once it is read, and so does the result.
@@ -45,17 +46,17 @@ pub(super) async fn read_parent(
             inheritance.parent_block(&classes, bytes, calibration)
         };
         let blocks = classes.into_iter().zip(sizes).map(block).collect();
-        Ok((blocks, inherits_limits.then_some(inheritance)))
+        Ok((blocks, inherits_columns.then_some(inheritance)))
     };
     Ok(cx.compute(describe).await?)
 }
 
-/// Gives the child's header the `inherited` limits, and the names of the parent's columns if it lacks
-/// them. Saves it unless that changes nothing.
+/// Gives the child's header the `inherited` columns and limits, and the names of the parent's columns
+/// if it lacks them. Saves it unless that changes nothing.
 pub(super) async fn save_model_header(
     cx: &StepContext<'_>,
     model: &ParentModel,
-    (has_limits, inherited): (bool, &[Limit]),
+    (has_limits, inherited): (bool, &InheritedColumns),
     to: &Destination,
 ) -> Result<Option<ModelHeader>, Failure> {
     let (_, [child, parent]) = match_classes(cx, model).await?;
@@ -67,7 +68,7 @@ pub(super) async fn save_model_header(
         return Ok(None);
     }
     let mut child = child.keeping_limits(has_limits);
-    child.add_limits(inherited);
+    child.inherit_columns(inherited);
     if lacks_names {
         child = inherit_names(cx, model, [child, parent]).await?;
     }

@@ -15,25 +15,26 @@ use super::{
 /// Makes and saves the schedule. For a warm start, it follows the parent's class blocks.
 pub(super) async fn make(cx: &StepContext<'_>, step: &MakeSchedule) -> Result<Scheduled, Failure> {
     let has_limits = step.config.has_limits();
+    let stats = cx.fetch(&step.stats).await?;
+    let read = move || postcard::from_bytes::<DataStats>(&stats).map_err(Error::damaged);
+    let stats = cx.compute(read).await?;
     let (parent, inheritance) = match &step.parent {
-        Some(parent) => read_parent(cx, parent, has_limits).await?,
+        Some(parent) => read_parent(cx, parent, (has_limits, &stats)).await?,
         None => (Vec::new(), None),
     };
-    let (stats, order) = futures::try_join!(cx.fetch(&step.stats), cx.fetch(&step.order))?;
-    let config = step.config.clone();
+    let (order, config) = (cx.fetch(&step.order).await?, step.config.clone());
     let make = move || -> Result<_> {
-        let stats: DataStats = postcard::from_bytes(&stats).map_err(Error::damaged)?;
         let mut schedule =
             Schedule::new(&config, &stats, &ClassOrder::from_bytes(&order)?, &parent)?;
-        let limits = inheritance.map(|it| it.limits(&schedule)).unwrap_or_default();
-        schedule.add_limits(&limits, &stats);
-        Ok((schedule.to_bytes(), schedule, limits))
+        let columns = inheritance.map(|it| it.columns(&schedule, &stats)).unwrap_or_default();
+        schedule.inherit_columns(&columns, &stats);
+        Ok((schedule.to_bytes(), schedule, columns))
     };
-    let (bytes, schedule, limits) = cx.compute(make).await?;
+    let (bytes, schedule, columns) = cx.compute(make).await?;
     let scheduled = reply(cx.save(bytes, &step.to).await?, &schedule);
     drop(schedule);
     let Some((parent, _)) = &step.parent else { return Ok(scheduled) };
-    let header = save_model_header(cx, parent, (has_limits, &limits), &step.to).await?;
+    let header = save_model_header(cx, parent, (has_limits, &columns), &step.to).await?;
     Ok(Scheduled { header: header.map(Box::new), ..scheduled })
 }
 

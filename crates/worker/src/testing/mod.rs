@@ -226,6 +226,7 @@ pub fn tiny_job() -> (Arc<Schedule>, ExampleBlock) {
         muted: None,
         limits: Vec::new(),
         unclamped_ratios: Vec::new(),
+        summaries: Vec::new(),
         row_length: 1.0,
         has_bins: false,
         classes: ["a", "b", "c", "d"].map(|label| ClassStats::new(label, 4, 4.0)).into(),
