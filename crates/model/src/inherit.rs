@@ -59,6 +59,8 @@ pub struct Inheritance {
     /// The size of a usual value in the child's example blocks, and in the parent's.
     usual_value: f64,
     parent_usual_value: f64,
+    /// See [`DataStats::typical_norm`]. It is the child's.
+    typical_norm: f64,
     child_rows: u64,
     /// How many of the child's features, from the commonest, are in every row, in
     /// [`LEAST_LIMITED_ROWS`] and in [`LEAST_SUMMED_UP_ROWS`].
@@ -93,6 +95,7 @@ impl Inheritance {
             child_limits: stats.limits.clone(),
             usual_value: usual_value(stats),
             parent_usual_value: usual_value(parent),
+            typical_norm: stats.typical_norm,
             child_rows: stats.shape.rows,
             full_features: child.features_in(stats.shape.rows),
             measured_features: child.features_in(LEAST_LIMITED_ROWS),
@@ -348,14 +351,18 @@ impl Inheritance {
         has_moved || seen_width < least_width * self.usual_value
     }
 
-    /// Whether the child has had to scale down or centre a column that is nothing like the parent's.
+    /// Whether the child's column is far larger than the parent's, or lies far from it.
     fn has_grown_or_moved(&self, own: Column, old: Column) -> bool {
         // These are the sizes that count as usual in the column, in the user's units.
         let own_size = self.usual_value / f64::from(own.factor);
         let old_size = self.parent_usual_value / f64::from(old.factor);
         let shift = (f64::from(own.centre) - f64::from(old.centre)).abs();
+        // A column that is not centred may be anywhere, unless a typical row is too short to have it there.
+        let stored = find(&self.child_columns, own.feature, |column| column.feature);
+        let old_value = f64::from(old.centre) * stored.map_or(1.0, |it| f64::from(it.factor));
+        let is_placed = own.centre != 0.0 || old_value * old_value > 2.0 * self.typical_norm;
         (own.factor < 1.0 && own_size > MOST_GROWTH * old_size)
-            || (own.centre != 0.0 && shift > MOST_SHIFT * old_size)
+            || (is_placed && shift > MOST_SHIFT * old_size)
     }
 
     /// Returns the most memory that [`Self::inherit`] uses for a parent block with this many rows.

@@ -870,3 +870,18 @@ fn a_flag_that_is_never_set_in_a_week_counts_as_zero() {
     let found = report.unwrap().epochs.remove(0).validation.unwrap().log_loss;
     assert!(found < 1.01 * expected, "{found} against {expected}");
 }
+
+/// The child has no need to centre the column, so its catalogue does not say where that lies.
+#[test]
+fn a_column_may_move_to_zero_before_a_warm_start() {
+    let row = dense(5);
+    let truth = Truth::new(4, 1.0, &row);
+    let week = |rows, centre: f64| {
+        draw_with(&truth, rows, |_, index, x| if index == 5 { centre + x } else { x })
+    };
+    let parent = parent_of(week(0..5000, 2000.0));
+    for config in [epochs(3), exact(3)] {
+        let [train, test] = [5000..10_000, 10_000..15_000].map(|it| week(it, 0.0));
+        assert_as_good_as_cold(&parent, &train, &test, &config);
+    }
+}
