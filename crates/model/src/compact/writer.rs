@@ -36,12 +36,15 @@ const DENSE_FROM_ONE_IN: u64 = 6;
 const BUCKET_SHIFT: u32 = 16;
 /// A sparse list's unit is rounded up until this many of its low bits are zero, so that it compresses.
 const UNIT_ZERO_BITS: u32 = 20;
+/// A feature is common if one row in this many has it.
+const COMMON_FROM_ONE_IN: u64 = 32;
 const SPOOL_CHUNK_WEIGHTS: usize = 1 << 16;
 
 /// Writes `source` to `out` as a compact file, which appears whole or not at all.
 ///
 /// The smallest weights are dropped until their squares add up to the share `prune` of all the
-/// squared weights. The same source and `prune` always give the same bytes.
+/// squared weights. A feature whose values may be of any size loses no more than that share of its
+/// own. The same source and `prune` always give the same bytes.
 pub fn compact(source: &dyn CompactSource, prune: f64, out: &Path) -> Result<Compaction> {
     if !(0.0..1.0).contains(&prune) {
         return Err(Error::bad_input(format!("prune is {prune}; it must be from 0 to under 1")));
@@ -132,6 +135,30 @@ impl Scale {
     }
 }
 
+/// Returns how many features, from the commonest on, have weights whose sizes do not show how much
+/// they count. A model does not record how large a numbered feature's values are, and a [`Scale`]
+/// corrects only for the worst. Rows of length 1 bound the harm, unless a feature is in many of them.
+fn features_of_unknown_size(catalogue: &CatalogueHeader) -> u32 {
+    let stats = catalogue.stats();
+    if catalogue.is_text() {
+        0
+    } else if stats.columns.is_empty() && (stats.typical_norm - 1.0).abs() <= 0.02 {
+        catalogue.features_in(stats.shape.rows / COMMON_FROM_ONE_IN)
+    } else {
+        stats.shape.features
+    }
+}
+
+/// The limits under which a weight is dropped.
+#[derive(Clone, Copy)]
+struct Threshold {
+    /// The smallest [size](Scale::size) that is always kept.
+    size: f32,
+    /// A feature of unknown size also keeps a weight whose square is over this share of the mean of
+    /// its squared weights. So it loses no more than this share of their sum.
+    share: f64,
+}
+
 /// The source's weights in a temporary file, with each lane replaced by its class's position.
 struct Spool {
     file: File,
@@ -142,6 +169,8 @@ struct Spool {
     scales: Vec<Scale>,
     /// The sum of the squared sizes in each bucket of sizes.
     squares: Vec<f64>,
+    /// For each of the [`features_of_unknown_size`], the sum of its squared weights and their number.
+    own_squares: Vec<(f64, u32)>,
 }
 
 impl Spool {
@@ -150,12 +179,17 @@ impl Spool {
         let (mut weights, mut classes, mut intercepts) = (0, Vec::new(), Vec::new());
         let mut odds_compression = 0.0;
         let mut squares = vec![0.0; 1 << (32 - BUCKET_SHIFT)];
+        let mut own_squares = vec![(0.0, 0); features_of_unknown_size(source.header()) as usize];
         let mut writer = BufWriter::with_capacity(1 << 20, &file);
         let unwritten = |error: std::io::Error| Error::from(error).at("a temporary file");
         source.each_block(&mut |block| {
             for weight in &block.weights {
                 let size = scales[weight.feature as usize].size(weight.value);
                 squares[(size.to_bits() >> BUCKET_SHIFT) as usize] += f64::from(size).powi(2);
+                if let Some((sum, count)) = own_squares.get_mut(weight.feature as usize) {
+                    *sum += f64::from(weight.value).powi(2);
+                    *count += 1;
+                }
                 let placed = Weight { lane: classes.len() as u32 + weight.lane, ..*weight };
                 writer.write_all(bytes_of(&placed)).map_err(unwritten)?;
             }
@@ -167,7 +201,16 @@ impl Spool {
         })?;
         writer.flush().map_err(unwritten)?;
         drop(writer);
-        Ok(Self { file, weights, classes, intercepts, odds_compression, scales, squares })
+        Ok(Self {
+            file,
+            weights,
+            classes,
+            intercepts,
+            odds_compression,
+            scales,
+            squares,
+            own_squares,
+        })
     }
 
     fn each_weight(&self, mut visit: impl FnMut(usize, u32, f32)) -> Result<()> {
@@ -183,19 +226,26 @@ impl Spool {
         Ok(())
     }
 
-    /// Returns the smallest size of weight that is kept.
-    fn threshold(&self, prune: f64) -> f32 {
+    fn threshold(&self, prune: f64) -> Threshold {
         let mut allowance = prune * self.squares.iter().sum::<f64>();
         let first_kept = self.squares.iter().position(|squares| {
             allowance -= squares;
             allowance < 0.0
         });
-        f32::from_bits((first_kept.unwrap_or(0) as u32) << BUCKET_SHIFT)
+        let size = f32::from_bits((first_kept.unwrap_or(0) as u32) << BUCKET_SHIFT);
+        Threshold { size, share: prune }
+    }
+
+    fn is_kept(&self, threshold: Threshold, feature: usize, weight: f32) -> bool {
+        self.scales[feature].size(weight) >= threshold.size
+            || self.own_squares.get(feature).is_some_and(|&(sum, count)| {
+                f64::from(weight).powi(2) * f64::from(count) > threshold.share * sum
+            })
     }
 
     /// Returns each feature's unit, and the size of its list in bytes.
-    fn size_lists(&self, threshold: f32) -> Result<(Vec<f32>, Vec<u32>)> {
-        let is_kept = |feature: usize, weight| self.scales[feature].size(weight) >= threshold;
+    fn size_lists(&self, threshold: Threshold) -> Result<(Vec<f32>, Vec<u32>)> {
+        let is_kept = |feature, weight| self.is_kept(threshold, feature, weight);
         let mut largest = vec![0.0_f32; self.scales.len()];
         self.each_weight(|feature, _, weight| {
             if is_kept(feature, weight) {
@@ -228,7 +278,7 @@ impl Spool {
     /// Fills the lists, corrects the intercepts, and returns how many weights were kept.
     fn fill_lists(
         &mut self,
-        threshold: f32,
+        threshold: Threshold,
         (units, lengths): (&[f32], &[u32]),
         bytes: &mut [u8],
     ) -> Result<u64> {
@@ -242,7 +292,7 @@ impl Spool {
             if list.len() == self.classes.len() {
                 // A dense list has room for every weight, so it loses none to pruning.
                 list[position as usize] = stored as u8;
-            } else if scale.size(weight) >= threshold && stored != 0 {
+            } else if self.is_kept(threshold, feature, weight) && stored != 0 {
                 lists[feature].push(position, stored, |at, entry| {
                     list[at..at + ENTRY_BYTES].copy_from_slice(&entry);
                 });

@@ -3,7 +3,7 @@ use std::fs;
 use rotamax_base::{ErrorKind, Result};
 use rotamax_data::{Catalogue, Dataset, IngestOptions, ingest};
 use rotamax_model::{
-    BlockWeights, CompactModel, Partial, Provenance, Query, Scorer, Weight, compact,
+    BlockWeights, CompactModel, DEFAULT_PRUNE, Partial, Provenance, Query, Scorer, Weight, compact,
 };
 use tempfile::TempDir;
 
@@ -183,6 +183,23 @@ fn a_column_far_from_zero_keeps_its_precision() {
     for class in 0..20 {
         let error = score_of(&model, &query.nonzeros, class) - source.exact_score(&query, class);
         assert!(error.abs() < 0.02, "class {class} is off by {error}");
+    }
+}
+
+/// Column 1 has larger values than column 0, and weights that are smaller but count for as much.
+#[test]
+fn a_column_is_not_pruned_away_because_another_has_large_weights() {
+    let weight = |feature, class: u32| {
+        [40.0, 1.0].get(feature as usize).unwrap_or(&0.0) * (class as f32 - 0.5)
+    };
+    let dense = |i: u32| format!("{} 0:{} 1:{}\n", i % 2, 1 + i % 3, 2 + i % 5);
+    let rare = |i: u32| format!("{} {}:{}\n", i % 2, i % 100, 2 + i % 3);
+    let unit = |i: u32| format!("{} {}\n", i % 2, ["0:0.6 1:0.8", "0:0.8 1:-0.6"][i as usize % 2]);
+    for row in [dense, rare, unit] {
+        let source = Listed::of_rows(&String::from_iter((0..600).map(row)), weight);
+        let query = Query { class: None, nonzeros: vec![(1, 8.0)] };
+        let score = score_of(&source.compact(DEFAULT_PRUNE), &query.nonzeros, 0);
+        assert!((score - source.exact_score(&query, 0)).abs() < 0.02, "{score}: {}", row(0));
     }
 }
 
