@@ -367,9 +367,7 @@ impl ReadOptions {
 
     /// The format to read a file in, given the one that its name and first bytes suggest.
     pub(crate) fn format_of(&self, name: &str, seen: Format) -> Format {
-        let names_a_table = self.has_feature_columns()
-            || self.given_column_flag().is_some()
-            || self.id_column.is_some();
+        let names_a_table = self.names_a_table();
         let has_tsv_name = crate::support::file_name::extension(name) == "tsv";
         match (self.format, seen) {
             (Format::Tsv, _) | (Format::Auto, Format::Auto | Format::Tsv) if names_a_table => {
@@ -381,6 +379,17 @@ impl ReadOptions {
             (Format::MultilineCsv, _) => Format::Csv,
             (chosen, _) => chosen,
         }
+    }
+
+    /// Whether a file whose rows look like the format `seen` is a table if it has the right header.
+    pub(crate) fn header_outweighs(&self, seen: Format) -> bool {
+        self.format == Format::Auto
+            && matches!(seen, Format::Libsvm | Format::Fasttext)
+            && self.names_a_table()
+    }
+
+    fn names_a_table(&self) -> bool {
+        self.has_feature_columns() || self.given_column_flag().is_some() || self.id_column.is_some()
     }
 
     /// Refuses the options that have no meaning for data in this format.

@@ -438,6 +438,7 @@ fn decoder<'a>(
         (true, ..) | (false, _, Format::Auto) => detected.format,
         (false, _, of_data_set) => of_data_set,
     };
+    let (stream, seen) = sniff::reconsider(piece, stream, seen, options).map_err(read_error)?;
     let has_first_line = piece.range.is_none() || piece.as_table;
     let format = match (options.format_of(&piece.name, seen), purpose) {
         (Format::Auto | Format::Tsv, Purpose::Query { text: true, .. }) => {

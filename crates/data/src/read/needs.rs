@@ -63,6 +63,7 @@ impl ReadingNeeds {
             })
         };
         let (stream, seen) = unpack()?;
+        let (stream, seen) = sniff::reconsider(piece, stream, seen, options).map_err(unreadable)?;
         let format = options.format_of(&piece.name, seen);
         let longest_line_bytes = match (seen, format) {
             (Format::Parquet, _) => 0,

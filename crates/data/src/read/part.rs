@@ -59,7 +59,8 @@ impl Part {
     /// because that header decides what its quotes mean.
     #[must_use]
     pub fn read_with(self, options: &ReadOptions) -> Self {
-        let is_table = options.format_of(&self.name, self.format) == Format::Csv;
+        let is_table = options.format_of(&self.name, self.format) == Format::Csv
+            || options.header_outweighs(self.format);
         if is_table { self.cut_text_as(Cutting::Table) } else { self }
     }
 

@@ -20,11 +20,11 @@ use super::{
     libsvm,
     lines::{BYTE_ORDER_MARK, ReturnsAsLineFeeds, first_line_ends_in_return, without_ending},
     read_error, rows_file,
-    table::read_header,
+    table::{LONGEST_HEADER_BYTES, read_header},
     text::{LABEL_PREFIX, is_usual_header},
 };
 use crate::{
-    Format, Holding, MemoryLimit,
+    Format, Holding, MemoryLimit, Piece, ReadOptions,
     options::{DEFAULT_LABEL_COLUMN, DEFAULT_TEXT_COLUMN},
     read::store::Stream,
     row::memory_limit::ask,
@@ -279,6 +279,26 @@ fn names_default_columns(name: &str, head: &[u8]) -> bool {
     let Ok((_, names)) = read_header(name, line) else { return false };
     let is_named = |column: &&str| names.iter().any(|name| name == column.as_bytes());
     !is_usual_header(line) && [DEFAULT_LABEL_COLUMN, DEFAULT_TEXT_COLUMN].iter().all(is_named)
+}
+
+/// Corrects the format that a piece's rows suggest, if its file's first line names a column of the
+/// options. A table's cells may look like fastText's labels, and its times of day like LIBSVM's pairs.
+pub fn reconsider<'a>(
+    piece: &Piece,
+    stream: Stream<'a>,
+    seen: Format,
+    options: &ReadOptions,
+) -> io::Result<(Stream<'a>, Format)> {
+    if !options.header_outweighs(seen) || (piece.range.is_some() && !piece.as_table) {
+        return Ok((stream, seen));
+    }
+    let (mut stream, mut head) = (BufReader::new(stream), Vec::new());
+    stream.by_ref().take(LONGEST_HEADER_BYTES as u64).read_until(b'\n', &mut head)?;
+    let line = first_line(head.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&head));
+    let is_named = |name: &Vec<u8>| options.column_names().any(|it| it.trim().as_bytes() == name);
+    let is_header = line_format(line) != Format::Fasttext
+        && read_header(&piece.name, line).is_ok_and(|(_, names)| names.iter().any(is_named));
+    Ok((Box::new(Cursor::new(head).chain(stream)), if is_header { Format::Csv } else { seen }))
 }
 
 /// Whether lines that give no other evidence could be raw text, in which a `#` starts no comment.

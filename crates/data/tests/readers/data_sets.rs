@@ -102,6 +102,32 @@ fn a_file_without_evidence_has_the_format_of_the_others() {
 }
 
 #[test]
+fn a_header_with_the_named_columns_outweighs_rows_that_look_like_another_format() {
+    let folder = Folder::new();
+    let read = options(json!({"label_column": "topic", "text_column": "title"}));
+    for rows in [
+        "__label__a\tred cup\n__label__b\tred ball\n".repeat(3),
+        "a\t12:00 13:00\nb\t12:00 14:30\n".repeat(3),
+    ] {
+        let table = format!("topic\ttitle\n{rows}");
+        let commas = table.replace('\t', ",");
+        let expected = load_with(folder.write("a.csv", &commas), &read).unwrap();
+        let labels = Vec::from_iter(rows.lines().map(|row| row.split_once('\t').unwrap().0));
+        for path in [
+            folder.write("a.tsv", &table),
+            folder.write("000000_0", format!("\u{feff}{commas}")),
+            folder.write("a.gz", gzip(&table)),
+        ] {
+            check(&path, &read, &expected);
+            assert_eq!(asked(&expected, &path).unwrap(), labels, "{path:?}");
+        }
+        // Without the header, such a model still reads fastText's lines.
+        let lines = folder.write("b", "__label__a red,title\n__label__b red\n");
+        assert_eq!(asked(&expected, &lines).unwrap(), ["a", "b"]);
+    }
+}
+
+#[test]
 fn lines_that_all_start_with_a_hash_are_text_unless_libsvm_follows() {
     let tagged = "#new\tred cup\n#sale\tred ball\n".repeat(1000);
     assert_eq!(load_bytes("a", &tagged).catalogue().labels(), ["#new", "#sale"]);
