@@ -7,6 +7,8 @@ use std::{
     ops::Range,
     process,
     sync::{Arc, LazyLock, Mutex, OnceLock, mpsc},
+    thread,
+    time::Duration,
 };
 
 use bytes::{Buf, Bytes};
@@ -14,6 +16,7 @@ use futures::{TryStreamExt, stream::BoxStream};
 use object_store::{
     GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt,
     aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey},
+    list::{PaginatedListOptions, PaginatedListStore},
     path::Path,
 };
 use rotamax_base::{Error, ErrorKind, Result};
@@ -29,6 +32,10 @@ const FULL_REQUEST_BYTES: u64 = 16 << 20;
 /// A download fails once this many answers in a row have brought no bytes. The client has already
 /// retried each of them.
 const MOST_EMPTY_ANSWERS: u32 = 3;
+/// A page of a listing that arrives in part is asked for again this many times. Each wait is longer
+/// than the last by this much.
+const PAGE_RETRIES: u32 = 10;
+const PAGE_BACKOFF: Duration = Duration::from_millis(50);
 /// The runtime has few threads with small stacks, because a node's memory limit counts stacks in
 /// full.
 const THREADS: usize = 2;
@@ -92,30 +99,58 @@ fn version_of(object: &ObjectMeta) -> Option<FileVersion> {
 /// ends in a slash, or if it has no bytes of its own and there is something under it.
 pub fn list(address: &str) -> Result<Vec<(String, Listed)>> {
     let (bucket_name, bucket, key) = resolve(address)?;
-    let depth = key.parts().count();
-    let is_folder = depth == 0 || address.ends_with('/');
-    let objects = wait_for(async move {
-        let named = match if is_folder { None } else { Some(bucket.head(&key).await) } {
-            Some(Ok(object)) if object.size > 0 => return Ok(vec![object]),
-            Some(Ok(empty)) => Some(empty),
-            None | Some(Err(object_store::Error::NotFound { .. })) => None,
-            Some(Err(error)) => return Err(error),
-        };
-        let mut objects: Vec<ObjectMeta> = bucket.list(Some(&key)).try_collect().await?;
-        if objects.is_empty() {
-            return Ok(Vec::from_iter(named));
-        }
-        objects.retain(|object| {
-            let mut names = object.location.parts().skip(depth);
-            // Web consoles and Hadoop create an empty object for each folder.
-            object.size > 0 && !names.any(|name| is_bookkeeping(name.as_ref()))
-        });
-        Ok(objects)
-    });
-    let objects = objects.map_err(|error| error.at(address))?;
+    let is_folder = key.parts().count() == 0 || address.ends_with('/');
+    let objects = objects_at(&bucket, &key, is_folder).map_err(|error| error.at(address))?;
     let name = |object: &ObjectMeta| format!("{SCHEME}{bucket_name}/{}", object.location);
     let listed = |object: &ObjectMeta| Listed { bytes: object.size, version: version_of(object) };
     Ok(objects.iter().map(|object| (name(object), listed(object))).collect())
+}
+
+fn objects_at(bucket: &Arc<AmazonS3>, key: &Path, is_folder: bool) -> Result<Vec<ObjectMeta>> {
+    let (client, path) = (bucket.clone(), key.clone());
+    let head = async move {
+        match client.head(&path).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            found => found.map(Some),
+        }
+    };
+    let named = if is_folder { None } else { wait_for(head)? };
+    let has_bytes = named.as_ref().is_some_and(|object| object.size > 0);
+    let mut objects = if has_bytes { Vec::new() } else { objects_under(bucket, key)? };
+    if objects.is_empty() {
+        return Ok(Vec::from_iter(named));
+    }
+    let depth = key.parts().count();
+    objects.retain(|object| {
+        let mut names = object.location.parts().skip(depth);
+        // Web consoles and Hadoop create an empty object for each folder.
+        object.size > 0 && !names.any(|name| is_bookkeeping(name.as_ref()))
+    });
+    Ok(objects)
+}
+
+/// Lists a folder page by page. The client retries a request that fails, but not an answer that ends
+/// early, which only the words of its error tell apart.
+fn objects_under(bucket: &Arc<AmazonS3>, folder: &Path) -> Result<Vec<ObjectMeta>> {
+    let prefix = (!folder.as_ref().is_empty()).then(|| format!("{folder}/"));
+    let (mut objects, mut next, mut retries) = (Vec::new(), PaginatedListOptions::default(), 0);
+    loop {
+        let (bucket, prefix, options) = (bucket.clone(), prefix.clone(), next.clone());
+        match wait_for(async move { bucket.list_paginated(prefix.as_deref(), options).await }) {
+            Ok(page) => {
+                objects.extend(page.result.objects);
+                (next.page_token, retries) = (page.page_token.filter(|it| !it.is_empty()), 0);
+                if next.page_token.is_none() {
+                    return Ok(objects);
+                }
+            }
+            Err(error) if retries < PAGE_RETRIES && error.message.contains("list response") => {
+                retries += 1;
+                thread::sleep(PAGE_BACKOFF * retries);
+            }
+            Err(error) => return Err(error),
+        }
+    }
 }
 
 /// Splits an address into its bucket's name, that bucket's client, and the object's key.
@@ -351,6 +386,17 @@ mod tests {
                 let _ = socket.write_all(&[head.as_bytes(), &contents()[first..][..sent]].concat());
             }
         });
+        let about = ObjectMeta {
+            location: "rows".into(),
+            last_modified: Default::default(),
+            size: 100_000,
+            e_tag: Some("\"1\"".into()),
+            version: None,
+        };
+        Object { bucket: bucket_at(endpoint), about }
+    }
+
+    fn bucket_at(endpoint: String) -> Arc<AmazonS3> {
         Connections::of_this_process();
         let bucket = AmazonS3Builder::new()
             .with_bucket_name("data")
@@ -360,14 +406,42 @@ mod tests {
             .with_proxy_url("http://127.0.0.1:1")
             .with_proxy_excludes("127.0.0.1")
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
-        let about = ObjectMeta {
-            location: "rows".into(),
-            last_modified: Default::default(),
-            size: 100_000,
-            e_tag: Some("\"1\"".into()),
-            version: None,
-        };
-        Object { bucket: Arc::new(bucket.build().unwrap()), about }
+        Arc::new(bucket.build().unwrap())
+    }
+
+    /// Lists a folder of two pages, in a store that sends only one answer in `whole_one_in` whole.
+    /// Every other answer does not state its length.
+    fn list_with_cut_answers(whole_one_in: usize) -> Result<Vec<String>> {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let bucket = bucket_at(format!("http://{}", listener.local_addr().unwrap()));
+        std::thread::spawn(move || {
+            for (number, mut socket) in (1..).zip(listener.incoming().flatten()) {
+                let lines = BufReader::new(&socket).lines().map_while(Result::ok);
+                let request = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+                let (key, next) = match request[0].contains("continuation-token=more") {
+                    true => ("b", ""),
+                    false => ("a", "<NextContinuationToken>more</NextContinuationToken>"),
+                };
+                let start = format!(
+                    "<ListBucketResult><Contents><Key>rows/{key}</Key><Size>9</Size>\
+                     <LastModified>2020-01-01T00:00:00Z</LastModified></Contents>"
+                );
+                let whole = format!("{start}{next}</ListBucketResult>");
+                let length = format!("Content-Length: {}\r\n", whole.len()).repeat(number % 2);
+                let body = if number % whole_one_in == 0 { whole } else { start };
+                let _ =
+                    write!(socket, "HTTP/1.1 200 OK\r\nConnection: close\r\n{length}\r\n{body}");
+            }
+        });
+        let name = format!("cut-{whole_one_in}");
+        Connections::of_this_process().buckets.lock().unwrap().insert(name.clone(), bucket);
+        Ok(list(&format!("s3://{name}/rows/"))?.into_iter().map(|(name, _)| name).collect())
+    }
+
+    #[test]
+    fn a_page_of_a_listing_that_ends_early_is_asked_for_again() {
+        assert_eq!(list_with_cut_answers(3).unwrap(), ["s3://cut-3/rows/a", "s3://cut-3/rows/b"]);
+        assert_eq!(list_with_cut_answers(99).unwrap_err().kind, ErrorKind::Unavailable);
     }
 
     fn check_whole(object: Object) {
