@@ -221,6 +221,7 @@ class Client:
             progress_bar(progress) as show,
         ):
             submission["validation"] = files
+            submission["wrote_validation"] = _inputs.is_in_memory(validation, validation_y)
             rows = prepared.shared_paths() if shared or local_parts is not None else prepared.rows
             keys = _data.options_json(prepared.options)
             view = json.loads(self._native.submit(rows, keys, _data.to_json(submission), show))

@@ -229,6 +229,11 @@ def queries(X: Any, model: Reading) -> Matrix | list[str]:
     return _table_for(X, model).json_rows(list(dict.fromkeys(model.columns)))
 
 
+def is_in_memory(data: Any, y: ArrayLike | None) -> bool:
+    """Whether these are labelled rows themselves, and not the names of files."""
+    return y is not None or as_table(data) is not None
+
+
 @contextmanager
 def test_files(
     data: Any, y: ArrayLike | None, model: Reading, labelled_for: Reading | None = None
@@ -238,7 +243,7 @@ def test_files(
     Without `y`, a table's labels are in the label column of `labelled_for`, or else of the model.
     """
     y = y if model.has_raw_cells else with_periods_spelt(y)
-    if y is None and as_table(data) is None:
+    if not is_in_memory(data, y):
         yield _paths(data)
     elif not model.columns:
         if y is None:

@@ -302,6 +302,17 @@ def test_a_job_keeps_its_options_times_and_validation(client, catalogue):
     assert f"{job.validation['top1']:.2%}" in html and "&lt;b&gt;" in html
 
 
+@pytest.mark.parametrize("form", ["libsvm", "tsv"])
+def test_held_out_rows_in_memory_are_not_read_in_the_format_of_the_files(client, form, tmp_path):
+    y = np.arange(60) % 3
+    texts = [f"word{label}" for label in y]
+    cells, rows = (texts, texts) if form == "tsv" else ([f"{it}:1" for it in y], np.eye(3)[y])
+    path = tmp_path / "rows"
+    path.write_text("".join(f"{label}\t{cell}\n" for label, cell in zip(y, cells, strict=True)))
+    job = client.submit(path, format=form, validation=rows, validation_y=y, wait=True)
+    assert job.validation["top1"] == 1
+
+
 def test_a_repeated_key_needs_neither_the_parent_nor_the_files(client, cluster, catalogue):
     parent = client.submit(catalogue.train, epochs=1, wait=True).id
     job = client.submit(catalogue.train, warm_start=parent, key="again", epochs=1, wait=True).id

@@ -8,7 +8,7 @@ use std::{
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use rotamax_algorithm::Config;
 use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Result};
-use rotamax_data::{Bounds, LeastSize, Piece, ReadOptions, ReadingNeeds, number_lines};
+use rotamax_data::{Bounds, Format, LeastSize, Piece, ReadOptions, ReadingNeeds, number_lines};
 use rotamax_model::Folder;
 use rotamax_runtime::Sender;
 use rotamax_wire::{
@@ -93,6 +93,8 @@ pub struct NewJob {
     pub parent_folder: Option<Arc<Folder>>,
     /// Held-out rows, on which the cluster scores the finished model. They are always uploaded.
     pub validation: Vec<Input>,
+    /// The format of those rows, if it is not the one in `options`.
+    pub validation_format: Option<Format>,
 }
 
 impl NewJob {
@@ -113,7 +115,12 @@ impl NewJob {
             parent: None,
             parent_folder: None,
             validation: Vec::new(),
+            validation_format: None,
         }
+    }
+
+    fn held_out_format(&self) -> Format {
+        self.validation_format.unwrap_or(self.options.format)
     }
 
     /// Turns a text that a user has chosen into a [`key`](Self::key). The same text gives another
@@ -147,6 +154,7 @@ impl NewJob {
             key: _,
             parent_folder: _,
             validation: _,
+            validation_format: _,
         } = self.clone();
         Box::new(Submission {
             key,
@@ -166,7 +174,7 @@ impl NewJob {
             uploaded_parent: None,
             validation: Vec::new(),
             validation_needs: Default::default(),
-            validation_format: self.options.format,
+            validation_format: self.held_out_format(),
         })
     }
 }
@@ -347,7 +355,8 @@ impl Upload<'_> {
 
     /// Measures what a node needs to read a piece of the held-out rows.
     async fn measure(&self, piece: &Input, source: &Source) -> Result<ReadingNeeds> {
-        let (input, options) = (piece.clone(), self.job.options.clone());
+        let (input, format) = (piece.clone(), self.job.held_out_format());
+        let options = ReadOptions { format, ..self.job.options.clone() };
         let measure = move || ReadingNeeds::measure(&input.piece, &options, || input.open());
         let needs = self.client.runtime.blocking(measure).await?;
         if !needs.has_long_text() {
@@ -357,14 +366,11 @@ impl Upload<'_> {
             // Only that job's model says in full how its data was read.
             Source::SameAs(job) => {
                 match self.client.stored_model(ModelName { job, epoch: None }).await {
-                    Ok(model) => ReadOptions {
-                        format: self.job.options.format,
-                        ..model.header().options().clone()
-                    },
+                    Ok(model) => ReadOptions { format, ..model.header().options().clone() },
                     Err(_) => return Ok(needs),
                 }
             }
-            _ => self.job.options.clone(),
+            _ => ReadOptions { format, ..self.job.options.clone() },
         };
         let input = piece.clone();
         let count = move || Ok(needs.with_counted_terms(&input.piece, &options, input.open()?));

@@ -10,7 +10,7 @@ use std::{
 use pyo3::prelude::*;
 use rotamax_base::{Error, Result};
 use rotamax_client::{Blocking, Data, Input, ModelName, NewJob, Until, outcome};
-use rotamax_data::{CsrRows, RawRow, ReadOptions};
+use rotamax_data::{CsrRows, Format, RawRow, ReadOptions};
 use rotamax_local::Source;
 use rotamax_model::Folder;
 use rotamax_wire::{JobId, JobState, JobView};
@@ -55,6 +55,8 @@ struct Submission {
     keep_epochs: bool,
     max_model_size: Option<String>,
     validation: Vec<PathBuf>,
+    /// Whether the package wrote the held-out file itself, from rows in memory.
+    wrote_validation: bool,
     parent_folder: Option<PathBuf>,
 }
 
@@ -87,6 +89,14 @@ impl Submission {
         cluster.run(cluster.inherit_options(&mut job))?;
         if !self.validation.is_empty() {
             job.validation = Input::list_held_out(&self.validation)?;
+        }
+        // The user's format is that of their own files. But a choice between the two kinds of CSV
+        // also says what the values of a table in memory may hold.
+        let is_table =
+            self.validation.iter().all(|it| it.extension().is_some_and(|it| it == "csv"));
+        let is_for_tables = matches!(job.options.format, Format::Csv | Format::MultilineCsv);
+        if self.wrote_validation && !(is_table && is_for_tables) {
+            job.validation_format = Some(Format::Auto);
         }
         Ok(job)
     }
