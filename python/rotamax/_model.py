@@ -105,6 +105,7 @@ class Model:
         """
         path = Path(folder).absolute()
         native = _native.Model(path, _size(memory))
+        native.hold_weights()
         if streamed := native.streamed_bytes():
             warnings.warn(
                 f"{os.fspath(folder)} does not fit in memory, so every call will read "
@@ -116,7 +117,8 @@ class Model:
 
     @classmethod
     def _load_whole(cls, path: Path) -> "Model":
-        return cls.load(path, memory=None if path.is_file() else 2**62)
+        native = _native.Model(path, _size(None if path.is_file() else 2**62))
+        return cls(native, os.fspath(path), path.absolute())
 
     @classmethod
     def _temporary(cls, write: Callable[[Path], object]) -> "Model":

@@ -47,6 +47,26 @@ def test_numpy_alone_reads_a_model_of_dense_unscaled_columns(exact, tmp_path):
     np.testing.assert_array_equal(intercepts, fitted.intercept_)
 
 
+@pytest.mark.parametrize("is_loaded", [False, True])
+def test_a_model_answers_after_its_folder_has_been_replaced(is_loaded, tmp_path):
+    y = np.arange(400) % 40
+    X, folder = np.eye(40)[y], tmp_path / "model"
+    old = rotamax.train(X, y, out=folder)
+    old = Model.load(folder) if is_loaded else old
+    new = rotamax.train(X, (y + 1) % 40, out=folder)
+    assert (old.evaluate(X, y)["top1"], new.evaluate(X, y)["top1"]) == (1, 0)
+    assert not old.compare(new, X, y)["identical"]
+    assert old.compact(tmp_path / "old.rmx").evaluate(X, y)["top1"] == 1
+
+
+def test_many_models_do_not_use_up_the_open_files(tmp_path):
+    rotamax.train(np.eye(2), [0, 1], out=tmp_path / "model")
+    before = len(list(Path("/proc/self/fd").iterdir()))
+    models = [Model.load(tmp_path / "model") for _ in range(600)]
+    assert len(list(Path("/proc/self/fd").iterdir())) - before <= 256
+    assert models[-1].evaluate(np.eye(2), [0, 1])["top1"] == 1
+
+
 def test_numpy_alone_clamps_as_the_model_does(tmp_path):
     random = np.random.default_rng(1)
     X = random.normal(size=(3000, 6))

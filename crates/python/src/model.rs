@@ -79,6 +79,13 @@ impl Model {
         to_json(self.provenance())
     }
 
+    /// Lets the model go on answering if its folder is replaced.
+    fn hold_weights(&self, py: Python) {
+        if let Home::Folder(model) = &self.0 {
+            py.detach(|| model.folder().hold_weights());
+        }
+    }
+
     /// Returns how many bytes of weights each call reads from disk, if they do not fit in memory.
     fn streamed_bytes(&self) -> Option<u64> {
         self.local().ok()?.streamed_bytes()

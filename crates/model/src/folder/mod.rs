@@ -3,6 +3,7 @@
 mod block;
 mod checksums;
 mod copies;
+mod held_file;
 mod manifest;
 mod normalizers;
 mod own_files;

@@ -1,10 +1,12 @@
 //! Reads a model's files. No byte is used before it has been checked against a hash.
 
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     io::{self, BufReader, Read, Seek, SeekFrom},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::OnceLock,
 };
 
 use rayon::prelude::*;
@@ -17,7 +19,9 @@ use super::{
     NormalizerReader, PROGRESS, Parts, SCHEDULE, StoredBlock, at,
     checksums::Checksums,
     copies::CatalogueCopy,
-    dense_block_name, normalizers_name,
+    dense_block_name,
+    held_file::HeldFile,
+    normalizers_name,
     staging::{Staging, resolve},
     weights_name,
 };
@@ -74,6 +78,16 @@ impl Folder {
     /// Reads one class block, and checks it against the manifest.
     pub fn block(&self, class_block: u32) -> Result<StoredBlock> {
         self.saved.block(class_block)
+    }
+
+    /// Keeps the files of weights open, so that blocks can still be read once the folder has been
+    /// replaced or deleted. A file that cannot be held is opened by its name each time.
+    pub fn hold_weights(&self) {
+        let SavedBlocks { files, manifest } = &self.saved;
+        let mut numbers = Vec::from_iter(manifest.class_blocks.iter().map(|block| block.file));
+        numbers.dedup();
+        let hold = |number| Some((number, HeldFile::open(&files.path.join(weights_name(number)))?));
+        files.held_weights.get_or_init(|| numbers.into_iter().filter_map(hold).collect());
     }
 
     /// Reads the schedule that the model was trained with. For a model of another recipe, the error
@@ -293,7 +307,11 @@ impl SavedBlocks {
             return if matches { Ok(StoredBlock::Dense(block)) } else { Err(mismatch()) };
         }
         let mut bytes = Buffer::zeroed(entry.bytes as usize);
-        match self.files.open_file(&path)?.read_exact_at(&mut bytes, entry.offset) {
+        let read = match self.files.held_weights.get().and_then(|held| held.get(&entry.file)) {
+            Some(held) => held.file().read_exact_at(&mut bytes, entry.offset),
+            None => self.files.open_file(&path)?.read_exact_at(&mut bytes, entry.offset),
+        };
+        match read {
             Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => {
                 return Err(at(&path)(error));
             }
@@ -313,6 +331,8 @@ impl SavedBlocks {
 struct Files {
     path: PathBuf,
     checksums: Checksums,
+    /// The files that [`Folder::hold_weights`] opened, by their numbers.
+    held_weights: OnceLock<BTreeMap<u32, HeldFile>>,
 }
 
 impl Files {
@@ -325,7 +345,7 @@ impl Files {
         }
         let checksums = Checksums::parse(&fs::read(&list).map_err(unreadable(&list))?);
         let checksums = checksums.ok_or_else(|| damaged(&list, "it is not a list of checksums"))?;
-        Ok(Self { path: path.to_owned(), checksums })
+        Ok(Self { path: path.to_owned(), checksums, held_weights: OnceLock::new() })
     }
 
     fn parse<T>(&self, name: &str, parse: impl FnOnce(Buffer) -> Result<T>) -> Result<T> {
@@ -360,7 +380,7 @@ impl Files {
     /// Returns an error if another model has replaced this one, since its files are then different
     /// but not damaged.
     fn if_replaced(&self) -> Option<Error> {
-        let problem = "the model was replaced while it was being read; try again";
+        let problem = "the model was replaced while it was being read; open it and try again";
         let replaced = Self::open(&self.path).ok()?.checksums.0 != self.checksums.0;
         replaced.then(|| Error::unavailable(problem).at(self.path.display()))
     }
