@@ -69,8 +69,16 @@ impl Needs {
         let models = if self.keep_epochs { u64::from(self.epochs) } else { 1 };
         let normalizers = self.per_row_bytes::<Normalizer>() * u64::from(self.epochs);
         let weights = weights_bytes.saturating_mul(models);
-        let inputs = self.data_set_bytes() + self.schedule_bytes() + self.model_header_bytes();
-        self.on_disk(weights.saturating_add(inputs + normalizers))
+        let inputs = self.schedule_bytes() + self.model_header_bytes();
+        self.on_disk_with_data(weights.saturating_add(inputs + normalizers))
+    }
+
+    /// The disk that all copies of the data set take, and of other objects of this total size.
+    fn on_disk_with_data(&self, bytes: u64) -> u64 {
+        match self.taken_data_bytes {
+            Some(data_bytes) => self.on_disk(bytes).saturating_add(data_bytes),
+            None => self.on_disk(bytes.saturating_add(self.data_set_bytes())),
+        }
     }
 
     /// The job's reservation on these nodes, for the largest model that it may have.
@@ -80,7 +88,7 @@ impl Needs {
 
     /// The job's reservation if each epoch's class blocks take `weights_bytes`.
     pub fn reservation_for(&self, weights_bytes: u64, nodes: &[&NodeSpec]) -> Reservation {
-        let loading = self.on_disk(self.upload_bytes + self.data_set_bytes());
+        let loading = self.on_disk_with_data(self.upload_bytes);
         Reservation {
             retained_bytes: self.finished_bytes(weights_bytes).max(loading),
             working_bytes: self.working_bytes(weights_bytes, nodes),

@@ -29,6 +29,9 @@ pub struct Needs {
     pub upload_bytes: u64,
     /// Whether it still has to read its files, or may have to read them again if data is lost.
     pub reads_files: bool,
+    /// If it takes the data that another job has stored, the disk that it needs for copies of that.
+    /// Copies that are counted for other jobs may be left out.
+    pub taken_data_bytes: Option<u64>,
     /// The sizes that were measured while its data was parsed.
     pub measured: Measured,
     /// The memory of its steps that run on a single node.

@@ -287,6 +287,7 @@ impl JobPlan {
                 upload_bytes: parts.iter().map(|(_, text)| text.len() as u64).sum(),
                 most_nodes: None,
                 reads_files: true,
+                taken_data_bytes: None,
                 measured,
             },
             plan: self,

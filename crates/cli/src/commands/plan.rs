@@ -140,6 +140,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         replicas_per_slice,
         most_nodes: None,
         reads_files: true,
+        taken_data_bytes: None,
         measured,
     };
 

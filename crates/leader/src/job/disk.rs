@@ -1,10 +1,10 @@
 //! How much disk a job has reserved, and what it does when the disks are full.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rotamax_base::{ByteSize, Digest};
-use rotamax_planner::Reservation;
-use rotamax_wire::{JobId, NodeSpec, Object, record::ParentRecord};
+use rotamax_planner::{Needs, Reservation};
+use rotamax_wire::{JobId, NodeSpec, Object, Source, record::ParentRecord};
 
 use super::{Job, phase::Phase};
 use crate::{
@@ -27,6 +27,27 @@ pub(crate) struct DurableProgress {
     admitted: bool,
     data_stored: bool,
     committed_epoch: u32,
+}
+
+/// How many copies of each object have been counted, in a sum over jobs that may share objects.
+/// An object has as many copies as the job that asks for the most.
+#[derive(Default)]
+pub(crate) struct Counted(BTreeMap<Digest, u8>);
+
+impl Counted {
+    /// The disk that the object's copies take, up to this many, without those that are counted.
+    fn rest(&self, object: &Object, replicas: u8) -> u64 {
+        let counted = self.0.get(&object.digest).copied().unwrap_or(0);
+        object.file_bytes() * u64::from(replicas.saturating_sub(counted))
+    }
+
+    /// Counts the [rest](Self::rest) of the object's copies, and returns the disk that they take.
+    fn add(&mut self, object: &Object, replicas: u8) -> u64 {
+        let bytes = self.rest(object, replicas);
+        let counted = self.0.entry(object.digest).or_default();
+        *counted = replicas.max(*counted);
+        bytes
+    }
 }
 
 impl Job {
@@ -91,7 +112,7 @@ impl Job {
             return None;
         }
         let Some(shape) = self.progress.shape else {
-            let counted = &mut BTreeSet::new();
+            let counted = &mut Counted::default();
             let bytes = self.upload_bytes(counted) + self.parent_bytes(counted);
             return (bytes > 0).then(|| {
                 format!(
@@ -114,17 +135,25 @@ impl Job {
     /// has the most that it can come to need, until it ends. Any other job has what it has stored.
     ///
     /// Jobs may share objects. Those in `counted` are left out, and the job's own are added to it.
-    pub fn reservation(&self, nodes: &[&NodeSpec], counted: &mut BTreeSet<Digest>) -> Reservation {
+    pub fn reservation(&self, nodes: &[&NodeSpec], counted: &mut Counted) -> Reservation {
         let Some(shape) = self.progress.shape.filter(|_| self.is_active()) else {
             return self.stored(nodes, counted);
         };
-        let needs = self.needs(shape);
+        let needs = Needs { taken_data_bytes: self.taken_data_bytes(counted), ..self.needs(shape) };
+        self.uncounted_bytes(self.data.iter().flat_map(|data| data.objects()), counted);
         needs.reservation_for(needs.stored_weights_bytes().max(self.written_bytes()), nodes)
+    }
+
+    /// See [`Needs::taken_data_bytes`]. The copies in `counted` are left out.
+    pub fn taken_data_bytes(&self, counted: &Counted) -> Option<u64> {
+        let is_taken = matches!(self.submission.source, Source::SameAs(_));
+        let objects = self.data.as_ref().filter(|_| is_taken)?.objects();
+        Some(objects.map(|object| counted.rest(object, self.submission.replicas)).sum())
     }
 
     /// The objects that it would keep if it ended now, and the working space to rebuild them. A
     /// deferred job also has its uploaded files, so that their disk is promised to no other job.
-    pub fn stored(&self, nodes: &[&NodeSpec], counted: &mut BTreeSet<Digest>) -> Reservation {
+    pub fn stored(&self, nodes: &[&NodeSpec], counted: &mut Counted) -> Reservation {
         let objects = (self.committed_epochs.kept_objects())
             .chain(self.data.iter().flat_map(|data| data.objects()))
             .chain(self.scheduled_objects())
@@ -140,21 +169,20 @@ impl Job {
     }
 
     /// The disk that all copies of its uploaded files take, leaving out those in `counted`.
-    pub fn upload_bytes(&self, counted: &mut BTreeSet<Digest>) -> u64 {
+    pub fn upload_bytes(&self, counted: &mut Counted) -> u64 {
         self.uncounted_bytes(self.uploads(), counted)
     }
 
     /// The disk that all copies of its parent model take, leaving out the objects in `counted`.
-    pub fn parent_bytes(&self, counted: &mut BTreeSet<Digest>) -> u64 {
+    pub fn parent_bytes(&self, counted: &mut Counted) -> u64 {
         self.uncounted_bytes(self.parent.iter().flat_map(ParentRecord::objects), counted)
     }
 
     fn uncounted_bytes<'a>(
         &self,
         objects: impl Iterator<Item = &'a Object>,
-        counted: &mut BTreeSet<Digest>,
+        counted: &mut Counted,
     ) -> u64 {
-        let uncounted = objects.filter(|object| counted.insert(object.digest));
-        uncounted.map(Object::file_bytes).sum::<u64>() * u64::from(self.submission.replicas)
+        objects.map(|object| counted.add(object, self.submission.replicas)).sum()
     }
 }

@@ -35,7 +35,7 @@ use self::{
     view::StallState,
 };
 pub(crate) use self::{
-    disk::{DiskWait, DurableProgress},
+    disk::{Counted, DiskWait, DurableProgress},
     recovery::Rebuilds,
 };
 use crate::{
@@ -333,6 +333,7 @@ impl Job {
             most_nodes: self.progress.most_nodes,
             upload_bytes: self.uploads().map(|object| object.bytes).sum(),
             reads_files: self.data.is_none() || self.files().is_some(),
+            taken_data_bytes: self.taken_data_bytes(&Counted::default()),
             measured,
             steps,
         }

@@ -3,7 +3,7 @@
 //! A job gets its verdict when its data has been parsed and its size is known. A job that is
 //! plainly too large is refused earlier, by a size that it is known to reach.
 
-use std::{cell::OnceCell, collections::BTreeSet};
+use std::cell::OnceCell;
 
 use rotamax_base::{ByteSize, Error};
 use rotamax_data::LeastSize;
@@ -15,7 +15,10 @@ use super::{
     capacity::{self, Ledger},
     limits,
 };
-use crate::{cluster::Cluster, job::Job};
+use crate::{
+    cluster::Cluster,
+    job::{Counted, Job},
+};
 
 /// What is to be done with a job.
 pub(super) enum Judgement {
@@ -166,7 +169,7 @@ impl Judge {
 /// that waits cannot be dropped, so if there are any, that job is named too.
 fn waiting_for_nodes(jobs: &Jobs, cluster: &Cluster, job: &Job) -> String {
     let others = jobs.values().filter(|other| other.id() != job.id() && other.is_queued());
-    let mut uploads = others.map(|other| (other.id(), other.upload_bytes(&mut BTreeSet::new())));
+    let mut uploads = others.map(|other| (other.id(), other.upload_bytes(&mut Counted::default())));
     let beside = uploads.find(|&(_, bytes)| bytes > 0).map(|(id, bytes)| {
         format!(", where the files of job {id} take {} while that waits too", ByteSize(bytes))
     });
@@ -186,6 +189,7 @@ fn verdict_on(
     needs: &Needs,
 ) -> Verdict {
     let (taken, all) = (ledger.taken_beside(job, nodes.len()), ledger.metadata());
+    let needs = &ledger.own_needs(job, needs);
     let verdict = admit(needs, nodes, taken);
     if job.is_admitted()
         && !ledger.has_running_jobs()
@@ -229,10 +233,12 @@ fn excess_of_quota(
     needs: &Needs,
     quota: u64,
 ) -> Option<Error> {
-    let owner = &job.submission().user;
-    let (used, parent_bytes) = capacity::bytes_of_user(jobs, cluster, owner, Some(job));
+    let (owner, counted) = (&job.submission().user, &mut Counted::default());
+    let used = capacity::bytes_of_user(jobs, cluster, owner, Some(job), counted);
     let used = used.saturating_add(cluster.replicas.uploads().bytes_of(owner));
-    let need = needs.reservation(&capacity::nodes_up(cluster)).retained_bytes + parent_bytes;
+    let needs = Needs { taken_data_bytes: job.taken_data_bytes(counted), ..needs.clone() };
+    let reservation = needs.reservation(&capacity::nodes_up(cluster));
+    let need = reservation.retained_bytes + job.parent_bytes(counted);
     (need.saturating_add(used) > quota).then(|| {
         let [need, used, quota] = [need, used, quota].map(ByteSize);
         Error::over_quota(format!(

@@ -3,11 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rotamax_base::{ByteSize, Error};
-use rotamax_planner::{Reservation, Taken, capacity_bytes};
+use rotamax_planner::{Needs, Reservation, Taken, capacity_bytes};
 use rotamax_wire::{JobId, Measured, NodeSpec, Pin, Priority, StoredCopy};
 
 use super::{Jobs, limits::MetadataTotals};
-use crate::{cluster::Cluster, job::Job};
+use crate::{
+    cluster::Cluster,
+    job::{Counted, Job},
+};
 
 pub(super) fn nodes_up(cluster: &Cluster) -> Vec<&NodeSpec> {
     cluster.members.up().map(|member| &member.spec).collect()
@@ -25,6 +28,8 @@ pub(super) struct Ledger {
     /// For each job that has not started, its part of the disk that is stored, reserved and in use.
     /// The last figure is its part of `without_queue`.
     waiting: BTreeMap<JobId, [u64; 4]>,
+    /// For those of them that take another job's data, the disk for it that no other job is charged.
+    taken_data: BTreeMap<JobId, u64>,
     metadata: MetadataTotals,
 }
 
@@ -32,12 +37,16 @@ impl Ledger {
     pub fn new(jobs: &Jobs, cluster: &Cluster, nodes: &[&NodeSpec]) -> Self {
         let (mut all, mut waiting) = (Taken::default(), BTreeMap::new());
         let (mut without_queue, mut working) = (Taken::default(), BTreeMap::new());
-        let (mut counted, mut counted_as_stored) = (BTreeSet::new(), BTreeSet::new());
+        let (mut counted, mut counted_as_stored) = (Counted::default(), Counted::default());
+        let mut taken_data = BTreeMap::new();
         let is_waiting = |job: &&Job| job.is_active() && !job.progress().started;
         // The waiting jobs come last, so that what they share with another is counted for that one.
         for job in
             jobs.values().filter(|it| !is_waiting(it)).chain(jobs.values().filter(is_waiting))
         {
+            if is_waiting(&job) {
+                taken_data.extend(job.taken_data_bytes(&counted).map(|bytes| (job.id(), bytes)));
+            }
             let stored = job.stored(nodes, &mut counted_as_stored);
             let reservation = job.reservation(nodes, &mut counted);
             // If a stalled job's input does return and the disks fill, the jobs take turns.
@@ -68,7 +77,7 @@ impl Ledger {
         take_for_good(&mut all, parent_bytes);
         take_for_good(&mut without_queue, parent_bytes);
         let metadata = MetadataTotals::new(jobs, cluster, nodes.len());
-        Self { all, without_queue, working, waiting, metadata }
+        Self { all, without_queue, working, waiting, taken_data, metadata }
     }
 
     /// What is taken beside a job that is waiting, or is yet to be submitted. That includes every
@@ -98,6 +107,12 @@ impl Ledger {
         taken
     }
 
+    /// The job's needs, without the copies of its data that are [taken beside it](Self::taken_beside).
+    pub fn own_needs(&self, job: &Job, needs: &Needs) -> Needs {
+        let taken_data_bytes = self.taken_data.get(&job.id()).copied().or(needs.taken_data_bytes);
+        Needs { taken_data_bytes, ..needs.clone() }
+    }
+
     pub fn metadata(&self) -> &MetadataTotals {
         &self.metadata
     }
@@ -119,16 +134,16 @@ fn take_for_good(taken: &mut Taken, bytes: u64) {
     take(taken, kept, kept, bytes);
 }
 
-/// The disk that a user's jobs keep or have reserved, with their parents. An object that several of
-/// them share counts once. The second figure is the parent of the job `except`, which is all that
-/// is counted of that job.
+/// The disk that a user's jobs keep or have reserved, with their parents, apart from the job
+/// `except`. A copy that several of them share counts once. All the copies are added to `counted`.
 pub(super) fn bytes_of_user(
     jobs: &Jobs,
     cluster: &Cluster,
     user: &str,
     except: Option<&Job>,
-) -> (u64, u64) {
-    let (nodes, counted) = (nodes_up(cluster), &mut BTreeSet::new());
+    counted: &mut Counted,
+) -> u64 {
+    let nodes = nodes_up(cluster);
     let is_other = |job: &&Job| except.is_none_or(|except| except.id() != job.id());
     let others = jobs.values().filter(|job| job.submission().user == user).filter(is_other);
     let has_reservation = |job: &&Job| job.is_admitted() && job.is_active();
@@ -141,8 +156,7 @@ pub(super) fn bytes_of_user(
     for job in others.clone().filter(|job| !has_reservation(job)) {
         bytes += job.stored(&nodes, counted).retained_bytes + job.upload_bytes(counted);
     }
-    bytes += others.map(|job| job.parent_bytes(counted)).sum::<u64>();
-    (bytes, except.map_or(0, |job| job.parent_bytes(counted)))
+    bytes + others.map(|job| job.parent_bytes(counted)).sum::<u64>()
 }
 
 /// The size of the largest object that any job may be about to save. A disk with less than this
@@ -184,7 +198,7 @@ pub(super) fn lacking_bytes(jobs: &Jobs, cluster: &Cluster, id: JobId) -> u64 {
     if !job.is_admitted() {
         return 0;
     }
-    let (nodes, mut counted) = (nodes_up(cluster), BTreeSet::new());
+    let (nodes, mut counted) = (nodes_up(cluster), Counted::default());
     let unadmitted = jobs.values().filter(|job| !job.is_admitted() && !job.is_deferred());
     let files: u64 = unadmitted.map(|job| job.upload_bytes(&mut counted)).sum();
     let retained = Ledger::new(jobs, cluster, &nodes).without_queue.reserved.retained_bytes + files;

@@ -222,7 +222,7 @@ impl JobQueue {
 
     /// The disk that a user's jobs keep or have reserved. Every copy counts.
     pub fn bytes_of(&self, cluster: &Cluster, user: &str) -> u64 {
-        capacity::bytes_of_user(&self.jobs, cluster, user, None).0
+        capacity::bytes_of_user(&self.jobs, cluster, user, None, &mut Default::default())
     }
 
     /// The error for a client whose next piece of `bytes` fits on fewer than `replicas` machines.

@@ -534,3 +534,44 @@ fn a_job_that_waits_for_a_node_names_another_whose_uploads_wait_on_the_disks() {
     );
     assert!(bench.waiting_for(2).contains("the files of job 1 take"), "{}", bench.waiting_for(2));
 }
+
+/// A job that takes a stored data set of 100 MB, which has the name `week`.
+fn job_on_stored_data(week: &str, replicas: u8) -> JobRecords {
+    let mut records = records("ada", Priority::default(), 0);
+    (records.submission.replicas, records.submission.max_model_bytes) = (replicas, Some(1000));
+    let block = Object { bytes: 100_000_000, ..Object::of(week.as_bytes()) };
+    let data = records.data.insert(data(Shape::new(100_000, 12_000_000, 10_000, 10)));
+    data.example_blocks[0] = block;
+    records
+}
+
+/// Three nodes with this many megabytes of disk each.
+fn bench_with_disks_of(megabytes: u64) -> Bench {
+    let spec = |node| NodeSpec { disk_bytes: megabytes * 1_000_000, ..spec(node) };
+    Bench { queue: JobQueue::default(), cluster: cluster_of((0..3).map(spec)), quota_bytes: None }
+}
+
+#[test]
+fn shared_data_counts_with_the_most_copies_that_any_job_asks_for() {
+    for replicas in [[2, 3], [3, 2]] {
+        let mut bench = bench_with_disks_of(190);
+        for replicas in replicas {
+            let job = bench.add(job_on_stored_data("first", replicas)).unwrap();
+            assert!(job.admitted, "{job:?}");
+            bench.cancel(job.job);
+        }
+        assert_eq!(bench.queue.bytes_of(&bench.cluster, "ada") / 1_000_000, 300);
+        let error = bench.add(job_on_stored_data("second", 3)).unwrap().error;
+        assert_eq!(error.unwrap().kind, ErrorKind::NoCapacity);
+    }
+}
+
+#[test]
+fn jobs_on_the_same_stored_data_reserve_it_once_against_the_disks_and_the_quota() {
+    for (disk, quota_bytes) in [(120, None), (10_000, Some(250_000_000))] {
+        let mut bench = Bench { quota_bytes, ..bench_with_disks_of(disk) };
+        let mut is_admitted = |week| bench.add(job_on_stored_data(week, 2)).unwrap().admitted;
+        assert_eq!(["first"; 3].map(&mut is_admitted), [true; 3]);
+        assert!(!is_admitted("second"));
+    }
+}
