@@ -13,6 +13,7 @@ use bytemuck::{Pod, Zeroable, cast_slice};
 use rayon::prelude::*;
 use rotamax_base::{Digest, Hasher};
 use serde::{Deserialize, Serialize};
+use zstd::bulk::Compressor;
 
 use crate::Provenance;
 
@@ -168,6 +169,8 @@ impl Vocabulary {
 pub(super) struct VocabularyWriter<W> {
     out: W,
     plain: Vec<u8>,
+    /// Each has many megabytes, which every thread's heap would retain if each frame had a new one.
+    compressors: [Compressor<'static>; FRAMES_AT_ONCE],
     written_bytes: u64,
 }
 
@@ -175,7 +178,9 @@ impl<W: Write> VocabularyWriter<W> {
     /// Begins with the units and the lengths. The numbers' first bytes come before all their second
     /// bytes and so on, which compresses better.
     pub fn new(out: W, units: &[f32], lengths: &[u32]) -> io::Result<Self> {
-        let mut writer = Self { out, plain: Vec::new(), written_bytes: 0 };
+        let compressor = |_| Compressor::new(ZSTD_LEVEL).expect("the level is valid");
+        let compressors = std::array::from_fn(compressor);
+        let mut writer = Self { out, plain: Vec::new(), compressors, written_bytes: 0 };
         for numbers in [cast_slice::<_, u8>(units), cast_slice(lengths)] {
             for byte in 0..4 {
                 writer.push(&Vec::from_iter(numbers.iter().copied().skip(byte).step_by(4)))?;
@@ -204,8 +209,9 @@ impl<W: Write> VocabularyWriter<W> {
     }
 
     fn write_frames(&mut self) -> io::Result<()> {
-        let compress = |piece| zstd::bulk::compress(piece, ZSTD_LEVEL).expect("the level is valid");
-        for frame in self.plain.par_chunks(FRAME_BYTES).map(compress).collect::<Vec<_>>() {
+        let pieces = self.plain.par_chunks(FRAME_BYTES).zip(&mut self.compressors[..]);
+        let frames = pieces.map(|(piece, compressor)| compressor.compress(piece));
+        for frame in frames.collect::<io::Result<Vec<_>>>()? {
             self.out.write_all(&frame)?;
             self.written_bytes += frame.len() as u64;
         }
