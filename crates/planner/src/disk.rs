@@ -89,8 +89,12 @@ impl Needs {
     /// The job's reservation if each epoch's class blocks take `weights_bytes`.
     pub fn reservation_for(&self, weights_bytes: u64, nodes: &[&NodeSpec]) -> Reservation {
         let loading = self.on_disk_with_data(self.upload_bytes);
+        let held_out = self.on_disk(self.held_out_bytes);
         Reservation {
-            retained_bytes: self.finished_bytes(weights_bytes).max(loading),
+            retained_bytes: self
+                .finished_bytes(weights_bytes)
+                .saturating_add(held_out)
+                .max(loading),
             working_bytes: self.working_bytes(weights_bytes, nodes),
         }
     }
@@ -134,7 +138,8 @@ impl Needs {
         let scattering = runs + measured.parsed_bytes + nodes * spare_bytes;
         // Uploaded files are parsed only before the example blocks exist, so the space that is
         // retained for those is free. Other files may be parsed again, to replace a lost block.
-        let unused = if self.upload_bytes > 0 { self.on_disk(shape.data_bytes()) } else { 0 };
+        let is_uploaded = self.upload_bytes > self.held_out_bytes;
+        let unused = if is_uploaded { self.on_disk(shape.data_bytes()) } else { 0 };
         let scattering = ((scattering as f64 * DISK_SLACK) as u64).saturating_sub(unused);
         // `plan` has measured nothing, so it needs a figure for the ranks that is usually enough.
         let ranks = measured.rank_bytes.max(shape.data_bytes() / 8);

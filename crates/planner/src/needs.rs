@@ -27,6 +27,8 @@ pub struct Needs {
     pub most_nodes: Option<u32>,
     /// The size of the files that the client uploaded. They are kept until the example blocks are saved.
     pub upload_bytes: u64,
+    /// The part of that which is held-out rows. Those are kept longer, until the model is finished.
+    pub held_out_bytes: u64,
     /// Whether it still has to read its files, or may have to read them again if data is lost.
     pub reads_files: bool,
     /// If it takes the data that another job has stored, the disk that it needs for copies of that.

@@ -286,6 +286,7 @@ impl JobPlan {
                 replicas_per_slice,
                 upload_bytes: parts.iter().map(|(_, text)| text.len() as u64).sum(),
                 most_nodes: None,
+                held_out_bytes: 0,
                 reads_files: true,
                 taken_data_bytes: None,
                 measured,

@@ -139,6 +139,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         max_model_bytes: max_model_size.map(|size| size.0),
         replicas_per_slice,
         most_nodes: None,
+        held_out_bytes: 0,
         reads_files: true,
         taken_data_bytes: None,
         measured,

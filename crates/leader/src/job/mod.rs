@@ -332,6 +332,7 @@ impl Job {
             replicas_per_slice,
             most_nodes: self.progress.most_nodes,
             upload_bytes: self.uploads().map(|object| object.bytes).sum(),
+            held_out_bytes: self.held_out().map(|object| object.bytes).sum(),
             reads_files: self.data.is_none() || self.files().is_some(),
             taken_data_bytes: self.taken_data_bytes(&Counted::default()),
             measured,
@@ -424,8 +425,13 @@ impl Job {
             Source::Uploaded(pieces) if self.data.is_none() && self.is_active() => &pieces[..],
             _ => &[],
         };
-        let held_out = self.submission.validation.iter().filter(|_| self.awaits_validation());
-        pieces.iter().chain(held_out).map(|(_, object)| object)
+        pieces.iter().map(|(_, object)| object).chain(self.held_out())
+    }
+
+    /// The uploaded pieces of its held-out rows, until it has been validated on them.
+    fn held_out(&self) -> impl Iterator<Item = &Object> {
+        let pieces = self.submission.validation.iter().filter(|_| self.awaits_validation());
+        pieces.map(|(_, object)| object)
     }
 
     /// Its schedule once it has one, and then the header that was made with it, if one was.

@@ -575,3 +575,16 @@ fn jobs_on_the_same_stored_data_reserve_it_once_against_the_disks_and_the_quota(
         assert!(!is_admitted("second"));
     }
 }
+
+#[test]
+fn held_out_rows_are_reserved_beside_the_finished_model() {
+    let reserved = |bytes| {
+        let mut records = records("ada", Priority::default(), 0);
+        let piece = Piece::whole("held-out", bytes);
+        records.submission.validation = vec![(piece, Object { bytes, ..Object::of(b"rows") })];
+        let mut bench = bench_with_disks_of(10_000);
+        assert!(bench.add(records).unwrap().admitted);
+        bench.queue.bytes_of(&bench.cluster, "ada")
+    };
+    assert!(reserved(1_000_001) >= reserved(1) + 2_000_000);
+}
