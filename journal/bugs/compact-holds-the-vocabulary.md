@@ -10,6 +10,10 @@ pieces, or from a cluster a page at a time, and are compressed four frames at a 
 checked against the fingerprint. The same model now takes 112 MiB. The file's bytes are the same as before, which was
 compared for nine models, of all three formats.
 
+That test later failed on a busy machine, where 15 runs took 171 to 352 MiB. Each frame had a new compressor, on whichever
+thread was free, and each thread's heap retained one. Four compressors are now reused. Eight runs took 68 or 69 MiB, and wrote
+the same bytes.
+
 **Test.** `test_compact_does_not_hold_the_vocabulary`.
 
 **Cost.** A folder's catalogue is read three times, and at most four threads compress it. A catalogue of version 1 or 2 is

@@ -11,7 +11,9 @@ That was not enough for the child, as a tester of the fix showed. It still freed
 It now keeps them. Such a child may itself crash or hang as it ends, which it also does with Ray alone. So the test's child
 runs its finalizers and frees its objects, and leaves out Ray's own destructors.
 
-**Test.** `test_a_cluster_outlives_its_variable_and_a_forked_child`.
+Those destructors can also make the parent's Ray hang, so a child should end with `os._exit`, as those of `multiprocessing` do.
+
+**Tests.** `test_a_cluster_outlives_its_variable_and_a_forked_child` and `test_a_program_that_ends_normally_stops_its_cluster`.
 
 **Cost.** A cluster whose client is dropped keeps Ray's processors until the program ends.
 

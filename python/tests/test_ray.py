@@ -140,16 +140,27 @@ if not (child := os.fork()):
     # out, because Ray's own destructors crash in a child, and can make its parent's Ray hang.
     signal.alarm(20)
     weakref.finalize._exitfunc()
+    actor = weakref.ref(client._keepers[0])
     del client
     gc.collect()
     time.sleep(1)
-    os._exit(0)
-os.waitpid(child, 0)
+    os._exit(actor() is None)
+assert os.waitpid(child, 0)[1] == 0, "the child has freed its handles to the parent's actors"
 del client
 gc.collect()
 time.sleep(10)
 assert rotamax.Client(path).status(job).state == "done"
 os._exit(0)
+"""
+    subprocess.run([sys.executable, "-c", script], check=True, timeout=300)
+    eventually(lambda: not processes_under(tmp_path) and not any(tmp_path.iterdir()))
+
+
+def test_a_program_that_ends_normally_stops_its_cluster(raylets, tmp_path):
+    script = f"""
+import ray, rotamax.ray
+ray.init(address={raylets.address!r}, _node_ip_address={HEAD!r}, log_to_driver=False)
+rotamax.ray.start(memory="256MiB", folder={str(tmp_path)!r})
 """
     subprocess.run([sys.executable, "-c", script], check=True, timeout=300)
     eventually(lambda: not processes_under(tmp_path) and not any(tmp_path.iterdir()))

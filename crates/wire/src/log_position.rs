@@ -127,11 +127,13 @@ pub struct RecordLineage {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     replaced_up_to: Option<LogPosition>,
     /// The writer and the last change of each history that a forced recovery gave up.
+    #[serde(rename = "histories_given_up")]
     given_up: Vec<(u64, u64)>,
     /// Each node that a forced recovery went on without, and the number of that recovery. Whatever
     /// the node had seen before it was given up too.
     absent_nodes: Vec<(NodeName, u32)>,
     /// The hash of the records' [`RecordSum`], and of the other fields here.
+    #[serde(rename = "state_digest")]
     digest: Digest,
 }
 
@@ -156,7 +158,8 @@ impl RecordLineage {
     pub fn from_json(json: &[u8]) -> Result<Self> {
         let json: serde_json::Value = serde_json::from_slice(json).map_err(Error::damaged)?;
         RECORDS.check(u32::deserialize(&json["version"]).map_err(Error::damaged)?)?;
-        if json.get("digest").is_none() && json.get("given_up").is_none() {
+        // The unreleased forms of this version differ in these two keys. One flipped bit spoils only one.
+        if json.get("state_digest").is_none() && json.get("histories_given_up").is_none() {
             return Err(RECORDS.older_form());
         }
         Self::deserialize(json).map_err(Error::damaged)
@@ -404,6 +407,22 @@ mod tests {
             let archive = other.archive_since(&snapshot).unwrap_or_default();
             assert!(archive.len() < crate::pages::MAX_VALUE_BYTES);
         }
+    }
+
+    #[test]
+    fn records_of_the_form_before_absent_nodes_had_keys_of_their_own_are_refused() {
+        let json = serde_json::json!({
+            "version": 3,
+            "position": LogPosition::start(7),
+            "earlier_writers": [],
+            "unlisted_changes": 0,
+            "replaced_cluster": null,
+            "given_up": [],
+            "absent_nodes": [],
+            "digest": Digest::default(),
+        });
+        let refusal = RecordLineage::from_json(json.to_string().as_bytes()).unwrap_err();
+        assert_eq!(refusal, RECORDS.older_form());
     }
 
     #[test]

@@ -418,7 +418,7 @@ impl Follower {
             }
         }
         self.records.check_alarm().await?;
-        if self.driver.is_abstaining() {
+        if self.driver.is_abstaining() || !self.driver.may_found_cluster().await? {
             return Ok(None);
         }
         // A full etcd refuses every campaign, and clients must be told so during each.
@@ -557,12 +557,14 @@ mod tests {
     use futures::FutureExt;
     use rotamax_base::{UserCertificate, Variant};
     use rotamax_runtime::{Responder, Transaction};
-    use rotamax_wire::{AskReply, ListJobs, Request, UserRecord, Welcome, versions::PROTOCOL};
+    use rotamax_wire::{
+        AskReply, ListJobs, RecordLineage, Request, UserRecord, Welcome, versions::PROTOCOL,
+    };
 
     use super::*;
     use crate::{
         call::CallError,
-        etcd::{LEADER_KEY, UNREACHED_PREFIX, put},
+        etcd::{LEADER_KEY, LINEAGE_KEY, UNREACHED_PREFIX, put},
         ingester::Ingester,
         testing::{TIMEOUT, TestNode, World, peer},
     };
@@ -741,6 +743,9 @@ mod tests {
     fn a_restarted_leader_ends_its_own_former_term_but_not_that_of_another_node() {
         for (named, should_lead) in [("a", true), ("other", false)] {
             World::run(async |world| {
+                let lineage = RecordLineage::new(7).to_json(Default::default());
+                let then = vec![put(LINEAGE_KEY, lineage)];
+                world.etcd.transact(Transaction { when: Vec::new(), then }).await.unwrap();
                 assert_eq!(follow(world, named).await.driver.is_leading(), should_lead);
             });
         }

@@ -52,8 +52,26 @@ fn expiry(text: &str) -> Result<AdminChange> {
     if text == "never" {
         return Ok(AdminChange::SetExpiry(None));
     }
+    if text.split(|it: char| !it.is_alphabetic()).any(|unit| unit.eq_ignore_ascii_case("m")) {
+        return Err(Error::bad_input("`m` could mean minutes or months; write `min` or `months`"));
+    }
     match humantime::parse_duration(text).map_err(Error::bad_input)?.as_secs() {
         0 => Err(Error::bad_input("the age must be at least 1s; `never` switches expiry off")),
         seconds => Ok(AdminChange::SetExpiry(Some(seconds))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_age_in_m_is_refused_because_it_may_mean_minutes_or_months() {
+        for text in ["6m", "6M", "1y 6m", "6 m"] {
+            assert!(expiry(text).unwrap_err().message.contains("minutes or months"), "{text}");
+        }
+        for (text, seconds) in [("6min", 360), ("1month", 2_630_016), ("30d", 2_592_000)] {
+            assert_eq!(expiry(text), Ok(AdminChange::SetExpiry(Some(seconds))));
+        }
     }
 }

@@ -101,7 +101,8 @@ fn a_job_that_fits_only_later_is_queued() {
     let cluster = Cluster::start(MEDIUM, 2, &format!("--memory 96MiB --disk {disk}"));
     let first = cluster.submit("data/train --epochs 200");
     cluster.committed(first, 1);
-    let second = cluster.submit(&format!("--data-of {first} --epochs 1"));
+    // The data counts only once, so the second job needs its disk mostly for weights and normalizers.
+    let second = cluster.submit(&format!("--data-of {first} --epochs 15"));
     let queued = cluster.status_when(second, |status| status["waiting_for"].is_string());
     assert_eq!(queued["state"], "queued");
     assert!(queued["waiting_for"].as_str().unwrap().contains("disk"), "{queued}");

@@ -740,7 +740,10 @@ impl JobQueue {
 
     /// Updates which jobs are shown as stalled.
     pub fn find_stalled(&mut self, cluster: &mut Cluster) {
-        let running = cluster.tasks.jobs_with_running_tasks();
+        let mut running = cluster.tasks.jobs_with_running_tasks();
+        let shortage = self.shortage.as_ref();
+        let blocked = shortage.and_then(|it| it.blocked_job(cluster.timeouts.repair_delay()));
+        running.retain(|&id| Some(id) != blocked);
         let any_started = self.iter().any(|job| job.is_active() && job.progress().started);
         for (id, job) in &mut self.jobs {
             // A queued job is not blocked while it has another's end to wait for.

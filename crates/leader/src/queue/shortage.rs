@@ -37,6 +37,8 @@ pub(super) struct Shortage {
     /// How long the disks have been full since the last remedy. It is a total, because each write
     /// that fails frees a little disk for a moment.
     full_for: Duration,
+    /// When they were last seen full.
+    full_at: Duration,
     /// How long the job has been unable to work although the disks had room.
     held_up_for: Duration,
     next_remedy: Remedy,
@@ -51,6 +53,7 @@ impl Shortage {
             progress_at_start: progress,
             observed_at: now,
             full_for: Duration::ZERO,
+            full_at: now,
             held_up_for: Duration::ZERO,
             next_remedy: Remedy::Preempt,
             reason: None,
@@ -86,6 +89,12 @@ impl Shortage {
         self.next_remedy != Remedy::Preempt
     }
 
+    /// The first job, if the disks go on being full although it has pre-empted the others. It may
+    /// have tasks, but their writes fail.
+    pub fn blocked_job(&self, repair_delay: Duration) -> Option<JobId> {
+        (self.preempts() && self.observed_at < self.full_at + repair_delay).then_some(self.job)
+    }
+
     /// Notes whether the disks are full now. Returns a remedy if they have been for long enough.
     pub fn observe(
         &mut self,
@@ -96,7 +105,7 @@ impl Shortage {
         let since = std::mem::replace(&mut self.observed_at, now);
         if is_full {
             self.full_for += now - since;
-            self.held_up_for = Duration::ZERO;
+            (self.full_at, self.held_up_for) = (now, Duration::ZERO);
         }
         let delays = if self.preempts() { REPAIR_DELAYS_BETWEEN_REMEDIES } else { 1 };
         if self.full_for < delays * repair_delay {

@@ -156,6 +156,7 @@ fn disks_that_filled_up_while_a_node_was_away_share_their_copies_with_it() {
         eventually("it says what it lacks", says_what_it_lacks).await;
         sleep(seconds(40)).await;
         assert!(counter(job) < 40, "two disks are too few");
+        assert_eq!(cluster.status(job).await.unwrap().state, rotamax_wire::JobState::Stalled);
         cluster.boot(2);
         assert_finishes(&cluster, job).await;
     });

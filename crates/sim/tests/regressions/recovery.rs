@@ -242,6 +242,25 @@ fn a_node_that_founded_a_cluster_in_the_emptied_etcd_joins_after_etcd_is_emptied
     });
 }
 
+#[test]
+fn an_empty_node_founds_no_cluster_before_the_nodes_that_are_up_have_reached_the_emptied_etcd() {
+    on_many_seeds(|| async {
+        let (cluster, _) = cluster_and_old_snapshot(3).await;
+        power_off(&cluster);
+        etcd::erase();
+        disk::replace(0, disk::Image::default());
+        cluster.boot(0);
+        let come_late = async {
+            sleep(seconds(2)).await;
+            [1, 2].into_iter().for_each(|node| cluster.boot(node));
+        };
+        futures::join!(come_late, assert_stops(&cluster, "etcd is empty"));
+        recover(&cluster).await;
+        assert_all_join(&cluster).await;
+        assert_nothing_was_lost(&cluster).await;
+    });
+}
+
 /// The checker would not let a job number be used twice, so the new cluster's count is forged.
 #[test]
 fn a_cluster_can_be_recovered_after_a_job_was_submitted_to_the_emptied_etcd() {

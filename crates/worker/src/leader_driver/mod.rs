@@ -30,6 +30,8 @@ use crate::{
 /// A node that could not lead stays out of elections for this many failure timeouts, which is long
 /// enough for another node to win one.
 const ABSTAINING_TIMEOUTS: u32 = 4;
+/// When etcd returns, a node that is up may need this long to give up its last call and make another.
+const ETCD_RECONNECT_TIME: Duration = Duration::from_millis(2500);
 
 /// This node's part in elections, and its leader while it has one.
 ///
@@ -50,7 +52,7 @@ pub(crate) struct LeaderDriver {
     /// It is present while this node leads.
     handle: Mutex<Option<LeaderHandle>>,
     abstain_until: Mutex<Duration>,
-    /// Since when this node has left an election to nodes with more memory, and when it last did.
+    /// Since when this node has left an election to nodes that are better suited, and when it last did.
     deferring: Mutex<Option<(Duration, Duration)>>,
 }
 
@@ -113,19 +115,32 @@ impl LeaderDriver {
         started
     }
 
+    /// Returns false while a node with an empty disk leaves an empty etcd to the others. If etcd was
+    /// emptied, those that are up stop the cluster before a new one can answer clients in its place.
+    pub async fn may_found_cluster(&self) -> Result<bool> {
+        Ok(self.records.positions().latest.is_some()
+            || self.records.peek_lineage().await?.is_some()
+            || self.has_deferred_for(ETCD_RECONNECT_TIME + self.timeouts.heartbeat()))
+    }
+
+    /// Returns whether this node has left the present election to the others for this long.
+    fn has_deferred_for(&self, time: Duration) -> bool {
+        let (now, mut deferring) = (self.runtime.now(), self.deferring.lock().unwrap());
+        // After a longer pause there must have been a leader or an outage, so this is another election.
+        let is_recent = |&(_, last): &(_, Duration)| now < last + self.timeouts.failure_timeout;
+        let since = deferring.filter(is_recent).map_or(now, |it| it.0);
+        *deferring = Some((since, now));
+        now >= since + time
+    }
+
     /// Returns whether this node should stand for election. One that is too small to lead first
     /// gives the others time to win. It fails if it could not even hold the compressed records beside
     /// the list of its own copies.
     fn may_stand(&self, needed: LeaderMemory) -> Result<bool> {
-        let (now, mut deferring) = (self.runtime.now(), self.deferring.lock().unwrap());
         if needed.leading_bytes <= self.memory_bytes {
             return Ok(true);
         }
-        // After a longer pause there must have been a leader, so this is another election.
-        let timeout = self.timeouts.failure_timeout;
-        let since = deferring.filter(|&(_, last)| now < last + timeout).map_or(now, |it| it.0);
-        *deferring = Some((since, now));
-        if now < since + timeout {
+        if !self.has_deferred_for(self.timeouts.failure_timeout) {
             return Ok(false);
         }
         let least_bytes = overfull_bytes(needed, self.memory.list_bytes());

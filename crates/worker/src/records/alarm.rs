@@ -163,7 +163,7 @@ impl RecordReplica {
     }
 
     /// Returns the lineage, unchecked and without its archive, if etcd has one that can be read.
-    pub(super) async fn peek_lineage(&self) -> Result<Option<RecordLineage>> {
+    pub async fn peek_lineage(&self) -> Result<Option<RecordLineage>> {
         let found = self.etcd.peek(LINEAGE_KEY).await?.pop();
         Ok(found.and_then(|it| RecordLineage::from_json(&it.value).ok()))
     }

@@ -57,6 +57,14 @@ impl ReplicaScan {
         Ok(names.filter(|name| !self.answers.contains_key(name)).collect())
     }
 
+    /// Counts the nodes that the source names, and that are absent or have no disk of its cluster.
+    fn count_missing(&self, source: &Source) -> Result<usize> {
+        let cluster = Some(source.lineage.position().cluster());
+        let cluster_of = |name| Some(self.answers.get(name)?.1.latest?.cluster());
+        let members = nodes_in(&source.records)?;
+        Ok(members.iter().filter(|it| cluster_of(&it.peer.name) != cluster).count())
+    }
+
     /// Returns the nodes whose disks are of this cluster, but from before the start that the records
     /// name. It returns none if they are all on one machine, since every object is on two.
     fn gone_back(&self, source: &Source) -> Result<Vec<NodeName>> {
@@ -156,9 +164,7 @@ impl RecordReplica {
         ask_leader: impl Future<Output = Result<T>>,
     ) -> Result<Recovery> {
         self.check_format().await?;
-        let found = self.find_alarm().await?;
-        let had_alarm = found.is_some();
-        let alarm = match found {
+        let alarm = match self.find_alarm().await? {
             None => self.raise_alarm_for_strangers(&options).await?,
             found => found,
         };
@@ -190,9 +196,21 @@ impl RecordReplica {
         alarm.replaced = ReplacedCluster::of(&in_etcd, cluster).or(alarm.replaced);
         let own = in_etcd.lineage().ok().flatten().filter(|it| it.position().cluster() == cluster);
         let own = own.map(|lineage| Source { node: None, records: in_etcd, lineage });
-        // The node that the operator had to name may have an old replica, or none.
-        let from = options.from.filter(|node| !alarm.is_operators || *node != alarm.reporting_node);
-        let (source, scan) = self.find_source(fence, own, addresses, cluster, from).await?;
+        // An operator who had to name some node of the cluster may have named one with an old replica.
+        let mut is_choice_of_cluster = alarm.is_operators && options.from.is_some();
+        let from = options.from.clone().filter(|_| !is_choice_of_cluster);
+        let mut found = self.find_source(fence, own, addresses.clone(), cluster, from).await?;
+        if let (Some(source), scan) = &found
+            && let Some(node) = options.from.filter(|it| *it != alarm.reporting_node)
+            && is_choice_of_cluster
+            && scan.replicas(cluster, Some(&node)).any(|it| !source.lineage.lists(it.0))
+        {
+            // This time they have named another node, which has another history.
+            drop(found);
+            is_choice_of_cluster = false;
+            found = self.find_source(fence, None, addresses, cluster, Some(node)).await?;
+        }
+        let (source, scan) = found;
 
         let objections = match &source {
             Some(source) => objections(source, &scan, &alarm)?,
@@ -203,16 +221,20 @@ impl RecordReplica {
                 "{objection}. Start every node and try again. If that cannot help, see --force"
             )));
         }
-        // Raising the alarm needed --force, which therefore does not yet mean that changes may be
-        // lost. None is lost with one absent node. The client does not repeat the request after this.
+        // Choosing the cluster needs --force, which therefore does not yet mean that changes may be
+        // lost. The client does not repeat the request after this error.
         let absent = source.as_ref().map_or(Ok(Vec::new()), |it| scan.absent(&it.records))?;
-        if !had_alarm && objections.len() > usize::from(absent.len() == 1) {
+        // No change is lost with one absent node, unless another has lost its disk.
+        let missing = source.as_ref().map_or(Ok(0), |it| scan.count_missing(it))?;
+        if is_choice_of_cluster && objections.len() > usize::from(absent.len() == 1 && missing == 1)
+        {
             let objection = objections.last().expect("there is one");
             return Err(Error::new(
                 ErrorKind::NeedsRecovery,
                 format!(
                     "the cluster has been stopped, and nothing has been deleted, because {objection}. \
-                 Start every node and run `rotamax cluster recover`. If that cannot help, add --force"
+                 Start every node and run `rotamax cluster recover`. If that cannot help, add --force \
+                 without --from"
                 ),
             ));
         }

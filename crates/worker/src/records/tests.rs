@@ -368,8 +368,7 @@ fn naming_a_refused_node_chooses_its_cluster_and_gives_up_no_change() {
             replicator.remove(0);
             write(&mut replicator, &stale, "latest").await;
             stale.note_position(replicator.position());
-            let then = vec![put(LINEAGE_KEY, RecordLineage::new(9).to_json(Default::default()))];
-            world.etcd.transact(Transaction { when: Vec::new(), then }).await.unwrap();
+            found_another_cluster(world).await;
             if is_latest_up {
                 latest.announce_if_stranger().await.unwrap();
             }
@@ -384,4 +383,61 @@ fn naming_a_refused_node_chooses_its_cluster_and_gives_up_no_change() {
             assert_eq!(policy_in_etcd(world).await, b"latest");
         });
     }
+}
+
+/// Puts the records of another cluster in etcd.
+async fn found_another_cluster(world: &World) {
+    let then = vec![put(LINEAGE_KEY, RecordLineage::new(9).to_json(Default::default()))];
+    world.etcd.transact(Transaction { when: Vec::new(), then }).await.unwrap();
+}
+
+async fn recover_from(replica: &RecordReplica, node: &str) -> Result<Recovery> {
+    let options = RecoverOptions { force: true, from: Some(node.into()) };
+    replica.recover(options, async { Ok(()) }).await
+}
+
+#[test]
+fn naming_a_refused_node_again_or_another_one_gives_up_no_change() {
+    World::run(async |world| {
+        let [stale, also_stale, latest] = ["a", "b", "c"].map(|name| replica(world, name));
+        write(&mut replicator(&["b"]), &stale, "old").await;
+        let mut replicator = replicator(&["a", "c"]);
+        write(&mut replicator, &stale, "old").await;
+        replicator.remove(0);
+        write(&mut replicator, &stale, "latest").await;
+        stale.note_position(replicator.position());
+        found_another_cluster(world).await;
+        also_stale.announce_if_stranger().await.unwrap();
+
+        for node in ["a", "a", "b"] {
+            assert_eq!(
+                recover_from(&stale, node).await.unwrap_err().kind,
+                ErrorKind::NeedsRecovery
+            );
+            stale.check_alarm().await.unwrap_err();
+        }
+        latest.check_alarm().await.unwrap_err();
+        recover_from(&stale, "b").await.unwrap();
+        assert_eq!(policy_in_etcd(world).await, b"latest");
+    });
+}
+
+/// The emptied node and the absent one may be just the two that had saved a change.
+#[test]
+fn naming_a_refused_node_only_stops_the_cluster_if_one_node_is_absent_and_another_was_emptied() {
+    World::run(async |world| {
+        let [stale, _emptied] = ["a", "b"].map(|name| replica(world, name));
+        let mut replicator = replicator(&["a"]);
+        let member = |name: &str| {
+            (Key::Node(name.into()), Some(serde_json::to_vec(&hello(name).spec).unwrap()))
+        };
+        replicator.begin(["a", "b", "c"].map(member).into());
+        replicator.confirm();
+        write(&mut replicator, &stale, "old").await;
+        found_another_cluster(world).await;
+
+        assert_eq!(recover_from(&stale, "a").await.unwrap_err().kind, ErrorKind::NeedsRecovery);
+        recover(&stale, true).await.unwrap();
+        assert_eq!(policy_in_etcd(world).await, b"old");
+    });
 }
