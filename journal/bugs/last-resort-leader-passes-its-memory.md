@@ -21,7 +21,8 @@ The last resort has gone: a node stands for election only if all that fits besid
 peak is now 30.1 MiB, until all the job's copies have been removed. With 100 epochs on ten it is 29.4.
 
 **Tried and dropped.** Cutting the code into mappings of 16 KiB keeps the kernel from mapping pages that are only near the
-used ones. That saved 5 of 19 MiB, but needs 2,000 mappings, and the page cache holds the same pages either way.
+used ones. That saved 5 of 19 MiB, but needs 2,000 mappings, and the page cache holds the same pages either way. It was
+[taken up later](unused-code-fills-a-small-node.md), when the program had grown.
 
 **Tests.** `test_the_leader_of_far_too_small_nodes_deletes_a_job_within_its_memory` in `tests/known_issues`,
 `an_overfull_leader_asks_for_short_lists_even_if_most_copies_are_garbage` in `crates/leader/tests/lists`, and the unit tests

@@ -2,7 +2,9 @@
 
 use std::{
     ffi::{c_int, c_void},
-    fs, io, ptr, slice,
+    fs, io,
+    ops::Range,
+    slice,
     time::Duration,
 };
 
@@ -25,6 +27,10 @@ const TRIMS_PER_RELEASE_OF_CODE: u32 = 20;
 const RELEASE_CODE_WITHIN_BYTES: u64 = 48 << 20;
 /// With only this much to spare, a node releases its code at every trim.
 const RELEASE_CODE_ALWAYS_WITHIN_BYTES: u64 = 6 << 20;
+/// See [`split_code`]. A node with this much memory has set enough aside for its code either way.
+const SPLIT_CODE_BELOW_BYTES: u64 = 96 << 20;
+/// This makes about 2,300 mappings, of the 65,530 that Linux allows a process by default.
+const CODE_PIECE_BYTES: usize = 16 << 10;
 
 /// Installs the crash handlers, limits the allocator, and returns a tokio runtime that suits
 /// `threads` threads of arithmetic. Call it before any thread is started.
@@ -77,25 +83,59 @@ pub(crate) async fn trim_heap(memory_bytes: u64) {
 /// Unmaps the pages of code and constants. Those that are used again come back from the page cache,
 /// but most have been used only to start the node or for an earlier job.
 fn release_code() {
-    unsafe extern "C" fn release(file: *mut libc::dl_phdr_info, _: usize, _: *mut c_void) -> c_int {
-        // SAFETY: the loader passes a valid list of a file's segments. One that is not writable has
-        // only the file's bytes, so it reads the same afterwards, and only its own pages are named.
-        unsafe {
-            let page_bytes = libc::sysconf(libc::_SC_PAGESIZE) as usize;
+    for pages in code_ranges() {
+        // SAFETY: these pages have only the file's bytes, so they read the same afterwards.
+        unsafe { libc::madvise(pages.start as *mut c_void, pages.len(), libc::MADV_DONTNEED) };
+    }
+}
+
+/// Cuts the code and constants of a node with little `memory_bytes` into small mappings, so that
+/// hardly more of them is resident than it uses.
+///
+/// When a page is first used, the kernel also maps its neighbours: 64 KiB of them, or more if the
+/// page cache has the file in larger pieces. But it stops at the ends of the mapping. Giving every
+/// other piece a different advice makes each a mapping of its own.
+pub(crate) fn split_code(memory_bytes: u64) {
+    if memory_bytes >= SPLIT_CODE_BELOW_BYTES {
+        return;
+    }
+    let piece_bytes = CODE_PIECE_BYTES.max(page_bytes());
+    for pages in code_ranges() {
+        for start in pages.clone().step_by(2 * piece_bytes) {
+            let bytes = piece_bytes.min(pages.end - start);
+            // SAFETY: this advice changes only how far the kernel reads ahead.
+            unsafe { libc::madvise(start as *mut c_void, bytes, libc::MADV_RANDOM) };
+        }
+    }
+    release_code();
+}
+
+/// Returns the addresses of the program's whole pages that are not writable.
+fn code_ranges() -> Vec<Range<usize>> {
+    unsafe extern "C" fn list(file: *mut libc::dl_phdr_info, _: usize, out: *mut c_void) -> c_int {
+        // SAFETY: the loader passes a valid list of a file's segments, and the pointer to `ranges`.
+        let (base, segments, ranges) = unsafe {
             let segments = slice::from_raw_parts((*file).dlpi_phdr, (*file).dlpi_phnum.into());
-            for it in segments.iter().filter(|it| it.p_type == PT_LOAD && it.p_flags & PF_W == 0) {
-                let start = ((*file).dlpi_addr + it.p_vaddr) as usize;
-                let (first, end) =
-                    (start.next_multiple_of(page_bytes), start + it.p_filesz as usize);
-                let bytes = end.saturating_sub(first) / page_bytes * page_bytes;
-                libc::madvise(first as *mut c_void, bytes, libc::MADV_DONTNEED);
-            }
+            ((*file).dlpi_addr, segments, &mut *out.cast::<Vec<Range<usize>>>())
+        };
+        let page_bytes = page_bytes();
+        for it in segments.iter().filter(|it| it.p_type == PT_LOAD && it.p_flags & PF_W == 0) {
+            let start = (base + it.p_vaddr) as usize;
+            let end = start + it.p_filesz as usize;
+            ranges.push(start.next_multiple_of(page_bytes)..end / page_bytes * page_bytes);
         }
         // The first file is the program itself, and the libraries are left alone.
         1
     }
-    // SAFETY: the callback has the signature that the loader expects, and uses no data of ours.
-    unsafe { libc::dl_iterate_phdr(Some(release), ptr::null_mut()) };
+    let mut ranges = Vec::<Range<usize>>::new();
+    // SAFETY: the callback has the signature that the loader expects, and `ranges` outlives the call.
+    unsafe { libc::dl_iterate_phdr(Some(list), (&raw mut ranges).cast()) };
+    ranges
+}
+
+fn page_bytes() -> usize {
+    // SAFETY: `sysconf` takes no pointer.
+    unsafe { libc::sysconf(libc::_SC_PAGESIZE) as usize }
 }
 
 /// Returns a process's resident memory in bytes, including mapped files: first the present amount,
@@ -112,4 +152,35 @@ pub fn resident_bytes(pid: u32) -> io::Result<(u64, u64)> {
 /// Returns this machine's host name.
 pub fn host_name() -> Result<String> {
     Ok(fs::read_to_string("/proc/sys/kernel/hostname")?.trim().to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{hint::black_box, os::unix::fs::FileExt};
+
+    use super::*;
+
+    /// How many bytes of `memory` are on pages that are mapped.
+    fn mapped_bytes(memory: &[u8]) -> usize {
+        let table = fs::File::open("/proc/self/pagemap").unwrap();
+        let is_mapped = |page: &&[u8]| {
+            let (mut entry, number) = ([0; 8], page.as_ptr().addr() / page_bytes());
+            table.read_exact_at(&mut entry, 8 * number as u64).unwrap();
+            u64::from_ne_bytes(entry) >> 63 == 1
+        };
+        memory.chunks(page_bytes()).filter(is_mapped).map(<[u8]>::len).sum()
+    }
+
+    #[test]
+    fn a_small_node_maps_little_more_of_the_program_than_it_uses() {
+        static CONSTANTS: [u8; 1 << 20] = [1; 1 << 20];
+        // The ends are left out, because other tests may use the constants beside them.
+        let middle = &black_box(&CONSTANTS)[256 << 10..768 << 10];
+        // The kernel maps only those neighbours that are in the page cache.
+        assert!(middle.iter().all(|&byte| byte == 1));
+        split_code(32 << 20);
+        assert_eq!(black_box(middle)[middle.len() / 2], 1);
+        let bytes = mapped_bytes(middle);
+        assert!(bytes <= page_bytes().max(16 << 10), "reading one byte has mapped {bytes}");
+    }
 }

@@ -86,6 +86,7 @@ impl Settings {
 /// Runs a node in this process, and returns only if the node cannot start.
 pub fn run(settings: Settings) -> Result<Infallible> {
     let _lock = FolderLock::acquire(&settings.folder)?;
+    process::split_code(settings.memory_bytes);
     process::prepare(settings.threads as usize, settings.memory_bytes)?.block_on(serve(settings))
 }
 
