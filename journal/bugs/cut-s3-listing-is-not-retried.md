@@ -12,4 +12,8 @@ faults in about a third of the listing's requests, 32 of 32 trainings gave the r
 
 **Cost.** A store whose listings are never valid takes 2.75 s of waiting longer to fail.
 
+**Later.** A download failed at once if one answer lacked `Content-Length` or ignored `Range`, which the library does not retry
+either. Such an answer is now asked for again in the same way, at the same cost. The test is
+`an_answer_that_lacks_its_length_or_ignores_the_range_is_asked_for_again`.
+
 **Found by:** a tester of the clients.

@@ -32,10 +32,14 @@ const FULL_REQUEST_BYTES: u64 = 16 << 20;
 /// A download fails once this many answers in a row have brought no bytes. The client has already
 /// retried each of them.
 const MOST_EMPTY_ANSWERS: u32 = 3;
-/// A page of a listing that arrives in part is asked for again this many times. Each wait is longer
-/// than the last by this much.
-const PAGE_RETRIES: u32 = 10;
-const PAGE_BACKOFF: Duration = Duration::from_millis(50);
+/// A request whose answer is faulty is made again this many times. Each wait is longer than the last
+/// by this much.
+const RETRIES: u32 = 10;
+const BACKOFF: Duration = Duration::from_millis(50);
+/// The client retries a request that fails, but not a listing that ends early, or an answer that lacks a
+/// header or ignores the range. Only these words of its errors tell them apart.
+const FAULTY_ANSWERS: [&str; 4] =
+    ["list response", "Header missing", "non-partial response", "Content-Range header"];
 /// The runtime has few threads with small stacks, because a node's memory limit counts stacks in
 /// full.
 const THREADS: usize = 2;
@@ -107,14 +111,16 @@ pub fn list(address: &str) -> Result<Vec<(String, Listed)>> {
 }
 
 fn objects_at(bucket: &Arc<AmazonS3>, key: &Path, is_folder: bool) -> Result<Vec<ObjectMeta>> {
-    let (client, path) = (bucket.clone(), key.clone());
-    let head = async move {
-        match client.head(&path).await {
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            found => found.map(Some),
+    let head = || {
+        let (bucket, key) = (bucket.clone(), key.clone());
+        async move {
+            match bucket.head(&key).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                found => found.map(Some),
+            }
         }
     };
-    let named = if is_folder { None } else { wait_for(head)? };
+    let named = if is_folder { None } else { ask(head)? };
     let has_bytes = named.as_ref().is_some_and(|object| object.size > 0);
     let mut objects = if has_bytes { Vec::new() } else { objects_under(bucket, key)? };
     if objects.is_empty() {
@@ -129,26 +135,19 @@ fn objects_at(bucket: &Arc<AmazonS3>, key: &Path, is_folder: bool) -> Result<Vec
     Ok(objects)
 }
 
-/// Lists a folder page by page. The client retries a request that fails, but not an answer that ends
-/// early, which only the words of its error tell apart.
+/// Lists a folder page by page, so that a faulty page can be asked for again.
 fn objects_under(bucket: &Arc<AmazonS3>, folder: &Path) -> Result<Vec<ObjectMeta>> {
     let prefix = (!folder.as_ref().is_empty()).then(|| format!("{folder}/"));
-    let (mut objects, mut next, mut retries) = (Vec::new(), PaginatedListOptions::default(), 0);
+    let (mut objects, mut next) = (Vec::new(), PaginatedListOptions::default());
     loop {
-        let (bucket, prefix, options) = (bucket.clone(), prefix.clone(), next.clone());
-        match wait_for(async move { bucket.list_paginated(prefix.as_deref(), options).await }) {
-            Ok(page) => {
-                objects.extend(page.result.objects);
-                (next.page_token, retries) = (page.page_token.filter(|it| !it.is_empty()), 0);
-                if next.page_token.is_none() {
-                    return Ok(objects);
-                }
-            }
-            Err(error) if retries < PAGE_RETRIES && error.message.contains("list response") => {
-                retries += 1;
-                thread::sleep(PAGE_BACKOFF * retries);
-            }
-            Err(error) => return Err(error),
+        let page = ask(|| {
+            let (bucket, prefix, options) = (bucket.clone(), prefix.clone(), next.clone());
+            async move { bucket.list_paginated(prefix.as_deref(), options).await }
+        })?;
+        objects.extend(page.result.objects);
+        next.page_token = page.page_token.filter(|it| !it.is_empty());
+        if next.page_token.is_none() {
+            return Ok(objects);
         }
     }
 }
@@ -173,6 +172,20 @@ fn connect(bucket: &str) -> object_store::Result<AmazonS3> {
     let mut endpoints = endpoints.iter().filter_map(|key| builder.get_config_value(key));
     let plain = endpoints.any(|endpoint| endpoint.starts_with("http://"));
     builder.with_allow_http(plain).build()
+}
+
+/// Like [`wait_for`], and makes the request again if its answer is one of the [`FAULTY_ANSWERS`].
+fn ask<T: Send + 'static, F: Future<Output = object_store::Result<T>> + Send + 'static>(
+    request: impl Fn() -> F,
+) -> Result<T> {
+    let is_faulty = |error: &Error| FAULTY_ANSWERS.iter().any(|it| error.message.contains(it));
+    for retry in 1..=RETRIES {
+        match wait_for(request()) {
+            Err(error) if is_faulty(&error) => thread::sleep(BACKOFF * retry),
+            result => return result,
+        }
+    }
+    wait_for(request())
 }
 
 /// Runs a request on the S3 runtime, and blocks until it is answered.
@@ -214,7 +227,10 @@ pub struct Object {
 impl Object {
     pub fn open(address: &str) -> Result<Self> {
         let (_, bucket, key) = resolve(address)?;
-        let request = wait_for(async move { Ok(Self { about: bucket.head(&key).await?, bucket }) });
+        let request = ask(|| {
+            let (bucket, key) = (bucket.clone(), key.clone());
+            async move { Ok(Self { about: bucket.head(&key).await?, bucket }) }
+        });
         request.map_err(|error| error.at(address))
     }
 
@@ -321,7 +337,7 @@ impl Download {
         let end = self.missing.end.min(self.missing.start + self.request_bytes);
         self.request_bytes = FULL_REQUEST_BYTES;
         self.fruitless_requests += 1;
-        let answer = wait_for(self.object.get(self.missing.start..end))?;
+        let answer = ask(|| self.object.get(self.missing.start..end))?;
         if !self.object.is_described_by(&answer.meta) {
             return Err(changed());
         }
@@ -368,10 +384,18 @@ mod tests {
     /// An object in a store that answers a request for `n` bytes with `fault(n)`, which is the
     /// length that it states and the length that it sends. The client itself retries nothing.
     fn object_with(fault: fn(usize) -> (usize, usize)) -> Object {
+        object_with_heads(fault, |_, head| head)
+    }
+
+    /// Like [`object_with`], and `edit` is given the number and the head of each answer.
+    fn object_with_heads(
+        fault: fn(usize) -> (usize, usize),
+        edit: fn(usize, String) -> String,
+    ) -> Object {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let endpoint = format!("http://{}", listener.local_addr().unwrap());
         std::thread::spawn(move || {
-            for mut socket in listener.incoming().flatten() {
+            for (number, mut socket) in listener.incoming().flatten().enumerate() {
                 let lines = BufReader::new(&socket).lines().map_while(Result::ok);
                 let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
                 let range = head.iter().find_map(|line| line.strip_prefix("range: bytes="));
@@ -383,6 +407,7 @@ mod tests {
                      Last-Modified: Wed, 01 Jan 2020 00:00:00 GMT\r\nContent-Length: {stated}\r\n\
                      Content-Range: bytes {first}-{last}/100000\r\n\r\n"
                 );
+                let head = edit(number, head);
                 let _ = socket.write_all(&[head.as_bytes(), &contents()[first..][..sent]].concat());
             }
         });
@@ -471,6 +496,20 @@ mod tests {
             change(&mut object.about);
             assert_eq!(object.read(0..10), Err(changed()));
         }
+    }
+
+    #[test]
+    fn an_answer_that_lacks_its_length_or_ignores_the_range_is_asked_for_again() {
+        let now_and_then = |number, head: String| match number % 4 {
+            0 => head.replace("Content-Length", "Other"),
+            1 => head.replace("206 Partial Content", "200 OK"),
+            2 => head.replace("Content-Range", "Other"),
+            _ => head,
+        };
+        check_whole(object_with_heads(|bytes| (bytes, bytes), now_and_then));
+        let always = |_, head: String| head.replace("206 Partial Content", "200 OK");
+        let object = object_with_heads(|bytes| (bytes, bytes), always);
+        assert_eq!(object.read(0..10).unwrap_err().kind, ErrorKind::Unavailable);
     }
 
     #[test]
