@@ -40,6 +40,8 @@ between users, because that would do nothing for a link that is really slow.
 **Tests.** `many_waits_get_a_long_history_whichever_link_is_slow` and `loops_of_status_leave_a_job_its_share_of_slow_links`,
 for which the simulator can now limit a node's link. The second replaces `test_polling_slows_jobs_on_slow_links`. It has the
 same rate and the same bound, and does not depend on the machine's load.
+It times a whole job, roughly and on one seed, so `twenty_loops_of_status_do_not_double_the_time_of_an_epoch` times the epochs alone.
+With 100 loops the margin is thin. The epochs took 1.2 to 1.9 times as long on 29 of 30 seeds, and 2.6 times on one.
 `slow_and_silent_clients_do_not_hold_up_another_long_reply` checks the turns themselves.
 
 **Cost.** The protocol has two more kinds of reply. An answer that takes turns needs a round trip to begin, and one for each

@@ -42,4 +42,6 @@ traffic that it took before, and a client that stops reading is dropped after 24
 **More tests.** `a_client_sends_in_short_bursts` and
 `only_while_a_slow_transfer_moves_are_hedges_put_off_and_a_few_failures_excused`.
 
+**Later.** [Healthy nodes were still hedged](healthy-nodes-hedged-on-a-slow-link.md) at the start and the end of a query.
+
 **Found by:** the review of commit 6c4962e that made the list of known bugs.

@@ -4,7 +4,11 @@
 //! divided again among the others, and only the first complete answer for that share is used. So
 //! however many nodes are asked, each block is merged exactly once.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use futures::{
     FutureExt, StreamExt, TryFutureExt, TryStreamExt,
@@ -13,6 +17,7 @@ use futures::{
 };
 use rotamax_base::{Error, Result};
 use rotamax_model::{Partial, Query, row_bytes};
+use rotamax_runtime::STEP_BYTES;
 use rotamax_wire::{BATCH_BYTES, ModelView, NodeName, Peer, Score, ScoreWork, Scores};
 
 use crate::{Client, Model, StoredModel, read_pin::blame};
@@ -27,6 +32,11 @@ const HEDGE_AFTER_PER_ROW_AND_BLOCK: Duration = Duration::from_micros(100);
 /// A node reads every byte of its blocks for each batch. This too is far slower than a healthy
 /// node.
 const HEDGE_AFTER_NANOS_PER_BYTE: u64 = 50;
+/// A link is not known to be slow until a step has crossed it. A hedge allows this long for that if
+/// several nodes are being sent rows and none has answered.
+const FIRST_STEP_TIME: Duration = Duration::from_millis(1500);
+/// Meanwhile it looks for an answer this often.
+const ANSWER_CHECK: Duration = Duration::from_millis(10);
 /// The nodes can score one batch while they receive the next.
 const PARALLEL_BATCHES: usize = 2;
 
@@ -67,7 +77,8 @@ impl StoredModel {
         let client = self.read_pin.client();
         let attempt = |view: Arc<ModelView>| async move {
             let everything = (0..view.blocks.len()).collect();
-            Round { client, view: &view, work, body }.score_blocks(everything, Vec::new()).await
+            let round = Round { client, view: &view, work, body, receiving: Mutex::default() };
+            round.score_blocks(everything, Vec::new()).await
         };
         self.read_pin.retry(QUERY_LIMIT, attempt).await
     }
@@ -98,6 +109,8 @@ struct Round<'a> {
     work: ScoreWork,
     /// The encoded queries, which are sent to each node.
     body: &'a [u8],
+    /// The nodes that have begun to receive a body of several steps since any node last answered.
+    receiving: Mutex<BTreeSet<NodeName>>,
 }
 
 impl Round<'_> {
@@ -143,7 +156,7 @@ impl Round<'_> {
             self.score_blocks(share.clone(), [tried, std::slice::from_ref(&peer.name)].concat())
         };
         let asked = self.ask(peer, &share).map_err(|error| blame(peer, &error)).boxed();
-        let alarm = self.client.link.sleep_until_idle(self.hedge_delay(&share)).boxed();
+        let alarm = self.sleep_until_late(peer, &share).boxed();
         let (own, later) = match select(asked, alarm).await {
             Either::Left((Ok(scores), _)) => return Ok(scores),
             Either::Left((Err(own), _)) => (own, others().await),
@@ -159,6 +172,19 @@ impl Round<'_> {
             },
         };
         later.map_err(|later| Error::unavailable(format!("{later}; {own}")))
+    }
+
+    /// Returns when the delay of `peer` can no longer be put down to the client's link.
+    async fn sleep_until_late(&self, peer: &Peer, share: &[usize]) {
+        let (Client { link, runtime, .. }, began) = (self.client, self.client.runtime.now());
+        let is_one_of_several = || {
+            let receiving = self.receiving.lock().unwrap();
+            receiving.len() > 1 && receiving.contains(&peer.name)
+        };
+        link.sleep_until_idle(self.hedge_delay(share)).await;
+        while is_one_of_several() && runtime.now() < began + FIRST_STEP_TIME {
+            link.sleep_until_idle(ANSWER_CHECK).await;
+        }
     }
 
     fn hedge_delay(&self, share: &[usize]) -> Duration {
@@ -177,8 +203,12 @@ impl Round<'_> {
         let request = Score { blocks, work: self.work };
         let transfer = self.client.link.begin(self.body.len() as u64).await;
         let mut call = self.client.dialer.open_to_send(&peer.address, request).await?;
+        if self.body.len() > STEP_BYTES {
+            self.receiving.lock().unwrap().insert(peer.name.clone());
+        }
         let reply = call.send_and_await_reply(|it| it.send_bytes(self.body), || transfer.moved());
         let scores = transfer.watch(reply).await?;
+        self.receiving.lock().unwrap().clear();
         call.end();
         Ok(scores)
     }

@@ -13,10 +13,7 @@ use std::{
 
 use rotamax_base::{Error, Replies, Result, Variant};
 
-use crate::{Connection, PIECE_BYTES, STEP_BYTES};
-
-/// A go-ahead is repeated at most this often.
-pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+use crate::{Connection, PIECE_BYTES, PROGRESS_INTERVAL, STEP_BYTES};
 
 impl Connection {
     /// Sends a request on a connection that will not be reused, and waits for the reply. The outer

@@ -226,8 +226,9 @@ impl<R: Variant> Call<'_, R> {
     }
 
     /// Runs `send`, which sends bulk bytes, and waits for the reply. `moved` is called each time that
-    /// the peer repeats its go-ahead. Those show that the peer is alive, so sending has no timeout of
-    /// its own: a slow link's buffers can hold it up for long, and can hide its end.
+    /// the peer repeats its go-ahead, and while a long reply arrives slowly. The go-aheads show that the
+    /// peer is alive, so sending has no timeout of its own: a slow link's buffers can hold it up for
+    /// long, and can hide its end.
     pub async fn send_and_await_reply<'a, F: Future<Output = Result<()>>>(
         &'a mut self,
         send: impl FnOnce(&'a mut Sender) -> F,
@@ -238,7 +239,7 @@ impl<R: Variant> Call<'_, R> {
         sender.set_timeout(LONGEST_WAIT);
         let reply = async {
             loop {
-                match receiver.await_reply::<Option<Replies<R>>>().await?? {
+                match receiver.await_reply::<Option<Replies<R>>>(&moved).await?? {
                     Some(reply) => return R::unwrap(reply),
                     None => moved(),
                 }

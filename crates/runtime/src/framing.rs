@@ -32,6 +32,8 @@ pub const WRITE_BYTES: usize = PIECE_BYTES + CHECKSUM_BYTES;
 /// The least that a client and a node must move between them within a timeout. A client's link may be
 /// slow, and this is the most that TLS holds back before it hands any bytes over.
 pub const STEP_BYTES: usize = 16 << 10;
+/// The progress of a slow transfer is reported at most this often.
+pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The handshake is these bytes and then the version. Every version ignores bytes after that which it
 /// does not know.
@@ -309,12 +311,23 @@ impl Receiver {
 
     /// Receives the rest of a message, and returns all of it undecoded.
     pub async fn receive_body(&mut self, frame: Frame) -> Result<Vec<u8>> {
+        self.watch_body(frame, || ()).await
+    }
+
+    /// Like [`Self::receive_body`], and calls `moved` after a step, at most every [`PROGRESS_INTERVAL`].
+    async fn watch_body(&mut self, frame: Frame, moved: impl Fn()) -> Result<Vec<u8>> {
         // The buffer grows as bytes arrive, so that a false length takes no memory.
         let mut body = Vec::from_iter(frame.first_byte);
+        let mut reported_at = self.timeout.runtime.now();
         while body.len() < frame.bytes {
             let filled = body.len();
             body.resize(frame.bytes.min(filled + self.step_bytes), 0);
             self.timeout.allow(self.stream.read_exact(&mut body[filled..])).await?;
+            let now = self.timeout.runtime.now();
+            if body.len() < frame.bytes && now >= reported_at + PROGRESS_INTERVAL {
+                reported_at = now;
+                moved();
+            }
         }
         verify(&body, frame.checksum)?;
         Ok(body)
@@ -331,17 +344,22 @@ impl Receiver {
         Ok(())
     }
 
-    /// Like [`Connection::await_reply`], for a reply that is never sent in parts.
-    pub(crate) async fn await_reply<T: DeserializeOwned>(&mut self) -> Result<Result<T>> {
-        self.skip_waits().await?.into_result()
+    /// Like [`Connection::await_reply`], for a reply that is never sent in parts. `moved` is called now
+    /// and then if it arrives slowly.
+    pub(crate) async fn await_reply<T: DeserializeOwned>(
+        &mut self,
+        moved: impl Fn(),
+    ) -> Result<Result<T>> {
+        self.skip_waits(moved).await?.into_result()
     }
 
     /// Returns the first message that says more than that the caller should wait.
-    async fn skip_waits<T: DeserializeOwned>(&mut self) -> Result<Reply<T>> {
+    async fn skip_waits<T: DeserializeOwned>(&mut self, moved: impl Fn()) -> Result<Reply<T>> {
         let runtime = self.timeout.runtime.clone();
         let deadline = runtime.now() + LONGEST_WAIT;
         loop {
-            match self.receive().await? {
+            let frame = self.receive_header(self.timeout.limit).await?;
+            match decode(&self.watch_body(frame, &moved).await?)? {
                 Reply::Wait => {}
                 reply => return Ok(reply),
             }
@@ -596,7 +614,7 @@ impl Connection {
     ) -> Result<Result<T>> {
         let mut whole = Vec::new();
         loop {
-            let (bytes, is_last) = match self.receiver.skip_waits().await? {
+            let (bytes, is_last) = match self.receiver.skip_waits(|| ()).await? {
                 Reply::Part { bytes, is_last } => (bytes, is_last),
                 Reply::Coming => {
                     on_coming();

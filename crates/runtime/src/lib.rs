@@ -17,12 +17,12 @@ mod framing;
 mod runtime;
 
 pub use async_trait::async_trait;
-pub use call::{PROGRESS_INTERVAL, Responder};
+pub use call::Responder;
 pub use dialer::{Call, Dialer, Network};
 pub use disk::{Disk, NewFile, OpenFile};
 pub use etcd::{Compare, Etcd, KeyValue, LeaseId, Operation, Transaction, Verdict};
 pub use framing::{
-    Connection, Duplex, Frame, LONGEST_WAIT, MAX_FRAME_BYTES, PIECE_BYTES, Receiver,
-    SHORT_REPLY_BYTES, STEP_BYTES, Sender, Stream, WRITE_BYTES, check_message_size,
+    Connection, Duplex, Frame, LONGEST_WAIT, MAX_FRAME_BYTES, PIECE_BYTES, PROGRESS_INTERVAL,
+    Receiver, SHORT_REPLY_BYTES, STEP_BYTES, Sender, Stream, WRITE_BYTES, check_message_size,
 };
 pub use runtime::{Runtime, STACK_BYTES, Spawned};

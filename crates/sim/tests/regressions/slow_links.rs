@@ -1,9 +1,11 @@
 //! Slow links of clients and of nodes, and requests that meet one outage after another.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use futures::{FutureExt, future::join_all};
 use rotamax_model::Query;
 use rotamax_sim::network;
-use rotamax_wire::{JobState, JobView, Until};
+use rotamax_wire::{GetModel, JobState, JobView, Until};
 
 use crate::*;
 
@@ -16,9 +18,24 @@ fn large_job() -> JobPlan {
     JobPlan { own_features: 2, block_width: 32, epochs: 1, exact: true, ..plan }
 }
 
+/// Returns the fewest and the most nodes that can get a share of a query if none fails. The leader
+/// lists each block's two nodes in either order. A node without a share can lose a block only to another
+/// without one, so it gets a share if it has more blocks than partners.
+async fn nodes_with_a_share(cluster: &Cluster, job: JobId) -> (u64, u64) {
+    let view = cluster.client.ask(GetModel { job, epoch: None }).await.unwrap();
+    let mut partners: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for block in &view.blocks {
+        let [first, second] = &block.storage_nodes[..] else { panic!("a block has two copies") };
+        partners.entry(&first.name).or_default().push(&second.name);
+        partners.entry(&second.name).or_default().push(&first.name);
+    }
+    let is_sure = |partners: &&Vec<_>| partners.len() > BTreeSet::from_iter(*partners).len();
+    (partners.values().filter(is_sure).count() as u64, partners.len() as u64)
+}
+
 #[test]
 fn a_slow_link_carries_an_upload_a_query_and_a_download() {
-    let regression_test = async {
+    let regression_test = || async {
         let roomy = |plan| NodePlan { slice_budget: 64 << 20, ..plan };
         let cluster = Cluster::start(NodePlan::large(6).into_iter().map(roomy).collect()).await;
         let (job, began) = (large_job().prepare(), now());
@@ -34,42 +51,77 @@ fn a_slow_link_carries_an_upload_a_query_and_a_download() {
         let queries = Vec::from_iter((0..3000).map(row));
         let expected = cluster.client.model(name).await.unwrap().score(&queries, 1).await.unwrap();
         let model = cluster.over_slow_link(BYTES_PER_SECOND).client.model(name).await.unwrap();
-        let began = now();
+        let ((fewest, most), began) = (nodes_with_a_share(&cluster, job).await, now());
         assert!(model.score(&queries, 1).await.unwrap() == expected);
-        // Each of the six nodes is sent 600 KB. Hedging would send several times as much.
-        assert!((20..60).contains(&(now() - began).as_secs()), "it took {:?}", now() - began);
+        // The 600 KB that a node is sent, and its answer, take 5.5 s. A hedge would send them again.
+        let took = now() - began;
+        assert!(
+            (5 * fewest..6 * most).contains(&took.as_secs()),
+            "{fewest} to {most} nodes took {took:?}"
+        );
 
         let model = cluster.over_slow_link(BYTES_PER_SECOND / 4).client.model(name).await.unwrap();
         let began = now();
         model.each_block(&mut |_| Ok(())).await.unwrap();
         assert!(now() - began > seconds(10), "the download took only {:?}", now() - began);
     };
-    simulate(0, regression_test).assert_clean();
+    (0..3).for_each(|seed| simulate(seed, regression_test()).assert_clean());
 }
 
 #[test]
 fn a_paused_node_is_still_passed_over_on_a_slow_link() {
-    let regression_test = async {
+    on_many_seeds(|| async {
         let (cluster, job) = finished_job(4).await;
         let slow = cluster.over_slow_link(BYTES_PER_SECOND);
         let model = slow.client.model(ModelName { job, epoch: None }).await.unwrap();
         let query = Query { class: None, nonzeros: (0..40).map(|it| (it, 0.5)).collect() };
         let queries = vec![query; 1500];
-        let began = now();
+        // The link takes 2.75 s for the rows that one node is sent, and its answer.
+        let time_for = |nodes| Duration::from_millis(2750 * nodes + 100);
+        let ((_, nodes), began) = (nodes_with_a_share(&cluster, job).await, now());
         let expected = model.score(&queries, 1).await.unwrap();
-        let usual = now() - began;
+        assert!(now() - began < time_for(nodes), "{nodes} nodes took {:?}", now() - began);
         for node in cluster.others(&[cluster.leader().await]) {
+            // The other copies of the paused node's share may be on two nodes, which makes one more.
+            let limit = time_for(nodes_with_a_share(&cluster, job).await.1 + 1);
             let meanwhile = async {
                 let began = now();
                 assert!(model.score(&queries, 1).await.unwrap() == expected);
-                assert!(now() - began < usual + seconds(3), "it took {:?}", now() - began);
+                assert!(now() - began < limit, "it took {:?}", now() - began);
             };
             cluster.pause(node, meanwhile).await;
             cluster.settle().await;
             sleep(seconds(15)).await;
         }
-    };
-    simulate(0, regression_test).assert_clean();
+    });
+}
+
+#[test]
+fn a_node_that_pauses_in_the_middle_of_a_batch_is_soon_passed_over_on_a_fast_link() {
+    on_many_seeds(|| async {
+        let (cluster, job) = finished_job(4).await;
+        let model = cluster.client.model(ModelName { job, epoch: None }).await.unwrap();
+        // The rows take several steps, but are too few to show that the link is fast.
+        let query = Query { class: None, nonzeros: (0..40).map(|it| (it, 0.5)).collect() };
+        let queries = vec![query; 200];
+        let began = now();
+        model.score(&queries, 1).await.unwrap();
+        let usual = now() - began;
+        let nodes = cluster.others(&[cluster.leader().await]);
+        for (tenths, node) in (0..10).zip(nodes.into_iter().cycle()) {
+            let ask = async {
+                let began = now();
+                model.score(&queries, 1).await.unwrap();
+                assert!(now() - began < seconds(1) / 2, "it took {:?}", now() - began);
+            };
+            let pause = async {
+                sleep(usual * tenths / 10).await;
+                cluster.pause(node, sleep(seconds(1))).await;
+            };
+            futures::join!(ask, pause);
+            sleep(seconds(15)).await;
+        }
+    });
 }
 
 #[test]
@@ -204,4 +256,28 @@ fn loops_of_status_leave_a_job_its_share_of_slow_links() {
     for (epochs, loops, reconnects) in [(200, 20, true), (3, 100, false), (3, 60, true)] {
         simulate(0, regression_test(epochs, loops, reconnects)).assert_clean();
     }
+}
+
+/// This times the epochs alone, and exactly, so that a job's start cannot hide that they are slow.
+#[test]
+fn twenty_loops_of_status_do_not_double_the_time_of_an_epoch() {
+    on_many_seeds(|| async {
+        let (cluster, old) = job_with_history(2, 200).await;
+        slow_down_every_node(&cluster, 3 * BYTES_PER_SECOND);
+        let plan = JobPlan { seed: 1, epochs: 50, ..JobPlan::default() };
+        let job = cluster.submit(&plan.prepare()).await.unwrap();
+        let time_of_epochs = async |first: u32| {
+            as_soon_as("the first epoch ends", async || counter(job) >= first).await;
+            let began = now();
+            as_soon_as("the last epoch ends", async || counter(job) >= first + 20).await;
+            now() - began
+        };
+        let quiet = time_of_epochs(1).await;
+        let poll = async |_| loop {
+            cluster.over_slow_link(1 << 30).client.job(old).await.unwrap();
+        };
+        let (polled, loops) = (pin!(time_of_epochs(22)), pin!(join_all((0..20).map(poll))));
+        let (polled, _) = select(polled, loops.map(|_| quiet)).await.factor_first();
+        assert!(polled < 2 * quiet, "the epochs took {polled:?}, and not {quiet:?}");
+    });
 }
