@@ -21,3 +21,6 @@ quoted labels with the new ones.
 **The cost.** Such a file gives another model than before if it has a quoted field, even one whose quotes were meant as text.
 Earlier builds refuse every new model's catalogue. A file without a header still keeps its quotes, because nothing says that it
 is a table.
+
+**Later.** This fix caused [equal-fingerprints-read-cells-differently](equal-fingerprints-read-cells-differently.md) and
+[quotes-depend-on-the-split](quotes-depend-on-the-split.md), whose fixes replace parts of it.

@@ -16,3 +16,6 @@ so does Python for tables of Arrow and Polars. A model without `decoded_cells` i
 **The cost.** Such data gives another model than before. The child of a model that has ordinals learns those categories and classes
 afresh, and as numbers, years and units under a day have another scale than the parent's. If the labels are periods, `compare`
 refuses to read such a Parquet file for an earlier and a new model together.
+
+**Later.** This fix caused [equal-fingerprints-read-cells-differently](equal-fingerprints-read-cells-differently.md) and
+[parent-with-ordinals-is-refused](parent-with-ordinals-is-refused.md), whose fixes replace parts of it.

@@ -18,7 +18,7 @@ from scipy import sparse
 from . import _data, _native, _numbers
 from ._data import Matrix
 from ._numbers import Features
-from ._table import FEATURE_KEYS, Table, as_table, is_texts, with_periods_spelt
+from ._table import FEATURE_KEYS, HasOrdinals, Table, as_table, is_texts, with_periods_spelt
 from .errors import BadInputError
 
 _WEIGHT_COLUMN = "sample_weight"
@@ -32,8 +32,8 @@ class Reading(NamedTuple):
     """The columns that it makes features from. There are none if it was trained on a matrix."""
     features: Features = Features()
     """What it knows of that matrix's columns."""
-    has_raw_cells: bool = False
-    """Whether it is an earlier model, which reads a period of pandas in Arrow as its ordinal."""
+    has_ordinals: HasOrdinals | None = None
+    """Whether it has learnt a column of pandas' periods as their ordinals."""
 
 
 @dataclass(frozen=True)
@@ -242,7 +242,7 @@ def test_files(
 
     Without `y`, a table's labels are in the label column of `labelled_for`, or else of the model.
     """
-    y = y if model.has_raw_cells else with_periods_spelt(y)
+    y = with_periods_spelt(y, model.options["label_column"] or "label", model.has_ordinals)
     if not is_in_memory(data, y):
         yield _paths(data)
     elif not model.columns:
@@ -361,8 +361,7 @@ def _table_for(X: Any, model: Reading) -> Table:
         if set(table.columns) - known - {model.options["weight_column"]}:
             table.require(model.columns)
         return Table({name: [None] * len(X) for name in model.columns} | table.columns)
-    if not model.has_raw_cells:
-        table.spell_periods(_only_numbers(model.options))
+    table.spell_periods(_only_numbers(model.options), model.has_ordinals)
     return table
 
 

@@ -156,7 +156,7 @@ class Model:
             options["had_numbered_columns"],
             *native.inheritance(),
         )
-        return _inputs.Reading(options, native.input_columns(), features, native.has_raw_cells())
+        return _inputs.Reading(options, native.input_columns(), features, native.has_ordinals)
 
     def predict(
         self,

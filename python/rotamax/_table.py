@@ -9,7 +9,7 @@ import json
 import numbers
 import re
 import warnings
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
 from typing import Any
@@ -27,6 +27,9 @@ _FLOAT32_NAMES = "float32", "float", "float[pyarrow]"
 _ON_ONE_LINE = str.maketrans("\r\n\0", "   ")
 _NOT_IN_A_LABEL = re.compile("[\r\n\0]")
 _PERIOD_TYPE = "pandas.period"
+
+HasOrdinals = Callable[[str, str], bool]
+"""Whether a model has ordinals for the column of periods that has this name and this metadata."""
 
 
 class Table:
@@ -51,7 +54,7 @@ class Table:
         """Returns the columns' names, unless they are the 0, 1, 2... that pandas gives a matrix."""
         return None if self._is_unnamed else list(self.columns)
 
-    def spell_periods(self, as_numbers: Collection[str]) -> None:
+    def spell_periods(self, as_numbers: Collection[str], kept: HasOrdinals | None = None) -> None:
         """Replaces the ordinals that Arrow and Polars have for pandas' periods by their texts."""
         # Until pandas has registered its type, Arrow gives integers, and notes it in the schema.
         noted = {
@@ -60,7 +63,8 @@ class Table:
             if (field.metadata or {}).get(b"ARROW:extension:name") == _PERIOD_TYPE.encode()
         }
         for name, column in self.columns.items():
-            if metadata := period_metadata(column) or noted.get(name):
+            metadata = period_metadata(column) or noted.get(name)
+            if metadata and not (kept and kept(name, metadata)):
                 self.columns[name] = _period_texts(column, metadata, name in as_numbers)
 
     def require(self, names: Iterable[str]) -> None:
@@ -164,10 +168,12 @@ def period_metadata(column: Any) -> str | None:
     return str(kind.ext_metadata()) if is_polars else None
 
 
-def with_periods_spelt(labels: Any) -> Any:
+def with_periods_spelt(labels: Any, name: str = "", kept: HasOrdinals | None = None) -> Any:
     """Does what `Table.spell_periods` does, for one column of labels."""
     metadata = period_metadata(labels)
-    return _period_texts(labels, metadata, as_number=False) if metadata else labels
+    if not metadata or (kept and kept(name, metadata)):
+        return labels
+    return _period_texts(labels, metadata, as_number=False)
 
 
 def _period_texts(column: Any, metadata: str, as_number: bool) -> list[str | None]:

@@ -179,6 +179,18 @@ def test_a_period_of_pandas_means_the_same_in_every_form(freq, tmp_path):
     assert len({rotamax.train(it, number_column="x", epochs=1).data_hash for it in as_numbers}) == 1
 
 
+@pytest.mark.parametrize("key", ["category_column", "number_column"])
+@pytest.mark.parametrize("freq", ["Y", "M", "h"])
+def test_a_model_that_has_the_ordinals_of_periods_is_given_those(freq, key, tmp_path):
+    periods = pd.period_range("2021-01-01", periods=3, freq=freq).repeat(9)
+    table = pa.table(pd.DataFrame({"label": periods, "x": periods}))
+    pd.DataFrame({"label": periods, "x": periods}).to_parquet(tmp_path / "periods.parquet")
+    ordinals = pd.DataFrame({"label": periods.asi8, "x": periods.asi8})
+    model = rotamax.train(ordinals, **{key: "x"}, threads=1)
+    for data in [(table,), (table, table["label"]), (tmp_path / "periods.parquet",)]:
+        assert model.evaluate(*data) == model.evaluate(ordinals)
+
+
 def test_json_numbers_that_python_has_widened_match_a_float32_column(tmp_path):
     sizes = np.array([1.1, 2.2, 3.3] * 9, np.float32)
     pd.DataFrame({"label": sizes, "size": sizes}).to_csv(tmp_path / "sizes.csv")

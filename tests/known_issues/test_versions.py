@@ -5,7 +5,11 @@ import struct
 import zlib
 from contextlib import suppress
 
+import pandas as pd
+import pytest
+
 from . import known_issue, symptom
+from .clusters import ROOT, attempt, run
 
 
 def _is_refused(address: str, version: int) -> bool:
@@ -28,3 +32,28 @@ def test_unreleased_builds_share_a_version(plain_cluster):
     assert _is_refused(address, 2)
     # Commit 6c4962e greets like this, and has other messages.
     symptom(not _is_refused(address, 3), "the node takes the greeting of commit 6c4962e")
+
+
+@known_issue("saved-model-misreads-business-days")
+@pytest.mark.filterwarnings("ignore:.*Period.*deprecated")
+def test_saved_model_misreads_business_days():
+    saved = ROOT / "crates/model/tests/early-5"
+    frame = pd.read_csv(saved / "days.csv", parse_dates=["day"])
+    frame.assign(day=frame["day"].dt.to_period("B")).to_parquet("days.parquet")
+    on_dates = run("evaluate", saved / "days", saved / "days.csv")["top1"]
+    assert on_dates > 0.9
+    on_periods = run("evaluate", saved / "days", "days.parquet")["top1"]
+    symptom(on_periods != on_dates, f"top-1 is {on_periods} on periods, and {on_dates} on dates")
+
+
+@known_issue("parent-with-ordinals-as-text-is-refused")
+def test_parent_with_ordinals_as_text_is_refused():
+    months = pd.period_range("2021-01", periods=2, freq="M").repeat(9)
+    labels = ["a"] * 9 + ["b"] * 9
+    # Commit e5a49b2c read the second file as the first.
+    pd.DataFrame({"label": labels, "x": months.asi8}).to_parquet("ordinals.parquet")
+    pd.DataFrame({"label": labels, "x": months}).to_parquet("periods.parquet")
+    run("train", "ordinals.parquet", "--text-column", "x", "--ngrams", 1, "--out", "parent")
+    child = attempt("train", "periods.parquet", "--warm-start", "parent", "--no-save")
+    assert child.status == 0 or "none of the data's features" in child.error
+    symptom(child.status != 0, child.error)

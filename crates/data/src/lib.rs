@@ -75,7 +75,7 @@ pub use ingest::{
     summary::{FeatureChoice, Summary},
     warnings::ReadReport,
 };
-pub use options::{CharNgrams, Format, ParentOptions, ReadOptions, TextFeatures};
+pub use options::{CharNgrams, Format, ParentOptions, RawForms, ReadOptions, TextFeatures};
 pub use read::{
     bad_rows::{BadRow, BadRows},
     csr::CsrRows,
@@ -88,7 +88,9 @@ pub use read::{
 };
 pub use row::{
     EncodedRow, RawRow, RowId,
-    cell::{period_text, quoted_label, rounded_label, standard_f32, standard_label},
+    cell::{
+        period_spellings, period_text, quoted_label, rounded_label, standard_f32, standard_label,
+    },
     memory_limit::{Holding, LocalLimit, MemoryLimit, StoredBytes},
     value_counts::ValueCounts,
 };

@@ -100,9 +100,9 @@ impl Model {
         to_json(self.catalogue().options())
     }
 
-    /// Returns whether the model reads a period of pandas in Arrow as its ordinal.
-    fn has_raw_cells(&self) -> bool {
-        self.catalogue().options().raw_cells
+    /// Returns whether the model has ordinals for a column of pandas' periods with this metadata.
+    fn has_ordinals(&self, column: &str, metadata: &str) -> bool {
+        self.catalogue().raw_forms().has_ordinals(column, metadata)
     }
 
     /// Returns the columns that features are made from. There are none for numbered features.

@@ -13,6 +13,7 @@ use rotamax_algorithm::{
 use rotamax_base::{Digest, Error, FormatVersion, Hasher, Result};
 use serde::{Deserialize, Serialize};
 
+use super::periods::PeriodMatches;
 use crate::{
     ReadOptions,
     features::{FeatureGroups, Featuriser},
@@ -249,15 +250,22 @@ impl CatalogueHeader {
         let mut matches = vec![None; parent.contents.labels.len()];
         let find = |label: &str| parent_classes.get(&label_hash(label.as_bytes())).copied();
         let rank = |&class: &u32| (self.stats().classes[class as usize].rows, Reverse(class));
-        let may_have_quotes = parent.options.raw_cells && !self.options.raw_cells;
+        let is_decoded = !self.options.raw_cells;
         for (class, label) in (0..).zip(&self.contents.labels) {
             let found = find(label)
                 .or_else(|| find(&self.rounded_for(parent, label)?))
-                .or_else(|| may_have_quotes.then(|| find(&quoted_label(label)))?);
+                .or_else(|| find(&quoted_label(label).filter(|_| is_decoded)?));
             if let Some(parent_class) = found {
                 let matched = &mut matches[parent_class as usize];
                 *matched = matched.iter().copied().chain([class]).max_by_key(rank);
             }
+        }
+        if is_decoded && matches.iter().all(Option::is_none) {
+            let (classes, mut periods) = (self.class_by_label(), PeriodMatches::default());
+            for (class, label) in (0..).zip(&parent.contents.labels) {
+                periods.add(label, class, |it| classes.get(&label_hash(it.as_bytes())).copied());
+            }
+            periods.best().into_iter().for_each(|(class, old)| matches[old as usize] = Some(class));
         }
         matches
     }

@@ -5,7 +5,7 @@
 //! fitted again gives the same indices new meanings, so indices are checked before they are
 //! trusted.
 
-use std::{borrow::Borrow, hash::BuildHasher};
+use std::{borrow::Borrow, collections::BTreeMap, hash::BuildHasher};
 
 use foldhash::{HashMap, fast::FixedState};
 use hashbrown::HashTable;
@@ -15,6 +15,7 @@ use rotamax_base::{Error, Result};
 use super::{
     Catalogue, CatalogueHeader,
     header::{Inherited, PageReader, damaged, index_named},
+    periods::PeriodMatches,
 };
 use crate::support::names::Names;
 
@@ -63,6 +64,9 @@ pub struct FeatureMatcher<H> {
     child_indices: HashTable<u32>,
     /// For each of the parent's features, the child's feature or [`NO_MATCH`].
     matches: Vec<u32>,
+    /// For each of the parent's groups of categories, its matches as periods, or `None` once one of
+    /// them has matched as it is.
+    periods: BTreeMap<u16, Option<PeriodMatches>>,
 }
 
 fn hash(value: impl std::hash::Hash) -> u64 {
@@ -105,6 +109,7 @@ impl<H: Borrow<CatalogueHeader>> FeatureMatcher<H> {
             child_keys: Vec::with_capacity(features(&child)),
             child_features: HashTable::with_capacity(features(&child)),
             child_indices,
+            periods: BTreeMap::new(),
             matches: Vec::with_capacity(features(&parent)),
             child,
             parent,
@@ -161,7 +166,18 @@ impl<H: Borrow<CatalogueHeader>> FeatureMatcher<H> {
         };
         self.parent_pages.read(parent, page, |run, offset, name| {
             let group = parent.contents.runs[run].group;
-            self.matches.push(counterpart(group, offset, name).unwrap_or(NO_MATCH));
+            let found = counterpart(group, offset, name);
+            let is_category =
+                groups.is_some_and(|(_, old)| !old.is_text(group) && old.bins(group) == 0);
+            if is_category && !child.options.raw_cells {
+                let periods = self.periods.entry(group).or_insert_with(|| Some(Default::default()));
+                periods.take_if(|_| found.is_some());
+                if let (Some(periods), Ok(name)) = (periods, str::from_utf8(name)) {
+                    let find = |it: &str| counterpart(group, offset, it.as_bytes());
+                    periods.add(name, self.matches.len() as u32, find);
+                }
+            }
+            self.matches.push(found.unwrap_or(NO_MATCH));
         })
     }
 
@@ -169,7 +185,11 @@ impl<H: Borrow<CatalogueHeader>> FeatureMatcher<H> {
     ///
     /// It fails if none matches, or if the two evidently number their features differently.
     pub fn finish(self) -> Result<Vec<u32>> {
-        let Self { child, parent, child_keys, child_features, child_indices, matches, .. } = self;
+        let Self { child, parent, child_keys, child_features, child_indices, mut matches, .. } =
+            self;
+        for (feature, old) in self.periods.into_values().flatten().flat_map(PeriodMatches::best) {
+            matches[old as usize] = feature;
+        }
         let (child, parent) = (child.borrow(), parent.borrow());
         let features = [child, parent].map(|header| header.stats().shape.features as usize);
         if [child_keys.len(), matches.len()] != features {

@@ -7,7 +7,9 @@ mod inherited_names;
 mod matching;
 mod old_versions;
 mod paged;
+mod periods;
 mod query;
+mod raw_forms;
 pub(crate) mod row_reader;
 mod stream;
 mod unseen;
@@ -35,9 +37,13 @@ pub use self::{
     unseen::UnseenValues,
 };
 use crate::{
-    EncodedRow, RawRow, ReadOptions,
+    EncodedRow, RawForms, RawRow, ReadOptions,
     features::{FeatureGroups, Featuriser, NumberedRow},
-    row::{LabelHash, label_hash},
+    row::{
+        LabelHash,
+        cell::{quoted_label, rounded_label, without_idle_zeros},
+        label_hash,
+    },
     support::key_map::KeyMap,
 };
 
@@ -60,6 +66,8 @@ pub struct Catalogue {
     feature_by_key: OnceLock<KeyMap>,
     /// Finds a matrix's column by its name. It is built on first use.
     index_by_name: OnceLock<NameIndex>,
+    /// These are found on first use too.
+    raw_forms: OnceLock<RawForms>,
 }
 
 /// Finds a matrix's columns by their names.
@@ -116,6 +124,7 @@ impl Catalogue {
             class_by_label,
             feature_by_key,
             index_by_name,
+            raw_forms: OnceLock::new(),
         }
     }
 
@@ -219,9 +228,10 @@ impl Catalogue {
     pub fn class_of(&self, label: impl AsRef<[u8]>) -> Option<u32> {
         let find = |label: &[u8]| self.class_by_label.get(&label_hash(label)).copied();
         find(label.as_ref()).or_else(|| {
-            let label =
-                str::from_utf8(label.as_ref()).ok().filter(|_| self.options().rounds_numbers)?;
-            find(crate::row::cell::rounded_label(label)?.as_bytes())
+            let label = str::from_utf8(label.as_ref()).ok()?;
+            let rounded = self.options().rounds_numbers.then(|| rounded_label(label)).flatten();
+            let other = rounded.or_else(|| quoted_label(label));
+            find(other.as_deref().unwrap_or_else(|| without_idle_zeros(label)).as_bytes())
         })
     }
 
@@ -240,6 +250,7 @@ impl Catalogue {
     /// Builds the table of keys now, so that the first query does not wait for it.
     pub fn prepare_for_queries(&self) {
         self.feature_by_key();
+        self.raw_forms();
     }
 
     #[inline]

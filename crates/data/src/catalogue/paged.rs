@@ -7,7 +7,8 @@ use rotamax_base::Result;
 
 use super::{Catalogue, CatalogueHeader, header::PageReader};
 use crate::{
-    EncodedRow, Format, Holding, MemoryLimit, Piece, RawRow, ReadOptions, RowReader, StoredBytes,
+    EncodedRow, Format, Holding, MemoryLimit, Piece, RawForms, RawRow, ReadOptions, RowReader,
+    StoredBytes,
     features::NumberedRow,
     read::{Origin, PieceReader, Purpose},
 };
@@ -62,7 +63,10 @@ impl MemoryLimit for LinesReserved {
 impl PagedEncoder {
     /// Makes an encoder for the catalogue that has this header.
     pub fn new(header: CatalogueHeader) -> Self {
-        Self { catalogue: Arc::new(Catalogue::without_pages(header)), batch: Batch::default() }
+        // Raw forms cannot be found without the pages. A job's own training rows were decoded.
+        let raw_forms = RawForms::default().into();
+        let catalogue = Catalogue { raw_forms, ..Catalogue::without_pages(header) };
+        Self { catalogue: Arc::new(catalogue), batch: Batch::default() }
     }
 
     /// Opens a piece that a client has uploaded, for [`fill`](Self::fill) to read. The reader never

@@ -31,7 +31,9 @@ impl Catalogue {
     pub fn encode_line(&self, line: &str) -> Result<EncodedRow> {
         if self.is_text() {
             let (mut words, first_label) = (Vec::new(), self.options().first_label);
-            let (label, text) = read::text::split_line(line, first_label, &mut words)?;
+            let keeps_quotes = self.raw_forms().quotes;
+            let (label, text) =
+                read::text::split_line(line, first_label, keeps_quotes, &mut words)?;
             let label = crate::standard_label(&String::from_utf8_lossy(label));
             let mut row = RawRow { label, ..RawRow::default() };
             self.featuriser.clone().fill_with_text(text, &mut row)?;

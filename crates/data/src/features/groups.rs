@@ -85,6 +85,11 @@ impl FeatureGroups {
         self.centres[usize::from(group)].len() as u32
     }
 
+    /// The centre of the group's last bin, if it has any.
+    pub fn highest_centre(&self, group: u16) -> Option<f32> {
+        self.centres[usize::from(group)].last().copied()
+    }
+
     /// Whether the group is a number column, and `number` is beyond its outermost centres.
     pub fn is_outside_bins(&self, group: u16, number: f32) -> bool {
         let centres = &self.centres[usize::from(group)];

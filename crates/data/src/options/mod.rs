@@ -1,5 +1,6 @@
 //! The reading options: how files are read, and which features are made from their rows.
 
+mod raw_forms;
 mod stored_data;
 mod text_features;
 
@@ -8,6 +9,8 @@ use std::{collections::BTreeMap, str::FromStr};
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Deserializer, Serialize};
 
+pub(crate) use self::raw_forms::Contained;
+pub use self::raw_forms::RawForms;
 use self::text_features::LONGEST_WORD_NGRAM;
 pub use self::text_features::{CharNgrams, TextFeatures};
 
@@ -166,11 +169,14 @@ pub struct ReadOptions {
     /// header stores it.
     #[serde(skip)]
     pub rounds_numbers: bool,
-    /// Whether the model was trained when raw text kept its quotes even under a header, a period of
+    /// Whether the model was trained when raw text kept all its quotes, a period of
     /// pandas in Parquet or Arrow was read as its ordinal, and the label `0.00000010` kept its last
-    /// zero. Its queries are still read in that way. The catalogue's header stores it.
+    /// zero. An audit reads the training rows in that way. The catalogue's header stores it.
     #[serde(skip)]
     pub raw_cells: bool,
+    /// What a model's queries must keep undecoded. It is empty in training.
+    #[serde(skip)]
+    pub raw_forms: RawForms,
     /// Whether to do as commit e5a49b2c did, so that its models can be audited. It gave no column a
     /// limit, rescaled no column of rows of length 1, and matched no name by its rounded spelling.
     #[serde(skip)]

@@ -31,7 +31,7 @@ use serde::{Deserialize, Serialize};
 
 use self::{
     bad_rows::{BadRowLog, ReadError},
-    lines::{Lines, without_ending},
+    lines::Lines,
     place::{Place, Position},
     sniff::Detected,
     store::{OpenFile, Stream},
@@ -487,18 +487,14 @@ fn line_decoder<'a>(
     {
         return table::decoder(piece, lines, options, purpose);
     }
-    let mut follows_header = false;
     if piece.as_table && piece.start() > 0 {
-        // The copy of the first line is no table's header, and the first piece has that line.
-        follows_header = text::is_usual_header(without_ending(lines.peek_first()?));
+        // The copy of the first line is no header after all, and the first piece has that row.
         lines.forget_first(table::LONGEST_HEADER_BYTES + 1)?;
     }
     Ok(match format {
         Format::Auto | Format::Libsvm => Box::new(libsvm::Libsvm::new(lines, options)),
         Format::Fasttext => Box::new(text::Text::new(lines, format, options, purpose)),
-        _ => Box::new(
-            text::Text::new(lines, Format::Tsv, options, purpose).after_header(follows_header),
-        ),
+        _ => Box::new(text::Text::new(lines, Format::Tsv, options, purpose)),
     })
 }
 

@@ -55,13 +55,12 @@ pub enum Cutting {
 
 impl Part {
     /// Adjusts the cutting to the options of a training. Only they can say that a file of lines is
-    /// a table, whose pieces each need the header. Raw text that has a header is cut as a table too,
-    /// because that header decides what its quotes mean.
+    /// a table, whose pieces each need the header.
     #[must_use]
     pub fn read_with(self, options: &ReadOptions) -> Self {
         let is_table = options.format_of(&self.name, self.format) == Format::Csv
             || options.header_outweighs(self.format);
-        if is_table { self.cut_text_as(Cutting::Table) } else { self }
+        self.cut_text_as(if is_table { Cutting::Table } else { Cutting::Lines })
     }
 
     /// Adjusts the cutting to a model that does not exist yet. That model decides by a file's first
@@ -210,13 +209,11 @@ fn describe(Entry { name, kind }: Entry, access: FileAccess) -> Result<Part> {
     };
     let by_name = sniff::format_by_name(&name).map(Detected::surely);
     let packed = by_name.map(|detected| Detected { is_cuttable: false, ..detected });
-    let Detected { format, is_sure, is_cuttable, has_usual_header, .. } =
-        detected.or(packed).unwrap_or_default();
+    let Detected { format, is_sure, is_cuttable, .. } = detected.or(packed).unwrap_or_default();
     let cutting = match format {
         _ if !is_cuttable => Cutting::Whole,
         Format::Parquet => Cutting::RowGroups,
         Format::Csv => Cutting::Table,
-        _ if has_usual_header => Cutting::Table,
         _ => Cutting::Lines,
     };
     Ok(Part { name, bytes, version, format, is_format_sure: is_sure, cutting })

@@ -57,8 +57,6 @@ pub struct Detected {
     pub is_cuttable: bool,
     /// Whether the file has nothing but white space.
     pub is_blank: bool,
-    /// Whether it starts with the one header that raw text may have.
-    pub has_usual_header: bool,
 }
 
 impl Detected {
@@ -258,15 +256,14 @@ fn format(name: &str, head: &[u8]) -> Detected {
     if let Some(format) = format_by_name(name).or_else(by_header) {
         return Detected::surely(format);
     }
-    let detected = match line_format(head) {
+    match line_format(head) {
         Format::Auto if extension(name) == "tsv" => Detected::surely(Format::Tsv),
         Format::Auto => {
             let format = if may_be_text_with_hashes(head) { Format::Tsv } else { Format::Auto };
             Detected { is_sure: false, ..Detected::surely(format) }
         }
         seen => Detected::surely(seen),
-    };
-    Detected { has_usual_header: is_usual_header(first_line(head)), ..detected }
+    }
 }
 
 fn first_line(head: &[u8]) -> &[u8] {

@@ -57,11 +57,10 @@ pub(super) struct Text<'a> {
     is_guessed: bool,
     /// See [`ReadOptions::expects_header`].
     expects_header: bool,
-    /// Whether the file starts with `label<TAB>text`. It may then be a table that a program has
-    /// written, so a field that is properly quoted loses its quotes.
-    has_header: bool,
-    /// A copy of [`ReadOptions::raw_cells`].
+    /// Whether these are the training rows of a model that has [`ReadOptions::raw_cells`].
     raw_cells: bool,
+    /// See [`crate::RawForms::quotes`].
+    keeps_quotes: bool,
     /// A warning for [`Decoder::take_warning`] to return.
     warning: Option<String>,
     featuriser: Featuriser,
@@ -82,18 +81,13 @@ impl<'a> Text<'a> {
             may_be_table,
             is_guessed: options.format == Format::Auto,
             expects_header: options.expects_header(),
-            has_header: false,
-            raw_cells: options.raw_cells,
+            raw_cells: options.raw_cells
+                && !matches!(purpose, Purpose::Query { held_out: false, .. }),
+            keeps_quotes: options.raw_forms.quotes,
             warning: None,
             featuriser,
             rewritten: Vec::new(),
         }
-    }
-
-    /// Says whether the file has a header that comes before these lines.
-    #[must_use]
-    pub fn after_header(self, has_header: bool) -> Self {
-        Self { has_header, ..self }
     }
 }
 
@@ -111,7 +105,6 @@ impl Decoder for Text<'_> {
             }
             if is_usual_header(line) {
                 if number == Some(1) {
-                    self.has_header = true;
                     continue;
                 }
                 return Err(ReadError::BadRow(repeated_header()));
@@ -133,9 +126,8 @@ impl Decoder for Text<'_> {
             let (name, text) = if self.format == Format::Fasttext {
                 let name = take_labels(line, self.first_label, &mut self.rewritten);
                 (name.map_err(ReadError::BadRow)?, &self.rewritten[..])
-            } else if self.has_header
-                && !self.raw_cells
-                && let Some(fields) = unquote_pair(line, &mut self.rewritten)
+            } else if !self.raw_cells
+                && let Some(fields) = unquoted(line, self.keeps_quotes, &mut self.rewritten)
             {
                 fields
             } else if let Some(tab) = memchr::memchr(b'\t', line) {
@@ -290,13 +282,26 @@ fn is_numeric_table(text: &[u8]) -> bool {
 pub(crate) fn split_line<'a>(
     line: &'a str,
     first_label: bool,
+    keeps_quotes: bool,
     words: &'a mut Vec<u8>,
 ) -> Result<(&'a [u8], &'a [u8])> {
     if line.split_ascii_whitespace().any(|word| word.as_bytes().starts_with(LABEL_PREFIX)) {
         return Ok((take_labels(line.as_bytes(), first_label, words)?, words));
     }
     let (label, text) = line.split_once('\t').unwrap_or(("", line));
-    Ok((label.as_bytes(), text.as_bytes()))
+    Ok(unquoted(line.as_bytes(), keeps_quotes, words)
+        .unwrap_or((label.as_bytes(), text.as_bytes())))
+}
+
+/// Returns the label and the text of a line that a CSV library has quoted. Only the line decides, so
+/// that it means the same in any file. With `keeps_quotes`, the text is left as it is.
+fn unquoted<'a>(
+    line: &'a [u8],
+    keeps_quotes: bool,
+    fields: &'a mut Vec<u8>,
+) -> Option<(&'a [u8], &'a [u8])> {
+    let (label, text) = unquote_pair(line, fields)?;
+    Some((label, if keeps_quotes { &line[memchr::memchr(b'\t', line)? + 1..] } else { text }))
 }
 
 /// Returns the line's label, which may be anywhere in it, and leaves the other words in `text`.

@@ -178,7 +178,37 @@ fn a_table_of_label_and_text_loses_its_quotes_however_it_is_cut() {
         check(&path, &options(keys), &expected);
         assert_eq!(asked(&expected, &path).unwrap()[..], labels, "{name}");
     }
-    assert_eq!(asked(&expected, &folder.write("bare.tsv", QUOTED)).unwrap()[0], "\"27\"\"\"");
+}
+
+#[test]
+fn quoted_lines_mean_the_same_in_a_file_without_the_header() {
+    let (folder, read) = (Folder::new(), ReadOptions::default());
+    let rows = format!("{QUOTED}\"c\"\t\"red\"\n");
+    let whole = load_bytes("a.tsv", format!("label\ttext\n{rows}{rows}"));
+    assert_eq!(whole.catalogue().labels(), ["\"b\"", "\"c\"", "27\"", "9\"", "b"]);
+    check(&folder.write("bare.tsv", rows.repeat(2)), &read, &whole);
+}
+
+#[test]
+fn the_quotes_of_a_query_are_read_by_what_the_model_contains() {
+    let (folder, read) = (Folder::new(), options(json!({"char_ngrams": "2-4", "min_count": 1})));
+    let earlier = ReadOptions { raw_cells: true, ..read.clone() };
+    let line = "\"27\"\"\"\t\"a \"\"red\"\" cup\"";
+    let quoted = folder.write("quoted.tsv", format!("label\ttext\n{line}\nb\tball\n"));
+    let plain = folder.write("plain.tsv", "27\"\ta \"red\" cup\nb\tball\n");
+    for (path, read, text) in [
+        (&plain, &read, "a \"red\" cup"),
+        (&plain, &earlier, "a \"red\" cup"),
+        (&quoted, &earlier, "\"a \"\"red\"\" cup\""),
+    ] {
+        let data = load_with(path, read).unwrap();
+        let model = data.catalogue();
+        let expected = model.encode_json(&json!({"text": text})).unwrap().features;
+        let in_file = RowReader::open(&[&quoted], model).unwrap().next_row().unwrap().unwrap();
+        for row in [in_file, model.encode_line(line).unwrap()] {
+            assert_eq!((row.class, &row.features), (Some(0), &expected), "{path:?}");
+        }
+    }
 }
 
 #[test]
@@ -187,8 +217,9 @@ fn a_model_that_was_trained_on_quotes_keeps_them_and_passes_its_classes_on() {
     let path = folder.write("a.tsv", format!("label\ttext\n{QUOTED}"));
     let (old, new) = (load_with(&path, &earlier).unwrap(), load(&path).unwrap());
     let stored = rotamax_data::Catalogue::from_bytes(&old.catalogue().to_bytes()).unwrap();
-    check(&path, stored.options(), &load_bytes("bare.tsv", QUOTED));
-    assert_eq!(asked(&old, &path).unwrap()[0], "\"27\"\"\"");
+    check(&path, stored.options(), &old);
+    assert_eq!(stored.labels()[0], "\"27\"\"\"");
+    assert_eq!(stored.class_of(&asked(&old, &path).unwrap()[0]), Some(0));
     let matches = new.catalogue().header().match_classes(stored.header());
     assert_eq!(matches[0], new.catalogue().class_of("27\""));
 }
@@ -457,6 +488,7 @@ fn a_tiny_decimal_is_one_label_with_or_without_an_exponent() {
     let old = load_with(&path, &ReadOptions { raw_cells: true, ..Default::default() }).unwrap();
     assert_eq!(old.catalogue().labels()[0], "0.00000010");
     assert_eq!(old.catalogue().class_of("0.0000001"), Some(0));
+    assert_eq!(new.catalogue().class_of("0.00000010"), Some(0));
 }
 
 #[test]

@@ -112,6 +112,52 @@ fn a_period_is_spelt_as_pandas_does_except_for_an_earlier_model() {
     }
 }
 
+/// Calls `visit` with each file of periods, the way in which its column is read, and the data that an
+/// earlier build and this one make of it.
+fn with_periods(visit: impl Fn(&std::path::Path, &str, [&rotamax_data::Catalogue; 2])) {
+    let folder = files();
+    for frequency in ["Y", "M", "W-WED", "D", "h"] {
+        let path = folder.path().join(format!("periods-{frequency}.parquet"));
+        for key in ["category_column", "number_column", "text_column"] {
+            let read = |raw_cells| ReadOptions { raw_cells, ..options(json!({key: "x"})) };
+            let data = [true, false].map(|raw_cells| load_with(&path, &read(raw_cells)).unwrap());
+            visit(&path, key, data.each_ref().map(|it| it.catalogue()));
+        }
+    }
+}
+
+#[test]
+fn a_period_in_a_query_is_read_by_what_the_model_contains() {
+    with_periods(|path, key, [old, new]| {
+        let answers = |model: &rotamax_data::Catalogue| {
+            let mut reader = RowReader::open(&[path], model).unwrap();
+            [(); 3].map(|()| reader.next_row().unwrap().unwrap()).map(|it| (it.class, it.features))
+        };
+        // The same contents, as the other build would have stored them.
+        let (mut unmarked, mark) = (new.to_bytes(), br#""decoded_cells":true,"#);
+        let at = memchr::memmem::find(&unmarked, mark).unwrap();
+        unmarked[at..][..mark.len()].fill(b' ');
+        let unmarked = rotamax_data::Catalogue::from_bytes(&unmarked).unwrap();
+        assert_eq!(answers(&unmarked), answers(new), "{path:?} {key}");
+        for rows in [answers(old), answers(new)] {
+            assert_eq!(rows.each_ref().map(|it| it.0), [0, 1, 2].map(Some), "{path:?} {key}");
+            assert_ne!(rows[0].1, rows[2].1, "{path:?} {key}");
+        }
+    });
+}
+
+#[test]
+fn a_parent_that_has_ordinals_passes_on_its_classes_and_categories() {
+    with_periods(|path, key, [old, new]| {
+        assert_eq!(new.header().match_classes(old.header()), [0, 1, 2].map(Some), "{path:?}");
+        if key == "category_column" {
+            let mut matches = new.match_features(old).unwrap();
+            matches.sort_unstable();
+            assert_eq!(matches, [0, 1, 2], "{path:?}");
+        }
+    });
+}
+
 #[test]
 fn a_table_gives_the_same_data_in_parquet_and_in_csv() {
     let folder = files();

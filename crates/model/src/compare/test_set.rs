@@ -4,7 +4,8 @@ use std::{cmp::Reverse, collections::BTreeMap, path::Path};
 
 use rotamax_base::{Error, Result};
 use rotamax_data::{
-    QueryOptions, RowReader, UnseenValues, quoted_label, rounded_label, standard_label,
+    QueryOptions, RowReader, UnseenValues, period_spellings, quoted_label, rounded_label,
+    standard_label,
 };
 use serde::Serialize;
 
@@ -160,11 +161,12 @@ impl TestSet {
 }
 
 /// Whether two models may have read these from one cell. An earlier model rounds long numbers,
-/// and keeps the quotes of raw text and the last zeros of a tiny number.
+/// and keeps the quotes of raw text, the ordinal of a period and the last zeros of a tiny number.
 fn are_one_label(a: &str, b: &str) -> bool {
     let was_once = |now, then| {
         rounded_label(now).as_deref() == Some(then)
-            || quoted_label(now) == then
+            || quoted_label(now).as_deref() == Some(then)
+            || period_spellings(then).any(|it| it == now)
             || standard_label(then) == now
     };
     a == b || was_once(a, b) || was_once(b, a)

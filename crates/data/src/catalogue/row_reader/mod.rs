@@ -65,7 +65,10 @@ impl<'a> RowReader<'a> {
 
     fn without_rows(catalogue: Arc<dyn Deref<Target = Catalogue> + Send + Sync + 'a>) -> Self {
         Self {
-            options: catalogue.options().clone(),
+            options: ReadOptions {
+                raw_forms: catalogue.raw_forms().clone(),
+                ..catalogue.options().clone()
+            },
             catalogue,
             waiting: Vec::new().into_iter(),
             current: None,

@@ -72,8 +72,9 @@ impl Quoting {
     }
 }
 
-/// Returns the fields of a line of a table that has two columns and tabs, if it has quotes and they
-/// all are as RFC 4180 has them. The fields are kept in `text`.
+/// Returns the two fields of a line with tabs, if it has quotes and they are just those that a CSV
+/// library must write. So `"27"""` loses its quotes, and `"Hello"` keeps them. The fields are kept
+/// in `text`.
 pub(in crate::read) fn unquote_pair<'a>(
     line: &[u8],
     text: &'a mut Vec<u8>,
@@ -92,7 +93,13 @@ pub(in crate::read) fn unquote_pair<'a>(
         }
         state = next;
     }
-    middle.filter(|_| state != Quoting::Quoted).map(|middle| text.split_at(middle))
+    let (first, second) = text.split_at(middle.filter(|_| state != Quoting::Quoted)?);
+    let needs_quotes = |field: &[u8]| memchr::memchr2(b'"', b'\t', field).is_some();
+    let is_needless =
+        |is_quoted, field: &[u8]| is_quoted && !field.is_empty() && !needs_quotes(field);
+    let has_needless = is_needless(line.starts_with(b"\""), first)
+        || is_needless(line.trim_ascii_end().ends_with(b"\""), second);
+    (!has_needless).then_some((first, second))
 }
 
 /// How a quoted value ends.

@@ -13,7 +13,7 @@ use std::fmt::{self, Write};
 use rotamax_base::{Error, Result};
 
 use self::period::LongFrequency;
-pub use self::period::period_text;
+pub use self::period::{period_spellings, period_text};
 pub(crate) use self::{period::Frequency, time::MICROSECONDS_IN_A_DAY};
 use crate::support::message::excerpt;
 
@@ -253,9 +253,9 @@ pub fn rounded_label(label: &str) -> Option<String> {
 }
 
 /// Returns the name that a model with [`raw_cells`](crate::ReadOptions::raw_cells) has for a label
-/// that its raw text had in quotes.
-pub fn quoted_label(label: &str) -> String {
-    format!("\"{}\"", label.replace('"', "\"\""))
+/// with a quote in it, if a CSV library wrote its raw text.
+pub fn quoted_label(label: &str) -> Option<String> {
+    label.contains('"').then(|| format!("\"{}\"", label.replace('"', "\"\"")))
 }
 
 /// Whether the label is one of the ways in which programs print a missing number.

@@ -35,8 +35,12 @@ impl Frequency {
     /// The names in capitals for short units are those of pandas before 2.2.
     pub fn of_metadata(metadata: &str) -> Option<Self> {
         let metadata: serde_json::Value = serde_json::from_str(metadata).ok()?;
+        Self::named(metadata["freq"].as_str()?)
+    }
+
+    fn named(name: &str) -> Option<Self> {
         // The ordinals of `2M` count months too.
-        let name = metadata["freq"].as_str()?.trim_start_matches(|it: char| it.is_ascii_digit());
+        let name = name.trim_start_matches(|it: char| it.is_ascii_digit());
         let (unit, end) = name.split_once('-').unwrap_or((name, "SUN"));
         Some(match unit {
             "Y" | "A" => Self::Year,
@@ -109,4 +113,14 @@ pub fn period_text(metadata: &str, ordinal: i64, as_number: bool) -> String {
         Some(cell) => cell.to_string(),
         None => ordinal.to_string(),
     }
+}
+
+/// Returns what pandas writes for a name at each of its frequencies, if the name could be an ordinal.
+pub fn period_spellings(name: &str) -> impl Iterator<Item = String> {
+    const UNITS: [&str; 11] = ["M", "Q", "Y", "D", "B", "h", "min", "s", "ms", "us", "ns"];
+    name.parse().into_iter().flat_map(|ordinal| {
+        let weeks = (0..7).map(|end| Frequency::Long(LongFrequency::Week(end)));
+        let frequencies = UNITS.into_iter().filter_map(Frequency::named).chain(weeks);
+        frequencies.map(move |it| it.cell(ordinal).to_string())
+    })
 }
