@@ -31,6 +31,8 @@ simulator's warm starts now have headers of their own, and its checker demands t
 matches the features twice for them. Stored statistics have another form, so a node's folder is at `revision.5`. A column
 whose units have truly shrunk is learnt slowly if the rows are too few to show its effect clearly.
 
+The fix also [caused a bug](unscaled-tiny-columns-are-never-learnt.md), where the parent had not recorded a column's size.
+
 **The attempts.** With the parent's factor but the usual pace, a week with 3% of the spread still raised the log-loss by a
 tenth. To follow every fall in size that an effect implied let chance shrink the size from week to week.
 

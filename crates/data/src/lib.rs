@@ -66,6 +66,7 @@ pub use ingest::{
     numbering::{Counts, Numbered, NumberedFeatures, Numbering},
     parser::{Forecast, Parser},
     rows_hash::RowsHash,
+    sample::rows_per_sampled_row,
     sections,
     shard::{count_terms, counting_memory_bytes, listed_terms, rank_bytes, term_list_bytes},
     shuffle::{Run, Scatterer, assemble, assemble_page},

@@ -3,10 +3,10 @@
 
 use rotamax_algorithm::{
     Calibration, ClassBlock, Column, ColumnSummary, DataStats, InheritedColumns, LANES, Limit,
-    Pace, ParentBlock, Schedule, Shape, nearest_power_of_two,
+    MutedColumns, Pace, ParentBlock, Schedule, Shape, nearest_power_of_two,
 };
 use rotamax_base::{Error, Result};
-use rotamax_data::{Catalogue, CatalogueHeader, NO_MATCH};
+use rotamax_data::{Catalogue, CatalogueHeader, NO_MATCH, rows_per_sampled_row};
 
 use crate::{
     Weights,
@@ -33,6 +33,9 @@ const MOST_SHIFT: f64 = 16.0;
 const USUAL_REACH: f64 = 4.0;
 /// Ingest sums up no column that has fewer values than this.
 const LEAST_SUMMED_UP_ROWS: u64 = 16;
+/// If more columns than this have become tiny at once, their parent has probably not seen their true size.
+/// They may have been constant in its rows, or have had sentinels.
+const MOST_NARROW_COLUMNS: usize = 4;
 /// A job keeps its data's factor for a column unless another is this many times as large or as small.
 const LEAST_CHANGE_OF_FACTOR: f32 = 4.0;
 /// Nor does it change a factor by more than this, which keeps the ratio within an `f32`.
@@ -69,6 +72,8 @@ pub struct Inheritance {
     summed_up_features: u32,
     /// How many of the parent's features are in every one of its rows.
     parent_full_features: u32,
+    /// How many of them its ingest saw enough of to have scaled them up, had they been tiny.
+    parent_measured_features: u32,
 }
 
 impl Inheritance {
@@ -85,6 +90,10 @@ impl Inheritance {
             return Err(Error::bad_input("the parent model has none of the data's labels"));
         }
         let parent_full_features = parent.features_in(parent.stats().shape.rows);
+        let least_rows = LEAST_LIMITED_ROWS * rows_per_sampled_row(parent.stats().shape);
+        // The recipes that rounded numbers scaled no column up.
+        let parent_measured_features =
+            if parent.options().rounds_numbers { 0 } else { parent.features_in(least_rows) };
         let (stats, parent) = (child.stats(), parent.stats());
         Ok(Self {
             child_classes,
@@ -101,6 +110,7 @@ impl Inheritance {
             measured_features: child.features_in(LEAST_LIMITED_ROWS),
             summed_up_features: child.features_in(LEAST_SUMMED_UP_ROWS),
             parent_full_features,
+            parent_measured_features,
         })
     }
 
@@ -142,7 +152,15 @@ impl Inheritance {
         shared.sort_unstable_by_key(|&(_, feature)| feature);
         let shrinkage = self.shrinkage(&shared, stats);
         let mut without_zero = self.child_limits.iter().filter(|it| it.excludes_zero()).count();
-        for (parent_feature, feature) in shared {
+        let is_newly_tiny = |pair| self.is_newly_tiny(pair, stats, shrinkage);
+        let are_many = shared.iter().filter(|&&it| is_newly_tiny(it)).count() > MOST_NARROW_COLUMNS;
+        for &(parent_feature, feature) in &shared {
+            // The parent's size is then only a guess, so the column is as the child's rows have it.
+            if (are_many || parent_feature >= self.parent_measured_features)
+                && is_newly_tiny((parent_feature, feature))
+            {
+                continue;
+            }
             let summary = find(&stats.summaries, feature, |it| it.feature);
             let limit =
                 match self.continued(schedule, (parent_feature, feature), summary, shrinkage) {
@@ -177,6 +195,26 @@ impl Inheritance {
         let ratios = Vec::from_iter(shared.iter().filter_map(ratio));
         let largest = ratios.iter().copied().fold(0.0, f64::max);
         if ratios.len() > 1 && largest > 0.0 { largest.min(1.0) } else { 1.0 }
+    }
+
+    /// Whether the child has found a column tiny that the parent has neither scaled nor limited. The parent
+    /// has recorded no size for it, so it may have been tiny there too. A muted column does not count,
+    /// because the child has nothing to learn from it.
+    fn is_newly_tiny(
+        &self,
+        (parent_feature, feature): (u32, u32),
+        stats: &DataStats,
+        shrinkage: f64,
+    ) -> bool {
+        let tiny = LEAST_FULL_SIZE * self.parent_usual_value * shrinkage;
+        let is_muted = |muted: &MutedColumns| find(&muted.ratios, feature, |it| it.0).is_some();
+        find(&self.parent_limits, parent_feature, |it| it.feature).is_none()
+            && !stats.muted.as_ref().is_some_and(is_muted)
+            && find(&self.parent_columns, parent_feature, |it| it.feature)
+                .is_none_or(|it| it.factor == 1.0)
+            && find(&self.child_limits, feature, |it| it.feature).is_some()
+            && find(&stats.summaries, feature, |it| it.feature)
+                .is_some_and(|it| f64::from(it.spread) < tiny)
     }
 
     fn parent_range(&self, parent_feature: u32) -> ColumnRange {

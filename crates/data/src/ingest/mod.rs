@@ -12,7 +12,7 @@ pub(crate) mod numbering;
 pub(crate) mod parser;
 mod rescaler;
 pub(crate) mod rows_hash;
-mod sample;
+pub(crate) mod sample;
 mod sample_columns;
 pub mod sections;
 pub(crate) mod shard;

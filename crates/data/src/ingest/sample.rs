@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 
 use bytemuck::cast_slice;
+use rotamax_algorithm::Shape;
 use rotamax_kernel::mix;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -25,8 +26,18 @@ impl SampledRow {
     }
 
     fn memory_bytes(&self) -> usize {
-        96 + 12 * self.keys.len()
+        row_bytes(self.keys.len())
     }
+}
+
+fn row_bytes(nonzeros: usize) -> usize {
+    96 + 12 * nonzeros
+}
+
+/// About how many rows of a data set of this shape each sampled row stands for.
+pub fn rows_per_sampled_row(shape: Shape) -> u64 {
+    let row_bytes = row_bytes((shape.nonzeros / shape.rows.max(1)) as usize) as u64;
+    shape.rows.saturating_mul(row_bytes).div_ceil(SAMPLE_BYTES as u64)
 }
 
 /// The distinct rows with the smallest hashes, up to about [`SAMPLE_BYTES`].

@@ -850,6 +850,49 @@ fn a_column_whose_units_have_shrunk_is_learnt_in_the_new_ones() {
     assert_as_good_as_cold(&parent_of(week(0..5000, 1.0)), &train, &test, &epochs(3));
 }
 
+/// Of 100 columns, the first `tiny` are tiny, and too weak for the effect of any one to be clear. In the
+/// parent's rows, `in_parent` gives their values from the row's number and the true value.
+#[track_caller]
+fn assert_tiny_columns_are_learnt(tiny: u64, in_parent: impl Fn(u64, f64) -> f64) {
+    let row = dense(100);
+    let truth = Truth::new(10, 0.3, &row);
+    let value = |_, index, x| if index <= tiny { 1e-3 * x } else { x };
+    let parents = |number, index, x| if index <= tiny { in_parent(number, 1e-3 * x) } else { x };
+    let parent = parent_of(draw_with(&truth, 0..10_000, parents));
+    let [train, test] = [10_000..20_000, 20_000..25_000].map(|it| draw_with(&truth, it, value));
+    let (_, warm) = quality_with(&train, &test, &epochs(10), warm_from(&parent));
+    let (_, cold) = quality(&train, &test, &epochs(10));
+    assert!(warm < 1.02 * cold, "{warm} against {cold}");
+}
+
+#[test]
+fn tiny_columns_that_the_parent_hardly_saw_are_learnt() {
+    for tiny in [4, 40] {
+        assert_tiny_columns_are_learnt(tiny, |number, x| if number < 50 { x } else { 0.0 });
+    }
+}
+
+#[test]
+fn many_tiny_columns_that_were_constant_for_the_parent_are_learnt() {
+    assert_tiny_columns_are_learnt(40, |_, _| 1e-3);
+}
+
+/// Unlike tiny columns, they have no effect together either.
+#[test]
+fn many_columns_may_be_narrow_in_one_week() {
+    let whole = dense(16);
+    let narrow = |number| {
+        let narrow = |(index, x)| (index, if index <= 7 { 0.5 + 0.01 * x } else { x });
+        whole(number).into_iter().map(narrow).collect()
+    };
+    let truth = Truth::new(10, 0.7, &whole);
+    let (last_week, test) = (truth.draw(0..5000), truth.draw(5000..10_000));
+    let ((_, expected), parent) = (quality(&last_week, &test, &epochs(10)), parent_of(last_week));
+    let week = Truth::new(10, 0.7, &narrow).draw(10_000..15_000);
+    let (_, found) = quality_with(&week, &test, &epochs(10), warm_from(&parent));
+    assert!(found < 1.1 * expected, "{found} against {expected}");
+}
+
 /// The flag is centred, because it is nearly always set and another column is large.
 #[test]
 fn a_flag_that_is_never_set_in_a_week_counts_as_zero() {
