@@ -116,3 +116,19 @@ def test_a_cluster_inherits_a_columns_units_as_one_machine_does(local_cluster, j
         for file in ["catalogue.bin", "schedule.bin"]:
             assert Path(name, file).read_bytes() == Path("copy", file).read_bytes()
         run("audit", "copy", rows, "--warm-start", parent)
+
+
+@pytest.mark.parametrize("centre", [60, 100])
+def test_a_column_may_move_by_some_times_its_spread_before_a_warm_start(centre):
+    random = np.random.default_rng(0)
+    weights = 0.7 * random.normal(size=(10, 50))
+    weights[0] = 1.5 * random.normal(size=50)
+    for name, shift in [("last", centre), ("this", 0), ("test", 0)]:
+        x = random.normal(size=(5000, 10))
+        y = (x @ weights + random.gumbel(size=(len(x), 50))).argmax(axis=1)
+        x[:, 0] = shift + 10 * x[:, 0]
+        dump_svmlight_file(x, y, f"{name}.svm")
+    run("train", "last.svm", "--out", "parent")
+    run("train", "this.svm", "--warm-start", "parent", "--out", "warm")
+    run("train", "this.svm", "--out", "cold")
+    assert _log_loss("warm") < 1.05 * _log_loss("cold")

@@ -27,7 +27,7 @@ const LEAST_LIMITED_ROWS: u64 = 32;
 /// or its centre has moved by the second times its size. journal/bugs/changed-column-wrecks-a-warm-start.md
 /// has the measurements.
 const MOST_GROWTH: f64 = 64.0;
-const MOST_SHIFT: f64 = 16.0;
+const MOST_SHIFT: f64 = 4.0;
 /// If the child has values enough of a column and yet no limit for it, they may be of the usual size. The
 /// parent's limit is then widened to this many times that.
 const USUAL_REACH: f64 = 4.0;
