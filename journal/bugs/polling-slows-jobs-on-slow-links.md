@@ -48,3 +48,5 @@ With 100 loops the margin is thin. The epochs took 1.2 to 1.9 times as long on 2
 part of 4 to 64 KiB. One that is passed on crosses the two links one after the other. A user who polls gets fewer answers:
 the twenty loops above got 464, and not 2,293. Once a node has said that an answer is coming, the client waits for it even past
 its time limit, unless that node falls silent for 2 s.
+
+**Later.** The turns caused [three new bugs](answers-in-turns-pile-up.md).

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use rotamax_base::{Error, Result};
 use rotamax_wire::{
-    AdminChange, AuditEvent, CancelJob, ClusterView, DeleteJob, GetCluster, GetJob, JobId,
-    JobState, JobView, KeepJob, LONGEST_WAIT, ListEvents, ListJobs, ListUsers, Policy, Until,
-    UserView, Validation, WaitForJob,
+    AdminChange, AuditEvent, CancelJob, ClusterView, DeleteJob, GetCluster, GetHistory, GetJob,
+    JobId, JobState, JobView, KeepJob, LONGEST_WAIT, ListEvents, ListJobs, ListUsers, Policy,
+    Until, UserView, Validation, WaitForJob,
 };
 
 use crate::{Client, hedge::is_transient};
@@ -38,7 +38,19 @@ pub fn outcome(job: &JobView) -> Result<()> {
 impl Client {
     /// Returns a job's present status.
     pub async fn job(&self, job: JobId) -> Result<JobView> {
-        self.ask(GetJob { job }).await
+        self.with_history(self.ask(GetJob { job }).await?).await
+    }
+
+    /// Returns the whole view, given a reply that lacks its lists if the job has many epochs.
+    async fn with_history(&self, mut view: JobView) -> Result<JobView> {
+        let mut most_epochs = GetHistory::FEW_EPOCHS;
+        while view.committed_epoch > most_epochs {
+            // The job may go on meanwhile.
+            let committed = view.committed_epoch;
+            most_epochs = committed.saturating_mul(2).min(view.planned_epochs).max(committed);
+            view = self.ask(GetHistory { job: view.job, most_epochs }).await?;
+        }
+        Ok(view)
     }
 
     /// Returns a short status of every job.
@@ -53,7 +65,7 @@ impl Client {
 
     /// Stops a job. The epochs that it has committed are kept.
     pub async fn cancel(&self, job: JobId) -> Result<JobView> {
-        self.ask(CancelJob { job }).await
+        self.with_history(self.ask(CancelJob { job }).await?).await
     }
 
     /// Forgets a job, and frees the disk that no other job uses. Deleting it twice is not an error.
@@ -63,7 +75,7 @@ impl Client {
 
     /// Exempts a job from expiry, or lets it expire again.
     pub async fn keep(&self, job: JobId, kept: bool) -> Result<JobView> {
-        self.ask(KeepJob { job, kept }).await
+        self.with_history(self.ask(KeepJob { job, kept }).await?).await
     }
 
     /// Returns every user, and the rules that apply to them all.
@@ -102,13 +114,20 @@ impl Client {
     ) -> Result<JobView> {
         let started = self.runtime.now();
         let (mut answered, mut within) = (started, Duration::ZERO);
+        let is_last = |view: &JobView| {
+            let is_validating = view.validation == Some(Validation::Pending);
+            until.holds(view.state, is_validating, view.admitted, view.committed_epoch)
+        };
         loop {
             let request = WaitForJob { job, until, within };
-            match self.ask_within(OUTAGE_NOTICE, request).await {
+            let view = match self.ask_within(OUTAGE_NOTICE, request).await {
+                Ok(view) if is_last(&view) => self.with_history(view).await,
+                view => view,
+            };
+            match view {
                 Ok(view) => {
                     watch(Ok(&view));
-                    let is_validating = view.validation == Some(Validation::Pending);
-                    if until.holds(view.state, is_validating, view.admitted, view.committed_epoch) {
+                    if is_last(&view) {
                         return Ok(view);
                     }
                     answered = self.runtime.now();

@@ -72,6 +72,7 @@ request_enum! {
         NoteReader -> Term,
         GetJobByKey -> Option<Box<JobView>>,
         GetNextJob -> JobId,
+        GetHistory -> JobView,
     }
 }
 
@@ -141,11 +142,27 @@ pub enum Submitted {
     UploadsMissing(Vec<Digest>),
 }
 
-/// Asks for a job's present state.
+/// Asks for a job's present state. If the job has committed more than [`GetHistory::FEW_EPOCHS`], this
+/// and every other reply about one job lacks the view's lists, except for the last epoch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetJob {
     /// The job's number.
     pub job: JobId,
+}
+
+/// Like [`GetJob`], for a job with many epochs. It says how many there may be, so that each node can set
+/// memory aside before the reply is made.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetHistory {
+    /// The job's number.
+    pub job: JobId,
+    /// The view is whole if the job has committed at most this many epochs.
+    pub most_epochs: u32,
+}
+
+impl GetHistory {
+    /// The most epochs that any other reply about one job lists.
+    pub const FEW_EPOCHS: u32 = 64;
 }
 
 /// Like [`GetJob`], but the leader holds the reply back until the job has got far enough. A reply

@@ -17,7 +17,7 @@ use rotamax_planner::side_bytes;
 use rotamax_runtime::{
     Connection, Frame, LONGEST_WAIT as LONGEST_CALL, Runtime, SHORT_REPLY_BYTES,
 };
-use rotamax_wire::{Ask, ClientRequest, ClientResponse, LONGEST_WAIT, Request};
+use rotamax_wire::{Ask, ClientRequest, ClientResponse, EpochView, LONGEST_WAIT, Request};
 use serde::Deserialize;
 
 use crate::{
@@ -51,6 +51,11 @@ const MAX_ITEMS: u64 = 1 << 18;
 const SHORT_REPLIES: u64 = 32;
 /// A long reply is large if it takes more than one part in this many of the node's memory.
 const LARGE_REPLY_SHARE: u64 = 512;
+/// The histories of jobs that one user is being sent take at most one part in this many of the node's
+/// memory, or are a single one.
+const HISTORY_SHARE: u64 = 32;
+/// This is less than the time after which a client asks a second node.
+const QUEUE_NOTICE: Duration = Duration::from_millis(50);
 /// A user is *polling* if they look at the cluster more often than once in this time.
 const LOOK_INTERVAL: Duration = Duration::from_millis(200);
 /// A user may get this many looks ahead of that rate before they count as polling.
@@ -93,6 +98,9 @@ pub(crate) struct Intake {
     passed_on: ReplyPlaces,
     /// For replies that are being sent. See [`Self::await_link`].
     sending: Shares,
+    /// For those that say where a model is. Its read pin would run out while they waited behind the others.
+    sending_models: Shares,
+    history_bytes: u64,
     /// For each user, when their looks so far would have ended at one in each [`LOOK_INTERVAL`].
     looks_end: Mutex<BTreeMap<String, Duration>>,
     large_reply_bytes: u64,
@@ -110,6 +118,8 @@ struct ReplyPlaces {
     short: Shares,
     /// For a job's status. These may wait long for the link, and must not hold up the user's changes.
     status: Shares,
+    /// The bytes of the replies that have a job's whole history.
+    histories: Shares,
     /// For replies that the leader holds back until a job has got further.
     held: Shares,
 }
@@ -117,12 +127,14 @@ struct ReplyPlaces {
 impl Intake {
     pub fn new(shared: &Shared) -> Self {
         let (runtime, memory_bytes) = (&shared.runtime, shared.spec.memory_bytes);
+        let history_bytes = memory_bytes / HISTORY_SHARE;
         let places = |large_replies| ReplyPlaces {
             large: Shares::new(runtime, 1, large_replies),
             unproven: Shares::new(runtime, (memory_bytes / (256 << 20)).max(1), large_replies),
             long: Shares::new(runtime, (memory_bytes / (128 << 20)).clamp(2, SHORT_REPLIES), 3),
             short: Shares::new(runtime, SHORT_REPLIES, 3),
             status: Shares::new(runtime, SHORT_REPLIES, 3),
+            histories: Shares::new(runtime, history_bytes, 2),
             held: Shares::new(runtime, SHORT_REPLIES, 2),
         };
         Self {
@@ -135,6 +147,8 @@ impl Intake {
             // A node reads its reply at once.
             passed_on: places(1),
             sending: Shares::new(runtime, 1, 2),
+            sending_models: Shares::new(runtime, 1, 2),
+            history_bytes,
             looks_end: Mutex::default(),
             large_reply_bytes: memory_bytes / LARGE_REPLY_SHARE,
             longest_replies: Mutex::default(),
@@ -233,6 +247,11 @@ impl Intake {
                 &all.status
             }
             ClientRequest::GetJob(_) => &all.status,
+            ClientRequest::GetHistory(it) => {
+                let bytes = u64::from(it.most_epochs) * size_of::<EpochView>() as u64;
+                let place = all.histories.take(user, bytes.max(self.history_bytes / SHORT_REPLIES));
+                return Turn { place: Some(place.await), ..Turn::default() };
+            }
             ClientRequest::ListJobs(_)
             | ClientRequest::ListEvents(_)
             | ClientRequest::GetCluster(_)
@@ -256,6 +275,17 @@ impl Intake {
         Turn { place: Some(places.take(user, 1).await), ..Turn::default() }
     }
 
+    /// Ends when a request that is still waiting for its places should be told that its reply is coming,
+    /// because it waits for replies that are crossing a link. A history may be crossing the leader's.
+    pub async fn notice_queue(&self, is_history: bool) {
+        loop {
+            self.runtime.sleep(QUEUE_NOTICE).await;
+            if is_history || self.sending.is_in_use() || self.sending_models.is_in_use() {
+                return;
+            }
+        }
+    }
+
     fn places(&self, is_passed_on: bool) -> &ReplyPlaces {
         if is_passed_on { &self.passed_on } else { &self.direct }
     }
@@ -266,11 +296,11 @@ impl Intake {
         longest.is_some_and(|bytes| bytes <= self.large_reply_bytes)
     }
 
-    /// Counts a request that only looks at the cluster, and returns whether its user is polling.
+    /// Counts a request that only looks at the cluster, and returns whether its user is polling. A wait
+    /// does not count, because the leader sets its pace.
     pub fn is_polling(&self, user: &str, request: &ClientRequest) -> bool {
-        use ClientRequest::{GetCluster, GetJob, ListEvents, ListJobs, ListUsers, WaitForJob};
-        let (GetJob(_) | WaitForJob(_) | ListJobs(_) | GetCluster(_) | ListEvents(_)
-        | ListUsers(_)) = request
+        use ClientRequest::{GetCluster, GetJob, ListEvents, ListJobs, ListUsers};
+        let (GetJob(_) | ListJobs(_) | GetCluster(_) | ListEvents(_) | ListUsers(_)) = request
         else {
             return false;
         };
@@ -284,8 +314,9 @@ impl Intake {
 
     /// Waits for this user's turn to be sent some of a reply that [`needs_link`]. Each user has one turn at a time,
     /// and two users have one at once. More would take the link from the jobs, and from each other.
-    pub async fn await_link(&self, user: &str) -> Share {
-        self.sending.take(user, 1).await
+    /// The replies that locate a model have as many turns of their own.
+    pub async fn await_link(&self, user: &str, locates_model: bool) -> Share {
+        if locates_model { &self.sending_models } else { &self.sending }.take(user, 1).await
     }
 
     /// Learns from the response that has been made in this turn how large the next may be.
@@ -370,7 +401,7 @@ impl<'a> Flavor<'a> for Counted<'a> {
 mod tests {
     use futures::FutureExt;
     use rotamax_base::Variant;
-    use rotamax_wire::{AuditAction, AuditEvent, ListEvents};
+    use rotamax_wire::{AuditAction, AuditEvent, GetHistory, ListEvents};
 
     use super::*;
     use crate::testing::World;
@@ -400,6 +431,23 @@ mod tests {
             }
             unread.extend(begun.into_iter().map(|turn| respond(intake, turn, bytes)));
         }
+    }
+
+    #[test]
+    fn the_histories_that_are_held_at_once_are_bounded_in_bytes() {
+        World::run(async |world| {
+            let intake = Intake::new(&world.node("a").shared);
+            let held = |most_epochs| {
+                let turns = ["a", "b", "c", "d"].repeat(50).into_iter().filter_map(|user| {
+                    let client_request = GetHistory { job: 1, most_epochs }.into();
+                    let mut ask = Ask { client_request, passed_on_for: None };
+                    intake.await_turn(user, &mut ask).now_or_never()
+                });
+                Vec::from_iter(turns).len()
+            };
+            let whole_share = (intake.history_bytes / size_of::<EpochView>() as u64) as u32;
+            assert_eq!([0, whole_share / 4, whole_share, u32::MAX].map(held), [64, 8, 2, 2]);
+        });
     }
 
     #[test]

@@ -21,7 +21,7 @@ use crate::{
     peer_client::PeerClient,
     query_server::QueryServer,
     records::{RecordFiles, RecordReplica},
-    shares::{Shares, unless_wanted},
+    shares::{Share, Shares, unless_wanted},
     slice_executor::SliceExecutor,
     store::{ObjectStore, TRANSFERRING_USERS, TRANSFERS_PER_USER, Traffic},
     task_runner::TaskRunner,
@@ -272,8 +272,15 @@ impl Node {
                 // Callers that are not known have one share between them, whatever they are called.
                 let user = it.passed_on_for.clone().unwrap_or_else(|| caller.clone());
                 let user = if self.admit(&user).is_ok() { user.name() } else { "" };
+                let is_history = matches!(it.client_request, ClientRequest::GetHistory(_));
                 let turn = self.intake.await_turn(user, &mut it);
-                let mut turn = Box::pin(connection.keep_waiting(turn)).await?;
+                let turn = connection
+                    .keep_waiting_and_announce(turn, self.intake.notice_queue(is_history));
+                let mut turn = Box::pin(turn).await?;
+                let locates_model = matches!(
+                    it.client_request,
+                    ClientRequest::GetModel(_) | ClientRequest::GetNormalizers(_)
+                );
                 let is_user = caller != Caller::Node;
                 let is_polling = self.intake.is_polling(user, &it.client_request);
                 let is_coming = Notify::new();
@@ -294,7 +301,11 @@ impl Node {
                 self.intake.note_response(&mut turn, &reply.response);
                 let [place, large_place] =
                     [&turn.place, &turn.large_place].map(|it| it.as_ref().filter(|_| is_user));
-                let take_turn = || self.intake.await_link(user);
+                // The wait for a turn is not the client's doing, and a client that keeps within it is not slow.
+                let take_turn = || async {
+                    let excuses = [place, large_place].map(|it| it.map(Share::excuse));
+                    (excuses, self.intake.await_link(user, locates_model).await)
+                };
                 let send = async {
                     match needs_link(&reply.response, is_polling) {
                         true => connection.reply_in_turns(reply, take_turn).await?,

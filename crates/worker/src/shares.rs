@@ -62,6 +62,13 @@ pub(crate) struct Share {
     _own: OwnedSemaphorePermit,
 }
 
+/// See [`Share::excuse`].
+pub(crate) struct Excuse<'a> {
+    share: &'a Share,
+    /// How long the client had kept the share before.
+    kept_for: Option<Duration>,
+}
+
 impl Shares {
     /// One user may hold `each`, and there is enough for so many `users` to hold that much.
     pub fn new(runtime: &Arc<dyn Runtime>, each: u64, users: usize) -> Self {
@@ -86,6 +93,11 @@ impl Shares {
     pub fn try_take_one(&self, user: &str) -> Option<Share> {
         let (share, mut granted) = self.claim(user, self.part_of(user).try_acquire_owned().ok()?);
         granted.try_recv().ok().map(|()| share)
+    }
+
+    /// Whether anyone holds some of it.
+    pub fn is_in_use(&self) -> bool {
+        !self.pool.lock().unwrap().claims.is_empty()
     }
 
     fn claim(&self, user: &str, own: OwnedSemaphorePermit) -> (Share, oneshot::Receiver<()>) {
@@ -203,12 +215,31 @@ impl Share {
         result
     }
 
+    /// Until the result is dropped, the call does not give way, and the time does not count against it.
+    pub fn excuse(&self) -> Excuse<'_> {
+        let mut pool = self.pool.lock().unwrap();
+        let kept_for = match pool.set_state(self.number, State::Held) {
+            State::HeldByClient(since) => Some(pool.runtime.now().saturating_sub(since)),
+            _ => None,
+        };
+        Excuse { share: self, kept_for }
+    }
+
     /// Whether this is all that its user holds, and that user is not slow.
     pub fn is_privileged(&self) -> bool {
         let pool = self.pool.lock().unwrap();
         let user = &pool.claims[&self.number].user;
         let held = pool.claims.values().filter(|claim| claim.user == *user && claim.is_held());
         held.count() == 1 && !pool.is_slow(user)
+    }
+}
+
+impl Drop for Excuse<'_> {
+    fn drop(&mut self) {
+        let mut pool = self.share.pool.lock().unwrap();
+        if let Some(since) = self.kept_for.map(|it| pool.runtime.now().saturating_sub(it)) {
+            pool.set_state(self.share.number, State::HeldByClient(since));
+        }
     }
 }
 
@@ -239,6 +270,28 @@ mod tests {
 
     use super::*;
     use crate::testing::World;
+
+    #[test]
+    fn only_time_that_is_not_excused_makes_a_request_give_way() {
+        World::run(async |world| {
+            let (runtime, shares) = (&world.runtime, Shares::new(&world.runtime, 1, 1));
+            for (unexcused, gives_way) in [(GRACE / 20, false), (GRACE / 2, true)] {
+                let share = shares.take("a", 1).await;
+                let turns = async {
+                    for _ in 0..10 {
+                        runtime.sleep(unexcused).await;
+                        let _excuse = share.excuse();
+                        runtime.sleep(GRACE).await;
+                    }
+                    Ok(())
+                };
+                tokio::select! {
+                    sent = share.unless_wanted(turns) => assert_eq!(sent.is_err(), gives_way),
+                    _ = shares.take("b", 1) => panic!("the share is still held"),
+                }
+            }
+        });
+    }
 
     #[test]
     fn users_who_are_all_slow_do_not_keep_ending_each_others_requests() {

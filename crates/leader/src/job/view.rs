@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use rotamax_base::{Error, Result};
 use rotamax_wire::{
-    JobState, JobView, LONGEST_READER_PAUSE, Located, ModelView, NormalizerShard, READ_PIN_TIME,
-    Until, Validation, limits::printable, record::Progress,
+    GetHistory, JobState, JobView, LONGEST_READER_PAUSE, Located, ModelView, NormalizerShard,
+    READ_PIN_TIME, Until, Validation, limits::printable, record::Progress,
 };
 
 use super::{DiskWait, Job, loss::Loss, phase::Phase};
@@ -207,6 +207,17 @@ impl Job {
         (view.options, view.sources, view.warnings) = Default::default();
         (view.first_bad_rows, view.ingest_steps, view.slices) = Default::default();
         view
+    }
+
+    /// Returns the whole view if the job has committed at most so many epochs, and otherwise its progress.
+    pub fn view_up_to(&self, most_epochs: u32) -> JobView {
+        let is_short = self.progress.committed_epoch <= most_epochs;
+        if is_short { self.view() } else { self.progress_view() }
+    }
+
+    /// Returns the view for a reply for which no memory has been set aside.
+    pub fn short_view(&self) -> JobView {
+        self.view_up_to(GetHistory::FEW_EPOCHS)
     }
 
     /// Locates the model of `epoch`, or of the last committed one, and takes a read pin on it.

@@ -118,10 +118,14 @@ impl RequestHandler<'_> {
             R::SubmitJob(it) => it.answer(|it| self.submit(user, it)),
             R::GetNextJob(it) => it.answer(|_| Ok(self.record.next_job)),
             R::GetJob(it) => it.answer(|it| self.job_view(it.job)),
+            R::GetHistory(it) => it.answer(|it| {
+                let job = self.jobs.get(it.job).ok_or_else(|| no_such_job(it.job))?;
+                Ok(job.view_up_to(it.most_epochs))
+            }),
             R::GetJobByKey(it) => it.answer(|it| Ok(self.job_with_key(&it.user, it.key))),
             R::WaitForJob(it) => it.answer(|wait| {
                 let job = self.jobs.get(wait.job).ok_or_else(|| no_such_job(wait.job))?;
-                Ok(if job.has_reached(wait.until) { job.view() } else { job.progress_view() })
+                Ok(if job.has_reached(wait.until) { job.short_view() } else { job.progress_view() })
             }),
             R::ListJobs(it) => it.answer(|_| Ok(self.jobs.list(self.memory.bytes()))),
             R::CancelJob(it) => it.answer(|it| self.cancel(user, it)),
@@ -166,12 +170,12 @@ impl RequestHandler<'_> {
     }
 
     fn job_view(&self, id: JobId) -> Result<JobView> {
-        self.jobs.get(id).map(Job::view).ok_or_else(|| no_such_job(id))
+        self.jobs.get(id).map(Job::short_view).ok_or_else(|| no_such_job(id))
     }
 
     fn job_with_key(&self, user: &str, key: u64) -> Option<Box<JobView>> {
         let is_same = |it: &Submission| it.key == key && it.user == user;
-        self.jobs.iter().find(|job| is_same(job.submission())).map(|job| Box::new(job.view()))
+        self.jobs.iter().find(|job| is_same(job.submission())).map(|job| Box::new(job.short_view()))
     }
 
     fn list_users(&self, caller: &Caller) -> (Vec<UserView>, Policy) {
@@ -207,7 +211,7 @@ impl RequestHandler<'_> {
         self.cluster.replicas.uploads_mut().hand_over(upload_key(user, job.submission().key));
         let (key, detail) = (job.key(JobKey::Submission), job.description());
         self.accounts.record(self.cluster, key, Some(user), AuditAction::Submit, detail);
-        let view = job.view();
+        let view = job.short_view();
         self.jobs.insert(job);
         Ok(Submitted::Job(Box::new(view)))
     }
@@ -219,7 +223,7 @@ impl RequestHandler<'_> {
             let (key, detail) = (job.key(JobKey::Progress), job.description());
             self.accounts.record(self.cluster, key, Some(user), AuditAction::Cancel, detail);
         }
-        Ok(job.view())
+        Ok(job.short_view())
     }
 
     fn keep(&mut self, user: &str, KeepJob { job: id, kept }: KeepJob) -> Result<JobView> {
@@ -230,7 +234,7 @@ impl RequestHandler<'_> {
             let action = if kept { AuditAction::Keep } else { AuditAction::Release };
             self.accounts.record(self.cluster, key, Some(user), action, detail);
         }
-        Ok(job.view())
+        Ok(job.short_view())
     }
 
     /// Deletes a job if it exists, and records who did that and why.

@@ -38,6 +38,7 @@ pub(super) fn check(
         | ClientRequest::ChargeUpload(_)
         | ClientRequest::AbandonUpload(_)
         | ClientRequest::GetJob(_)
+        | ClientRequest::GetHistory(_)
         | ClientRequest::GetNextJob(_)
         | ClientRequest::WaitForJob(_)
         | ClientRequest::ListJobs(_)

@@ -9,6 +9,7 @@ mod capacity;
 mod churn;
 mod clocks;
 mod connections;
+mod crowds;
 mod damaged_inputs;
 mod damaged_records;
 mod full_disks;
