@@ -21,7 +21,21 @@ machine and on a cluster, where the steps of a warm start carry the job's `Paren
 bare matrix's width, and the rule for dense matrices has moved to `inherit_names`. `FeatureMatcher` checks the order.
 Refusing such jobs would have been less code, but they are valid.
 
-**The tests.** The first seven in `python/tests/test_names.py`.
+**The tests.** Those that use `data_of` in `python/tests/test_names.py`.
 
 **The cost.** `ParentModel` has one more field. A warm start saves a header of its own if it has `--same-indices`, a dense
 matrix or a parent that remembers `multiline-csv`. The options of every job on a bare matrix list `matrix_width`, as only some warm starts' did.
+
+**What a tester of the fix found.**
+
+- A crash that the fix had caused. With a `validation` frame, a job on a matrix that had taken its first parent's names read those
+  names as indices. Python now asks the catalogue for the indices.
+- Python reads columns that are called by numbers as names or as indices, whichever the parent needs. A frame with the columns
+  3, 2, 1, 0 that was stored without a parent was matched to one by position: top-1 was 0.003, against 0.987 from `train`.
+  The stored rows cannot be put in another order, so the option `numbered_table` now notes how the table was read, and a job
+  that needs another way is refused. This is only the case if `train` would have read it differently, except that a table which was
+  read for one parent is refused for every other.
+- Stored Parquet skipped the check of [its lists](parquet-list-is-missed-in-silence.md). A job's progress now has the lists and the
+  shortest dense row, and the leader refuses what `train` does.
+
+The protocol, the records and the summary have new fields for these.

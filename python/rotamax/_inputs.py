@@ -96,6 +96,7 @@ def training_data(
         options |= {key: parent.options[key] for key in FEATURE_KEYS}
         options["text_column"] = options["text_column"] or _default_text(parent)
     elif table is not None and not names_columns and y is not None and table.is_numeric():
+        is_numbered = feature_names is None and _numbers.is_numbered(table)
         if feature_names is None and parent and is_numbered_as(parent, table):
             data = _numbers.matrix_of(table, parent.features)
         elif (
@@ -111,6 +112,9 @@ def training_data(
             data = _numbers.stacked(table, list(table.columns))
             options |= _numbers.renaming_options(list(table.columns), feature_names)
             feature_names = names_to_keep(table, parent) if feature_names is None else feature_names
+        if is_numbered:
+            is_as_given = feature_names == table.feature_names()
+            options["numbered_table"] = "read_as_given" if is_as_given else "read_for_parent"
         table = None
 
     if table is None and y is not None:

@@ -148,8 +148,7 @@ class Model:
     def _reading(self) -> _inputs.Reading:
         native = self._native
         options = json.loads(native.read_options())
-        # A feature that has no name is called by its index.
-        indices = cache(lambda: np.array(native.feature_names(), np.uint64))
+        indices = cache(lambda: np.array(native.feature_indices(), np.uint64))
         features = Features(
             native.index_names(),
             indices,

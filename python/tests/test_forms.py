@@ -191,6 +191,15 @@ def test_a_model_that_has_the_ordinals_of_periods_is_given_those(freq, key, tmp_
         assert model.evaluate(*data) == model.evaluate(ordinals)
 
 
+@pytest.mark.parametrize("form", [pa.table, lambda frame: pl.from_arrow(pa.table(frame))])
+def test_the_estimators_model_scores_the_periods_that_it_was_fitted_on(form):
+    X, ordinals = np.eye(2)[[0, 1] * 20], [612, 613] * 20
+    y = form(pd.DataFrame({"y": pd.PeriodIndex.from_ordinals(ordinals, freq="M")}))["y"]
+    fitted = rotamax.SoftmaxClassifier(class_weight={612: 2}, warm_start=True).fit(X, y).fit(X, y)
+    assert list(fitted.predict(X)) == ordinals
+    assert fitted.score(X, y) == fitted.model_.evaluate(X, y)["top1"] == 1
+
+
 def test_json_numbers_that_python_has_widened_match_a_float32_column(tmp_path):
     sizes = np.array([1.1, 2.2, 3.3] * 9, np.float32)
     pd.DataFrame({"label": sizes, "size": sizes}).to_csv(tmp_path / "sizes.csv")

@@ -81,6 +81,76 @@ def test_a_job_on_a_stored_table_remembers_only_its_own_parents_format(client, t
     assert bool(client.model(job)._reading.options["trusted_lines"]) != is_first
 
 
+@pytest.mark.parametrize("names", ["abcd", "0213"])
+def test_a_validation_frame_goes_by_position_on_a_matrix_that_had_a_parents_names(client, names):
+    stored = client.submit(X, Y, warm_start=rotamax.train(X, Y, feature_names=[*names]), wait=True)
+    job = client.submit(data_of=stored, validation=FRAME, validation_y=Y, wait=True)
+    assert job.validation["top1"] == client.model(job).evaluate(X, Y)["top1"] > 0.8
+
+
+@pytest.mark.parametrize(
+    ("columns", "refused"),
+    [
+        ("0123", "digits renamed"),
+        ("3210", "bare letters renamed"),
+        ("4321", "bare"),
+    ],
+)
+def test_a_stored_frame_of_numbered_columns_gives_what_train_does_or_is_refused(
+    client, parent, columns, refused
+):
+    frame = pd.DataFrame(X, columns=list(map(int, columns)))
+    parents = {
+        "none": None,
+        "bare": rotamax.train(X, Y),
+        "letters": parent,
+        "digits": rotamax.train(X, Y, feature_names=list("1032")),
+        "renamed": rotamax.train(frame.set_axis([4, 3, 2, 1], axis=1), Y, feature_names=[*"abcd"]),
+    }
+    cold = client.submit(frame, Y, epochs=1, wait=True)
+    for name, start in parents.items():
+        options = {"warm_start": start, "epochs": 1}
+        if name in refused.split():
+            with pytest.raises(BadInputError, match="submit the table again"):
+                client.submit(data_of=cold, wait=True, **options)
+        elif columns != "4321" or name in ("none", "digits"):
+            job = client.submit(data_of=cold, wait=True, **options)
+            assert job.fingerprint == rotamax.train(frame, Y, **options).fingerprint
+
+
+def test_a_model_does_not_keep_how_its_table_was_read(tmp_path):
+    rotamax.train(pd.DataFrame(X), Y, out=tmp_path / "model")
+    assert b"numbered_table" not in (tmp_path / "model" / "catalogue.bin").read_bytes()
+
+
+def test_a_frame_that_was_put_in_its_parents_order_serves_only_that_parent(client):
+    frame, options = pd.DataFrame(X)[[3, 2, 1, 0]], {"warm_start": rotamax.train(X, Y)}
+    stored = client.submit(frame, Y, epochs=1, wait=True, **options)
+    job = client.submit(data_of=stored, wait=True, **options)
+    assert job.fingerprint == rotamax.train(frame, Y, **options).fingerprint
+    with pytest.raises(BadInputError, match="submit the table again"):
+        client.submit(data_of=job, wait=True)
+
+
+def test_stored_parquet_is_refused_if_it_lacks_a_list_of_the_parent(client, tmp_path):
+    def file(**lists):
+        pd.DataFrame({"label": Y, **lists}).to_parquet(path := tmp_path / "rows.parquet")
+        return path
+
+    indices, values = [row.nonzero()[0] for row in X > 0], [row[row > 0] for row in X]
+    options = {"warm_start": rotamax.train(file(indices=indices, values=values)), "epochs": 1}
+    for name, lists in [
+        ("values", {"indices": indices, "value": values}),
+        ("indices", {"index": indices, "values": values}),
+    ]:
+        stored = client.submit(file(**lists), epochs=1, wait=True)
+        with pytest.raises(BadInputError, match=f"trained with a column `{name}`"):
+            client.submit(data_of=client.submit(data_of=stored, wait=True), wait=True, **options)
+    dense = file(values=list(X.clip(0)))
+    job = client.submit(data_of=client.submit(dense, wait=True), wait=True, **options)
+    assert job.fingerprint == rotamax.train(dense, **options).fingerprint
+
+
 def test_a_stored_frame_is_refused_if_a_parent_without_names_had_another_order(client, parent):
     nameless = rotamax.train(X[:, :3], Y, warm_start=parent)
     stored = client.submit(BACKWARDS, Y, wait=True)

@@ -76,8 +76,11 @@ pub use ingest::{
     summary::{FeatureChoice, Summary},
     warnings::ReadReport,
 };
-pub use options::{CharNgrams, Format, ParentOptions, RawForms, ReadOptions, TextFeatures};
+pub use options::{
+    CharNgrams, Format, NumberedTable, ParentOptions, RawForms, ReadOptions, TextFeatures,
+};
 pub use read::{
+    Lists,
     bad_rows::{BadRow, BadRows},
     csr::CsrRows,
     needs::ReadingNeeds,

@@ -120,6 +120,11 @@ impl Model {
         (self.catalogue().has_inherited_names(), self.catalogue().parents_columns().collect())
     }
 
+    /// Returns the index of each feature, for a model of numbered features.
+    fn feature_indices(&self) -> Vec<u64> {
+        self.catalogue().feature_keys().to_vec()
+    }
+
     fn feature_names(&self) -> Vec<String> {
         let catalogue = self.catalogue();
         (0..catalogue.shape().features).map(|feature| catalogue.feature_name(feature)).collect()

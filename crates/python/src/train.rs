@@ -14,7 +14,7 @@ use crate::{data::TrainingData, from_json, task::Task, to_json};
 
 const BOUNDS: [&str; 3] = ["rows", "features", "classes"];
 /// Reading options that the package works out for itself, and that no error offers to the user.
-const SET_BY_PACKAGE: [&str; 2] = ["had_numbered_columns", "matrix_width"];
+const SET_BY_PACKAGE: [&str; 3] = ["had_numbered_columns", "matrix_width", "numbered_table"];
 
 /// Returns the keys of a job file, as JSON. They are checked later, with the keywords that override
 /// them.

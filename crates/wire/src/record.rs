@@ -302,6 +302,9 @@ pub struct Progress {
     /// Whether some of the data is Parquet, whose numbered features have columns, unlike LIBSVM's.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_parquet: bool,
+    /// See [`rotamax_data::ReadReport::lists`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lists: Option<rotamax_data::Lists>,
     /// When the job was submitted, in seconds since 1970 by the leader's clock.
     #[serde(default)]
     pub submitted_at: Option<u64>,

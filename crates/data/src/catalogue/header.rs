@@ -40,10 +40,11 @@ const STORED_SINCE_DRAFT: &str = "had_numbered_columns";
 /// This key is added to the stored options if the stored names are [`Inherited`].
 const INHERITED: &str = "inherited";
 /// These options are stored only if they are set, so that an earlier catalogue keeps its bytes.
-const OMITTED_OPTIONS: [&str; 4] = [
+const OMITTED_OPTIONS: [&str; 5] = [
     "\"had_values\":false,",
     "\"indexed_width\":0,",
     "\"matrix_width\":0,",
+    "\"numbered_table\":null,",
     "\"trusted_lines\":0,",
 ];
 

@@ -16,7 +16,7 @@ use super::{
     header::{Inherited, PageReader, index_named},
     matching::LEAST_EXPECTED_ROWS,
 };
-use crate::{ParentOptions, ReadOptions, support::names::Names};
+use crate::{NumberedTable, ParentOptions, ReadOptions, support::names::Names};
 
 /// Each number of gained columns that is tried takes one pass over all the columns.
 const MOST_GAINED_COLUMNS: usize = 64;
@@ -102,7 +102,7 @@ impl CatalogueHeader {
     /// Adds the options that concern a job's parent. A data set's header has none of them, because
     /// jobs with other parents may share it.
     pub fn start_from(&mut self, parent: &Self, options: ParentOptions) {
-        let ParentOptions { same_indices, matrix_width, inherits_trust } = options;
+        let ParentOptions { same_indices, matrix_width, inherits_trust, .. } = options;
         self.options.same_indices = same_indices;
         if inherits_trust {
             self.options.trusted_lines =
@@ -112,6 +112,40 @@ impl CatalogueHeader {
         if self.lacks_names_of(parent) {
             self.options.matrix_width = matrix_width;
         }
+    }
+
+    /// Refuses a data set that is another job's [`NumberedTable`], if Python would have read that table in
+    /// another way for this parent. Its `is_numbered_as` and `names_to_keep` have the same rules.
+    pub fn check_numbered_table(&self, parent: &Self, options: ParentOptions) -> Result<()> {
+        if options.numbered_table != Some(NumberedTable::ReadAsGiven) || parent.is_text() {
+            return Ok(());
+        }
+        let (own, parents) = (&self.index_names, &parent.index_names);
+        let indices_among = |names: &Names, width: u64| {
+            let is_index = |name: &&str| {
+                name.parse::<u64>().is_ok_and(|index| index < width && index.to_string() == *name)
+            };
+            names.iter().filter(is_index).count()
+        };
+        let width = if own.len() > 0 { own.len() as u64 } else { options.matrix_width };
+        let shared = indices_among(parents, width);
+        let is_as_wide_with_other_names = parents.len() as u64 == width && shared == 0;
+        let would_differ = match (own.len(), parents.len()) {
+            (columns, 0) => columns > 0,
+            // The columns were 0, 1, 2... in order.
+            (0, names) => {
+                shared == names
+                    || (is_as_wide_with_other_names && parent.options.had_numbered_columns)
+            }
+            (columns, _) => is_as_wide_with_other_names && indices_among(own, width) == columns,
+        };
+        if would_differ {
+            return Err(Error::bad_input(
+                "the stored table's columns were called by numbers, which this parent would read in \
+                 another way; submit the table again",
+            ));
+        }
+        Ok(())
     }
 
     /// Whether this is the header of numbered features without names, and `parent` has some for it.

@@ -160,11 +160,7 @@ impl<'a> Parser<'a> {
 
     /// Adds rows to the chunk until it is full, or the piece ends. Returns whether it has ended.
     fn fill_chunk(&mut self, max_bytes: usize) -> Result<bool> {
-        self.summary.begin_chunk(
-            self.reader.take_index_names(),
-            self.reader.is_table(),
-            self.reader.lists(),
-        );
+        self.summary.begin_chunk(self.reader.take_index_names(), self.reader.is_table());
         // A merge briefly takes as much again.
         let earlier_bytes = 2 * self.earlier_summaries.memory_bytes();
 
@@ -201,6 +197,7 @@ impl<'a> Parser<'a> {
         if let Some(key) = previous_label {
             add_row(&mut self.chunk, &self.previous_row, key, limit)?;
         }
+        self.summary.add_lists(self.reader.lists());
         Ok(has_ended)
     }
 

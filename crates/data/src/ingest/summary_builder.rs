@@ -127,18 +127,17 @@ impl SummaryBuilder {
         self.summary.bad_rows.merge(bad_rows);
     }
 
-    /// Records what the reader knows about its file: the names of a matrix's columns, whether
-    /// it is a table, and its lists.
-    pub fn begin_chunk(
-        &mut self,
-        index_names: Option<Names>,
-        is_table: bool,
-        lists: Option<Lists>,
-    ) {
+    /// Records what the reader knows about its file: the names of a matrix's columns, and whether
+    /// it is a table.
+    pub fn begin_chunk(&mut self, index_names: Option<Names>, is_table: bool) {
         if let Some(names) = index_names {
             self.summary.index_names = names;
         }
         self.summary.has_tables |= is_table;
+    }
+
+    /// Records the file's lists, once the chunk's rows have been read.
+    pub fn add_lists(&mut self, lists: Option<Lists>) {
         self.summary.lists = Lists::common(self.summary.lists, lists);
     }
 

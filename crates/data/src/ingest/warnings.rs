@@ -38,6 +38,8 @@ pub struct ReadReport {
     pub bad_rows: BadRows,
     /// If features of text were chosen from the data, the flags that would give the same ones.
     pub chosen_features: Option<String>,
+    /// The lists of the Parquet files, if any has some.
+    pub lists: Option<crate::Lists>,
 }
 
 impl ReadReport {
@@ -190,6 +192,7 @@ impl Summary {
     /// What the user should be told. The summary must cover the whole data set.
     pub fn report(&self) -> ReadReport {
         ReadReport {
+            lists: self.lists,
             warnings: self.warnings(),
             bad_rows: self.bad_rows.report(&self.lines),
             chosen_features: None,

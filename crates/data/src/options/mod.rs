@@ -161,6 +161,8 @@ pub struct ReadOptions {
     /// The number of columns, if Python was given a matrix without names, and otherwise 0. It decides
     /// whether a parent's names are true of the matrix, and a model keeps it only if there were some.
     pub matrix_width: u64,
+    /// How Python read its table, if all the columns were called by numbers. No model keeps it.
+    pub numbered_table: Option<NumberedTable>,
     /// Whether Python's `feature_names` replaced names that were numbers, and not the columns'
     /// positions. In a query, a number could then mean either, so it cannot stand for a name.
     pub had_numbered_columns: bool,
@@ -190,6 +192,17 @@ pub struct ReadOptions {
     pub id_column: Option<String>,
 }
 
+/// Columns that are called by numbers are read as names or as indices, whichever a parent needs. So a
+/// job's stored rows of such a table do not suit every other job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NumberedTable {
+    /// It was read as it is without a parent.
+    ReadAsGiven,
+    /// It was read in another way, for this job's parent.
+    ReadForParent,
+}
+
 /// The part of a job's [`ReadOptions`] that concerns its parent, and that its data set does not keep.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ParentOptions {
@@ -199,6 +212,8 @@ pub struct ParentOptions {
     pub matrix_width: u64,
     /// Whether the job takes its parent's [`ReadOptions::trusted_lines`].
     pub inherits_trust: bool,
+    /// See [`ReadOptions::numbered_table`].
+    pub numbered_table: Option<NumberedTable>,
 }
 
 /// Lets a job file say `text_column = "title"` as well as `text_column = ["title", "notes"]`.
@@ -344,8 +359,9 @@ impl ReadOptions {
 
     /// Returns what [`crate::CatalogueHeader::start_from`] needs of these options.
     pub fn for_parent(&self) -> ParentOptions {
-        let Self { same_indices, matrix_width, format, .. } = *self;
-        ParentOptions { same_indices, matrix_width, inherits_trust: format != Format::Csv }
+        let Self { same_indices, matrix_width, format, numbered_table, .. } = *self;
+        let inherits_trust = format != Format::Csv;
+        ParentOptions { same_indices, matrix_width, inherits_trust, numbered_table }
     }
 
     /// Refuses `same_indices` in a job that has no parent model to match features with.
@@ -363,6 +379,7 @@ impl ReadOptions {
             format: Format::Auto,
             remembered: true,
             features_were_chosen: false,
+            numbered_table: None,
             ..self.clone()
         };
         if is_text && self.column_flag().is_some() && !self.has_feature_columns() {

@@ -140,19 +140,30 @@ pub(crate) struct Outline {
 
 /// Which of the two columns of numbered features some Parquet files all have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Lists {
-    pub indices: bool,
-    pub values: bool,
+pub struct Lists {
+    pub(crate) indices: bool,
+    pub(crate) values: bool,
+    /// The fewest values in a row of a file without indices, apart from empty rows.
+    pub(crate) shortest_dense_row: Option<u64>,
 }
 
 impl Lists {
     /// The columns that two sets of files both have. `None` stands for no files.
-    pub fn common(a: Option<Self>, b: Option<Self>) -> Option<Self> {
+    pub(crate) fn common(a: Option<Self>, b: Option<Self>) -> Option<Self> {
         let both = |a: Self, b: Self| Self {
             indices: a.indices && b.indices,
             values: a.values && b.values,
+            shortest_dense_row: a.shortest_dense_row.into_iter().chain(b.shortest_dense_row).min(),
         };
         a.into_iter().chain(b).reduce(both)
+    }
+
+    /// The column for whose lack these files would have been refused, had they been read with `options`.
+    pub fn lacking_for(self, options: &ReadOptions) -> Option<&'static str> {
+        let is_too_short = self.shortest_dense_row.is_some_and(|it| it < options.indexed_width);
+        (options.had_values && !self.values)
+            .then_some("values")
+            .or(is_too_short.then_some("indices"))
     }
 }
 

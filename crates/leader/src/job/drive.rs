@@ -128,6 +128,7 @@ impl Job {
         if let Some(report) = ingest.report().filter(|_| self.progress.shape.is_none()) {
             self.progress.warnings = report.warnings.iter().map(|it| printable(it)).collect();
             self.progress.chosen_features = report.chosen_features.as_deref().map(printable);
+            self.progress.lists = report.lists;
             self.progress.has_parquet = ingest.has_parquet();
             self.progress.bad_rows = printable_rows(&report.bad_rows);
         }

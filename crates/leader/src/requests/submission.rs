@@ -1,6 +1,7 @@
 //! Checks a submission, and turns it into the records of a new job. Nothing here changes any state.
 
 use rotamax_base::{Digest, Error, Result};
+use rotamax_data::NumberedTable;
 use rotamax_wire::{
     JobId, Object, Source, Submission,
     record::{ParentRecord, Progress},
@@ -43,10 +44,17 @@ pub(super) fn check(
         let same_indices = submission.options.same_indices;
         submission.options = earlier.submission().options.clone();
         submission.options.same_indices = same_indices;
-        let Progress { bad_rows, warnings, chosen_features, has_parquet, measured, .. } =
+        let Progress { bad_rows, warnings, chosen_features, has_parquet, lists, measured, .. } =
             earlier.progress().clone();
-        progress =
-            Progress { bad_rows, warnings, chosen_features, has_parquet, measured, ..progress };
+        progress = Progress {
+            bad_rows,
+            warnings,
+            chosen_features,
+            has_parquet,
+            lists,
+            measured,
+            ..progress
+        };
     }
     if !submission.bounds.is_empty() {
         jobs.check_size(cluster, &submission, Default::default(), 0)?;
@@ -103,6 +111,19 @@ fn job_with_data<'a>(jobs: &'a JobQueue, id: JobId, submission: &Submission) -> 
         return Err(Error::bad_input(format!(
             "{flag}{origin} cannot apply with --data-of: job {id} has read its data already, with \
              other options. Submit the files again{remedy}"
+        )));
+    }
+    if let Some(name) = job.progress().lists.and_then(|it| it.lacking_for(&submission.options)) {
+        return Err(Error::bad_input(format!(
+            "the parent model was trained with a column `{name}`, and job {id} has read a file that \
+             has none. Add it, and submit the files again"
+        )));
+    }
+    let has_other_parent = submission.config.parent != job.submission().config.parent;
+    if stored.numbered_table == Some(NumberedTable::ReadForParent) && has_other_parent {
+        return Err(Error::bad_input(format!(
+            "the columns of job {id}'s table were called by numbers, and were read as its parent \
+             needed them. Give the same parent, or submit the table again"
         )));
     }
     Ok(job)

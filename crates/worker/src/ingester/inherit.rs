@@ -153,6 +153,7 @@ async fn match_classes(
     let parse = move || -> Result<_, Failure> {
         let mut child = CatalogueHeader::from_bytes(&child)?;
         let parent = CatalogueHeader::from_bytes(&parent)?.keeping_limits(has_limits);
+        child.check_numbered_table(&parent, options)?;
         child.start_from(&parent, options);
         Ok((Inheritance::of_classes(&child, &parent)?, [child, parent]))
     };

@@ -49,6 +49,8 @@ struct Parquet {
     purpose: Purpose,
     /// See [`ReadOptions::indexed_width`]. It is 0 if the file has a column of indices.
     least_dense_width: u64,
+    /// See [`Lists::shortest_dense_row`].
+    shortest_dense_row: Option<u64>,
     /// The row groups of the piece that have not been opened yet.
     groups: Range<usize>,
     columns: Option<Columns<Column>>,
@@ -97,6 +99,7 @@ pub(super) fn decoder(
             },
             purpose,
             least_dense_width: if chosen.indices.is_none() { options.indexed_width } else { 0 },
+            shortest_dense_row: None,
             source: source.clone(),
             file,
             chosen,
@@ -195,6 +198,9 @@ impl Decoder for Parquet {
                     .at(reason)
                     .into());
             }
+            if columns.indices.is_none() && columns.values.is_some() && width > 0 {
+                self.shortest_dense_row = self.shortest_dense_row.into_iter().chain([width]).min();
+            }
             Ok(true)
         })
     }
@@ -205,7 +211,8 @@ impl Decoder for Parquet {
 
     fn lists(&self) -> Option<Lists> {
         let (indices, values) = (self.chosen.indices.is_some(), self.chosen.values.is_some());
-        (indices || values).then_some(Lists { indices, values })
+        let shortest_dense_row = self.shortest_dense_row;
+        (indices || values).then_some(Lists { indices, values, shortest_dense_row })
     }
 
     fn position(&self, _: &Piece) -> Position {
