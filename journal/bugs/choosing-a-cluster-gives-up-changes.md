@@ -12,6 +12,11 @@ empty disk counted as present.
 It goes on without an absent node only if every other has a disk of that cluster. `--force` alone gives changes up, as
 before.
 
+A tester of the fix found two holes in it. A node that only kept the replica of a history which it had left counted as being on
+that history, and a mistyped name was ignored. The node's latest position now decides, and a name that is not of the chosen
+cluster is refused. Those tests are `naming_a_refused_node_does_not_choose_a_replica_whose_history_that_node_has_left` and
+`naming_a_node_that_is_not_of_the_chosen_cluster_recovers_nothing`.
+
 **Test.** `naming_a_refused_node_again_or_another_one_gives_up_no_change` and
 `naming_a_refused_node_only_stops_the_cluster_if_one_node_is_absent_and_another_was_emptied`.
 

@@ -184,6 +184,8 @@ pub struct TinyJob {
     pub(crate) queries: Vec<Query>,
     pub(crate) example_blocks: Vec<Digest>,
     pub(crate) schedule: Digest,
+    /// The header that a warm start saves in the place of its data's, if it inherits any column.
+    pub(crate) model_header: Option<Digest>,
     /// The number of parts in each lap that is split.
     pub(crate) split_laps: Vec<u32>,
     /// The size of the final model.
@@ -271,6 +273,7 @@ impl JobPlan {
                 ..defaults
             },
             schedule: Digest::of(&schedule.to_bytes()),
+            model_header: (!columns.is_empty()).then(|| Digest::of(&catalogue.header().to_bytes())),
             split_laps: layout.blocks().iter().map(|it| it.parts).filter(|&it| it > 1).collect(),
             model_bytes: last.blocks.iter().map(|block| block.as_bytes().len() as u64).sum(),
             example_blocks: stored.iter().map(|block| Digest::of(block.as_bytes())).collect(),

@@ -241,6 +241,14 @@ impl Step {
             epoch == was || epoch == was + 1,
             "promise 1: the counter of job {id} went from {was} to {epoch}"
         );
+        if new.model_header != old.model_header {
+            let header = new.model_header.map(|header| header.object);
+            require!(
+                header.map(|it| it.digest) == records.job.model_header,
+                "promise 2: job {id} has another header than the reference"
+            );
+            self.check_saved(records, "its header", header.into_iter());
+        }
         if (was, epoch) == (0, 1) {
             let data = records.data.iter().filter(|_| records.has_borrowed_data);
             let inputs = records.parent.iter().chain(data.flat_map(DataRecord::objects));

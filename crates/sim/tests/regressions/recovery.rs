@@ -4,7 +4,7 @@ use futures::future::join;
 use rotamax_base::ErrorKind;
 use rotamax_runtime::KeyValue;
 use rotamax_sim::{FaultRates, Trigger, count_of, etcd, sleep};
-use rotamax_wire::{ClusterView, ListJobs, RecoverOptions, StoredCopy, record::Key};
+use rotamax_wire::{ClusterView, ListJobs, RecoverOptions, StoredCopy, Timeouts, record::Key};
 use rotamax_worker::{LINEAGE_KEY, STATE_PREFIX};
 
 use crate::*;
@@ -258,6 +258,30 @@ fn an_empty_node_founds_no_cluster_before_the_nodes_that_are_up_have_reached_the
         recover(&cluster).await;
         assert_all_join(&cluster).await;
         assert_nothing_was_lost(&cluster).await;
+    });
+}
+
+#[test]
+fn an_empty_node_founds_no_cluster_while_the_others_wait_for_their_silent_leader() {
+    on_many_seeds(|| async {
+        let timeouts = Timeouts { failure_timeout: seconds(10), ..Timeouts::default() };
+        let cluster = Cluster::start_with(NodePlan::large(4), timeouts).await;
+        let job = cluster.submit(&JobPlan::default().prepare()).await.unwrap();
+        assert_finishes(&cluster, job).await;
+        etcd::snapshot();
+        cluster.client.keep(job, true).await.unwrap();
+        let leader = cluster.leader().await;
+        let emptied = cluster.others(&[leader])[0];
+        let meanwhile = async {
+            cluster.lose_power(emptied);
+            etcd::erase();
+            disk::replace(emptied, disk::Image::default());
+            cluster.boot(emptied);
+            assert_stops(&cluster, "etcd is empty").await;
+        };
+        cluster.pause(leader, meanwhile).await;
+        recover(&cluster).await;
+        assert_eq!(query(&cluster, job).await, Ok(3));
     });
 }
 

@@ -32,6 +32,8 @@ use crate::{
 const ABSTAINING_TIMEOUTS: u32 = 4;
 /// When etcd returns, a node that is up may need this long to give up its last call and make another.
 const ETCD_RECONNECT_TIME: Duration = Duration::from_millis(2500);
+/// No node waits longer than this to found a cluster, so that `cluster up` does not give up on it.
+const LONGEST_FOUNDING_DELAY: Duration = Duration::from_secs(45);
 
 /// This node's part in elections, and its leader while it has one.
 ///
@@ -118,9 +120,12 @@ impl LeaderDriver {
     /// Returns false while a node with an empty disk leaves an empty etcd to the others. If etcd was
     /// emptied, those that are up stop the cluster before a new one can answer clients in its place.
     pub async fn may_found_cluster(&self) -> Result<bool> {
+        // They may be waiting for etcd, or for a leader whose machine has fallen silent.
+        let delay =
+            ETCD_RECONNECT_TIME.max(self.timeouts.failure_timeout) + 2 * self.timeouts.heartbeat();
         Ok(self.records.positions().latest.is_some()
             || self.records.peek_lineage().await?.is_some()
-            || self.has_deferred_for(ETCD_RECONNECT_TIME + self.timeouts.heartbeat()))
+            || self.has_deferred_for(delay.min(LONGEST_FOUNDING_DELAY)))
     }
 
     /// Returns whether this node has left the present election to the others for this long.

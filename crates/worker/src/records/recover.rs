@@ -57,12 +57,20 @@ impl ReplicaScan {
         Ok(names.filter(|name| !self.answers.contains_key(name)).collect())
     }
 
-    /// Counts the nodes that the source names, and that are absent or have no disk of its cluster.
+    /// Returns the latest position that the node knows, if it has answered from a disk of this cluster.
+    fn latest_of(&self, node: &NodeName, cluster: u64) -> Option<LogPosition> {
+        self.answers.get(node)?.1.latest.filter(|it| it.cluster() == cluster)
+    }
+
+    /// Counts the nodes that the source names, and that are absent or whose disks have been emptied or
+    /// have gone back.
     fn count_missing(&self, source: &Source) -> Result<usize> {
-        let cluster = Some(source.lineage.position().cluster());
-        let cluster_of = |name| Some(self.answers.get(name)?.1.latest?.cluster());
-        let members = nodes_in(&source.records)?;
-        Ok(members.iter().filter(|it| cluster_of(&it.peer.name) != cluster).count())
+        let cluster = source.lineage.position().cluster();
+        let is_missing = |NodeSpec { peer, incarnation, .. }: &&NodeSpec| {
+            self.latest_of(&peer.name, cluster).is_none()
+                || !self.incarnations[&peer.name].contains(incarnation)
+        };
+        Ok(nodes_in(&source.records)?.iter().filter(is_missing).count())
     }
 
     /// Returns the nodes whose disks are of this cluster, but from before the start that the records
@@ -200,15 +208,21 @@ impl RecordReplica {
         let mut is_choice_of_cluster = alarm.is_operators && options.from.is_some();
         let from = options.from.clone().filter(|_| !is_choice_of_cluster);
         let mut found = self.find_source(fence, own, addresses.clone(), cluster, from).await?;
-        if let (Some(source), scan) = &found
-            && let Some(node) = options.from.filter(|it| *it != alarm.reporting_node)
+        if let Some(node) = options.from.filter(|it| *it != alarm.reporting_node)
             && is_choice_of_cluster
-            && scan.replicas(cluster, Some(&node)).any(|it| !source.lineage.lists(it.0))
         {
-            // This time they have named another node, which has another history.
-            drop(found);
-            is_choice_of_cluster = false;
-            found = self.find_source(fence, None, addresses, cluster, Some(node)).await?;
+            let Some(latest) = found.1.latest_of(&node, cluster) else {
+                return Err(Error::unavailable(format!(
+                    "{node} did not answer, or has no disk of the cluster of {}, which was chosen",
+                    alarm.reporting_node
+                )));
+            };
+            // This time they have named another node, and it is on another history.
+            if found.0.as_ref().is_some_and(|it| !it.lineage.accounts_for(&node, latest)) {
+                drop(found);
+                is_choice_of_cluster = false;
+                found = self.find_source(fence, None, addresses, cluster, Some(node)).await?;
+            }
         }
         let (source, scan) = found;
 

@@ -441,3 +441,43 @@ fn naming_a_refused_node_only_stops_the_cluster_if_one_node_is_absent_and_anothe
         assert_eq!(policy_in_etcd(world).await, b"old");
     });
 }
+
+#[test]
+fn naming_a_refused_node_does_not_choose_a_replica_whose_history_that_node_has_left() {
+    World::run(async |world| {
+        let [latest, forked] = ["a", "b"].map(|name| replica(world, name));
+        let lineage = RecordLineage::new(CLUSTER);
+        let mut other = Replicator::new(Records::default(), lineage, 1, 2, Timeouts::default());
+        other.admit(0, &mut hello("b")).unwrap();
+        write(&mut other, &forked, "given up").await;
+        let mut replicator = replicator(&["a"]);
+        write(&mut replicator, &latest, "old").await;
+        write(&mut replicator, &latest, "latest").await;
+        forked.note_position(replicator.position());
+        found_another_cluster(world).await;
+        let then = Alarm::for_stranger(&"a".into(), replicator.position()).raising();
+        world.etcd.transact(Transaction { when: Vec::new(), then }).await.unwrap();
+        forked.check_alarm().await.unwrap_err();
+
+        recover_from(&latest, "b").await.unwrap();
+        assert_eq!(policy_in_etcd(world).await, b"latest");
+    });
+}
+
+#[test]
+fn naming_a_node_that_is_not_of_the_chosen_cluster_recovers_nothing() {
+    World::run(async |world| {
+        let [old, new] = ["a", "b"].map(|name| replica(world, name));
+        let mut replicator = replicator(&["a"]);
+        write(&mut replicator, &old, "old").await;
+        found_another_cluster(world).await;
+        let then = Alarm::for_stranger(&"a".into(), replicator.position()).raising();
+        world.etcd.transact(Transaction { when: Vec::new(), then }).await.unwrap();
+        new.check_alarm().await.unwrap_err();
+
+        for node in ["b", "nobody"] {
+            let refusal = recover_from(&old, node).await.unwrap_err().message;
+            assert!(refusal.contains("has no disk of the cluster of a"), "{refusal}");
+        }
+    });
+}
