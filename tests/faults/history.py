@@ -81,6 +81,12 @@ def _records(state: dict) -> dict:
     return {key: value for key, value in state.items() if key.startswith(STATE)}
 
 
+def _as_recovered(records: dict) -> dict:
+    """A recovery changes nothing but this mark, which gives every job its whole time again."""
+    key, unset = f"{STATE}policy", {"default_quota_bytes": None, "expire_after_seconds": None}
+    return records | {key: records.get(key, unset) | {"expiry_start": "undated_recovery"}}
+
+
 class History:
     """Records etcd's history. For triggers, it keeps the latest state and calls `listeners`."""
 
@@ -96,7 +102,7 @@ class History:
         self.listeners = []
         self._losses = 0  # How often every member has lost its data.
         self._unrecovered = {}  # What each member has shown since, until the recovery.
-        self._recent = deque(maxlen=100)  # The latest states, with their revisions.
+        self._recent = deque(maxlen=100)  # The latest states as if recovered, with their revisions.
         for member in members:
             spawn(self._follow, member)
         spawn(self._tick, members)
@@ -169,7 +175,7 @@ class History:
             self.revision = revision
             _update(self._state, changes)
             if history := dict(changes).get(HISTORY):
-                state = history["position"]["changes"], _records(self._state)
+                state = history["position"]["changes"], _as_recovered(_records(self._state))
                 self._recent.append((revision, state))
             for listener, change in itertools.product(list(self.listeners), changes):
                 listener(*change)

@@ -161,12 +161,15 @@ fn admission_measures_the_bytes_that_are_really_stored() {
     async fn compare(values: Values) {
         let cluster = Cluster::start(NodePlan::large(3)).await;
         let job = JobPlan { values, ..JobPlan::default() }.prepare();
-        // Each object that has been on a disk, with when it was first seen and the size of its file.
+        // The size of each object that has been on a disk by the time that the features are numbered.
         let mut seen = BTreeMap::new();
         let watch = async {
             loop {
                 for (_, copy) in disk::all_copies() {
-                    seen.entry(copy.object.digest).or_insert((now(), copy.object.file_bytes()));
+                    seen.insert(copy.object.digest, copy.object.file_bytes());
+                }
+                if rotamax_sim::count_of("numberings of features begun") > 0 {
+                    std::future::pending::<()>().await;
                 }
                 sleep(Duration::from_micros(200)).await;
             }
@@ -189,12 +192,9 @@ fn admission_measures_the_bytes_that_are_really_stored() {
             return;
         }
 
-        // Only the outputs of parsing and of counting come before the catalogue's header.
-        let numbered_at = seen[&data.catalogue[0].digest].0.min(seen[&data.stats.digest].0);
-        seen.retain(|digest, (at, _)| {
-            *at < numbered_at && records.uploads.iter().all(|it| it.digest != *digest)
-        });
-        let stored_bytes: u64 = seen.values().map(|&(_, bytes)| bytes).sum();
+        // Apart from the uploads, they are the outputs of parsing and of counting.
+        seen.retain(|digest, _| records.uploads.iter().all(|it| it.digest != *digest));
+        let stored_bytes: u64 = seen.values().sum();
         let counted_bytes = measured.parsed_bytes + measured.rank_bytes;
         let most_bytes = stored_bytes + stored_bytes / 32;
         assert!(
