@@ -607,3 +607,25 @@ medians and ranges, in seconds. Which fix slowed the cluster was not looked into
 | `train` on the text | 4.22 (4.16 to 4.34) | 4.10 (4.06 to 4.19) |
 | The numbered data on four local nodes | 3.80 (3.75 to 3.95) | 4.15 (3.85 to 4.45) |
 | Processor time of all three | 141.6 (138.6 to 146.7) | 144.8 (137.5 to 148.7) |
+
+## The review of the changes since c70d2cf1
+
+The independent checker passed all nine of its profiles at c70d2cf1, on the seeds 270190 to 270198, with 2,304 jobs, 27,459
+commands and 197 faults. All 167 of the listed bugs' scripts said `right`, three of them once their own set-up had been mended.
+
+Three testers attacked the core, the clients and the operator's tools, and wrote up 21 finds. The first checked records of 2,165
+jobs under 161 faults with a checker of their own. Four others attacked the fixes, and wrote up 13 more. Most of those were new
+bugs that a fix had caused.
+
+These tests were changed, and someone else read each change.
+
+| The change | Why | As strict? |
+|---|---|---|
+| The two open bugs of sentinels became `test_sentinels.py` | They were fixed | Stricter |
+| The test of a forked child on Ray left out both processes' normal ends | Ray's destructors crash in a child | **No,** at first. A program's normal end has a test again, and the child's handles are now checked directly |
+| `test_restores.py` is an ordinary test | The bug was fixed | Stricter |
+| The simulator demands the policy's mark of every recovery | Every recovery now makes it | Stricter |
+| The simulator demands a warm start's own header | It took that for a leaked copy | **No,** at first: any header would do. It must now be the reference's, and be saved when it is recorded |
+| The second job of `a_job_that_fits_only_later_is_queued` has 15 epochs | Its data had counted twice | Yes |
+| The test of a restarted leader puts a lineage in etcd | A node now waits before it founds a cluster | Yes |
+| `test_polling_slows_jobs_on_slow_links` became a test in the simulator | The bug was fixed | **No,** at first: it timed a whole job on one seed. A second test times the epochs on 20 |
