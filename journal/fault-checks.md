@@ -614,7 +614,7 @@ The independent checker passed all nine of its profiles at c70d2cf1, on the seed
 commands and 197 faults. All 167 of the listed bugs' scripts said `right`, three of them once their own set-up had been mended.
 
 Three testers attacked the core, the clients and the operator's tools, and wrote up 21 finds. The first checked records of 2,165
-jobs under 161 faults with a checker of their own. Four others attacked the fixes, and wrote up 13 more. Most of those were new
+jobs under 161 faults with a checker of their own. Six others attacked the fixes, and wrote up 18 more. Most of those were new
 bugs that a fix had caused.
 
 These tests were changed, and someone else read each change.
@@ -629,3 +629,7 @@ These tests were changed, and someone else read each change.
 | The second job of `a_job_that_fits_only_later_is_queued` has 15 epochs | Its data had counted twice | Yes |
 | The test of a restarted leader puts a lineage in etcd | A node now waits before it founds a cluster | Yes |
 | `test_polling_slows_jobs_on_slow_links` became a test in the simulator | The bug was fixed | **No,** at first: it timed a whole job on one seed. A second test times the epochs on 20 |
+| The fault tests demand the policy's mark of every recovery | Three scenarios failed on it | Yes. The records must still be equal |
+| `admission_measures_the_bytes_that_are_really_stored` stops watching when numbering begins | That step saves three objects in any order, and the test knew of two | Yes |
+| Two tests of slow links derive their limits from the nodes that store blocks | They held only for some placements | On more seeds, and with lower upper limits, except where a first query asks fewer nodes than a later one. The old limit was wrong there |
+| Two tests of quotes in TSV | They asserted a bug | **No,** at first: one compared a reading with itself, and no query file lacked a header. Both are back |

@@ -12,7 +12,8 @@ the election and stops the cluster, so that none is founded. A node that comes l
 before](../../docs/recovery.md#recovering-etcd).
 
 That was first 2.5 s and one heartbeat. A tester of the fix got past it with `--failure-timeout 10s`, because the others were
-still waiting for a leader whose machine had fallen silent. It is now a failure timeout and two heartbeats, and at most 45 s.
+still waiting for a leader whose machine had fallen silent. It is now a failure timeout and two heartbeats. A cap of 45 s let the next
+tester past it with 90 s, so there is none, and `cluster up` waits two failure timeouts longer.
 `an_empty_node_founds_no_cluster_while_the_others_wait_for_their_silent_leader` shows that.
 
 **Test.** `an_empty_node_founds_no_cluster_before_the_nodes_that_are_up_have_reached_the_emptied_etcd`.

@@ -18,8 +18,13 @@ have two in a row. A label is always unquoted, and its class is found under eith
 `the_quotes_of_a_query_are_read_by_what_the_model_contains`.
 
 **The cost.** The first query looks through the character n-grams once. A saved model that has few doubled quotes now reads quoted
-lines without them, and a new one that has very many keeps them. A cluster's validation during training has no terms at hand, and
+lines without them. A cluster's validation during training has no terms at hand, and
 always decodes, which differs only if the job trains on plain integers and is validated on periods.
+
+**A new bug.** Judging new models by their quotes too made one misread its own training file, if its texts often had `""`, as
+source code does. A tester of this fix measured a top-1 of 0.54 to 0.85, where CSV gave 1.0. Only a model without the key is now
+judged so, and the test is `a_new_model_whose_texts_have_doubled_quotes_reads_its_own_file_as_training_did`. So a saved model
+that learnt such texts from CSV keeps a TSV query's quoting, as it always did, and a new one with its fingerprint does not.
 
 **What stays open.** The bins of a number column cannot tell business days from days: 13,350 is a business day of 2021, or a day of
 2006. Taking the reading that is nearer to the bins would misread a new model's later dates. So there the key still decides, and

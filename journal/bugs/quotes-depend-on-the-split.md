@@ -14,3 +14,7 @@ text hardly ever has. Pieces no longer need a copy of the header. `serve` reads 
 
 **The cost.** A file without a header gives another model than before if it has such a line. Needless quotes, as in `"Hello"`, stay
 even under the header, as they did in commit e5a49b2c.
+
+**A new bug.** If every field was quoted, a label kept its quotes only where its text needed none, and so became two classes. A
+tester of this fix found that. Each field now decides for itself, which
+`a_label_loses_its_quotes_whether_or_not_its_text_needs_any` shows.

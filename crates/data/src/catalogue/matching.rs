@@ -169,7 +169,7 @@ impl<H: Borrow<CatalogueHeader>> FeatureMatcher<H> {
             let found = counterpart(group, offset, name);
             let is_category =
                 groups.is_some_and(|(_, old)| !old.is_text(group) && old.bins(group) == 0);
-            if is_category && !child.options.raw_cells {
+            if is_category && parent.options.raw_cells && !child.options.raw_cells {
                 let periods = self.periods.entry(group).or_insert_with(|| Some(Default::default()));
                 periods.take_if(|_| found.is_some());
                 if let (Some(periods), Ok(name)) = (periods, str::from_utf8(name)) {

@@ -14,7 +14,8 @@ impl Catalogue {
     pub fn raw_forms(&self) -> &RawForms {
         self.raw_forms.get_or_init(|| {
             let mut forms = RawForms { raw_cells: self.options().raw_cells, ..RawForms::default() };
-            forms.quotes = self.has_doubled_quotes();
+            // A later model's doubled quotes are known to be its texts' own.
+            forms.quotes = forms.raw_cells && self.has_doubled_quotes();
             let labels = highest(self.labels().iter().map(|label| label.parse().ok()));
             forms.columns.extend(labels.map(|it| (self.options().label_name().to_owned(), it)));
             // A column that is read in several ways is judged by the first, which is not its bins.

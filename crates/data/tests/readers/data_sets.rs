@@ -178,6 +178,30 @@ fn a_table_of_label_and_text_loses_its_quotes_however_it_is_cut() {
         check(&path, &options(keys), &expected);
         assert_eq!(asked(&expected, &path).unwrap()[..], labels, "{name}");
     }
+    assert_eq!(asked(&expected, &folder.write("bare.tsv", QUOTED)).unwrap()[..], labels);
+}
+
+#[test]
+fn a_label_loses_its_quotes_whether_or_not_its_text_needs_any() {
+    let rows = "\"27\"\"\"\t\"red\"\n\"27\"\"\"\t\"a \"\"red\"\" cup\"\nb\tball\n";
+    assert_eq!(load_bytes("a.tsv", rows.repeat(2)).catalogue().labels(), ["27\"", "b"]);
+}
+
+#[test]
+fn a_new_model_whose_texts_have_doubled_quotes_reads_its_own_file_as_training_did() {
+    let (folder, read) = (Folder::new(), options(json!({"char_ngrams": "2-4", "min_count": 1})));
+    let path = folder.write("code.tsv", "a\t\"x = \"\"\"\"\"\nb\tball\n");
+    let data = load_with(&path, &read).unwrap();
+    let model = data.catalogue();
+    let row = RowReader::open(&[&path], model).unwrap().next_row().unwrap().unwrap();
+    assert_eq!(row.features, model.encode_json(&json!({"text": "x = \"\""})).unwrap().features);
+}
+
+#[test]
+fn the_integer_labels_of_a_new_parent_are_not_taken_for_periods() {
+    let rows = |first: u32| format!("{first}\tcup\n{}\tball\n", first + 1).repeat(2);
+    let [parent, child] = [30, 2000].map(|first| load_bytes("a.tsv", rows(first)));
+    assert_eq!(child.catalogue().header().match_classes(parent.catalogue().header()), [None; 2]);
 }
 
 #[test]
@@ -217,7 +241,10 @@ fn a_model_that_was_trained_on_quotes_keeps_them_and_passes_its_classes_on() {
     let path = folder.write("a.tsv", format!("label\ttext\n{QUOTED}"));
     let (old, new) = (load_with(&path, &earlier).unwrap(), load(&path).unwrap());
     let stored = rotamax_data::Catalogue::from_bytes(&old.catalogue().to_bytes()).unwrap();
-    check(&path, stored.options(), &old);
+    let as_csv =
+        |line: &str| format!("\"{}\"\n", line.replace('"', "\"\"").replacen('\t', "\",\"", 1));
+    let rows = String::from_iter(QUOTED.lines().map(as_csv));
+    check(&path, stored.options(), &load_bytes("raw.csv", format!("label,text\n{rows}")));
     assert_eq!(stored.labels()[0], "\"27\"\"\"");
     assert_eq!(stored.class_of(&asked(&old, &path).unwrap()[0]), Some(0));
     let matches = new.catalogue().header().match_classes(stored.header());

@@ -64,6 +64,13 @@ impl Settings {
         Self::deserialize(json).map_err(Error::bad_input)
     }
 
+    /// How long `up` waits for a further process. A new cluster has no leader for over a failure timeout.
+    fn patience(&self) -> Duration {
+        let given = self.every_node.get("failure-timeout");
+        let failure_timeout = given.and_then(|it| humantime::parse_duration(it).ok());
+        TIMEOUT.saturating_add(failure_timeout.unwrap_or_default().saturating_mul(2))
+    }
+
     fn to_json(&self) -> String {
         let mut json = serde_json::to_value(self).expect("keys are strings");
         json["version"] = SETTINGS_VERSION.number().into();
@@ -284,7 +291,8 @@ impl LocalCluster {
         let tls = EtcdTls::of(&self.credentials(), Role::Etcd)?;
         let (mut members, mut nodes) =
             (Starting::new(self.etcd_members()), Starting::new(self.nodes()));
-        let (mut best, mut deadline) = (0, Instant::now() + TIMEOUT);
+        let patience = self.settings.patience();
+        let (mut best, mut deadline) = (0, Instant::now() + patience);
         loop {
             members.start_missing()?;
             let voters = self.voters(&tls).await;
@@ -298,7 +306,7 @@ impl LocalCluster {
             let Some(late) = ready.iter().position(|ready| !ready) else { return Ok(()) };
             let count = ready.iter().filter(|ready| **ready).count();
             if count > best {
-                (best, deadline) = (count, Instant::now() + TIMEOUT);
+                (best, deadline) = (count, Instant::now() + patience);
             } else if Instant::now() > deadline {
                 let (late, _) = members.0.iter().chain(&nodes.0).nth(late).expect("it is listed");
                 let message = format!("{} is not ready; {}", late.name, late.last_log_line());

@@ -250,6 +250,8 @@ impl Step {
             self.check_saved(records, "its header", header.into_iter());
         }
         if (was, epoch) == (0, 1) {
+            let has_header = new.model_header.is_some();
+            require!(has_header == records.job.model_header.is_some(), "job {id} lacks its header");
             let data = records.data.iter().filter(|_| records.has_borrowed_data);
             let inputs = records.parent.iter().chain(data.flat_map(DataRecord::objects));
             let intact = inputs.filter(|object| !disk::was_lost(object.digest));

@@ -263,8 +263,8 @@ fn an_empty_node_founds_no_cluster_before_the_nodes_that_are_up_have_reached_the
 
 #[test]
 fn an_empty_node_founds_no_cluster_while_the_others_wait_for_their_silent_leader() {
-    on_many_seeds(|| async {
-        let timeouts = Timeouts { failure_timeout: seconds(10), ..Timeouts::default() };
+    async fn with_failure_timeout(failure_timeout: Duration) {
+        let timeouts = Timeouts { failure_timeout, ..Timeouts::default() };
         let cluster = Cluster::start_with(NodePlan::large(4), timeouts).await;
         let job = cluster.submit(&JobPlan::default().prepare()).await.unwrap();
         assert_finishes(&cluster, job).await;
@@ -282,7 +282,9 @@ fn an_empty_node_founds_no_cluster_while_the_others_wait_for_their_silent_leader
         cluster.pause(leader, meanwhile).await;
         recover(&cluster).await;
         assert_eq!(query(&cluster, job).await, Ok(3));
-    });
+    }
+    on_many_seeds(|| with_failure_timeout(seconds(10)));
+    on_many_seeds(|| with_failure_timeout(seconds(90)));
 }
 
 /// The checker would not let a job number be used twice, so the new cluster's count is forged.

@@ -56,7 +56,7 @@ fn a_slow_link_carries_an_upload_a_query_and_a_download() {
         // The 600 KB that a node is sent, and its answer, take 5.5 s. A hedge would send them again.
         let took = now() - began;
         assert!(
-            (5 * fewest..6 * most).contains(&took.as_secs()),
+            (5 * fewest.max(1)..6 * most).contains(&took.as_secs()),
             "{fewest} to {most} nodes took {took:?}"
         );
 

@@ -32,8 +32,6 @@ use crate::{
 const ABSTAINING_TIMEOUTS: u32 = 4;
 /// When etcd returns, a node that is up may need this long to give up its last call and make another.
 const ETCD_RECONNECT_TIME: Duration = Duration::from_millis(2500);
-/// No node waits longer than this to found a cluster, so that `cluster up` does not give up on it.
-const LONGEST_FOUNDING_DELAY: Duration = Duration::from_secs(45);
 
 /// This node's part in elections, and its leader while it has one.
 ///
@@ -125,7 +123,7 @@ impl LeaderDriver {
             ETCD_RECONNECT_TIME.max(self.timeouts.failure_timeout) + 2 * self.timeouts.heartbeat();
         Ok(self.records.positions().latest.is_some()
             || self.records.peek_lineage().await?.is_some()
-            || self.has_deferred_for(delay.min(LONGEST_FOUNDING_DELAY)))
+            || self.has_deferred_for(delay))
     }
 
     /// Returns whether this node has left the present election to the others for this long.

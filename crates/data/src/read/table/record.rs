@@ -72,11 +72,11 @@ impl Quoting {
     }
 }
 
-/// Returns the two fields of a line with tabs, if it has quotes and they are just those that a CSV
-/// library must write. So `"27"""` loses its quotes, and `"Hello"` keeps them. The fields are kept
-/// in `text`.
+/// Returns the two fields of a line with tabs, if it has quotes and a CSV library could have written
+/// them. A field loses only those that it must have, so `"27"""` loses its quotes, and `"Hello"` keeps
+/// them. The fields that lose any are kept in `text`.
 pub(in crate::read) fn unquote_pair<'a>(
-    line: &[u8],
+    line: &'a [u8],
     text: &'a mut Vec<u8>,
 ) -> Option<(&'a [u8], &'a [u8])> {
     memchr::memchr(b'"', line)?;
@@ -95,11 +95,12 @@ pub(in crate::read) fn unquote_pair<'a>(
     }
     let (first, second) = text.split_at(middle.filter(|_| state != Quoting::Quoted)?);
     let needs_quotes = |field: &[u8]| memchr::memchr2(b'"', b'\t', field).is_some();
-    let is_needless =
-        |is_quoted, field: &[u8]| is_quoted && !field.is_empty() && !needs_quotes(field);
-    let has_needless = is_needless(line.starts_with(b"\""), first)
-        || is_needless(line.trim_ascii_end().ends_with(b"\""), second);
-    (!has_needless).then_some((first, second))
+    let is_unquoted = |field: &[u8]| field.is_empty() || needs_quotes(field);
+    // A field that needs no quotes has no tab, so the nearest tab is where it ends.
+    let label = if is_unquoted(first) { first } else { &line[..memchr::memchr(b'\t', line)?] };
+    let rest =
+        if is_unquoted(second) { second } else { &line[memchr::memrchr(b'\t', line)? + 1..] };
+    Some((label, rest))
 }
 
 /// How a quoted value ends.
