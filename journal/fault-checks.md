@@ -633,3 +633,7 @@ These tests were changed, and someone else read each change.
 | `admission_measures_the_bytes_that_are_really_stored` stops watching when numbering begins | That step saves three objects in any order, and the test knew of two | Yes |
 | Two tests of slow links derive their limits from the nodes that store blocks | They held only for some placements | On more seeds, and with lower upper limits, except where a first query asks fewer nodes than a later one. The old limit was wrong there |
 | Two tests of quotes in TSV | They asserted a bug | **No,** at first: one compared a reading with itself, and no query file lacked a header. Both are back |
+
+At e271749c all 167 scripts said `right`, and the checker passed five profiles on the seeds 270200 to 270204, with 1,385 jobs and
+79 faults. At 9867b424 the simulator ran 30,000 seeds from 273000000. Two of them failed, and are in
+[the known issues](../docs/known-issues.md#seen-but-not-yet-shown-by-a-test).
