@@ -194,6 +194,10 @@ pub struct TinyJob {
     pub(crate) oracles: Vec<Oracle>,
     /// The memory and disk that the job needs, as admission will estimate them.
     pub needs: Needs,
+    /// The disk for the copies of its parent's model that it asks for, and the parent did not.
+    pub(crate) parent_copies_bytes: u64,
+    /// The disk that one copy of the final model takes, with its catalogue and its schedule.
+    model_file_bytes: u64,
     /// The catalogue and the class blocks of the final model, from which a warm start begins.
     catalogue: Catalogue,
     blocks: Vec<ClassBlock>,
@@ -215,8 +219,15 @@ impl JobPlan {
         let (_, header) = self.values.file_format();
         let rows = parts.iter().flat_map(|(_, text)| &text[header.len()..]);
         let text = Vec::from_iter(header.as_bytes().iter().chain(rows).copied());
-        let Ingested { catalogue, stats, example_blocks: stored, order, header_bytes, page_bytes } =
-            ingest(&parts[0].0, &text, &options)?;
+        let Ingested {
+            catalogue,
+            catalogue_parts,
+            stats,
+            example_blocks: stored,
+            order,
+            header_bytes,
+            page_bytes,
+        } = ingest(&parts[0].0, &text, &options)?;
         let inheritance =
             parent.map(|it| Inheritance::new(&catalogue, &it.catalogue)).transpose()?;
         let parent = parent.zip(inheritance);
@@ -260,6 +271,8 @@ impl JobPlan {
         let parent_bytes = Vec::from_iter(parent_blocks.iter().map(|block| block.bytes));
         let admitted =
             Layout::worst_case(&config, layout.shape, measured.scaled_columns, &parent_bytes);
+        let model = last.blocks.iter().map(|block| Object::of(block.as_bytes()));
+        let model = model.chain(catalogue_parts).chain([Object::of(&schedule.to_bytes())]);
         let (name, defaults) = (Some(name), NewJob::new(self.user, config));
         Ok(TinyJob {
             submission: NewJob {
@@ -294,6 +307,10 @@ impl JobPlan {
                 taken_data_bytes: None,
                 measured,
             },
+            parent_copies_bytes: parent.as_ref().map_or(0, |(parent, _)| {
+                u64::from(replicas.saturating_sub(parent.plan.replicas)) * parent.model_file_bytes
+            }),
+            model_file_bytes: model.map(|object| object.file_bytes()).sum(),
             plan: self,
             parts,
             queries,
@@ -355,6 +372,8 @@ fn parse(name: &str, text: &[u8], options: &ReadOptions) -> Result<(Chunk, Summa
 /// A data set, and the size of its catalogue's header.
 struct Ingested {
     catalogue: Catalogue,
+    /// The catalogue's header and pages.
+    catalogue_parts: Vec<Object>,
     /// The statistics as ingest made them, with the figure that a stored catalogue leaves out.
     stats: DataStats,
     example_blocks: Vec<ExampleBlock>,
@@ -384,14 +403,18 @@ fn ingest(name: &str, text: &[u8], options: &ReadOptions) -> Result<Ingested> {
         (stats.shape.example_blocks, Run::first_sample_section(stats.shape));
     let example_blocks = (0..blocks).map(|block| assemble(stats, [section(&run, block)?]));
     let mut catalogue = header.to_bytes();
+    let mut catalogue_parts = vec![Object::of(&catalogue)];
     for page in 0..first_sample - blocks {
-        catalogue.extend(assemble_page(stats.shape, page, [section(&run, blocks + page)?])?);
+        let page = assemble_page(stats.shape, page, [section(&run, blocks + page)?])?;
+        catalogue_parts.push(Object::of(&page));
+        catalogue.extend(page);
     }
     let sampler = Sampler::new(stats);
     let profiles =
         (0..sampler.ranges()).map(|it| sampler.profiles(it, [section(&run, first_sample + it)?]));
     Ok(Ingested {
         catalogue: Catalogue::from_bytes(&catalogue)?,
+        catalogue_parts,
         stats: stats.clone(),
         example_blocks: example_blocks.collect::<Result<_>>()?,
         order: ClassOrder::from_profiles(stats, profiles.collect::<Result<Vec<_>>>()?, false)?,

@@ -140,6 +140,9 @@ pub fn squeeze_disks(plans: &mut [NodePlan], jobs: &[Rc<TinyJob>], sizes: &[u64]
         let shared = may_share.then(|| Needs { upload_bytes: 0, ..job.needs.clone() });
         [job.needs.clone()].into_iter().chain(shared)
     };
+    // A warm start that asks for more copies than its parent has them made of the parent's model too.
+    let retained_bytes = jobs.iter().map(|job| job.parent_copies_bytes).sum();
+    let parents_copies = Reservation { retained_bytes, working_bytes: 0 };
     let mut all_fit = |disk_bytes| {
         specs.iter_mut().zip(&sizes).for_each(|(spec, size)| spec.disk_bytes = size * disk_bytes);
         let nodes = Vec::from_iter(&specs);
@@ -152,7 +155,7 @@ pub fn squeeze_disks(plans: &mut [NodePlan], jobs: &[Rc<TinyJob>], sizes: &[u64]
         };
         jobs.iter().all(|job| {
             let others = jobs.iter().filter(|other| !Rc::ptr_eq(other, job));
-            let reserved = others.map(most).fold(Reservation::default(), Reservation::and);
+            let reserved = others.map(most).fold(parents_copies, Reservation::and);
             ways(job).all(|it| {
                 admit(&it, &nodes, Taken { reserved, ..Taken::default() }) == Verdict::Fits
             })
