@@ -635,5 +635,20 @@ These tests were changed, and someone else read each change.
 | Two tests of quotes in TSV | They asserted a bug | **No,** at first: one compared a reading with itself, and no query file lacked a header. Both are back |
 
 At e271749c all 167 scripts said `right`, and the checker passed five profiles on the seeds 270200 to 270204, with 1,385 jobs and
-79 faults. At 9867b424 the simulator ran 30,000 seeds from 273000000. Two of them failed, and are in
-[the known issues](../docs/known-issues.md#seen-but-not-yet-shown-by-a-test).
+79 faults. At 9867b424 the simulator ran 30,000 seeds from 273000000. Two of them failed. One was
+[a bug](bugs/reader-of-a-set-aside-job-never-finishes.md), and the other a mistake in the simulator.
+
+That was seed 273004133, which said that a job that fits was refused. Its warm start asks for three copies, and its parent has
+two. So a third copy of the parent's model is made, which the simulator left out when it sized the disks. The refusal was right:
+
+| | Bytes |
+|---|---|
+| What the finished parent keeps | 112,854 |
+| The third copy of its class blocks, catalogue and schedule | 49,417 |
+| What the warm start retains | 227,634 |
+| Its working space | 235,370 |
+| The sum | 625,275 |
+| The disks | 618,027 |
+
+The simulator now adds those copies and nothing else. It measures them on the reference's model, and gets the same 49,417 bytes.
+Every seed without such a warm start has the disks that it had.

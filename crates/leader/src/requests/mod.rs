@@ -161,6 +161,11 @@ impl RequestHandler<'_> {
             R::Guarded(it) => it.answer(|it| self.change_once(caller, it)),
             R::NoteReader(it) => it.answer(|it| {
                 let job = self.jobs.get_mut(it.job).ok_or_else(|| no_such_job(it.job))?;
+                if it.epoch.is_none() && job.is_damaged() {
+                    // Its records may list the reader, and cannot be changed. So the client must
+                    // keep saying that it has finished, until a leader can use them again.
+                    return Err(Error::unavailable(format!("job {} is set aside", it.job)));
+                }
                 job.note_reader(self.cluster, it);
                 Ok(self.cluster.term)
             }),

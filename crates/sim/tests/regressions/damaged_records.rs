@@ -108,3 +108,25 @@ fn a_job_waits_for_nodes_that_were_forgotten_while_it_was_set_aside() {
         simulate(seed, regression_test).assert_clean();
     }
 }
+
+#[test]
+fn a_reader_that_finishes_while_its_job_is_set_aside_keeps_no_epoch_afterwards() {
+    on_many_seeds(|| async {
+        let plan = JobPlan { epochs: 8, ..JobPlan::default() };
+        let (cluster, job) = start_job(NodePlan::large(3), plan).await;
+        as_soon_as("an epoch is committed", async || counter(job) > 0).await;
+        let model = cluster.client.model(ModelName { job, epoch: None }).await.unwrap();
+        let name = ModelName { job, epoch: Some(model.provenance().epoch) };
+        assert!(name.epoch < Some(8));
+        let is_recorded = async || !records(job).unwrap().progress.readers.is_empty();
+        eventually("the reader is recorded", is_recorded).await;
+        let key = Key::Job(job, JobKey::Epoch(1));
+        let old = overwrite(&key, b"junk").await;
+        drop(model);
+        sleep(seconds(5)).await;
+        overwrite(&key, &old).await;
+        assert_finishes(&cluster, job).await;
+        assert_eq!(records(job).unwrap().progress.readers, []);
+        cluster.query(name, Duration::ZERO).await.unwrap_err();
+    });
+}
