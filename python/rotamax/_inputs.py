@@ -329,6 +329,7 @@ def validation_files(
         model = Reading(options, columns or (["text"] if has_text else []))
     if parent and not model.columns and not model.features.names:
         names, own, width = parent.features.names, model.features, options["matrix_width"]
+        own = own._replace(had_numbers=own.had_numbers or parent.features.had_numbers)
         if names and width == len(names):
             own = own._replace(names=names, are_inherited=not _takes_names_as_own(training, width))
         else:
@@ -382,13 +383,15 @@ def _matrix_for(X: Any, y: ArrayLike | None, model: Reading) -> Matrix:
             "the model reads numbers, but was given text; transform the rows as the training rows "
             "were, or train on the text itself"
         )
-    names_to_check = None
-    if table:
+    fit, is_unknown = None, model.features.is_undecided or not (names or model.features.indices)
+    if table and is_unknown:
+        X, fit = _numbers.matrix_for_files(table, model.features)
+    elif table:
         X = _numbers.matrix_of(table, model.features)
-        if model.features.is_undecided and _numbers.has_parents_columns(table, model.features):
-            # The job checks these once it has its model.
-            names_to_check = None if _numbers.is_numbered(table) else list(table.columns)
-    rows = _data.matrix(X, y, None, names_to_check)
+    rows = _data.matrix(X, y)
+    if is_unknown:
+        # The job checks this once it has its model.
+        return rows._replace(index_names=[fit or _numbers.fit_of_matrix(np.shape(X)[1])])
     if names and not model.features.are_inherited and np.shape(X)[1] != len(names):
         raise BadInputError(f"X has {np.shape(X)[1]} columns, but the model has {len(names)}")
     return rows

@@ -1,10 +1,13 @@
 """Matches the columns of a table of numbers to the features of a model of a matrix.
 
-Every such table goes through `matrix_of`. A column is found by its name or its index, as `serve`
-finds it, and is taken by position only if its name means nothing to the model.
+Every such table goes through `matrix_of` or `matrix_for_files`. A column is found by its name or
+its index, as `serve` finds it, and is taken by position only if its name means nothing to the
+model.
 """
 
+import json
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -15,6 +18,7 @@ from ._table import Table
 from .errors import BadInputError
 
 _GIVE_A_MATRIX = "give a matrix in the order of training, such as `X.to_numpy()`"
+_ANY_WIDTH = 0, 2**64 - 1
 
 
 class Features(NamedTuple):
@@ -61,11 +65,58 @@ def renaming_options(columns: Sequence[Any] | None, feature_names: Any) -> dict[
 
 def matrix_of(table: Table, features: Features, least_width: int = 0) -> Any:
     """Returns the table as a matrix that has each column at the index of its feature."""
-    if features.names and not (features.are_inherited and _has_only_indices(table, features)):
-        places = _places_by_name(table, features)
+    return _matrix_at(table, _places(table, features), max(least_width, len(features.names)))
+
+
+def matrix_for_files(table: Table, features: Features) -> tuple[Any, str]:
+    """Does what `matrix_of` will for the model of a job that has yet to read its files.
+
+    Only the job finds out if the model takes its parent's names, and how wide it is. So this also
+    returns a `TableFit`, which tells the job for which models the matrix is right.
+    """
+    widths = _ANY_WIDTH if features.indices else _widths_for(table)
+    fit: dict[str, tuple[int, int]] = {}
+    places = None
+    if features.is_undecided:
+        named = Features(features.parents_columns, features.indices, features.had_numbers, True)
+        with suppress(BadInputError):
+            places = _places(table, named)
+            fit["with_names"] = widths if _has_only_indices(table, named) else _ANY_WIDTH
+    if places is None:
+        places, fit["without_names"] = _places_by_index(table, features), widths
     else:
-        places = _places_by_index(table, features)
-    width = max(least_width, len(features.names), max(places.values(), default=-1) + 1)
+        with suppress(BadInputError):
+            if places == _places_by_index(table, features):
+                fit["without_names"] = widths
+    return _matrix_at(table, places, 0), json.dumps(fit)
+
+
+def fit_of_matrix(columns: int) -> str:
+    """Returns the `TableFit` of a matrix. Only a model with names of its own can refuse one."""
+    return json.dumps({"with_names": _ANY_WIDTH, "without_names": _ANY_WIDTH, "columns": columns})
+
+
+def _widths_for(table: Table) -> tuple[int, int]:
+    """The least and most columns of a model for which `_places_by_index` needs no `indices`."""
+    count, (_, most) = len(table.columns), _ANY_WIDTH
+    numbers = {at: it for at, name in enumerate(table.columns) if (it := _index(name)) is not None}
+    indices = sorted(numbers.values())
+    if len(numbers) < count:
+        is_misplaced = any(position != index for position, index in numbers.items())
+        return 0, min(count, indices[0]) if is_misplaced else count
+    if indices == list(range(count)) or table.records is not None:
+        return _ANY_WIDTH
+    return max(count, indices[0]) + 1, most
+
+
+def _places(table: Table, features: Features) -> dict[str, int]:
+    if features.names and not (features.are_inherited and _has_only_indices(table, features)):
+        return _places_by_name(table, features)
+    return _places_by_index(table, features)
+
+
+def _matrix_at(table: Table, places: dict[str, int], least_width: int) -> Any:
+    width = max(least_width, max(places.values(), default=-1) + 1)
     try:
         if table.records is not None:
             return _sparse_rows(table.records, places, width)
@@ -176,23 +227,15 @@ def _places_by_index(table: Table, features: Features) -> dict[str, int]:
 
 
 def _check_parents_columns(table: Table, features: Features) -> None:
-    """Refuses to take a parent's columns by position, because the child may have them anywhere.
-
-    `CatalogueHeader::check_positions` does the same for the validation table of an undecided job.
-    """
+    """Refuses to take a parent's columns by position, because the child may have them anywhere."""
     check_order(list(table.columns), features.parents_columns, _GIVE_A_MATRIX)
-    if has_parents_columns(table, features) and not features.is_undecided:
+    if not table.columns.keys().isdisjoint(features.parents_columns):
         raise BadInputError(
             "the model's data may have had other columns than its parent's "
             f"{len(features.parents_columns)}, and it does not know which is where; "
             f"{_GIVE_A_MATRIX}. If a file had just the parent's columns, train on it again with "
             "same_indices=True"
         )
-
-
-def has_parents_columns(table: Table, features: Features) -> bool:
-    """Whether a table has columns that a model without names knows only from its parent."""
-    return not table.columns.keys().isdisjoint(features.parents_columns)
 
 
 def _index(name: str) -> int | None:

@@ -4,6 +4,7 @@ import numpy as np
 import pandas as pd
 import pytest
 from conftest import command, files
+from sklearn.datasets import dump_svmlight_file
 
 import rotamax
 from rotamax.errors import BadInputError
@@ -165,6 +166,72 @@ def test_validation_on_a_stored_matrix_goes_by_the_new_parents_names(client, par
     held_out = {"validation": renamed[list("bdac")], "validation_y": Y}
     job = client.submit(data_of=stored, warm_start=rotamax.train(renamed, Y), wait=True, **held_out)
     assert job.validation["top1"] == client.model(job).evaluate(X, Y)["top1"] > 0.8
+
+
+def file_of(matrix, folder, **options):
+    dump_svmlight_file(matrix, Y, path := str(folder / "rows.svm"), **options)
+    return path
+
+
+def validated(client, table, **job):
+    """Returns a job's top-1 on a validation table, which must be what `evaluate` gives."""
+    job = client.submit(validation=table, validation_y=Y, wait=True, **job)
+    found = client.model(job).evaluate(table, Y)
+    assert job.validation["log_loss"] == found["log_loss"]
+    return job.validation["top1"]
+
+
+@pytest.mark.parametrize("is_stored", [False, True])
+@pytest.mark.parametrize("columns", [[3, 2, 1, 0], [1, 2, 3, 4], list("abcd")], ids=str)
+def test_validation_on_a_file_goes_by_the_parents_names(client, tmp_path, columns, is_stored):
+    frame, file = pd.DataFrame(X, columns=columns), file_of(X, tmp_path)
+    job = {"data_of": client.submit(file, wait=True)} if is_stored else {"data": file}
+    job["warm_start"] = rotamax.train(frame, Y)
+    for table in frame, frame.iloc[:, ::-1]:
+        assert validated(client, table, **job) > 0.8
+    with pytest.raises(BadInputError, match="in the order of training"):
+        validated(client, frame.set_axis(list("wxyz"), axis=1), **job)
+
+
+@pytest.mark.parametrize(
+    ("columns", "zero_based", "fits"),
+    [
+        ([0, 1, 2, 3], True, True),
+        (list("abcd"), True, True),
+        ([1, 2, 3, 4], False, True),
+        ([1, 2, 3, 4], True, False),
+        ([2021, 2022, 2023, 2024], True, False),
+        (list("abcd"), False, False),
+        ([1, 2, 3, 4, "extra"], False, False),
+    ],
+    ids=str,
+)
+def test_validation_on_a_file_is_what_evaluate_gives_or_is_refused(
+    client, tmp_path, columns, zero_based, fits
+):
+    file = file_of(X, tmp_path, zero_based=zero_based)
+    table = pd.DataFrame(np.c_[X, X][:, : len(columns)], columns=columns)
+    if fits:
+        assert validated(client, table, data=file) > 0.8
+    else:
+        job = client.submit(file, validation=table, validation_y=Y)
+        with pytest.raises(BadInputError, match="in the order of training"):
+            client.wait(job, progress=False)
+        assert client.model(job).evaluate(file)["top1"] > 0.8
+
+
+def test_validation_numbered_from_one_is_not_misread_with_inherited_names(client, parent, tmp_path):
+    table, file = FRAME.set_axis([1, 2, 3, 4], axis=1), file_of(X, tmp_path)
+    assert validated(client, table, data_of=client.submit(file), warm_start=parent) > 0.8
+    with pytest.raises(BadInputError, match="in the order of training"):
+        validated(client, table, data=file, warm_start=parent)
+
+
+def test_a_validation_matrix_must_be_as_wide_as_a_stored_frame(client):
+    stored = client.submit(FRAME, Y, wait=True)
+    assert validated(client, X, data_of=stored) > 0.8
+    with pytest.raises(BadInputError, match="in the order of training"):
+        validated(client, np.c_[Y, X], data_of=stored)
 
 
 @pytest.mark.parametrize(

@@ -10,6 +10,7 @@
 use std::sync::OnceLock;
 
 use rotamax_base::{Error, Result};
+use serde::Deserialize;
 
 use super::{
     Catalogue, CatalogueHeader,
@@ -20,6 +21,43 @@ use crate::{NumberedTable, ParentOptions, ReadOptions, support::names::Names};
 
 /// Each number of gained columns that is tried takes one pass over all the columns.
 const MOST_GAINED_COLUMNS: usize = 64;
+
+/// The models for which a validation table's columns are at the right indices. Python has to place them
+/// before the job has read its files, so the table's file has this, as JSON, in the place of names.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct TableFit {
+    /// The least and the most columns of a model with names for which they are, if there is any.
+    with_names: Option<(u64, u64)>,
+    /// The same for a model without names.
+    without_names: Option<(u64, u64)>,
+    /// If the rows were a matrix, its columns. A model with names of its own must have as many.
+    columns: Option<usize>,
+}
+
+impl TableFit {
+    /// Reads what a file of rows has for names. Returns `None` if they are real ones.
+    pub(super) fn of(names: &Names) -> Option<Self> {
+        serde_json::from_str(names.iter().next()?).ok()
+    }
+
+    /// Refuses the table unless it suits this model, whose highest index is `width - 1`.
+    pub(super) fn check(self, model: &CatalogueHeader, width: u64) -> Result<()> {
+        let widths = if model.has_index_names() { self.with_names } else { self.without_names };
+        let has_own_names =
+            model.has_index_names() && matches!(model.inherited, Inherited::Nothing);
+        let fits = widths.is_some_and(|(least, most)| (least..=most).contains(&width))
+            && !(has_own_names && self.columns.is_some_and(|it| it != model.index_names.len()));
+        fits.then_some(()).ok_or_else(misplaced_columns)
+    }
+}
+
+fn misplaced_columns() -> Error {
+    Error::bad_input(
+        "the table's columns may not be those that the model was trained on; evaluate the model on \
+         a matrix or a file in the order of training",
+    )
+}
 
 /// For each column that a parent has a name for, the share of a data set's rows that use its index.
 pub struct IndexShares {
@@ -175,7 +213,7 @@ impl CatalogueHeader {
     }
 
     /// Refuses rows that were taken by position from a table with these columns, unless a warm start
-    /// has those names there. A job's validation table is sent before anyone can know that.
+    /// has those names there. A queued job from before [`TableFit`] has such a validation table.
     pub(super) fn check_positions(&self, columns: &Names) -> Result<()> {
         let names = &self.index_names;
         let is_in_place = match self.inherited {
@@ -183,12 +221,7 @@ impl CatalogueHeader {
             Inherited::Names => columns.iter().take(names.len()).eq(names.iter()),
             Inherited::Order(_) => false,
         };
-        is_in_place.then_some(()).ok_or_else(|| {
-            Error::bad_input(
-                "the table's columns may not be those that the model was trained on; evaluate the \
-                 model on a matrix or a file in the order of training",
-            )
-        })
+        is_in_place.then_some(()).ok_or_else(misplaced_columns)
     }
 }
 

@@ -5,7 +5,11 @@ use std::{mem, sync::Arc};
 use foldhash::HashMap;
 use rotamax_base::Result;
 
-use super::{Catalogue, CatalogueHeader, header::PageReader};
+use super::{
+    Catalogue, CatalogueHeader,
+    header::{PageReader, index_named},
+    inherited_names::TableFit,
+};
 use crate::{
     EncodedRow, Format, Holding, MemoryLimit, Piece, RawForms, RawRow, ReadOptions, RowReader,
     StoredBytes,
@@ -34,6 +38,8 @@ pub struct PagedEncoder {
     /// The model's catalogue without its pages.
     catalogue: Arc<Catalogue>,
     batch: Batch,
+    /// What the rows assume of the model. It is checked at the last page, which shows the model's width.
+    fit: Option<TableFit>,
 }
 
 /// The rows that are waiting for their features, and how far the pages have been searched for them.
@@ -46,6 +52,8 @@ struct Batch {
     features: HashMap<u64, (u32, u32)>,
     pages: PageReader,
     next_feature: u32,
+    /// One more than the highest index on those pages, if the features are numbered.
+    width: u64,
 }
 
 /// A memory limit whose owner has reserved the memory for the longest line already.
@@ -66,14 +74,14 @@ impl PagedEncoder {
         // Raw forms cannot be found without the pages. A job's own training rows were decoded.
         let raw_forms = RawForms::default().into();
         let catalogue = Catalogue { raw_forms, ..Catalogue::without_pages(header) };
-        Self { catalogue: Arc::new(catalogue), batch: Batch::default() }
+        Self { catalogue: Arc::new(catalogue), batch: Batch::default(), fit: None }
     }
 
     /// Opens a piece that a client has uploaded, for [`fill`](Self::fill) to read. The reader never
     /// touches the piece's path, and refuses a line of more than `longest_line` bytes. The caller
     /// must have reserved [`crate::ReadingNeeds::line_memory_bytes`].
     pub fn open(
-        &self,
+        &mut self,
         piece: &Piece,
         upload: Arc<dyn StoredBytes>,
         format: Format,
@@ -92,7 +100,10 @@ impl PagedEncoder {
         )?;
         reader.set_longest_line(longest_line);
         if let Some(columns) = reader.take_index_names() {
-            self.catalogue.header().check_positions(&columns)?;
+            match TableFit::of(&columns) {
+                Some(fit) => self.fit = Some(fit),
+                None => self.catalogue.header().check_positions(&columns)?,
+            }
         }
         Ok(RowReader::of_piece(reader, options, self.catalogue.clone()))
     }
@@ -140,14 +151,19 @@ impl PagedEncoder {
 
     /// Looks for the batch's keys on the next page.
     pub fn add_page(&mut self, page: &[u8]) -> Result<()> {
-        let (header, Batch { features, pages, next_feature, .. }) =
+        let (header, Batch { features, pages, next_feature, width, .. }) =
             (self.catalogue.header(), &mut self.batch);
         pages.read(header, page, |run, offset, name| {
             if let Some(found) = features.get_mut(&header.key_of(run, offset, name)) {
                 *found = (*next_feature, run as u32);
             }
             *next_feature += 1;
-        })
+            if self.fit.is_some() {
+                *width = index_named(name).saturating_add(1).max(*width);
+            }
+        })?;
+        let is_last = *next_feature == header.stats().shape.features;
+        self.fit.filter(|_| is_last).map_or(Ok(()), |fit| fit.check(header, *width))
     }
 
     /// Returns each row of the batch with its label. The next batch starts empty.

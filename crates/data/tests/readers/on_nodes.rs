@@ -68,8 +68,8 @@ fn check_held_out(model: &Dataset, name: &str, text: &str) {
     let expected = rows_of(RowReader::open(&[&path], model.catalogue()).unwrap());
     assert_eq!(expected.len(), 3, "{text}");
     let header = CatalogueHeader::from_bytes(&model.catalogue().to_parts()[0]).unwrap();
-    let encoder = PagedEncoder::new(header);
-    let read = |piece: &Piece| {
+    let mut encoder = PagedEncoder::new(header);
+    let mut read = |piece: &Piece| {
         let (mut sent, limit) = (Vec::new(), Arc::new(AtMost(u64::MAX)));
         piece.open().unwrap().read_to_end(&mut sent).unwrap();
         rows_of(encoder.open(piece, Arc::new(sent), Format::Auto, limit, 1 << 20).unwrap())
@@ -77,7 +77,11 @@ fn check_held_out(model: &Dataset, name: &str, text: &str) {
     let part = list_parts(&[&path]).unwrap().remove(0).read_by_any_model();
     for piece_bytes in 1..=part.bytes {
         let pieces = cut_pieces(std::slice::from_ref(&part), piece_bytes);
-        assert_eq!(Vec::from_iter(pieces.iter().flat_map(read)), expected, "{text} {piece_bytes}");
+        assert_eq!(
+            Vec::from_iter(pieces.iter().flat_map(&mut read)),
+            expected,
+            "{text} {piece_bytes}"
+        );
     }
 }
 
