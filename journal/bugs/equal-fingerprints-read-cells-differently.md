@@ -30,3 +30,6 @@ that learnt such texts from CSV keeps a TSV query's quoting, as it always did, a
 2006. Taking the reading that is nearer to the bins would misread a new model's later dates. So there the key still decides, and
 saved models answer as they did. Ordinals of hours or less that are all under 110,000 look like days too, and are taken for days.
 This is `saved-model-misreads-business-days`. The key also decides which quoted rows were held out of a saved model's training.
+
+**Later.** Judging new models' columns by their contents [made one misread its own periods](new-model-misreads-its-own-periods.md).
+Only their labels are now judged so.

@@ -73,6 +73,9 @@ def exact_labels(y: Any) -> NDArray[Any]:
     numpy makes floats of a column that has missing values, and of a list that has both small
     integers and some of 2**63 or more. Floats cannot tell such large integers apart.
     """
+    if isinstance(y, list | tuple):
+        # numpy would spell a member of a `(str, Enum)` by its name, cut to the length of its value.
+        y = [str.__str__(it) if isinstance(it, str) else it for it in y]
     labels = np.asarray(y)
     is_float = labels.dtype.kind == "f" and not isinstance(y, np.ndarray)
     if not (is_float and (np.abs(labels, dtype=np.float64) >= 2**53).any()):

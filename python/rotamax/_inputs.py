@@ -49,7 +49,7 @@ class Prepared:
         """Returns absolute paths, since a cluster's nodes do not share this working folder."""
         if isinstance(self.rows, Matrix) or self.table_file:
             raise BadInputError("only files can be shared, not a matrix or a table in memory")
-        return [path if "://" in path else os.path.abspath(path) for path in self.rows]
+        return [path if "://" in path else _for_nodes(path) for path in self.rows]
 
     def warn(self, report: Mapping[str, Any]) -> None:
         """Shows a job's warnings about the data, and one more for the rows that it skipped."""
@@ -59,6 +59,18 @@ class Prepared:
             messages.append("\n".join([f"bad rows were skipped: {report['bad_rows']}", *rows]))
         for message in messages:
             warnings.warn(_in_rows(message, self.table_file), UserWarning, stacklevel=3)
+
+
+def _for_nodes(path: str) -> str:
+    """Returns an absolute path without `folder/..`, as the command's `--shared` does.
+
+    After a link, or a name that only the nodes have, `..` is left for them to follow.
+    """
+    plain = Path()
+    for name in Path(path).absolute().parts:
+        is_folder = plain.name != ".." and os.path.isdir(plain) and not os.path.islink(plain)
+        plain = plain.parent if name == ".." and is_folder else plain / name
+    return str(plain)
 
 
 def with_job_file(options: Mapping[str, Any], config: _data.StrPath | None) -> dict[str, Any]:

@@ -60,6 +60,16 @@ def test_nodes_can_read_the_files_themselves(client, catalogue, monkeypatch):
     assert client.model(job, epoch=1).epoch == 1
 
 
+def test_a_shared_path_that_climbs_out_of_a_link_means_what_it_does_to_train(client, tmp_path):
+    (tmp_path / "week" / "scripts").mkdir(parents=True)
+    (tmp_path / "current").symlink_to("week/scripts")
+    (tmp_path / "week" / "rows.svm").write_text("a 1:1\nb 2:1\n")
+    (tmp_path / "rows.svm").write_text("c 1:1\nd 2:1\n")
+    for path in tmp_path / "current/../rows.svm", tmp_path / "week/../rows.svm":
+        job = client.submit(path, shared=True, wait=True)
+        assert job.fingerprint == rotamax.train(path).fingerprint
+
+
 def test_a_warm_start_has_the_same_bits_there(client, catalogue):
     parent = client.wait(client.submit(catalogue.train, **catalogue.OPTIONS))
     there = client.wait(client.submit(catalogue.test, warm_start=parent, epochs=2))

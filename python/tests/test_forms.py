@@ -1,6 +1,7 @@
 """A table means one thing, whichever library holds it and whichever format it is written in."""
 
 import datetime as dt
+import enum
 import json
 import random
 from decimal import Decimal
@@ -181,11 +182,11 @@ def test_a_period_of_pandas_means_the_same_in_every_form(freq, tmp_path):
 
 @pytest.mark.parametrize("key", ["category_column", "number_column"])
 @pytest.mark.parametrize("freq", ["Y", "M", "h"])
-def test_a_model_that_has_the_ordinals_of_periods_is_given_those(freq, key, tmp_path):
+def test_a_model_whose_labels_are_the_ordinals_of_periods_is_given_those(freq, key, tmp_path):
     periods = pd.period_range("2021-01-01", periods=3, freq=freq).repeat(9)
     table = pa.table(pd.DataFrame({"label": periods, "x": periods}))
     pd.DataFrame({"label": periods, "x": periods}).to_parquet(tmp_path / "periods.parquet")
-    ordinals = pd.DataFrame({"label": periods.asi8, "x": periods.asi8})
+    ordinals = pa.table(pd.DataFrame({"label": periods.asi8, "x": periods}))
     model = rotamax.train(ordinals, **{key: "x"}, threads=1)
     for data in [(table,), (table, table["label"]), (tmp_path / "periods.parquet",)]:
         assert model.evaluate(*data) == model.evaluate(ordinals)
@@ -215,3 +216,20 @@ def test_an_estimator_gives_labels_back_as_they_were_given():
     assert list(rotamax.SoftmaxClassifier().fit(texts, labels).predict(texts)) == list(labels)
     with pytest.raises(rotamax.errors.BadInputError, match="two spellings of one class"):
         rotamax.SoftmaxClassifier().fit(texts, ["1", "1.0", "2"] * 6)
+
+
+def test_an_open_end_does_not_make_a_model_misread_its_own_periods(tmp_path):
+    hours = pd.PeriodIndex(["2021-01-01", "2022-01-01", "9999-12-31"] * 20, freq="h")
+    frame = pd.DataFrame({"label": ["a", "b", "c"] * 20, "x": hours})
+    frame.to_parquet(tmp_path / "rows.parquet")
+    model = rotamax.train(tmp_path / "rows.parquet", number_column="x")
+    for rows in frame, pa.table(frame), tmp_path / "rows.parquet":
+        assert model.evaluate(rows)["top1"] == 1
+
+
+def test_a_member_of_an_enumeration_of_strings_is_the_label_of_its_value():
+    names = ["garden hoses", "garden rakes", "mugs"]
+    y = list(enum.Enum("Category", {name.upper(): name for name in names}, type=str)) * 9
+    for X in names * 9, np.tile(np.eye(3), (9, 1)):
+        assert rotamax.train(X, y).fingerprint == rotamax.train(X, names * 9).fingerprint
+    assert list(rotamax.SoftmaxClassifier().fit(X, y).predict(X)) == y

@@ -123,3 +123,7 @@ for freq, first in {"Y": 50, "M": 614, "W-WED": 2700, "D": 18687, "h": 448500}.i
     noted = period | {"ARROW:extension:metadata": f'{{"freq": "{freq}"}}'}
     schema = pa.schema(pa.field(name, pa.int64(), metadata=noted) for name in ["label", "x"])
     write(f"periods-{freq}", dict.fromkeys(schema.names, [first, first + 1, first + 2] * 9), schema)
+    if freq == "h":
+        last_hour_of_9999 = 70389527
+        hours = [first, first + 999, last_hour_of_9999] * 9
+        write("open-ended", dict.fromkeys(schema.names, hours), schema)

@@ -13,11 +13,15 @@ impl Catalogue {
     /// The forms that the model has learnt undecoded, and that its queries must therefore keep.
     pub fn raw_forms(&self) -> &RawForms {
         self.raw_forms.get_or_init(|| {
-            let mut forms = RawForms { raw_cells: self.options().raw_cells, ..RawForms::default() };
-            // A later model's doubled quotes are known to be its texts' own.
-            forms.quotes = forms.raw_cells && self.has_doubled_quotes();
+            let mut forms = RawForms::default();
+            // Any model's labels may be ordinals, because scikit-learn's estimator makes them so.
             let labels = highest(self.labels().iter().map(|label| label.parse().ok()));
             forms.columns.extend(labels.map(|it| (self.options().label_name().to_owned(), it)));
+            // A later model has learnt its texts and columns decoded, however they look.
+            if !self.options().raw_cells {
+                return forms;
+            }
+            forms.quotes = self.has_doubled_quotes();
             // A column that is read in several ways is judged by the first, which is not its bins.
             for input in self.featuriser.inputs().iter().rev() {
                 match self.contained_in(&input.groups) {

@@ -1,7 +1,7 @@
 //! Which cells of a query are not decoded, because the model has learnt them as they are stored.
 //!
-//! That follows from what the model contains, which its fingerprint covers, and not from the build
-//! that trained it.
+//! Earlier builds learnt some formats decoded and others not, so that follows from what their models
+//! contain.
 
 use std::collections::BTreeMap;
 
@@ -19,8 +19,6 @@ pub struct RawForms {
     pub(crate) quotes: bool,
     /// What it has of each column that may have held the ordinals of pandas' periods.
     pub(crate) columns: BTreeMap<String, Contained>,
-    /// A copy of [`crate::ReadOptions::raw_cells`].
-    pub(crate) raw_cells: bool,
 }
 
 /// What a model has of one column.
@@ -44,7 +42,7 @@ impl RawForms {
             (Integers(highest) | Bins(highest), Frequency::Year) => highest < EARLIEST_YEAR,
             (Integers(_), _) => true,
             // Nothing tells a count of business days from a count of days. See docs/known-issues.md.
-            (Bins(_), Frequency::BusinessDay) => self.raw_cells,
+            (Bins(_), Frequency::BusinessDay) => true,
             (Bins(highest), _) => highest > LATEST_DAY,
         })
     }

@@ -18,6 +18,7 @@ pub(crate) mod place;
 pub(crate) mod read_log;
 pub(crate) mod rows_file;
 pub(crate) mod s3;
+mod s3_answers;
 pub(crate) mod sniff;
 pub(crate) mod store;
 pub(crate) mod table;

@@ -22,7 +22,13 @@ use object_store::{
 use rotamax_base::{Error, ErrorKind, Result};
 use tokio::runtime::Runtime;
 
-use crate::{read::version::FileVersion, support::file_name::is_bookkeeping};
+use crate::{
+    read::{
+        s3_answers::{CheckingConnector, FAULTY_ANSWER},
+        version::FileVersion,
+    },
+    support::file_name::is_bookkeeping,
+};
 
 const SCHEME: &str = "s3://";
 /// The first request is small, because often only the start of a file is wanted, to detect its
@@ -38,8 +44,13 @@ const RETRIES: u32 = 10;
 const BACKOFF: Duration = Duration::from_millis(50);
 /// The client retries a request that fails, but not a listing that ends early, or an answer that lacks a
 /// header or ignores the range. Only these words of its errors tell them apart.
-const FAULTY_ANSWERS: [&str; 4] =
-    ["list response", "Header missing", "non-partial response", "Content-Range header"];
+const FAULTY_ANSWERS: [&str; 5] = [
+    FAULTY_ANSWER,
+    "list response",
+    "Header missing",
+    "non-partial response",
+    "Content-Range header",
+];
 /// The runtime has few threads with small stacks, because a node's memory limit counts stacks in
 /// full.
 const THREADS: usize = 2;
@@ -171,7 +182,7 @@ fn connect(bucket: &str) -> object_store::Result<AmazonS3> {
     let endpoints = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint];
     let mut endpoints = endpoints.iter().filter_map(|key| builder.get_config_value(key));
     let plain = endpoints.any(|endpoint| endpoint.starts_with("http://"));
-    builder.with_allow_http(plain).build()
+    builder.with_allow_http(plain).with_http_connector(CheckingConnector).build()
 }
 
 /// Like [`wait_for`], and makes the request again if its answer is one of the [`FAULTY_ANSWERS`].
@@ -427,6 +438,7 @@ mod tests {
             .with_bucket_name("data")
             .with_endpoint(endpoint)
             .with_allow_http(true)
+            .with_http_connector(CheckingConnector)
             .with_skip_signature(true)
             .with_proxy_url("http://127.0.0.1:1")
             .with_proxy_excludes("127.0.0.1")
@@ -467,6 +479,59 @@ mod tests {
     fn a_page_of_a_listing_that_ends_early_is_asked_for_again() {
         assert_eq!(list_with_cut_answers(3).unwrap(), ["s3://cut-3/rows/a", "s3://cut-3/rows/b"]);
         assert_eq!(list_with_cut_answers(99).unwrap_err().kind, ErrorKind::Unavailable);
+    }
+
+    /// Returns the address of a bucket whose store gives these answers in turn, and then the last again.
+    /// Each is some headers and a body.
+    fn bucket_with(name: &str, answers: Vec<(&'static str, String)>) -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let bucket = bucket_at(format!("http://{}", listener.local_addr().unwrap()));
+        std::thread::spawn(move || {
+            for (number, mut socket) in listener.incoming().flatten().enumerate() {
+                let lines = BufReader::new(&socket).lines().map_while(Result::ok);
+                lines.take_while(|line| !line.is_empty()).for_each(drop);
+                let (headers, body) = &answers[number.min(answers.len() - 1)];
+                let head = format!("Connection: close\r\nContent-Length: {}\r\n", body.len());
+                let _ = write!(socket, "HTTP/1.1 200 OK\r\n{head}{headers}\r\n{body}");
+            }
+        });
+        Connections::of_this_process().buckets.lock().unwrap().insert(name.to_owned(), bucket);
+        format!("s3://{name}")
+    }
+
+    fn page_with(key: &str, more: &str) -> (&'static str, String) {
+        let about = "<Size>9</Size><LastModified>2020-01-01T00:00:00Z</LastModified>";
+        let object = format!("<Contents><Key>{key}</Key>{about}</Contents>");
+        ("", format!("<ListBucketResult>{object}{more}</ListBucketResult>"))
+    }
+
+    #[test]
+    fn only_the_last_page_ends_a_listing() {
+        let truncated = "<IsTruncated>true</IsTruncated>";
+        let answers = vec![
+            page_with("a", &format!("{truncated}<NextContinuationToken>b</NextContinuationToken>")),
+            ("", "<Error><Code>InternalError</Code></Error>".into()),
+            ("", "<html><body>Back soon</body></html>".into()),
+            page_with("b", truncated),
+            page_with("b", "<IsTruncated>false</IsTruncated>"),
+        ];
+        let listed = list(&bucket_with("pages", answers)).unwrap();
+        assert_eq!(Vec::from_iter(listed.iter().map(|it| &it.0)), ["s3://pages/a", "s3://pages/b"]);
+
+        let first_version = page_with("a", &format!("{truncated}<NextMarker>a</NextMarker>"));
+        let refusal = list(&bucket_with("markers", vec![first_version])).err().unwrap();
+        assert!(refusal.message.contains("name each object"), "{refusal}");
+    }
+
+    #[test]
+    fn a_blank_answer_is_not_an_empty_object() {
+        let length_in = |name, answers| {
+            Object::open(&format!("{}/rows", bucket_with(name, answers))).map(|it| it.len())
+        };
+        let (blank, e_tag) = (|| ("", String::new()), "ETag: \"1\"\r\n");
+        assert_eq!(length_in("once", vec![blank(), (e_tag, "rows".into())]), Ok(4));
+        assert_eq!(length_in("empty", vec![(e_tag, String::new())]), Ok(0));
+        assert_eq!(length_in("always", vec![blank()]).unwrap_err().kind, ErrorKind::Unavailable);
     }
 
     fn check_whole(object: Object) {

@@ -147,6 +147,18 @@ fn a_period_in_a_query_is_read_by_what_the_model_contains() {
 }
 
 #[test]
+fn a_new_model_reads_its_own_periods_as_training_did_however_late_they_are() {
+    let folder = files();
+    let path = folder.path().join("open-ended.parquet");
+    let data = load_with(&path, &options(json!({"number_column": "x"}))).unwrap();
+    let mut reader = RowReader::open(&[&path], data.catalogue()).unwrap();
+    for hour in ["2021-03-01 12:00", "2021-04-12 03:00", "9999-12-31 23:00"] {
+        let spelt = data.catalogue().encode_json(&json!({"x": hour})).unwrap();
+        assert_eq!(reader.next_row().unwrap().unwrap().features, spelt.features, "{hour}");
+    }
+}
+
+#[test]
 fn a_parent_that_has_ordinals_passes_on_its_classes_and_categories() {
     with_periods(|path, key, [old, new]| {
         assert_eq!(new.header().match_classes(old.header()), [0, 1, 2].map(Some), "{path:?}");

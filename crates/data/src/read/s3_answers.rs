@@ -1,0 +1,89 @@
+//! Checks the answers of an S3 store that the client library takes on trust.
+//!
+//! It reads any well-formed XML as the last page of a listing, and any blank answer to `HEAD` as an
+//! empty object. Files would then be left out in silence.
+
+use async_trait::async_trait;
+use memchr::memmem;
+use object_store::{
+    ClientOptions,
+    client::{
+        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
+        HttpService, ReqwestConnector,
+    },
+};
+use rotamax_base::Error;
+
+/// The message of every error from here starts with these words.
+pub const FAULTY_ANSWER: &str = "the store's answer is faulty";
+
+/// Makes the usual HTTP clients, but with their answers checked.
+#[derive(Debug)]
+pub struct CheckingConnector;
+
+impl HttpConnector for CheckingConnector {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(CheckingClient(ReqwestConnector::default().connect(options)?)))
+    }
+}
+
+#[derive(Debug)]
+struct CheckingClient(HttpClient);
+
+#[async_trait]
+impl HttpService for CheckingClient {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let is_head = request.method() == "HEAD";
+        let is_listing = request.uri().query().is_some_and(|it| it.contains("list-type="));
+        let answer = self.0.execute(request).await?;
+        if !answer.status().is_success() {
+            return Ok(answer);
+        }
+        if is_head && is_blank(&answer) {
+            return Err(faulty("it gives an object no bytes, no ETag and no time"));
+        }
+        if !is_listing {
+            return Ok(answer);
+        }
+        let (head, body) = answer.into_parts();
+        let page = body.bytes().await.map_err(|_| faulty("a listing ends early"))?;
+        check_page(&page)?;
+        Ok(HttpResponse::from_parts(head, page.into()))
+    }
+}
+
+fn is_blank(answer: &HttpResponse) -> bool {
+    let headers = answer.headers();
+    headers.get("content-length").is_some_and(|length| length == "0")
+        && !headers.contains_key("etag")
+        && !headers.contains_key("last-modified")
+}
+
+/// Fails unless this is a page of a listing, and either the last or one that leads to the next.
+fn check_page(page: &[u8]) -> Result<(), HttpError> {
+    // Stores differ in the rest of the root element's name.
+    if memmem::find(page, b"ListBucket").is_none() || text_in(page, "Code").is_some() {
+        return Err(faulty("it is not the listing that was asked for"));
+    }
+    let is_truncated =
+        text_in(page, "IsTruncated").is_some_and(|it| it.eq_ignore_ascii_case(b"true"));
+    if is_truncated && text_in(page, "NextContinuationToken").is_none_or(<[u8]>::is_empty) {
+        return Err(faulty(
+            "a listing is incomplete and has no continuation token; if the store lacks \
+             ListObjectsV2, name each object and not their folder",
+        ));
+    }
+    Ok(())
+}
+
+/// The text in the first element of this name. A key cannot pass for one, because its `<` is escaped.
+fn text_in<'a>(page: &'a [u8], name: &str) -> Option<&'a [u8]> {
+    let tag = format!("<{name}>");
+    let rest = &page[memmem::find(page, tag.as_bytes())? + tag.len()..];
+    Some(rest[..memmem::find(rest, b"</")?].trim_ascii())
+}
+
+/// The library does not retry this kind of error, which is left to [`super::s3`].
+fn faulty(why: &str) -> HttpError {
+    HttpError::new(HttpErrorKind::Unknown, Error::unavailable(format!("{FAULTY_ANSWER}: {why}")))
+}

@@ -1,0 +1,16 @@
+# blank-s3-answer-drops-a-file
+
+**How it showed.** A proxy answered one `HEAD` request with status 200 and nothing else. `train` read 580 of 600 rows, and ended
+with status 0.
+
+**Found by:** a tester of the clients.
+
+**The cause.** The answer's length of zero was taken for the object's. It had no ETag to compare with the listing's, and an empty
+object is never downloaded, so nothing noticed.
+
+**The fix.** An answer to `HEAD` that has no bytes, no ETag and no time is faulty. It is asked for again up to ten times, and then
+the command fails. A real empty object has both headers.
+
+**The test.** `a_blank_answer_is_not_an_empty_object`.
+
+**The cost.** None for a sound store.
