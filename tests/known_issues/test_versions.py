@@ -12,26 +12,28 @@ from . import known_issue, symptom
 from .clusters import ROOT, attempt, run
 
 
-def _is_refused(address: str, version: int) -> bool:
-    """Whether the node turns away a caller that greets it with this version of the protocol."""
-    greeting = b"rotamax" + bytes([version])
+def _reply(address: str, request: bytes) -> bytes:
+    """All that the node sends to a caller that greets it as commit e5a49b2c does."""
     host, port = address.split(":")
     with socket.create_connection((host, int(port)), timeout=60) as node:
-        node.sendall(struct.pack("<II", len(greeting), zlib.crc32(greeting)) + greeting)
+        for body in (b"rotamax\x03", request):
+            node.sendall(struct.pack("<II", len(body), zlib.crc32(body)) + body)
         node.shutdown(socket.SHUT_WR)
         reply = b""
         with suppress(ConnectionResetError):
             while more := node.recv(4096):
                 reply += more
-    return b"refuses this program" in reply
+    return reply
 
 
 @known_issue("unreleased-builds-share-a-version")
 def test_unreleased_builds_share_a_version(plain_cluster):
     address = plain_cluster().addresses[0]
-    assert _is_refused(address, 2)
-    # Commit 6c4962e greets like this, and has other messages.
-    symptom(not _is_refused(address, 3), "the node takes the greeting of commit 6c4962e")
+    unknown, list_jobs, refusal = bytes([1, 99]), bytes([1, 7, 0]), b"refuses this program"
+    assert refusal in _reply(address, unknown)
+    reply = _reply(address, list_jobs)
+    assert reply
+    symptom(refusal not in reply, "the node lists its jobs for a client of commit e5a49b2c")
 
 
 @known_issue("saved-model-misreads-business-days")

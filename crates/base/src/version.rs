@@ -10,13 +10,29 @@ pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 pub struct FormatVersion {
     name: &'static str,
     number: u32,
+    revision: u8,
 }
 
 impl FormatVersion {
+    /// How a node begins to tell a caller that their protocols differ.
+    pub const REFUSED: &str = "the node refuses this program";
+    /// The revision of a handshake that gives none.
+    pub const FIRST_REVISION: u8 = 1;
+
     /// Declares a format's version. `name` is used in messages, as in "version 2 of the network
     /// protocol".
     pub const fn new(name: &'static str, number: u32) -> Self {
-        Self { name, number }
+        Self { name, number, revision: Self::FIRST_REVISION }
+    }
+
+    /// Declares a protocol's revision, which tells apart the unreleased forms of one version.
+    pub const fn revised(self, revision: u8) -> Self {
+        Self { revision, ..self }
+    }
+
+    /// The revision to send in a handshake.
+    pub const fn revision(self) -> u8 {
+        self.revision
     }
 
     /// The number to store or send.
@@ -26,7 +42,7 @@ impl FormatVersion {
 
     /// Refuses any other version, with a message that names both.
     pub fn check(self, found: u32) -> Result<()> {
-        let Self { name, number } = self;
+        let Self { name, number, .. } = self;
         if found == number {
             return Ok(());
         }
@@ -39,11 +55,21 @@ impl FormatVersion {
     /// Returns the refusal of a format that has this version's number, but that changed again before
     /// it was released.
     pub fn older_form(self) -> Error {
-        let Self { name, number } = self;
+        let Self { name, number, .. } = self;
         Error::bad_input(format!(
             "found an older, unreleased form of version {number} of {name}, which rotamax {RELEASE} \
              cannot read; see docs/recovery.md#upgrading"
         ))
+    }
+
+    /// Returns the refusal of a program that has this version of a protocol, but in another form.
+    pub fn other_build(self) -> Error {
+        let Self { name, number, .. } = self;
+        Error::bad_input(format!(
+            "it is of another build, which has another form of version {number} of {name}. Install \
+             the same build on every node and client; see docs/recovery.md#upgrading"
+        ))
+        .at(Self::REFUSED)
     }
 
     /// Checks a file that begins with `prefix` and then its version in decimal digits. Bytes that

@@ -35,8 +35,8 @@ pub const STEP_BYTES: usize = 16 << 10;
 /// The progress of a slow transfer is reported at most this often.
 pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The handshake is these bytes and then the version. Every version ignores bytes after that which it
-/// does not know.
+/// The handshake is these bytes, the version, a byte for the link, and the revision. Earlier builds leave
+/// out the last one or two. Every version ignores bytes after the version which it does not know.
 const HANDSHAKE_MAGIC: [u8; 7] = *b"rotamax";
 /// This byte follows the version if the caller's link may be slow.
 const SLOW_LINK: u8 = 1;
@@ -62,6 +62,16 @@ pub trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
 /// A two-way byte stream to a peer, which may be TCP, TLS or simulated.
 pub type Stream = Box<dyn Duplex>;
+
+/// What a caller's handshake says, besides its version and its revision.
+#[derive(Clone, Copy, Debug)]
+pub struct Handshake {
+    /// Whether the caller says that its link may be slow.
+    pub may_be_slow: bool,
+    /// Whether it ends with the version. The nodes of the first revision greet like that, but so do the
+    /// nodes and clients of the builds before it, whose messages differ.
+    pub has_only_version: bool,
+}
 
 #[derive(Serialize, Deserialize)]
 enum Reply<T> {
@@ -214,7 +224,15 @@ fn encoded_bytes(message: &impl Serialize) -> Result<usize> {
 }
 
 fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
-    postcard::from_bytes(body).map_err(|error| Error::damaged(error).at("a frame"))
+    postcard::from_bytes(body).map_err(|_| undecodable())
+}
+
+/// Returns the error for a message that has passed its checksum, and yet cannot be decoded.
+pub fn undecodable() -> Error {
+    Error::damaged(
+        "a message arrived intact but cannot be decoded, so its sender is probably of another build. \
+         Install the same build on every node and client",
+    )
 }
 
 fn check_length(bytes: usize) -> Result<()> {
@@ -454,36 +472,47 @@ impl Connection {
 
     /// Does the caller's side of the handshake. Call it before sending anything.
     pub fn offer_version(&mut self, protocol: FormatVersion) {
-        let frame = append_frame(Vec::new(), &(HANDSHAKE_MAGIC, protocol.number()));
-        self.sender.unsent = frame.expect("a handshake is small");
+        self.offer(protocol, 0);
     }
 
     /// Like [`Self::offer_version`], and also says that the caller's link may be slow. Without TLS,
     /// nothing else tells a node that the caller is a client.
     pub(crate) fn offer_version_over_slow_link(&mut self, protocol: FormatVersion) {
-        let frame = append_frame(Vec::new(), &(HANDSHAKE_MAGIC, protocol.number(), SLOW_LINK));
-        self.sender.unsent = frame.expect("a handshake is small");
+        self.offer(protocol, SLOW_LINK);
+    }
+
+    fn offer(&mut self, protocol: FormatVersion, link: u8) {
+        let handshake = (HANDSHAKE_MAGIC, protocol.number(), link, protocol.revision());
+        self.sender.unsent = append_frame(Vec::new(), &handshake).expect("a handshake is small");
     }
 
     /// Does the server's side of the handshake, and waits up to `failure_timeout` for the caller to
     /// begin. A caller with another version is told both versions, in the reply to its first
-    /// request. Returns whether the caller says that its link may be slow.
+    /// request. One with another revision is refused there too.
     pub async fn accept_version(
         &mut self,
         protocol: FormatVersion,
         failure_timeout: Duration,
-    ) -> Result<bool> {
+    ) -> Result<Handshake> {
         let frame = self.receiver.receive_header(failure_timeout).await?;
         let body = match frame.bytes {
             ..=MAX_HANDSHAKE_BYTES => self.receiver.receive_body(frame).await?,
             _ => self.receiver.skip_rest(frame).await.map(|()| Vec::new())?,
         };
-        let (version, may_be_slow) = match postcard::take_from_bytes(&body) {
-            Ok(((HANDSHAKE_MAGIC, version), rest)) => (version, rest.first() == Some(&SLOW_LINK)),
-            _ => (UNNUMBERED_VERSION, false),
+        let (version, rest) = match postcard::take_from_bytes(&body) {
+            Ok(((HANDSHAKE_MAGIC, version), rest)) => (version, rest),
+            _ => (UNNUMBERED_VERSION, &[][..]),
         };
-        let Err(refusal) = protocol.check(version) else { return Ok(may_be_slow) };
-        self.reply::<()>(Err(refusal.clone().at("the node refuses this program"))).await?;
+        let revision = rest.get(1).copied().unwrap_or(FormatVersion::FIRST_REVISION);
+        let refusal = match protocol.check(version) {
+            Err(refusal) => refusal.at(FormatVersion::REFUSED),
+            Ok(()) if revision != protocol.revision() => protocol.other_build(),
+            Ok(()) => {
+                let may_be_slow = rest.first() == Some(&SLOW_LINK);
+                return Ok(Handshake { may_be_slow, has_only_version: rest.is_empty() });
+            }
+        };
+        self.reply::<()>(Err(refusal.clone())).await?;
         // Closing a socket that has unread bytes resets it, and the caller could lose the refusal.
         if let Ok(request) = self.receiver.receive_header(self.receiver.timeout.limit).await {
             let _ = self.receiver.skip_rest(request).await;

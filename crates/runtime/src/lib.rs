@@ -22,7 +22,8 @@ pub use dialer::{Call, Dialer, Network};
 pub use disk::{Disk, NewFile, OpenFile};
 pub use etcd::{Compare, Etcd, KeyValue, LeaseId, Operation, Transaction, Verdict};
 pub use framing::{
-    Connection, Duplex, Frame, LONGEST_WAIT, MAX_FRAME_BYTES, PIECE_BYTES, PROGRESS_INTERVAL,
-    Receiver, SHORT_REPLY_BYTES, STEP_BYTES, Sender, Stream, WRITE_BYTES, check_message_size,
+    Connection, Duplex, Frame, Handshake, LONGEST_WAIT, MAX_FRAME_BYTES, PIECE_BYTES,
+    PROGRESS_INTERVAL, Receiver, SHORT_REPLY_BYTES, STEP_BYTES, Sender, Stream, WRITE_BYTES,
+    check_message_size, undecodable,
 };
 pub use runtime::{Runtime, STACK_BYTES, Spawned};

@@ -15,7 +15,7 @@ use postcard::de_flavors::{Flavor, Slice};
 use rotamax_base::{ByteSize, Caller, Error, Result};
 use rotamax_planner::side_bytes;
 use rotamax_runtime::{
-    Connection, Frame, LONGEST_WAIT as LONGEST_CALL, Runtime, SHORT_REPLY_BYTES,
+    Connection, Frame, LONGEST_WAIT as LONGEST_CALL, Runtime, SHORT_REPLY_BYTES, undecodable,
 };
 use rotamax_wire::{Ask, ClientRequest, ClientResponse, EpochView, LONGEST_WAIT, Request};
 use serde::Deserialize;
@@ -362,7 +362,7 @@ fn decode(body: &[u8], items: u64) -> Result<Option<Request>> {
     match Request::deserialize(&mut postcard::Deserializer::from_flavor(source)) {
         Ok(request) => Ok(Some(request)),
         Err(postcard::Error::SerializeBufferFull) => Ok(None),
-        Err(error) => Err(Error::damaged(error).at("a frame")),
+        Err(_) => Err(undecodable()),
     }
 }
 

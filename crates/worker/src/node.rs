@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use rotamax_base::{Caller, Error, ErrorKind, Result, Variant};
-use rotamax_runtime::{Connection, Frame, Responder, Runtime, Stream};
+use rotamax_runtime::{Connection, Frame, Responder, Runtime, Stream, undecodable};
 use rotamax_wire::{
     Ask, AskReply, ClientRequest, ListJobs, NodeName, NodeSpec, Pin, Request, Timeouts, WriteBatch,
     WriteObject, upload_key, versions::PROTOCOL,
@@ -108,16 +108,20 @@ impl Node {
         let mut connection = Connection::new(stream, self.runtime.clone(), timeout);
         let is_admitted = self.admit(&caller).is_ok();
         let idle_limit = if is_admitted { IDLE_LIMIT } else { timeout };
-        let may_be_slow = match connection.accept_version(PROTOCOL, idle_limit).await {
-            Ok(says_so) => says_so || caller != Caller::Node,
+        let handshake = match connection.accept_version(PROTOCOL, idle_limit).await {
+            Ok(handshake) => handshake,
             Err(error) => return tracing::debug!("a handshake failed: {error}"),
         };
-        if is_admitted && may_be_slow {
+        if is_admitted && (handshake.may_be_slow || caller != Caller::Node) {
             connection.allow_slow_link();
         }
         while let Ok(frame) = connection.receiver.receive_start(idle_limit).await {
             let admitted = self.admit(&caller);
             let served = match self.receive(&mut connection, frame, &caller, &admitted).await {
+                received if handshake.has_only_version && is_of_earlier_build(&received) => {
+                    let _ = connection.reply::<()>(Err(PROTOCOL.other_build())).await;
+                    return tracing::debug!("a caller of an earlier build was refused");
+                }
                 // A session is part of the leader, which must not carry on after a panic.
                 Ok((request @ Request::Join(_), _room)) => {
                     Ok(self.route(&mut connection, request, caller.clone()).await)
@@ -385,6 +389,19 @@ impl Node {
                 Box::pin(reply_with(&mut connection, recovery)).await
             }
         }
+    }
+}
+
+/// Whether this shows that a caller whose handshake has only the version is no node of the first revision.
+/// Such a node sends nothing that cannot be decoded, and only passes on what others ask of the leader.
+fn is_of_earlier_build(received: &Served<(Request, Room)>) -> bool {
+    match received {
+        // Hand-made probes of a node ask these two, and an earlier client cannot be told from them.
+        Ok((Request::Ask(Ask { passed_on_for: None, client_request }), _)) => {
+            !matches!(client_request, ClientRequest::ListJobs(_) | ClientRequest::GetNextJob(_))
+        }
+        Err(CallError::Broken(error)) => *error == undecodable(),
+        _ => false,
     }
 }
 

@@ -127,6 +127,42 @@ fn a_caller_who_is_not_a_valid_user_is_told_why_and_loses_the_connection() {
 }
 
 #[test]
+fn another_build_is_refused_and_the_first_revision_is_served() {
+    World::run(async |world| {
+        let alone = Alone::start(world).await;
+        let is_refused = async |caller: &Caller, after_version: &[u8], request: &[u8]| {
+            let mut stream = alone.open(caller.clone(), 1 << 16);
+            let handshake = [&b"rotamax"[..], &[PROTOCOL.number() as u8], after_version].concat();
+            for body in [&handshake, request] {
+                let header = [body.len() as u32, crc32fast::hash(body)].map(u32::to_le_bytes);
+                stream.write_all(&[header.as_flattened(), body].concat()).await.unwrap();
+            }
+            let mut connection = Connection::new(Box::new(stream), world.runtime.clone(), TIMEOUT);
+            let refusal = connection.await_reply::<()>().await.unwrap().err();
+            refusal.inspect(|it| assert_eq!(*it, PROTOCOL.other_build())).is_some()
+        };
+        let encode = |it: Ask| postcard::to_extend(&Request::from(it), Vec::new()).unwrap();
+        let direct = encode(ask(ListUsers));
+        for caller in [Caller::User(certificate("ann")), Caller::Node] {
+            // Commit e5a49b2c, with a request that has kept its form and with two that have not.
+            for request in [&direct[..], &[1, 99], &[&[1, 99][..], &[0; 2000]].concat()] {
+                assert!(is_refused(&caller, &[], request).await);
+            }
+            for probe in [ask(ListJobs), ask(rotamax_wire::GetNextJob)] {
+                assert!(!is_refused(&caller, &[], &encode(probe)).await);
+            }
+            // A client of commit 5f82b141, of this build, and of a later one.
+            assert!(!is_refused(&caller, &[1], &direct).await);
+            assert!(!is_refused(&caller, &[1, PROTOCOL.revision()], &direct).await);
+            assert!(is_refused(&caller, &[1, PROTOCOL.revision() + 1], &direct).await);
+        }
+        // A node of commit 5f82b141.
+        let passed_on = encode(Ask { passed_on_for: Some(Caller::Node), ..ask(ListUsers) });
+        assert!(!is_refused(&Caller::Node, &[], &passed_on).await);
+    });
+}
+
+#[test]
 fn a_node_takes_only_a_share_of_one_users_unfinished_messages() {
     const BYTES: usize = 1 << 20;
     World::run(async |world| {
