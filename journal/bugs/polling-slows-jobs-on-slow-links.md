@@ -50,3 +50,21 @@ the twenty loops above got 464, and not 2,293. Once a node has said that an answ
 its time limit, unless that node falls silent for 2 s.
 
 **Later.** The turns caused [three new bugs](answers-in-turns-pile-up.md).
+
+**Left: `burst-of-status-delays-an-epoch`.** With 100 loops, 20 epochs took over twice as long on 2 of 900 seeds. In both, the first
+of those epochs took a second. The loops' start holds the job up on every seed, but the measurement usually began after that epoch.
+
+| Loops that start at once, on two seeds | 5 | 20 | 50 | 100 | 200 |
+|---|---|---|---|---|---|
+| The slower of the next two epochs, where 0.1 s is usual | 0.13 s | 0.23 to 0.25 s | 0.63 to 0.64 s | 1.6 to 1.7 s | 2.2 to 2.4 s |
+
+Each new connection takes 3 KB of the node's link for its TLS handshake, which has no turn. A client that has had no answer after 0.4 s
+also connects to a second node. To pace the handshakes would make connecting slower on every link, since a node does not know its link's
+rate, and we did not try it. The job also has some slower epochs at that point without any loops, which made the margin look thinner.
+
+We tried the pause of the short answers for a polling user's long ones too. All 900 seeds then stayed under twice the time, the worst
+at 1.95. But that first epoch still took a second, and the loops got about half as many answers, so we dropped it.
+
+Over 100 epochs, the start included, 100 loops made the job take 1.24 to 1.50 times as long on 30 seeds.
+`a_hundred_loops_of_status_do_not_double_the_time_of_a_job` checks that, and `a_burst_of_status_does_not_double_the_time_of_an_epoch`
+is expected to fail.

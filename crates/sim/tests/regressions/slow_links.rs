@@ -281,3 +281,53 @@ fn twenty_loops_of_status_do_not_double_the_time_of_an_epoch() {
         assert!(polled < 2 * quiet, "the epochs took {polled:?}, and not {quiet:?}");
     });
 }
+
+/// Returns the time of a job's usual epoch, and that of each of its next `count` beside so many loops of
+/// `status`, which all start at once.
+async fn epochs_beside_loops(loops: usize, count: u32) -> (Duration, Vec<Duration>) {
+    let (cluster, old) = job_with_history(2, 200).await;
+    slow_down_every_node(&cluster, 3 * BYTES_PER_SECOND);
+    let plan = JobPlan { seed: 1, epochs: 30 + count, ..JobPlan::default() };
+    let job = cluster.submit(&plan.prepare()).await.unwrap();
+    let time_until = async |epoch: u32| {
+        let began = now();
+        as_soon_as("an epoch ends", async || counter(job) >= epoch).await;
+        now() - began
+    };
+    time_until(1).await;
+    let usual = time_until(21).await / 20;
+    let poll = async |_| loop {
+        cluster.over_slow_link(1 << 30).client.job(old).await.unwrap();
+    };
+    let mut times = Vec::new();
+    let measure = async {
+        for epoch in 22..22 + count {
+            times.push(time_until(epoch).await);
+        }
+    };
+    let polling = join_all((0..loops).map(poll)).then(|_| std::future::pending::<()>());
+    select(pin!(measure), pin!(polling)).await;
+    (usual, times)
+}
+
+/// It times enough epochs that the loops' start does not decide.
+#[test]
+fn a_hundred_loops_of_status_do_not_double_the_time_of_a_job() {
+    let regression_test = || async {
+        let (usual, times) = epochs_beside_loops(100, 100).await;
+        let mean = times.iter().sum::<Duration>() / 100;
+        assert!(mean < 2 * usual, "an epoch took {mean:?} on average, and not {usual:?}");
+    };
+    (0..5).for_each(|seed| simulate(seed, regression_test()).assert_clean());
+}
+
+/// This shows the known issue `burst-of-status-delays-an-epoch`, and is expected to fail.
+#[test]
+#[should_panic = "the burst made an epoch take"]
+fn a_burst_of_status_does_not_double_the_time_of_an_epoch() {
+    on_many_seeds(|| async {
+        let (usual, times) = epochs_beside_loops(100, 2).await;
+        let worst = times.into_iter().max().unwrap();
+        assert!(worst < 2 * usual, "the burst made an epoch take {worst:?}, and not {usual:?}");
+    });
+}
