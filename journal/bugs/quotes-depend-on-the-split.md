@@ -18,3 +18,6 @@ even under the header, as they did in commit e5a49b2c.
 **A new bug.** If every field was quoted, a label kept its quotes only where its text needed none, and so became two classes. A
 tester of this fix found that. Each field now decides for itself, which
 `a_label_loses_its_quotes_whether_or_not_its_text_needs_any` shows.
+
+**What was left.** See [fully-quoted-tsv-doubles-its-classes](fully-quoted-tsv-doubles-its-classes.md) and
+[quoted-line-is-served-as-empty](quoted-line-is-served-as-empty.md).

@@ -36,6 +36,28 @@ def test_stray_quote_swallows_a_few_rows(label, text):
     symptom(read < len(rows), f"{read} of {len(rows)} rows are read")
 
 
+@known_issue("tsv-quotes-look-like-plain-text")
+def test_quoted_texts_of_numbered_labels_depend_on_the_header():
+    rows = '1\t"red cup"\n2\t"blue lid"\n' * 10
+    Path("whole.tsv").write_text('"label"\t"text"\n' + rows)
+    Path("bare.tsv").write_text(rows)
+    whole, bare = (
+        run("train", name, "--char-ngrams", "2-4", "--no-save")["fingerprint"]
+        for name in ["whole.tsv", "bare.tsv"]
+    )
+    symptom(whole != bare, "the file gives another model without its header")
+
+
+@known_issue("tsv-quotes-look-like-plain-text")
+def test_quoted_line_break_before_a_tab_gets_two_answers():
+    Path("train.tsv").write_text("cups\tred cup\nlids\tblue lid\n" * 10)
+    run("train", "train.tsv", "--out", "model")
+    Path("rows.tsv").write_text('label\ttext\ncups\t"red cup\nlids\tof 12"\n')
+    outcome = attempt("predict", "model", "rows.tsv")
+    answers = len(outcome.output.splitlines())
+    symptom(outcome.status == 0 and answers != 1, f"one row has {answers} answers")
+
+
 @known_issue("stray-quote-swallows-a-few-rows")
 def test_stray_quote_swallows_a_row_of_one_column():
     write_table("train.csv", "label,text", [("cups", "best cup"), ("lids", "a lid")] * 10)

@@ -48,6 +48,19 @@ def test_saved_model_misreads_business_days():
     symptom(on_periods != on_dates, f"top-1 is {on_periods} on periods, and {on_dates} on dates")
 
 
+@known_issue("saved-model-reads-a-struct-as-integers")
+def test_saved_model_reads_a_struct_as_integers():
+    labels, waits = ["a", "b"] * 50, pd.to_timedelta([1, 2] * 50, unit="min")
+    pd.DataFrame({"label": labels, "order.wait": waits}).to_csv("flat.csv", index=False)
+    orders = [{"wait": wait} for wait in waits]
+    pd.DataFrame({"label": labels, "order": orders}).to_parquet("struct.parquet")
+    # Commit 5f82b141 trained it on flat.csv, with --number-column order.wait.
+    saved = ROOT / "tests/known_issues/saved-waits"
+    assert run("evaluate", saved, "flat.csv")["top1"] == 1
+    top1 = run("evaluate", saved, "struct.parquet")["top1"]
+    symptom(top1 < 1, f"top-1 is {top1} on the struct")
+
+
 @known_issue("parent-with-ordinals-as-text-is-refused")
 def test_parent_with_ordinals_as_text_is_refused():
     months = pd.period_range("2021-01", periods=2, freq="M").repeat(9)

@@ -94,6 +94,7 @@ pub use row::{
     EncodedRow, RawRow, RowId,
     cell::{
         period_spellings, period_text, quoted_label, rounded_label, standard_f32, standard_label,
+        without_needless_quotes,
     },
     memory_limit::{Holding, LocalLimit, MemoryLimit, StoredBytes},
     value_counts::ValueCounts,

@@ -127,3 +127,9 @@ for freq, first in {"Y": 50, "M": 614, "W-WED": 2700, "D": 18687, "h": 448500}.i
         last_hour_of_9999 = 70389527
         hours = [first, first + 999, last_hour_of_9999] * 9
         write("open-ended", dict.fromkeys(schema.names, hours), schema)
+for unit, minute in {"s": 60, "us": 60_000_000}.items():
+    inner = pa.struct([("wait", pa.duration(unit))])
+    outer = pa.struct([pa.field("month", pa.int64(), metadata=period), ("b", inner)])
+    orders = [{"month": 613 + n, "b": {"wait": n * minute}} for n in [1, 2] * 9]
+    schema = pa.schema([("label", pa.string()), ("a", outer)])
+    write(f"struct-{unit}", {"label": ["x", "y"] * 9, "a": orders}, schema)

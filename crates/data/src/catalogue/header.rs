@@ -19,7 +19,7 @@ use crate::{
     features::{FeatureGroups, Featuriser},
     row::{
         LabelHash,
-        cell::{quoted_label, rounded_label, without_idle_zeros},
+        cell::{quoted_label, rounded_label, without_idle_zeros, without_needless_quotes},
         label_hash,
     },
     support::names::Names,
@@ -35,6 +35,8 @@ pub(super) const VERSION: FormatVersion =
 const EXACT_NUMBERS: &str = "exact_numbers";
 /// The same, for [`ReadOptions::raw_cells`].
 const DECODED_CELLS: &str = "decoded_cells";
+/// The same, for [`ReadOptions::raw_fields`].
+const DECODED_FIELDS: &str = "decoded_fields";
 /// Every model stores this option, unless it has [`ReadOptions::is_from_draft`].
 const STORED_SINCE_DRAFT: &str = "had_numbered_columns";
 /// This key is added to the stored options if the stored names are [`Inherited`].
@@ -156,6 +158,9 @@ impl CatalogueHeader {
         if !self.options.raw_cells {
             options.insert_str(1, &format!("\"{DECODED_CELLS}\":true,"));
         }
+        if !self.options.has_raw_fields() {
+            options.insert_str(1, &format!("\"{DECODED_FIELDS}\":true,"));
+        }
         match self.inherited {
             Inherited::Nothing => {}
             Inherited::Names => options.insert_str(1, &format!("\"{INHERITED}\":\"names\",")),
@@ -215,6 +220,7 @@ impl CatalogueHeader {
         }
         let rounds_numbers = keys.remove(EXACT_NUMBERS).is_none();
         let raw_cells = keys.remove(DECODED_CELLS).is_none();
+        let raw_fields = keys.remove(DECODED_FIELDS).is_none();
         let (index_names, inherited) = match keys.remove(INHERITED) {
             None => (names, Inherited::Nothing),
             Some(kind) if kind == "names" => (names, Inherited::Names),
@@ -223,7 +229,8 @@ impl CatalogueHeader {
         };
         let is_from_draft = !keys.contains_key(STORED_SINCE_DRAFT);
         let stored = serde_json::from_value(keys.into()).ok()?;
-        let options = ReadOptions { rounds_numbers, raw_cells, is_from_draft, ..stored };
+        let options =
+            ReadOptions { rounds_numbers, raw_cells, raw_fields, is_from_draft, ..stored };
         Some((Self { options, index_names, inherited, contents }, rest))
     }
 
@@ -247,15 +254,23 @@ impl CatalogueHeader {
     /// For each of `parent`'s classes, the class here that has the same label, as the parent reads
     /// it. If it reads several labels as one, the class with the most rows is the match.
     pub fn match_classes(&self, parent: &Self) -> Vec<Option<u32>> {
-        let parent_classes = parent.class_by_label();
+        let mut parent_classes = parent.class_by_label();
+        if parent.options.has_raw_fields() && !self.options.has_raw_fields() {
+            for (class, label) in (0..).zip(&parent.contents.labels) {
+                if let Some(bare) = without_needless_quotes(label) {
+                    parent_classes.entry(label_hash(bare.as_bytes())).or_insert(class);
+                }
+            }
+        }
         let mut matches = vec![None; parent.contents.labels.len()];
         let find = |label: &str| parent_classes.get(&label_hash(label.as_bytes())).copied();
         let rank = |&class: &u32| (self.stats().classes[class as usize].rows, Reverse(class));
         let is_decoded = !self.options.raw_cells;
         for (class, label) in (0..).zip(&self.contents.labels) {
-            let found = find(label)
-                .or_else(|| find(&self.rounded_for(parent, label)?))
-                .or_else(|| find(&quoted_label(label).filter(|_| is_decoded)?));
+            let found =
+                find(label).or_else(|| find(&self.rounded_for(parent, label)?)).or_else(|| {
+                    find(&quoted_label(label).filter(|_| is_decoded && label.contains('"'))?)
+                });
             if let Some(parent_class) = found {
                 let matched = &mut matches[parent_class as usize];
                 *matched = matched.iter().copied().chain([class]).max_by_key(rank);

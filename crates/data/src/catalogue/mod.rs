@@ -230,8 +230,8 @@ impl Catalogue {
         find(label.as_ref()).or_else(|| {
             let label = str::from_utf8(label.as_ref()).ok()?;
             let rounded = self.options().rounds_numbers.then(|| rounded_label(label)).flatten();
-            let other = rounded.or_else(|| quoted_label(label));
-            find(other.as_deref().unwrap_or_else(|| without_idle_zeros(label)).as_bytes())
+            find(rounded.as_deref().unwrap_or_else(|| without_idle_zeros(label)).as_bytes())
+                .or_else(|| find(quoted_label(label)?.as_bytes()))
         })
     }
 

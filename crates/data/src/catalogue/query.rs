@@ -31,9 +31,8 @@ impl Catalogue {
     pub fn encode_line(&self, line: &str) -> Result<EncodedRow> {
         if self.is_text() {
             let (mut words, first_label) = (Vec::new(), self.options().first_label);
-            let keeps_quotes = self.raw_forms().quotes;
             let (label, text) =
-                read::text::split_line(line, first_label, keeps_quotes, &mut words)?;
+                read::text::split_line(line, first_label, self.raw_forms(), &mut words)?;
             let label = crate::standard_label(&String::from_utf8_lossy(label));
             let mut row = RawRow { label, ..RawRow::default() };
             self.featuriser.clone().fill_with_text(text, &mut row)?;

@@ -14,6 +14,9 @@ impl Catalogue {
     pub fn raw_forms(&self) -> &RawForms {
         self.raw_forms.get_or_init(|| {
             let mut forms = RawForms::default();
+            let is_quoted = |label: &String| matches!(label.as_bytes(), [b'"', .., b'"']);
+            forms.needless_quotes =
+                self.options().has_raw_fields() && self.labels().iter().any(is_quoted);
             // Any model's labels may be ordinals, because scikit-learn's estimator makes them so.
             let labels = highest(self.labels().iter().map(|label| label.parse().ok()));
             forms.columns.extend(labels.map(|it| (self.options().label_name().to_owned(), it)));

@@ -176,6 +176,11 @@ pub struct ReadOptions {
     /// zero. An audit reads the training rows in that way. The catalogue's header stores it.
     #[serde(skip)]
     pub raw_cells: bool,
+    /// Whether the model was trained when the label `"mugs"` and its text kept their quotes in raw text,
+    /// and a duration or a period in a struct of Parquet was read as an integer. An audit reads the
+    /// training rows in that way. The catalogue's header stores it.
+    #[serde(skip)]
+    pub raw_fields: bool,
     /// What a model's queries must keep undecoded. It is empty in training.
     #[serde(skip)]
     pub raw_forms: RawForms,
@@ -453,6 +458,11 @@ impl ReadOptions {
     /// header.
     pub(crate) fn expects_header(&self) -> bool {
         self.had_header || self.has_feature_columns()
+    }
+
+    /// See [`Self::raw_fields`], which [`Self::raw_cells`] implies.
+    pub(crate) fn has_raw_fields(&self) -> bool {
+        self.raw_fields || self.raw_cells
     }
 
     pub(crate) fn bad_row_limit(&self) -> u64 {

@@ -17,6 +17,8 @@ const LATEST_DAY: i64 = 110_000;
 pub struct RawForms {
     /// Whether its character n-grams have the doubled quotes that a CSV library writes.
     pub(crate) quotes: bool,
+    /// Whether it has [`crate::ReadOptions::raw_fields`], and a label that is in quotes.
+    pub(crate) needless_quotes: bool,
     /// What it has of each column that may have held the ordinals of pandas' periods.
     pub(crate) columns: BTreeMap<String, Contained>,
 }

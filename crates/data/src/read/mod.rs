@@ -60,6 +60,11 @@ pub(crate) enum Purpose {
 }
 
 impl Purpose {
+    /// Whether the rows need not be read exactly as training read them.
+    fn is_new_query(self) -> bool {
+        matches!(self, Self::Query { held_out: false, .. })
+    }
+
     /// Whether sample weights are read. A row of the training data that is bad for its weight must
     /// not come back as a held-out row.
     fn reads_weights(self) -> bool {

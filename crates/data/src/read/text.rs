@@ -4,12 +4,12 @@ use rotamax_base::{Error, Result};
 
 use super::{
     Decoder, LineProgress, Position, Purpose, ReadError,
-    lines::{Lines, check_line_ends},
+    lines::{Lines, check_line_ends, without_ending},
     number::any_value,
-    table::unquote_pair,
+    table::{LineBreakCheck, is_quoted, push_unquoted, unquote_pair},
 };
 use crate::{
-    Format, Piece, RawRow, ReadOptions,
+    Format, Piece, RawForms, RawRow, ReadOptions,
     features::Featuriser,
     row::{LineShape, cell::Cell},
     support::message::excerpt,
@@ -61,6 +61,9 @@ pub(super) struct Text<'a> {
     raw_cells: bool,
     /// See [`crate::RawForms::quotes`].
     keeps_quotes: bool,
+    /// See [`keeps_needless_quotes`].
+    keeps_needless_quotes: bool,
+    line_breaks: LineBreakCheck,
     /// A warning for [`Decoder::take_warning`] to return.
     warning: Option<String>,
     featuriser: Featuriser,
@@ -81,9 +84,10 @@ impl<'a> Text<'a> {
             may_be_table,
             is_guessed: options.format == Format::Auto,
             expects_header: options.expects_header(),
-            raw_cells: options.raw_cells
-                && !matches!(purpose, Purpose::Query { held_out: false, .. }),
+            raw_cells: options.raw_cells && !purpose.is_new_query(),
             keeps_quotes: options.raw_forms.quotes,
+            keeps_needless_quotes: keeps_needless_quotes(options, purpose),
+            line_breaks: LineBreakCheck::default(),
             warning: None,
             featuriser,
             rewritten: Vec::new(),
@@ -120,6 +124,9 @@ impl Decoder for Text<'_> {
                     self.warning = Some(no_header_warning(line, &self.featuriser));
                 }
             }
+            if self.is_guessed && self.format == Format::Tsv && self.purpose.is_new_query() {
+                self.line_breaks.add(line, line.contains(&b'\t'))?;
+            }
             if !self.keeps_blank_lines && line.trim_ascii().is_empty() {
                 continue;
             }
@@ -127,7 +134,12 @@ impl Decoder for Text<'_> {
                 let name = take_labels(line, self.first_label, &mut self.rewritten);
                 (name.map_err(ReadError::BadRow)?, &self.rewritten[..])
             } else if !self.raw_cells
-                && let Some(fields) = unquoted(line, self.keeps_quotes, &mut self.rewritten)
+                && let Some(fields) = unquoted(
+                    line,
+                    self.keeps_quotes,
+                    self.keeps_needless_quotes,
+                    &mut self.rewritten,
+                )
             {
                 fields
             } else if let Some(tab) = memchr::memchr(b'\t', line) {
@@ -282,15 +294,24 @@ fn is_numeric_table(text: &[u8]) -> bool {
 pub(crate) fn split_line<'a>(
     line: &'a str,
     first_label: bool,
-    keeps_quotes: bool,
+    forms: &RawForms,
     words: &'a mut Vec<u8>,
 ) -> Result<(&'a [u8], &'a [u8])> {
     if line.split_ascii_whitespace().any(|word| word.as_bytes().starts_with(LABEL_PREFIX)) {
         return Ok((take_labels(line.as_bytes(), first_label, words)?, words));
     }
     let (label, text) = line.split_once('\t').unwrap_or(("", line));
-    Ok(unquoted(line.as_bytes(), keeps_quotes, words)
+    Ok(unquoted(without_ending(line.as_bytes()), forms.quotes, forms.needless_quotes, words)
         .unwrap_or((label.as_bytes(), text.as_bytes())))
+}
+
+/// Whether a label such as `"mugs"` keeps its quotes. See [`ReadOptions::raw_fields`].
+pub(super) fn keeps_needless_quotes(options: &ReadOptions, purpose: Purpose) -> bool {
+    if purpose.is_new_query() {
+        options.raw_forms.needless_quotes
+    } else {
+        options.has_raw_fields()
+    }
 }
 
 /// Returns the label and the text of a line that a CSV library has quoted. Only the line decides, so
@@ -298,10 +319,25 @@ pub(crate) fn split_line<'a>(
 fn unquoted<'a>(
     line: &'a [u8],
     keeps_quotes: bool,
+    keeps_needless_quotes: bool,
     fields: &'a mut Vec<u8>,
 ) -> Option<(&'a [u8], &'a [u8])> {
+    let tab = memchr::memchr(b'\t', line)?;
+    let (first, rest) = (&line[..tab], &line[tab + 1..]);
+    // A label in quotes loses them whatever its text is, and shows that the text's are not its own.
+    if is_quoted(first) && !keeps_needless_quotes {
+        fields.clear();
+        fields.reserve_exact(line.len());
+        push_unquoted(first, fields);
+        if keeps_quotes || !is_quoted(rest) {
+            return Some((fields, rest));
+        }
+        let middle = fields.len();
+        push_unquoted(rest, fields);
+        return Some(fields.split_at(middle));
+    }
     let (label, text) = unquote_pair(line, fields)?;
-    Some((label, if keeps_quotes { &line[memchr::memchr(b'\t', line)? + 1..] } else { text }))
+    Some((label, if keeps_quotes { rest } else { text }))
 }
 
 /// Returns the line's label, which may be anywhere in it, and leaves the other words in `text`.

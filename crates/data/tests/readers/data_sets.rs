@@ -165,7 +165,7 @@ fn a_table_of_label_and_text_loses_its_quotes_however_it_is_cut() {
     let folder = Folder::new();
     let wider = String::from_iter(QUOTED.lines().map(|it| format!("7\t{it}\n")));
     let expected = load_bytes("a.tsv", format!("id\tlabel\ttext\n{wider}"));
-    let labels = ["27\"", "b", "27\"", "9\"", "\"b\""];
+    let labels = ["27\"", "b", "27\"", "9\"", "b"];
     let table = format!("label\ttext\n{QUOTED}");
     for (name, bytes, keys) in [
         ("a.tsv", table.clone().into(), json!({})),
@@ -209,8 +209,44 @@ fn quoted_lines_mean_the_same_in_a_file_without_the_header() {
     let (folder, read) = (Folder::new(), ReadOptions::default());
     let rows = format!("{QUOTED}\"c\"\t\"red\"\n");
     let whole = load_bytes("a.tsv", format!("label\ttext\n{rows}{rows}"));
-    assert_eq!(whole.catalogue().labels(), ["\"b\"", "\"c\"", "27\"", "9\"", "b"]);
+    assert_eq!(whole.catalogue().labels(), ["27\"", "9\"", "b", "c"]);
     check(&folder.write("bare.tsv", rows.repeat(2)), &read, &whole);
+}
+
+/// Rows as Arrow writes them with tabs.
+const ALL_QUOTED: &str = "\"a\"\t\"red cup\"\n\"27\"\"\"\t\"blue\"\n\"a\"\t\"9\"\" cup\"\n";
+
+#[test]
+fn fully_quoted_lines_mean_the_same_in_a_file_without_the_header() {
+    let (folder, read) = (Folder::new(), options(json!({"char_ngrams": "2-4", "min_count": 1})));
+    // No library wrote the last text, but its label is still the same.
+    let rows = format!("{ALL_QUOTED}\"a\"\t\"9\" cup\"\n");
+    let whole = folder.write("a.tsv", format!("\"label\"\t\"text\"\n{rows}"));
+    let (whole, bare) = (load_with(whole, &read).unwrap(), folder.write("bare.tsv", &rows));
+    assert_eq!(whole.catalogue().labels(), ["27\"", "a"]);
+    check(&bare, &read, &whole);
+    assert_eq!(asked(&whole, &bare).unwrap(), ["a", "27\"", "a", "a"]);
+    let features = |row| whole.catalogue().encode_json(&row).unwrap().features;
+    assert_eq!(features(json!("\"a\"\t\"cup\"")), features(json!({"text": "cup"})));
+    assert_eq!(features(json!("a\t\"cup\"")), features(json!({"text": "\"cup\""})));
+}
+
+#[test]
+fn a_saved_model_that_has_needless_quotes_keeps_them_and_passes_its_classes_on() {
+    let (folder, read) = (Folder::new(), options(json!({"char_ngrams": "2-4", "min_count": 1})));
+    let path = folder.write("a.tsv", ALL_QUOTED);
+    let new = load_with(&path, &read).unwrap();
+    let earlier = crate::without_key(new.catalogue(), "decoded_fields");
+    assert_eq!(
+        earlier.encode_line("\"a\"\t\"cup\""),
+        new.catalogue().encode_line("\"a\"\t\"cup\"")
+    );
+    let old = load_with(&path, earlier.options()).unwrap();
+    let stored = rotamax_data::Catalogue::from_bytes(&old.catalogue().to_bytes()).unwrap();
+    assert_eq!(stored.labels(), ["\"a\"", "27\""]);
+    check(&path, stored.options(), &old);
+    assert_eq!(asked(&old, &path).unwrap(), ["\"a\"", "27\"", "\"a\""]);
+    assert_eq!(new.catalogue().header().match_classes(stored.header()), [Some(1), Some(0)]);
 }
 
 #[test]

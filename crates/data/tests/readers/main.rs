@@ -229,3 +229,11 @@ fn shared_features(
     let matches = (0..).zip(child.match_features(parent)?);
     Ok(matches.filter(|&(_, feature)| feature != rotamax_data::NO_MATCH).collect())
 }
+
+/// The same contents, as a build that did not know this key of the options would have stored them.
+fn without_key(catalogue: &rotamax_data::Catalogue, key: &str) -> rotamax_data::Catalogue {
+    let (mut bytes, mark) = (catalogue.to_bytes(), format!("\"{key}\":true,"));
+    let at = memchr::memmem::find(&bytes, mark.as_bytes()).unwrap();
+    bytes[at..][..mark.len()].fill(b' ');
+    rotamax_data::Catalogue::from_bytes(&bytes).unwrap()
+}

@@ -351,3 +351,30 @@ fn a_page_header_cannot_hide_its_size_and_gzip_pages_of_both_versions_are_read()
     let message = folder.refusal(load(folder.write("a.parquet", hidden)));
     assert!(message.contains("over 256.0 MiB"), "{message}");
 }
+
+#[test]
+fn a_duration_or_period_in_a_struct_has_its_unit_except_for_an_earlier_model() {
+    let folder = files();
+    let read = options(json!({"number_column": "a.b.wait", "category_column": "a.month"}));
+    let table = |rows: &str| {
+        let path = folder.write("a.csv", format!("label,a.b.wait,a.month\n{}", rows.repeat(9)));
+        load_with(path, &read).unwrap()
+    };
+    let [seconds, micros] =
+        ["s", "us"].map(|it| folder.path().join(format!("struct-{it}.parquet")));
+    let first_row = |path, model: &rotamax_data::Catalogue| {
+        RowReader::open(&[path], model).unwrap().next_row().unwrap().unwrap().features
+    };
+    let new = table("x,PT60S,2021-03\ny,PT120S,2021-04\n");
+    let row = json!({"a.b.wait": "PT60S", "a.month": "2021-03"});
+    for path in [&seconds, &micros] {
+        assert_eq!(load_with(path, &read).unwrap().hash(), new.hash());
+        let expected = new.catalogue().encode_json(&row).unwrap().features;
+        assert_eq!(first_row(path, new.catalogue()), expected);
+    }
+    let old = table("x,60,614\ny,120,615\n");
+    let saved = crate::without_key(old.catalogue(), "decoded_fields");
+    assert_eq!(load_with(&seconds, saved.options()).unwrap().hash(), old.hash());
+    let row = json!({"a.b.wait": 60, "a.month": 614});
+    assert_eq!(first_row(&seconds, &saved), saved.encode_json(&row).unwrap().features);
+}

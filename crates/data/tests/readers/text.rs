@@ -1,4 +1,4 @@
-use rotamax_data::{RawRow, ReadOptions, RowReader};
+use rotamax_data::{Format, RawRow, ReadOptions, RowReader};
 
 use crate::{Folder, SKIP_ADVICE, load, load_bytes, load_with, load_words, upload};
 
@@ -125,4 +125,45 @@ fn lines_without_exactly_one_label_are_refused() {
         format!("a:2: the row has no label{SKIP_ADVICE}")
     );
     assert!(refusal("__label__x __label__y cup\n").starts_with("a:1: the row has several labels"));
+}
+
+#[test]
+fn a_quoted_line_by_itself_may_have_its_ending() {
+    let data = load_bytes("a", TITLES.repeat(2));
+    let encode = |line: &str| data.catalogue().encode_line(line).unwrap();
+    for line in [r#""red 27"" cup""#, "\"toys\"\"\"\t\"red \"\"ball\"\"\""] {
+        assert!(!encode(line).features.is_empty());
+        for ending in ["\n", "\r\n"] {
+            assert_eq!(encode(&format!("{line}{ending}")), encode(line), "{line}");
+        }
+    }
+    // Only a tab ends a label.
+    let text = "\"red\t\"\" cup\"\nball";
+    let rest = serde_json::json!({"text": text.split_once('\t').unwrap().1});
+    assert_eq!(encode(text).features, data.catalogue().encode_json(&rest).unwrap().features);
+}
+
+#[test]
+fn a_quoted_line_break_between_tabs_gets_no_extra_answer() {
+    let (data, folder) = (load_bytes("a.csv", "label,text\na,cup\nb,ball\na,cup\n"), Folder::new());
+    let answers = |text: &str, format: Format| {
+        let reader = RowReader::open(&[folder.write("q.tsv", text)], data.catalogue())?;
+        let mut reader = reader.with_options(format);
+        std::iter::from_fn(|| reader.next_row().transpose()).try_fold(0, |n, it| it.map(|_| n + 1))
+    };
+    for start in ["label\ttext\na\t", "a\t", "text\n"] {
+        for value in ["\"red\ncup\"", "\"a \"\"red\"\"\n\n9\"\"\ncup\"", "\"cup\n\"", "\"\ncup\""] {
+            let text = format!("{start}{value}\n");
+            let message = folder.refusal(answers(&text, Format::Auto));
+            assert!(message.contains("cannot hold a line break"), "{message}");
+        }
+        for rows in ["\"red\ncup", "\"red\n\"a\" cup\n9\"", "\"red\"\n9\"", "\"red\n9\" cup\n9\""] {
+            let text = format!("{start}{rows}\n");
+            assert_eq!(answers(&text, Format::Auto), Ok(rows.lines().count()), "{text}");
+        }
+    }
+    assert_eq!(answers("a\t\"red\ncup\"\n", Format::Tsv), Ok(2));
+    for rows in ["a\t\"red\nb\t9\"\n", "\"red\n9\"\n"] {
+        assert_eq!(answers(rows, Format::Auto), Ok(2), "{rows}");
+    }
 }

@@ -5,7 +5,7 @@ use std::{cmp::Reverse, collections::BTreeMap, path::Path};
 use rotamax_base::{Error, Result};
 use rotamax_data::{
     QueryOptions, RowReader, UnseenValues, period_spellings, quoted_label, rounded_label,
-    standard_label,
+    standard_label, without_needless_quotes,
 };
 use serde::Serialize;
 
@@ -166,6 +166,7 @@ fn are_one_label(a: &str, b: &str) -> bool {
     let was_once = |now, then| {
         rounded_label(now).as_deref() == Some(then)
             || quoted_label(now).as_deref() == Some(then)
+            || without_needless_quotes(then).as_deref() == Some(now)
             || period_spellings(then).any(|it| it == now)
             || standard_label(then) == now
     };

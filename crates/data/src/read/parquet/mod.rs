@@ -86,14 +86,16 @@ pub(super) fn decoder(
         let (start, end) = piece.range.unwrap_or((0, u64::MAX));
         let groups = groups_in(metadata.row_groups(), start..end);
         let row = metadata.row_groups()[..groups.start].iter().map(rows).sum();
-        let mut period_frequencies = arrow_schema::period_frequencies(metadata.file_metadata());
+        let in_structs = !options.has_raw_fields();
+        let mut period_frequencies =
+            arrow_schema::period_frequencies(metadata.file_metadata(), in_structs);
         period_frequencies.retain(|column, &mut frequency| match purpose {
             Purpose::Training => !options.raw_cells,
             _ => !options.raw_forms.has_ordinals_of(column, frequency),
         });
         Ok(Box::new(Parquet {
             meanings: Meanings {
-                duration_units: arrow_schema::duration_units(metadata.file_metadata()),
+                duration_units: arrow_schema::duration_units(metadata.file_metadata(), in_structs),
                 period_frequencies,
                 untyped_cells: options.untyped_cells,
             },

@@ -12,7 +12,7 @@ use rotamax_base::{Error, Result};
 pub(crate) use self::cut::{open_range, record_start};
 pub(super) use self::{
     header::LONGEST_HEADER_BYTES,
-    record::{read_header, unquote_pair},
+    record::{LineBreakCheck, is_quoted, push_unquoted, read_header, unquote_pair},
 };
 use self::{
     header::{Header, on_one_line},
@@ -115,6 +115,8 @@ struct Table<'a> {
     /// The number of lines that the piece has and the file does not. A piece from the middle of a
     /// file starts with a copy of the header.
     added_lines: u64,
+    /// See [`text::keeps_needless_quotes`].
+    keeps_needless_quotes: bool,
 }
 
 impl<'a> Table<'a> {
@@ -160,7 +162,18 @@ impl<'a> Table<'a> {
         };
         let (records, added_lines) =
             (Records::new(lines, record, rules), (piece.start() > 0).into());
-        Ok(Self { records, header, label, weight, id, inputs, featuriser, added_lines })
+        let keeps_needless_quotes = text::keeps_needless_quotes(options, purpose);
+        Ok(Self {
+            records,
+            header,
+            label,
+            weight,
+            id,
+            inputs,
+            featuriser,
+            added_lines,
+            keeps_needless_quotes,
+        })
     }
 
     /// Fills the row from the record that was read last.
@@ -176,7 +189,13 @@ impl<'a> Table<'a> {
             return Err(text::repeated_header());
         }
         if let Some(field) = self.label {
-            Cell::Text(record.field(field)).write_label(&mut row.label)?;
+            let (mut label, mut unquoted) = (record.field(field), Vec::new());
+            // A stray quote in another field must not give the label another name.
+            if record.is_plain() && !self.keeps_needless_quotes && is_quoted(label) {
+                push_unquoted(label, &mut unquoted);
+                label = &unquoted;
+            }
+            Cell::Text(label).write_label(&mut row.label)?;
         }
         if let Some(field) = self.weight {
             row.weight = super::weight_of(Cell::Text(record.field(field)))?;

@@ -86,7 +86,7 @@ pub(in crate::read) fn unquote_pair<'a>(
     for &byte in line {
         let (next, false) = state.step(byte, b'\t') else { return None };
         match next {
-            Quoting::FieldStart if middle.is_some() => return None,
+            Quoting::FieldStart if middle.is_some() || byte != b'\t' => return None,
             Quoting::FieldStart => middle = Some(text.len()),
             _ if byte != b'"' || state == Quoting::AfterQuote => text.push(byte),
             _ => {}
@@ -101,6 +101,19 @@ pub(in crate::read) fn unquote_pair<'a>(
     let rest =
         if is_unquoted(second) { second } else { &line[memchr::memrchr(b'\t', line)? + 1..] };
     Some((label, rest))
+}
+
+/// Whether the whole of a field is in quotes, and each quote within it is doubled.
+pub(in crate::read) fn is_quoted(field: &[u8]) -> bool {
+    let [b'"', inner @ .., b'"'] = field else { return false };
+    inner.chunk_by(u8::eq).all(|run| run[0] != b'"' || run.len() % 2 == 0)
+}
+
+/// Appends the value of a field that [`is_quoted`].
+pub(in crate::read) fn push_unquoted(field: &[u8], text: &mut Vec<u8>) {
+    for run in field[1..field.len() - 1].chunk_by(u8::eq) {
+        text.extend(if run[0] == b'"' { &run[..run.len() / 2] } else { run });
+    }
 }
 
 /// How a quoted value ends.
@@ -128,6 +141,44 @@ pub(super) fn closing_quote(bytes: &[u8], separator: u8) -> Closing {
     if state == Quoting::Quoted { Closing::Absent } else { Closing::Proper }
 }
 
+/// Finds a quoted value that a CSV library has written over several lines of a file with tabs. Each line
+/// of such a file is a row, so a query would get too many answers.
+#[derive(Default)]
+pub(in crate::read) struct LineBreakCheck {
+    is_open: bool,
+}
+
+impl LineBreakCheck {
+    /// Takes the next line, and fails if that has no tab and closes a quote of an earlier one.
+    pub fn add(&mut self, line: &[u8], may_open: bool) -> Result<()> {
+        if self.is_open && !line.contains(&b'\t') {
+            match closing_quote(line, b'\t') {
+                Closing::Absent => return Ok(()),
+                Closing::Misplaced => {}
+                Closing::Proper => {
+                    return Err(Error::bad_input(
+                        "this line closes a quote that an earlier line opens, but in a \
+                         tab-separated file a value cannot hold a line break; use CSV or Parquet, \
+                         or if each line is a row, put the earlier text in quotes and double those \
+                         within it",
+                    ));
+                }
+            }
+        }
+        self.is_open =
+            may_open && line.contains(&b'"') && state_after(line, b'\t') == Some(Quoting::Quoted);
+        Ok(())
+    }
+}
+
+/// The state at the end of a line, unless one of its quotes breaks RFC 4180.
+fn state_after(line: &[u8], separator: u8) -> Option<Quoting> {
+    line.iter().try_fold(Quoting::FieldStart, |state, &byte| {
+        let (next, is_fault) = state.step(byte, separator);
+        (!is_fault).then_some(next)
+    })
+}
+
 /// One record, built from one line, or from several if a quoted field has line breaks in it.
 pub(in crate::read) struct Record {
     separator: u8,
@@ -139,6 +190,7 @@ pub(in crate::read) struct Record {
     ends: Vec<usize>,
     fields: usize,
     is_open: bool,
+    is_plain: bool,
 }
 
 impl Record {
@@ -153,6 +205,7 @@ impl Record {
             ends: vec![0; 16],
             fields: 0,
             is_open: false,
+            is_plain: false,
         };
         record.reset_reader();
         record
@@ -166,7 +219,7 @@ impl Record {
     }
 
     pub fn clear(&mut self) {
-        (self.used_bytes, self.fields) = (0, 0);
+        (self.used_bytes, self.fields, self.is_plain) = (0, 0, false);
         if std::mem::take(&mut self.is_open) {
             self.reset_reader();
         }
@@ -175,6 +228,11 @@ impl Record {
     /// Whether the last line ended inside quotes, so that the record needs another.
     pub fn is_open(&self) -> bool {
         self.is_open
+    }
+
+    /// Whether the line was split without regard to quotes, so that its fields still have theirs.
+    pub fn is_plain(&self) -> bool {
+        self.is_plain
     }
 
     pub fn separator(&self) -> u8 {
@@ -229,6 +287,7 @@ impl Record {
             // Most programs write tab-separated text without quoting it, so there a quote that
             // does not enclose a whole field is an ordinary character.
             self.split_plainly(line);
+            self.is_plain = true;
             return Ok(());
         }
         self.feed(line);
@@ -269,10 +328,6 @@ impl Record {
     }
 
     fn is_well_quoted(&self, line: &[u8]) -> bool {
-        let end = line.iter().try_fold(Quoting::FieldStart, |state, &byte| {
-            let (next, is_fault) = state.step(byte, self.separator);
-            (!is_fault).then_some(next)
-        });
-        end.is_some_and(|state| state != Quoting::Quoted)
+        state_after(line, self.separator).is_some_and(|state| state != Quoting::Quoted)
     }
 }

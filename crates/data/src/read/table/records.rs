@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rotamax_base::{Error, ErrorKind, Result};
 
 use super::{
-    record::{Closing, Quoting, Record, WINDOW_BYTES, closing_quote},
+    record::{Closing, LineBreakCheck, Quoting, Record, WINDOW_BYTES, closing_quote},
     stray_quote::RowLikeLines,
 };
 use crate::{
@@ -27,6 +27,7 @@ pub(super) struct Records<'a> {
     further_bytes: usize,
     /// What the last record's further lines look like, if it has any.
     row_like: Option<RowLikeLines>,
+    line_breaks: LineBreakCheck,
     memory_limit: Option<Arc<dyn MemoryLimit>>,
 }
 
@@ -67,7 +68,16 @@ impl<'a> Records<'a> {
     /// `record` is the one that has read the header.
     pub fn new(lines: Lines<'a>, record: Record, rules: Rules) -> Self {
         let memory_limit = lines.memory_limit().cloned();
-        Self { lines, record, rules, first_line: 1, further_bytes: 0, row_like: None, memory_limit }
+        Self {
+            lines,
+            record,
+            rules,
+            first_line: 1,
+            further_bytes: 0,
+            row_like: None,
+            line_breaks: LineBreakCheck::default(),
+            memory_limit,
+        }
     }
 
     /// The record that was read last.
@@ -128,6 +138,10 @@ impl<'a> Records<'a> {
             if let Err(shortage) = self.record.ask_for_fields(line, self.memory_limit.as_ref()) {
                 let quoting = quoting.after(line, separator);
                 return Err(self.pass_over_record(shortage.into(), quoting, longest_line));
+            }
+            // With several columns, the count of fields refuses a part of a row.
+            if separator == b'\t' && self.rules.keeps_blank_lines {
+                self.line_breaks.add(line, true)?;
             }
             self.record.push_line(line)?;
             if self.record.len() > columns {

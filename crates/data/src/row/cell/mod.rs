@@ -252,10 +252,17 @@ pub fn rounded_label(label: &str) -> Option<String> {
     (!is_kept).then(|| cell.rounded().to_string())
 }
 
-/// Returns the name that a model with [`raw_cells`](crate::ReadOptions::raw_cells) has for a label
-/// with a quote in it, if a CSV library wrote its raw text.
+/// Returns the name that a model with [`raw_fields`](crate::ReadOptions::raw_fields) may have for a
+/// label, if a CSV library wrote its raw text.
 pub fn quoted_label(label: &str) -> Option<String> {
-    label.contains('"').then(|| format!("\"{}\"", label.replace('"', "\"\"")))
+    (!label.is_empty()).then(|| format!("\"{}\"", label.replace('"', "\"\"")))
+}
+
+/// Returns the present name of a label such as `"mugs"`, which a model with
+/// [`raw_fields`](crate::ReadOptions::raw_fields) may have.
+pub fn without_needless_quotes(label: &str) -> Option<String> {
+    let inner = label.strip_prefix('"')?.strip_suffix('"')?;
+    (!inner.contains('"')).then(|| standard_label(inner))
 }
 
 /// Whether the label is one of the ways in which programs print a missing number.
