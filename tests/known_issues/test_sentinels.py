@@ -132,3 +132,20 @@ def test_a_column_may_move_by_some_times_its_spread_before_a_warm_start(centre):
     run("train", "this.svm", "--warm-start", "parent", "--out", "warm")
     run("train", "this.svm", "--out", "cold")
     assert _log_loss("warm") < 1.05 * _log_loss("cold")
+
+
+@pytest.mark.parametrize("centre", [6, 12])
+def test_a_tiny_column_may_move_by_some_times_its_spread_before_a_warm_start(centre):
+    random = np.random.default_rng(0)
+    weights = 0.7 * random.normal(size=(10, 50))
+    weights[0] = 1.5 * random.normal(size=50)
+    for name, shift in [("last", 100 + centre), ("this", 100), ("test", 100)]:
+        x = random.normal(size=(3000, 10))
+        y = (x @ weights + random.gumbel(size=(len(x), 50))).argmax(axis=1)
+        x[:, 0] = 0.001 * (shift + x[:, 0])
+        dump_svmlight_file(x, y, f"{name}.svm")
+    run("train", "last.svm", "--out", "parent")
+    run("train", "this.svm", "--warm-start", "parent", "--out", "warm")
+    run("train", "this.svm", "--out", "cold")
+    assert _log_loss("warm") < 1.05 * _log_loss("cold")
+    run("audit", "warm", "this.svm", "--warm-start", "parent")

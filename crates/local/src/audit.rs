@@ -170,31 +170,43 @@ fn check(
     if let Some(data) = Arc::get_mut(&mut data).filter(|_| parent.is_some()) {
         data.name_as(folder.catalogue());
     }
-    let parent =
+    let mut parent =
         parent.map(|it| Parent::new(it.open(&budget, &data)?, &data, &budget)).transpose()?;
-    let (schedule, inherited) = make_schedule(&provenance.config, &data, parent.as_ref())?;
-    let schedule = Arc::new(if is_early { schedule.into_early() } else { schedule });
-    check_catalogue(&folder, &data, &inherited)?;
-    check_schedule(manifest, &stored_schedule, &schedule)?;
-    check_saved_blocks(&folder)?;
+    let check_with = |parent: Option<&Parent>| -> Result<AuditReport> {
+        let (schedule, inherited) = make_schedule(&provenance.config, &data, parent)?;
+        let schedule = Arc::new(if is_early { schedule.into_early() } else { schedule });
+        check_catalogue(&folder, &data, &inherited)?;
+        check_schedule(manifest, &stored_schedule, &schedule)?;
+        check_saved_blocks(&folder)?;
 
-    let layout = schedule.layout();
-    let parent_memory = parent.as_ref().map(Parent::memory).unwrap_or_default();
-    let plan = budget.plan(&data, &schedule, parent_memory, 0)?;
-    let kernel = options.machine.kernel.unwrap_or_else(Kernel::fastest);
-    let mut engine = Engine::new(&schedule, &data, (plan, kernel), &scratch)?;
-    engine.start(&checked_blocks, &|index| initial_block(&schedule, parent.as_ref(), index))?;
+        let layout = schedule.layout();
+        let parent_memory = parent.map(Parent::memory).unwrap_or_default();
+        let plan = budget.plan(&data, &schedule, parent_memory, 0)?;
+        let kernel = options.machine.kernel.unwrap_or_else(Kernel::fastest);
+        let mut engine = Engine::new(&schedule, &data, (plan, kernel), &scratch)?;
+        engine.start(&checked_blocks, &|index| initial_block(&schedule, parent, index))?;
 
-    progress(Event::Started { layout, epochs: provenance.epoch, resumed_epoch: 0 })?;
-    let normalizers_checked = train_again(&folder, &mut engine, &checked_blocks, progress)?;
-    Ok(AuditReport {
-        fingerprint: provenance.fingerprint,
-        data_hash: data.hash(),
-        epoch: provenance.epoch,
-        class_blocks: layout.class_blocks(),
-        checked_blocks,
-        normalizers_checked,
-    })
+        progress(Event::Started { layout, epochs: provenance.epoch, resumed_epoch: 0 })?;
+        let normalizers_checked = train_again(&folder, &mut engine, &checked_blocks, progress)?;
+        Ok(AuditReport {
+            fingerprint: provenance.fingerprint,
+            data_hash: data.hash(),
+            epoch: provenance.epoch,
+            class_blocks: layout.class_blocks(),
+            checked_blocks: checked_blocks.clone(),
+            normalizers_checked,
+        })
+    };
+    match check_with(parent.as_ref()) {
+        // Nothing in a model says that commit 5f82b141 trained it, so that commit's rule is tried too.
+        Err(error)
+            if error.kind == ErrorKind::AuditFailed
+                && parent.as_mut().is_some_and(Parent::keep_moved_columns) =>
+        {
+            check_with(parent.as_ref()).map_err(|_| error)
+        }
+        result => result,
+    }
 }
 
 /// Trains `class_blocks` for all the model's epochs, and compares them with the saved ones. Returns

@@ -100,6 +100,11 @@ impl Parent {
         Ok(Self { folder, inheritance, blocks_at_once })
     }
 
+    /// See [`Inheritance::keep_moved_columns`].
+    pub fn keep_moved_columns(&mut self) -> bool {
+        self.inheritance.keep_moved_columns()
+    }
+
     /// Returns what it takes during training.
     pub fn memory(&self) -> ParentMemory {
         let held_bytes = self.folder.catalogue().memory_bytes() + self.inheritance.memory_bytes();

@@ -28,6 +28,9 @@ const LEAST_LIMITED_ROWS: u64 = 32;
 /// has the measurements.
 const MOST_GROWTH: f64 = 64.0;
 const MOST_SHIFT: f64 = 4.0;
+/// The same move counts for a column that both clamp, unless its size has fallen by more than this. One
+/// narrow week may lie anywhere in the parent's range.
+const MOST_NARROWING: f64 = 4.0;
 /// If the child has values enough of a column and yet no limit for it, they may be of the usual size. The
 /// parent's limit is then widened to this many times that.
 const USUAL_REACH: f64 = 4.0;
@@ -74,6 +77,8 @@ pub struct Inheritance {
     parent_full_features: u32,
     /// How many of them its ingest saw enough of to have scaled them up, had they been tiny.
     parent_measured_features: u32,
+    /// See [`Self::keep_moved_columns`].
+    keeps_moved_columns: bool,
 }
 
 impl Inheritance {
@@ -111,6 +116,7 @@ impl Inheritance {
             summed_up_features: child.features_in(LEAST_SUMMED_UP_ROWS),
             parent_full_features,
             parent_measured_features,
+            keeps_moved_columns: false,
         })
     }
 
@@ -118,6 +124,34 @@ impl Inheritance {
     #[must_use]
     pub fn with_features(self, child_features: Vec<u32>) -> Self {
         Self { child_features, ..self }
+    }
+
+    /// Goes back to the rule of commit 5f82b141, which inherited a clamped column that had moved. An audit
+    /// of that commit's models needs it. Returns whether this may change the child.
+    pub fn keep_moved_columns(&mut self) -> bool {
+        let has_any = self.parent_limits.iter().any(|limit| {
+            let feature = self.child_features.get(limit.feature as usize);
+            feature.is_some_and(|&feature| self.has_clamped_column_moved(limit.feature, feature))
+        });
+        self.keeps_moved_columns = true;
+        has_any
+    }
+
+    /// Whether a column that both clamp has moved as a whole, as an unclamped one must to be left out.
+    fn has_clamped_column_moved(&self, parent_feature: u32, feature: u32) -> bool {
+        let limit = find(&self.child_limits, feature, |it| it.feature);
+        let column = find(&self.child_columns, feature, |it| it.feature);
+        if self.keeps_moved_columns
+            || limit.is_none()
+            || column.is_none_or(|it| it.centre == 0.0)
+            || find(&self.parent_limits, parent_feature, |it| it.feature).is_none()
+        {
+            return false;
+        }
+        let own = ColumnRange::of_model(column, limit, self.usual_value);
+        let old = self.parent_range(parent_feature);
+        let shift = (f64::from(own.centre()) - f64::from(old.centre())).abs();
+        shift > MOST_SHIFT * old.size() && MOST_NARROWING * own.size() >= old.size()
     }
 
     /// Describes the parent's block that has these classes and is stored in this many bytes.
@@ -248,6 +282,11 @@ impl Inheritance {
         if is_too_penalised || !(is_limited || summary.centre != 0.0) || usual <= 0.0 {
             return None;
         }
+        if schedule.has_room_for_tiny_columns()
+            && self.has_clamped_column_moved(parent_feature, feature)
+        {
+            return None;
+        }
         let range = old.continued(summary, shrinkage)?;
 
         let may_move = own.centre == 0.0 && feature < self.full_features;
@@ -354,6 +393,8 @@ impl Inheritance {
                 let is_limited = find(&self.child_limits, feature, |it| it.feature).is_some();
                 self.has_left_limit(schedule, own, limit, old.centre != 0.0)
                     || (!is_limited && self.has_grown_or_moved(own, old))
+                    || (schedule.has_room_for_tiny_columns()
+                        && self.has_clamped_column_moved(parent_feature, feature))
             }
             None => self.has_grown_or_moved(own, old),
         };

@@ -183,6 +183,18 @@ fn only_a_whole_audit_checks_the_last_normalizers() {
     assert_fails(&fixture, "forged", Sample::All, "epoch 3's normalizers");
 }
 
+#[test]
+fn a_child_that_kept_a_moved_tiny_column_passes() {
+    let saved = Path::new(env!("CARGO_MANIFEST_DIR")).join("../model/tests/kept-move");
+    let (child, parent) = (saved.join("child"), saved.join("parent"));
+    let fixture = Fixture::of(&fs::read_to_string(child.with_extension("svm")).unwrap());
+    let report = run(&fixture, child.to_str().unwrap(), Sample::All, Some(&parent)).unwrap();
+    let options = Options { warm_start: Some(parent), ..Options::default() };
+    let now = fixture.train(&epochs(1), &options).unwrap();
+    assert_eq!(now.data_hash, report.data_hash);
+    assert_ne!(now.fingerprint, report.fingerprint);
+}
+
 /// This build would train them otherwise. See the README beside them.
 #[test]
 fn models_of_an_early_build_of_this_recipe_pass() {
