@@ -9,8 +9,8 @@ cluster had no job, one of them rewrote the lineage, and the present build then 
 **Cause.** All these builds call their formats version 3, because a version rises only once between two releases. Folders and
 records had marks for the forms in between, but the handshake had none, and 6c4962e looks for no marks.
 
-**Fix.** Clusters of commit 5f82b141 are in use, and must be upgraded one node at a time. So that build had to be told from the
-earlier ones by what it already sends and stores.
+**The first fix.** Clusters of commit 5f82b141 are in use, and were to be upgraded one node at a time. So that build had to be told
+from the earlier ones by what it already sends and stores.
 
 - The handshake has a revision, after the bytes that earlier builds read. A node refuses any other. That of 5f82b141 counts as 1.
 - A client of 5f82b141 says that its link may be slow, and an earlier one does not. A node of 5f82b141 does not either, but it
@@ -24,19 +24,21 @@ With the real programs, `status 1`, `wait`, `submit`, `evaluate` and `cluster st
 it. Three nodes of 5f82b141 were replaced one at a time, and the clients of both builds trained the same model at each step.
 5f82b141 then ran those folders again.
 
-**Tests.** `another_build_is_refused_and_the_first_revision_is_served` and
+**Tests.** `another_build_is_refused` and
 `a_cluster_without_jobs_has_a_key_that_the_earliest_build_of_its_version_refuses`.
 
-**Cost.** A handshake is one or two bytes longer, and a cluster has one more record. The clients of the commits from 78ae17f4 until
-5f82b141 cannot be told from those of 5f82b141.
+**The second fix.** [Another fix](data-of-model-remembers-other-columns.md) then changed two messages between nodes, so 5f82b141 had
+to be refused too, and to refuse. The revision is now in the thousands of the version's number, which every earlier build checks. A
+node that greets with the bare version may neither join nor pass a request on.
+
+**Cost.** A handshake is one or two bytes longer, and a cluster has one more record. An upgrade from 5f82b141 must stop every node,
+and its clients must be replaced. It keeps the folders and the records.
 
 **Left.** `test_unreleased_builds_share_a_version` is expected to fail, and shows the first of these.
 
 - The hand-made clients with which earlier bugs were shown greet as e5a49b2c does, and ask for the list of jobs and the next job's
   number. The bytes are the same, so those two requests are still answered. The earlier clients failed to decode the list that we tried.
-- The nodes of e5a49b2c read the same bytes of a handshake as those of 5f82b141 need, so none is refused by one and taken by the other.
-  A client could tell them apart only by a further request before each command, which we did not try.
 - 6c4962e takes every folder that 5f82b141 takes, because it looks only at `format.3`. To rename that file would leave no way back to
   5f82b141.
 
-Raising the versions to 4 would mend all three, at the cost of every cluster of 5f82b141.
+Raising the versions to 4 would mend both, at the cost of every cluster of 5f82b141.

@@ -10,29 +10,36 @@ pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 pub struct FormatVersion {
     name: &'static str,
     number: u32,
-    revision: u8,
+    revision: u32,
 }
 
 impl FormatVersion {
     /// How a node begins to tell a caller that their protocols differ.
     pub const REFUSED: &str = "the node refuses this program";
-    /// The revision of a handshake that gives none.
-    pub const FIRST_REVISION: u8 = 1;
+    /// A handshake gives the revision in the thousands of the version, because that is the one part of
+    /// it which every build checks.
+    const REVISION_STEP: u32 = 1000;
 
     /// Declares a format's version. `name` is used in messages, as in "version 2 of the network
     /// protocol".
     pub const fn new(name: &'static str, number: u32) -> Self {
-        Self { name, number, revision: Self::FIRST_REVISION }
+        Self { name, number, revision: 0 }
     }
 
     /// Declares a protocol's revision, which tells apart the unreleased forms of one version.
-    pub const fn revised(self, revision: u8) -> Self {
+    pub const fn revised(self, revision: u32) -> Self {
         Self { revision, ..self }
     }
 
-    /// The revision to send in a handshake.
-    pub const fn revision(self) -> u8 {
-        self.revision
+    /// The version and the revision, as one number to send in a handshake.
+    pub const fn offer(self) -> u32 {
+        self.revision * Self::REVISION_STEP + self.number
+    }
+
+    /// Refuses a handshake that offers another version or another revision.
+    pub fn check_offer(self, found: u32) -> Result<()> {
+        self.check(found % Self::REVISION_STEP).map_err(|it| it.at(Self::REFUSED))?;
+        if found == self.offer() { Ok(()) } else { Err(self.other_build()) }
     }
 
     /// The number to store or send.

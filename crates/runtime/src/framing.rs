@@ -35,8 +35,8 @@ pub const STEP_BYTES: usize = 16 << 10;
 /// The progress of a slow transfer is reported at most this often.
 pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The handshake is these bytes, the version, a byte for the link, and the revision. Earlier builds leave
-/// out the last one or two. Every version ignores bytes after the version which it does not know.
+/// The handshake is these bytes, [`FormatVersion::offer`], and a byte for the link. Earlier builds may leave
+/// out the last. Every version ignores bytes after the version which it does not know.
 const HANDSHAKE_MAGIC: [u8; 7] = *b"rotamax";
 /// This byte follows the version if the caller's link may be slow.
 const SLOW_LINK: u8 = 1;
@@ -68,8 +68,8 @@ pub type Stream = Box<dyn Duplex>;
 pub struct Handshake {
     /// Whether the caller says that its link may be slow.
     pub may_be_slow: bool,
-    /// Whether it ends with the version. The nodes of the first revision greet like that, but so do the
-    /// nodes and clients of the builds before it, whose messages differ.
+    /// Whether it has the bare version and nothing else. Hand-made probes greet like that, but so do
+    /// programs of earlier builds, whose messages differ.
     pub has_only_version: bool,
 }
 
@@ -482,7 +482,7 @@ impl Connection {
     }
 
     fn offer(&mut self, protocol: FormatVersion, link: u8) {
-        let handshake = (HANDSHAKE_MAGIC, protocol.number(), link, protocol.revision());
+        let handshake = (HANDSHAKE_MAGIC, protocol.offer(), link);
         self.sender.unsent = append_frame(Vec::new(), &handshake).expect("a handshake is small");
     }
 
@@ -503,14 +503,11 @@ impl Connection {
             Ok(((HANDSHAKE_MAGIC, version), rest)) => (version, rest),
             _ => (UNNUMBERED_VERSION, &[][..]),
         };
-        let revision = rest.get(1).copied().unwrap_or(FormatVersion::FIRST_REVISION);
-        let refusal = match protocol.check(version) {
-            Err(refusal) => refusal.at(FormatVersion::REFUSED),
-            Ok(()) if revision != protocol.revision() => protocol.other_build(),
-            Ok(()) => {
-                let may_be_slow = rest.first() == Some(&SLOW_LINK);
-                return Ok(Handshake { may_be_slow, has_only_version: rest.is_empty() });
-            }
+        let has_only_version = version == protocol.number() && rest.is_empty();
+        let Some(refusal) = protocol.check_offer(version).err().filter(|_| !has_only_version)
+        else {
+            let may_be_slow = rest.first() == Some(&SLOW_LINK);
+            return Ok(Handshake { may_be_slow, has_only_version });
         };
         self.reply::<()>(Err(refusal.clone())).await?;
         // Closing a socket that has unread bytes resets it, and the caller could lose the refusal.

@@ -5,7 +5,7 @@ use rotamax_base::FormatVersion;
 
 /// Every message between two nodes, or between a client and a node. Raise the revision if a message
 /// changes while the version is unreleased, so that the earlier builds are refused.
-pub const PROTOCOL: FormatVersion = FormatVersion::new("the network protocol", 3).revised(1);
+pub const PROTOCOL: FormatVersion = FormatVersion::new("the network protocol", 3).revised(2);
 
 /// The keys and values in etcd.
 pub const RECORDS: FormatVersion = FormatVersion::new("the etcd records", 3);

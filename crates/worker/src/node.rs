@@ -118,7 +118,9 @@ impl Node {
         while let Ok(frame) = connection.receiver.receive_start(idle_limit).await {
             let admitted = self.admit(&caller);
             let served = match self.receive(&mut connection, frame, &caller, &admitted).await {
-                received if handshake.has_only_version && is_of_earlier_build(&received) => {
+                received
+                    if handshake.has_only_version && is_of_earlier_build(&received, &caller) =>
+                {
                     let _ = connection.reply::<()>(Err(PROTOCOL.other_build())).await;
                     return tracing::debug!("a caller of an earlier build was refused");
                 }
@@ -392,14 +394,15 @@ impl Node {
     }
 }
 
-/// Whether this shows that a caller whose handshake has only the version is no node of the first revision.
-/// Such a node sends nothing that cannot be decoded, and only passes on what others ask of the leader.
-fn is_of_earlier_build(received: &Served<(Request, Room)>) -> bool {
+/// Whether this shows that a caller whose handshake has only the version is a program of an earlier build.
+fn is_of_earlier_build(received: &Served<(Request, Room)>, caller: &Caller) -> bool {
     match received {
         // Hand-made probes of a node ask these two, and an earlier client cannot be told from them.
         Ok((Request::Ask(Ask { passed_on_for: None, client_request }), _)) => {
             !matches!(client_request, ClientRequest::ListJobs(_) | ClientRequest::GetNextJob(_))
         }
+        // A user who tries this is turned away for a better reason.
+        Ok((Request::Join(_) | Request::Ask(_), _)) => *caller == Caller::Node,
         Err(CallError::Broken(error)) => *error == undecodable(),
         _ => false,
     }

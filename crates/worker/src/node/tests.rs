@@ -127,12 +127,12 @@ fn a_caller_who_is_not_a_valid_user_is_told_why_and_loses_the_connection() {
 }
 
 #[test]
-fn another_build_is_refused_and_the_first_revision_is_served() {
+fn another_build_is_refused() {
     World::run(async |world| {
         let alone = Alone::start(world).await;
-        let is_refused = async |caller: &Caller, after_version: &[u8], request: &[u8]| {
+        let is_refused = async |caller: &Caller, after_magic: &[u8], request: &[u8]| {
             let mut stream = alone.open(caller.clone(), 1 << 16);
-            let handshake = [&b"rotamax"[..], &[PROTOCOL.number() as u8], after_version].concat();
+            let handshake = [&b"rotamax"[..], after_magic].concat();
             for body in [&handshake, request] {
                 let header = [body.len() as u32, crc32fast::hash(body)].map(u32::to_le_bytes);
                 stream.write_all(&[header.as_flattened(), body].concat()).await.unwrap();
@@ -143,22 +143,29 @@ fn another_build_is_refused_and_the_first_revision_is_served() {
         };
         let encode = |it: Ask| postcard::to_extend(&Request::from(it), Vec::new()).unwrap();
         let direct = encode(ask(ListUsers));
+        let (version, offer) = (PROTOCOL.number() as u8, PROTOCOL.offer());
+        let of_client = |offer: u32| postcard::to_extend(&(offer, 1_u8), Vec::new()).unwrap();
         for caller in [Caller::User(certificate("ann")), Caller::Node] {
             // Commit e5a49b2c, with a request that has kept its form and with two that have not.
             for request in [&direct[..], &[1, 99], &[&[1, 99][..], &[0; 2000]].concat()] {
-                assert!(is_refused(&caller, &[], request).await);
+                assert!(is_refused(&caller, &[version], request).await);
             }
             for probe in [ask(ListJobs), ask(rotamax_wire::GetNextJob)] {
-                assert!(!is_refused(&caller, &[], &encode(probe)).await);
+                assert!(!is_refused(&caller, &[version], &encode(probe)).await);
             }
             // A client of commit 5f82b141, of this build, and of a later one.
-            assert!(!is_refused(&caller, &[1], &direct).await);
-            assert!(!is_refused(&caller, &[1, PROTOCOL.revision()], &direct).await);
-            assert!(is_refused(&caller, &[1, PROTOCOL.revision() + 1], &direct).await);
+            assert!(is_refused(&caller, &[version, 1], &direct).await);
+            assert!(!is_refused(&caller, &of_client(offer), &direct).await);
+            assert!(is_refused(&caller, &of_client(offer + 1000), &direct).await);
         }
         // A node of commit 5f82b141.
         let passed_on = encode(Ask { passed_on_for: Some(Caller::Node), ..ask(ListUsers) });
-        assert!(!is_refused(&Caller::Node, &[], &passed_on).await);
+        assert!(is_refused(&Caller::Node, &[version], &passed_on).await);
+        let join = Request::from(rotamax_wire::Join { hello: crate::testing::hello("old") });
+        let join = postcard::to_extend(&join, Vec::new()).unwrap();
+        assert!(is_refused(&Caller::Node, &[version], &join).await);
+        // Those builds take only the bare version, and so refuse this one.
+        assert!(PROTOCOL.check(offer).is_err());
     });
 }
 
