@@ -652,3 +652,8 @@ two. So a third copy of the parent's model is made, which the simulator left out
 
 The simulator now adds those copies and nothing else. It measures them on the reference's model, and gets the same 49,417 bytes.
 Every seed without such a warm start has the disks that it had.
+
+Then 200,000 seeds from 274000000 ran, divided among the simulator's options. About the first third ran at 5f82b141, and the rest
+with both changes. One failed, 274049678 with `--tight-disks`, for the same mistake in the disks' size, and it passes now. At
+44744cce all of 60,000 more passed. So did 59,000 seeds of a scratch build in which each had a warm start, and far more jobs had
+three copies. Of those, 54,000 drew six to eight faults where others draw one to eight, and 5,000 had no fault and the least disk.
