@@ -316,6 +316,37 @@ fn a_cluster_can_be_recovered_after_a_job_was_submitted_to_the_emptied_etcd() {
     });
 }
 
+/// The stray cluster's count of jobs is forged, as in the test above.
+#[test]
+fn a_stray_node_that_comes_first_to_the_emptied_etcd_does_not_choose_the_cluster() {
+    on_many_seeds(|| async {
+        let (cluster, _) = cluster_and_old_snapshot(3).await;
+        found_another_cluster(&cluster).await;
+        cluster.crash(0);
+        let record = String::from_utf8(etcd::record(&Key::Cluster).unwrap()).unwrap();
+        etcd::forge_record(&Key::Cluster, record.replace(r#"_job":1"#, r#"_job":2"#).into());
+        // Its replica must be written afresh, from the forged records.
+        disk::replace(0, disk::Image::default());
+        cluster.boot(0);
+        sleep(seconds(30)).await;
+        power_off(&cluster);
+        let before = saved_files();
+        etcd::erase();
+        cluster.boot(0);
+        sleep(seconds(5)).await;
+        [1, 2].into_iter().for_each(|node| cluster.boot(node));
+        sleep(seconds(5)).await;
+
+        let refusal = cluster.recover(RecoverOptions::default()).await.unwrap_err().message;
+        assert!(refusal.contains("(node0) and of (node1, node2) belong to different"), "{refusal}");
+        assert_eq!((etcd::record_keys(), saved_files()), (Vec::new(), before));
+        let choice = RecoverOptions { force: true, from: Some("node1".into()) };
+        assert_eq!(cluster.recover(choice).await.unwrap().warnings, [""; 0]);
+        assert_eq!((query(&cluster, 2).await, query(&cluster, 3).await), (Ok(2), Ok(3)));
+        assert_eq!(cluster.submit(&JobPlan::default().prepare()).await, Ok(4));
+    });
+}
+
 #[test]
 fn a_node_that_has_missed_a_hundred_leaders_joins_and_needs_no_forced_recovery() {
     simulate(0, async {

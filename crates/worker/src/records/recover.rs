@@ -159,6 +159,23 @@ fn objections(source: &Source, scan: &ReplicaScan, alarm: &Alarm) -> Result<Vec<
     Ok(objections)
 }
 
+/// Returns the error that asks the operator to choose between the alarm's cluster and its `rivals`.
+/// The client does not repeat the request after it.
+fn ask_for_choice(scan: &ReplicaScan, alarm: &Alarm, rivals: &BTreeSet<u64>) -> Error {
+    let nodes_of =
+        |&cluster| list(scan.answers.keys().filter(|it| scan.latest_of(it, cluster).is_some()));
+    let first = list(scan.known(alarm).map(|(name, _)| name));
+    let others = Vec::from_iter(rivals.iter().map(nodes_of)).join(") and of (");
+    Error::new(
+        ErrorKind::NeedsRecovery,
+        format!(
+            "the disks of ({first}) and of ({others}) belong to different clusters, and etcd does not \
+             show which one is meant. Nothing has been changed. Do not empty any disk. Start every \
+             node of the cluster that you want, and add --force and --from with any one of them"
+        ),
+    )
+}
+
 impl RecordReplica {
     /// Recovers the records if the alarm is raised. An `Unavailable` error is worth another try,
     /// since nodes may yet start or notice that etcd has changed.
@@ -200,9 +217,23 @@ impl RecordReplica {
 
         // An interrupted recovery leaves records without a lineage. Those are of no use, and nor are
         // records that do not match their digest.
+        let in_etcd_lineage = in_etcd.lineage().ok().flatten();
+        let is_own =
+            |it: &RecordLineage, alarm: &Alarm| it.position().cluster() == alarm.position.cluster();
+        alarm.replaced = ReplacedCluster::of(&in_etcd, alarm.position.cluster()).or(alarm.replaced);
+        // If etcd does not show which cluster is meant, the alarm is only that of the first node to come.
+        let may_choose = !in_etcd_lineage.as_ref().is_some_and(|it| is_own(it, &alarm))
+            && alarm.replaced.is_none_or(|it| it.next_job == 1);
+        let mut sequences = 1..;
+        if let Some(node) = options.from.as_ref().filter(|_| options.force && may_choose)
+            && let Some(chosen) = self.choose_cluster(fence, &alarm, &mut addresses, node).await
+        {
+            alarm = chosen;
+            let note = vec![(ALARM_KEY.to_owned(), Some(alarm.to_json().into()))];
+            self.write_page(fence, sequences.next().expect("they do not end"), note).await?;
+        }
         let cluster = alarm.position.cluster();
-        alarm.replaced = ReplacedCluster::of(&in_etcd, cluster).or(alarm.replaced);
-        let own = in_etcd.lineage().ok().flatten().filter(|it| it.position().cluster() == cluster);
+        let own = in_etcd_lineage.filter(|it| is_own(it, &alarm));
         let own = own.map(|lineage| Source { node: None, records: in_etcd, lineage });
         // An operator who had to name some node of the cluster may have named one with an old replica.
         let mut is_choice_of_cluster = alarm.is_operators && options.from.is_some();
@@ -225,6 +256,14 @@ impl RecordReplica {
             }
         }
         let (source, scan) = found;
+        // Records that have had no job need no choice: they give way to any other cluster's node.
+        let has_had_jobs = source.as_ref().is_none_or(|it| it.records.have_had_jobs());
+        if may_choose && !alarm.is_operators && has_had_jobs {
+            let rivals = self.find_rivals(&scan, &alarm, source.as_ref()).await;
+            if !rivals.is_empty() {
+                return Err(ask_for_choice(&scan, &alarm, &rivals));
+            }
+        }
 
         let objections = match &source {
             Some(source) => objections(source, &scan, &alarm)?,
@@ -294,7 +333,7 @@ impl RecordReplica {
         // Only one page at a time is decompressed.
         let plain = |(key, value): (String, Option<Value>)| (key, value.map(|it| it.to_plain()));
         let pages = pages.into_iter().map(|page| Vec::from_iter(page.into_iter().map(plain)));
-        for (sequence, page) in (1..).zip(pages.chain([last])) {
+        for (sequence, page) in sequences.zip(pages.chain([last])) {
             self.write_page(fence, sequence, page).await?;
         }
         let source = recovery.source.as_deref().unwrap_or("etcd");
@@ -371,6 +410,63 @@ impl RecordReplica {
             true => Ok(Some((alarm, verdict.revision))),
             false => Err(Error::unavailable("another recovery has just begun")),
         }
+    }
+
+    /// Returns the clusters other than the alarm's that some node has a disk of, and that may have had
+    /// jobs. Those that a recovery has replaced are left out.
+    async fn find_rivals(
+        &self,
+        scan: &ReplicaScan,
+        alarm: &Alarm,
+        source: Option<&Source>,
+    ) -> BTreeSet<u64> {
+        let is_settled = |it: LogPosition| {
+            let in_etcd = alarm.replaced.map(|replaced| replaced.position);
+            it.cluster() == alarm.position.cluster()
+                || it.changes() == 0
+                || source.is_some_and(|source| source.lineage.has_replaced(it))
+                || in_etcd.is_some_and(|last| last.cluster() == it.cluster() && it <= last)
+        };
+        let known = scan.answers.values().filter_map(|(_, it)| it.latest);
+        let known = BTreeSet::from_iter(known.filter(|&it| !is_settled(it)));
+        // They come in order, so each cluster's latest position is kept.
+        let latest = BTreeMap::from_iter(known.into_iter().map(|it| (it.cluster(), it)));
+        let mut rivals = BTreeSet::new();
+        for (cluster, latest) in latest {
+            let records = match scan.replicas(cluster, None).find(|(it, ..)| *it >= latest) {
+                Some((_, _, address)) => self.read_replica(address).await.ok(),
+                None => None,
+            };
+            if records.is_none_or(|it| it.have_had_jobs()) {
+                rivals.insert(cluster);
+            }
+        }
+        rivals
+    }
+
+    /// If the disks are of rival clusters, returns the alarm which says that the operator has chosen
+    /// that of `node`. It adds the nodes that it has found to `addresses`.
+    async fn choose_cluster(
+        &self,
+        fence: Fence,
+        alarm: &Alarm,
+        addresses: &mut Vec<String>,
+        node: &NodeName,
+    ) -> Option<Alarm> {
+        let cluster = alarm.position.cluster();
+        // If the latest replica cannot be read, that may be why the operator has named another.
+        let (source, scan) =
+            self.find_source(fence, None, addresses.clone(), cluster, None).await.ok()?;
+        let position = scan.answers.get(node)?.1.latest?;
+        let rivals = self.find_rivals(&scan, alarm, source.as_ref()).await;
+        let confirms = position.cluster() == cluster && !alarm.is_operators && !rivals.is_empty();
+        if !confirms && !rivals.contains(&position.cluster()) {
+            return None;
+        }
+        addresses.extend(scan.answers.into_values().map(|(address, _)| address));
+        let mut chosen = Alarm::for_stranger(node, position);
+        chosen.replaced = alarm.replaced.filter(|it| it.position.cluster() != position.cluster());
+        Some(chosen)
     }
 
     /// Returns a cluster other than `cluster` that some node has a replica of, and that has had no

@@ -145,6 +145,45 @@ fn a_recovery_that_would_lose_a_change_needs_force() {
     });
 }
 
+/// Gives the node `name` the records of a cluster that has had a job, and returns their position.
+async fn run_cluster(cluster: u64, name: &str, replica: &RecordReplica) -> LogPosition {
+    let lineage = RecordLineage::new(cluster);
+    let mut replicator = Replicator::new(Records::default(), lineage, 1, 1, Timeouts::default());
+    replicator.admit(0, &mut hello(name)).unwrap();
+    let record = serde_json::json!({"id": cluster, "next_job": 2, "deleted": []});
+    replicator.begin(vec![(Key::Cluster, Some(serde_json::to_vec(&record).unwrap()))]);
+    replicator.confirm();
+    write(&mut replicator, replica, name).await;
+    replicator.position()
+}
+
+#[test]
+fn the_operator_chooses_between_the_clusters_of_the_disks_that_come_to_an_empty_etcd() {
+    for chosen in ["a", "b"] {
+        World::run(async |world| {
+            let [a, b] = ["a", "b"].map(|name| replica(world, name));
+            let first = run_cluster(CLUSTER, "a", &a).await;
+            run_cluster(CLUSTER + 1, "b", &b).await;
+            raise_alarm(world, &a, first).await;
+            b.check_alarm().await.unwrap_err();
+
+            let recover = |force, from: Option<&str>| {
+                let options = RecoverOptions { force, from: from.map(Into::into) };
+                a.recover(options, std::future::pending::<Result<()>>())
+            };
+            for (force, from) in [(false, None), (true, None), (false, Some("a"))] {
+                let refusal = recover(force, from).await.unwrap_err().message;
+                assert!(refusal.contains("(a) and of (b) belong to different"), "{refusal}");
+                assert!(world.etcd.peek(crate::STATE_PREFIX).await.unwrap().is_empty());
+            }
+            let recovery = recover(true, Some(chosen)).await.unwrap();
+            assert_eq!((recovery.source.as_deref(), recovery.warnings), (Some(chosen), vec![]));
+            assert_eq!(policy_in_etcd(world).await, chosen.as_bytes());
+            assert_eq!(b.check_alarm().await, Ok(()));
+        });
+    }
+}
+
 #[test]
 fn a_position_is_safe_once_two_machines_have_it_or_the_second_is_overdue() {
     World::run(async |world| {
