@@ -146,10 +146,9 @@ def training_data(
     else:
         table.spell_periods(_only_numbers(options))
         names = _add_labels_and_weights(table, y, sample_weight, options, parent)
-        names_a_column = parent and any(map(parent.options.get, (*FEATURE_KEYS, "label_column")))
-        if is_list and not names_a_column and names == ["text", "label"]:
+        if is_list and names == ["text", "label"]:
             # These are the default columns. If the model named them, its children could not read
-            # files that have no header.
+            # files that have no header. A parent that names them passes them on, as for a file.
             del options["text_column"], options["label_column"]
         with _temporary_file("table.csv") as path:
             table.write_csv(names, path)

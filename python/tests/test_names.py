@@ -82,6 +82,39 @@ def test_a_job_on_a_stored_table_remembers_only_its_own_parents_format(client, t
     assert bool(client.model(job)._reading.options["trusted_lines"]) != is_first
 
 
+@pytest.mark.parametrize(
+    ("kind", "first", "second"),
+    [
+        *((kind, "", "named") for kind in ("svm", "csv", "strings")),
+        *((kind, "named", "") for kind in ("svm", "csv", "strings")),
+        *((kind, "named", "plain") for kind in ("csv", "strings")),
+        ("frame", "", "named"),
+        ("frame", "", "plain"),
+    ],
+)
+def test_a_job_on_stored_data_remembers_its_own_columns(client, tmp_path, kind, first, second):
+    rows = tmp_path / f"rows.{kind}"
+    if kind == "svm":
+        rows.write_text("".join(f"{label} {label}:1 4:1\n" for label in Y))
+        lists = {"label": Y, "indices": [[label, 4] for label in Y], "w": Y + 1.0}
+        pd.DataFrame(lists).to_parquet(table := tmp_path / "table.parquet")
+        named = {"weight_column": "w"}
+    else:
+        rows.write_text("label,text\n" + "".join(f"{label},w{label}\n" for label in Y))
+        table = rows.rename(tmp_path / "rows.csv")
+        named = {"text_column": "text"}
+    texts = [f"w{label}" for label in Y]
+    data = {"strings": (texts, Y), "frame": (pd.DataFrame({"text": texts}), Y)}.get(kind, (rows,))
+    parents = {"named": rotamax.train(table, **named), "plain": rotamax.train(table), "": None}
+    stored = client.submit(*data, epochs=1, warm_start=parents[first], wait=True)
+    job = client.submit(data_of=stored, epochs=2, warm_start=parents[second], wait=True)
+    again = client.submit(data_of=job, epochs=1, warm_start=parents[first], wait=True)
+    for name, it, epochs, start in ("job", job, 2, second), ("again", again, 1, first):
+        rotamax.train(*data, epochs=epochs, warm_start=parents[start], out=tmp_path / name)
+        client.export(it, tmp_path / f"{name}.exported")
+        assert files(tmp_path / f"{name}.exported") == files(tmp_path / name)
+
+
 @pytest.mark.parametrize("names", ["abcd", "0213"])
 def test_a_validation_frame_goes_by_position_on_a_matrix_that_had_a_parents_names(client, names):
     stored = client.submit(X, Y, warm_start=rotamax.train(X, Y, feature_names=[*names]), wait=True)

@@ -77,7 +77,8 @@ pub use ingest::{
     warnings::ReadReport,
 };
 pub use options::{
-    CharNgrams, Format, NumberedTable, ParentOptions, RawForms, ReadOptions, TextFeatures,
+    CharNgrams, Format, ModelColumns, NumberedTable, ParentOptions, RawForms, ReadOptions,
+    TextFeatures,
 };
 pub use read::{
     Lists,

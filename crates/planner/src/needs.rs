@@ -20,6 +20,7 @@ pub struct Needs {
     /// Whether it starts from a parent model's weights.
     pub warm_start: bool,
     /// The size of that model's header, or 0. The job may save a header with the names that it has.
+    /// It includes the names of any columns that the job remembers in place of its data's.
     pub parent_header_bytes: u64,
     /// How many nodes must hold each slice in memory, if the user has fixed that.
     pub replicas_per_slice: Option<u32>,

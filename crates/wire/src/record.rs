@@ -302,6 +302,12 @@ pub struct Progress {
     /// Whether some of the data is Parquet, whose numbered features have columns, unlike LIBSVM's.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_parquet: bool,
+    /// Whether it is known that none of the data is a table.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_no_tables: bool,
+    /// The columns that its models remember, if it has taken the data of a job that has others.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub model_columns: Option<rotamax_data::ModelColumns>,
     /// See [`rotamax_data::ReadReport::lists`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lists: Option<rotamax_data::Lists>,

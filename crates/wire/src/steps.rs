@@ -385,8 +385,8 @@ pub struct Scheduled {
 }
 
 /// The header of the catalogue of a warm start that has `same_indices`, or something from its parent,
-/// such as limits or names of columns. It is not part of the data set, because jobs with other parents
-/// may share that.
+/// such as limits or names of columns, or of a job that remembers other columns than the one whose data it
+/// has. It is not part of the data set, because jobs with other parents may share that.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ModelHeader {
     /// It takes the place of the first part of the data set's catalogue.

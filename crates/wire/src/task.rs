@@ -76,6 +76,8 @@ pub struct MakeSchedule {
     pub order: Located,
     /// For a warm start, the model to start from, and all its class blocks in order.
     pub parent: Option<(ParentModel, Vec<Located>)>,
+    /// The job's [`crate::record::Progress::model_columns`] if it has any, and its data's catalogue.
+    pub columns: Option<(rotamax_data::ModelColumns, Vec<Located>)>,
     /// Where to save the schedule.
     pub to: Destination,
 }

@@ -197,6 +197,12 @@ impl CatalogueHeader {
         Limit::replace(&mut self.contents.stats.limits, inherited.limits.iter().copied());
     }
 
+    /// Turns the header of another job's data set into that of a model which remembers these columns.
+    pub fn remember_columns(&mut self, columns: &crate::ModelColumns) {
+        let is_text = self.is_text();
+        columns.apply_to(&mut self.options, is_text);
+    }
+
     /// How many features are in at least this many rows. They have the lowest numbers.
     pub fn features_in(&self, rows: u64) -> u32 {
         self.contents.runs.iter().take_while(|run| run.rows >= rows).map(|run| run.features).sum()

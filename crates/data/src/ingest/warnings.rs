@@ -40,6 +40,8 @@ pub struct ReadReport {
     pub chosen_features: Option<String>,
     /// The lists of the Parquet files, if any has some.
     pub lists: Option<crate::Lists>,
+    /// Whether any file was read as a table, and so had columns.
+    pub has_tables: bool,
 }
 
 impl ReadReport {
@@ -193,6 +195,7 @@ impl Summary {
     pub fn report(&self) -> ReadReport {
         ReadReport {
             lists: self.lists,
+            has_tables: self.has_tables,
             warnings: self.warnings(),
             bad_rows: self.bad_rows.report(&self.lines),
             chosen_features: None,

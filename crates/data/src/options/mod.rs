@@ -11,6 +11,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 pub(crate) use self::raw_forms::Contained;
 pub use self::raw_forms::RawForms;
+pub use self::stored_data::ModelColumns;
 use self::text_features::LONGEST_WORD_NGRAM;
 pub use self::text_features::{CharNgrams, TextFeatures};
 

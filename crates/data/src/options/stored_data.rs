@@ -1,10 +1,100 @@
-//! Checks that a job's options ask for the features which another job's stored data has.
+//! Checks that a job's options ask for the features which another job's stored data has, and says
+//! which columns its model remembers.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Format, ReadOptions, TextFeatures};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    DEFAULT_LABEL_COLUMN, DEFAULT_TEXT_COLUMN, Format, LONGEST_COLUMN_NAME_BYTES, ReadOptions,
+    TextFeatures,
+};
+
+/// The columns that a model remembers, as far as jobs that share a data set may differ in them. They may
+/// name a column that is the default, or inherit one that does not apply to the data.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ModelColumns {
+    label: Option<String>,
+    weight: Option<String>,
+    indices: Option<String>,
+    values: Option<String>,
+    /// Whether any column is named. A model of text then names its text column too.
+    are_named: bool,
+    /// Whether any of the data was a table.
+    has_tables: bool,
+}
+
+impl ModelColumns {
+    /// The most that one of these takes in a record, or adds to a header.
+    pub const MOST_BYTES: u64 = 5 * LONGEST_COLUMN_NAME_BYTES as u64;
+
+    fn of(options: &ReadOptions, has_tables: bool) -> Self {
+        Self {
+            label: options.label_column.clone(),
+            weight: options.weight_column.clone(),
+            indices: options.indices_column.clone(),
+            values: options.values_column.clone(),
+            are_named: options.column_flag().is_some(),
+            has_tables,
+        }
+    }
+
+    /// Puts these columns into the options of a data set's header.
+    pub(crate) fn apply_to(&self, options: &mut ReadOptions, is_text: bool) {
+        options.label_column.clone_from(&self.label);
+        options.weight_column.clone_from(&self.weight);
+        options.indices_column.clone_from(&self.indices);
+        options.values_column.clone_from(&self.values);
+        if is_text && options.has_default_features() {
+            options.text_columns =
+                Vec::from_iter(self.are_named.then(|| DEFAULT_TEXT_COLUMN.to_owned()));
+            options.had_header = self.has_tables && !self.are_named;
+        }
+    }
+}
 
 impl ReadOptions {
+    /// Returns the columns that the model of a job with these options remembers, if they are not those
+    /// of the data that it takes. That was read with `stored` and `chosen`, and has passed
+    /// [`difference_from`](Self::difference_from). `may_have_tables` is false if text is known to have
+    /// come without columns, and `has_parquet` says whether numbered features came with some.
+    pub fn columns_on(
+        &self,
+        (stored, chosen): (&Self, Option<&str>),
+        (may_have_tables, has_parquet): (bool, bool),
+    ) -> Option<ModelColumns> {
+        let has_tables = has_parquet || (may_have_tables && stored.was_text(chosen));
+        let mut own = ModelColumns::of(self, has_tables);
+        // A column that is not given means the stored one, unless that only came from the other
+        // job's parent, and made no difference.
+        for (own, name, usual) in [
+            (&mut own.label, &stored.label_column, DEFAULT_LABEL_COLUMN),
+            (&mut own.weight, &stored.weight_column, ""),
+            (&mut own.indices, &stored.indices_column, "indices"),
+            (&mut own.values, &stored.values_column, "values"),
+        ] {
+            let is_kept = |name: &String| !stored.remembered || (has_tables && name != usual);
+            *own = own.take().or(name.clone().filter(is_kept));
+        }
+        let names = [&own.label, &own.weight, &own.indices, &own.values];
+        own.are_named |= names.iter().any(|it| it.is_some())
+            || !stored.has_default_features()
+            || (stored.has_feature_columns() && !stored.remembered);
+        (own != ModelColumns::of(stored, has_tables)).then_some(own)
+    }
+
+    /// Whether a table's features would come from its column `text` alone.
+    fn has_default_features(&self) -> bool {
+        self.text_names() == [DEFAULT_TEXT_COLUMN]
+            && self.category_columns.is_empty()
+            && self.number_columns.is_empty()
+    }
+
+    /// Whether data that was read with these options, and then with the features `chosen`, was text.
+    fn was_text(&self, chosen: Option<&str>) -> bool {
+        chosen.is_some() || self.text_flag().is_some() || self.has_feature_columns()
+    }
+
     /// Returns the flag of an option with which these options would read the data otherwise than it
     /// was read, if there is one. It was read with `stored`, and then with the features `chosen`
     /// (see [`crate::ReadReport::chosen_features`]).
@@ -17,8 +107,7 @@ impl ReadOptions {
         chosen: Option<&str>,
         is_warm_start: bool,
     ) -> Option<&'static str> {
-        let is_text =
-            chosen.is_some() || stored.text_flag().is_some() || stored.has_feature_columns();
+        let is_text = stored.was_text(chosen);
         let has_terms = stored.reads_text() || !stored.category_columns.is_empty();
         let inherits_limits = is_warm_start && has_terms;
         let has_other_features = |name: &String| {

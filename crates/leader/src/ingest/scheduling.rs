@@ -2,9 +2,10 @@
 //!
 //! The schedule follows from the configuration, the data and the parent model. It is saved as an
 //! object, and is made again if every copy is lost. Its layout is too large for a record, so a new
-//! leader has a node read it. A warm start's [`rotamax_wire::ModelHeader`] is made by the same step.
+//! leader has a node read it. A job's [`rotamax_wire::ModelHeader`] is made by the same step.
 
 use rotamax_base::{Error, Result};
+use rotamax_data::ModelColumns;
 use rotamax_planner::StepMemory;
 use rotamax_wire::{
     Durability, MakeSchedule, Object, ReadSchedule, Scheduled, Submission,
@@ -46,7 +47,7 @@ impl Scheduling {
         &mut self,
         cluster: &mut Cluster,
         submission: &Submission,
-        (data, parent): (&DataRecord, Option<&ParentRecord>),
+        (data, parent, columns): (&DataRecord, Option<&ParentRecord>, Option<&ModelColumns>),
         recorded: &[Object],
     ) -> Result<Option<Scheduled>> {
         self.steps.collect(cluster, &mut self.making)?;
@@ -69,7 +70,7 @@ impl Scheduling {
         }
         match recorded.first().filter(|_| cluster.replicas.has_all(recorded)) {
             Some(&schedule) => self.start_reading(cluster, schedule),
-            None => self.start_making(cluster, submission, data, parent),
+            None => self.start_making(cluster, submission, data, parent, columns),
         }
         Ok(None)
     }
@@ -95,10 +96,13 @@ impl Scheduling {
         submission: &Submission,
         data: &DataRecord,
         parent: Option<&ParentRecord>,
+        columns: Option<&ModelColumns>,
     ) {
         let mut inputs = vec![&data.stats, &data.order];
         if let Some(parent) = parent {
             inputs.extend(data.catalogue.iter().chain(parent.objects()));
+        } else if columns.is_some() {
+            inputs.extend(data.catalogue.first());
         }
         let picked = self.steps.pick_any(cluster, self.memory.scheduling_bytes);
         let Some(on) = picked.filter(|_| inputs.iter().all(|object| cluster.replicas.has(object)))
@@ -106,6 +110,7 @@ impl Scheduling {
             return;
         };
         let header = parent.and_then(|parent| parent.catalogue.first());
+        let header = header.or(columns.and(data.catalogue.first()));
         let bytes = data.stats.bytes + data.order.bytes + header.map_or(0, |it| it.bytes);
         let step = MakeSchedule {
             config: submission.config.clone(),
@@ -115,6 +120,7 @@ impl Scheduling {
                 let model = inherit::locate_parent(cluster, submission, data, parent, self.memory);
                 (model, cluster.locate_all(&parent.blocks))
             }),
+            columns: columns.map(|it| (it.clone(), cluster.locate_all(&data.catalogue))),
             to: cluster.destination(&on.node, bytes, submission.replicas, Durability::Fsynced),
         };
         self.steps.start(cluster, &mut self.making, on, step);

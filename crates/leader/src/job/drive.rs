@@ -129,6 +129,7 @@ impl Job {
             self.progress.warnings = report.warnings.iter().map(|it| printable(it)).collect();
             self.progress.chosen_features = report.chosen_features.as_deref().map(printable);
             self.progress.lists = report.lists;
+            self.progress.has_no_tables = !report.has_tables;
             self.progress.has_parquet = ingest.has_parquet();
             self.progress.bad_rows = printable_rows(&report.bad_rows);
         }
@@ -159,7 +160,7 @@ impl Job {
         let (Some(scheduling), Some(data)) = (self.work.scheduling_mut(), &self.data) else {
             return Ok(());
         };
-        let inputs = (data, self.parent.as_ref());
+        let inputs = (data, self.parent.as_ref(), self.progress.model_columns.as_ref());
         let made = scheduling.advance(cluster, &self.submission, inputs, &recorded)?;
         self.waiting_for = scheduling.waiting_for();
         let Some(Scheduled { schedule, layout, parent_blocks, header }) = made else {

@@ -30,12 +30,18 @@ impl Job {
         let texts = texts.chain(progress.failure.iter().map(|error| &error.message));
         let text_bytes: u64 = texts.map(|text| text.len() as u64 + TEXT_BYTES).sum();
         let text_bytes = text_bytes + progress.readers.len() as u64 * TEXT_BYTES;
+        let text_bytes = text_bytes + self.model_columns_bytes();
         let parent = self.parent.iter().map(|it| it.catalogue.len() + it.blocks.len() + 1);
         let header = usize::from(progress.model_header.is_some());
         let objects = self.uploads().count() + parent.sum::<usize>() + header;
         self.submission_metadata
             + Metadata::of_records(PROGRESS_BYTES + text_bytes, JOB_BYTES + text_bytes / 2)
             + Metadata::of_objects(objects as u64, self.submission.replicas)
+    }
+
+    /// The most that the columns which it remembers in place of its data's take.
+    pub(super) fn model_columns_bytes(&self) -> u64 {
+        self.progress.model_columns.as_ref().map_or(0, |_| rotamax_data::ModelColumns::MOST_BYTES)
     }
 
     /// The metadata of the data set and the epochs that it has now.

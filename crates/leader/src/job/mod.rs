@@ -323,7 +323,8 @@ impl Job {
         let parent_header = self.parent.as_ref().and_then(|parent| parent.catalogue.first());
         Needs {
             warm_start: config.parent.is_some(),
-            parent_header_bytes: parent_header.map_or(0, |header| header.bytes),
+            parent_header_bytes: parent_header.map_or(0, |header| header.bytes)
+                + self.model_columns_bytes(),
             footprint,
             epochs: self.planned_epochs(),
             replicas,

@@ -39,18 +39,24 @@ pub(super) fn check(
     if let Source::SameAs(id) = submission.source {
         let earlier = job_with_data(jobs, id, &submission)?;
         (data, files) = (earlier.data().cloned(), earlier.files().cloned());
+        let (stored, found) = (&earlier.submission().options, earlier.progress().clone());
+        let Progress { bad_rows, warnings, chosen_features, lists, measured, .. } = found;
+        let Progress { has_parquet, has_no_tables, .. } = found;
+        let model_columns = submission
+            .options
+            .columns_on((stored, chosen_features.as_deref()), (!has_no_tables, has_parquet));
         // The new job says how its data was read and what was found, even after the other is deleted.
         // Only `same_indices` stays its own, because that is a statement about its parent.
         let same_indices = submission.options.same_indices;
-        submission.options = earlier.submission().options.clone();
+        submission.options = stored.clone();
         submission.options.same_indices = same_indices;
-        let Progress { bad_rows, warnings, chosen_features, has_parquet, lists, measured, .. } =
-            earlier.progress().clone();
         progress = Progress {
             bad_rows,
             warnings,
             chosen_features,
             has_parquet,
+            has_no_tables,
+            model_columns,
             lists,
             measured,
             ..progress

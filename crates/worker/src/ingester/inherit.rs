@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use rotamax_algorithm::{ClassBlock, DataStats, InheritedColumns, ParentBlock, Schedule};
 use rotamax_base::Error;
-use rotamax_data::{CatalogueHeader, FeatureMatcher, IndexShares, catalogue_digest};
+use rotamax_data::{CatalogueHeader, FeatureMatcher, IndexShares, ModelColumns, catalogue_digest};
 use rotamax_model::Inheritance;
 use rotamax_planner::PAGES_AT_ONCE;
 use rotamax_wire::{Destination, Failure, Inherit, Located, ModelHeader, Object, ParentModel};
@@ -52,16 +52,18 @@ pub(super) async fn read_parent(
 }
 
 /// Gives the child's header the `inherited` columns and limits, and the names of the parent's columns
-/// if it lacks them. Saves it unless that changes nothing.
+/// if it lacks them, and any `columns` that it is to remember. Saves it unless that changes nothing.
 pub(super) async fn save_model_header(
     cx: &StepContext<'_>,
     model: &ParentModel,
     (has_limits, inherited): (bool, &InheritedColumns),
+    columns: Option<&ModelColumns>,
     to: &Destination,
 ) -> Result<Option<ModelHeader>, Failure> {
     let (_, [child, parent]) = match_classes(cx, model).await?;
     let lacks_names = child.lacks_names_of(&parent);
     let has_own_options = model.child_options.same_indices
+        || columns.is_some()
         || parent.options().had_numbered_columns
         || parent.options().trusted_lines > 0;
     if !lacks_names && !has_own_options && inherited.is_empty() {
@@ -72,10 +74,21 @@ pub(super) async fn save_model_header(
     if lacks_names {
         child = inherit_names(cx, model, [child, parent]).await?;
     }
-    let (digest, bytes) = cx.compute(move || (child.prediction_digest(), child.to_bytes())).await;
-    let pages = model.child_catalogue[1..].iter().map(|page| page.object.digest);
+    columns.into_iter().for_each(|columns| child.remember_columns(columns));
+    save_header(cx, child, &model.child_catalogue, to).await.map(Some)
+}
+
+/// Saves `header`, which takes the place of the first part of the data set's `catalogue`.
+pub(super) async fn save_header(
+    cx: &StepContext<'_>,
+    header: CatalogueHeader,
+    catalogue: &[Located],
+    to: &Destination,
+) -> Result<ModelHeader, Failure> {
+    let (digest, bytes) = cx.compute(move || (header.prediction_digest(), header.to_bytes())).await;
+    let pages = catalogue[1..].iter().map(|page| page.object.digest);
     let catalogue_digest = catalogue_digest(digest, pages);
-    Ok(Some(ModelHeader { object: cx.save(bytes, to).await?, catalogue_digest }))
+    Ok(ModelHeader { object: cx.save(bytes, to).await?, catalogue_digest })
 }
 
 /// Returns the child's header with the names of the parent's columns.

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use rotamax_algorithm::{ClassOrder, DataStats, Schedule};
 use rotamax_base::{Error, Result};
+use rotamax_data::CatalogueHeader;
 use rotamax_wire::{Failure, MakeSchedule, Object, ReadSchedule, Scheduled};
 
 use super::{
     StepContext,
-    inherit::{read_parent, save_model_header},
+    inherit::{read_parent, save_header, save_model_header},
 };
 
 /// Makes and saves the schedule. For a warm start, it follows the parent's class blocks.
@@ -18,6 +19,7 @@ pub(super) async fn make(cx: &StepContext<'_>, step: &MakeSchedule) -> Result<Sc
     let stats = cx.fetch(&step.stats).await?;
     let read = move || postcard::from_bytes::<DataStats>(&stats).map_err(Error::damaged);
     let stats = cx.compute(read).await?;
+    let classes = stats.shape.classes;
     let (parent, inheritance) = match &step.parent {
         Some(parent) => read_parent(cx, parent, (has_limits, &stats)).await?,
         None => (Vec::new(), None),
@@ -33,8 +35,22 @@ pub(super) async fn make(cx: &StepContext<'_>, step: &MakeSchedule) -> Result<Sc
     let (bytes, schedule, columns) = cx.compute(make).await?;
     let scheduled = reply(cx.save(bytes, &step.to).await?, &schedule);
     drop(schedule);
-    let Some((parent, _)) = &step.parent else { return Ok(scheduled) };
-    let header = save_model_header(cx, parent, (has_limits, &columns), &step.to).await?;
+    let header = match (&step.parent, &step.columns) {
+        (None, None) => None,
+        (Some((parent, _)), remembered) => {
+            let remembered = remembered.as_ref().map(|(remembered, _)| remembered);
+            save_model_header(cx, parent, (has_limits, &columns), remembered, &step.to).await?
+        }
+        (None, Some((remembered, catalogue))) => {
+            let stored =
+                catalogue.first().ok_or_else(|| Error::damaged("there is no catalogue"))?;
+            cx.reserve(CatalogueHeader::most_memory_bytes(classes, stored.object.bytes))?;
+            let stored = cx.fetch(stored).await?;
+            let mut header = cx.compute(move || CatalogueHeader::from_bytes(&stored)).await?;
+            header.remember_columns(remembered);
+            Some(save_header(cx, header.keeping_limits(has_limits), catalogue, &step.to).await?)
+        }
+    };
     Ok(Scheduled { header: header.map(Box::new), ..scheduled })
 }
 
