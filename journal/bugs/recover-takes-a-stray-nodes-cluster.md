@@ -11,8 +11,7 @@ and their nodes counted as present, because they had the same names.
 
 **Fix.** If etcd does not show which cluster is meant, and some disk is of another that may have had jobs, the recovery changes
 nothing and names the nodes of each. `--force --from NODE` chooses. The choice is written to the alarm, so it outlasts an
-interruption, and it gives up no change, as when [refused nodes are chosen](../../docs/recovery.md#recovering-etcd). After a
-recovery, the client also waits out a stray node's complaint about its disk, which it used to report as a failure.
+interruption, and it gives up no change, as when [refused nodes are chosen](../../docs/recovery.md#recovering-etcd).
 
 **Tests.** `the_operator_chooses_between_the_clusters_of_the_disks_that_come_to_an_empty_etcd` in `worker`, and
 `a_stray_node_that_comes_first_to_the_emptied_etcd_does_not_choose_the_cluster` in the simulator.

@@ -341,14 +341,13 @@ impl Client {
         self.dialer.connect(address).await?.ask(request).await
     }
 
-    /// Waits until a leader answers. Nodes take a moment to see that a recovery has ended, and one
-    /// with another cluster's disk complains of that until there is a leader.
+    /// Waits until a leader answers. Nodes take a moment to see that a recovery has ended.
     async fn await_leader(&self) -> Result<()> {
         let (mut spent, mut last_ended) = (Duration::ZERO, self.runtime.now());
         loop {
             match self.ask(ListJobs).await {
                 Err(error)
-                    if matches!(error.kind, ErrorKind::NeedsRecovery | ErrorKind::BadInput)
+                    if error.kind == ErrorKind::NeedsRecovery
                         && !self.spend_try(&mut spent, &mut last_ended) => {}
                 response => return response.map(drop),
             }

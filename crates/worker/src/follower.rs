@@ -248,6 +248,10 @@ impl Follower {
         match obstacle {
             // Nothing is wrong with the client's request, and it succeeds once etcd has space again.
             Some(full) if full.kind == ErrorKind::NoCapacity => Error::unavailable(full),
+            // Nor with this. Another node may lead, so the client must go on to the others.
+            Some(stray) if stray.message == crate::leader_driver::OTHER_CLUSTERS_DISK => {
+                Error::unavailable(stray).at(name)
+            }
             Some(obstacle) => obstacle,
             None => Error::unavailable(format!("{name} has no leader at the moment")),
         }

@@ -348,6 +348,48 @@ fn a_stray_node_that_comes_first_to_the_emptied_etcd_does_not_choose_the_cluster
 }
 
 #[test]
+fn a_stray_node_that_wins_an_election_does_not_make_a_request_bad_input() {
+    on_many_seeds(|| async {
+        let (cluster, _) = cluster_and_old_snapshot(3).await;
+        found_another_cluster(&cluster).await;
+        cluster.crash(0);
+        let record = String::from_utf8(etcd::record(&Key::Cluster).unwrap()).unwrap();
+        etcd::forge_record(&Key::Cluster, record.replace(r#"_job":1"#, r#"_job":2"#).into());
+        cluster.boot(1);
+        sleep(seconds(30)).await;
+        let error = cluster.client.ask(ListJobs).await.unwrap_err();
+        assert_ne!(error.kind, ErrorKind::BadInput, "{error}");
+        cluster.boot(0);
+        eventually("it answers", async || cluster.client.ask(ListJobs).await.is_ok()).await;
+        let choice = RecoverOptions { force: true, from: Some("node1".into()) };
+        cluster.boot(2);
+        cluster.recover(choice).await.unwrap();
+    });
+}
+
+#[test]
+fn a_recovery_needs_force_if_two_machines_answer_from_empty_disks() {
+    on_many_seeds(|| async {
+        let (cluster, _) = cluster_and_old_snapshot(3).await;
+        cluster.lose_power(2);
+        cluster.client.keep(2, true).await.unwrap();
+        [0, 1].into_iter().for_each(|node| cluster.lose_power(node));
+        let disks = [0, 1].map(disk::image);
+        etcd::erase();
+        [0, 1].into_iter().for_each(|node| disk::replace(node, disk::Image::default()));
+        power_on(&cluster);
+        let refusal = cluster.recover(RecoverOptions::default()).await.unwrap_err().message;
+        assert!(refusal.contains("node0, node1 no longer have the disks"), "{refusal}");
+
+        power_off(&cluster);
+        (0..).zip(disks).for_each(|(node, image)| disk::replace(node, image));
+        power_on(&cluster);
+        recover(&cluster).await;
+        assert_nothing_was_lost(&cluster).await;
+    });
+}
+
+#[test]
 fn a_node_that_has_missed_a_hundred_leaders_joins_and_needs_no_forced_recovery() {
     simulate(0, async {
         let (cluster, job) = finished_job(4).await;

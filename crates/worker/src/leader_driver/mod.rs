@@ -30,6 +30,11 @@ use crate::{
 /// A node that could not lead stays out of elections for this many failure timeouts, which is long
 /// enough for another node to win one.
 const ABSTAINING_TIMEOUTS: u32 = 4;
+
+/// Why a stray node cannot lead.
+pub(crate) const OTHER_CLUSTERS_DISK: &str = "this node's disk belongs to another cluster than \
+    etcd's records do; point the node at that cluster's etcd. If that etcd was emptied, keep the disk \
+    and run `rotamax cluster recover`. Otherwise give the node an empty --dir";
 /// When etcd returns, a node that is up may need this long to give up its last call and make another.
 const ETCD_RECONNECT_TIME: Duration = Duration::from_millis(2500);
 

@@ -14,7 +14,7 @@ use rotamax_wire::{RecordChange, RecordLineage, limits::MAX_MESSAGE_BYTES};
 use tokio::sync::mpsc;
 
 use super::{
-    LeaderDriver,
+    LeaderDriver, OTHER_CLUSTERS_DISK,
     dispatcher::{Dispatcher, Message},
     election::ElectionResult,
     session::LeaderHandle,
@@ -53,11 +53,7 @@ impl LeaderDriver {
             self.abstain();
             // If this fails, it is tried again when a leader refuses the node.
             let _ = self.records.announce_if_stranger().await;
-            return Err(Error::bad_input(
-                "this node's disk belongs to another cluster than etcd's records do; point the \
-                 node at that cluster's etcd. If that etcd was emptied, keep the disk and run \
-                 `rotamax cluster recover`. Otherwise give the node an empty --dir",
-            ));
+            return Err(Error::bad_input(OTHER_CLUSTERS_DISK));
         }
         let mut leader = records
             .state()

@@ -93,6 +93,22 @@ impl ReplicaScan {
         Ok(gone_back.iter().filter(|_| are_several).map(|it| it.peer.name.clone()).collect())
     }
 
+    /// Returns the nodes that the source names, and that answer from a disk which is empty, is of another
+    /// cluster or has gone back. It returns none if they are all on one machine, since every change was on
+    /// two, or if they have all merely [gone back](Self::gone_back).
+    fn without_their_disks(&self, source: &Source) -> Result<Vec<NodeName>> {
+        let position = source.lineage.position();
+        let latest = |node: &NodeSpec| self.latest_of(&node.peer.name, position.cluster());
+        let mut nodes = nodes_in(&source.records)?;
+        nodes.retain(|node| {
+            let Some(starts) = self.incarnations.get(&node.peer.name) else { return false };
+            latest(node).is_none_or(|it| it < position && !starts.contains(&node.incarnation))
+        });
+        let may_lose = nodes.iter().any(|it| it.host != nodes[0].host)
+            && nodes.iter().any(|it| latest(it).is_none());
+        Ok(nodes.into_iter().filter(|_| may_lose).map(|it| it.peer.name).collect())
+    }
+
     /// Returns every position of this cluster that some node knows of.
     fn known<'a>(&'a self, alarm: &'a Alarm) -> impl Iterator<Item = (&'a NodeName, LogPosition)> {
         let known = self.answers.iter().filter_map(|(name, (_, it))| Some((name, it.latest?)));
@@ -136,6 +152,13 @@ fn objections(source: &Source, scan: &ReplicaScan, alarm: &Alarm) -> Result<Vec<
     if !silent.is_empty() {
         objections.push(Error::unavailable(format!(
             "there was no answer from {silent}, which may have later records"
+        )));
+    }
+    let emptied = list(&scan.without_their_disks(source)?);
+    if !emptied.is_empty() {
+        objections.push(Error::unavailable(format!(
+            "{emptied} no longer have the disks that they had, which may have later records; put \
+             those back if you can"
         )));
     }
     // A position that is too old to be listed may be of another history. So may one that an earlier
