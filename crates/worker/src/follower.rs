@@ -499,7 +499,10 @@ impl Follower {
         loop {
             match receiver.receive().await? {
                 Command::Heartbeat => self.records.save_position(),
-                Command::LogPosition(position) => self.records.note_position(position),
+                Command::LogPosition(position) => {
+                    self.records.note_position(position);
+                    self.driver.note_followed();
+                }
                 Command::Users(users) => self.set_users(users, false),
                 Command::UsersWithDefaultQuota(users) => self.set_users(users, true),
                 Command::Start(token, job, task) => {

@@ -287,6 +287,61 @@ fn an_empty_node_founds_no_cluster_while_the_others_wait_for_their_silent_leader
     on_many_seeds(|| with_failure_timeout(seconds(90)));
 }
 
+/// Restores etcd from a snapshot that names the first `members` of `nodes` nodes. Its leader restarts
+/// with an empty disk or one of that time. The others are up to date, and come two seconds later.
+async fn restore_etcd_and_its_leader(nodes: usize, members: usize, is_emptied: bool) {
+    let cluster = Cluster::start(NodePlan::large(nodes)).await;
+    let later = &cluster.nodes()[members..];
+    sleep(seconds(10)).await;
+    later.iter().for_each(|&node| cluster.crash(node));
+    sleep(Timeouts::default().forget + seconds(30)).await;
+    assert_eq!(cluster.client.cluster().await.unwrap().nodes.len(), members);
+    let old = cluster.leader().await;
+    let (snapshot, image) = (etcd::snapshot(), disk::image(old));
+    cluster.crash(old);
+    later.iter().for_each(|&node| cluster.boot(node));
+    sleep(seconds(10)).await;
+    cluster.boot(old);
+    let job = cluster.submit(&JobPlan { rows: 300, ..JobPlan::default() }.prepare()).await.unwrap();
+    cluster.settle().await;
+    sleep(seconds(2)).await;
+
+    cluster.nodes().into_iter().for_each(|node| cluster.crash(node));
+    etcd::restore(snapshot);
+    disk::replace(old, if is_emptied { disk::Image::default() } else { image });
+    cluster.boot(old);
+    let come_late = async {
+        sleep(seconds(2)).await;
+        power_on(&cluster);
+    };
+    join(come_late, assert_stops(&cluster, "etcd has gone back")).await;
+    recover(&cluster).await;
+    assert_eq!(query(&cluster, job).await, Ok(3));
+}
+
+#[test]
+fn a_leader_with_an_empty_disk_waits_for_the_node_that_knows_that_etcd_has_gone_back() {
+    on_many_seeds(|| restore_etcd_and_its_leader(2, 2, true));
+}
+
+#[test]
+fn a_leader_with_an_old_disk_waits_for_the_node_that_knows_that_etcd_has_gone_back() {
+    on_many_seeds(|| restore_etcd_and_its_leader(2, 2, false));
+}
+
+#[test]
+fn a_leader_of_a_restored_etcd_waits_for_the_nodes_that_were_added_since_the_snapshot() {
+    on_many_seeds(|| restore_etcd_and_its_leader(4, 2, false));
+    on_many_seeds(|| restore_etcd_and_its_leader(3, 1, true));
+}
+
+/// This is what remains of the limit CV2 in `docs/known-issues.md`, so it is expected to fail.
+#[test]
+#[should_panic(expected = "it answered from old records")]
+fn members_that_were_all_restored_with_etcd_wait_for_the_nodes_that_were_added_since() {
+    on_many_seeds(|| restore_etcd_and_its_leader(3, 1, false));
+}
+
 /// The checker would not let a job number be used twice, so the new cluster's count is forged.
 #[test]
 fn a_cluster_can_be_recovered_after_a_job_was_submitted_to_the_emptied_etcd() {

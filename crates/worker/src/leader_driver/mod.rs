@@ -13,7 +13,10 @@ mod term;
 mod tests;
 
 use std::{
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
@@ -59,6 +62,9 @@ pub(crate) struct LeaderDriver {
     abstain_until: Mutex<Duration>,
     /// Since when this node has left an election to nodes that are better suited, and when it last did.
     deferring: Mutex<Option<(Duration, Duration)>>,
+    /// Whether a leader has told this process a log position, which it does only once it is settled.
+    /// Until then, this node's disk may be as old as a snapshot that etcd was restored from.
+    has_followed: AtomicBool,
 }
 
 impl LeaderDriver {
@@ -77,6 +83,7 @@ impl LeaderDriver {
             handle: Mutex::default(),
             abstain_until: Mutex::default(),
             deferring: Mutex::default(),
+            has_followed: AtomicBool::new(false),
         })
     }
 
@@ -123,12 +130,24 @@ impl LeaderDriver {
     /// Returns false while a node with an empty disk leaves an empty etcd to the others. If etcd was
     /// emptied, those that are up stop the cluster before a new one can answer clients in its place.
     pub async fn may_found_cluster(&self) -> Result<bool> {
-        // They may be waiting for etcd, or for a leader whose machine has fallen silent.
-        let delay =
-            ETCD_RECONNECT_TIME.max(self.timeouts.failure_timeout) + 2 * self.timeouts.heartbeat();
         Ok(self.records.positions().latest.is_some()
             || self.records.peek_lineage().await?.is_some()
-            || self.has_deferred_for(delay))
+            || self.has_deferred_for(self.time_for_others_to_arrive()))
+    }
+
+    /// Returns how long the nodes that are up may need to notice that etcd has been emptied or restored.
+    /// They may be waiting for etcd, or for a leader whose machine has fallen silent.
+    fn time_for_others_to_arrive(&self) -> Duration {
+        ETCD_RECONNECT_TIME.max(self.timeouts.failure_timeout) + 2 * self.timeouts.heartbeat()
+    }
+
+    /// Notes that a leader has told this process a log position.
+    pub fn note_followed(&self) {
+        self.has_followed.store(true, Ordering::Relaxed);
+    }
+
+    fn has_followed(&self) -> bool {
+        self.has_followed.load(Ordering::Relaxed)
     }
 
     /// Returns whether this node has left the present election to the others for this long.

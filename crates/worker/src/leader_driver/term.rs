@@ -42,6 +42,8 @@ impl LeaderDriver {
     ) -> Result<()> {
         let ElectionResult { fence, lease, records } = won;
         let (now, name) = (self.runtime.now(), self.this_node.name.clone());
+        // A node that founds a cluster has waited for the others already.
+        let may_be_behind = lineage.is_some() && !self.has_followed();
         let lineage = lineage.unwrap_or_else(|| RecordLineage::new(self.runtime.random()));
         let (cluster, term) =
             (lineage.position().cluster(), lineage.position().term_at(fence.revision()));
@@ -64,6 +66,9 @@ impl LeaderDriver {
         leader.set_incarnation(self.incarnation);
         leader.set_machine_cores(self.machine_cores);
         leader.set_memory(self.memory_bytes);
+        if may_be_behind {
+            leader.wait_for_newer_nodes(self.time_for_others_to_arrive());
+        }
         tracing::info!("leading in term {term}");
         let (messages, inbox) = mpsc::channel(MAX_EVENTS);
         let replicator = Replicator::new(records, lineage, term, fence.owner(), self.timeouts);
