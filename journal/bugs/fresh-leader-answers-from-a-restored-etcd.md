@@ -19,7 +19,7 @@ because a node gets a term from an unsettled leader too, and a second election w
 0.375 s, or 3 s if several members were missing. Nothing changes when a running node takes over, or when all the nodes restart with their disks.
 
 **What remains.** If the disks of all the snapshot's members go back with it, the leader sees exactly what it sees at an ordinary restart, and
-does not wait for the nodes that were added since. Only a wait at every restart could close that.
+does not wait for the nodes that were added since. Only a wait at every restart could close that, which has not been tried.
 `members_that_were_all_restored_with_etcd_wait_for_the_nodes_that_were_added_since` shows it, and is expected to fail.
 
 **Found by:** a tester of the operator's tools.

@@ -335,7 +335,7 @@ fn a_leader_of_a_restored_etcd_waits_for_the_nodes_that_were_added_since_the_sna
     on_many_seeds(|| restore_etcd_and_its_leader(3, 1, true));
 }
 
-/// This is what remains of the limit CV2 in `docs/known-issues.md`, so it is expected to fail.
+/// This shows the known issue `restored-cluster-answers-before-new-nodes-join`, and is expected to fail.
 #[test]
 #[should_panic(expected = "it answered from old records")]
 fn members_that_were_all_restored_with_etcd_wait_for_the_nodes_that_were_added_since() {
