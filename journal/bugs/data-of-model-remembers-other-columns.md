@@ -18,6 +18,6 @@ every frame. For a list of strings it no longer gives the default ones, which a 
 **Test.** `test_a_job_on_stored_data_remembers_its_own_columns` in `python/tests/test_names.py`.
 
 **Cost.** Such a job saves a header of its own. A warm start on a list of strings names its label column only if its parent does.
-Two messages have a new field, so all nodes must be stopped to upgrade from
-5f82b141. A job's progress has two optional keys, and earlier records are read as they are. Jobs that were submitted before keep
-the headers that they had. Text that 5f82b141 stored for a warm start is taken to have been a table, since it did not note that.
+Two messages have a new field, and a job's progress has two new keys. Commit 5f82b141 did not note what those keys say, and would
+lose them. So each build refuses the other's cluster: the lineage's two marks are now `records_digest` and `abandoned_histories`,
+and a node's folder is at `revision.6`.

@@ -31,14 +31,12 @@ it. Three nodes of 5f82b141 were replaced one at a time, and the clients of both
 to be refused too, and to refuse. The revision is now in the thousands of the version's number, which every earlier build checks. A
 node that greets with the bare version may neither join nor pass a request on.
 
-**Cost.** A handshake is one or two bytes longer, and a cluster has one more record. An upgrade from 5f82b141 must stop every node,
-and its clients must be replaced. It keeps the folders and the records.
+**Cost.** A handshake is one or two bytes longer, and a cluster has one more record. The clients of 5f82b141 must be replaced.
 
 **Left.** `test_unreleased_builds_share_a_version` is expected to fail, and shows the first of these.
 
 - The hand-made clients with which earlier bugs were shown greet as e5a49b2c does, and ask for the list of jobs and the next job's
   number. The bytes are the same, so those two requests are still answered. The earlier clients failed to decode the list that we tried.
-- 6c4962e takes every folder that 5f82b141 takes, because it looks only at `format.3`. To rename that file would leave no way back to
-  5f82b141.
+- 6c4962e takes every later folder, because it looks only at `format.3`, whose name is the version.
 
-Raising the versions to 4 would mend both, at the cost of every cluster of 5f82b141.
+Raising the versions to 4 would mend both, but a version rises only once between two releases.

@@ -127,13 +127,13 @@ pub struct RecordLineage {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     replaced_up_to: Option<LogPosition>,
     /// The writer and the last change of each history that a forced recovery gave up.
-    #[serde(rename = "histories_given_up")]
+    #[serde(rename = "abandoned_histories")]
     given_up: Vec<(u64, u64)>,
     /// Each node that a forced recovery went on without, and the number of that recovery. Whatever
     /// the node had seen before it was given up too.
     absent_nodes: Vec<(NodeName, u32)>,
     /// The hash of the records' [`RecordSum`], and of the other fields here.
-    #[serde(rename = "state_digest")]
+    #[serde(rename = "records_digest")]
     digest: Digest,
 }
 
@@ -159,7 +159,7 @@ impl RecordLineage {
         let json: serde_json::Value = serde_json::from_slice(json).map_err(Error::damaged)?;
         RECORDS.check(u32::deserialize(&json["version"]).map_err(Error::damaged)?)?;
         // The unreleased forms of this version differ in these two keys. One flipped bit spoils only one.
-        if json.get("state_digest").is_none() && json.get("histories_given_up").is_none() {
+        if json.get("records_digest").is_none() && json.get("abandoned_histories").is_none() {
             return Err(RECORDS.older_form());
         }
         Self::deserialize(json).map_err(Error::damaged)
@@ -423,6 +423,16 @@ mod tests {
         });
         let refusal = RecordLineage::from_json(json.to_string().as_bytes()).unwrap_err();
         assert_eq!(refusal, RECORDS.older_form());
+    }
+
+    #[test]
+    fn records_of_the_form_before_jobs_noted_their_models_columns_are_refused() {
+        let present = serde_json::to_string(&RecordLineage::new(7)).unwrap();
+        assert!(RecordLineage::from_json(present.as_bytes()).is_ok());
+        let earlier = present
+            .replace("records_digest", "state_digest")
+            .replace("abandoned_histories", "histories_given_up");
+        assert_eq!(RecordLineage::from_json(earlier.as_bytes()).unwrap_err(), RECORDS.older_form());
     }
 
     #[test]

@@ -104,7 +104,7 @@ fn a_node_refuses_a_folder_of_another_version_and_leaves_it_alone() {
     for name in [".unfinished-1".to_owned(), format!("{}.1.scratch", "0".repeat(64))] {
         fs::write(folder.join(name), "").unwrap();
     }
-    fs::rename(folder.join("revision.5"), folder.join("revision.4")).unwrap();
+    fs::rename(folder.join("revision.6"), folder.join("revision.5")).unwrap();
     let before = BTreeSet::from_iter(files_under(&folder));
     let others = ["cluster.json", "connection.toml", "pids/etcd-0.pid", "logs/node-0.log"];
     let read_others =

@@ -48,7 +48,7 @@ use crate::reports::Reports;
 const CLUSTER_FILE_PREFIX: &str = "cluster.";
 const FORMAT_FILE_PREFIX: &str = "format.";
 /// Version 3 changed after some folders had been written with that number. Those lack this file.
-const REVISION_FILE: &str = "revision.5";
+const REVISION_FILE: &str = "revision.6";
 
 /// The kinds of transfer to and from the disk. Each has its own permits, so that clients on slow
 /// links cannot hold up training, and two nodes that write to each other cannot deadlock on reads.
