@@ -13,4 +13,7 @@ the command fails. A real empty object has both headers.
 
 **The test.** `a_blank_answer_is_not_an_empty_object`.
 
-**The cost.** None for a sound store.
+**A new bug.** A store that answers so about a folder could no longer be read, as a tester of the fix showed through a proxy. The
+folder is now listed all the same.
+
+**The cost.** None for a sound store. That one takes 2.75 s longer, unless the address ends in a slash.

@@ -11,5 +11,8 @@
 
 **The test.** `test_a_member_of_an_enumeration_of_strings_is_the_label_of_its_value`.
 
-**The cost.** A model that was trained on such a list has other class names than a new one. Beside a matrix, an array of objects
-still gives the members' whole names, which merge nothing and which saved models have.
+**A new bug.** The keys of `class_weight` and an array of objects still gave the members' names, so such a job was refused. A tester of
+the fix found that. They now give the values too, and the same test shows it.
+
+**The cost.** A saved model that has the members' names refuses them in `evaluate` and in a warm start, until they are given as
+`str(member)`. It predicts as it did.

@@ -32,4 +32,4 @@ saved models answer as they did. Ordinals of hours or less that are all under 11
 This is `saved-model-misreads-business-days`. The key also decides which quoted rows were held out of a saved model's training.
 
 **Later.** Judging new models' columns by their contents [made one misread its own periods](new-model-misreads-its-own-periods.md).
-Only their labels are now judged so.
+They are now judged more narrowly.

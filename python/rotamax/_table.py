@@ -274,7 +274,9 @@ def _decoded(name: str, value: bytes) -> str:
 
 
 def _spelling(value: Any) -> str:
-    """Like `str`, but writes numpy's durations and half floats as Python's own types would be."""
+    """Like `str`, but writes numpy's types and subclasses of `str` as Python's own would be."""
+    if isinstance(value, str):
+        return str.__str__(value)
     if isinstance(value, np.timedelta64):
         value = value.astype("timedelta64[us]").item()
     # Some zones were once not a whole number of minutes ahead, which the readers do not take.

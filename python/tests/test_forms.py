@@ -182,11 +182,13 @@ def test_a_period_of_pandas_means_the_same_in_every_form(freq, tmp_path):
 
 @pytest.mark.parametrize("key", ["category_column", "number_column"])
 @pytest.mark.parametrize("freq", ["Y", "M", "h"])
-def test_a_model_whose_labels_are_the_ordinals_of_periods_is_given_those(freq, key, tmp_path):
+def test_a_model_that_has_the_ordinals_of_periods_is_given_those(freq, key, tmp_path):
     periods = pd.period_range("2021-01-01", periods=3, freq=freq).repeat(9)
     table = pa.table(pd.DataFrame({"label": periods, "x": periods}))
     pd.DataFrame({"label": periods, "x": periods}).to_parquet(tmp_path / "periods.parquet")
-    ordinals = pa.table(pd.DataFrame({"label": periods.asi8, "x": periods}))
+    # A number under 300 may be a year, so only an earlier model takes it for a year's ordinal.
+    x = periods if (freq, key) == ("Y", "number_column") else periods.asi8
+    ordinals = pa.table(pd.DataFrame({"label": periods.asi8, "x": x}))
     model = rotamax.train(ordinals, **{key: "x"}, threads=1)
     for data in [(table,), (table, table["label"]), (tmp_path / "periods.parquet",)]:
         assert model.evaluate(*data) == model.evaluate(ordinals)
@@ -233,3 +235,6 @@ def test_a_member_of_an_enumeration_of_strings_is_the_label_of_its_value():
     for X in names * 9, np.tile(np.eye(3), (9, 1)):
         assert rotamax.train(X, y).fingerprint == rotamax.train(X, names * 9).fingerprint
     assert list(rotamax.SoftmaxClassifier().fit(X, y).predict(X)) == y
+    by_member = rotamax.train(X, np.array(y, object), class_weight={y[0]: 5})
+    by_value = rotamax.train(X, y, class_weight={names[0]: 5})
+    assert by_member.fingerprint == by_value.fingerprint

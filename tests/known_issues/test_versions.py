@@ -12,11 +12,11 @@ from . import known_issue, symptom
 from .clusters import ROOT, attempt, run
 
 
-def _reply(address: str, request: bytes) -> bytes:
+def _reply(address: str, request: bytes, version: int = 3) -> bytes:
     """All that the node sends to a caller that greets it as commit e5a49b2c does."""
     host, port = address.split(":")
     with socket.create_connection((host, int(port)), timeout=60) as node:
-        for body in (b"rotamax\x03", request):
+        for body in (b"rotamax" + bytes([version]), request):
             node.sendall(struct.pack("<II", len(body), zlib.crc32(body)) + body)
         node.shutdown(socket.SHUT_WR)
         reply = b""
@@ -31,6 +31,7 @@ def test_unreleased_builds_share_a_version(plain_cluster):
     address = plain_cluster().addresses[0]
     unknown, list_jobs, refusal = bytes([1, 99]), bytes([1, 7, 0]), b"refuses this program"
     assert refusal in _reply(address, unknown)
+    assert refusal in _reply(address, list_jobs, version=2)
     reply = _reply(address, list_jobs)
     assert reply
     symptom(refusal not in reply, "the node lists its jobs for a client of commit e5a49b2c")

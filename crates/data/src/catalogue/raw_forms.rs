@@ -17,14 +17,10 @@ impl Catalogue {
             let is_quoted = |label: &String| matches!(label.as_bytes(), [b'"', .., b'"']);
             forms.needless_quotes =
                 self.options().has_raw_fields() && self.labels().iter().any(is_quoted);
-            // Any model's labels may be ordinals, because scikit-learn's estimator makes them so.
             let labels = highest(self.labels().iter().map(|label| label.parse().ok()));
             forms.columns.extend(labels.map(|it| (self.options().label_name().to_owned(), it)));
-            // A later model has learnt its texts and columns decoded, however they look.
-            if !self.options().raw_cells {
-                return forms;
-            }
-            forms.quotes = self.has_doubled_quotes();
+            // A later model's doubled quotes are known to be its texts' own.
+            forms.quotes = self.options().raw_cells && self.has_doubled_quotes();
             // A column that is read in several ways is judged by the first, which is not its bins.
             for input in self.featuriser.inputs().iter().rev() {
                 match self.contained_in(&input.groups) {
@@ -60,8 +56,16 @@ impl Catalogue {
     fn contained_in(&self, column: &Range<usize>) -> Option<Contained> {
         let groups = self.groups().filter(|it| !column.is_empty() && column.end <= it.len())?;
         let group = column.start as u16;
-        if let Some(centre) = groups.highest_centre(group) {
-            return Some(Contained::Bins(centre as i64));
+        // A later model has decoded its periods, so only what they cannot look like is ordinals.
+        let is_decoded = !self.options().raw_cells;
+        if let Some((lowest, highest)) = groups.outermost_centres(group) {
+            return Some(match is_decoded {
+                true => Contained::DecodedBins(lowest as i64),
+                false => Contained::Bins(highest as i64),
+            });
+        }
+        if is_decoded && groups.is_text(group) {
+            return None;
         }
         // The words of `2021-11` are integers too, but an ordinal is one word and has no leading zero.
         let is_whole = !groups.is_characters(group);

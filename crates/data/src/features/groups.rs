@@ -85,9 +85,10 @@ impl FeatureGroups {
         self.centres[usize::from(group)].len() as u32
     }
 
-    /// The centre of the group's last bin, if it has any.
-    pub fn highest_centre(&self, group: u16) -> Option<f32> {
-        self.centres[usize::from(group)].last().copied()
+    /// The centres of the group's first and last bins, if it has any.
+    pub fn outermost_centres(&self, group: u16) -> Option<(f32, f32)> {
+        let centres = &self.centres[usize::from(group)];
+        Some((*centres.first()?, *centres.last()?))
     }
 
     /// Whether the group is a number column, and `number` is beyond its outermost centres.

@@ -1,7 +1,7 @@
 //! Which cells of a query are not decoded, because the model has learnt them as they are stored.
 //!
-//! Earlier builds learnt some formats decoded and others not, so that follows from what their models
-//! contain.
+//! That follows from what the model contains, because it may have been trained on a period's ordinals
+//! as plain integers.
 
 use std::collections::BTreeMap;
 
@@ -30,6 +30,9 @@ pub(crate) enum Contained {
     Integers(i64),
     /// The bins of a number column, with the highest centre.
     Bins(i64),
+    /// The same in a model that decoded its training rows, with the lowest centre. Its highest may be
+    /// an open end, such as the year 9999.
+    DecodedBins(i64),
 }
 
 impl RawForms {
@@ -39,13 +42,14 @@ impl RawForms {
     }
 
     pub(crate) fn has_ordinals_of(&self, column: &str, frequency: Frequency) -> bool {
-        use Contained::{Bins, Integers};
+        use Contained::{Bins, DecodedBins, Integers};
         self.columns.get(column).is_some_and(|&contained| match (contained, frequency) {
             (Integers(highest) | Bins(highest), Frequency::Year) => highest < EARLIEST_YEAR,
             (Integers(_), _) => true,
             // Nothing tells a count of business days from a count of days. See docs/known-issues.md.
             (Bins(_), Frequency::BusinessDay) => true,
-            (Bins(highest), _) => highest > LATEST_DAY,
+            (DecodedBins(_), Frequency::Year | Frequency::BusinessDay) => false,
+            (Bins(centre) | DecodedBins(centre), _) => centre > LATEST_DAY,
         })
     }
 }

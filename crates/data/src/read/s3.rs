@@ -131,11 +131,15 @@ fn objects_at(bucket: &Arc<AmazonS3>, key: &Path, is_folder: bool) -> Result<Vec
             }
         }
     };
-    let named = if is_folder { None } else { ask(head)? };
-    let has_bytes = named.as_ref().is_some_and(|object| object.size > 0);
+    // A store may give a blank answer about a folder, which does not matter if that has objects.
+    let named = match if is_folder { Ok(None) } else { ask(head) } {
+        Err(error) if !error.message.contains(FAULTY_ANSWER) => return Err(error),
+        named => named,
+    };
+    let has_bytes = matches!(&named, Ok(Some(object)) if object.size > 0);
     let mut objects = if has_bytes { Vec::new() } else { objects_under(bucket, key)? };
     if objects.is_empty() {
-        return Ok(Vec::from_iter(named));
+        return Ok(Vec::from_iter(named?));
     }
     let depth = key.parts().count();
     objects.retain(|object| {
@@ -513,7 +517,7 @@ mod tests {
             ("", "<Error><Code>InternalError</Code></Error>".into()),
             ("", "<html><body>Back soon</body></html>".into()),
             page_with("b", truncated),
-            page_with("b", "<IsTruncated>false</IsTruncated>"),
+            ("", page_with("b", "").1.replace("ListBucketResult", "Other")),
         ];
         let listed = list(&bucket_with("pages", answers)).unwrap();
         assert_eq!(Vec::from_iter(listed.iter().map(|it| &it.0)), ["s3://pages/a", "s3://pages/b"]);
@@ -531,6 +535,9 @@ mod tests {
         let (blank, e_tag) = (|| ("", String::new()), "ETag: \"1\"\r\n");
         assert_eq!(length_in("once", vec![blank(), (e_tag, "rows".into())]), Ok(4));
         assert_eq!(length_in("empty", vec![(e_tag, String::new())]), Ok(0));
+        let mut of_folder = vec![blank(); RETRIES as usize + 1];
+        of_folder.push(page_with("rows/a", ""));
+        assert_eq!(list(&(bucket_with("folder", of_folder) + "/rows")).unwrap().len(), 1);
         assert_eq!(length_in("always", vec![blank()]).unwrap_err().kind, ErrorKind::Unavailable);
     }
 

@@ -61,8 +61,10 @@ fn is_blank(answer: &HttpResponse) -> bool {
 
 /// Fails unless this is a page of a listing, and either the last or one that leads to the next.
 fn check_page(page: &[u8]) -> Result<(), HttpError> {
-    // Stores differ in the rest of the root element's name.
-    if memmem::find(page, b"ListBucket").is_none() || text_in(page, "Code").is_some() {
+    // Stores differ in the root element's name, and in what an empty page has.
+    let marks = ["ListBucket", "<Contents>", "<IsTruncated>", "<KeyCount>"];
+    let is_listing = marks.iter().any(|mark| memmem::find(page, mark.as_bytes()).is_some());
+    if !is_listing || text_in(page, "Code").is_some() {
         return Err(faulty("it is not the listing that was asked for"));
     }
     let is_truncated =
