@@ -14,6 +14,11 @@ unit or in CSV.
 **The cost.** Such a file gives another model than before. A saved model has learnt the integers, so one without the key `decoded_fields`
 still gets them, and answers as it did. Its child learns the column anew.
 
+**A new bug.** A warm start from such a model was refused if that field was its label or its only category, as a tester of the fix
+found. Periods are now matched with their ordinals, as in a column of their own. The test is
+`a_parent_that_has_the_ordinals_of_a_struct_passes_on_its_classes_and_categories`. For a duration it is still refused, and so is
+`compare` if the duration is the label, because the parent does not know its integers' unit.
+
 **What stays open.** A saved model that was trained on CSV gets the integers too. Its bins cannot decide, as they do for
 [periods](equal-fingerprints-read-cells-differently.md), because 60 may be seconds that were read as integers, or days. This is
 `saved-model-reads-a-struct-as-integers`.

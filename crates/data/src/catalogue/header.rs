@@ -282,7 +282,9 @@ impl CatalogueHeader {
                 *matched = matched.iter().copied().chain([class]).max_by_key(rank);
             }
         }
-        if is_decoded && parent.options.raw_cells && matches.iter().all(Option::is_none) {
+        let [ours, theirs] =
+            [self, parent].map(|it| it.options.keeps_ordinals(it.options.label_name()));
+        if theirs && !ours && matches.iter().all(Option::is_none) {
             let (classes, mut periods) = (self.class_by_label(), PeriodMatches::default());
             for (class, label) in (0..).zip(&parent.contents.labels) {
                 periods.add(label, class, |it| classes.get(&label_hash(it.as_bytes())).copied());

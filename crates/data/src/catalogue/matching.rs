@@ -164,12 +164,14 @@ impl<H: Borrow<CatalogueHeader>> FeatureMatcher<H> {
                 feature_of(u64::from(*self.child_indices.find(hash(names.get(index)), has_name)?))
             }
         };
+        let may_have_ordinals = (parent.options.category_columns.iter())
+            .any(|it| parent.options.keeps_ordinals(it) && !child.options.keeps_ordinals(it));
         self.parent_pages.read(parent, page, |run, offset, name| {
             let group = parent.contents.runs[run].group;
             let found = counterpart(group, offset, name);
             let is_category =
                 groups.is_some_and(|(_, old)| !old.is_text(group) && old.bins(group) == 0);
-            if is_category && parent.options.raw_cells && !child.options.raw_cells {
+            if is_category && may_have_ordinals {
                 let periods = self.periods.entry(group).or_insert_with(|| Some(Default::default()));
                 periods.take_if(|_| found.is_some());
                 if let (Some(periods), Ok(name)) = (periods, str::from_utf8(name)) {

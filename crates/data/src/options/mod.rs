@@ -466,6 +466,11 @@ impl ReadOptions {
         self.raw_fields || self.raw_cells
     }
 
+    /// Whether a period in this column is read as its ordinal. A dot names a field of a struct.
+    pub(crate) fn keeps_ordinals(&self, column: &str) -> bool {
+        self.raw_cells || (self.raw_fields && column.contains('.'))
+    }
+
     pub(crate) fn bad_row_limit(&self) -> u64 {
         self.max_bad_rows.unwrap_or(0)
     }

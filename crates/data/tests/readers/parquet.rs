@@ -353,6 +353,21 @@ fn a_page_header_cannot_hide_its_size_and_gzip_pages_of_both_versions_are_read()
 }
 
 #[test]
+fn a_parent_that_has_the_ordinals_of_a_struct_passes_on_its_classes_and_categories() {
+    let folder = files();
+    let integers = folder.write("a.csv", format!("label,a.month\n{}", "x,614\ny,615\n".repeat(9)));
+    for (label, key) in [("a.month", "label"), ("label", "a.month")] {
+        let read = options(json!({"label_column": label, "category_column": key}));
+        let parent = load_with(&integers, &read).unwrap();
+        let parent = crate::without_key(parent.catalogue(), "decoded_fields");
+        let child = load_with(folder.path().join("struct-s.parquet"), &read).unwrap();
+        let child = child.catalogue();
+        assert_eq!(child.header().match_classes(parent.header()), [0, 1].map(Some), "{key}");
+        assert_eq!(child.match_features(&parent).unwrap().iter().sum::<u32>(), 1, "{key}");
+    }
+}
+
+#[test]
 fn a_duration_or_period_in_a_struct_has_its_unit_except_for_an_earlier_model() {
     let folder = files();
     let read = options(json!({"number_column": "a.b.wait", "category_column": "a.month"}));
