@@ -332,3 +332,16 @@ def test_a_warm_start_takes_no_stored_parquet_with_other_labels(local_cluster):
         refused = cluster.attempt("submit", "--data-of", job, "--warm-start", 1)
         assert refused.status == 2 and "--label-column" in refused.error
     cluster.run("submit", "--data-of", 3, "--warm-start", 1)
+
+
+def test_split_laps_do_not_strengthen_the_penalty():
+    random = np.random.default_rng(0)
+    weights = 0.3 * random.normal(size=(100, 10))
+    for name in "train", "test":
+        x = random.normal(size=(3000, 100))
+        y = (x @ weights + random.gumbel(size=(len(x), 10))).argmax(axis=1)
+        dump_svmlight_file(x / np.linalg.norm(x, axis=1, keepdims=True), y, f"{name}.svm")
+    run("train", "train.svm", "-C", 1, "--out", "whole")
+    run("train", "train.svm", "-C", 1, "--part-rows", 200, "--out", "split")
+    whole, split = (run("evaluate", it, "test.svm")["top1"] for it in ["whole", "split"])
+    assert split >= whole - 0.05, f"the top-1 is {split:.3f}, and {whole:.3f} with whole laps"

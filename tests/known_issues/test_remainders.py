@@ -105,17 +105,3 @@ def test_few_new_tiny_columns_are_learnt_slowly():
     run("train", "this.svm", "--out", "cold")
     warm, cold = (run("evaluate", it, "test.svm")["log_loss"] for it in ["warm", "cold"])
     symptom(warm > 1.02 * cold, f"the log-loss is {warm:.3f}, and {cold:.3f} without a parent")
-
-
-@known_issue("split-laps-strengthen-the-penalty")
-def test_split_laps_strengthen_the_penalty():
-    random = np.random.default_rng(0)
-    weights = 0.3 * random.normal(size=(100, 10))
-    for name in "train", "test":
-        x = random.normal(size=(3000, 100))
-        y = (x @ weights + random.gumbel(size=(len(x), 10))).argmax(axis=1)
-        dump_svmlight_file(x / np.linalg.norm(x, axis=1, keepdims=True), y, f"{name}.svm")
-    run("train", "train.svm", "-C", 1, "--out", "whole")
-    run("train", "train.svm", "-C", 1, "--part-rows", 200, "--out", "split")
-    whole, split = (run("evaluate", it, "test.svm")["top1"] for it in ["whole", "split"])
-    symptom(split < whole - 0.05, f"the top-1 is {split:.3f}, and {whole:.3f} with whole laps")

@@ -162,7 +162,7 @@ fn check(
         let problem = "it was replaced by another model during the audit; run the audit again";
         return Err(Error::bad_input(problem).at(model.display()));
     }
-    let (stored_schedule, is_early) = (folder.schedule()?, read.is_early);
+    let stored_schedule = folder.schedule()?;
     let budget =
         budget.holding((folder.catalogue().memory_bytes() + stored_schedule.memory_bytes()) as u64);
     check_data(&folder, &data)?;
@@ -174,7 +174,7 @@ fn check(
         parent.map(|it| Parent::new(it.open(&budget, &data)?, &data, &budget)).transpose()?;
     let check_with = |parent: Option<&Parent>| -> Result<AuditReport> {
         let (schedule, inherited) = make_schedule(&provenance.config, &data, parent)?;
-        let schedule = Arc::new(if is_early { schedule.into_early() } else { schedule });
+        let schedule = Arc::new(schedule.with_rules_of(&stored_schedule));
         check_catalogue(&folder, &data, &inherited)?;
         check_schedule(manifest, &stored_schedule, &schedule)?;
         check_saved_blocks(&folder)?;

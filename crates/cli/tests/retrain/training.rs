@@ -49,7 +49,7 @@ fn twenty_four_nodes() {
 fn split_laps_and_the_exact_recipe() {
     let cluster = Cluster::start(MEDIUM, 3, "--memory 96MiB");
     let plain = cluster.reference("data/train --epochs 2", "reference");
-    for options in ["--part-rows 800", "--exact"] {
+    for options in ["--part-rows 800", "--part-rows 800 -C 1", "--exact"] {
         let job = format!("data/train --epochs 2 {options}");
         assert_ne!(cluster.reference(&job, "reference"), plain);
         let done = cluster.json(&format!("submit {job} --wait"));

@@ -195,6 +195,18 @@ fn a_child_that_kept_a_moved_tiny_column_passes() {
     assert_ne!(now.fingerprint, report.fingerprint);
 }
 
+#[test]
+fn split_laps_pass_with_a_summed_penalty_and_with_an_averaged_one() {
+    let saved = Path::new(env!("CARGO_MANIFEST_DIR")).join("../model/tests/summed-penalty/model");
+    let fixture = Fixture::of(&fs::read_to_string(saved.with_extension("svm")).unwrap());
+    let summed = run(&fixture, saved.to_str().unwrap(), Sample::All, None).unwrap();
+    let config = Config { c: Some(0.1), part_rows: Some(600), ..epochs(2) };
+    fixture.train(&config, &fixture.saving("model")).unwrap();
+    let averaged = run(&fixture, "model", Sample::All, None).unwrap();
+    assert_eq!(averaged.data_hash, summed.data_hash);
+    assert_ne!(averaged.fingerprint, summed.fingerprint);
+}
+
 /// This build would train them otherwise. See the README beside them.
 #[test]
 fn models_of_an_early_build_of_this_recipe_pass() {

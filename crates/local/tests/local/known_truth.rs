@@ -166,6 +166,25 @@ fn split_laps_of_more_classes() {
     Truth::new(70, 0.6, &dense(10)).assert_is_learnt(200_000, &[parts_of(4000)]);
 }
 
+/// Each of the 16 parts used to add its penalty, so that `C` was in effect a 16th of the one given.
+#[track_caller]
+fn assert_split_laps_keep_c(truth: &Truth, c: f64) {
+    let (train, test) = (truth.draw(0..8000), truth.draw(8000..8000 + TEST_ROWS));
+    let [whole, split] = [epochs(10), parts_of(500)]
+        .map(|config| quality(&train, &test, &Config { c: Some(c), ..config }).1);
+    assert!(split < 1.03 * whole, "the log-loss is {split:.3}, and {whole:.3} with whole laps");
+}
+
+#[test]
+fn split_laps_keep_a_given_c_for_common_features() {
+    assert_split_laps_keep_c(&Truth::new(10, 0.6, &dense(10)), 0.01);
+}
+
+#[test]
+fn split_laps_keep_a_given_c_for_rarer_features() {
+    assert_split_laps_keep_c(&Truth::new(10, 0.9, &codes(&[10, 30, 100, 300])), 0.3);
+}
+
 /// One row in ten is 30 times as long as the others. Those rows say the most about the weights.
 #[test]
 fn rows_of_uneven_length() {
