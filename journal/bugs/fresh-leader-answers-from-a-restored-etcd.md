@@ -17,9 +17,14 @@ because a node gets a term from an unsettled leader too, and a second election w
 
 **Cost.** If such a leader lacks a member, or a member has lost its disk, it settles after 3.75 s with the default timeouts. That was at most
 0.375 s, or 3 s if several members were missing. Nothing changes when a running node takes over, or when all the nodes restart with their disks.
+With a `--failure-timeout` of 40 s, a command that was given during that wait failed after 20 s, and had to be given again.
 
 **What remains.** If the disks of all the snapshot's members go back with it, the leader sees exactly what it sees at an ordinary restart, and
 does not wait for the nodes that were added since. Only a wait at every restart could close that, which has not been tried.
 `members_that_were_all_restored_with_etcd_wait_for_the_nodes_that_were_added_since` shows it, and is expected to fail.
+
+A tester of the fix found that a leader which is paused since the snapshot, and resumed as etcd is restored, gets no wait either, because
+it starts no new term. Its `jobs` was stale in 5 runs of 5, as it is with commit 5f82b141. It could end its term when it finds a gap in
+its clock, although a restored virtual machine's clock may show none. That has not been tried, and is `paused-leader-answers-from-a-restored-etcd`.
 
 **Found by:** a tester of the operator's tools.

@@ -342,6 +342,30 @@ fn members_that_were_all_restored_with_etcd_wait_for_the_nodes_that_were_added_s
     on_many_seeds(|| restore_etcd_and_its_leader(3, 1, false));
 }
 
+/// This shows the known issue `paused-leader-answers-from-a-restored-etcd`, and is expected to fail.
+#[test]
+#[should_panic(expected = "it answered from old records")]
+fn a_leader_that_was_paused_since_the_snapshot_does_not_answer_from_it() {
+    on_many_seeds(|| async {
+        let (cluster, _) = finished_job(3).await;
+        let (old, snapshot) = (cluster.leader().await, etcd::snapshot());
+        let go_on_without_it = async {
+            sleep(seconds(10)).await;
+            let plan = JobPlan { rows: 300, ..JobPlan::default() }.prepare();
+            let job = cluster.submit(&plan).await.unwrap();
+            eventually("an epoch is committed", async || counter(job) > 0).await;
+            cluster.others(&[old]).into_iter().for_each(|node| cluster.crash(node));
+            etcd::restore(snapshot);
+        };
+        cluster.pause(old, go_on_without_it).await;
+        let come_late = async {
+            sleep(seconds(2)).await;
+            power_on(&cluster);
+        };
+        join(come_late, assert_stops(&cluster, "etcd has gone back")).await;
+    });
+}
+
 /// The checker would not let a job number be used twice, so the new cluster's count is forged.
 #[test]
 fn a_cluster_can_be_recovered_after_a_job_was_submitted_to_the_emptied_etcd() {
