@@ -172,8 +172,8 @@ impl Leader {
     }
 
     /// Tells a new leader that its own node cannot vouch for the records, which may be from an old
-    /// snapshot of etcd. The nodes that know better get this long to join before it settles. It does not
-    /// wait if every member joins with its disk, as they do when a whole cluster is restarted.
+    /// snapshot of etcd. The nodes that know better get this long to join before it settles. Those
+    /// records need not name them, so it waits even if every member has joined.
     pub fn wait_for_newer_nodes(&mut self, wait: Duration) {
         self.cluster.members.wait_for_newer_nodes(wait);
     }
@@ -408,9 +408,6 @@ impl Leader {
 
     fn join(&mut self, session: SessionId, hello: Hello) -> Result<Welcome> {
         self.check_hello(&hello)?;
-        if hello.cluster.is_none() {
-            self.cluster.members.note_empty_disk(&hello.spec.peer.name);
-        }
         let Hello { spec, has_its_address, held, slice, epoch, crashed_by, .. } = hello;
         let name = spec.peer.name.clone();
         let known = self.cluster.members.get(&name);

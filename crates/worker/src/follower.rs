@@ -496,13 +496,19 @@ impl Follower {
     }
 
     async fn take_commands(&self, mut receiver: Receiver, reports: &Reports) -> Result<Infallible> {
+        let (mut heard_at, mut is_settled, mut was_held_up) = (self.runtime.now(), false, false);
         loop {
-            match receiver.receive().await? {
+            let (command, now) = (receiver.receive().await?, self.runtime.now());
+            // Only a settled leader tells a position. What is read after a pause may be of any age.
+            is_settled |= matches!(command, Command::LogPosition(_));
+            was_held_up |= now > heard_at + self.timeouts.failure_timeout;
+            heard_at = now;
+            if is_settled && !was_held_up {
+                self.driver.note_followed();
+            }
+            match command {
                 Command::Heartbeat => self.records.save_position(),
-                Command::LogPosition(position) => {
-                    self.records.note_position(position);
-                    self.driver.note_followed();
-                }
+                Command::LogPosition(position) => self.records.note_position(position),
                 Command::Users(users) => self.set_users(users, false),
                 Command::UsersWithDefaultQuota(users) => self.set_users(users, true),
                 Command::Start(token, job, task) => {

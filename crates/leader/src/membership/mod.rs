@@ -81,8 +81,6 @@ pub(crate) struct Membership {
     is_settled: bool,
     /// How long to wait for a node that may show that etcd has lost changes.
     wait_for_newer_nodes: Duration,
-    /// Whether a member has joined with an empty disk, so that it cannot show that itself.
-    has_emptied_member: bool,
     overhead: Overhead,
     /// This is kept up to date, because computing it would visit every member.
     largest_task_bytes: u64,
@@ -120,7 +118,6 @@ impl Membership {
             last_join: now,
             is_settled: false,
             wait_for_newer_nodes: Duration::ZERO,
-            has_emptied_member: false,
             overhead: Overhead::default(),
             largest_task_bytes: 0,
             largest_object_bytes: 0,
@@ -378,27 +375,20 @@ impl Membership {
         self.is_settled
     }
 
-    /// Makes the leader wait this long before it settles, unless every member joins with its disk.
+    /// Makes the leader wait this long before it settles, even if every member has joined.
     pub fn wait_for_newer_nodes(&mut self, wait: Duration) {
         self.wait_for_newer_nodes = wait;
-    }
-
-    /// Notes that a node is joining with an empty disk. Call it before [`join`](Self::join).
-    pub fn note_empty_disk(&mut self, node: &NodeName) {
-        self.has_emptied_member |= self.members.contains_key(node);
     }
 
     /// Becomes settled if the missing members have been waited for long enough. A single missing
     /// node is probably the previous leader, whose failure caused the election, so that wait is short.
     pub fn settle_if_due(&mut self) {
-        let mut wait = match self.len() - self.up_count() {
+        let wait = match self.len() - self.up_count() {
             0 => Duration::ZERO,
             1 => self.timeouts.heartbeat(),
             _ => self.timeouts.repair_delay(),
         };
-        if !self.are_all_up() || self.has_emptied_member {
-            wait = wait.max(self.wait_for_newer_nodes);
-        }
+        let wait = wait.max(self.wait_for_newer_nodes);
         self.is_settled |= self.up_count() > 0 && self.now >= self.elected_at + wait;
     }
 

@@ -335,16 +335,12 @@ fn a_leader_of_a_restored_etcd_waits_for_the_nodes_that_were_added_since_the_sna
     on_many_seeds(|| restore_etcd_and_its_leader(3, 1, true));
 }
 
-/// This shows the known issue `restored-cluster-answers-before-new-nodes-join`, and is expected to fail.
 #[test]
-#[should_panic(expected = "it answered from old records")]
 fn members_that_were_all_restored_with_etcd_wait_for_the_nodes_that_were_added_since() {
     on_many_seeds(|| restore_etcd_and_its_leader(3, 1, false));
 }
 
-/// This shows the known issue `paused-leader-answers-from-a-restored-etcd`, and is expected to fail.
 #[test]
-#[should_panic(expected = "it answered from old records")]
 fn a_leader_that_was_paused_since_the_snapshot_does_not_answer_from_it() {
     on_many_seeds(|| async {
         let (cluster, _) = finished_job(3).await;
@@ -363,6 +359,45 @@ fn a_leader_that_was_paused_since_the_snapshot_does_not_answer_from_it() {
             power_on(&cluster);
         };
         join(come_late, assert_stops(&cluster, "etcd has gone back")).await;
+    });
+}
+
+#[test]
+fn a_follower_that_was_paused_since_the_snapshot_does_not_answer_from_it() {
+    on_many_seeds(|| async {
+        let (cluster, _) = finished_job(3).await;
+        let old = cluster.others(&[cluster.leader().await])[0];
+        sleep(seconds(2)).await;
+        let snapshot = etcd::snapshot();
+        let go_on_without_it = async {
+            sleep(seconds(15)).await;
+            let plan = JobPlan { rows: 300, ..JobPlan::default() }.prepare();
+            let job = cluster.submit(&plan).await.unwrap();
+            eventually("an epoch is committed", async || counter(job) > 0).await;
+            cluster.others(&[old]).into_iter().for_each(|node| cluster.crash(node));
+            etcd::restore(snapshot);
+        };
+        cluster.pause(old, go_on_without_it).await;
+        let come_late = async {
+            cluster.leader().await;
+            sleep(seconds(3)).await;
+            power_on(&cluster);
+        };
+        join(come_late, assert_stops(&cluster, "etcd has gone back")).await;
+    });
+}
+
+#[test]
+fn a_command_outlasts_the_wait_of_a_restarted_cluster_with_long_timeouts() {
+    on_many_seeds(|| async {
+        let timeouts = Timeouts { failure_timeout: seconds(90), ..Timeouts::default() };
+        let cluster = Cluster::start_with(NodePlan::large(3), timeouts).await;
+        cluster.settle().await;
+        cluster.nodes().into_iter().for_each(|node| cluster.crash(node));
+        power_on(&cluster);
+        sleep(seconds(10)).await;
+        // This is a new client, which has not learnt the timeouts yet.
+        cluster.over_slow_link(1 << 30).client.ask(ListJobs).await.unwrap();
     });
 }
 

@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use rotamax_base::{Caller, ErrorKind, Result};
+use rotamax_base::{Caller, Error, ErrorKind, Result};
 use rotamax_leader::{Action, Event, RequestId, SessionId};
 use rotamax_runtime::check_message_size;
 use rotamax_wire::{
@@ -61,6 +61,8 @@ pub(super) struct Dispatcher {
     /// The failures of tasks that could not be sent, which the leader has yet to hear of.
     unsent_tasks: Vec<Event>,
     safe_position: SafePosition,
+    /// Until this time, a node may yet join and show that etcd has gone back.
+    in_doubt_until: Duration,
 }
 
 impl Dispatcher {
@@ -76,7 +78,17 @@ impl Dispatcher {
             held,
             unsent_tasks,
             safe_position,
+            in_doubt_until: Duration::ZERO,
         }
+    }
+
+    /// Turns requests away until `time`, because the records may be from an old snapshot of etcd.
+    pub fn doubt_until(&mut self, time: Duration) {
+        self.in_doubt_until = time;
+    }
+
+    pub fn is_in_doubt(&self, now: Duration) -> bool {
+        now < self.in_doubt_until
     }
 
     /// Returns the replicator, which the caller must tell of transactions and of updates' results.
@@ -94,10 +106,10 @@ impl Dispatcher {
         self.unsent_tasks.drain(..).map(Message::Plain)
     }
 
-    /// Remembers where the reply to a message goes, and returns its event. It fails if a node that
-    /// is joining shows that etcd has lost changes.
-    pub fn accept(&mut self, message: Message) -> Result<Event, Alarm> {
-        Ok(match message {
+    /// Remembers where the reply to a message goes, and returns its event, unless it is a request
+    /// that has been turned away. It fails if a node that is joining shows that etcd has lost changes.
+    pub fn accept(&mut self, now: Duration, message: Message) -> Result<Option<Event>, Alarm> {
+        Ok(Some(match message {
             Message::Plain(event) => {
                 if let Event::Left(session) = event {
                     self.sessions.remove(&session);
@@ -118,12 +130,20 @@ impl Dispatcher {
                 self.sessions.insert(session, end);
                 Event::Joined(session, hello)
             }
+            // It is not held, since a client learns how long to keep trying only from a reply.
+            Message::Ask(_, _, request, reply)
+                if self.is_in_doubt(now) && !matches!(request, ClientRequest::GetCluster(_)) =>
+            {
+                let why = "the leader is waiting for the other nodes to join; try again shortly";
+                let _ = reply.send(Err(Error::unavailable(why)));
+                return Ok(None);
+            }
             Message::Ask(id, caller, request, reply) => {
                 self.waiting_clients.insert(id, reply);
                 self.changes.extend(is_change(&request).then_some(id));
                 Event::Requested(id, caller, request)
             }
-        })
+        }))
     }
 
     /// Delivers an action, unless it would be wrong or harmful if etcd then lost the records behind

@@ -13,10 +13,7 @@ mod term;
 mod tests;
 
 use std::{
-    sync::{
-        Arc, Mutex,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
@@ -62,9 +59,8 @@ pub(crate) struct LeaderDriver {
     abstain_until: Mutex<Duration>,
     /// Since when this node has left an election to nodes that are better suited, and when it last did.
     deferring: Mutex<Option<(Duration, Duration)>>,
-    /// Whether a leader has told this process a log position, which it does only once it is settled.
-    /// Until then, this node's disk may be as old as a snapshot that etcd was restored from.
-    has_followed: AtomicBool,
+    /// When this process last heard from a settled leader.
+    followed_at: Mutex<Option<Duration>>,
 }
 
 impl LeaderDriver {
@@ -83,7 +79,7 @@ impl LeaderDriver {
             handle: Mutex::default(),
             abstain_until: Mutex::default(),
             deferring: Mutex::default(),
-            has_followed: AtomicBool::new(false),
+            followed_at: Mutex::default(),
         })
     }
 
@@ -141,13 +137,16 @@ impl LeaderDriver {
         ETCD_RECONNECT_TIME.max(self.timeouts.failure_timeout) + 2 * self.timeouts.heartbeat()
     }
 
-    /// Notes that a leader has told this process a log position.
+    /// Notes that this process has just heard from a settled leader.
     pub fn note_followed(&self) {
-        self.has_followed.store(true, Ordering::Relaxed);
+        *self.followed_at.lock().unwrap() = Some(self.runtime.now());
     }
 
-    fn has_followed(&self) -> bool {
-        self.has_followed.load(Ordering::Relaxed)
+    /// Returns whether this process has heard from a settled leader within the time that an election
+    /// can take. If not, its disk may be as old as a snapshot that etcd was restored from.
+    fn has_followed_lately(&self) -> bool {
+        let limit = 2 * (self.timeouts.etcd_lease + self.timeouts.failure_timeout);
+        self.followed_at.lock().unwrap().is_some_and(|at| self.runtime.now() < at + limit)
     }
 
     /// Returns whether this node has left the present election to the others for this long.

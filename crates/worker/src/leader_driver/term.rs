@@ -4,6 +4,7 @@
 use std::{
     convert::Infallible,
     sync::{Arc, Mutex},
+    time::Duration,
 };
 
 use futures::{FutureExt, StreamExt, future::Fuse, stream::FuturesUnordered};
@@ -43,7 +44,8 @@ impl LeaderDriver {
         let ElectionResult { fence, lease, records } = won;
         let (now, name) = (self.runtime.now(), self.this_node.name.clone());
         // A node that founds a cluster has waited for the others already.
-        let may_be_behind = lineage.is_some() && !self.has_followed();
+        let may_be_behind = lineage.is_some() && !self.has_followed_lately();
+        let wait = if may_be_behind { self.time_for_others_to_arrive() } else { Duration::ZERO };
         let lineage = lineage.unwrap_or_else(|| RecordLineage::new(self.runtime.random()));
         let (cluster, term) =
             (lineage.position().cluster(), lineage.position().term_at(fence.revision()));
@@ -66,13 +68,12 @@ impl LeaderDriver {
         leader.set_incarnation(self.incarnation);
         leader.set_machine_cores(self.machine_cores);
         leader.set_memory(self.memory_bytes);
-        if may_be_behind {
-            leader.wait_for_newer_nodes(self.time_for_others_to_arrive());
-        }
+        leader.wait_for_newer_nodes(wait);
         tracing::info!("leading in term {term}");
         let (messages, inbox) = mpsc::channel(MAX_EVENTS);
         let replicator = Replicator::new(records, lineage, term, fence.owner(), self.timeouts);
-        let dispatcher = Dispatcher::new(replicator);
+        let mut dispatcher = Dispatcher::new(replicator);
+        dispatcher.doubt_until(now + wait);
         *self.handle.lock().unwrap() =
             Some(LeaderHandle::new(messages, dispatcher.safe_position()));
         let this = self.clone();
@@ -106,6 +107,7 @@ impl LeaderDriver {
         let mut transaction = Box::pin(Fuse::terminated());
         let mut updates = FuturesUnordered::new();
         let mut messages = Vec::new();
+        let mut awake_at = self.runtime.now();
         loop {
             let actions = as_metadata(|| leader.advance(self.runtime.now()));
             self.memory.set_leader_bytes(leader.overhead_bytes());
@@ -123,7 +125,7 @@ impl LeaderDriver {
             }
             // Replicas are not overwritten until the nodes have had time to join, because one of
             // them may yet show that etcd has lost changes.
-            if leader.is_settled() {
+            if leader.is_settled() && !dispatcher.is_in_doubt(self.runtime.now()) {
                 let send =
                     |update| async move { (self.records.send_update(&update).await, update) };
                 let next = dispatcher.replicator().next_updates(self.runtime.now());
@@ -145,11 +147,19 @@ impl LeaderDriver {
                 _ = inbox.recv_many(&mut messages, MAX_EVENTS) => {}
                 () = self.runtime.sleep(self.timeouts.heartbeat() / 4) => {}
             }
-            leader.set_unix_time(self.runtime.now(), self.runtime.unix_time());
+            // If a term outlasts a pause of more than its lease, then either etcd was stopped too, or
+            // it has been restored from a snapshot of before the pause.
+            let now = self.runtime.now();
+            if now > awake_at + self.timeouts.etcd_lease + self.timeouts.heartbeat() {
+                dispatcher.doubt_until(now + self.time_for_others_to_arrive());
+            }
+            awake_at = now;
+            leader.set_unix_time(now, self.runtime.unix_time());
             messages.extend(dispatcher.take_unsent_tasks());
             for message in messages.drain(..) {
-                match dispatcher.accept(message) {
-                    Ok(event) => leader.handle(self.runtime.now(), event),
+                match dispatcher.accept(now, message) {
+                    Ok(Some(event)) => leader.handle(self.runtime.now(), event),
+                    Ok(None) => {}
                     Err(alarm) => return Err(self.records.raise_alarm(fence, alarm).await),
                 }
             }

@@ -162,9 +162,14 @@ fn responses_and_removals_wait_for_the_replicas_but_other_commands_do_not() {
     let ((commands, mut sent), (reply, mut response)) =
         (mpsc::unbounded_channel(), oneshot::channel());
     dispatcher
-        .accept(Message::Join(1, hello("a"), SessionEnd { welcome: None, commands }))
+        .accept(
+            Duration::ZERO,
+            Message::Join(1, hello("a"), SessionEnd { welcome: None, commands }),
+        )
         .unwrap();
-    dispatcher.accept(Message::Ask(2, Caller::Node, ListJobs.into(), reply)).unwrap();
+    dispatcher
+        .accept(Duration::ZERO, Message::Ask(2, Caller::Node, ListJobs.into(), reply))
+        .unwrap();
     dispatcher.replicator().begin(vec![(Key::Policy, Some(Vec::new()))]);
     dispatcher.replicator().confirm();
 
