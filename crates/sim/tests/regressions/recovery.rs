@@ -366,11 +366,16 @@ fn a_leader_that_was_paused_since_the_snapshot_does_not_answer_from_it() {
 fn a_follower_that_was_paused_since_the_snapshot_does_not_answer_from_it() {
     on_many_seeds(|| async {
         let (cluster, _) = finished_job(3).await;
-        let old = cluster.others(&[cluster.leader().await])[0];
-        sleep(seconds(2)).await;
-        let snapshot = etcd::snapshot();
+        let followers = cluster.others(&[cluster.leader().await]);
+        let (old, newer) = (followers[0], followers[1]);
+        // The snapshot names only two members, or the leader would wait for the missing ones anyway.
+        cluster.crash(newer);
+        sleep(Timeouts::default().forget + seconds(30)).await;
         let go_on_without_it = async {
-            sleep(seconds(15)).await;
+            sleep(seconds(5)).await;
+            let snapshot = etcd::snapshot();
+            cluster.boot(newer);
+            sleep(seconds(10)).await;
             let plan = JobPlan { rows: 300, ..JobPlan::default() }.prepare();
             let job = cluster.submit(&plan).await.unwrap();
             eventually("an epoch is committed", async || counter(job) > 0).await;
@@ -379,8 +384,8 @@ fn a_follower_that_was_paused_since_the_snapshot_does_not_answer_from_it() {
         };
         cluster.pause(old, go_on_without_it).await;
         let come_late = async {
-            cluster.leader().await;
-            sleep(seconds(3)).await;
+            eventually("it leads", async || cluster.leader().await == old).await;
+            sleep(seconds(2)).await;
             power_on(&cluster);
         };
         join(come_late, assert_stops(&cluster, "etcd has gone back")).await;
