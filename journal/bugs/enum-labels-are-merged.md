@@ -12,7 +12,7 @@
 **The test.** `test_a_member_of_an_enumeration_of_strings_is_the_label_of_its_value`.
 
 **A new bug.** The keys of `class_weight` and an array of objects still gave the members' names, so such a job was refused. A tester of
-the fix found that. They now give the values too, and the same test shows it.
+the fix found that. They now give the values too, and the same test shows it. So do a `deque` and other sequences, which a second tester found.
 
 **The cost.** A saved model that has the members' names refuses them in `evaluate` and in a warm start, until they are given as
 `str(member)`. It predicts as it did.

@@ -22,5 +22,10 @@ longer demands ordinals for a number of years, since that was one of the causes.
 query's periods as dates, even if commit 5f82b141 saved it. Labels and categories that are years, all before 300, still pass for
 ordinals, as the estimator's labels must.
 
+**What remains.** A second tester showed that ordinals of hours with one value under 110,000 are given dates too, and that periods which are
+all after 2271 pass for ordinals. Each of the three rules that were tried misreads some case, because two models with the same contents can
+have had either form. Recording the form would give CSV and Parquet different fingerprints. `test_periods_and_ordinals_look_alike` shows
+these cases, and is expected to fail.
+
 **Seen too.** A yearly period before the year 1000 is the category `100` in Parquet, where pandas wrote `0100` to CSV. That spelling
 was left alone, because saved models have it.

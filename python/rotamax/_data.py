@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 from scipy import sparse
 
-from ._table import is_missing, label_of, listed
+from ._table import is_missing, label_of, listed, with_nulls_plain
 from .errors import BadInputError
 
 StrPath = str | os.PathLike[str]
@@ -33,6 +33,7 @@ def matrix(
     X: Any, y: ArrayLike | None = None, sample_weight: ArrayLike | None = None, names: Any = None
 ) -> Matrix:
     """Converts `X` and its labels. Nothing large is copied if `X` is canonical CSR of float32."""
+    X, sample_weight = with_nulls_plain(X), with_nulls_plain(sample_weight)
     try:
         X = X if sparse.issparse(X) else np.asarray(X, np.float32)
     except (TypeError, ValueError) as error:
@@ -73,10 +74,10 @@ def exact_labels(y: Any) -> NDArray[Any]:
     numpy makes floats of a column that has missing values, and of a list that has both small
     integers and some of 2**63 or more. Floats cannot tell such large integers apart.
     """
-    if isinstance(y, list | tuple):
+    if _is_sequence(y):
         # numpy would spell a member of a `(str, Enum)` by its name, cut to the length of its value.
         y = [str.__str__(it) if isinstance(it, str) else it for it in y]
-    labels = np.asarray(y)
+    labels = np.asarray(with_nulls_plain(y))
     is_float = labels.dtype.kind == "f" and not isinstance(y, np.ndarray)
     if not (is_float and (np.abs(labels, dtype=np.float64) >= 2**53).any()):
         return labels
@@ -88,11 +89,15 @@ def exact_labels(y: Any) -> NDArray[Any]:
     return np.array(values, np.uint64 if is_unsigned else object).reshape(labels.shape)
 
 
+def _is_sequence(y: Any) -> bool:
+    return isinstance(y, Sequence) and not isinstance(y, str | bytes)
+
+
 def checked_labels(y: ArrayLike) -> NDArray[Any]:
     """Returns `y` as an array, and refuses a missing label, which would become the class "nan"."""
     labels = exact_labels(y)
     # numpy would turn the NaN in a list of strings into a string.
-    given = np.asarray(y, object) if isinstance(y, list | tuple) else labels
+    given = np.asarray(y, object) if _is_sequence(y) else labels
     if given.dtype.kind == "O":
         missing = [is_missing(label) for label in given]
     else:

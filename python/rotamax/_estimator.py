@@ -164,6 +164,7 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         `feature_names` names the columns of a matrix, as a vectoriser's `get_feature_names_out()`
         does. A warm start and `Model.compare` then match features by name and not by position.
         """
+        X = _table.with_nulls_plain(X)
         naming = _numbers.renaming_options(_table.frame_columns(X), feature_names)
         if _table.period_metadata(y):
             # `classes_` has the values that numpy makes of `y`, and the model must have the same.
@@ -276,7 +277,7 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         sides: list[Any] = [_data.exact_labels(y), self.predict(X)]
         if any(_are_python_integers(labels) for labels in sides):
             sides = [[_table.label_of(label) for label in labels.flat] for labels in sides]
-        return float(accuracy_score(*sides, sample_weight=sample_weight))
+        return float(accuracy_score(*sides, sample_weight=_table.with_nulls_plain(sample_weight)))
 
     @property
     def coef_(self) -> NDArray[np.float32]:
@@ -308,7 +309,8 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         check_is_fitted(self)
         if self.model_._reading.columns:
             return X
-        return validate_data(self, self._placed(X), accept_sparse="csr", dtype=_FLOATS, reset=False)
+        X = self._placed(_table.with_nulls_plain(X))
+        return validate_data(self, X, accept_sparse="csr", dtype=_FLOATS, reset=False)
 
     def _placed(self, X: Any) -> Any:
         """Returns `X` with its columns in the order that they had in `fit`."""
@@ -359,6 +361,7 @@ def _checked_weights(weights: Any, rows: int) -> NDArray[np.float64] | None:
         return None
     if np.isscalar(weights):
         weights = np.full(rows, weights)
+    weights = _table.with_nulls_plain(weights)
     return np.asarray(check_array(weights, ensure_2d=False, input_name="sample_weight"))
 
 

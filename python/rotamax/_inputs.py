@@ -18,7 +18,15 @@ from scipy import sparse
 from . import _data, _native, _numbers
 from ._data import Matrix
 from ._numbers import Features
-from ._table import FEATURE_KEYS, HasOrdinals, Table, as_table, is_texts, with_periods_spelt
+from ._table import (
+    FEATURE_KEYS,
+    HasOrdinals,
+    Table,
+    as_table,
+    is_texts,
+    with_nulls_plain,
+    with_periods_spelt,
+)
 from .errors import BadInputError
 
 _WEIGHT_COLUMN = "sample_weight"
@@ -214,7 +222,7 @@ def _add_labels_and_weights(
         if weight not in table.columns or weight == label or is_new_feature:
             sample_weight = np.ones(len(table.columns[features[0]]))
     if sample_weight is not None:
-        weights = np.asarray(sample_weight)
+        weights = np.asarray(with_nulls_plain(sample_weight))
         if not weight or weight in (*features, label):
             weight = _WEIGHT_COLUMN
             # A warm start reads the column of this name, so it must hold nothing but the weights.
@@ -227,7 +235,7 @@ def _add_labels_and_weights(
 
 
 def _holds(column: Any, numbers: ArrayLike) -> bool:
-    values = np.asarray(column)
+    values = np.asarray(with_nulls_plain(column))
     return values.dtype.kind in "biuf" and np.array_equal(values, numbers)
 
 

@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy import sparse
 
-from ._table import Table
+from ._table import Table, with_nulls_plain
 from .errors import BadInputError
 
 _GIVE_A_MATRIX = "give a matrix in the order of training, such as `X.to_numpy()`"
@@ -41,7 +41,7 @@ class Features(NamedTuple):
 def stacked(table: Table, names: Sequence[str]) -> Any:
     """Returns these columns side by side."""
     table.require(names)
-    return np.column_stack([np.asarray(table.columns[name]) for name in names])
+    return np.column_stack([np.asarray(with_nulls_plain(table.columns[name])) for name in names])
 
 
 def is_numbered(table: Table) -> bool:

@@ -240,6 +240,20 @@ def _value_type(part: Any) -> str:
     return str(arrow.value_type if hasattr(arrow, "index_type") else kind).lower()
 
 
+def with_nulls_plain(data: Any) -> Any:
+    """Decodes a dictionary column of Arrow that has nulls, or each such column of a table.
+
+    Call it before numpy converts `data`, which would fill them with one of the dictionary's values.
+    """
+    if hasattr(type(data), "set_column"):
+        for place, column in enumerate(data.columns):
+            if (plain := with_nulls_plain(column)) is not column:
+                data = data.set_column(place, data.field(place).name, plain)
+        return data
+    kind: Any = getattr(data, "type", None)
+    return data.cast(kind.value_type) if hasattr(kind, "index_type") and data.null_count else data
+
+
 def listed(part: Any) -> list[Any]:
     """Returns a column's values as Python's own types."""
     for method in "to_pylist", "to_list", "tolist":

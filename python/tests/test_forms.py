@@ -4,6 +4,7 @@ import datetime as dt
 import enum
 import json
 import random
+from collections import deque
 from decimal import Decimal
 
 import numpy as np
@@ -234,7 +235,29 @@ def test_a_member_of_an_enumeration_of_strings_is_the_label_of_its_value():
     y = list(enum.Enum("Category", {name.upper(): name for name in names}, type=str)) * 9
     for X in names * 9, np.tile(np.eye(3), (9, 1)):
         assert rotamax.train(X, y).fingerprint == rotamax.train(X, names * 9).fingerprint
+    assert rotamax.train(X, deque(y)).fingerprint == rotamax.train(X, y).fingerprint
     assert list(rotamax.SoftmaxClassifier().fit(X, y).predict(X)) == y
     by_member = rotamax.train(X, np.array(y, object), class_weight={y[0]: 5})
     by_value = rotamax.train(X, y, class_weight={names[0]: 5})
     assert by_member.fingerprint == by_value.fingerprint
+
+
+def test_a_null_in_a_dictionary_column_of_arrow_is_not_taken_for_one_of_its_values():
+    def encoded(*values):
+        return pa.chunked_array([pa.array(values * 9).dictionary_encode()])
+
+    texts, X, y = ["cup", "mug", "pot"] * 9, np.tile(np.eye(3), (9, 1)), encoded("a", "b", "c")
+    no_label, no_number = encoded("a", None, "c"), encoded(1.0, None, 2.0)
+    whole, holed = (pa.table({"p": it, "q": X[:, 0]}) for it in (encoded(1.0, 3.0, 2.0), no_number))
+    for train in rotamax.train, rotamax.SoftmaxClassifier().fit:
+        for rows in texts, X:
+            with pytest.raises(ValueError, match="no label"):
+                rotamax.train(rows, y).evaluate(rows, no_label)
+            with pytest.raises((ValueError, TypeError)):
+                train(rows, no_label)
+            with pytest.raises(ValueError, match=r"(?i)nan|weight"):
+                train(rows, y, sample_weight=no_number)
+    estimator = rotamax.SoftmaxClassifier().fit(whole, y)
+    for use in estimator.predict, estimator.model_.predict, lambda rows: estimator.fit(rows, y):
+        with pytest.raises(ValueError, match=r"(?i)nan"):
+            use(holed)

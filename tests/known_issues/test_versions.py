@@ -49,6 +49,35 @@ def test_saved_model_misreads_business_days():
     symptom(on_periods != on_dates, f"top-1 is {on_periods} on periods, and {on_dates} on dates")
 
 
+@known_issue("periods-and-ordinals-look-alike")
+@pytest.mark.parametrize(
+    ("first_year", "freq", "role", "trained_on"),
+    [
+        (2019, "M", "text", "ordinals"),
+        (2019, "Y", "number", "ordinals"),
+        (1980, "h", "number", "ordinals"),
+        (2562, "h", "number", "periods"),
+    ],
+)
+def test_periods_and_ordinals_look_alike(first_year, freq, role, trained_on):
+    periods = pd.PeriodIndex([f"{first_year + it}-01-01" for it in (0, 20, 40)] * 30, freq=freq)
+    for name, column in ("periods", periods), ("ordinals", periods.asi8):
+        pd.DataFrame({"label": list("abc") * 30, "x": column}).to_parquet(f"{name}.parquet")
+    run("train", f"{trained_on}.parquet", f"--{role}-column", "x", "--out", "model")
+    top1 = run("evaluate", "model", "periods.parquet")["top1"]
+    symptom(top1 < 1, f"top-1 is {top1} on periods")
+
+
+@known_issue("unreleased-builds-share-a-recipe")
+def test_unreleased_builds_share_a_recipe():
+    saved = ROOT / "crates/model/tests/summed-penalty"
+    options = ["--epochs", 2, "-C", 0.1, "--part-rows", 600]
+    run("train", saved / "model.svm", *options, "--out", "model")
+    comparison = run("compare", saved / "model", "model")
+    is_unexplained = not comparison["identical"] and not comparison["differences"]
+    symptom(is_unexplained, "the same job and recipe give other bits than with commit 5f82b141")
+
+
 @known_issue("saved-model-reads-a-struct-as-integers")
 def test_saved_model_reads_a_struct_as_integers():
     labels, waits = ["a", "b"] * 50, pd.to_timedelta([1, 2] * 50, unit="min")

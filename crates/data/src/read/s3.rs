@@ -516,6 +516,7 @@ mod tests {
             page_with("a", &format!("{truncated}<NextContinuationToken>b</NextContinuationToken>")),
             ("", "<Error><Code>InternalError</Code></Error>".into()),
             ("", "<html><body>Back soon</body></html>".into()),
+            ("", "<html><body>s3:ListBucket is denied</body></html>".into()),
             page_with("b", truncated),
             ("", page_with("b", "").1.replace("ListBucketResult", "Other")),
         ];
@@ -534,6 +535,8 @@ mod tests {
         };
         let (blank, e_tag) = (|| ("", String::new()), "ETag: \"1\"\r\n");
         assert_eq!(length_in("once", vec![blank(), (e_tag, "rows".into())]), Ok(4));
+        let dated = ("Last-Modified: Wed, 01 Jan 2020 00:00:00 GMT\r\n", String::new());
+        assert_eq!(length_in("dated", vec![dated, (e_tag, "rows".into())]), Ok(4));
         assert_eq!(length_in("empty", vec![(e_tag, String::new())]), Ok(0));
         let mut of_folder = vec![blank(); RETRIES as usize + 1];
         of_folder.push(page_with("rows/a", ""));

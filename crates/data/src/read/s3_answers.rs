@@ -40,7 +40,7 @@ impl HttpService for CheckingClient {
             return Ok(answer);
         }
         if is_head && is_blank(&answer) {
-            return Err(faulty("it gives an object no bytes, no ETag and no time"));
+            return Err(faulty("it gives an object no bytes and no ETag"));
         }
         if !is_listing {
             return Ok(answer);
@@ -56,13 +56,12 @@ fn is_blank(answer: &HttpResponse) -> bool {
     let headers = answer.headers();
     headers.get("content-length").is_some_and(|length| length == "0")
         && !headers.contains_key("etag")
-        && !headers.contains_key("last-modified")
 }
 
 /// Fails unless this is a page of a listing, and either the last or one that leads to the next.
 fn check_page(page: &[u8]) -> Result<(), HttpError> {
     // Stores differ in the root element's name, and in what an empty page has.
-    let marks = ["ListBucket", "<Contents>", "<IsTruncated>", "<KeyCount>"];
+    let marks = ["<ListBucket", "<Contents>", "<IsTruncated>", "<KeyCount>"];
     let is_listing = marks.iter().any(|mark| memmem::find(page, mark.as_bytes()).is_some());
     if !is_listing || text_in(page, "Code").is_some() {
         return Err(faulty("it is not the listing that was asked for"));

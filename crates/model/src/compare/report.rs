@@ -30,7 +30,8 @@ impl Identity {
             (true, false) => format!("The models are identical, despite a change of {named}."),
             (false, false) => format!("The models differ, because of a change of {named}."),
             (false, true) => "The models differ although their inputs are the same, which should \
-                              never happen. Run `rotamax audit` on both."
+                              never happen if one build has trained both. Run `rotamax audit` on \
+                              both, and see the changelog."
                 .to_owned(),
         }
     }
