@@ -261,3 +261,16 @@ def test_a_null_in_a_dictionary_column_of_arrow_is_not_taken_for_one_of_its_valu
     for use in estimator.predict, estimator.model_.predict, lambda rows: estimator.fit(rows, y):
         with pytest.raises(ValueError, match=r"(?i)nan"):
             use(holed)
+
+
+@pytest.mark.parametrize("label", ["socks", "size=10"])
+def test_a_row_of_a_new_class_is_a_wrong_answer_even_if_it_has_no_features(label, tmp_path):
+    X, y = np.tile(np.eye(2), (4, 1)), ["cups", "spades"] * 4
+    model = rotamax.train(X, y)
+    rows = {"label": ["cups", label], "indices": [[0], []], "values": [[1.0], []]}
+    pq.write_table(pa.table(rows), tmp_path / "rows.parquet")
+    (tmp_path / "rows.svm").write_text("cups 0:1\nsocks\n")
+    matrix = np.diag([1.0, 0.0]), rows["label"]
+    for data in matrix, (tmp_path / "rows.parquet",), (tmp_path / "rows.svm",):
+        report = model.evaluate(*data)
+        assert (report["top1"], report["unknown_label_rows"]) == (0.5, 1)

@@ -45,7 +45,7 @@ impl Catalogue {
             &mut row,
         )?;
         row.tidy()?;
-        self.check_query_label(&row)?;
+        self.check_query_label(&row, false)?;
         self.encode(&row)
     }
 
@@ -74,8 +74,8 @@ impl Catalogue {
     }
 
     /// Refuses a label that is probably a malformed pair. A LIBSVM query needs no label, so a
-    /// malformed first pair would otherwise pass for one.
-    pub(crate) fn check_query_label(&self, row: &RawRow) -> Result<()> {
+    /// malformed first pair would otherwise pass for one. If a label `is_needed`, a lone word is one.
+    pub(crate) fn check_query_label(&self, row: &RawRow, is_needed: bool) -> Result<()> {
         let label = &row.label;
         if row.is_text() || label.is_empty() || self.class_of(label).is_some() {
             return Ok(());
@@ -84,7 +84,7 @@ impl Catalogue {
         let halves = label.split_once([':', '=', ';']);
         let is_broken_pair =
             halves.is_some_and(|(left, right)| is_number(left) || is_number(right));
-        if is_broken_pair || (row.keys.is_empty() && !is_number(label)) {
+        if is_broken_pair || (row.keys.is_empty() && !is_number(label) && !is_needed) {
             return Err(Error::bad_input(format!(
                 "{} is neither a label of the model nor index:value, like 12:0.5",
                 excerpt(label.as_bytes())

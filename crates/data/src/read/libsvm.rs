@@ -55,6 +55,10 @@ impl Decoder for Libsvm<'_> {
         piece.position_of(self.lines.number())
     }
 
+    fn guesses_labels(&self) -> bool {
+        true
+    }
+
     fn keep_blank_lines(&mut self) {
         self.keeps_blank_lines = true;
     }

@@ -112,6 +112,11 @@ trait Decoder: Send {
         false
     }
 
+    /// Whether a label is only the first word of a line, so that a malformed pair can pass for one.
+    fn guesses_labels(&self) -> bool {
+        false
+    }
+
     /// The columns of lists that the rows come from, if the file is Parquet and has any.
     fn lists(&self) -> Option<Lists> {
         None
@@ -395,6 +400,11 @@ impl<'a> PieceReader<'a> {
     /// See [`Decoder::lists`].
     pub fn lists(&self) -> Option<Lists> {
         self.decoder.lists()
+    }
+
+    /// See [`Decoder::guesses_labels`].
+    pub fn guesses_labels(&self) -> bool {
+        self.decoder.guesses_labels()
     }
 
     /// See [`Decoder::is_table`].

@@ -175,6 +175,7 @@ impl Replicas {
         self.held_back.remove(node);
         self.set_aside.forget(node);
         self.deferred.forget(node);
+        self.uploads.note_loss();
         if self.hosts.remove(node).is_some() {
             self.by_object.retain(|_, replicas| {
                 replicas.retain(|replica| replica.node != *node);

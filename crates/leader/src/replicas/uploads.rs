@@ -25,6 +25,9 @@ struct Upload {
     bytes: u64,
     /// How many copies nodes have been allowed to store for it, or have reported if that is more.
     copies: u64,
+    /// Whether a node has left since it began. Pieces are then sent and allowed again, so each review
+    /// counts only what is stored.
+    may_repeat_pieces: bool,
 }
 
 /// The uploads in progress, by their keys. Their copies are kept although no job wants them yet.
@@ -95,6 +98,11 @@ impl Uploads {
         }
     }
 
+    /// Notes that a node has left, with whatever it had or was being sent.
+    pub(super) fn note_loss(&mut self) {
+        self.0.values_mut().for_each(|upload| upload.may_repeat_pieces = true);
+    }
+
     /// Unpins an upload's copies, unless it is another user's. Returns whether the next
     /// [`review`](Self::review) will report it.
     pub fn abandon(&mut self, key: u64, user: &str, now: Duration) -> bool {
@@ -146,6 +154,9 @@ impl Uploads {
         let mut ended = Vec::new();
         for (key, upload) in &mut self.0 {
             let (bytes, count) = stored.get(key).copied().unwrap_or_default();
+            if upload.may_repeat_pieces && upload.pinned_until > now {
+                (upload.bytes, upload.copies) = (0, 0);
+            }
             (upload.bytes, upload.copies) = (upload.bytes.max(bytes), upload.copies.max(count));
             if upload.pinned_until <= now {
                 upload.copies = 0;
@@ -162,6 +173,7 @@ impl Uploads {
             pinned_until: now + TIMEOUT,
             bytes: 0,
             copies: 0,
+            may_repeat_pieces: false,
         })
     }
 
@@ -189,6 +201,24 @@ mod tests {
         assert_eq!(uploads.review([].iter(), TIMEOUT), [("ann".to_owned(), 70)]);
         assert_eq!(uploads.review([].iter(), TIMEOUT), []);
         assert_eq!(uploads.bytes_of("ann"), 0);
+    }
+
+    #[test]
+    fn pieces_that_are_sent_again_after_the_loss_of_a_node_are_charged_once() {
+        let object = Object::of(b"rows");
+        let copy =
+            StoredCopy { number: 0, object, durability: Durability::Fsynced, pin: Pin::Upload(1) };
+        let (mut replicas, bytes) =
+            (crate::replicas::Replicas::new(TIMEOUT, START), object.file_bytes());
+        for node in ["lost", "kept"].map(Into::into) {
+            replicas.uploads_mut().renew(1, "ann", bytes, START).unwrap();
+            replicas.add(&node, vec![copy]);
+            replicas.mark_up(&node, &node);
+        }
+        replicas.forget(&"lost".into());
+        replicas.uploads_mut().renew(1, "ann", bytes, START).unwrap();
+        replicas.end_unfinished_uploads();
+        assert_eq!(replicas.uploads().bytes_of("ann"), bytes);
     }
 
     #[test]

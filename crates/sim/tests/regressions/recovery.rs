@@ -509,6 +509,27 @@ fn a_recovery_needs_force_if_two_machines_answer_from_empty_disks() {
 }
 
 #[test]
+fn a_recovery_needs_force_if_one_of_two_emptied_machines_joined_after_the_remaining_replica() {
+    on_many_seeds(|| async {
+        let (cluster, job) = finished_job(3).await;
+        etcd::snapshot();
+        cluster.crash(2);
+        sleep(Timeouts::default().forget + seconds(30)).await;
+        cluster.lose_power(0);
+        cluster.boot(2);
+        sleep(seconds(10)).await;
+        cluster.client.keep(job, true).await.unwrap();
+        [1, 2].into_iter().for_each(|node| cluster.lose_power(node));
+        etcd::erase();
+        [1, 2].into_iter().for_each(|node| disk::replace(node, disk::Image::default()));
+        power_on(&cluster);
+        sleep(seconds(10)).await;
+        let refusal = cluster.recover(RecoverOptions::default()).await.unwrap_err().message;
+        assert!(refusal.contains("node1, node2 no longer have the disks"), "{refusal}");
+    });
+}
+
+#[test]
 fn a_node_that_has_missed_a_hundred_leaders_joins_and_needs_no_forced_recovery() {
     simulate(0, async {
         let (cluster, job) = finished_job(4).await;

@@ -63,14 +63,15 @@ impl ReplicaScan {
     }
 
     /// Counts the nodes that the source names, and that are absent or whose disks have been emptied or
-    /// have gone back.
+    /// have gone back, and the nodes with empty disks that may have joined after it.
     fn count_missing(&self, source: &Source) -> Result<usize> {
         let cluster = source.lineage.position().cluster();
         let is_missing = |NodeSpec { peer, incarnation, .. }: &&NodeSpec| {
             self.latest_of(&peer.name, cluster).is_none()
                 || !self.incarnations[&peer.name].contains(incarnation)
         };
-        Ok(nodes_in(&source.records)?.iter().filter(is_missing).count())
+        let members = nodes_in(&source.records)?;
+        Ok(members.iter().filter(is_missing).count() + self.empty_and_not_among(&members).len())
     }
 
     /// Returns the nodes whose disks are of this cluster, but from before the start that the records
@@ -95,18 +96,28 @@ impl ReplicaScan {
 
     /// Returns the nodes that the source names, and that answer from a disk which is empty, is of another
     /// cluster or has gone back. It returns none if they are all on one machine, since every change was on
-    /// two, or if they have all merely [gone back](Self::gone_back).
+    /// two, or if they have all merely [gone back](Self::gone_back). If there are any, the nodes with empty
+    /// disks that the source does not name count too, because they may have joined after it.
     fn without_their_disks(&self, source: &Source) -> Result<Vec<NodeName>> {
         let position = source.lineage.position();
         let latest = |node: &NodeSpec| self.latest_of(&node.peer.name, position.cluster());
         let mut nodes = nodes_in(&source.records)?;
+        let unnamed = self.empty_and_not_among(&nodes);
         nodes.retain(|node| {
             let Some(starts) = self.incarnations.get(&node.peer.name) else { return false };
             latest(node).is_none_or(|it| it < position && !starts.contains(&node.incarnation))
         });
-        let may_lose = nodes.iter().any(|it| it.host != nodes[0].host)
-            && nodes.iter().any(|it| latest(it).is_none());
-        Ok(nodes.into_iter().filter(|_| may_lose).map(|it| it.peer.name).collect())
+        let are_several = nodes.iter().any(|it| it.host != nodes[0].host);
+        let may_lose = (are_several && nodes.iter().any(|it| latest(it).is_none()))
+            || !(nodes.is_empty() || unnamed.is_empty());
+        Ok(nodes.into_iter().map(|it| it.peer.name).chain(unnamed).filter(|_| may_lose).collect())
+    }
+
+    /// Returns the nodes that answer from an empty disk, apart from these members.
+    fn empty_and_not_among(&self, members: &[NodeSpec]) -> Vec<NodeName> {
+        let names = BTreeSet::from_iter(members.iter().map(|it| &it.peer.name));
+        let empty = self.answers.iter().filter(|(_, (_, it))| it.latest.is_none());
+        empty.map(|(name, _)| name).filter(|it| !names.contains(it)).cloned().collect()
     }
 
     /// Returns every position of this cluster that some node knows of.

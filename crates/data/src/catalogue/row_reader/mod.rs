@@ -231,8 +231,8 @@ impl<'a> RowReader<'a> {
         }
         // Training does not check labels in this way, so a row that it held out must not be refused
         // now.
-        if !self.only_held_out {
-            self.catalogue.check_query_label(row).map_err(ReadError::BadRow)?;
+        if reader.guesses_labels() && !self.only_held_out {
+            self.catalogue.check_query_label(row, self.needs_labels).map_err(ReadError::BadRow)?;
         }
         if let Some(renumbering) = &self.renumbering {
             renumbering.apply(&mut row.keys);
