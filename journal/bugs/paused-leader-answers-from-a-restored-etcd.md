@@ -14,11 +14,14 @@ take. What it reads from its connection after a pause does not count.
 Ending the term at such a gap was considered. But the leader's fenced transactions already do that whenever the term is really over, and
 safety should go on resting on them and not on a clock.
 
+A tester of this fix resumed the leader 2 s before etcd had a quorum, which took that time out of the wait. So it is now longer by the 2.5 s
+that a call to etcd may take without ending the term.
+
 **Tests.** `a_leader_that_was_paused_since_the_snapshot_does_not_answer_from_it`, which was expected to fail until now, and the same with
 `a_follower`.
 
-**Cost.** Commands wait 3.75 s more, with the default timeouts, after the leader and etcd have been stopped together for over 3.4 s, and after
-12 s without a leader.
+**Cost.** With the default timeouts, commands wait 6.25 s after the leader and etcd have been stopped together for over 3.4 s. They wait 3.75 s
+more after 12 s without a leader.
 
 **What no node can see.** A virtual machine that is restored with its memory and its clock shows no gap. That is limit CV2.
 

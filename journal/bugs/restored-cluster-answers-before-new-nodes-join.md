@@ -9,6 +9,9 @@ records do not name the newer nodes, so the leader saw just what it sees at an o
 **Fix.** A leader that cannot vouch for the records always waits. Meanwhile it tells clients to try again, where it held their requests back. A
 client learns the cluster's timeouts only from a reply, and would otherwise give up before a long wait was over.
 
+**A new bug.** `cluster recover` makes no ordinary request, so it gave up after 20 s of a longer wait, as a tester of the fix found. It now
+waits as the other commands do.
+
 **Tests.** `members_that_were_all_restored_with_etcd_wait_for_the_nodes_that_were_added_since`, which was expected to fail until now, and
 `a_command_outlasts_the_wait_of_a_restarted_cluster_with_long_timeouts`.
 

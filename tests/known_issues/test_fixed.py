@@ -345,3 +345,14 @@ def test_split_laps_do_not_strengthen_the_penalty():
     run("train", "train.svm", "-C", 1, "--part-rows", 200, "--out", "split")
     whole, split = (run("evaluate", it, "test.svm")["top1"] for it in ["whole", "split"])
     assert split >= whole - 0.05, f"the top-1 is {split:.3f}, and {whole:.3f} with whole laps"
+
+
+def test_admission_counts_the_header_of_a_job_that_names_other_columns(local_cluster):
+    rows = [(f"w{it % 500} v{it // 500}", f"{it:06d}{'x' * 1000}") for it in range(12000)]
+    write_table("rows.csv", "text,label", rows * 2)
+    cluster = local_cluster(nodes=3)
+    cluster.run("submit", "rows.csv", "--ngrams", 1, "--epochs", 1, "--wait")
+    cluster.restart("--memory", "64MiB")
+    cluster.run("submit", "--data-of", 1, "--epochs", 1, "--wait")
+    refused = cluster.attempt("submit", "--data-of", 1, "--label-column", "label", "--epochs", 1)
+    assert refused.status == 3, refused.error

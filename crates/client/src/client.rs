@@ -17,8 +17,8 @@ use futures::{FutureExt, future::BoxFuture};
 use rotamax_base::{Error, ErrorKind, Result, Variant};
 use rotamax_runtime::{Dialer, Network, Runtime};
 use rotamax_wire::{
-    Ask, AskReply, Change, ClientRequest, ClientResponse, Guarded, GuardedReply, ListJobs, Recover,
-    RecoverOptions, Recovery, Timeouts, versions::PROTOCOL,
+    Ask, AskReply, Change, ClientRequest, ClientResponse, Guarded, GuardedReply, LEADER_IS_WAITING,
+    ListJobs, Recover, RecoverOptions, Recovery, Timeouts, versions::PROTOCOL,
 };
 use tokio::sync::Notify;
 
@@ -329,6 +329,10 @@ impl Client {
             };
             if !is_transient(&error) || self.spend_try(&mut spent, &mut last_ended) {
                 return Err(error);
+            }
+            if error.message.contains(LEADER_IS_WAITING) {
+                // Only an ordinary request learns how long that wait can be.
+                let _ = self.ask(ListJobs).await;
             }
             addresses.push_back(address);
             self.runtime.sleep(ASK_HEDGE).await;

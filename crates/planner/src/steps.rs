@@ -68,6 +68,13 @@ impl StepMemory {
         }
     }
 
+    /// Adds the header that a job makes if its model remembers other columns than its stored data does.
+    #[must_use]
+    pub fn with_own_header(self, shape: Shape, measured: Measured) -> Self {
+        let header_bytes = CatalogueHeader::most_memory_bytes(shape.classes, measured.header_bytes);
+        Self { scheduling_bytes: self.scheduling_bytes.max(header_bytes), ..self }
+    }
+
     /// Adds the steps of a warm start.
     #[must_use]
     pub fn with_parent(self, shape: Shape, measured: Measured, parent: &ParentRecord) -> Self {

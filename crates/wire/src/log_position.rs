@@ -218,6 +218,15 @@ impl RecordLineage {
             || (self.may_follow(other) && writers.any(|writer| other.is_by(writer)))
     }
 
+    /// Returns the most changes that `other` can have and these records lack. Unless they know its writer,
+    /// nothing shows where the two histories parted, so that is all of its changes.
+    pub fn most_changes_lacking(&self, other: LogPosition) -> u64 {
+        let LogPosition { changes, writer, .. } = self.position;
+        let earlier = self.archive.iter().chain(&self.earlier_writers);
+        let shared = earlier.copied().chain([(writer, changes)]).rfind(|it| it.0 == other.writer);
+        other.changes.saturating_sub(shared.map_or(0, |it| it.1))
+    }
+
     /// Whether `other` is so old that the records would not list it if they had passed through it.
     pub fn has_forgotten(&self, other: LogPosition) -> bool {
         self.may_follow(other) && other.changes <= self.unlisted_changes
@@ -354,6 +363,15 @@ mod tests {
         assert!(recovered.accounts_for(&"a".into(), other.position()));
         assert!(recovered.lists(snapshot.position()) && !other.lists(recovered.position()));
         assert!(recovered.position().term_at(1) > lost.position().term_at(1_000_000_000));
+    }
+
+    #[test]
+    fn a_longer_history_may_still_lack_many_changes_of_a_shorter_one() {
+        let snapshot = after(RecordLineage::new(7), [1, 1]);
+        let chosen = after(snapshot.clone(), [3; 9]);
+        let lacking =
+            |writers| chosen.most_changes_lacking(after(snapshot.clone(), writers).position());
+        assert_eq!([lacking(vec![]), lacking(vec![1; 4]), lacking(vec![2; 4])], [0, 4, 6]);
     }
 
     #[test]

@@ -23,6 +23,10 @@ pub struct Timeouts {
     pub forget: Duration,
 }
 
+/// What a leader says to a request until the nodes that may know of a restored etcd have had time to join.
+pub const LEADER_IS_WAITING: &str =
+    "the leader is waiting for the other nodes to join; try again shortly";
+
 impl Timeouts {
     /// The time between two heartbeats in a session.
     pub fn heartbeat(&self) -> Duration {

@@ -54,6 +54,20 @@ impl UserRecord {
         Self { certificate, admin, revoked: false, quota_bytes, former_authorities }
     }
 
+    /// Returns the record after a revocation by someone whose certificate is from `authority`, if that
+    /// is known. Its first admin is barred too, even if the record is still that of former credentials.
+    #[must_use]
+    pub fn revoked_under(mut self, authority: Option<Digest>) -> Self {
+        let is_unlisted = |&it: &Digest| {
+            it != self.certificate.authority
+                && self.former_authorities.iter().all(|former| former.authority != it)
+        };
+        if let Some(authority) = authority.filter(is_unlisted) {
+            self.former_authorities.push(FormerAuthority { authority, admits_first_admin: false });
+        }
+        Self { revoked: true, ..self }
+    }
+
     /// Whether a first admin of this name and of a former authority has been revoked or replaced.
     fn bars_first_admin_of(&self, authority: Digest) -> bool {
         let former = self.former_authorities.iter().find(|it| it.authority == authority);

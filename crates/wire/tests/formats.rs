@@ -172,7 +172,7 @@ fn objects_and_replicas_have_the_shape_of_their_version() {
     let shape = shape(["DataStats", "Schedule", "RecordChange", "LogPosition"]);
     check("node-folder", NODE_FOLDER, &shape);
     // A version that is unreleased keeps its number, so only the marker has older folders refused.
-    let (marker, hash) = ("revision.6", "6a5ca028bedd");
+    let (marker, hash) = ("revision.6", "120b96d62ad4");
     assert!(
         include_str!("../../worker/src/store/mod.rs").contains(&format!("\"{marker}\""))
             && Digest::of(shape.as_bytes()).short() == hash,

@@ -396,8 +396,9 @@ impl Counts {
             self.shards.iter().any(|shard| shard.occurrences.contains_key(&(group as u16)))
         };
         let featuriser = Featuriser::new(&self.options);
+        let has_columns = self.options.has_feature_columns() || self.summary.has_tables;
         match featuriser.inputs().iter().find(|input| !input.groups.clone().any(is_filled)) {
-            Some(empty) if self.is_text() && self.options.has_feature_columns() => {
+            Some(empty) if self.is_text() && has_columns => {
                 Err(Error::bad_input(format!("the column `{}` is empty in every row", empty.name)))
             }
             _ => Ok(()),

@@ -275,6 +275,10 @@ fn a_bad_row_is_named_with_its_line_however_the_table_is_cut() {
         folder.refusal(load_with(folder.write("a.csv", no_brands), &options)),
         "a.csv: the column `brand` is empty in every row"
     );
+    assert_eq!(
+        folder.refusal(load(folder.write("a.csv", "text,label,body\n,a,cup\n,b,mug\n"))),
+        "a.csv: the column `text` is empty in every row"
+    );
 }
 
 #[test]

@@ -199,7 +199,11 @@ impl Accounts {
                 return Err(Error::bad_input("you cannot revoke yourself; ask another admin"));
             }
             AdminChange::RevokeUser(name) => {
-                let user = UserRecord { revoked: true, ..self.user(&name)? };
+                let authority = match caller {
+                    Caller::User(certificate) => Some(certificate.authority),
+                    Caller::Node => None,
+                };
+                let user = self.user(&name)?.revoked_under(authority);
                 (AuditAction::RevokeUser, self.save_user(cluster, user))
             }
             AdminChange::SetQuota(name, quota_bytes) => {

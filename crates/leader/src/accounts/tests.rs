@@ -100,6 +100,17 @@ fn a_replaced_first_admin_stays_out_until_the_credentials_are_new() {
 }
 
 #[test]
+fn a_revocation_bars_the_first_admin_of_new_credentials_who_has_not_connected_yet() {
+    let (mut accounts, mut cluster) = after([]);
+    assert_eq!(accounts.authenticate(&mut cluster, &first_admin("2026")), Ok(true));
+    let new = first_admin("2027");
+    let bob = Caller::User(UserCertificate { authority: new.authority, ..certificate("bob", 77) });
+    accounts.change(&mut cluster, &bob, AdminChange::RevokeUser("root".into())).unwrap();
+    accounts.authenticate(&mut cluster, &new).unwrap_err();
+    assert_eq!(accounts.authenticate(&mut cluster, &first_admin("2028")), Ok(true));
+}
+
+#[test]
 fn former_credentials_bring_back_only_a_first_admin_who_was_never_revoked_or_replaced() {
     let (old, new) = (first_admin("2026"), first_admin("2027"));
     let revoke = AdminChange::RevokeUser("root".into());

@@ -359,7 +359,11 @@ impl Job {
     fn step_memory(&self, layout: &Layout, measured: Measured) -> StepMemory {
         let steps =
             StepMemory::new(layout, measured).with_validation(layout, measured, &self.submission);
-        self.parent.as_ref().map_or(steps, |it| steps.with_parent(layout.shape, measured, it))
+        match (&self.parent, &self.progress.model_columns) {
+            (Some(parent), _) => steps.with_parent(layout.shape, measured, parent),
+            (None, Some(_)) => steps.with_own_header(layout.shape, measured),
+            (None, None) => steps,
+        }
     }
 
     fn work_out_sizes(&self, shape: Shape, mut measured: Measured) -> (Footprint, StepMemory) {

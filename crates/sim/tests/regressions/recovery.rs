@@ -342,7 +342,7 @@ fn members_that_were_all_restored_with_etcd_wait_for_the_nodes_that_were_added_s
 
 #[test]
 fn a_leader_that_was_paused_since_the_snapshot_does_not_answer_from_it() {
-    on_many_seeds(|| async {
+    async fn with_the_others_after(delay: Duration) {
         let (cluster, _) = finished_job(3).await;
         let (old, snapshot) = (cluster.leader().await, etcd::snapshot());
         let go_on_without_it = async {
@@ -355,11 +355,14 @@ fn a_leader_that_was_paused_since_the_snapshot_does_not_answer_from_it() {
         };
         cluster.pause(old, go_on_without_it).await;
         let come_late = async {
-            sleep(seconds(2)).await;
+            sleep(delay).await;
             power_on(&cluster);
         };
         join(come_late, assert_stops(&cluster, "etcd has gone back")).await;
-    });
+    }
+    on_many_seeds(|| with_the_others_after(seconds(2)));
+    // They come this late if etcd itself returns after the leader has gone on.
+    on_many_seeds(|| with_the_others_after(seconds(5)));
 }
 
 #[test]
@@ -401,8 +404,11 @@ fn a_command_outlasts_the_wait_of_a_restarted_cluster_with_long_timeouts() {
         cluster.nodes().into_iter().for_each(|node| cluster.crash(node));
         power_on(&cluster);
         sleep(seconds(10)).await;
-        // This is a new client, which has not learnt the timeouts yet.
-        cluster.over_slow_link(1 << 30).client.ask(ListJobs).await.unwrap();
+        // These are new clients, which have not learnt the timeouts yet.
+        let new = cluster.over_slow_link(1 << 30);
+        let (jobs, recovery) =
+            join(new.client.ask(ListJobs), cluster.recover(Default::default())).await;
+        assert!(jobs.unwrap().is_empty() && !recovery.unwrap().recovered);
     });
 }
 

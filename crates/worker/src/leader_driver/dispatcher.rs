@@ -15,8 +15,8 @@ use rotamax_base::{Caller, Error, ErrorKind, Result};
 use rotamax_leader::{Action, Event, RequestId, SessionId};
 use rotamax_runtime::check_message_size;
 use rotamax_wire::{
-    ClientRequest, ClientResponse, Command, GuardedReply, Hello, LogPosition, NodeName, Report,
-    Welcome,
+    ClientRequest, ClientResponse, Command, GuardedReply, Hello, LEADER_IS_WAITING, LogPosition,
+    NodeName, Report, Welcome,
 };
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
@@ -134,8 +134,7 @@ impl Dispatcher {
             Message::Ask(_, _, request, reply)
                 if self.is_in_doubt(now) && !matches!(request, ClientRequest::GetCluster(_)) =>
             {
-                let why = "the leader is waiting for the other nodes to join; try again shortly";
-                let _ = reply.send(Err(Error::unavailable(why)));
+                let _ = reply.send(Err(Error::unavailable(LEADER_IS_WAITING)));
                 return Ok(None);
             }
             Message::Ask(id, caller, request, reply) => {

@@ -15,7 +15,7 @@ use rotamax_wire::{RecordChange, RecordLineage, limits::MAX_MESSAGE_BYTES};
 use tokio::sync::mpsc;
 
 use super::{
-    LeaderDriver, OTHER_CLUSTERS_DISK,
+    ETCD_RECONNECT_TIME, LeaderDriver, OTHER_CLUSTERS_DISK,
     dispatcher::{Dispatcher, Message},
     election::ElectionResult,
     session::LeaderHandle,
@@ -151,7 +151,9 @@ impl LeaderDriver {
             // it has been restored from a snapshot of before the pause.
             let now = self.runtime.now();
             if now > awake_at + self.timeouts.etcd_lease + self.timeouts.heartbeat() {
-                dispatcher.doubt_until(now + self.time_for_others_to_arrive());
+                // The term may go on although etcd returns only a moment from now.
+                dispatcher
+                    .doubt_until(now + ETCD_RECONNECT_TIME + self.time_for_others_to_arrive());
             }
             awake_at = now;
             leader.set_unix_time(now, self.runtime.unix_time());

@@ -338,9 +338,9 @@ impl RecordReplica {
         if let Some(Source { node, mut records, lineage }) = source {
             // Each lost change may have given out one job number.
             let known = || scan.known(&alarm).map(|(_, position)| position);
-            let lost = known().filter(|&it| !lineage.lists(it)).map(LogPosition::changes).max();
-            let lost = lost.unwrap_or(0).saturating_sub(lineage.position().changes());
-            let next_job = records.next_job()? + lost;
+            let lost = known().filter(|&it| !lineage.lists(it));
+            let lost = lost.map(|it| lineage.most_changes_lacking(it)).max();
+            let next_job = records.next_job()? + lost.unwrap_or(0);
             records
                 .skip_job_numbers_below(next_job.max(alarm.replaced.map_or(0, |it| it.next_job)))?;
             records.restart_expiry();
