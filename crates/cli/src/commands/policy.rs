@@ -52,13 +52,18 @@ fn expiry(text: &str) -> Result<AdminChange> {
     if text == "never" {
         return Ok(AdminChange::SetExpiry(None));
     }
-    if text.split(|it: char| !it.is_alphabetic()).any(|unit| unit.eq_ignore_ascii_case("m")) {
-        return Err(Error::bad_input("`m` could mean minutes or months; write `min` or `months`"));
-    }
-    match humantime::parse_duration(text).map_err(Error::bad_input)?.as_secs() {
+    match long_time(text)?.as_secs() {
         0 => Err(Error::bad_input("the age must be at least 1s; `never` switches expiry off")),
         seconds => Ok(AdminChange::SetExpiry(Some(seconds))),
     }
+}
+
+/// Parses a time that may well be months long.
+pub(super) fn long_time(text: &str) -> Result<Duration> {
+    if text.split(|it: char| !it.is_alphabetic()).any(|unit| unit.eq_ignore_ascii_case("m")) {
+        return Err(Error::bad_input("`m` could mean minutes or months; write `min` or `months`"));
+    }
+    humantime::parse_duration(text).map_err(Error::bad_input)
 }
 
 #[cfg(test)]

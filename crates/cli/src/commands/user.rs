@@ -62,7 +62,7 @@ struct AddArgs {
     #[arg(long, value_name = "CONNECTION_FILE")]
     out: PathBuf,
     /// How long the certificate is valid
-    #[arg(long, default_value = "365d", value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "365d", value_name = "TIME", value_parser = super::policy::long_time)]
     valid_for: Duration,
     /// Act with the nodes' key. Use it when no admin has a valid certificate
     // It changes users without an admin's certificate. It is off because it needs the nodes' key,
@@ -175,4 +175,21 @@ fn user_table(users: &[UserView]) -> String {
         ]
     };
     text_table(["name", "role", "certificate", "disk", "quota"], &[], users.iter().map(cells))
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Args;
+
+    use super::AddArgs;
+
+    #[test]
+    fn a_validity_in_m_is_refused_because_it_may_mean_minutes_or_months() {
+        let parse = |time| {
+            let words = ["add", "ann", "--credentials", "c", "--out", "o", "--valid-for", time];
+            AddArgs::augment_args(clap::Command::new("add")).try_get_matches_from(words)
+        };
+        assert!(parse("6m").unwrap_err().to_string().contains("minutes or months"));
+        parse("6months").unwrap();
+    }
 }
