@@ -23,6 +23,8 @@ that a call to etcd may take without ending the term.
 **Cost.** With the default timeouts, commands wait 6.25 s after the leader and etcd have been stopped together for over 3.4 s. They wait 3.75 s
 more after 12 s without a leader.
 
-**What no node can see.** A virtual machine that is restored with its memory and its clock shows no gap. That is limit CV2.
+**What no node can see.** A virtual machine that is restored with its memory and its clock shows no gap. Nor does a follower wait if its pause and
+the restore took under 12 s together, as a tester showed with the only other node down. That looks like an ordinary election, and only a wait at every
+election would close it. Both are limit CV2.
 
 **Found by:** a tester of the first fix.

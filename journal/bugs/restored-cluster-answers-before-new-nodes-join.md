@@ -16,6 +16,6 @@ waits as the other commands do.
 `a_command_outlasts_the_wait_of_a_restarted_cluster_with_long_timeouts`.
 
 **Cost.** After a restart of the whole cluster, commands other than `cluster status` wait for 1.25 failure timeouts, which is 3.75 s by
-default. Jobs that were training go on before that.
+default. No epoch is committed meanwhile. On three nodes, the first `jobs` after a restart took 4.8 to 5.1 s, where it had taken 1.5 to 2.0 s.
 
 **Found by:** the author of the first fix, from a case of a tester of the operator's tools.

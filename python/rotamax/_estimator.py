@@ -164,12 +164,12 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         `feature_names` names the columns of a matrix, as a vectoriser's `get_feature_names_out()`
         does. A warm start and `Model.compare` then match features by name and not by position.
         """
-        X = _table.with_nulls_plain(X)
         naming = _numbers.renaming_options(_table.frame_columns(X), feature_names)
         if _table.period_metadata(y):
             # `classes_` has the values that numpy makes of `y`, and the model must have the same.
             y = _table.listed(y)
         if is_matrix := not self._makes_features(X):
+            X = _table.with_nulls_plain(X)
             table, parent = _table.as_table(X), self._parent()
             reading = parent._reading if parent else None
             if table and feature_names is None:

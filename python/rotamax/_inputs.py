@@ -327,7 +327,7 @@ def validation_files(
     options = {**inherited, "matrix_width": inherited.get("matrix_width", 0) if stored else 0}
     if any(key in training.options for key in FEATURE_KEYS):
         options |= dict.fromkeys(FEATURE_KEYS, ())
-    options = {"label_column": None, **options, **training.options}
+    options = {"label_column": None, "weight_column": None, **options, **training.options}
     options |= {key: _listed(options.get(key, ())) for key in FEATURE_KEYS}
     columns = [name for key in FEATURE_KEYS for name in options[key]]
     if stored:

@@ -247,11 +247,17 @@ def with_nulls_plain(data: Any) -> Any:
     """
     if hasattr(type(data), "set_column"):
         for place, column in enumerate(data.columns):
-            if (plain := with_nulls_plain(column)) is not column:
+            plain = with_nulls_plain(column)
+            if plain is not column and not isinstance(plain, list):
                 data = data.set_column(place, data.field(place).name, plain)
         return data
     kind: Any = getattr(data, "type", None)
-    return data.cast(kind.value_type) if hasattr(kind, "index_type") and data.null_count else data
+    if not (hasattr(kind, "index_type") and data.null_count):
+        return data
+    try:
+        return data.cast(kind.value_type)
+    except NotImplementedError:  # Arrow decodes all numbers, but not Polars' views of strings.
+        return listed(data)
 
 
 def listed(part: Any) -> list[Any]:

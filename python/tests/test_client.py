@@ -334,3 +334,8 @@ def test_a_repeated_key_needs_neither_the_parent_nor_the_files(client, cluster, 
     with subprocess.Popen(["head", "-c", "1M", "/dev/zero"], stdout=subprocess.PIPE) as writer:
         subprocess.run([COMMAND, *repeat, "-"], stdin=writer.stdout, check=True)
     assert writer.returncode == 0
+
+
+def test_validation_may_be_a_list_of_dictionaries(client):
+    rows = [{"text": "red cup", "label": "cups"}, {"text": "steel spade", "label": "spades"}] * 20
+    assert client.submit(rows, validation=rows, epochs=1, wait=True).validation["rows"] == 40

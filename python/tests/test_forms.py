@@ -274,3 +274,12 @@ def test_a_row_of_a_new_class_is_a_wrong_answer_even_if_it_has_no_features(label
     for data in matrix, (tmp_path / "rows.parquet",), (tmp_path / "rows.svm",):
         report = model.evaluate(*data)
         assert (report["top1"], report["unknown_label_rows"]) == (0.5, 1)
+
+
+def test_a_categorical_of_polars_in_an_arrow_table_may_have_nulls():
+    kinds = pl.Series(["a", None, "b"] * 9, dtype=pl.Categorical)
+    table = pa.table(pl.DataFrame({"title": ["cup", "mug", "pot"] * 9, "kind": kinds}))
+    estimator = rotamax.SoftmaxClassifier(text_column="title", category_column="kind")
+    assert estimator.fit(table, [0, 1, 2] * 9).score(table, [0, 1, 2] * 9) == 1
+    with pytest.raises(ValueError, match="no label"):
+        estimator.fit(table, table["kind"])

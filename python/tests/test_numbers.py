@@ -392,3 +392,29 @@ def test_a_warm_start_is_not_validated_on_columns_that_its_file_has_elsewhere(cl
         assert client.model(jobs[-1]).evaluate(tmp_path / "rows.svm")["top1"] > 0.25
     for job in reversed(jobs):
         client.delete(job)
+
+
+def test_compare_does_not_pass_a_model_by_hiding_the_columns_that_it_has_lost():
+    random = np.random.default_rng(0)
+    y = random.integers(5, size=3000)
+    X, names = np.eye(5, 20)[y] + 0.4 * random.normal(size=(3000, 20)), list("abcdefghijklmnopqrst")
+    old = rotamax.train(X, y, feature_names=names)
+    # One dense column is enough, and so are many sparse ones.
+    new = rotamax.train(X[:, 1:], y, feature_names=names[1:])
+    with pytest.raises(BadInputError, match=r"lack 5% .* such as `a`"):
+        old.compare(new, X[:, 1:], y)
+    assert "top1" in old.compare(new, pd.DataFrame(X, columns=names), y)["test"]["worse"]
+    X[X < 0.5] = 0
+    old, new = (rotamax.train(X[:, it:], y, feature_names=names[it:]) for it in (0, 3))
+    with pytest.raises(BadInputError, match="lack"):
+        old.compare(new, X[:, 3:], y)
+    new = rotamax.train(X[:, :-1], y, feature_names=names[:-1])
+    assert old.compare(new, X[:, :-1], y)["test"]["rows"] == len(y)
+
+
+def test_compare_notices_that_one_of_two_labels_is_no_longer_found():
+    random = np.random.default_rng(0)
+    y = random.random(20000) < 0.01
+    X = random.normal(size=(len(y), 2)) + y[:, None]
+    old, new = rotamax.train(X, y, class_weight="balanced"), rotamax.train(X, y)
+    assert old.compare(new, X, y)["test"]["worse"] == ["macro_recall"]

@@ -9,6 +9,8 @@ import numpy as np
 import pytest
 from sklearn.datasets import dump_svmlight_file
 
+import rotamax
+
 from . import known_issue, symptom
 from .clusters import attempt, run, write_table
 
@@ -105,3 +107,16 @@ def test_few_new_tiny_columns_are_learnt_slowly():
     run("train", "this.svm", "--out", "cold")
     warm, cold = (run("evaluate", it, "test.svm")["log_loss"] for it in ["warm", "cold"])
     symptom(warm > 1.02 * cold, f"the log-loss is {warm:.3f}, and {cold:.3f} without a parent")
+
+
+@known_issue("compare-misses-a-few-lost-features")
+def test_compare_misses_a_few_lost_features():
+    y = np.arange(3000) % 5
+    X = np.hstack([np.eye(5)[y], np.random.default_rng(0).random((len(y), 30)) < 0.4])
+    names = [f"word{it}" for it in range(35)]
+    old, new = (rotamax.train(X[:, it:], y, feature_names=names[it:]) for it in (0, 2))
+    assert old.evaluate(X, y)["top1"] > new.evaluate(X[:, 2:], y)["top1"] + 0.1
+    test = old.compare(new, X[:, 2:], y)["test"]
+    symptom(
+        "top1" not in test["worse"], f"the old top-1 is given as {test['top1']['old']['value']}"
+    )

@@ -32,6 +32,10 @@ const FEWEST_SHARED_TERMS: usize = 10;
 /// Two numberings differ if the features that moved have more than this share of the non-zeros that
 /// count.
 const MOVED_SHARE: f64 = 1.0 / 3.0;
+/// A model cannot be judged on rows that lack this share of the non-zeros that it was trained on,
+const BLINDING_SHARE: f64 = 0.1;
+/// or a feature that was in this share of its rows, as a column of a table is.
+const COLUMN_SHARE: f64 = 0.5;
 
 /// Turns the indices of rows that were made for one model into those of another.
 #[derive(Clone, Debug)]
@@ -241,6 +245,40 @@ impl Catalogue {
         }
         let matches = other.keys.iter().map(|&key| self.feature_of(key).unwrap_or(NO_MATCH));
         check_numbering(&self.header, &other.header, &Vec::from_iter(matches)).map(|()| None)
+    }
+
+    /// Fails if rows that were made for `newer` cannot have much of what this model reads, because
+    /// they have no columns of those names. Rare features, which come and go, do not count.
+    pub fn check_can_read_rows_of(&self, newer: &Self) -> Result<()> {
+        if !(self.has_index_names() && newer.has_index_names()) {
+            return Ok(());
+        }
+        let (own, other) = (Frequencies::of(&self.header), Frequencies::of(&newer.header));
+        let names = &self.header.index_names;
+        let (mut all, mut lost, mut commonest) = (0.0, 0.0, (0.0, ""));
+        for (feature, &index) in (0..).zip(self.keys.iter()).filter(|it| *it.1 < names.len() as u64)
+        {
+            let (share, name) = (own.share(feature, &other), names.get(index as usize));
+            all += share;
+            if share * own.rows.min(other.rows) >= LEAST_EXPECTED_ROWS
+                && newer.index_named(name).is_none()
+            {
+                lost += share;
+                if share > commonest.0 {
+                    commonest = (share, name);
+                }
+            }
+        }
+        if lost <= BLINDING_SHARE * all && commonest.0 < COLUMN_SHARE {
+            return Ok(());
+        }
+        Err(Error::bad_input(format!(
+            "the rows have only the new model's columns, so they lack {:.0}% of what the old model \
+             reads, such as `{}`, and it would seem worse than it is. Give Python's `compare` a table \
+             with both models' columns, or `evaluate` each model on rows of its own",
+            100.0 * lost / all,
+            commonest.1
+        )))
     }
 }
 

@@ -47,6 +47,46 @@ pub struct Paired {
     pub change: Estimate,
 }
 
+/// How two models have answered one group of rows.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Outcomes {
+    pub rows: u64,
+    pub both_right: u64,
+    /// The rows that only the new model gets right.
+    pub fixed: u64,
+    /// The rows that only the old model gets right.
+    pub broken: u64,
+}
+
+impl Paired {
+    /// Estimates the mean of the groups' shares of right answers. The groups are fixed, and the luck is in
+    /// the rows of each, so the intervals narrow as the rows grow, however few the groups are.
+    pub(super) fn mean_of_shares(groups: &[Outcomes]) -> Self {
+        let mean = |share_and_variance: &dyn Fn(&Outcomes) -> (f64, f64)| {
+            let sums = groups.iter().map(share_and_variance);
+            let (sum, variance) = sums.fold((0.0, 0.0), |all, it| (all.0 + it.0, all.1 + it.1));
+            let [value, reach] = [sum, Z * variance.sqrt()].map(|it| it / groups.len() as f64);
+            Estimate { value, low: value - reach, high: value + reach }
+        };
+        // A group of a few rows that are all right, or all wrong, must not seem certain.
+        let share = |right: u64, rows: u64| {
+            let (right, rows) = (right as f64, rows as f64);
+            let likely = (right + 1.0) / (rows + 2.0);
+            (right / rows, likely * (1.0 - likely) / rows)
+        };
+        // This is McNemar's variance, which holds even for a group of one row.
+        let change = |it: &Outcomes| {
+            let [fixed, broken, rows] = [it.fixed, it.broken, it.rows].map(|count| count as f64);
+            ((fixed - broken) / rows, (fixed + broken) / (rows * rows))
+        };
+        Self {
+            old: mean(&|it| share(it.both_right + it.broken, it.rows)).within(0.0, 1.0),
+            new: mean(&|it| share(it.both_right + it.fixed, it.rows)).within(0.0, 1.0),
+            change: mean(&change).within(-1.0, 1.0),
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 struct Mean {
     count: u64,
@@ -133,5 +173,31 @@ mod tests {
         };
         let covered = (0..2000).filter(covers).count();
         assert!((1860..=1940).contains(&covered), "{covered} of 2000");
+    }
+
+    #[test]
+    fn the_interval_of_a_change_in_macro_recall_covers_the_truth_for_any_number_of_labels() {
+        for (labels, rows) in [(2, 500), (5, 200), (1000, 1)] {
+            let covers = |&trial: &u64| {
+                let outcomes = |label| {
+                    let draws =
+                        Vec::from_iter((0..rows).map(|it| hash_words(&[trial, label, it]) % 100));
+                    let count = |from, to| {
+                        draws.iter().filter(|&it| (from..to).contains(it)).count() as u64
+                    };
+                    Outcomes {
+                        rows,
+                        both_right: count(4, 54),
+                        fixed: count(54, 60),
+                        broken: count(0, 4),
+                    }
+                };
+                let change =
+                    Paired::mean_of_shares(&Vec::from_iter((0..labels).map(outcomes))).change;
+                (change.low..change.high).contains(&0.02)
+            };
+            let covered = (0..2000).filter(covers).count();
+            assert!((1860..=1940).contains(&covered), "{covered} of 2000 with {labels} labels");
+        }
     }
 }

@@ -11,7 +11,7 @@ use serde::Serialize;
 
 use super::{
     chance::ChanceTest,
-    estimate::{Estimate, Paired, Pairs},
+    estimate::{Estimate, Outcomes, Paired, Pairs},
 };
 use crate::{Answer, Answers, Batches, Coverage, CoverageCurve, EVALUATED_TOP, Scorer, is_pipe};
 
@@ -33,8 +33,7 @@ pub struct TestSet {
     pub top1: Paired,
     /// The share of rows whose label is among the five best answers.
     pub top5: Paired,
-    /// The mean of each label's recall. Its interval treats the labels, not the rows, as the
-    /// sample.
+    /// The mean of each label's recall. Its interval treats each label's rows as a sample.
     pub macro_recall: Paired,
     /// The mean log-loss of the rows whose label both models have, if there are any.
     pub log_loss: Option<Paired>,
@@ -155,8 +154,13 @@ impl TestSet {
                  {most_bad_rows} may be left out; mend them, or pass --max-bad-rows {bad_rows}"
             )));
         }
-        let [old, new] = [&old_answers, &new_answers].map(Answers::unseen_values);
-        counts.finish(bad_rows, OldAndNew { old, new })
+        let [old_unseen, new_unseen] = [&old_answers, &new_answers].map(Answers::unseen_values);
+        let test = counts.finish(bad_rows, OldAndNew { old: old_unseen, new: new_unseen })?;
+        // A new model that loses even to a handicapped one is worse in any case.
+        if old_data.is_none() && test.worse.is_empty() {
+            old.catalogue().check_can_read_rows_of(new.catalogue())?;
+        }
+        Ok(test)
     }
 }
 
@@ -285,10 +289,7 @@ impl<'a> Counts<'a> {
             && self.chance.iter().any(|it| it.telling_rows() >= ENOUGH_TELLING_ROWS);
         let classes: Vec<_> =
             self.by_label.iter().map(|(name, label)| label.change(name)).collect();
-        let mut recall = Pairs::default();
-        for ClassChange { rows, old_right, new_right, .. } in &classes {
-            recall.add(*old_right as f64 / *rows as f64, *new_right as f64 / *rows as f64);
-        }
+        let outcomes = Vec::from_iter(self.by_label.values().map(LabelCounts::outcomes));
         let ranked = |sign: i64| {
             let mut moved: Vec<_> =
                 classes.iter().filter(|c| c.change() * sign > 0).cloned().collect();
@@ -301,7 +302,7 @@ impl<'a> Counts<'a> {
             bad_rows,
             top1: self.top1.shares(),
             top5: self.top5.shares(),
-            macro_recall: recall.means(1.0),
+            macro_recall: Paired::mean_of_shares(&outcomes),
             log_loss: (self.loss.count() > 0).then(|| self.loss.means(f64::INFINITY)),
             changed: Estimate::share(self.changed, rows),
             fixed_rows: self.by_label.values().flat_map(|label| label.fixed.values()).sum(),
@@ -321,8 +322,13 @@ impl<'a> Counts<'a> {
 }
 
 impl LabelCounts<'_> {
+    fn outcomes(&self) -> Outcomes {
+        let [fixed, broken] = [&self.fixed, &self.broken].map(|by| by.values().sum());
+        Outcomes { rows: self.rows, both_right: self.both_right, fixed, broken }
+    }
+
     fn change(&self, label: &str) -> ClassChange {
-        let [fixed, broken] = [&self.fixed, &self.broken].map(|by| by.values().sum::<u64>());
+        let Outcomes { fixed, broken, .. } = self.outcomes();
         let mistakes = if fixed > broken { &self.fixed } else { &self.broken };
         let commonest = mistakes.iter().min_by_key(|&(_, count)| Reverse(count));
         ClassChange {

@@ -516,7 +516,7 @@ fn a_recovery_needs_force_if_two_machines_answer_from_empty_disks() {
 
 #[test]
 fn a_recovery_needs_force_if_one_of_two_emptied_machines_joined_after_the_remaining_replica() {
-    on_many_seeds(|| async {
+    async fn with_the_replica_after(delay: Duration) {
         let (cluster, job) = finished_job(3).await;
         etcd::snapshot();
         cluster.crash(2);
@@ -528,11 +528,16 @@ fn a_recovery_needs_force_if_one_of_two_emptied_machines_joined_after_the_remain
         [1, 2].into_iter().for_each(|node| cluster.lose_power(node));
         etcd::erase();
         [1, 2].into_iter().for_each(|node| disk::replace(node, disk::Image::default()));
-        power_on(&cluster);
+        [1, 2].into_iter().for_each(|node| cluster.boot(node));
+        sleep(delay).await;
+        cluster.boot(0);
         sleep(seconds(10)).await;
         let refusal = cluster.recover(RecoverOptions::default()).await.unwrap_err().message;
         assert!(refusal.contains("node1, node2 no longer have the disks"), "{refusal}");
-    });
+    }
+    on_many_seeds(|| with_the_replica_after(Duration::ZERO));
+    // By then the other two have founded a cluster.
+    on_many_seeds(|| with_the_replica_after(seconds(20)));
 }
 
 #[test]

@@ -71,7 +71,8 @@ impl ReplicaScan {
                 || !self.incarnations[&peer.name].contains(incarnation)
         };
         let members = nodes_in(&source.records)?;
-        Ok(members.iter().filter(is_missing).count() + self.empty_and_not_among(&members).len())
+        Ok(members.iter().filter(is_missing).count()
+            + self.empty_and_not_among(&members, cluster).len())
     }
 
     /// Returns the nodes whose disks are of this cluster, but from before the start that the records
@@ -102,7 +103,7 @@ impl ReplicaScan {
         let position = source.lineage.position();
         let latest = |node: &NodeSpec| self.latest_of(&node.peer.name, position.cluster());
         let mut nodes = nodes_in(&source.records)?;
-        let unnamed = self.empty_and_not_among(&nodes);
+        let unnamed = self.empty_and_not_among(&nodes, position.cluster());
         nodes.retain(|node| {
             let Some(starts) = self.incarnations.get(&node.peer.name) else { return false };
             latest(node).is_none_or(|it| it < position && !starts.contains(&node.incarnation))
@@ -113,11 +114,12 @@ impl ReplicaScan {
         Ok(nodes.into_iter().map(|it| it.peer.name).chain(unnamed).filter(|_| may_lose).collect())
     }
 
-    /// Returns the nodes that answer from an empty disk, apart from these members.
-    fn empty_and_not_among(&self, members: &[NodeSpec]) -> Vec<NodeName> {
+    /// Returns the nodes that answer without a disk of this cluster, apart from these members. Nodes
+    /// with empty disks may have founded another cluster meanwhile.
+    fn empty_and_not_among(&self, members: &[NodeSpec], cluster: u64) -> Vec<NodeName> {
         let names = BTreeSet::from_iter(members.iter().map(|it| &it.peer.name));
-        let empty = self.answers.iter().filter(|(_, (_, it))| it.latest.is_none());
-        empty.map(|(name, _)| name).filter(|it| !names.contains(it)).cloned().collect()
+        let empty = self.answers.keys().filter(|it| self.latest_of(it, cluster).is_none());
+        empty.filter(|it| !names.contains(it)).cloned().collect()
     }
 
     /// Returns every position of this cluster that some node knows of.

@@ -1,0 +1,20 @@
+# compare-blinds-the-old-model
+
+**How it showed.** This week's vectoriser had its vocabulary cut, and the top-1 fell from 0.989 to 0.734. `compare` showed 0.729 and 0.734. With
+two of five columns lost, a model that was 21 points worse was called `better`, and `--fail-if-worse` ended with status 0.
+
+**Found by:** a tester of the clients.
+
+**The cause.** The rows of a matrix or a file are numbered for the new model, so the old one was scored without whatever the new one had lost.
+[An earlier fix](python-compare-hides-old-models-columns.md) covered only data frames, which can hold both models' columns.
+
+**The fix.** The rows do not have those values, so no true figure exists. `compare` fails, and says what to give it, if the lost features had a
+tenth of the old model's non-zeros, or if one was in half its rows. A verdict of `worse` stands, since the handicap can only hide one.
+
+**The test.** `test_compare_does_not_pass_a_model_by_hiding_the_columns_that_it_has_lost`.
+
+**The cost.** A comparison after a column was dropped on purpose needs a table, or two runs of `evaluate`. So does one after that much of the
+vocabulary has really gone out of use.
+
+**What remains.** A smaller loss looks like the usual turnover of words, and refusing it would refuse every vectoriser that is fitted again. That is
+`compare-misses-a-few-lost-features`, whose test is expected to fail.
