@@ -13,6 +13,8 @@ the check for missing labels saw none. Weights and the columns of a table that i
 **The test.** `test_a_null_in_a_dictionary_column_of_arrow_is_not_taken_for_one_of_its_values`.
 
 **A new bug.** Arrow cannot decode the categoricals of Polars, so `fit` failed on a valid table that had one with a null. A tester of the fix
-found that. Such a column is now listed instead, and `test_a_categorical_of_polars_in_an_arrow_table_may_have_nulls` shows it.
+found that. Such a column is now listed instead, and `test_a_categorical_of_polars_in_an_arrow_table_may_have_nulls` shows it. Decoding
+also dropped the mark of a column of periods, so `fit` now decodes only a table of numbers
+(`test_a_categorical_of_periods_with_a_null_is_read_as_dates_by_the_estimator_too`).
 
 **The cost.** None. A column without nulls is left as it is.

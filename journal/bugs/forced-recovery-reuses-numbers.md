@@ -11,6 +11,7 @@ the chosen one. After a fork the difference is zero whenever the chosen one is t
 **The fix.** The changes are counted from the last one that both histories are known to share. If the records do not know the lost history's
 last leader, all of its changes count.
 
-**The test.** `a_longer_history_may_still_lack_many_changes_of_a_shorter_one`.
+**The tests.** `test_a_forced_recovery_skips_the_job_numbers_of_the_shorter_history` and
+`a_longer_history_may_still_lack_many_changes_of_a_shorter_one`.
 
 **The cost.** A recovery that loses changes can skip many more job numbers, up to one for each change that the cluster has ever made.

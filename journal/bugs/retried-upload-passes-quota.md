@@ -8,7 +8,8 @@
 **The cause.** Each attempt to store a copy was charged, and nothing was ever given back. So the pieces that the dead node had, or was being
 sent, counted twice.
 
-**The fix.** Once a node has left, each of the leader's reviews charges the uploads of that time with just what is stored.
+**The fix.** Once a node has left, each of the leader's reviews charges the uploads of that time with just what is stored. A tester of the fix killed
+the leader itself, whose successor sees no node leave. So the same now holds once a node has joined.
 
 Giving back every charge after a while was considered. A user could then pass a quota at will, by holding allowed pieces back.
 

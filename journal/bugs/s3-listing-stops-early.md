@@ -11,7 +11,8 @@ token was the last.
 **The fix.** `s3_answers.rs` looks at each answer before the library does. A page must be a listing, and must have a token if it is
 truncated. Otherwise it is asked for again up to ten times, and then the command fails and says what to do.
 
-A tester of the fix got a web page past it that only mentioned `ListBucket`. That word must now begin an element's name.
+A tester of the fix got a web page past it that only mentioned `ListBucket`. So did a listing inside another element. The word must now
+be in the root element's name.
 
 **The test.** `only_the_last_page_ends_a_listing`.
 

@@ -283,3 +283,14 @@ def test_a_categorical_of_polars_in_an_arrow_table_may_have_nulls():
     assert estimator.fit(table, [0, 1, 2] * 9).score(table, [0, 1, 2] * 9) == 1
     with pytest.raises(ValueError, match="no label"):
         estimator.fit(table, table["kind"])
+
+
+def test_a_categorical_of_periods_with_a_null_is_read_as_dates_by_the_estimator_too():
+    of_months = {
+        "ARROW:extension:name": "pandas.period",
+        "ARROW:extension:metadata": '{"freq": "M"}',
+    }
+    months = pa.array([600, None, 602] * 9).dictionary_encode()
+    table = pa.table([months], pa.schema([pa.field("c", months.type, metadata=of_months)]))
+    estimator = rotamax.SoftmaxClassifier(category_column="c").fit(table, list("abc") * 9)
+    assert list(estimator.predict({"c": ["2020-01", "2020-03"]})) == ["a", "c"]

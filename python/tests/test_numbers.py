@@ -218,12 +218,16 @@ def test_compare_does_not_put_the_old_models_labels_in_a_column_that_the_new_one
     assert top1["new"]["value"] == new.evaluate(frame)["top1"]
 
 
-def test_compare_needs_the_old_models_columns_in_a_table_but_not_in_a_matrix():
+def test_compare_needs_the_old_models_columns_in_a_table_and_in_a_matrix():
     frame = frame_of(NAMES).drop(columns="b")
     old, new = rotamax.train(X, Y, feature_names=NAMES), rotamax.train(frame, Y)
     with pytest.raises(BadInputError, match="no column 'b'"):
         old.compare(new, frame, Y)
-    top1 = old.compare(new, frame.to_numpy(), Y)["test"]["top1"]
+    with pytest.raises(BadInputError, match="such as `b`"):
+        old.compare(new, frame.to_numpy(), Y)
+    # A model that is worse than the old one even without that column is called so.
+    worse = rotamax.train(frame, (Y + 1) % 4)
+    top1 = old.compare(worse, frame.to_numpy(), Y)["test"]["top1"]
     assert top1["old"]["value"] == old.evaluate(X * [1, 0, 1, 1], Y)["top1"]
 
 

@@ -517,6 +517,7 @@ mod tests {
             ("", "<Error><Code>InternalError</Code></Error>".into()),
             ("", "<html><body>Back soon</body></html>".into()),
             ("", "<html><body>s3:ListBucket is denied</body></html>".into()),
+            ("", format!("<Reply>{}</Reply>", page_with("b", "").1)),
             page_with("b", truncated),
             ("", page_with("b", "").1.replace("ListBucketResult", "Other")),
         ];

@@ -164,6 +164,8 @@ impl Replicas {
 
     /// Starts to count a node's copies, now that it has reported them all.
     pub fn mark_up(&mut self, node: &NodeName, host: &str) {
+        // A new leader learns only in this way of the loss that caused its election.
+        self.uploads.note_loss();
         self.hosts.insert(node.clone(), host.into());
         let copies = self.held_back.remove(node).unwrap_or_default();
         self.insert(node, copies);

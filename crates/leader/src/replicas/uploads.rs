@@ -25,7 +25,7 @@ struct Upload {
     bytes: u64,
     /// How many copies nodes have been allowed to store for it, or have reported if that is more.
     copies: u64,
-    /// Whether a node has left since it began. Pieces are then sent and allowed again, so each review
+    /// Whether a node has left or joined since it began. Pieces are then sent and allowed again, so each review
     /// counts only what is stored.
     may_repeat_pieces: bool,
 }
@@ -98,7 +98,7 @@ impl Uploads {
         }
     }
 
-    /// Notes that a node has left, with whatever it had or was being sent.
+    /// Notes that a node may have been lost, with whatever it had or was being sent.
     pub(super) fn note_loss(&mut self) {
         self.0.values_mut().for_each(|upload| upload.may_repeat_pieces = true);
     }
@@ -208,17 +208,21 @@ mod tests {
         let object = Object::of(b"rows");
         let copy =
             StoredCopy { number: 0, object, durability: Durability::Fsynced, pin: Pin::Upload(1) };
-        let (mut replicas, bytes) =
-            (crate::replicas::Replicas::new(TIMEOUT, START), object.file_bytes());
-        for node in ["lost", "kept"].map(Into::into) {
-            replicas.uploads_mut().renew(1, "ann", bytes, START).unwrap();
-            replicas.add(&node, vec![copy]);
-            replicas.mark_up(&node, &node);
+        let (kept, lost, bytes) = ("kept".into(), "lost".into(), object.file_bytes());
+        for is_new_leader in [false, true] {
+            let mut replicas = crate::replicas::Replicas::new(TIMEOUT, START);
+            if is_new_leader {
+                replicas.add(&kept, vec![copy]);
+                replicas.mark_up(&kept, &kept);
+            } else {
+                [&kept, &lost].into_iter().for_each(|node| replicas.mark_up(node, node));
+                [&kept, &lost].into_iter().for_each(|node| _ = replicas.add(node, vec![copy]));
+                replicas.forget(&lost);
+            }
+            replicas.uploads_mut().renew(1, "ann", 2 * bytes, START).unwrap();
+            replicas.end_unfinished_uploads();
+            assert_eq!(replicas.uploads().bytes_of("ann"), bytes);
         }
-        replicas.forget(&"lost".into());
-        replicas.uploads_mut().renew(1, "ann", bytes, START).unwrap();
-        replicas.end_unfinished_uploads();
-        assert_eq!(replicas.uploads().bytes_of("ann"), bytes);
     }
 
     #[test]
