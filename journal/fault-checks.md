@@ -657,3 +657,25 @@ Then 200,000 seeds from 274000000 ran, divided among the simulator's options. Ab
 with both changes. One failed, 274049678 with `--tight-disks`, for the same mistake in the disks' size, and it passes now. At
 44744cce all of 60,000 more passed. So did 59,000 seeds of a scratch build in which each had a warm start, and far more jobs had
 three copies. Of those, 54,000 drew six to eight faults where others draw one to eight, and 5,000 had no fault and the least disk.
+
+## The review of the changes since 5f82b141
+
+At 5f82b141 the independent checker passed all nine of its profiles, on the seeds 270210 to 270218, with 2,435 jobs and 197 faults.
+At 159cf201 all 167 scripts said `right`, and it passed four profiles on the seeds 270240 to 270243, with 1,205 jobs and 70 faults.
+
+Two groups of three testers attacked the core, the clients and the operator's tools. The first group wrote up 15 finds, and the second
+12. The testers of the core checked records of 1,899 and 2,296 jobs, under 168 and 187 faults, and no fault changed a bit. Others
+attacked the fixes. Each file in [bugs](bugs/) says who found its bug.
+
+These tests were changed, and someone else read each change.
+
+| The change | Why | As strict? |
+|---|---|---|
+| The simulator sizes its disks with a parent's further copies | The last section shows that it was wrong | Yes |
+| `test_unreleased_builds_share_a_version` shows what is left of that bug | The rest was fixed | Yes, once its check of version 2 was back |
+| `another_build_is_refused`, and the tests in `on_nodes.rs` | The handshake and a job's header changed | Yes |
+| Two tests of quotes in TSV | They asserted a bug | Yes |
+| `test_a_model_that_has_the_ordinals_of_periods_is_given_those` leaves out years as numbers | A fix gave that case up | **No.** It is now a case of `test_periods_and_ordinals_look_alike`, which is expected to fail |
+| Two pinned fingerprints of split laps with a given `C` | The penalty was fixed | Yes. But the recipe kept its number, which is [an open bug](bugs/unreleased-builds-share-a-recipe.md) |
+| The lists of formats have the schedule's `averages_penalty` | The same fix | Yes. Clusters of 5f82b141 are refused anyway |
+| Two tests of a restored etcd are no longer expected to fail | Their bugs were fixed | Stricter |

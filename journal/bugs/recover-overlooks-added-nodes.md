@@ -16,4 +16,5 @@ If no named node lacks its disk, such nodes still do not count. That is just how
 
 **Test.** `a_recovery_needs_force_if_one_of_two_emptied_machines_joined_after_the_remaining_replica` in the simulator.
 
-**Cost.** A recovery needs `--force` if one machine has lost its disk and a new or stray node is up too. Start that one afterwards to avoid that.
+**Cost.** A recovery needs `--force` if one machine has lost its disk and a new or stray node is up too. Start that one afterwards to avoid that. It also needs it for a backup
+that lacks one member's machine, if nodes have been added since.

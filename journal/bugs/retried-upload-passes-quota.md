@@ -15,5 +15,5 @@ Giving back every charge after a while was considered. A user could then pass a 
 
 **The test.** `pieces_that_are_sent_again_after_the_loss_of_a_node_are_charged_once`.
 
-**The cost.** Such an upload can pass the quota by the pieces that are on their way, as it can after an election. No further piece is
-allowed then, and its job is judged by its exact size.
+**The cost.** Such an upload can pass the quota by the pieces that are on their way, as it can after an election. On a link of 30 Mbit/s that was 21 MiB
+against a quota of 12. No further piece is allowed then, and its job is judged by its exact size.
