@@ -11,10 +11,16 @@ two of five columns lost, a model that was 21 points worse was called `better`, 
 **The fix.** The rows do not have those values, so no true figure exists. `compare` fails, and says what to give it, if the lost features had a
 tenth of the old model's non-zeros, or if one was in half its rows. A verdict of `worse` stands, since the handicap can only hide one.
 
-**The test.** `test_compare_does_not_pass_a_model_by_hiding_the_columns_that_it_has_lost`.
+**A first attempt** counted only features of eight rows or more. A tester of it cut a vocabulary of real text, which removes just the rarer ones,
+and a fall from 0.751 to 0.647 passed. Turnover goes both ways and a cut does not, so rare features now count as far as more are lost than
+gained. That net share was at most 0.033 in valid weeks, and 0.155 to 0.33 in harmful cuts. Python also refuses a dense matrix that is too narrow
+for an old model without names.
+
+**The tests.** `test_compare_does_not_pass_a_model_by_hiding_the_columns_that_it_has_lost`,
+`test_compare_notices_that_a_vocabulary_has_lost_its_rare_words` and `test_compare_refuses_a_matrix_that_is_too_narrow_for_an_old_model_without_names`.
 
 **The cost.** A comparison after a column was dropped on purpose needs a table, or two runs of `evaluate`. So does one after that much of the
-vocabulary has really gone out of use.
+vocabulary has really gone out of use, or after a week with about a third of the rows.
 
 **What remains.** A smaller loss looks like the usual turnover of words, and refusing it would refuse every vectoriser that is fitted again. That is
 `compare-misses-a-few-lost-features`, whose test is expected to fail.

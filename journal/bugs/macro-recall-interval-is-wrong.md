@@ -14,3 +14,8 @@ the rows, and the loss of one label could never be significant.
 `test_compare_notices_that_one_of_two_labels_is_no_longer_found`.
 
 **The cost.** The intervals of macro recall, and so some verdicts of `--fail-if-worse`, differ from those of earlier builds.
+
+**What remains.** A tester of the fix found that a label none of whose rows has changed counts as certain. With few labels and at most twenty rows
+of the rarest, the interval missed the truth in 15 to 86% of test sets, as it did before, but never failed the gate by itself. Adding a variance for the
+rarest label was tried in simulation. It covers the truth, but one label with a row or two then hides another's collapse, which is the worse bug. That
+is `rare-label-seems-certain`, whose test is expected to fail.

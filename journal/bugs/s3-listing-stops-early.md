@@ -11,8 +11,9 @@ token was the last.
 **The fix.** `s3_answers.rs` looks at each answer before the library does. A page must be a listing, and must have a token if it is
 truncated. Otherwise it is asked for again up to ten times, and then the command fails and says what to do.
 
-A tester of the fix got a web page past it that only mentioned `ListBucket`. So did a listing inside another element. The word must now
-be in the root element's name.
+A tester of the fix got a web page past it that only mentioned `ListBucket`. So did a listing inside another element. `<ListBucket` now counts only as
+the root element. A listing whose elements all have a namespace prefix is therefore refused, and no store is known to write one. Accepting it was
+tried, and let faulty pages through again. A page that is wrapped and has another name too would still pass, as no real store or proxy is known to do.
 
 **The test.** `only_the_last_page_ends_a_listing`.
 

@@ -249,7 +249,10 @@ class Model:
         with _inputs.compared_files(data, y, self._reading, new._reading) as files:
             found, text, html, problems = self._native.compare(new._native, names, *files)
         _warn(problems, stacklevel=2)
-        return Comparison(found, text, html)
+        comparison = Comparison(found, text, html)
+        if isinstance(data, np.ndarray) and data.ndim == 2 and not comparison["test"]["worse"]:
+            _numbers.check_has_columns(data.shape[1], self._reading.features, new._reading.features)
+        return comparison
 
     def save(self, folder: StrPath, *, normalizers: bool = True) -> None:
         """Writes the model's folder or compact file, which appears whole or not at all.

@@ -247,9 +247,9 @@ def with_nulls_plain(data: Any) -> Any:
     """
     if hasattr(type(data), "set_column"):
         for place, column in enumerate(data.columns):
-            plain = with_nulls_plain(column)
-            if plain is not column and not isinstance(plain, list):
-                data = data.set_column(place, data.field(place).name, plain)
+            if (plain := with_nulls_plain(column)) is not column:
+                chunks = [plain] if isinstance(plain, list) else plain
+                data = data.set_column(place, data.field(place).name, chunks)
         return data
     kind: Any = getattr(data, "type", None)
     if not (hasattr(kind, "index_type") and data.null_count):

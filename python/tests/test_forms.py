@@ -283,6 +283,8 @@ def test_a_categorical_of_polars_in_an_arrow_table_may_have_nulls():
     assert estimator.fit(table, [0, 1, 2] * 9).score(table, [0, 1, 2] * 9) == 1
     with pytest.raises(ValueError, match="no label"):
         estimator.fit(table, table["kind"])
+    with pytest.raises((ValueError, TypeError)):
+        rotamax.SoftmaxClassifier().fit(np.tile(np.eye(3), (9, 1)), table.select(["kind"]))
 
 
 def test_a_categorical_of_periods_with_a_null_is_read_as_dates_by_the_estimator_too():

@@ -416,6 +416,26 @@ def test_compare_does_not_pass_a_model_by_hiding_the_columns_that_it_has_lost():
     assert old.compare(new, X[:, :-1], y)["test"]["rows"] == len(y)
 
 
+def test_compare_notices_that_a_vocabulary_has_lost_its_rare_words():
+    y = np.arange(3000) % 5
+    # Each row has a common word that says nothing, and a word of its class that six rows have.
+    X = np.hstack([np.eye(7)[np.arange(3000) % 7], np.eye(500)[np.arange(3000) % 500]])
+    names = [f"word{it}" for it in range(507)]
+    old = rotamax.train(X, y, feature_names=names)
+    cut = rotamax.train(X[:, :257], y, feature_names=names[:257])
+    with pytest.raises(BadInputError, match="lack 25%"):
+        old.compare(cut, X[:, :257], y)
+    turned_over = rotamax.train(X, y, feature_names=[*names[:257], *range(250)])
+    assert old.compare(turned_over, X, y)["test"]["rows"] == len(y)
+
+
+def test_compare_refuses_a_matrix_that_is_too_narrow_for_an_old_model_without_names():
+    old, new = rotamax.train(X, Y), rotamax.train(X[:, :3], Y)
+    with pytest.raises(BadInputError, match="has 3 columns"):
+        old.compare(new, X[:, :3], Y)
+    assert "top1" in old.compare(new, X, Y)["test"]["worse"]
+
+
 def test_compare_notices_that_one_of_two_labels_is_no_longer_found():
     random = np.random.default_rng(0)
     y = random.random(20000) < 0.01

@@ -120,3 +120,14 @@ def test_compare_misses_a_few_lost_features():
     symptom(
         "top1" not in test["worse"], f"the old top-1 is given as {test['top1']['old']['value']}"
     )
+
+
+@known_issue("rare-label-seems-certain")
+def test_rare_label_seems_certain():
+    old, new = (rotamax.train(np.eye(3), labels) for labels in (list("aab"), list("abb")))
+    # The models differ only on the second column, which ten common rows have, and no rare one.
+    X, y = np.eye(3)[[0] * 990 + [1] * 10 + [2] * 3], ["a"] * 1000 + ["b"] * 3
+    change = old.compare(new, X, y)["test"]["macro_recall"]["change"]
+    assert change["value"] == pytest.approx(-0.005)
+    # If a tenth of the rare label's rows have that column, three usually do not.
+    symptom(change["high"] < 0.045, f"the interval ends at {change['high']}")

@@ -248,37 +248,58 @@ impl Catalogue {
     }
 
     /// Fails if rows that were made for `newer` cannot have much of what this model reads, because
-    /// they have no columns of those names. Rare features, which come and go, do not count.
+    /// they have no columns of those names. Rare features come and go, so they count only as far as
+    /// more are lost than gained.
     pub fn check_can_read_rows_of(&self, newer: &Self) -> Result<()> {
         if !(self.has_index_names() && newer.has_index_names()) {
             return Ok(());
         }
-        let (own, other) = (Frequencies::of(&self.header), Frequencies::of(&newer.header));
-        let names = &self.header.index_names;
-        let (mut all, mut lost, mut commonest) = (0.0, 0.0, (0.0, ""));
-        for (feature, &index) in (0..).zip(self.keys.iter()).filter(|it| *it.1 < names.len() as u64)
+        let (lost, gained) = (Unnamed::of(self, newer), Unnamed::of(newer, self));
+        if lost.common_share.max(lost.share - gained.share) <= BLINDING_SHARE
+            && lost.commonest.0 < COLUMN_SHARE
         {
-            let (share, name) = (own.share(feature, &other), names.get(index as usize));
-            all += share;
-            if share * own.rows.min(other.rows) >= LEAST_EXPECTED_ROWS
-                && newer.index_named(name).is_none()
-            {
-                lost += share;
-                if share > commonest.0 {
-                    commonest = (share, name);
-                }
-            }
-        }
-        if lost <= BLINDING_SHARE * all && commonest.0 < COLUMN_SHARE {
             return Ok(());
         }
         Err(Error::bad_input(format!(
             "the rows have only the new model's columns, so they lack {:.0}% of what the old model \
              reads, such as `{}`, and it would seem worse than it is. Give Python's `compare` a table \
              with both models' columns, or `evaluate` each model on rows of its own",
-            100.0 * lost / all,
-            commonest.1
+            100.0 * lost.share,
+            lost.commonest.1
         )))
+    }
+}
+
+/// The features of one model whose names another does not have.
+#[derive(Default)]
+struct Unnamed<'a> {
+    /// Their share of the model's non-zeros.
+    share: f64,
+    /// The same, for those that both data sets should have in [`LEAST_EXPECTED_ROWS`] rows.
+    common_share: f64,
+    /// The share of the rows that have the commonest, and its name.
+    commonest: (f64, &'a str),
+}
+
+impl<'a> Unnamed<'a> {
+    fn of(model: &'a Catalogue, other: &Catalogue) -> Self {
+        let (own, others) = (Frequencies::of(&model.header), Frequencies::of(&other.header));
+        let names = &model.header.index_names;
+        let named = (0..).zip(model.keys.iter()).filter(|it| *it.1 < names.len() as u64);
+        let shares =
+            named.map(|(feature, &index)| (own.share(feature, &others), names.get(index as usize)));
+        let all = shares.clone().map(|it| it.0).sum::<f64>().max(f64::MIN_POSITIVE);
+        let mut unnamed = Self::default();
+        for (share, name) in shares.filter(|it| other.index_named(it.1).is_none()) {
+            unnamed.share += share / all;
+            if share * own.rows.min(others.rows) >= LEAST_EXPECTED_ROWS {
+                unnamed.common_share += share / all;
+            }
+            if share > unnamed.commonest.0 {
+                unnamed.commonest = (share, name);
+            }
+        }
+        unnamed
     }
 }
 

@@ -61,7 +61,7 @@ fn is_blank(answer: &HttpResponse) -> bool {
 /// Fails unless this is a page of a listing, and either the last or one that leads to the next.
 fn check_page(page: &[u8]) -> Result<(), HttpError> {
     // Stores differ in the root element's name, and in what an empty page has.
-    let marks = ["<ListBucket", ":ListBucketResult", "<Contents>", "<IsTruncated>", "<KeyCount>"];
+    let marks = ["<ListBucket", "<Contents>", "<IsTruncated>", "<KeyCount>"];
     let is_listing = marks.iter().any(|mark| memmem::find(page, mark.as_bytes()).is_some());
     // The library would find no objects in a listing that is wrapped in another element.
     let root = page.windows(2).position(|it| it[0] == b'<' && it[1].is_ascii_alphabetic());
