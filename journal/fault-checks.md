@@ -679,3 +679,5 @@ These tests were changed, and someone else read each change.
 | Two pinned fingerprints of split laps with a given `C` | The penalty was fixed | Yes. But the recipe kept its number, which is [an open bug](bugs/unreleased-builds-share-a-recipe.md) |
 | The lists of formats have the schedule's `averages_penalty` | The same fix | Yes. Clusters of 5f82b141 are refused anyway |
 | Two tests of a restored etcd are no longer expected to fail | Their bugs were fixed | Stricter |
+| `test_compare_needs_the_old_models_columns_in_a_table_but_not_in_a_matrix` now needs them in a matrix too | It demanded a top-1 of 0.797 for a model that has 0.997 | Stricter |
+| Two snapshots have new intervals of macro recall | The old ones were wrong | Yes. The figures were worked out again independently |

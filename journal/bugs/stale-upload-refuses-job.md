@@ -8,8 +8,9 @@ advised more disk. The same command succeeded a minute later.
 **The cause.** The copies of every unfinished upload counted towards what this one needs. That included those of clients that had died, and the
 further copies of pieces that had been sent again.
 
-**The fix.** Only the upload's own pieces count, each with as many copies as it needs. If the rest fills the disks, the client is told to try again.
+**A failed attempt.** Only the upload's own pieces were counted, and the client was told to try again if others filled the disks. But the leader
+is asked about one more piece, and does not know how large the upload is. So a single stray copy made an upload that can never fit end with "try
+again later", in 15 of 28 runs on 8 and 12 nodes, as a tester of the fix showed. The job that fitted still failed, because the client gives up
+after 20 s. That was worse, so it was undone. A fix needs the upload's whole size in the request.
 
-**The test.** `only_an_uploads_own_pieces_show_that_it_cannot_fit`.
-
-**The cost.** Two uploads that each fit, but not together, now try for 20 s and end with status 1, where they ended with status 3 after 2 s.
+**The test.** `an_upload_is_not_refused_for_the_disk_that_a_dead_one_takes`, which is expected to fail.

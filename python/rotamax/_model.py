@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from . import _data, _display, _inputs, _native
+from . import _data, _display, _inputs, _native, _numbers
 from ._data import StrPath
 from ._numbers import Features
 from ._progress import progress_bar

@@ -45,11 +45,11 @@ def stacked(table: Table, names: Sequence[str]) -> Any:
 
 
 def check_has_columns(width: int, old: Features, new: Features) -> None:
-    """Refuses to judge `old` on a dense matrix that is too narrow, unless names match the columns."""
+    """Refuses to judge `old` on too narrow a dense matrix, unless names match the columns."""
     if not (old.names and new.names) and old.indices and (old.indices() >= width).any():
         raise BadInputError(
             f"the matrix has {width} columns, but the old model reads more, so it would seem worse "
-            "than it is. Give a matrix with both models' columns, or `evaluate` each on its own rows"
+            "than it is. Give a matrix with both models' columns, or `evaluate` each on its own"
         )
 
 

@@ -430,10 +430,12 @@ def test_compare_notices_that_a_vocabulary_has_lost_its_rare_words():
 
 
 def test_compare_refuses_a_matrix_that_is_too_narrow_for_an_old_model_without_names():
-    old, new = rotamax.train(X, Y), rotamax.train(X[:, :3], Y)
+    y = np.arange(3000) % 5
+    X = np.eye(5)[y] + 0.4 * np.random.default_rng(0).normal(size=(3000, 5))
+    old, new = rotamax.train(X, y), rotamax.train(X[:, :3], y)
     with pytest.raises(BadInputError, match="has 3 columns"):
-        old.compare(new, X[:, :3], Y)
-    assert "top1" in old.compare(new, X, Y)["test"]["worse"]
+        old.compare(new, X[:, :3], y)
+    assert "top1" in old.compare(new, X, y)["test"]["worse"]
 
 
 def test_compare_notices_that_one_of_two_labels_is_no_longer_found():

@@ -29,8 +29,8 @@ def test_fixture_fails(broken): symptom(True, "")
 def test_each_described_bug_has_a_test_and_each_tested_bug_is_described():
     sources = "".join(path.read_text() for path in Path(__file__).parent.glob("test_*.py"))
     tested = set(re.findall(r'known_issue\(\s*"([\w-]+)"', sources))
-    for path in (ROOT / "crates/sim/tests/regressions").glob("*.rs"):
-        marked = r"known issue `([\w-]+)`.*\n#\[test\]\n#\[should_panic.*= "
+    for path in (ROOT / "crates").rglob("*.rs"):
+        marked = r"known issue `([\w-]+)`.*\n *#\[test\]\n *#\[should_panic.*= "
         tested |= set(re.findall(marked, path.read_text()))
     pages = (ROOT / "README.md").read_text() + (ROOT / "docs/known-issues.md").read_text()
     assert tested == set(re.findall(r"^#+ `?([a-z0-9]+(?:-[a-z0-9]+)+)`?$", pages, re.MULTILINE))

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rotamax_base::{ByteSize, Error};
 use rotamax_planner::{Needs, Reservation, Taken, capacity_bytes};
-use rotamax_wire::{JobId, Measured, NodeSpec, Pin, Priority};
+use rotamax_wire::{JobId, Measured, NodeSpec, Pin, Priority, StoredCopy};
 
 use super::{Jobs, limits::MetadataTotals};
 use crate::{
@@ -222,28 +222,28 @@ pub(super) fn why_full(jobs: &Jobs, cluster: &Cluster, id: JobId) -> String {
 
 /// Why no disks can take one more piece of an upload. The client is told to try again if the piece
 /// fits beside all the reservations, and the disks are full of things that will be removed, such as
-/// the weights of old epochs that are still being read, or what a client that was killed has uploaded.
+/// the weights of old epochs that are still being read.
 pub(super) fn lack_of_capacity_for_upload(
     jobs: &Jobs,
     cluster: &Cluster,
-    key: u64,
     bytes: u64,
     replicas: u8,
 ) -> Error {
     let nodes = nodes_up(cluster);
     let reserved = Ledger::new(jobs, cluster, &nodes).all.reserved;
-    // A client that runs again under the same key sends its pieces again, to other nodes.
-    let own_copies = cluster.replicas.by_object().flat_map(|(_, copies)| {
-        copies.iter().filter(|it| it.copy.pin == Pin::Upload(key)).take(replicas.into())
-    });
-    let uploaded: u64 = own_copies.map(|it| it.copy.object.file_bytes()).sum();
+    let is_upload = |copy: &&StoredCopy| match copy.pin {
+        Pin::Upload(key) => cluster.replicas.uploads().is_pinned(key, cluster.now),
+        _ => false,
+    };
+    let copies = cluster.replicas.copies();
+    let uploaded: u64 = copies.filter(is_upload).map(|copy| copy.object.file_bytes()).sum();
     let stored: u64 = cluster.members.up().map(|member| member.stored_bytes).sum();
     let needed = bytes.saturating_mul(replicas.into()).saturating_add(uploaded);
     let would_fit = reserved.bytes().saturating_add(needed) <= capacity_bytes(&nodes, replicas);
     let problem = format!("fewer than {replicas} machines have {} of disk free", ByteSize(bytes));
     match would_fit && stored > reserved.retained_bytes + uploaded {
         true => Error::unavailable(format!(
-            "{problem} just now, while other jobs work, are read or are uploaded; try again later"
+            "{problem} just now, while other jobs work or are read; try again later"
         )),
         false => Error::no_capacity(problem),
     }

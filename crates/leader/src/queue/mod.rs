@@ -229,11 +229,10 @@ impl JobQueue {
     pub fn lack_of_capacity_for_upload(
         &self,
         cluster: &Cluster,
-        key: u64,
         bytes: u64,
         replicas: u8,
     ) -> Error {
-        capacity::lack_of_capacity_for_upload(&self.jobs, cluster, key, bytes, replicas)
+        capacity::lack_of_capacity_for_upload(&self.jobs, cluster, bytes, replicas)
     }
 
     /// Starts the jobs again that are reading local parts, because a node's name no longer says which
