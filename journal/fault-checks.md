@@ -681,3 +681,16 @@ These tests were changed, and someone else read each change.
 | Two tests of a restored etcd are no longer expected to fail | Their bugs were fixed | Stricter |
 | `test_compare_needs_the_old_models_columns_in_a_table_but_not_in_a_matrix` now needs them in a matrix too | It demanded a top-1 of 0.797 for a model that has 0.997 | Stricter |
 | Two snapshots have new intervals of macro recall | The old ones were wrong | Yes. The figures were worked out again independently |
+
+### What all the fixes cost
+
+6c4962e and 5208154f ran in turns on another machine of 32 cores, five times each, on the same data as above. That machine was slower, so these
+figures cannot be compared with the earlier ones. They are medians and ranges, in seconds.
+
+| | 6c4962e | 5208154f |
+|---|---|---|
+| `train` on the numbered data | 2.28 (2.22 to 2.34) | 2.53 (2.40 to 2.71) |
+| `train` on the text | 5.71 (5.41 to 5.93) | 5.81 (5.76 to 5.97) |
+| The numbered data on four local nodes, each of 1 GiB and four threads | 4.75 (4.65 to 4.82) | 5.32 (5.28 to 5.58) |
+| All three, with the start of a new cluster | 14.1 (13.7 to 16.1) | 19.0 (18.7 to 19.3) |
+| Their processor time | 177.8 (176.1 to 180.3) | 191.3 (189.1 to 193.5) |

@@ -13,7 +13,8 @@ tenth of the old model's non-zeros, or if one was in half its rows. A verdict of
 
 **A first attempt** counted only features of eight rows or more. A tester of it cut a vocabulary of real text, which removes just the rarer ones,
 and a fall from 0.751 to 0.647 passed. Turnover goes both ways and a cut does not, so rare features now count as far as more are lost than
-gained. That net share was at most 0.033 in valid weeks, and 0.155 to 0.33 in harmful cuts. Python also refuses a dense matrix that is too narrow
+gained. That net share was at most 0.033 in valid weeks, and 0.155 to 0.33 in harmful cuts. At first any gain counted, and a second tester
+hid a cut behind common pairs of words. Python also refuses a numpy array that is too narrow
 for an old model without names.
 
 **The tests.** `test_compare_does_not_pass_a_model_by_hiding_the_columns_that_it_has_lost`,

@@ -250,7 +250,8 @@ class Model:
             found, text, html, problems = self._native.compare(new._native, names, *files)
         _warn(problems, stacklevel=2)
         comparison = Comparison(found, text, html)
-        if isinstance(data, np.ndarray) and data.ndim == 2 and not comparison["test"]["worse"]:
+        has_passed = comparison["test"] and not comparison["test"]["worse"]
+        if has_passed and isinstance(data, np.ndarray) and data.ndim == 2:
             _numbers.check_has_columns(data.shape[1], self._reading.features, new._reading.features)
         return comparison
 

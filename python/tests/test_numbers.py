@@ -425,6 +425,10 @@ def test_compare_notices_that_a_vocabulary_has_lost_its_rare_words():
     cut = rotamax.train(X[:, :257], y, feature_names=names[:257])
     with pytest.raises(BadInputError, match="lack 25%"):
         old.compare(cut, X[:, :257], y)
+    # Common words that it has gained do not make up for them.
+    wider = np.hstack([X[:, :257], X[:, :7]])
+    with pytest.raises(BadInputError, match="lack 25%"):
+        old.compare(rotamax.train(wider, y, feature_names=[*names[:257], *range(7)]), wider, y)
     turned_over = rotamax.train(X, y, feature_names=[*names[:257], *range(250)])
     assert old.compare(turned_over, X, y)["test"]["rows"] == len(y)
 
@@ -436,6 +440,7 @@ def test_compare_refuses_a_matrix_that_is_too_narrow_for_an_old_model_without_na
     with pytest.raises(BadInputError, match="has 3 columns"):
         old.compare(new, X[:, :3], y)
     assert "top1" in old.compare(new, X, y)["test"]["worse"]
+    assert old.compare(new, X[:0])["test"] is None
 
 
 def test_compare_notices_that_one_of_two_labels_is_no_longer_found():

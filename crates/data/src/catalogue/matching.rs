@@ -249,13 +249,14 @@ impl Catalogue {
 
     /// Fails if rows that were made for `newer` cannot have much of what this model reads, because
     /// they have no columns of those names. Rare features come and go, so they count only as far as
-    /// more are lost than gained.
+    /// more of them are lost than gained.
     pub fn check_can_read_rows_of(&self, newer: &Self) -> Result<()> {
         if !(self.has_index_names() && newer.has_index_names()) {
             return Ok(());
         }
         let (lost, gained) = (Unnamed::of(self, newer), Unnamed::of(newer, self));
-        if lost.common_share.max(lost.share - gained.share) <= BLINDING_SHARE
+        let turnover = gained.share - gained.common_share;
+        if lost.common_share.max(lost.share - turnover) <= BLINDING_SHARE
             && lost.commonest.0 < COLUMN_SHARE
         {
             return Ok(());
