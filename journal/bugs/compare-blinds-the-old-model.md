@@ -21,7 +21,7 @@ for an old model without names.
 `test_compare_notices_that_a_vocabulary_has_lost_its_rare_words` and `test_compare_refuses_a_matrix_that_is_too_narrow_for_an_old_model_without_names`.
 
 **The cost.** A comparison after a column was dropped on purpose needs a table, or two runs of `evaluate`. So does one after that much of the
-vocabulary has really gone out of use, or after a week with about a third of the rows.
+vocabulary has really gone out of use, or after a week with half the rows or fewer.
 
 **What remains.** A smaller loss looks like the usual turnover of words, and refusing it would refuse every vectoriser that is fitted again. That is
 `compare-misses-a-few-lost-features`, whose test is expected to fail.

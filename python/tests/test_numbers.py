@@ -426,9 +426,9 @@ def test_compare_notices_that_a_vocabulary_has_lost_its_rare_words():
     with pytest.raises(BadInputError, match="lack 25%"):
         old.compare(cut, X[:, :257], y)
     # Common words that it has gained do not make up for them.
-    wider = np.hstack([X[:, :257], X[:, :7]])
+    wider = np.hstack([X[:, :257], np.eye(5)[y] * (np.arange(3000) < 1000)[:, None]])
     with pytest.raises(BadInputError, match="lack 25%"):
-        old.compare(rotamax.train(wider, y, feature_names=[*names[:257], *range(7)]), wider, y)
+        old.compare(rotamax.train(wider, y, feature_names=[*names[:257], *range(5)]), wider, y)
     turned_over = rotamax.train(X, y, feature_names=[*names[:257], *range(250)])
     assert old.compare(turned_over, X, y)["test"]["rows"] == len(y)
 

@@ -122,6 +122,16 @@ def test_compare_misses_a_few_lost_features():
     )
 
 
+@known_issue("compare-misses-a-few-lost-features")
+def test_compare_misses_lost_columns_without_names_in_a_list():
+    y = np.arange(3000) % 5
+    X = np.eye(5)[y] + 0.4 * np.random.default_rng(0).normal(size=(3000, 5))
+    old, new = rotamax.train(X, y), rotamax.train(X[:, :3], y)
+    assert "top1" in old.compare(new, X, y)["test"]["worse"]
+    test = old.compare(new, X[:, :3].tolist(), y)["test"]
+    symptom(not test["worse"], f"the old top-1 is given as {test['top1']['old']['value']}")
+
+
 @known_issue("rare-label-seems-certain")
 def test_rare_label_seems_certain():
     old, new = (rotamax.train(np.eye(3), labels) for labels in (list("aab"), list("abb")))
