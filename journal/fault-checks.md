@@ -681,6 +681,25 @@ These tests were changed, and someone else read each change.
 | Two tests of a restored etcd are no longer expected to fail | Their bugs were fixed | Stricter |
 | `test_compare_needs_the_old_models_columns_in_a_table_but_not_in_a_matrix` now needs them in a matrix too | It demanded a top-1 of 0.797 for a model that has 0.997 | Stricter |
 | Two snapshots have new intervals of macro recall | The old ones were wrong | Yes. The figures were worked out again independently |
+| `test_harness.py` looks for Rust tests that are expected to fail in every crate | One is the leader's | Yes |
+
+### The check after the last fix
+
+Each of these ran once, and none failed. They ran at 5208154f, except for the two large clusters, which ran at 931e2b43. That commit changed only
+`compare`, so the ten scripts that mention it ran again there.
+
+| The check | Its size |
+|---|---|
+| The listed bugs' scripts, unchanged | 167 of 167 said `right` |
+| The independent checker, on the seeds 270300 to 270308 | All nine profiles: 2,241 jobs, 26,316 commands and 195 faults |
+| The simulator, on the seeds from 279000000, divided among its options | 200,000 seeds, and 1,643 simulated hours |
+| `make soak` | 1,212 jobs and 453 faults |
+| 256 nodes of 176 MiB, with 3,000,000 rows and `--exact` | The job ran on 255 of them, through 12 kills and 8 pauses. One fault struck the leader |
+| The same nodes, with 400,000 rows in ten slices | 16 kills and 12 pauses. Two faults struck the leader |
+| `make demo` and the README's commands, in a fresh clone | They gave the fingerprint and the figures that it shows |
+
+Both large jobs had the fingerprint of `train`, and no node used more than 57 MiB. The independent checker has no verdict on about 106 of the 168
+promises. [The promises](../docs/promises.md) name the tests of those.
 
 ### What all the fixes cost
 
