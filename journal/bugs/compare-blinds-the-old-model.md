@@ -25,3 +25,8 @@ vocabulary has really gone out of use, or after a week with half the rows or few
 
 **What remains.** A smaller loss looks like the usual turnover of words, and refusing it would refuse every vectoriser that is fitted again. That is
 `compare-misses-a-few-lost-features`, whose test is expected to fail.
+
+**A new bug.** A third tester added a footer of eight words to every new text, with pairs of words as features, and the valid comparison was refused.
+The rare features that were gained are counted as a share of the new model's non-zeros, which the footer dilutes. Scaling that share by the two
+models' non-zeros per row should mend it, but has not been built. The fix stays, because a refusal is better than passing a worse model. This is
+`compare-refuses-a-week-with-new-common-words`, whose test is expected to fail.

@@ -132,6 +132,23 @@ def test_compare_misses_lost_columns_without_names_in_a_list():
     symptom(not test["worse"], f"the old top-1 is given as {test['top1']['old']['value']}")
 
 
+@known_issue("compare-refuses-a-week-with-new-common-words")
+def test_compare_refuses_a_week_with_new_common_words():
+    y = np.arange(3000) % 5
+    X = np.hstack([np.eye(5)[y], np.eye(500)[np.arange(3000) % 500]])
+    names = [f"word{it}" for it in range(505)]
+    old = rotamax.train(X, y, feature_names=names, C=0.01)
+    # Half of the rare words have been replaced by as many others.
+    names = [*names[:255], *(f"other{it}" for it in range(258))]
+    assert old.compare(rotamax.train(X, y, feature_names=names[:505]), X, y)["test"]
+    with_footer = np.hstack([X, np.full((len(y), 8), 0.01)])
+    try:
+        old.compare(rotamax.train(with_footer, y, feature_names=names), with_footer, y)
+    except rotamax.errors.BadInputError as error:
+        symptom("lack 25%" in str(error), str(error))
+        raise
+
+
 @known_issue("rare-label-seems-certain")
 def test_rare_label_seems_certain():
     old, new = (rotamax.train(np.eye(3), labels) for labels in (list("aab"), list("abb")))
