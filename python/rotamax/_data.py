@@ -10,7 +10,8 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 from scipy import sparse
 
-from ._table import is_missing, label_of, listed, with_nulls_plain
+from ._missing import is_missing, is_sequence, listed, with_nulls_plain
+from ._table import label_of
 from .errors import BadInputError
 
 StrPath = str | os.PathLike[str]
@@ -33,7 +34,7 @@ def matrix(
     X: Any, y: ArrayLike | None = None, sample_weight: ArrayLike | None = None, names: Any = None
 ) -> Matrix:
     """Converts `X` and its labels. Nothing large is copied if `X` is canonical CSR of float32."""
-    X, sample_weight = with_nulls_plain(X), with_nulls_plain(sample_weight)
+    X, y, sample_weight = map(with_nulls_plain, (X, y, sample_weight))
     try:
         X = X if sparse.issparse(X) else np.asarray(X, np.float32)
     except (TypeError, ValueError) as error:
@@ -74,10 +75,11 @@ def exact_labels(y: Any) -> NDArray[Any]:
     numpy makes floats of a column that has missing values, and of a list that has both small
     integers and some of 2**63 or more. Floats cannot tell such large integers apart.
     """
-    if _is_sequence(y):
+    y = with_nulls_plain(y)
+    if is_sequence(y):
         # numpy would spell a member of a `(str, Enum)` by its name, cut to the length of its value.
         y = [str.__str__(it) if isinstance(it, str) else it for it in y]
-    labels = np.asarray(with_nulls_plain(y))
+    labels = np.asarray(y)
     is_float = labels.dtype.kind == "f" and not isinstance(y, np.ndarray)
     if not (is_float and (np.abs(labels, dtype=np.float64) >= 2**53).any()):
         return labels
@@ -89,15 +91,12 @@ def exact_labels(y: Any) -> NDArray[Any]:
     return np.array(values, np.uint64 if is_unsigned else object).reshape(labels.shape)
 
 
-def _is_sequence(y: Any) -> bool:
-    return isinstance(y, Sequence) and not isinstance(y, str | bytes)
-
-
 def checked_labels(y: ArrayLike) -> NDArray[Any]:
     """Returns `y` as an array, and refuses a missing label, which would become the class "nan"."""
+    y = with_nulls_plain(y)
     labels = exact_labels(y)
     # numpy would turn the NaN in a list of strings into a string.
-    given = np.asarray(y, object) if _is_sequence(y) else labels
+    given = np.asarray(y, object) if is_sequence(y) else labels
     if given.dtype.kind == "O":
         missing = [is_missing(label) for label in given]
     else:

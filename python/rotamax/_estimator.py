@@ -17,7 +17,7 @@ from sklearn.utils import check_array, check_random_state
 from sklearn.utils.multiclass import check_classification_targets
 from sklearn.utils.validation import check_is_fitted, validate_data
 
-from . import _data, _inputs, _numbers, _table
+from . import _data, _inputs, _missing, _numbers, _table
 from ._client import Client
 from ._model import Model, Predictions, train
 from .errors import BadInputError
@@ -167,9 +167,9 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         naming = _numbers.renaming_options(_table.frame_columns(X), feature_names)
         if _table.period_metadata(y):
             # `classes_` has the values that numpy makes of `y`, and the model must have the same.
-            y = _table.listed(y)
+            y = _missing.listed(y)
         if is_matrix := not self._makes_features(X):
-            X = _table.with_nulls_plain(X)
+            X = _missing.with_nulls_plain(X)
             table, parent = _table.as_table(X), self._parent()
             reading = parent._reading if parent else None
             if table and feature_names is None:
@@ -178,11 +178,14 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
                 else:
                     feature_names = _inputs.names_to_keep(table, reading)
             exact = None if y is None else _data.exact_labels(y)
+            if exact is not None and exact.dtype == object:
+                # scikit-learn finds only the missing labels that are NaN.
+                exact = _data.checked_labels(exact)
             # Validating records the columns, and a fit that fails must leave the last one whole.
             rows, y = validate_data(copy(self), X, exact, accept_sparse="csr", dtype=_FLOATS)
             labels = y
         elif self.max_bad_rows:
-            present = [it for it in _table.listed(y) if not _table.is_missing(it)]
+            present = [it for it in _missing.listed(y) if not _missing.is_missing(it)]
             rows, labels = X, _data.exact_labels(present)
         else:
             rows, y = X, _data.checked_labels(y)
@@ -274,10 +277,10 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
 
     def score(self, X: Any, y: ArrayLike, sample_weight: ArrayLike | None = None) -> float:
         """Returns the share of the rows whose class is predicted."""
-        sides: list[Any] = [_data.exact_labels(y), self.predict(X)]
+        sides: list[Any] = [_data.checked_labels(y), self.predict(X)]
         if any(_are_python_integers(labels) for labels in sides):
             sides = [[_table.label_of(label) for label in labels.flat] for labels in sides]
-        return float(accuracy_score(*sides, sample_weight=_table.with_nulls_plain(sample_weight)))
+        return float(accuracy_score(*sides, sample_weight=_missing.with_nulls_plain(sample_weight)))
 
     @property
     def coef_(self) -> NDArray[np.float32]:
@@ -309,7 +312,7 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         check_is_fitted(self)
         if self.model_._reading.columns:
             return X
-        X = self._placed(_table.with_nulls_plain(X))
+        X = self._placed(_missing.with_nulls_plain(X))
         return validate_data(self, X, accept_sparse="csr", dtype=_FLOATS, reset=False)
 
     def _placed(self, X: Any) -> Any:
@@ -361,7 +364,7 @@ def _checked_weights(weights: Any, rows: int) -> NDArray[np.float64] | None:
         return None
     if np.isscalar(weights):
         weights = np.full(rows, weights)
-    weights = _table.with_nulls_plain(weights)
+    weights = _missing.with_nulls_plain(weights)
     return np.asarray(check_array(weights, ensure_2d=False, input_name="sample_weight"))
 
 

@@ -17,6 +17,7 @@ from scipy import sparse
 
 from . import _data, _native, _numbers
 from ._data import Matrix
+from ._missing import with_nulls_plain
 from ._numbers import Features
 from ._table import (
     FEATURE_KEYS,
@@ -24,7 +25,6 @@ from ._table import (
     Table,
     as_table,
     is_texts,
-    with_nulls_plain,
     with_periods_spelt,
 )
 from .errors import BadInputError

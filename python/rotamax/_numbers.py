@@ -14,7 +14,8 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy import sparse
 
-from ._table import Table, with_nulls_plain
+from ._missing import with_nulls_plain
+from ._table import Table
 from .errors import BadInputError
 
 _GIVE_A_MATRIX = "give a matrix in the order of training, such as `X.to_numpy()`"
@@ -271,6 +272,8 @@ def _sparse_rows(records: Sequence[Mapping[Any, Any]], places: dict[str, int], w
                 values.append(value)
         starts.append(len(indices))
     shape = len(records), width
-    rows = sparse.csr_array((np.array(values, np.float32), indices, starts), shape)
+    rows = sparse.csr_array(
+        (np.array(with_nulls_plain(values), np.float32), indices, starts), shape
+    )
     rows.eliminate_zeros()
     return rows

@@ -17,6 +17,7 @@ from typing import Any
 import numpy as np
 
 from . import _native
+from ._missing import is_missing, listed, with_nulls_plain
 from .errors import BadInputError
 
 FEATURE_KEYS = "text_column", "category_column", "number_column"
@@ -202,16 +203,6 @@ def is_texts(data: Any) -> bool:
     return isinstance(first, str)
 
 
-def is_missing(value: Any) -> bool:
-    """Whether it is None, NaN, or one of pandas' missing values."""
-    try:
-        return value is None or bool(value != value)
-    except TypeError:  # pandas' NA is neither equal nor unequal to itself.
-        return True
-    except ValueError:  # An array has no single truth value.
-        return False
-
-
 def _is_number(value: Any) -> bool:
     # numpy counts its durations as integers, in whatever unit they have.
     return isinstance(value, numbers.Number | np.bool_) and not isinstance(value, np.timedelta64)
@@ -226,7 +217,7 @@ def _values(column: Any, start: int, stop: int) -> list[Any]:
     part = getattr(column, "iloc", column)[start:stop]
     # `tolist` turns numpy's nanoseconds into integers, and gives a float32 too many digits.
     if isinstance(part, np.ndarray) and part.dtype.kind in "mM":
-        return list(part)
+        return list(with_nulls_plain(part))
     if _value_type(part) in _FLOAT32_NAMES:
         return [it if is_missing(it) or abs(it) <= 2**24 else np.float32(it) for it in listed(part)]
     return listed(part)
@@ -238,34 +229,6 @@ def _value_type(part: Any) -> str:
     kind = getattr(getattr(kind, "categories", None), "dtype", kind)
     arrow = getattr(kind, "pyarrow_dtype", kind)
     return str(arrow.value_type if hasattr(arrow, "index_type") else kind).lower()
-
-
-def with_nulls_plain(data: Any) -> Any:
-    """Decodes a dictionary column of Arrow that has nulls, or each such column of a table.
-
-    Call it before numpy converts `data`, which would fill them with one of the dictionary's values.
-    """
-    if hasattr(type(data), "set_column"):
-        for place, column in enumerate(data.columns):
-            if (plain := with_nulls_plain(column)) is not column:
-                chunks = [plain] if isinstance(plain, list) else plain
-                data = data.set_column(place, data.field(place).name, chunks)
-        return data
-    kind: Any = getattr(data, "type", None)
-    if not (hasattr(kind, "index_type") and data.null_count):
-        return data
-    try:
-        return data.cast(kind.value_type)
-    except NotImplementedError:  # Arrow decodes all numbers, but not Polars' views of strings.
-        return listed(data)
-
-
-def listed(part: Any) -> list[Any]:
-    """Returns a column's values as Python's own types."""
-    for method in "to_pylist", "to_list", "tolist":
-        if hasattr(part, method):
-            return list(getattr(part, method)())
-    return list(part)
 
 
 def _texts(name: str, column: Any, start: int) -> list[str]:
