@@ -1,0 +1,260 @@
+"""Saves what a release stores, so that later builds can show that they open it.
+
+    python tests/upgrades/make_fixtures.py PROGRAM tests/upgrades/VERSION
+
+Run it once for each release, with that release's program. README.md describes what it writes.
+"""
+
+import base64
+import csv
+import glob
+import json
+import os
+import random
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+PROGRAM, OUT = (Path(argument).resolve() for argument in sys.argv[1:3])
+# The records keep the paths of `--shared` files, so those must be the same on every machine.
+WORK = Path("/tmp") / f"rotamax-{OUT.name}"
+TABLE = ["--text-column", "title", "--category-column", "brand"]
+TABLE += ["--number-column", "price", "--number-column", "stock"]
+# Each model's training file and options. Its answers are for the `test` file of the same format.
+MODELS = {
+    "text": ["train.txt"],
+    "csv": ["train.csv", *TABLE, "--weight-column", "weight"],
+    "parquet": ["train.parquet", *TABLE, "--char-ngrams", "3-3"],
+    "libsvm": ["train.svm", "--class-weight", "balanced"],
+    "exact": ["train.svm", "--exact", "-C", "2"],
+    "warm": ["later.csv", *TABLE, "--warm-start", "models/csv"],
+}
+# Words whose tokens a later release may cut otherwise: decomposed and composed accents, tone marks,
+# vowel signs, capitals and wide letters.
+SPELLINGS = ["cafe\u0301", "caf\u00e9", "ไม้", "ไม่", "किताब", "İzmir", "\uff34\uff36", "東京"]
+BRANDS = [f"Brand {number}" for number in range(8)] + ["007", "7", "Ne\u0301", "true"]
+LONG = ["--epochs", "400"]
+
+
+def start(*arguments: object) -> subprocess.Popen[bytes]:
+    command = [PROGRAM, *map(str, arguments)]
+    return subprocess.Popen(command, cwd=WORK, stdout=subprocess.DEVNULL)
+
+
+def run(*arguments: object) -> str:
+    command = [PROGRAM, *map(str, arguments)]
+    return subprocess.run(command, cwd=WORK, check=True, text=True, stdout=subprocess.PIPE).stdout
+
+
+def run_json(*arguments: object) -> Any:
+    return json.loads(run(*arguments, "--json"))
+
+
+def wait_until(condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + 120
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.005)
+
+
+def write_rows(name: str, count: int, seed: int) -> None:
+    """Writes the same imaginary products in four formats."""
+    draw = random.Random(seed)
+    rows = []
+    for _ in range(count):
+        kind = int(40 * draw.random() ** 1.5)
+        words = [f"Wörd{(3 * kind + draw.randrange(6)) % 120}" for _ in range(3)]
+        words += [
+            f"any{draw.randrange(30)}",
+            SPELLINGS[(kind + draw.randrange(2)) % len(SPELLINGS)],
+        ]
+        rows.append(
+            {
+                "label": f"kind-{kind}" + (SPELLINGS[kind] if kind < len(SPELLINGS) else ""),
+                "title": " ".join(words),
+                "brand": BRANDS[(kind + draw.randrange(3)) % len(BRANDS)],
+                "price": round(draw.lognormvariate(kind / 10, 0.4), 2),
+                "stock": draw.randrange(kind + 5),
+                "weight": draw.choice([1, 1, 2]),
+            }
+        )
+    with (WORK / f"data/{name}.csv").open("w", newline="", encoding="utf-8") as file:
+        table = csv.DictWriter(file, list(rows[0]), lineterminator="\n")
+        table.writeheader()
+        table.writerows(rows)
+    pq.write_table(pa.Table.from_pylist(rows), WORK / f"data/{name}.parquet")
+    text = "".join(f"__label__{row['label']} {row['title']}\n" for row in rows)
+    (WORK / f"data/{name}.txt").write_text(text, encoding="utf-8")
+    with (WORK / f"data/{name}.svm").open("w") as file:
+        for row in rows:
+            indices = sorted({int(word[4:]) + 2 for word in row["title"].split()[:3]})
+            pairs = " ".join(f"{index}:{draw.uniform(0.5, 1.5):.2f}" for index in indices)
+            print(re.sub(r"\D", "", row["label"]), f"1:{row['price']}", pairs, file=file)
+
+
+def record_answers(model: object, name: str, data: str, *cluster: str) -> None:
+    rows = f"data/test{Path(data).suffix}"
+    answers = run("predict", model, rows, "--top", 3, *cluster)
+    (WORK / f"answers/{name}.predicted").write_text(answers)
+    (WORK / f"answers/{name}.evaluated").write_text(
+        run("evaluate", model, rows, "--json", *cluster)
+    )
+
+
+def make_models() -> None:
+    fingerprints = {}
+    for name, (data, *options) in MODELS.items():
+        model = f"models/{name}"
+        trained = run_json("train", f"data/{data}", *options, "--epochs", 3, "--out", model)
+        fingerprints[name] = trained["fingerprint"]
+        run("compact", model, "--out", f"{model}.rmx")
+        record_answers(model, name, data)
+        record_answers(f"{model}.rmx", f"{name}.rmx", data)
+    # A compact file of this release, from a model of an earlier one.
+    earlier = Path(__file__).resolve().parents[2] / "crates/model/tests/format-2"
+    run("compact", earlier / "table", "--out", "models/from-folder-2.rmx")
+    answers = run("predict", "models/from-folder-2.rmx", earlier / "table.csv", "--top", 3)
+    (WORK / "answers/from-folder-2.rmx.predicted").write_text(answers)
+    (WORK / "answers/fingerprints.json").write_text(json.dumps(fingerprints, indent=1) + "\n")
+
+
+def make_checkpoint() -> None:
+    """Kills `train` once it has saved an epoch."""
+    folder = WORK / "interrupted"
+    folder.mkdir()
+    training = start(
+        "train", "data/train.csv", *TABLE, "--epochs", 300, "--out", "interrupted/model"
+    )
+    wait_until(lambda: glob.glob(f"{folder}/.model.resume/*/checkpoint/manifest.json"))
+    training.kill()
+    training.wait()
+
+
+def dump_etcd() -> dict[str, Any]:
+    """Returns etcd's revision, and the keys that no lease would have removed."""
+    keys = WORK / "cluster/credentials"
+    command = ["etcdctl", "--endpoints=https://127.0.0.1:7410", f"--cacert={keys}/ca.pem"]
+    command += [f"--cert={keys}/node.pem", f"--key={keys}/node.key"]
+    reply = json.loads(subprocess.check_output([*command, "get", "", "--prefix", "-w", "json"]))
+    values = {
+        base64.b64decode(entry["key"]).decode(): base64.b64decode(entry.get("value", "")).decode()
+        for entry in reply["kvs"]
+        if "lease" not in entry
+    }
+    return {"revision": reply["header"]["revision"], "values": values}
+
+
+def fill_cluster(on: list[str]) -> None:
+    def submit(name: str, *arguments: object, user: list[str] = on) -> None:
+        run("submit", *arguments, "--name", name, *user)
+
+    def job(name: str) -> Any:
+        return next((job for job in run_json("jobs", *on)["jobs"] if job["name"] == name), None)
+
+    for user in ["ada", "bob"]:
+        keys = ["--credentials", "cluster/credentials", "--out", f"cluster/{user}.toml"]
+        run("user", "add", user, *keys, "--valid-for", "36500d", *on)
+    run("user", "revoke", "bob", *on)
+    run("user", "quota", "ada", "300MiB", *on)
+    run("policy", "--default-quota", "900MiB", "--expire-after", "36500d", *on)
+
+    short = ["--epochs", 3, "--wait"]
+    ada = ["--cluster", "cluster/ada.toml"]
+    checked = ["--validation", "data/test.csv", "--key", "week-1"]
+    submit("uploaded", "data/train.csv", *TABLE, *checked, *short, user=ada)
+    submit("shared", WORK / "data/train.txt", "--shared", "--keep-epochs", *short)
+    submit("deleted", "data/test.svm", *short)
+    submit("reused", "--data-of", "uploaded", "--seed", 7, *short)
+    submit("warm", "data/later.csv", *TABLE, "--warm-start", "uploaded", *short)
+    submit("adopted", "data/train.svm", "--warm-start", "models/libsvm", *short)
+    run("delete", "deleted", *on)
+    run("keep", "uploaded", *on)
+    submit("cancelled", "data/train.svm", *LONG)
+    wait_until(lambda: job("cancelled")["committed_epoch"])
+    run("cancel", "cancelled", *on)
+    files = {"uploaded": ".csv", "shared": ".txt", "reused": ".csv", "warm": ".csv"}
+    for name, suffix in (files | {"adopted": ".svm", "cancelled": ".svm"}).items():
+        record_answers(name, f"job-{name}", f"train{suffix}", *on)
+
+    # These take a node each, so that the next job is queued.
+    submit("half", "data/train.csv", *TABLE, *LONG, "--key", "week-2")
+    submit("half-shared", WORK / "data/train.svm", "--shared", *LONG)
+    submit("half-warm", "data/later.csv", *TABLE, "--warm-start", "uploaded", *LONG)
+    wait_until(lambda: job("half-warm")["committed_epoch"] >= 2)
+    submit("queued", "data/train.txt", "--epochs", 3, "--priority", "low")
+    wait_until(lambda: job("queued")["state"] == "queued")
+
+    loading = {
+        "ingesting": ["data/later.csv", *TABLE, "--key", "week-3"],
+        "ingesting-shared": [WORK / "data/later.txt", "--shared"],
+    }
+    clients = []
+    for name, arguments in loading.items():
+        clients.append(start("submit", *arguments, "--epochs", 3, "--name", name, *on))
+        wait_until(lambda name=name: job(name))
+    seen = {
+        name: run_json(*name.split(), *on) for name in ["jobs", "user list", "policy", "events"]
+    }
+    for pid_file in (WORK / "cluster/pids").glob("node-*.pid"):
+        os.killpg(int(pid_file.read_text()), signal.SIGKILL)
+    for client in clients:
+        client.kill()
+    (WORK / "answers/cluster.json").write_text(json.dumps(seen, indent=1) + "\n")
+    (WORK / "cluster/etcd.json").write_text(json.dumps(dump_etcd(), indent=1))
+
+
+def record_unfinished() -> None:
+    """Records the answers of the half-trained jobs' last epochs, which `train` gives as well."""
+    values = json.loads((WORK / "cluster/etcd.json").read_text())["values"]
+    jobs = json.loads((WORK / "answers/cluster.json").read_text())["jobs"]["jobs"]
+    for name, data, options in [("half", "train.csv", TABLE), ("half-shared", "train.svm", [])]:
+        number = next(job["job"] for job in jobs if job["name"] == name)
+        progress = next(v for k, v in values.items() if k.endswith(f"{number}/progress"))
+        epoch = json.loads(progress)["committed_epoch"]
+        run("train", f"data/{data}", *options, *LONG, "--keep-epochs", name, "--out", f"{name}.end")
+        record_answers(f"{name}/epoch-{epoch}", f"job-{name}", data)
+
+
+def make_cluster() -> None:
+    # `cluster up` never chooses these ports, so the addresses in the records are nobody else's.
+    nodes = [{"name": f"node-{n}", "port": 7420 + n, "options": {}} for n in range(3)]
+    settings = {"etcd_ports": [7410, 7413, 7416], "data_roots": [], "every_node": {}}
+    (WORK / "cluster").mkdir()
+    (WORK / "cluster/cluster.json").write_text(json.dumps(settings | {"nodes": nodes}))
+    # Slow links make epochs and ingest last long enough to be caught halfway.
+    budgets = ["--memory", "256MiB", "--disk", "1GiB", "--link-rate", "4Mbit"]
+    try:
+        run("cluster", "up", "--dir", "cluster", *budgets)
+        fill_cluster(["--cluster", "cluster"])
+    finally:
+        run("cluster", "down", "--dir", "cluster")
+    record_unfinished()
+
+
+def pack(archive: str, *folders: str) -> None:
+    left_out = [f"--exclude={name}" for name in ["logs", "pids", "*.pid", "0.tmp"]]
+    command = ["tar", "--sparse", "--sort=name", *left_out, "-cJf", OUT / archive, *folders]
+    subprocess.run(command, cwd=WORK, check=True)
+
+
+if __name__ == "__main__":
+    WORK.mkdir()
+    for part in ["data", "models", "answers"]:
+        (WORK / part).mkdir()
+    for seed, (name, count) in enumerate([("train", 600), ("later", 1500), ("test", 30)]):
+        write_rows(name, count, seed)
+    make_models()
+    make_checkpoint()
+    make_cluster()
+    pack("models.tar.xz", "data", "models", "interrupted")
+    pack("cluster.tar.xz", "cluster")
+    shutil.copytree(WORK / "answers", OUT / "answers")
