@@ -10,7 +10,7 @@ use std::{
 };
 
 use rotamax_base::Result;
-use rotamax_data::{Catalogue, QueryOptions, RowReader};
+use rotamax_features::{Catalogue, QueryOptions, RowReader};
 use rotamax_model::{Batch, BatchRow};
 
 /// A source of batches that a background thread fills. If it is dropped early, the thread lasts

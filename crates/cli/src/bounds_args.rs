@@ -1,6 +1,6 @@
 //! The options that declare how large the training data may be.
 
-use rotamax_data::Bounds;
+use rotamax_ingest::Bounds;
 
 /// `--rows`, `--features` and `--classes`.
 #[derive(clap::Args)]

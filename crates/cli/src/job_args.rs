@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use rotamax_algorithm::{ClassWeight, Config};
 use rotamax_base::Result;
-use rotamax_data::{ReadOptions, standard_label};
+use rotamax_sources::{ReadOptions, standard_label};
 
 use crate::job_file;
 

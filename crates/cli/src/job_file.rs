@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fs, path::Path};
 
 use rotamax_algorithm::Config;
 use rotamax_base::{Error, Result};
-use rotamax_data::ReadOptions;
+use rotamax_sources::ReadOptions;
 use toml::{Spanned, Table, Value};
 
 /// Reads the file. An error names the line.

@@ -8,7 +8,7 @@ use std::{
 use indicatif::{ProgressBar, ProgressStyle};
 use rotamax_base::{ByteSize, Digest, Error, Result};
 use rotamax_client::{Blocking, Until};
-use rotamax_data::BadRows;
+use rotamax_sources::BadRows;
 use rotamax_wire::{
     EpochView, JobId, JobState, JobView, OptionValue, Priority, SliceView, Validation,
 };

@@ -7,8 +7,9 @@ use std::{
 
 use rotamax_base::{ByteSize, Error, ErrorKind, Result};
 use rotamax_client::{Blocking, ModelName};
-use rotamax_data::{Format, QueryOptions};
+use rotamax_features::QueryOptions;
 use rotamax_model::{CompactModel, LocalModel, Scorer, default_memory};
+use rotamax_sources::Format;
 
 use crate::Global;
 

@@ -13,7 +13,7 @@ use std::{
 };
 
 use rotamax_base::{Error, Result, guard, text_table};
-use rotamax_data::UnseenValues;
+use rotamax_features::UnseenValues;
 use rotamax_model::{Scorer, files_of};
 use rotamax_transport::ConnectionFile;
 use serde::Serialize;

@@ -1,7 +1,7 @@
 //! The options of every command that reads training data.
 
 use rotamax_base::{Error, Result};
-use rotamax_data::{CharNgrams, Format, ReadOptions, TextFeatures};
+use rotamax_sources::{CharNgrams, Format, ReadOptions, TextFeatures};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Reading data (--config can hold these too)")]

@@ -8,7 +8,7 @@ use std::{
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressState, ProgressStyle};
 use rotamax_algorithm::Shape;
 use rotamax_base::Result;
-use rotamax_data::Step;
+use rotamax_ingest::Step;
 use rotamax_local::{EpochReport, Event};
 
 const INGEST_TICKS: f64 = 1000.0;

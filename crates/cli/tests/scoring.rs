@@ -11,7 +11,7 @@ use std::{
 };
 
 use rotamax_algorithm::{ClassOrder, Config, LANES, Schedule};
-use rotamax_data::{IngestOptions, ingest};
+use rotamax_ingest::{IngestOptions, ingest};
 use rotamax_model::ModelWriter;
 use tempfile::TempDir;
 

@@ -17,8 +17,8 @@ use std::{
 use futures::{StreamExt, TryStreamExt, stream};
 use rotamax_base::{Error, Result};
 use rotamax_client::Blocking;
-use rotamax_data::Format;
 use rotamax_model::{Batches, LocalModel, Scorer};
+use rotamax_sources::Format;
 
 const BETWEEN_QUERIES: Duration = Duration::from_millis(50);
 const MOST_AT_ONCE: usize = 200;

@@ -11,7 +11,7 @@ use std::{
 };
 
 use rotamax_base::{Error, Result};
-use rotamax_data::{Catalogue, CatalogueHeader};
+use rotamax_features::{Catalogue, CatalogueHeader};
 use rotamax_model::{BlockWeights, CompactSource, Partial, Parts, Provenance, Query, Scorer};
 use rotamax_transport::{ConnectionFile, TokioRuntime};
 use tokio::runtime::{Builder, Runtime};

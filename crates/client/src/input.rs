@@ -10,9 +10,9 @@ use std::{
 };
 
 use rotamax_base::{Error, ErrorKind, Hasher, Result};
-use rotamax_data::{Part, Piece, ReadOptions, cut_pieces, list_parts};
 use rotamax_model::{Folder, StoredBlock};
 use rotamax_runtime::PIECE_BYTES;
+use rotamax_sources::{Part, Piece, ReadOptions, cut_pieces, list_parts};
 use rotamax_wire::Object;
 
 /// The most bytes for the list of pieces, which must fit in a submission of at most 1 MiB.

@@ -5,7 +5,7 @@ use std::{ops::Deref, sync::Arc};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use rotamax_algorithm::{Layout, Schedule, fingerprint};
 use rotamax_base::{Buffer, Error, Result};
-use rotamax_data::{Catalogue, CatalogueHeader, catalogue_digest};
+use rotamax_features::{Catalogue, CatalogueHeader, catalogue_digest};
 use rotamax_model::Provenance;
 
 use crate::{Client, ModelName, read_pin::ReadPin};

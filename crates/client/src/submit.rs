@@ -8,9 +8,11 @@ use std::{
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use rotamax_algorithm::Config;
 use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Result};
-use rotamax_data::{Bounds, Format, LeastSize, Piece, ReadOptions, ReadingNeeds, number_lines};
+use rotamax_features::ReadingNeeds;
+use rotamax_ingest::{Bounds, LeastSize};
 use rotamax_model::Folder;
 use rotamax_runtime::Sender;
+use rotamax_sources::{Format, Piece, ReadOptions, number_lines};
 use rotamax_wire::{
     AbandonUpload, CheckSize, Destination, GetJobByKey, GetNextJob, JobId, JobView, Object, Peer,
     Pin, PlaceUpload, Priority, Source, Submission, SubmitJob, Submitted, WriteObject,

@@ -10,8 +10,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rotamax_algorithm::{Config, Layout, Shape};
 use rotamax_base::{Caller, Error, ErrorKind, Result, Variant};
-use rotamax_data::Part;
 use rotamax_leader::{Action, Event, Leader, Resignation};
+use rotamax_sources::Part;
 use rotamax_wire::{
     AuditAction, AuditEvent, CancelJob, ChargeUpload, ClientRequest, ClientResponse, Command,
     DeleteJob, Durability, EpochTime, EpochView, FencingToken, ForgetNode, GetCluster, GetJob,

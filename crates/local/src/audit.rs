@@ -10,9 +10,10 @@ use std::{
 
 use rotamax_algorithm::{InheritedColumns, Kernel, Schedule};
 use rotamax_base::{Digest, Error, ErrorKind, Result};
-use rotamax_data::{Dataset, Format, ReadOptions};
+use rotamax_ingest::Dataset;
 use rotamax_kernel::hash_words;
 use rotamax_model::{BlockEntry, BlockSummary, Folder, Manifest, StoredBlock};
+use rotamax_sources::{Format, ReadOptions};
 use serde::Serialize;
 
 use crate::{

@@ -4,7 +4,7 @@ use std::{ops::Range, path::Path};
 
 use rotamax_algorithm::{Config, Layout, Normalizer, Normalizers, PartialSum, Schedule};
 use rotamax_base::{ByteSize, Error, Result};
-use rotamax_data::{Bounds, Dataset, Spill};
+use rotamax_ingest::{Bounds, Dataset, Spill};
 use rotamax_model::default_memory;
 
 /// The memory for the program's code, its stacks, and what the allocator keeps back.

@@ -19,7 +19,7 @@ use rotamax_algorithm::{
     Normalizers, PartialSum, Schedule, Work,
 };
 use rotamax_base::Result;
-use rotamax_data::{Dataset, SpillStore};
+use rotamax_ingest::{Dataset, SpillStore};
 use rotamax_model::NormalizerReader;
 
 use crate::{

@@ -9,10 +9,10 @@ use std::{
 
 use rotamax_algorithm::{Config, Kernel, Schedule, reference};
 use rotamax_base::{Result, guard};
-use rotamax_data::{
-    Bounds, Catalogue, CsrRows, Dataset, IngestOptions, ReadOptions, ingest, ingest_rows,
-};
+use rotamax_features::Catalogue;
+use rotamax_ingest::{Bounds, Dataset, IngestOptions, ingest, ingest_rows};
 use rotamax_model::{Folder, StoredBlock, files_of};
+use rotamax_sources::{CsrRows, ReadOptions};
 
 use crate::{
     EpochReport, Event, Options, Progress, Report, at,

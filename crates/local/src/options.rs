@@ -8,8 +8,9 @@ use std::{
 
 use rotamax_algorithm::{Kernel, Layout};
 use rotamax_base::{Digest, Error, ErrorKind, Result};
-use rotamax_data::{Bounds, ReadOptions, Step};
+use rotamax_ingest::{Bounds, Step};
 use rotamax_model::{Metrics, ModelWriter};
+use rotamax_sources::ReadOptions;
 use serde::{Deserialize, Serialize};
 
 /// How much of this machine to use. None of it changes the model.
@@ -160,7 +161,7 @@ pub struct Report {
     pub chosen_features: Option<String>,
     /// The rows that could not be read.
     #[serde(flatten)]
-    pub bad_rows: rotamax_data::BadRows,
+    pub bad_rows: rotamax_sources::BadRows,
     /// The figures of every epoch, including those of an earlier, interrupted call.
     pub epochs: Vec<EpochReport>,
 }

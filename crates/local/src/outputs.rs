@@ -8,7 +8,8 @@ use std::{
 
 use rotamax_algorithm::{Config, InheritedColumns, Schedule, fingerprint};
 use rotamax_base::{Digest, Result, guard};
-use rotamax_data::{Catalogue, Dataset};
+use rotamax_features::Catalogue;
+use rotamax_ingest::Dataset;
 use rotamax_model::ModelWriter;
 
 use crate::{

@@ -4,8 +4,10 @@ use std::path::Path;
 
 use rotamax_algorithm::{ClassBlock, Config, InheritedColumns, Schedule};
 use rotamax_base::{Digest, Error, Result};
-use rotamax_data::{Dataset, FeatureMatcher, ReadOptions};
+use rotamax_features::FeatureMatcher;
+use rotamax_ingest::Dataset;
 use rotamax_model::{BlockEntry, Folder, Inheritance};
+use rotamax_sources::ReadOptions;
 
 use crate::budget::{Budget, ParentMemory};
 

@@ -6,7 +6,7 @@ use std::{path::Path, sync::Arc};
 use parking_lot::Mutex;
 use rotamax_algorithm::{ClassBlock, Layout};
 use rotamax_base::{Buffer, Result};
-use rotamax_data::SpillStore;
+use rotamax_ingest::SpillStore;
 
 /// A place for one class block.
 #[derive(Clone, Copy, Debug)]

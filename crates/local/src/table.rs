@@ -3,7 +3,7 @@
 use bytemuck::{Pod, cast_slice, cast_slice_mut};
 use parking_lot::Mutex;
 use rotamax_base::{Arena, ArenaArray, Result};
-use rotamax_data::{Dataset, SpillStore};
+use rotamax_ingest::{Dataset, SpillStore};
 
 /// A value for each training row, either all in memory or all in a scratch file. The values start
 /// as zero bits.

@@ -4,8 +4,9 @@ use std::{path::PathBuf, sync::Arc};
 
 use rotamax_algorithm::Schedule;
 use rotamax_base::{Digest, Result};
-use rotamax_data::{Catalogue, Format, Holding, LocalLimit, MemoryLimit, RowReader};
+use rotamax_features::{Catalogue, RowReader};
 use rotamax_model::{Evaluation, LabelledRows, Metrics, ScoringPass};
+use rotamax_sources::{Format, Holding, LocalLimit, MemoryLimit};
 
 use crate::checkpoint::EpochState;
 

@@ -3,7 +3,8 @@
 use std::{cmp::Reverse, collections::BTreeMap, path::Path};
 
 use rotamax_base::{Digest, Error, Result};
-use rotamax_data::{Format, UnseenValues};
+use rotamax_features::UnseenValues;
+use rotamax_sources::Format;
 use serde::{Deserialize, Serialize};
 
 use crate::{

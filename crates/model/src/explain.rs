@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use rotamax_base::{Error, Result};
-use rotamax_data::Catalogue;
+use rotamax_features::Catalogue;
 use serde::Serialize;
 
 use crate::{Query, Scorer, row_bytes};

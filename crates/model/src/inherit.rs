@@ -6,7 +6,8 @@ use rotamax_algorithm::{
     MutedColumns, Pace, ParentBlock, Schedule, Shape, nearest_power_of_two,
 };
 use rotamax_base::{Error, Result};
-use rotamax_data::{Catalogue, CatalogueHeader, NO_MATCH, rows_per_sampled_row};
+use rotamax_features::{Catalogue, CatalogueHeader, NO_MATCH};
+use rotamax_ingest::rows_per_sampled_row;
 
 use crate::{
     Weights,
@@ -120,7 +121,7 @@ impl Inheritance {
         })
     }
 
-    /// Adds the result of a [`rotamax_data::FeatureMatcher`], which [`Self::inherit`] needs.
+    /// Adds the result of a [`rotamax_features::FeatureMatcher`], which [`Self::inherit`] needs.
     #[must_use]
     pub fn with_features(self, child_features: Vec<u32>) -> Self {
         Self { child_features, ..self }

@@ -7,7 +7,7 @@ use std::{ops::Range, path::Path, sync::OnceLock};
 
 use rayon::prelude::*;
 use rotamax_base::{ByteSize, Error, Result};
-use rotamax_data::Catalogue;
+use rotamax_features::Catalogue;
 use rotamax_kernel::{fast_exp, ln, lowering_of_best_score};
 
 use crate::{

@@ -4,9 +4,8 @@
 use std::path::{Path, PathBuf};
 
 use rotamax_base::{Digest, Error, Result};
-use rotamax_data::{
-    Catalogue, EncodedRow, QueryOptions, RawRow, RowId, RowReader, UnseenValues, ValueCounts,
-};
+use rotamax_features::{Catalogue, QueryOptions, RowReader, UnseenValues};
+use rotamax_sources::{EncodedRow, RawRow, RowId, ValueCounts};
 use serde::Serialize;
 
 use crate::{BlockWeights, Partial, Provenance, Query, Scored};
@@ -62,7 +61,7 @@ pub fn is_pipe(path: impl AsRef<Path>) -> bool {
 pub fn files_of(data: &[PathBuf]) -> Vec<PathBuf> {
     let files = |path: &PathBuf| match path.is_dir() {
         true => {
-            let parts = rotamax_data::list_parts(&[path]).unwrap_or_default();
+            let parts = rotamax_sources::list_parts(&[path]).unwrap_or_default();
             Vec::from_iter(parts.into_iter().map(|part| part.name.into()))
         }
         false => vec![path.clone()],

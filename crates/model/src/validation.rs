@@ -4,7 +4,8 @@ use std::{borrow::Cow, sync::Arc};
 
 use rotamax_algorithm::ClassBlock;
 use rotamax_base::{Digest, Error, Hasher, Result};
-use rotamax_data::{Catalogue, EncodedRow, RowReader};
+use rotamax_features::{Catalogue, RowReader};
+use rotamax_sources::EncodedRow;
 
 use crate::{
     Answer, BlockSummary, EVALUATED_TOP, Evaluation, Metrics, Partial, Query, ScoreTable, Scorer,

@@ -8,7 +8,7 @@
 use std::{collections::BTreeMap, iter::Sum, ops::Add};
 
 use rotamax_base::ByteSize;
-use rotamax_data::Pages;
+use rotamax_features::Pages;
 use rotamax_wire::{NodeSpec, record::LeaderMemory};
 
 use crate::{Needs, footprint::rounded_up, lack::Lack, task_budget_bytes};

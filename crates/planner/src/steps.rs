@@ -6,7 +6,7 @@
 
 use rotamax_algorithm::{Layout, Shape};
 use rotamax_base::{ByteSize, Result};
-use rotamax_data::{CatalogueHeader, FeatureMatcher, Pages, ReadingNeeds};
+use rotamax_features::{CatalogueHeader, FeatureMatcher, Pages, ReadingNeeds};
 use rotamax_model::{Inheritance, TableSize};
 use rotamax_wire::{Measured, ShuffleSizes, Submission, record::ParentRecord};
 

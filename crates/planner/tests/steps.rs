@@ -1,7 +1,7 @@
 //! The memory that the steps on a single node are given.
 
 use rotamax_algorithm::{Config, Layout, Shape};
-use rotamax_data::FeatureMatcher;
+use rotamax_features::FeatureMatcher;
 use rotamax_planner::StepMemory;
 use rotamax_wire::{Measured, Object, record::ParentRecord};
 

@@ -10,9 +10,9 @@ use std::{
 use pyo3::prelude::*;
 use rotamax_base::{Error, Result};
 use rotamax_client::{Blocking, Data, Input, ModelName, NewJob, Until, outcome};
-use rotamax_data::{CsrRows, Format, RawRow, ReadOptions};
 use rotamax_local::Source;
 use rotamax_model::Folder;
+use rotamax_sources::{CsrRows, Format, RawRow, ReadOptions};
 use rotamax_wire::{JobId, JobState, JobView};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;

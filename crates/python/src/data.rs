@@ -4,8 +4,8 @@ use std::{fs::File, path::PathBuf};
 
 use numpy::PyReadonlyArray1;
 use pyo3::prelude::*;
-use rotamax_data::CsrRows;
 use rotamax_local::Source;
+use rotamax_sources::CsrRows;
 
 use crate::exception;
 

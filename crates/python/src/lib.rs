@@ -36,12 +36,12 @@ fn size_bytes(size: &str) -> PyResult<u64> {
 
 #[pyfunction]
 fn standard_label(label: &str) -> String {
-    rotamax_data::standard_label(label)
+    rotamax_sources::standard_label(label)
 }
 
 #[pyfunction]
 fn period_text(metadata: &str, ordinal: i64, as_number: bool) -> String {
-    rotamax_data::period_text(metadata, ordinal, as_number)
+    rotamax_sources::period_text(metadata, ordinal, as_number)
 }
 
 /// Converts an error to the exception class for its kind, from `rotamax.errors`.

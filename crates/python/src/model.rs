@@ -7,12 +7,13 @@ use pyo3::prelude::*;
 use rayon::prelude::*;
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_client::ClusterModel;
-use rotamax_data::{Catalogue, CsrRows, EncodedRow, Format, RawRow, ValueCounts};
+use rotamax_features::Catalogue;
 use rotamax_model::{
     Abstention, Batches, BlockWeights, CompactModel, Compaction, DEFAULT_PRUNE, LocalModel,
     Partial, Parts, Provenance, Query, Report, ReportOptions, Scorer, Taxonomy, Weights, compact,
     compare::compare_apart, explain, predict, row_bytes,
 };
+use rotamax_sources::{CsrRows, EncodedRow, Format, RawRow, ValueCounts};
 use serde_json::json;
 
 use crate::{

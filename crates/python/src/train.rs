@@ -5,8 +5,9 @@ use std::{num::NonZero, path::PathBuf, sync::OnceLock};
 use pyo3::prelude::*;
 use rotamax_algorithm::Config;
 use rotamax_base::{Error, Result};
-use rotamax_data::{Bounds, ReadOptions};
+use rotamax_ingest::Bounds;
 use rotamax_local::{Event, Machine, Options};
+use rotamax_sources::ReadOptions;
 use serde::Deserialize;
 use serde_json::{Map, Value};
 

@@ -4,7 +4,8 @@
 use std::collections::BTreeSet;
 
 use rotamax_base::{Error, Result};
-use rotamax_data::{Catalogue, EncodedRow};
+use rotamax_features::Catalogue;
+use rotamax_sources::EncodedRow;
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{Map, Value, json, value::RawValue};
 

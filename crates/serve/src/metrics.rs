@@ -12,7 +12,7 @@ use prometheus_client::{
     },
     registry::Registry,
 };
-use rotamax_data::UnseenValues;
+use rotamax_features::UnseenValues;
 
 use crate::identity::Identity;
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt};
 
 use rotamax_base::{ByteSize, Error, Result};
-use rotamax_data::UnseenValues;
+use rotamax_features::UnseenValues;
 use serde::{
     Deserialize, Deserializer,
     de::{self, SeqAccess, Visitor},

@@ -18,11 +18,12 @@ use std::{
 
 use rayon::prelude::*;
 use rotamax_base::{ByteSize, Error, ErrorKind, Result};
-use rotamax_data::{EncodedRow, UnseenValues, ValueCounts};
+use rotamax_features::UnseenValues;
 use rotamax_model::{
     Abstention, CompactModel, LocalModel, Prediction, Query, Scorer, Taxonomy, predict,
     score_all_classes,
 };
+use rotamax_sources::{EncodedRow, ValueCounts};
 
 use crate::{
     budget::Reservation, identity::Identity, metrics::Metrics, pools::Pool, refusal::Refusal,

@@ -1,7 +1,7 @@
 //! An input tensor of the Open Inference Protocol, sent as JSON or as binary data.
 
 use rotamax_base::{Error, Result};
-use rotamax_data::standard_f32;
+use rotamax_sources::standard_f32;
 use serde::Deserialize;
 use serde_json::{Value, value::RawValue};
 

@@ -11,7 +11,7 @@ use std::{
 };
 
 use rotamax_base::{Error, Result};
-use rotamax_data::{CheckedPath, any_file};
+use rotamax_sources::{CheckedPath, any_file};
 use rotamax_transport::Link;
 use rotamax_wire::JobId;
 use rotamax_worker::Machine;
@@ -211,7 +211,7 @@ fn climbs(path: &Path) -> bool {
 mod tests {
     use std::{fs, os::unix::fs::symlink};
 
-    use rotamax_data::{Piece, list_parts_through};
+    use rotamax_sources::{Piece, list_parts_through};
 
     use super::*;
 

@@ -87,8 +87,8 @@ impl NodePlan {
 struct Unmetered;
 
 impl Machine for Unmetered {
-    fn readable(&self, path: &str) -> Result<rotamax_data::CheckedPath> {
-        rotamax_data::any_file(path)
+    fn readable(&self, path: &str) -> Result<rotamax_sources::CheckedPath> {
+        rotamax_sources::any_file(path)
     }
 
     fn cores(&self) -> u32 {

@@ -8,13 +8,15 @@ use rotamax_algorithm::{
 };
 use rotamax_base::{Digest, Result};
 use rotamax_client::{Input, NewJob};
-use rotamax_data::{
-    Catalogue, Chunk, Counts, FeatureChoice, Numbered, Parser, Piece, ReadOptions, Run, Scatterer,
-    Summary, assemble, assemble_page, bucket_count, count_terms, sections::section,
+use rotamax_features::Catalogue;
+use rotamax_ingest::{
+    Chunk, Counts, FeatureChoice, Numbered, Parser, Run, Scatterer, Summary, assemble,
+    assemble_page, bucket_count, count_terms, sections::section,
 };
 use rotamax_kernel::mix;
 use rotamax_model::{Inheritance, Partial, Query, ScoreTable};
 use rotamax_planner::{Footprint, Needs, StepMemory};
+use rotamax_sources::{Piece, ReadOptions};
 use rotamax_wire::{Measured, Object, Parsed, Priority, StoredChunk, StoredSummary};
 
 const FEATURES: u64 = 12;

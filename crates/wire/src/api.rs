@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rotamax_algorithm::{Config, Shape};
 use rotamax_base::{Digest, Error, request_enum};
-use rotamax_data::LeastSize;
+use rotamax_ingest::LeastSize;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -419,7 +419,7 @@ pub struct JobView {
     /// How many rows of its data could not be read, and were skipped.
     pub bad_rows: u64,
     /// The first hundred of the skipped rows. A list of jobs leaves them out.
-    pub first_bad_rows: Vec<rotamax_data::BadRow>,
+    pub first_bad_rows: Vec<rotamax_sources::BadRow>,
     /// The size of its data, once that is known.
     pub shape: Option<Shape>,
     /// How many epochs it is to run.

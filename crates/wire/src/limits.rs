@@ -4,7 +4,7 @@
 use std::{fmt::Display, ops::RangeInclusive};
 
 use rotamax_base::{Error, Result, UserCertificate};
-use rotamax_data::{BadRow, BadRows};
+use rotamax_sources::{BadRow, BadRows};
 use serde_json::Value;
 
 use crate::{
@@ -274,7 +274,7 @@ fn check_all_texts(field: &str, value: &Value) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use rotamax_data::Piece;
+    use rotamax_sources::Piece;
 
     use super::*;
     use crate::Object;

@@ -1,6 +1,6 @@
 //! What has been measured of a job. The leader records it, and the planner calculates with it.
 
-use rotamax_data::rank_bytes;
+use rotamax_ingest::rank_bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{Object, Parsed};
@@ -30,9 +30,9 @@ pub struct ShuffleSizes {
     pub most_assembling_bytes: u64,
     /// The memory to put the classes in order.
     pub ordering_bytes: u64,
-    /// See [`rotamax_data::Numbered::most_page_bytes`].
+    /// See [`rotamax_ingest::Numbered::most_page_bytes`].
     pub most_page_bytes: u64,
-    /// See [`rotamax_data::Numbered::row_spread`].
+    /// See [`rotamax_ingest::Numbered::row_spread`].
     pub row_spread: u64,
 }
 
@@ -56,7 +56,7 @@ pub struct Measured {
     /// What bounds the memory of the steps that follow the numbering of the features.
     #[serde(default)]
     pub shuffle: ShuffleSizes,
-    /// See [`rotamax_data::ReadingNeeds::terms_per_kib`]. It is known once the features are chosen.
+    /// See [`rotamax_features::ReadingNeeds::terms_per_kib`]. It is known once the features are chosen.
     #[serde(default)]
     pub terms_per_kib: Option<u64>,
     /// How many columns are rescaled.

@@ -295,8 +295,8 @@ pub struct Progress {
     pub warnings: Vec<String>,
     /// The rows of the data that were skipped. They are saved with the warnings.
     #[serde(default)]
-    pub bad_rows: rotamax_data::BadRows,
-    /// See [`rotamax_data::ReadReport::chosen_features`].
+    pub bad_rows: rotamax_sources::BadRows,
+    /// See [`rotamax_ingest::ReadReport::chosen_features`].
     #[serde(default)]
     pub chosen_features: Option<String>,
     /// Whether some of the data is Parquet, whose numbered features have columns, unlike LIBSVM's.
@@ -307,10 +307,10 @@ pub struct Progress {
     pub has_no_tables: bool,
     /// The columns that its models remember, if it has taken the data of a job that has others.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub model_columns: Option<rotamax_data::ModelColumns>,
-    /// See [`rotamax_data::ReadReport::lists`].
+    pub model_columns: Option<rotamax_sources::ModelColumns>,
+    /// See [`rotamax_ingest::ReadReport::lists`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub lists: Option<rotamax_data::Lists>,
+    pub lists: Option<rotamax_sources::Lists>,
     /// When the job was submitted, in seconds since 1970 by the leader's clock.
     #[serde(default)]
     pub submitted_at: Option<u64>,

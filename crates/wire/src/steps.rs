@@ -1,14 +1,15 @@
 //! The steps of ingest, as the leader describes them to a node, and what each gives back.
 //!
-//! `rotamax-data` explains what the steps do. A few other tasks that read and write only stored
+//! `rotamax-ingest` explains what the steps do. A few other tasks that read and write only stored
 //! objects, such as making a job's schedule, are run in the same way and are listed here too.
 
 use std::{ops::Range, sync::Arc};
 
 use rotamax_algorithm::{Layout, Shape};
 use rotamax_base::{Digest, request_enum};
-use rotamax_data::{Bounds, Part, Piece, PieceSize, ReadOptions, ReadReport};
+use rotamax_ingest::{Bounds, PieceSize, ReadReport};
 use rotamax_model::Metrics;
+use rotamax_sources::{Part, Piece, ReadOptions};
 use serde::{Deserialize, Serialize};
 
 use crate::{Destination, Inherit, Located, MakeSchedule, Object, Peer, Validate};
@@ -88,7 +89,7 @@ pub struct Parse {
     pub options: ReadOptions,
     /// A chunk is ended when it takes this much memory.
     pub chunk_bytes: u64,
-    /// How many buckets the terms are hashed into. See [`rotamax_data::bucket_count`].
+    /// How many buckets the terms are hashed into. See [`rotamax_ingest::bucket_count`].
     pub buckets: u32,
     /// What to save. The rest is only hashed and measured.
     pub keep: Keep,
@@ -129,16 +130,16 @@ pub struct Parsed {
     /// How many rows they have in all.
     pub rows: u64,
     /// The hash of those rows.
-    pub rows_hash: rotamax_data::RowsHash,
+    pub rows_hash: rotamax_ingest::RowsHash,
     /// The summary of those rows.
     pub summary: StoredSummary,
-    /// See [`rotamax_data::Parser::was_touched`].
+    /// See [`rotamax_ingest::Parser::was_touched`].
     pub was_touched: bool,
     /// It is given with [`Keep::Nothing`].
     pub limits: Option<Box<PieceLimits>>,
 }
 
-/// The two objects of a [`rotamax_data::Chunk`].
+/// The two objects of a [`rotamax_ingest::Chunk`].
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StoredChunk {
     /// The chunk's rows, which [`Scatter`] reads.
@@ -147,7 +148,7 @@ pub struct StoredChunk {
     pub term_list: Object,
 }
 
-/// A stored [`rotamax_data::Summary`].
+/// A stored [`rotamax_ingest::Summary`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StoredSummary {
     /// The objects that have its bytes, in order. There are several if the disks are small.
@@ -155,7 +156,7 @@ pub struct StoredSummary {
     /// The memory that the summary takes once it has been read, which is more than its stored size.
     pub memory_bytes: u64,
     /// Shows how large it will be when it is merged with others.
-    pub sketch: rotamax_data::SummarySketch,
+    pub sketch: rotamax_ingest::SummarySketch,
 }
 
 /// Merge some summaries into one.
@@ -218,7 +219,7 @@ pub enum NumberingResult {
 /// What is known of a data set once its features are numbered.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct NumberedData {
-    /// The first part of the catalogue: a [`rotamax_data::CatalogueHeader`].
+    /// The first part of the catalogue: a [`rotamax_features::CatalogueHeader`].
     pub header: Object,
     /// The most bytes that the catalogue's pages will take together.
     pub page_bytes: u64,
@@ -230,7 +231,7 @@ pub struct NumberedData {
     pub unlimited_digest: Option<Digest>,
     /// The data set's statistics, which are the small part of the header that training needs.
     pub stats: Object,
-    /// The stored [`rotamax_data::Numbering`], which turns a term's rank into its feature.
+    /// The stored [`rotamax_ingest::Numbering`], which turns a term's rank into its feature.
     pub numbering: Object,
     /// The size of the data.
     pub shape: Shape,
@@ -238,11 +239,11 @@ pub struct NumberedData {
     pub scaled_columns: u32,
     /// The memory that ordering the classes will take.
     pub order: OrderNeeds,
-    /// See [`rotamax_data::Numbered::most_page_bytes`].
+    /// See [`rotamax_ingest::Numbered::most_page_bytes`].
     pub most_page_bytes: u64,
-    /// See [`rotamax_data::Numbered::row_spread`].
+    /// See [`rotamax_ingest::Numbered::row_spread`].
     pub row_spread: u64,
-    /// See [`rotamax_data::ReadingNeeds::terms_per_kib`].
+    /// See [`rotamax_features::ReadingNeeds::terms_per_kib`].
     pub terms_per_kib: u64,
 }
 
@@ -286,7 +287,7 @@ pub struct FindExcess {
 pub struct Excess {
     /// The position of that piece in the input.
     pub piece: u32,
-    /// A [`rotamax_data::ExcessSearch`] that has counted the pieces before it.
+    /// A [`rotamax_ingest::ExcessSearch`] that has counted the pieces before it.
     pub search: Object,
 }
 
@@ -311,7 +312,7 @@ pub struct Scatter {
 /// Make some example blocks, or pages of the catalogue, each from one section of every run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Assemble {
-    /// The sections to read. [`rotamax_data::Run`] says what each one holds.
+    /// The sections to read. [`rotamax_ingest::Run`] says what each one holds.
     pub sections: Range<u32>,
     /// All the data set's runs.
     pub runs: Sources,

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use rotamax_algorithm::Config;
-use rotamax_data::{Bounds, Piece, ReadOptions, ReadingNeeds};
+use rotamax_features::ReadingNeeds;
+use rotamax_ingest::Bounds;
+use rotamax_sources::{Piece, ReadOptions};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::Value;
 
@@ -153,7 +155,7 @@ pub struct Submission {
     /// Their format, as the user gave it. With [`Source::SameAs`], `options` become the earlier job's,
     /// whose format says nothing about these rows.
     #[serde(default)]
-    pub validation_format: rotamax_data::Format,
+    pub validation_format: rotamax_sources::Format,
 }
 
 /// Where a job's data comes from.

@@ -8,7 +8,8 @@ use std::ops::Range;
 
 use rotamax_algorithm::{Config, LossSum};
 use rotamax_base::{Digest, Error, request_enum};
-use rotamax_data::{Piece, PieceSize};
+use rotamax_ingest::PieceSize;
+use rotamax_sources::Piece;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -49,7 +50,7 @@ pub struct Validate {
     /// The job's schedule, which gives the model's penalty.
     pub schedule: Located,
     /// How the pieces are to be read.
-    pub format: rotamax_data::Format,
+    pub format: rotamax_sources::Format,
     /// The model's catalogue: its header, and then its pages.
     pub catalogue: Vec<Located>,
     /// The memory for everything except the rows, the piece that they are read from, and the
@@ -58,7 +59,7 @@ pub struct Validate {
     /// The memory for the rows that are scored together.
     pub batch_bytes: u64,
     /// The memory that reading the pieces takes.
-    pub reading: rotamax_data::ReadingNeeds,
+    pub reading: rotamax_features::ReadingNeeds,
     /// The model's class blocks, in order.
     pub blocks: Vec<Located>,
     /// The uploaded rows, in order.
@@ -77,7 +78,7 @@ pub struct MakeSchedule {
     /// For a warm start, the model to start from, and all its class blocks in order.
     pub parent: Option<(ParentModel, Vec<Located>)>,
     /// The job's [`crate::record::Progress::model_columns`] if it has any, and its data's catalogue.
-    pub columns: Option<(rotamax_data::ModelColumns, Vec<Located>)>,
+    pub columns: Option<(rotamax_sources::ModelColumns, Vec<Located>)>,
     /// Where to save the schedule.
     pub to: Destination,
 }
@@ -91,7 +92,7 @@ pub struct ParentModel {
     /// against it.
     pub child_catalogue: Vec<Located>,
     /// That job's options which its data's catalogue lacks.
-    pub child_options: rotamax_data::ParentOptions,
+    pub child_options: rotamax_sources::ParentOptions,
     /// The parent's catalogue: its header, and then its pages.
     pub catalogue: Vec<Located>,
     /// The parent's schedule, which says which classes each of its blocks has.

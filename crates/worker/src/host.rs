@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use rotamax_base::Result;
-use rotamax_data::CheckedPath;
 use rotamax_runtime::{Disk, Etcd, Network, Runtime};
+use rotamax_sources::CheckedPath;
 use rotamax_wire::{JobId, NodeSpec, Timeouts};
 
 use crate::{memory::Memory, metrics::Counters};
@@ -29,7 +29,7 @@ pub struct Host {
 /// The facts about a node's process and machine that only the operating system knows.
 pub trait Machine: Send + Sync + 'static {
     /// Fails unless clients are allowed to have this node read what is at `path`. This is the
-    /// node's [`rotamax_data::FileAccess`].
+    /// node's [`rotamax_sources::FileAccess`].
     fn readable(&self, path: &str) -> Result<CheckedPath>;
 
     /// Returns how many cores the process may run on, which can be more than the node's threads.

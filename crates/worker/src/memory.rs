@@ -7,10 +7,10 @@ use std::{
 
 use rotamax_algorithm::Examples;
 use rotamax_base::{ByteSize, Digest, Error, JobScope, Result, job_memory};
-use rotamax_data::{Holding, MemoryLimit};
 use rotamax_planner::{
     list_bytes, memory_for_task, overhead_bytes, side_bytes, slice_budget_bytes, task_budget_bytes,
 };
+use rotamax_sources::{Holding, MemoryLimit};
 use rotamax_wire::Failure;
 use tokio::sync::Notify;
 

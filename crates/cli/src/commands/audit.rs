@@ -7,9 +7,9 @@ use std::{
 };
 
 use rotamax_base::{Result, guard::WorkFolder};
-use rotamax_data::Format;
 use rotamax_local::{AuditOptions, AuditReport, Sample, Source, audit};
 use rotamax_model::Parts;
+use rotamax_sources::Format;
 use serde::Serialize;
 
 use super::export::export;

@@ -3,8 +3,8 @@
 use std::{io::Write, path::PathBuf};
 
 use rotamax_base::{Error, Result};
-use rotamax_data::Format;
 use rotamax_model::compare::{Comparison, compare};
+use rotamax_sources::Format;
 
 use crate::{Global, models::ScoreArgs, output};
 

@@ -3,10 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use rotamax_base::{Error, Result};
-use rotamax_data::{
-    list_parts,
-    synth::{Spec, Synth},
-};
+use rotamax_sources::list_parts;
+use rotamax_synth::{Spec, Synth};
 use serde::Serialize;
 
 use crate::Global;

@@ -4,7 +4,7 @@
 //! refusal waits until every piece has been measured, and goes by all their summaries.
 
 use rotamax_base::ByteSize;
-use rotamax_data::SummarySketch;
+use rotamax_ingest::SummarySketch;
 use rotamax_wire::SUMMARY_FAN_IN;
 
 use crate::cluster::Cluster;

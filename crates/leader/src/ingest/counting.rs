@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use rotamax_base::Result;
-use rotamax_data::{counting_memory_bytes, rank_bytes};
+use rotamax_ingest::{counting_memory_bytes, rank_bytes};
 use rotamax_planner::side_bytes;
 use rotamax_wire::{
     CountTerms, Durability, Ingest, NumberFeatures, NumberingResult, Object, Sources,

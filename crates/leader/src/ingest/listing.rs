@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rotamax_base::{Error, ErrorKind, Result};
-use rotamax_data::{Part, Piece, compare_names, cut_pieces, share_format};
+use rotamax_sources::{Part, Piece, compare_names, cut_pieces, share_format};
 use rotamax_wire::{ListParts, NodeName, Source};
 
 use super::{

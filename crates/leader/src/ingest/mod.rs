@@ -1,5 +1,5 @@
 //! Drives ingest on a cluster, which turns a job's files into a stored data set. The nodes run the
-//! steps that `rotamax-data` describes, and this module decides which step runs where.
+//! steps that `rotamax-ingest` describes, and this module decides which step runs where.
 //!
 //! ```text
 //! list -> parse -> count the terms ---> number the features -> scatter -> assemble
@@ -38,7 +38,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rotamax_algorithm::Shape;
 use rotamax_base::{Digest, Error, Result};
-use rotamax_data::{ReadReport, catalogue_digest, data_hash};
+use rotamax_features::{catalogue_digest, data_hash};
+use rotamax_ingest::ReadReport;
 use rotamax_planner::HARMLESS_ROW_SPREAD;
 
 use self::{

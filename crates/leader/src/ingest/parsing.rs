@@ -6,8 +6,9 @@ use std::{
 };
 
 use rotamax_base::{Error, ErrorKind, Result};
-use rotamax_data::{Piece, PieceSize, ReadOptions, RowsHash, bucket_count};
+use rotamax_ingest::{PieceSize, RowsHash, bucket_count};
 use rotamax_planner::{CHUNK_MEMORY_FACTOR, fitting_chunk_bytes};
+use rotamax_sources::{Piece, ReadOptions};
 use rotamax_wire::{
     Keep, Located, Measured, MergeSummaries, NodeName, Object, Parse, Parsed, SUMMARY_FAN_IN,
     StoredChunk, StoredSummary,
@@ -248,7 +249,7 @@ impl Parsing {
     /// Whether any piece is Parquet.
     pub fn has_parquet(&self) -> bool {
         let mut pieces = self.pieces.iter().flat_map(|state| state.input.pieces());
-        pieces.any(|piece| piece.format == rotamax_data::Format::Parquet)
+        pieces.any(|piece| piece.format == rotamax_sources::Format::Parquet)
     }
 
     /// How many pieces there are.

@@ -5,8 +5,8 @@
 //! leader has a node read it. A job's [`rotamax_wire::ModelHeader`] is made by the same step.
 
 use rotamax_base::{Error, Result};
-use rotamax_data::ModelColumns;
 use rotamax_planner::StepMemory;
+use rotamax_sources::ModelColumns;
 use rotamax_wire::{
     Durability, MakeSchedule, Object, ReadSchedule, Scheduled, Submission,
     record::{DataRecord, ParentRecord},

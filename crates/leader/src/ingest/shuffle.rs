@@ -5,7 +5,8 @@ use std::{collections::BTreeSet, ops::Range};
 
 use rotamax_algorithm::Shape;
 use rotamax_base::{Error, Result};
-use rotamax_data::{Pages, Run, Scatterer};
+use rotamax_features::Pages;
+use rotamax_ingest::{Run, Scatterer};
 use rotamax_planner::SPREADS_OF_EXCESS;
 use rotamax_wire::{
     Assemble, Assembled, IngestPhase, NodeName, NumberedData, Object, Parsed, Scatter,

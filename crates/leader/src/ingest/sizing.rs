@@ -8,11 +8,12 @@
 
 use rotamax_algorithm::{Sampler, Shape};
 use rotamax_base::Result;
-use rotamax_data::{
-    Pages, PieceSize, ReadOptions, SHORT_NAME_BYTES, Scatterer, SummarySketch, rank_bytes,
-    term_list_bytes,
+use rotamax_features::Pages;
+use rotamax_ingest::{
+    PieceSize, SHORT_NAME_BYTES, Scatterer, SummarySketch, rank_bytes, term_list_bytes,
 };
 use rotamax_planner::SPREADS_OF_EXCESS;
+use rotamax_sources::ReadOptions;
 use rotamax_wire::{Measured, ShuffleSizes};
 
 use super::{Context, advice::TooLarge, parsing::Parsing, shuffle::STATS_MEMORY_FACTOR};

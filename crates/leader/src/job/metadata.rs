@@ -41,7 +41,10 @@ impl Job {
 
     /// The most that the columns which it remembers in place of its data's take.
     pub(super) fn model_columns_bytes(&self) -> u64 {
-        self.progress.model_columns.as_ref().map_or(0, |_| rotamax_data::ModelColumns::MOST_BYTES)
+        self.progress
+            .model_columns
+            .as_ref()
+            .map_or(0, |_| rotamax_sources::ModelColumns::MOST_BYTES)
     }
 
     /// The metadata of the data set and the epochs that it has now.

@@ -6,7 +6,7 @@
 use std::cell::OnceCell;
 
 use rotamax_base::{ByteSize, Error};
-use rotamax_data::LeastSize;
+use rotamax_ingest::LeastSize;
 use rotamax_planner::{Needs, Taken, Verdict, admit};
 use rotamax_wire::NodeSpec;
 

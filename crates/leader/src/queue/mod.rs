@@ -25,7 +25,7 @@ use std::{
 };
 
 use rotamax_base::{ByteSize, Error, ErrorKind, Failpoint, JobScope, Result};
-use rotamax_data::LeastSize;
+use rotamax_ingest::LeastSize;
 use rotamax_planner::{Metadata, Verdict};
 use rotamax_wire::{Failure, FencingToken, JobId, JobView, NodeName, Submission, record::Progress};
 

@@ -3,8 +3,8 @@
 
 use rotamax_algorithm::Shape;
 use rotamax_base::Variant;
-use rotamax_data::{Part, Piece};
 use rotamax_planner::slice_budget_bytes;
+use rotamax_sources::{Part, Piece};
 use rotamax_wire::{
     Command, Hold, Ingest, IngestStep,
     JobState::{self, Cancelled, Failed, Loading, Queued},

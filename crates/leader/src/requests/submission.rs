@@ -1,7 +1,7 @@
 //! Checks a submission, and turns it into the records of a new job. Nothing here changes any state.
 
 use rotamax_base::{Digest, Error, Result};
-use rotamax_data::NumberedTable;
+use rotamax_sources::NumberedTable;
 use rotamax_wire::{
     JobId, Object, Source, Submission,
     record::{ParentRecord, Progress},

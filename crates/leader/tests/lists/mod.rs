@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, ops::Range};
 
-use rotamax_data::Piece;
+use rotamax_sources::Piece;
 use rotamax_wire::{
     COPIES_PER_REPORT, Defect, JobState, JobView, ListCopies, MakeCopy, Validation,
 };

@@ -1,6 +1,6 @@
 //! A node that is down, for however long, changes neither the files of a job nor how it ends.
 
-use rotamax_data::Piece;
+use rotamax_sources::Piece;
 use rotamax_wire::{Failure, JobId, JobState, JobView, Validation};
 
 use super::*;

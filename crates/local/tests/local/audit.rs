@@ -66,7 +66,7 @@ fn forge(fixture: &Fixture, change: impl Fn(Part)) {
     let (mut config, data_hash) =
         (manifest.provenance.config.clone(), manifest.provenance.data_hash);
     change(Part::Config(&mut config));
-    let data = rotamax_data::ingest(&fixture.data, &Default::default()).unwrap();
+    let data = rotamax_ingest::ingest(&fixture.data, &Default::default()).unwrap();
     let schedule =
         Schedule::new(&config, data.catalogue().stats(), data.class_order(), &[]).unwrap();
     let writer = ModelWriter::create(

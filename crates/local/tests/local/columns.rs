@@ -4,7 +4,7 @@ use std::fmt::Write;
 
 use rotamax_algorithm::Config;
 use rotamax_base::ErrorKind;
-use rotamax_data::ingest;
+use rotamax_ingest::ingest;
 use rotamax_kernel::mix;
 use rotamax_local::{Options, Sample};
 use rotamax_model::{Folder, LocalModel, evaluate};

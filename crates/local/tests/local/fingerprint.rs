@@ -1,9 +1,9 @@
 //! Models that answer differently have different fingerprints, even if their weights are the same.
 
 use rotamax_base::Digest;
-use rotamax_data::{Format, ReadOptions};
 use rotamax_local::Options;
 use rotamax_model::Folder;
+use rotamax_sources::{Format, ReadOptions};
 
 use crate::rows::{Fixture, exact};
 

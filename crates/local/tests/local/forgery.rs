@@ -4,9 +4,9 @@
 use std::{fs, path::Path};
 
 use rotamax_base::ErrorKind;
-use rotamax_data::ReadOptions;
 use rotamax_local::{Options, Sample};
 use rotamax_model::{Folder, Parts};
+use rotamax_sources::ReadOptions;
 use serde_json::{Value, json};
 
 use crate::{

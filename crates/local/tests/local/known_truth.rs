@@ -362,7 +362,7 @@ fn a_timestamp_that_says_nothing_stays_small() {
         std::fs::read_to_string(&Truth::new(4, 1.0, &dense(8)).draw(0..3000).fixture.data[0]);
     let stamp = |(line, row)| format!("{line} 9:{:.0}\n", 1.7e9 + 86_400.0 * uniform(&[6, row]));
     let stamped = Fixture::of(&String::from_iter(text.unwrap().lines().zip(0..).map(stamp)));
-    let data = rotamax_data::ingest(&stamped.data, &Default::default()).unwrap();
+    let data = rotamax_ingest::ingest(&stamped.data, &Default::default()).unwrap();
     let columns = &data.catalogue().header().stats().columns;
     let day = 86_400.0 * columns.iter().find(|column| column.centre > 1e9).unwrap().factor;
     assert!(day < 0.5, "a day is {day} wide");

@@ -21,7 +21,7 @@ struct Job {
 
 impl Job {
     fn new(fixture: &Fixture, config: &Config) -> Self {
-        let data = rotamax_data::ingest(&fixture.data, &Default::default()).unwrap();
+        let data = rotamax_ingest::ingest(&fixture.data, &Default::default()).unwrap();
         let stats = data.catalogue().stats();
         let schedule = Arc::new(Schedule::new(config, stats, data.class_order(), &[]).unwrap());
         let index = |index| schedule.index(index, &data.block(index).unwrap()).unwrap();

@@ -1,10 +1,10 @@
 //! The default recipe against the exact one, on rows that neither has seen.
 
 use rotamax_algorithm::{ClassWeight, Config};
-use rotamax_data::Format;
 use rotamax_kernel::mix;
 use rotamax_local::Options;
 use rotamax_model::{Answers, Batches, Folder, LocalModel, Metrics, Scorer};
+use rotamax_sources::Format;
 
 use crate::rows::{Fixture, class_block, epochs, exact, synth_text};
 

@@ -124,7 +124,7 @@ fn a_warm_start_is_not_resumed_with_its_columns_matched_in_another_way() {
     let values = (0..300).flat_map(|row| if is_first(row) { [1.0, 0.5] } else { [0.5, 1.0] });
     let (values, indices) = (Vec::from_iter(values), [0, 1].repeat(300));
     let run = |names: [&str; 2], options: &Options, last_epoch: u32| {
-        let rows = rotamax_data::CsrRows {
+        let rows = rotamax_sources::CsrRows {
             row_starts: &Vec::from_iter((0..=300).map(|row| 2 * row)),
             indices: &indices,
             values: &values,

@@ -8,9 +8,9 @@ use std::{
 
 use rotamax_algorithm::{ClassBlock, Config, FeatureWeights};
 use rotamax_base::{Digest, Result};
-use rotamax_data::synth::{Spec, Synth};
 use rotamax_local::{Options, Report, Source, train};
 use rotamax_model::{Folder, StoredBlock};
+use rotamax_synth::{Spec, Synth};
 use tempfile::TempDir;
 
 /// A folder that holds one file of training rows, and has room for models.

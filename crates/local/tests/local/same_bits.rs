@@ -76,7 +76,8 @@ fn awkward_text() -> impl Strategy<Value = String> {
             prop::collection::vec(row, rows).prop_map(|rows| libsvm(&rows))
         })
         .prop_filter("the weights for such small values would overflow", |text| {
-            let data = rotamax_data::ingest(&Fixture::of(text).data, &Default::default()).unwrap();
+            let data =
+                rotamax_ingest::ingest(&Fixture::of(text).data, &Default::default()).unwrap();
             let refusal = Schedule::check(&Config::default(), data.catalogue().stats()).err();
             !refusal.is_some_and(|error| error.message.contains("do not fit in 32-bit floats"))
         })

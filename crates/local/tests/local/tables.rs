@@ -3,9 +3,9 @@
 use std::fmt::Write;
 
 use rotamax_algorithm::Config;
-use rotamax_data::{Format, ReadOptions};
 use rotamax_kernel::mix;
 use rotamax_local::Options;
+use rotamax_sources::{Format, ReadOptions};
 
 use crate::rows::Fixture;
 

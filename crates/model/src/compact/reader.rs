@@ -10,7 +10,7 @@ use std::{
 use bytemuck::{cast_slice, pod_read_unaligned};
 use rayon::prelude::*;
 use rotamax_base::{Buffer, Digest, Error, FormatVersion, Result};
-use rotamax_data::Catalogue;
+use rotamax_features::Catalogue;
 
 use super::{
     format::{Description, Header, MAGIC, Sections, VERSION, Vocabulary, checksum},

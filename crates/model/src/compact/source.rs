@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use rotamax_base::Result;
-use rotamax_data::{CatalogueHeader, CataloguePages};
+use rotamax_features::{CatalogueHeader, CataloguePages};
 
 use crate::{BlockWeights, Provenance, Scorer, UnloadedFolder};
 

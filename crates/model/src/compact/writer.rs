@@ -14,7 +14,7 @@ use std::{
 use bytemuck::{Zeroable, bytes_of, cast_slice, cast_slice_mut};
 use memmap2::MmapOptions;
 use rotamax_base::{Error, Result, guard};
-use rotamax_data::CatalogueHeader;
+use rotamax_features::CatalogueHeader;
 
 use super::{
     CompactSource,

@@ -1,7 +1,7 @@
 //! Whether two models are the same, and if not, which of their inputs differ.
 
 use rotamax_base::Hasher;
-use rotamax_data::Catalogue;
+use rotamax_features::Catalogue;
 use serde::Serialize;
 use serde_json::Value;
 

@@ -10,7 +10,7 @@ mod test_set;
 use std::path::Path;
 
 use rotamax_base::Result;
-use rotamax_data::QueryOptions;
+use rotamax_features::QueryOptions;
 use serde::Serialize;
 
 pub use self::{

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use rotamax_base::text_table;
-use rotamax_data::UnseenValues;
+use rotamax_features::UnseenValues;
 use serde_json::Value;
 
 use super::{

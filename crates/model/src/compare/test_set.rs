@@ -3,9 +3,9 @@
 use std::{cmp::Reverse, collections::BTreeMap, path::Path};
 
 use rotamax_base::{Error, Result};
-use rotamax_data::{
-    QueryOptions, RowReader, UnseenValues, period_spellings, quoted_label, rounded_label,
-    standard_label, without_needless_quotes,
+use rotamax_features::{QueryOptions, RowReader, UnseenValues};
+use rotamax_sources::{
+    period_spellings, quoted_label, rounded_label, standard_label, without_needless_quotes,
 };
 use serde::Serialize;
 

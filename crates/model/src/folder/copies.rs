@@ -2,7 +2,7 @@
 //! the audit makes them again to check them.
 
 use rotamax_base::Result;
-use rotamax_data::{CatalogueHeader, CataloguePages};
+use rotamax_features::{CatalogueHeader, CataloguePages};
 use safetensors::Dtype;
 
 use super::{FEATURES, LABELS, WORDS, json, tensors};

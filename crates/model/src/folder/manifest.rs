@@ -5,12 +5,12 @@ use std::ops::Range;
 
 use rotamax_algorithm::{Config, Shape, fingerprint};
 use rotamax_base::{Digest, Error, Result};
-use rotamax_data::CatalogueHeader;
+use rotamax_features::CatalogueHeader;
 use serde::{Deserialize, Serialize};
 
 use crate::{TableSize, scoring::MAX_WIDTH};
 
-/// No model of this recipe or a later one has [`rotamax_data::ReadOptions::rounds_numbers`].
+/// No model of this recipe or a later one has [`rotamax_sources::ReadOptions::rounds_numbers`].
 const FIRST_EXACT_RECIPE: u32 = 5;
 /// The version of the folder that this build writes.
 pub(super) const FORMAT: u32 = 3;
@@ -118,7 +118,7 @@ impl Manifest {
 
     /// Whether this is the catalogue that the fingerprint covers. The fingerprints of formats 1 and
     /// 2 cover none, so for them only the shape can be compared. `digest` gives the catalogue's
-    /// [`rotamax_data::Catalogue::prediction_digest`].
+    /// [`rotamax_features::Catalogue::prediction_digest`].
     pub(super) fn belongs_with(
         &self,
         catalogue: &CatalogueHeader,

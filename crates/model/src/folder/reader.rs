@@ -12,7 +12,7 @@ use std::{
 use rayon::prelude::*;
 use rotamax_algorithm::{ClassBlock, ParentBlock, RECIPE, Schedule, program_with_recipe};
 use rotamax_base::{Buffer, Digest, Error, Hasher, Result};
-use rotamax_data::{Catalogue, CatalogueHeader, catalogue_digest};
+use rotamax_features::{Catalogue, CatalogueHeader, catalogue_digest};
 
 use super::{
     CATALOGUE, CHECKSUMS, DenseBlock, Durability, MANIFEST, Manifest, NORMALIZERS,

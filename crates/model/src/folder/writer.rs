@@ -9,7 +9,7 @@ use std::{
 use rayon::prelude::*;
 use rotamax_algorithm::{ClassBlock, Config, Schedule, Shape, fingerprint};
 use rotamax_base::{Digest, Error, Result};
-use rotamax_data::{Catalogue, CatalogueHeader, CataloguePages, catalogue_digest};
+use rotamax_features::{Catalogue, CatalogueHeader, CataloguePages, catalogue_digest};
 
 use super::{
     BlockEntry, CATALOGUE, MANIFEST, Manifest, NormalizerWriter, PROGRESS, Provenance, SCHEDULE,

@@ -29,8 +29,8 @@ pub struct Query {
     pub nonzeros: Vec<(u32, f32)>,
 }
 
-impl From<rotamax_data::EncodedRow> for Query {
-    fn from(row: rotamax_data::EncodedRow) -> Self {
+impl From<rotamax_sources::EncodedRow> for Query {
+    fn from(row: rotamax_sources::EncodedRow) -> Self {
         Self { class: row.class, nonzeros: row.features.into_iter().zip(row.values).collect() }
     }
 }

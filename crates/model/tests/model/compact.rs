@@ -1,7 +1,8 @@
 use std::fs;
 
 use rotamax_base::{ErrorKind, Result};
-use rotamax_data::{Catalogue, Dataset, IngestOptions, ingest};
+use rotamax_features::Catalogue;
+use rotamax_ingest::{Dataset, IngestOptions, ingest};
 use rotamax_model::{
     BlockWeights, CompactModel, DEFAULT_PRUNE, Partial, Provenance, Query, Scorer, Weight, compact,
 };

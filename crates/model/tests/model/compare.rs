@@ -1,12 +1,13 @@
 use std::{fs, path::PathBuf};
 
 use rotamax_algorithm::Config;
-use rotamax_data::{Format, QueryOptions};
+use rotamax_features::QueryOptions;
 use rotamax_model::{
     Scorer,
     compare::{Comparison, Input, compare},
     evaluate,
 };
+use rotamax_sources::Format;
 
 use crate::fixture::Fixture;
 

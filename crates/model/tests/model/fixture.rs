@@ -5,7 +5,7 @@ use std::{
 
 use rotamax_algorithm::{ClassBlock, ClassOrder, Config, LANES, Normalizer, ParentBlock, Schedule};
 use rotamax_base::Result;
-use rotamax_data::{Dataset, IngestOptions, ingest};
+use rotamax_ingest::{Dataset, IngestOptions, ingest};
 use rotamax_kernel::hash_words;
 use rotamax_model::{LocalModel, Manifest, ModelWriter};
 use tempfile::TempDir;

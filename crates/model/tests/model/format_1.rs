@@ -3,10 +3,10 @@
 use std::{fs, path::PathBuf};
 
 use rotamax_base::ErrorKind;
-use rotamax_data::Format;
 use rotamax_model::{
     Answers, Batches, Folder, LocalModel, Metrics, Query, Scorer, Weights, evaluate,
 };
+use rotamax_sources::Format;
 use safetensors::SafeTensors;
 
 pub fn fixture(name: &str) -> PathBuf {

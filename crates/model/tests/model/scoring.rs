@@ -3,11 +3,11 @@ use std::fs;
 use proptest::prelude::*;
 use rotamax_algorithm::{BlockStream, ClassBlock, Config};
 use rotamax_base::{ByteSize, ErrorKind, Result};
-use rotamax_data::Format;
 use rotamax_model::{
     BlockSummary, LocalModel, Partial, Query, ReadAt, ScoreTable, Scorer, Selection, evaluate,
     streamed_squared_norm,
 };
+use rotamax_sources::Format;
 
 use crate::fixture::Fixture;
 

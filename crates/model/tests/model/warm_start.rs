@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 
 use rotamax_algorithm::{ClassBlock, Config};
 use rotamax_base::ErrorKind;
-use rotamax_data::Catalogue;
+use rotamax_features::Catalogue;
 use rotamax_model::{Folder, Inheritance, Weights};
 
 use crate::{fixture::Fixture, format_1};

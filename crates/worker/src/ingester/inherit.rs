@@ -7,9 +7,10 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use rotamax_algorithm::{ClassBlock, DataStats, InheritedColumns, ParentBlock, Schedule};
 use rotamax_base::Error;
-use rotamax_data::{CatalogueHeader, FeatureMatcher, IndexShares, ModelColumns, catalogue_digest};
+use rotamax_features::{CatalogueHeader, FeatureMatcher, IndexShares, catalogue_digest};
 use rotamax_model::Inheritance;
 use rotamax_planner::PAGES_AT_ONCE;
+use rotamax_sources::ModelColumns;
 use rotamax_wire::{Destination, Failure, Inherit, Located, ModelHeader, Object, ParentModel};
 
 use super::StepContext;

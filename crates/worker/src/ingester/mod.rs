@@ -1,6 +1,6 @@
 //! Runs the steps that prepare a job for training, and the step that validates its model.
 //!
-//! The computations are pure functions in `rotamax-data`, `rotamax-algorithm` and `rotamax-model`.
+//! The computations are pure functions in `rotamax-ingest`, `rotamax-algorithm` and `rotamax-model`.
 //! The steps here read their inputs, take memory for them, and save their outputs. In a job's
 //! order, they are in `parse`, `numbering`, `shuffle`, `schedule`, `inherit` and `validate`.
 
@@ -22,7 +22,7 @@ use std::{
 
 use rotamax_algorithm::Schedule;
 use rotamax_base::{Buffer, Variant};
-use rotamax_data::{Summary, SummarySketch};
+use rotamax_ingest::{Summary, SummarySketch};
 use rotamax_runtime::Runtime;
 use rotamax_wire::{
     Destination, Failure, FencingToken, IngestStep, Located, Object, Sources, StepOutput,

@@ -3,7 +3,7 @@
 
 use rotamax_algorithm::Sampler;
 use rotamax_base::{Error, Result};
-use rotamax_data::{
+use rotamax_ingest::{
     Counts, ExcessSearch, FeatureChoice, Numbered, Summary, count_terms, counting_memory_bytes,
 };
 use rotamax_wire::{

@@ -7,11 +7,11 @@ use std::sync::{
 };
 
 use rotamax_base::{Error, ErrorKind, Result};
-use rotamax_data::{
-    Chunk, ExcessSearch, FeatureChoice, Holding, Parser, Part, Piece, PieceSize, SHORT_NAME_BYTES,
-    StoredBytes, list_parts_through, listed_terms,
+use rotamax_ingest::{
+    Chunk, ExcessSearch, FeatureChoice, Parser, PieceSize, SHORT_NAME_BYTES, listed_terms,
 };
 use rotamax_runtime::check_message_size;
+use rotamax_sources::{Holding, Part, Piece, StoredBytes, list_parts_through};
 use rotamax_wire::{
     Durability, Failure, Keep, ListParts, Object, Parse, Parsed, PieceForecast, PieceLimits,
     StoredChunk, StoredCopy, StoredSummary,

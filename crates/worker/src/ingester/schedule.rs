@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rotamax_algorithm::{ClassOrder, DataStats, Schedule};
 use rotamax_base::{Error, Result};
-use rotamax_data::CatalogueHeader;
+use rotamax_features::CatalogueHeader;
 use rotamax_wire::{Failure, MakeSchedule, Object, ReadSchedule, Scheduled};
 
 use super::{

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rayon::ThreadPoolBuilder;
 use rotamax_algorithm::{ClassOrder, DataStats, Sampler};
 use rotamax_base::{Error, Result};
-use rotamax_data::{Numbering, Run, Scatterer, assemble_page};
+use rotamax_ingest::{Numbering, Run, Scatterer, assemble_page};
 use rotamax_wire::{
     Assemble, Assembled, Failure, Located, Object, OrderClasses, ProfileClasses, Scatter,
 };
@@ -82,7 +82,7 @@ pub(super) async fn assemble(
                 });
             }
             let block = cx
-                .compute(move || rotamax_data::assemble(&stats, gathered.sections(place)))
+                .compute(move || rotamax_ingest::assemble(&stats, gathered.sections(place)))
                 .await?;
             let (rows, nonzeros) = (block.rows() as u64, block.nonzeros());
             Ok::<_, Failure>(Assembled {

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Mutex, time::Duration};
 
 use futures::{StreamExt, stream};
 use rotamax_base::{Buffer, Digest, ErrorKind};
-use rotamax_data::sections::{index_range, read_offsets};
+use rotamax_ingest::sections::{index_range, read_offsets};
 use rotamax_wire::{Failure, FencingToken, NodeName, Peer, Sources, SourcesAt};
 
 use super::Ingester;

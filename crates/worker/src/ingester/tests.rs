@@ -2,7 +2,8 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use rotamax_base::ErrorKind;
-use rotamax_data::{CheckedPath, Piece, any_file, cut_pieces, list_parts, sections::join};
+use rotamax_ingest::sections::join;
+use rotamax_sources::{CheckedPath, Piece, any_file, cut_pieces, list_parts};
 use rotamax_wire::{Keep, ListParts, Parse, ReadSchedule, SourcesAt};
 
 use super::*;

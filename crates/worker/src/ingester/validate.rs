@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use rotamax_algorithm::ClassBlock;
 use rotamax_base::{Buffer, Error, Result};
-use rotamax_data::{CatalogueHeader, PagedEncoder, StoredBytes};
+use rotamax_features::{CatalogueHeader, PagedEncoder};
 use rotamax_model::{EVALUATED_TOP, Evaluation, LabelledRows, Metrics, ScoringPass, row_bytes};
 use rotamax_planner::{VALIDATION_GROUP_BYTES, VALIDATION_TABLE_BYTES};
+use rotamax_sources::StoredBytes;
 use rotamax_wire::{Failure, Located, Validate};
 
 use super::StepContext;

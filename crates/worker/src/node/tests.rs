@@ -99,7 +99,7 @@ fn ask(request: impl Into<ClientRequest>) -> Ask {
 fn submit(paths: Vec<String>) -> Ask {
     let submission = serde_json::json!({
         "key": 1, "nonce": 1, "user": "ann", "config": rotamax_algorithm::Config::default(),
-        "source": Source::Shared(paths), "options": rotamax_data::ReadOptions::default(),
+        "source": Source::Shared(paths), "options": rotamax_sources::ReadOptions::default(),
         "replicas": 2, "keep_epochs": false,
     });
     let submission: Box<Submission> = serde_json::from_value(submission).unwrap();

@@ -52,7 +52,7 @@ impl SliceExecutor {
                 Err(problem) => return Ok(MergeEnd::Miscounted(problem)),
             }
         }
-        let shard = self.runtime.blocking(move || rotamax_data::sections::join(packed)).await;
+        let shard = self.runtime.blocking(move || rotamax_ingest::sections::join(packed)).await;
         Ok(MergeEnd::Merged {
             normalizers: self.peers.save(Arc::new(shard), &to, token).await?,
             loss,

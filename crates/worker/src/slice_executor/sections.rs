@@ -1,11 +1,11 @@
 //! Reads a shard of normalizers, or makes one out of others. A shard has a section for each of a run
-//! of example blocks, and its layout is that of [`rotamax_data::sections`].
+//! of example blocks, and its layout is that of [`rotamax_ingest::sections`].
 
 use std::{ops::Range, sync::Arc};
 
 use bytemuck::cast_slice;
 use rotamax_base::{Buffer, Error, ErrorKind, Result};
-use rotamax_data::sections::{index_range, read_offsets};
+use rotamax_ingest::sections::{index_range, read_offsets};
 use rotamax_runtime::PIECE_BYTES;
 use rotamax_wire::{Durability, Failure, FencingToken, Located, NormalizerShard, Pin, RemakeShard};
 
@@ -99,7 +99,7 @@ fn garbled() -> Error {
 
 #[cfg(test)]
 mod tests {
-    use rotamax_data::sections::join;
+    use rotamax_ingest::sections::join;
     use rotamax_wire::Object;
 
     use super::*;

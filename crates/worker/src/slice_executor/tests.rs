@@ -81,7 +81,7 @@ fn an_epoch_on_two_replicas_gives_the_bits_of_the_reference() {
     let initial = vec![schedule.initial_block(0), schedule.initial_block(1)];
     let examples = [schedule.index(0, &block).unwrap()];
     let expected = reference(&schedule, Kernel::fastest(), &examples, initial, |_| Ok(())).unwrap();
-    let shard = rotamax_data::sections::join(vec![pack_normalizers(&expected.normalizers[0])]);
+    let shard = rotamax_ingest::sections::join(vec![pack_normalizers(&expected.normalizers[0])]);
     World::run(async |world| {
         let (a, b) = (Replica::new(world, "a").await, Replica::new(world, "b").await);
         let _held = (a.open(OPEN).await, b.open(token(7)).await);

@@ -144,7 +144,7 @@ impl Network for World {
 }
 
 impl Machine for World {
-    fn readable(&self, path: &str) -> Result<rotamax_data::CheckedPath> {
+    fn readable(&self, path: &str) -> Result<rotamax_sources::CheckedPath> {
         Err(Error::denied(format!("a test node may not read {path}")))
     }
 

@@ -5,8 +5,8 @@ use std::{fmt::Write, path::Path, time::Duration};
 
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_client::Client;
-use rotamax_data::compare_names;
 use rotamax_server::{Address, EtcdTls, local_cluster::LocalCluster, process};
+use rotamax_sources::compare_names;
 use rotamax_transport::{ConnectionFile, Role, TokioRuntime};
 use rotamax_wire::{ClusterView, GetCluster, JobId, NodeView};
 use serde::Serialize;

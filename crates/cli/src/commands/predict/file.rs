@@ -16,8 +16,9 @@ use parquet::{
     schema::types::Type,
 };
 use rotamax_base::{Error, Result};
-use rotamax_data::{RowId, UnseenValues};
+use rotamax_features::UnseenValues;
 use rotamax_model::{Batch, Prediction};
+use rotamax_sources::RowId;
 
 use super::Sink;
 

@@ -6,8 +6,9 @@ mod printer;
 use std::path::{Path, PathBuf};
 
 use rotamax_base::Result;
-use rotamax_data::{RowReader, UnseenValues, ValueCounts};
+use rotamax_features::{RowReader, UnseenValues};
 use rotamax_model::{Abstention, Batch, Batches, Prediction, Scorer, Taxonomy, is_pipe, predict};
+use rotamax_sources::ValueCounts;
 use serde_json::json;
 
 use self::printer::{Printer, Style};

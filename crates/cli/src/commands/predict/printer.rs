@@ -4,7 +4,7 @@ use std::io::Write;
 
 use rayon::prelude::*;
 use rotamax_base::Result;
-use rotamax_data::UnseenValues;
+use rotamax_features::UnseenValues;
 use rotamax_model::{Batch, Contribution, Prediction, Query, Scorer, explain};
 use serde::Serialize;
 use serde_json::json;

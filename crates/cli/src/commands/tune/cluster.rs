@@ -5,8 +5,8 @@ use std::{collections::BTreeSet, num::NonZero, sync::Arc};
 
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_client::{Blocking, Data, Input, ModelName, NewJob, Until, outcome};
-use rotamax_data::ReadOptions;
 use rotamax_model::{Folder, Parts, Scorer, default_memory};
+use rotamax_sources::ReadOptions;
 use rotamax_wire::{JobId, Source, limits::check_job_name};
 
 use super::{

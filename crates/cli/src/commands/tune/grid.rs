@@ -4,7 +4,8 @@ use std::str::FromStr;
 
 use rotamax_algorithm::Config;
 use rotamax_base::{Error, Result};
-use rotamax_data::{Catalogue, ReadOptions};
+use rotamax_features::Catalogue;
+use rotamax_sources::ReadOptions;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{Map, Value};
 

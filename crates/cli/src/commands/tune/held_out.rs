@@ -7,10 +7,11 @@ use std::{
 };
 
 use rotamax_base::{ByteSize, Error, ErrorKind, Result};
-use rotamax_data::{Catalogue, Format, RowReader};
+use rotamax_features::{Catalogue, RowReader};
 use rotamax_model::{
     Answers, Batches, EVALUATED_TOP, Evaluation, LabelledRows, Metrics, Query, Scorer, is_pipe,
 };
+use rotamax_sources::Format;
 
 use super::grid::Trial;
 

@@ -12,7 +12,7 @@ use std::{
 };
 
 use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Result, guard::WorkFolder};
-use rotamax_data::Dataset;
+use rotamax_ingest::Dataset;
 use rotamax_local::{Event, Machine, Options, Rehearsal, Source, read_data, train};
 use rotamax_model::{Folder, LocalModel, ModelWriter, Parts, default_memory};
 

@@ -9,8 +9,8 @@ mod results;
 use std::{num::NonZero, path::PathBuf};
 
 use rotamax_base::{Error, Result};
-use rotamax_data::{ReadOptions, list_parts};
 use rotamax_model::{ModelWriter, is_pipe};
+use rotamax_sources::{ReadOptions, list_parts};
 
 use self::{
     grid::{Axis, Grid, Trial},
@@ -89,7 +89,7 @@ impl Args {
 /// one, whether it runs on this machine or on a cluster.
 struct Sweep {
     data: Vec<PathBuf>,
-    bounds: rotamax_data::Bounds,
+    bounds: rotamax_ingest::Bounds,
     /// There is one grid for each choice of features.
     grids: Vec<Grid>,
     held_out: HeldOutSource,

@@ -1,6 +1,0 @@
-//! Small helpers that the other modules share. They know nothing about rows or formats.
-
-pub(crate) mod file_name;
-pub(crate) mod key_map;
-pub(crate) mod message;
-pub(crate) mod names;

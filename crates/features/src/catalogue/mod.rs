@@ -1,0 +1,471 @@
+//! The catalogue, which numbers a data set's labels and features. A model keeps it, to encode the
+//! rows that it scores.
+
+mod feature;
+mod header;
+mod inherited_names;
+mod matching;
+mod old_versions;
+mod paged;
+mod periods;
+mod query;
+mod raw_forms;
+pub(crate) mod row_reader;
+mod stream;
+mod unseen;
+
+use std::{
+    borrow::Cow,
+    iter::repeat_n,
+    sync::{Arc, OnceLock},
+};
+
+use foldhash::HashMap;
+use rotamax_algorithm::{Config, DataStats, InheritedColumns, Limit, Shape};
+use rotamax_base::{Digest, Error, Hasher, Result};
+
+pub use self::header::{
+    Contents, FeatureRun, TermCounts, frequency_steps, index_name, push_run, take_name, write_name,
+};
+use self::header::{MARK, VERSION, damaged};
+pub use self::{
+    feature::{CataloguePages, Feature},
+    header::{CatalogueHeader, Pages, catalogue_digest},
+    inherited_names::IndexShares,
+    matching::{FeatureMatcher, NO_MATCH},
+    paged::PagedEncoder,
+    unseen::UnseenValues,
+};
+use crate::{
+    featuriser::{FeatureGroups, Featuriser, NumberedRow},
+    key_map::KeyMap,
+};
+use rotamax_sources::{
+    EncodedRow, LabelHash, RawForms, RawRow, ReadOptions, label_hash, quoted_label, rounded_label,
+    without_idle_zeros,
+};
+
+/// The labels and features of a data set, and all that is needed to featurise a new row as the
+/// training rows were. Its clones share the tables that grow with the number of features.
+#[derive(Clone, Debug)]
+pub struct Catalogue {
+    header: CatalogueHeader,
+    /// The names of the features, as the [`Pages`] have them, end to end.
+    pages: Arc<Vec<u8>>,
+    /// For each feature, where its name starts in `pages`. The last entry is where the names end.
+    name_starts: Arc<Vec<usize>>,
+    /// The key of each feature.
+    keys: Arc<Vec<u64>>,
+    /// For each feature, the index of its [`FeatureRun`] in the header.
+    run_of: Arc<Vec<u32>>,
+    featuriser: Featuriser,
+    class_by_label: HashMap<LabelHash, u32>,
+    /// Finds a feature by its key. Training never needs this, so it is built on first use.
+    feature_by_key: OnceLock<KeyMap>,
+    /// Finds a matrix's column by its name. It is built on first use.
+    index_by_name: OnceLock<NameIndex>,
+    /// These are found on first use too.
+    raw_forms: OnceLock<RawForms>,
+}
+
+/// Finds a matrix's columns by their names.
+#[derive(Clone, Debug)]
+struct NameIndex {
+    by_hash: HashMap<LabelHash, u64>,
+    /// Whether some name could be mistaken for an index.
+    has_numbers: bool,
+}
+
+impl Catalogue {
+    /// Joins a header with all its pages, which are given end to end.
+    pub fn new(header: CatalogueHeader, pages: Vec<u8>) -> Result<Self> {
+        let Contents { stats, runs, .. } = &header.contents;
+        let features = stats.shape.features as usize;
+        // Every name takes at least a byte.
+        if !header.is_sound() || features > pages.len() {
+            return Err(damaged());
+        }
+        let (mut keys, mut run_of) = (Vec::with_capacity(features), Vec::with_capacity(features));
+        let (mut name_starts, mut rest) = (Vec::with_capacity(features + 1), &pages[..]);
+        for (place, run) in (0..).zip(runs) {
+            run_of.extend(repeat_n(place, run.features as usize));
+            for offset in 0..run.features {
+                name_starts.push(pages.len() - rest.len());
+                keys.push(header.key_of(place as usize, offset, take_name(&mut rest)?));
+            }
+        }
+        if !rest.is_empty() {
+            return Err(damaged());
+        }
+        name_starts.push(pages.len());
+        Ok(Self {
+            pages: pages.into(),
+            name_starts: name_starts.into(),
+            keys: keys.into(),
+            run_of: run_of.into(),
+            ..Self::without_pages(header)
+        })
+    }
+
+    /// Makes a catalogue that can read rows and find their classes, but knows none of the features.
+    fn without_pages(header: CatalogueHeader) -> Self {
+        let (pages, name_starts, keys, run_of, feature_by_key, index_by_name) = Default::default();
+        let (class_by_label, featuriser) =
+            (header.class_by_label(), Featuriser::new(&header.options));
+        Self {
+            header,
+            pages,
+            name_starts,
+            keys,
+            run_of,
+            featuriser,
+            class_by_label,
+            feature_by_key,
+            index_by_name,
+            raw_forms: OnceLock::new(),
+        }
+    }
+
+    /// The catalogue of the model that a job with these options trains on this data. A warm start
+    /// may have `inherited` some columns and limits.
+    pub fn for_job(&self, config: &Config, inherited: &InheritedColumns) -> Cow<'_, Self> {
+        if !config.has_limits() {
+            return self.without_limits();
+        }
+        let mut catalogue = Cow::Borrowed(self);
+        if !inherited.is_empty() {
+            catalogue.to_mut().header.inherit_columns(inherited);
+        }
+        catalogue
+    }
+
+    /// A catalogue that encodes rows as this one does, but clamps no value.
+    pub fn without_limits(&self) -> Cow<'_, Self> {
+        if self.stats().limits.is_empty() {
+            return Cow::Borrowed(self);
+        }
+        let mut catalogue = self.clone();
+        catalogue.header = catalogue.header.keeping_limits(false);
+        Cow::Owned(catalogue)
+    }
+
+    /// The stored form: the header, and then the pages.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        [&self.header.to_bytes()[..], &self.pages].concat()
+    }
+
+    /// The stored form in the parts that a cluster keeps: the header, and then each page.
+    pub fn to_parts(&self) -> Vec<Vec<u8>> {
+        [self.header.to_bytes()].into_iter().chain(self.each_page().map(<[u8]>::to_vec)).collect()
+    }
+
+    /// The header, which is everything but the names of the features.
+    pub fn header(&self) -> &CatalogueHeader {
+        &self.header
+    }
+
+    /// Reads what [`to_bytes`](Self::to_bytes) wrote, in this release or an earlier one.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
+        let parts = match bytes.strip_prefix(MARK).and_then(<[u8]>::split_first) {
+            None => old_versions::convert_version_1(bytes),
+            Some((2, rest)) => old_versions::convert_version_2(rest),
+            Some((&version, rest)) => {
+                VERSION.check(version.into())?;
+                CatalogueHeader::take(rest).map(|(header, pages)| (header, pages.to_vec()))
+            }
+        };
+        let (header, pages) = parts.ok_or_else(damaged)?;
+        Self::new(header, pages)
+    }
+
+    /// The catalogue's part of a [`data_hash`]. It leaves out the read options and the names of a
+    /// matrix's columns, so that the same rows in another format have the same digest.
+    pub fn digest(&self) -> Digest {
+        catalogue_digest(self.header.digest(), self.each_page().map(Digest::of))
+    }
+
+    /// The catalogue's part of a model's fingerprint. It covers all that [`digest`](Self::digest)
+    /// does, which is the labels and all that gives a feature its value. It also covers the
+    /// limits, and the names by which a row's cells are found: a table's columns', or a matrix's.
+    pub fn prediction_digest(&self) -> Digest {
+        catalogue_digest(self.header.prediction_digest(), self.each_page().map(Digest::of))
+    }
+
+    /// The stored bytes of each page, in order.
+    fn each_page(&self) -> impl Iterator<Item = &[u8]> {
+        let pages = Pages::new(self.shape().features);
+        (0..pages.count()).map(move |page| pages.features_on(page)).map(|features| {
+            let [start, end] =
+                [features.start, features.end].map(|it| self.name_starts[it as usize]);
+            &self.pages[start..end]
+        })
+    }
+
+    /// What training needs to know about the data.
+    pub fn stats(&self) -> &DataStats {
+        self.header.stats()
+    }
+
+    /// The size of the training data.
+    pub fn shape(&self) -> Shape {
+        self.stats().shape
+    }
+
+    /// The options that the training data was read with, to read later files in the same way.
+    pub fn options(&self) -> &ReadOptions {
+        &self.header.options
+    }
+
+    /// The label of each class. Labels that are integers come first, in numeric order, and the
+    /// others follow in byte order.
+    pub fn labels(&self) -> &[String] {
+        &self.header.contents.labels
+    }
+
+    /// The class that has this label.
+    pub fn class_of(&self, label: impl AsRef<[u8]>) -> Option<u32> {
+        let find = |label: &[u8]| self.class_by_label.get(&label_hash(label)).copied();
+        find(label.as_ref()).or_else(|| {
+            let label = str::from_utf8(label.as_ref()).ok()?;
+            let rounded = self.options().rounds_numbers.then(|| rounded_label(label)).flatten();
+            find(rounded.as_deref().unwrap_or_else(|| without_idle_zeros(label)).as_bytes())
+                .or_else(|| find(quoted_label(label)?.as_bytes()))
+        })
+    }
+
+    /// The key of each feature. Keys mean the same in every catalogue, so they can match two
+    /// models' features.
+    pub fn feature_keys(&self) -> &[u64] {
+        &self.keys
+    }
+
+    /// The number of the feature that has this key.
+    #[inline]
+    pub fn feature_of(&self, key: u64) -> Option<u32> {
+        self.feature_by_key().get(key)
+    }
+
+    /// Builds the table of keys now, so that the first query does not wait for it.
+    pub fn prepare_for_queries(&self) {
+        self.feature_by_key();
+        self.raw_forms();
+    }
+
+    #[inline]
+    fn feature_by_key(&self) -> &KeyMap {
+        self.feature_by_key.get_or_init(|| KeyMap::new(self.keys.iter().copied()))
+    }
+
+    fn run(&self, feature: u32) -> &FeatureRun {
+        &self.header.contents.runs[self.run_of[feature as usize] as usize]
+    }
+
+    fn groups(&self) -> Option<&FeatureGroups> {
+        self.header.contents.groups.as_ref()
+    }
+
+    /// The number of training rows that have the feature, or `None` for a catalogue of version 1,
+    /// which did not record it. For a bin of a number column it is an estimate.
+    pub fn rows_with(&self, feature: u32) -> Option<u64> {
+        Some(self.run(feature).rows).filter(|&rows| rows > 0)
+    }
+
+    /// Whether the model reads text or tables, and not numbered features.
+    pub fn is_text(&self) -> bool {
+        self.header.is_text()
+    }
+
+    /// The columns of a table that features are made from. There are none for numbered features.
+    pub fn input_columns(&self) -> impl Iterator<Item = &str> {
+        self.featuriser.inputs().iter().filter(|_| self.is_text()).map(|input| &*input.name)
+    }
+
+    /// The feature's name for people: `red cup` for words, `[ re]` for characters, `brand = Acme`,
+    /// or `price near 9.5`. With several text columns, the column comes first, as in `title: red`.
+    /// A numbered feature has the name that it was given, or else its index.
+    pub fn feature_name(&self, feature: u32) -> String {
+        self.feature(feature).name()
+    }
+
+    fn feature(&self, feature: u32) -> Feature<'_> {
+        let (run, offset) = (self.run_of[feature as usize] as usize, self.bin_of(feature));
+        Feature {
+            header: &self.header,
+            run,
+            offset: offset.unwrap_or(0),
+            stored: self.term(feature),
+        }
+    }
+
+    fn term(&self, feature: u32) -> &[u8] {
+        let mut stored = &self.pages[self.name_starts[feature as usize]..];
+        take_name(&mut stored).expect("it was read when the catalogue was made")
+    }
+
+    /// Which of its number column's bins the feature is, if it is one.
+    fn bin_of(&self, feature: u32) -> Option<u32> {
+        let (earlier, run) = (&self.run_of[..feature as usize], self.run_of[feature as usize]);
+        let is_bin = self.groups()?.bins(self.run(feature).group) > 0;
+        is_bin.then(|| earlier.iter().rev().take_while(|&&other| other == run).count() as u32)
+    }
+
+    /// Whether the model was trained on a matrix whose columns have names, or has its parent's.
+    pub fn has_index_names(&self) -> bool {
+        self.header.has_index_names()
+    }
+
+    /// The names of that matrix's columns, in order.
+    pub fn index_names(&self) -> impl Iterator<Item = &str> {
+        self.header.index_names.iter()
+    }
+
+    fn index_named(&self, name: &str) -> Option<u64> {
+        self.name_index().by_hash.get(&label_hash(name.as_bytes())).copied()
+    }
+
+    fn name_index(&self) -> &NameIndex {
+        self.index_by_name.get_or_init(|| NameIndex {
+            by_hash: self.index_names().map(|name| label_hash(name.as_bytes())).zip(0..).collect(),
+            has_numbers: self.options().had_numbered_columns
+                || self.index_names().any(|name| name.parse::<u64>().is_ok()),
+        })
+    }
+
+    /// The fixed factor on each feature's value, or `None` for numbered features. For text it is
+    /// the inverse document frequency. For a category or a bin it is at most 1, and is lower the
+    /// more rows have the feature.
+    pub fn idf(&self) -> Option<Vec<f32>> {
+        let features = 0..self.shape().features;
+        self.is_text().then(|| features.map(|feature| self.feature(feature).idf()).collect())
+    }
+
+    /// About the most memory that [`from_bytes`](Self::from_bytes) takes, with its input, for data of
+    /// this shape.
+    pub fn reading_bytes(shape: Shape, stored_bytes: u64) -> u64 {
+        2 * stored_bytes + CatalogueHeader::table_bytes(shape)
+    }
+
+    /// The approximate memory that the catalogue takes until it is used for queries.
+    pub fn memory_bytes(&self) -> usize {
+        self.header.memory_bytes() + self.pages.len()
+    }
+
+    /// The most memory that the first query adds, for the table of keys.
+    pub fn query_memory_bytes(&self) -> u64 {
+        KeyMap::most_memory_bytes(self.shape().features.into())
+    }
+
+    /// Gives a row the numbers and the values that the model's weights apply to. It fails only if a
+    /// text model is given numbered features, or the reverse.
+    pub fn encode(&self, row: &RawRow) -> Result<EncodedRow> {
+        if row.is_text() != self.is_text() {
+            let (model, row) =
+                if self.is_text() { ("text", "numbers") } else { ("numbers", "text") };
+            return Err(Error::bad_input(format!("the model reads {model}, but was given {row}")));
+        }
+        let find = |key| self.feature_of(key).map(|feature| (feature, self.run(feature)));
+        let NumberedRow { features, values, .. } = self.number(&row.keys, &row.values, find);
+        let (class, counts) = (self.class_of(&row.label), self.count_values(row));
+        Ok(EncodedRow { class, features, values, counts })
+    }
+
+    /// Turns a row's keys into features. `find` gives a key's feature and its run, if it has one.
+    #[inline]
+    fn number<'a>(
+        &self,
+        keys: &[u64],
+        values: &[f32],
+        find: impl Fn(u64) -> Option<(u32, &'a FeatureRun)>,
+    ) -> NumberedRow {
+        let mut numbered = NumberedRow::with_capacity(keys.len());
+        for (&key, &value) in keys.iter().zip(values) {
+            if let Some((feature, &FeatureRun { group, factor, .. })) = find(key) {
+                let damping = self.groups().map_or(1.0, |groups| groups.damping(group, || key));
+                numbered.push(feature, group, value * factor * damping);
+            }
+        }
+        self.groups().inspect(|groups| groups.weigh(&mut numbered));
+        self.clamp(&mut numbered.features, &mut numbered.values);
+        numbered
+    }
+
+    /// Brings an encoded row within the model's limits. To do so again changes nothing.
+    pub fn clamp(&self, features: &mut Vec<u32>, values: &mut Vec<f32>) {
+        let limits = &self.stats().limits;
+        // A feature that the row lacks is zero, which may be beyond its limit too.
+        for limit in limits.iter().filter(|limit| limit.excludes_zero()) {
+            if !features.contains(&limit.feature) {
+                features.push(limit.feature);
+                values.push(0.0);
+            }
+        }
+        Limit::clamp(limits, features, values);
+    }
+
+    /// Whether an encoded row has only what [`clamp`](Self::clamp) gives a row with no known feature.
+    pub fn is_blank(&self, nonzeros: &[(u32, f32)]) -> bool {
+        let limits = &self.stats().limits;
+        nonzeros.iter().all(|&(feature, value)| {
+            let mut zero = [0.0];
+            Limit::clamp(limits, &[feature], &mut zero);
+            zero[0] != 0.0 && zero[0] == value
+        })
+    }
+}
+
+impl CataloguePages for Catalogue {
+    fn header(&self) -> &CatalogueHeader {
+        &self.header
+    }
+
+    fn visit_pages(&self, visit: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        self.each_page().try_for_each(visit)
+    }
+}
+
+/// The hash that identifies a data set, from the digests of its catalogue and of its example blocks
+/// in order.
+pub fn data_hash(catalogue: Digest, example_blocks: &[Digest]) -> Digest {
+    let mut hasher = Hasher::default();
+    hasher.update(b"rotamax data").update(&catalogue.0);
+    for block in example_blocks {
+        hasher.update(&block.0);
+    }
+    hasher.finish()
+}
+
+#[cfg(test)]
+mod tests {
+    use rotamax_algorithm::ClassStats;
+
+    use super::*;
+
+    #[test]
+    fn the_number_of_example_blocks_is_read_back_and_not_derived_again() {
+        let shape = Shape { example_blocks: 7, ..Shape::new(10_000, 0, 0, 1) };
+        assert_ne!(shape, Shape::new(10_000, 0, 0, 1));
+        let stats = DataStats {
+            shape,
+            typical_norm: 1.0,
+            long_norm: 1.0,
+            muted: None,
+            limits: Vec::new(),
+            unclamped_ratios: Vec::new(),
+            summaries: Vec::new(),
+            row_length: 0.0,
+            has_bins: false,
+            classes: vec![ClassStats::new("a", 10_000, 10_000.0)],
+            columns: Vec::new(),
+            frequency_steps: Vec::new(),
+        };
+        let (labels, term_counts) = (vec!["a".into()], TermCounts::default());
+        let contents = Contents { stats, labels, groups: None, runs: Vec::new(), term_counts };
+        let header = CatalogueHeader {
+            options: Default::default(),
+            index_names: Default::default(),
+            inherited: Default::default(),
+            contents,
+        };
+        assert_eq!(Catalogue::from_bytes(&header.to_bytes()).unwrap().shape(), shape);
+    }
+}

@@ -1,0 +1,272 @@
+//! Reads rows for a trained model, in the numbers of its catalogue.
+
+mod parallel;
+
+use std::{ops::Deref, path::Path, sync::Arc};
+
+use rotamax_base::{Error, Result};
+
+use super::matching::Renumbering;
+use crate::Catalogue;
+use crate::Featuriser;
+use rotamax_sources::{
+    BadRowLog, EncodedRow, Format, LineShape, MOST_LISTED, MemoryLimit, Origin, Piece, PieceReader,
+    Purpose, RawRow, ReadError, ReadOptions, cut_pieces, excerpt, list_parts,
+};
+
+/// What a user may choose about how a model reads rows. The other options are the model's own.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct QueryOptions {
+    /// The layout of every file.
+    pub format: Format,
+    /// How many rows that cannot be read are tolerated. By default, as many as in training.
+    pub max_bad_rows: Option<u64>,
+}
+
+impl From<Format> for QueryOptions {
+    fn from(format: Format) -> Self {
+        Self { format, max_bad_rows: None }
+    }
+}
+
+/// Reads rows for a model to score. It reads the paths in the order given, and each folder's files
+/// by name.
+///
+/// A bad row within the limit is logged as a warning. If labels are needed it is then skipped.
+/// Otherwise it is returned without features and with [`RawRow::is_bad`] set, so that every row can
+/// get an answer.
+pub struct RowReader<'a> {
+    catalogue: Arc<dyn Deref<Target = Catalogue> + Send + Sync + 'a>,
+    options: ReadOptions,
+    waiting: std::vec::IntoIter<Piece>,
+    current: Option<PieceReader<'static>>,
+    row: RawRow,
+    renumbering: Option<Renumbering>,
+    only_held_out: bool,
+    needs_labels: bool,
+    bad_rows: BadRowLog,
+    format_warning: Option<String>,
+    warns: bool,
+    memory_limit: Option<Arc<dyn MemoryLimit>>,
+}
+
+impl<'a> RowReader<'a> {
+    /// Lists the files at or under `paths`. Each is opened when its turn comes.
+    pub fn open(paths: &[impl AsRef<Path>], catalogue: &'a Catalogue) -> Result<Self> {
+        let mut pieces = Vec::new();
+        for path in paths {
+            pieces.extend(cut_pieces(&list_parts(&[path])?, u64::MAX));
+        }
+        Ok(Self { waiting: pieces.into_iter(), ..Self::without_rows(Arc::new(catalogue)) })
+    }
+
+    fn without_rows(catalogue: Arc<dyn Deref<Target = Catalogue> + Send + Sync + 'a>) -> Self {
+        Self {
+            options: ReadOptions {
+                raw_forms: catalogue.raw_forms().clone(),
+                ..catalogue.options().clone()
+            },
+            catalogue,
+            waiting: Vec::new().into_iter(),
+            current: None,
+            row: RawRow::default(),
+            renumbering: None,
+            only_held_out: false,
+            needs_labels: false,
+            bad_rows: BadRowLog::default(),
+            format_warning: None,
+            warns: true,
+            memory_limit: None,
+        }
+    }
+
+    /// Reads the one piece that `reader` has open, with `options`.
+    pub(super) fn of_piece(
+        reader: PieceReader<'static>,
+        options: ReadOptions,
+        catalogue: Arc<Catalogue>,
+    ) -> Self {
+        Self { options, current: Some(reader), ..Self::without_rows(Arc::new(catalogue)) }
+    }
+
+    /// Sets the files' format, and the limit on bad rows.
+    #[must_use]
+    pub fn with_options(mut self, options: impl Into<QueryOptions>) -> Self {
+        let QueryOptions { format, max_bad_rows } = options.into();
+        self.options.format = format;
+        self.options.max_bad_rows = max_bad_rows.or(self.options.max_bad_rows);
+        self
+    }
+
+    /// Starts the count of bad rows at `count`, which other readers of the same data have met.
+    #[must_use]
+    pub fn after_bad_rows(self, count: u64) -> Self {
+        Self { bad_rows: BadRowLog::after(count), ..self }
+    }
+
+    /// Makes the reader of each file ask this limit for its memory.
+    #[must_use]
+    pub fn within(self, memory_limit: Arc<dyn MemoryLimit>) -> Self {
+        Self { memory_limit: Some(memory_limit), ..self }
+    }
+
+    /// Turns off warnings, for use when another reader of the same files logs them.
+    #[must_use]
+    pub fn without_warnings(self) -> Self {
+        Self { warns: false, ..self }
+    }
+
+    /// Reads each row's [`RawRow::id`] from this column, if there is one.
+    #[must_use]
+    pub fn with_id_column(mut self, name: Option<String>) -> Self {
+        self.options.id_column = name;
+        self
+    }
+
+    /// Requires labels, so that a row without one is a bad row.
+    #[must_use]
+    pub fn labelled(self) -> Self {
+        Self { needs_labels: true, ..self }
+    }
+
+    /// Gives only the rows that the model's training left out. See [`ReadOptions::hold_out`].
+    #[must_use]
+    pub fn only_held_out(self) -> Self {
+        Self { only_held_out: true, ..self.labelled().without_warnings() }
+    }
+
+    /// Reads rows whose indices are those of another model. It fails if the two models evidently
+    /// number their features differently, and there are no names to match them by.
+    pub fn numbered_for(mut self, other: &Catalogue) -> Result<Self> {
+        self.renumbering = self.catalogue.renumbering_from(other)?;
+        Ok(self)
+    }
+
+    /// The next row, in the catalogue's numbers.
+    pub fn next_row(&mut self) -> Result<Option<EncodedRow>> {
+        self.advance()?.then(|| self.catalogue.encode(&self.row)).transpose()
+    }
+
+    /// Reads the next row into `self.row`, and checks it. Returns false at the end of the data.
+    fn advance(&mut self) -> Result<bool> {
+        loop {
+            match self.read_row() {
+                Ok(true) if self.only_held_out && !self.row.is_held_out(self.options.hold_out) => {}
+                Ok(true) => {
+                    self.row.bad_rows_before = self.bad_rows.count();
+                    return Ok(true);
+                }
+                Ok(false) => {
+                    let Some(piece) = self.waiting.next() else { return Ok(false) };
+                    let (text, held_out) = (self.catalogue.is_text(), self.only_held_out);
+                    let purpose = Purpose::Query { text, held_out };
+                    let mut reader = PieceReader::open(
+                        &piece,
+                        Origin::Path,
+                        &self.options,
+                        purpose,
+                        &|label| self.catalogue.class_of(label).is_some(),
+                        Featuriser::sink,
+                        self.memory_limit.clone(),
+                    )?;
+                    if !self.needs_labels {
+                        reader.keep_blank_lines();
+                    }
+                    self.current = Some(reader);
+                }
+                Err(error) => {
+                    self.tolerate(error)?;
+                    if !self.needs_labels {
+                        self.row.make_bad(self.catalogue.is_text());
+                        return Ok(true);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Reads a row from the current file. Returns false at the end of that file.
+    fn read_row(&mut self) -> Result<bool, ReadError> {
+        let (Some(reader), row) = (&mut self.current, &mut self.row) else { return Ok(false) };
+        if !reader.next_row(row)? {
+            return Ok(false);
+        }
+        let is_label = |label: &str| self.catalogue.class_of(label).is_some();
+        if let Some(problem) = row.hidden_rows.as_ref().and_then(|it| it.problem(is_label)) {
+            return Err(problem.into());
+        }
+        // An answer to a header would make every other answer one line late. What stands before the
+        // tab in a row is a label, or else an identifier, which has digits.
+        if row.is_first_line
+            && row.shape == LineShape::Names
+            && self.options.format == Format::Auto
+            && !(self.needs_labels || row.label.is_empty() || is_label(&row.label))
+            && !row.label.contains(|it: char| it.is_ascii_digit())
+        {
+            return Err(ReadError::Fatal(Error::bad_input(format!(
+                "the model has no label {}, so this line may be a header; if it is, remove it, and \
+                 if it is a row, pass --format tsv",
+                excerpt(row.label.as_bytes())
+            ))));
+        }
+        if self.format_warning.is_none() {
+            // A line that starts with one of the model's labels and a tab is no header.
+            let stands = |_: &String| row.may_hide_rows || !is_label(&row.label);
+            self.format_warning = reader.take_warning().filter(stands);
+            if let (true, Some(warning)) = (self.warns, &self.format_warning) {
+                tracing::warn!("{warning}");
+            }
+        }
+        if row.is_text() != self.catalogue.is_text() {
+            return Err(ReadError::Fatal(Error::bad_input(match row.is_text() {
+                true => "the model reads numbers, but was given text",
+                // A line such as `monitor 16:9` is valid in both formats, and only the user knows
+                // which is meant.
+                false => {
+                    "the model reads text, but this looks like LIBSVM; if it is text, use --format tsv"
+                }
+            })));
+        }
+        // Training does not check labels in this way, so a row that it held out must not be refused
+        // now.
+        if reader.guesses_labels() && !self.only_held_out {
+            self.catalogue.check_query_label(row, self.needs_labels).map_err(ReadError::BadRow)?;
+        }
+        if let Some(renumbering) = &self.renumbering {
+            renumbering.apply(&mut row.keys);
+        }
+        if self.needs_labels && row.label.is_empty() {
+            let problem = "the row has no label to check the model's answer against";
+            return Err(ReadError::BadRow(Error::bad_input(problem)));
+        }
+        Ok(true)
+    }
+
+    /// Fails unless the error is that of a bad row within the limit.
+    fn tolerate(&mut self, error: ReadError) -> Result<()> {
+        let reader = self.current.as_ref().expect("a file gave the error");
+        let (ReadError::BadRow(reason) | ReadError::Fatal(reason)) = &error;
+        let warning = reason.clone().at(reader.place());
+        reader.skip(error, &mut self.bad_rows, self.options.bad_row_limit())?;
+        if self.warns && self.bad_rows.count() <= MOST_LISTED as u64 {
+            tracing::warn!("{warning}");
+        }
+        Ok(())
+    }
+
+    /// How many rows so far could not be read.
+    pub fn bad_rows(&self) -> u64 {
+        self.bad_rows.count()
+    }
+
+    /// The warning that was logged for the first file that was read as plain lines of text,
+    /// although it may be a table, or for the first quoted value that may hide rows.
+    pub fn format_warning(&self) -> Option<&str> {
+        self.format_warning.as_deref()
+    }
+
+    /// The last row as its file has it. Its label is empty if it has none.
+    pub fn raw_row(&self) -> &RawRow {
+        &self.row
+    }
+}

@@ -1,0 +1,170 @@
+//! Notices when new rows are unlike the training rows, as they are after an export changes its
+//! format.
+//!
+//! A row's *values* in a column are the distinct terms of a text, a category, or a number. A term
+//! or a category is *unseen* if the model has no feature for it, and a number if it is outside the
+//! range of the column's bins. New rows always have some of those, so their share is compared with
+//! the share that the training rows themselves would give.
+
+use std::{fmt, ops::Range};
+
+use serde::Serialize;
+
+use super::Catalogue;
+use rotamax_sources::{ColumnCounts, NOT_UTF8, RawRow, ValueCounts};
+
+/// A share of unseen values is far above the expected one if its odds are this many times as high,
+/// and it is also higher by [`FAR_DIFFERENCE`].
+const FAR_ODDS_RATIO: f64 = 2.0;
+const FAR_DIFFERENCE: f64 = 0.1;
+/// A column is nearly empty if it has under this share of its usual number of values, in rows that
+/// should have had at least [`EMPTIED_LEAST_EXPECTED`].
+const EMPTIED_SHARE: f64 = 0.1;
+const EMPTIED_LEAST_EXPECTED: f64 = 100.0;
+
+/// How much of one column a model has never seen.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct UnseenValues {
+    /// The column's name. A model of numbered features has one column, called `features`.
+    pub column: String,
+    /// How many values the rows have in the column.
+    pub values: u64,
+    /// How many of those are unseen.
+    pub unseen: u64,
+    /// `unseen` as a share of `values`, or 0 if there are none.
+    pub share: f64,
+    /// The share that rows like the training rows would give, estimated by leaving out each
+    /// training row in turn. Models from 0.2.0 do not know it.
+    pub expected: Option<f64>,
+    /// Says what is wrong, if the column is not UTF-8, or is plainly unlike the one in the training
+    /// data.
+    pub warning: Option<String>,
+}
+
+impl Catalogue {
+    /// Counts the values of one row, and those that are unseen. The row must be of the model's
+    /// kind.
+    pub(super) fn count_values(&self, row: &RawRow) -> ValueCounts {
+        let is_unknown = |key: u64| self.feature_of(key).is_none();
+        let (Some(groups), Some(terms)) = (self.groups(), &row.text) else {
+            let unseen = row.keys.iter().filter(|&&key| is_unknown(key)).count() as u64;
+            let column = ColumnCounts { values: row.keys.len() as u64, unseen, rows_not_utf8: 0 };
+            return ValueCounts { rows: 1, by_column: vec![column] };
+        };
+        let inputs = self.featuriser.inputs();
+        let mut by_column = vec![ColumnCounts::default(); inputs.len()];
+        terms.inputs_not_utf8.iter().for_each(|&input| by_column[input].rows_not_utf8 = 1);
+        for (position, (&key, &value)) in row.keys.iter().zip(&row.values).enumerate() {
+            let (group, _) = terms.get(position);
+            let column = inputs.partition_point(|input| input.groups.end <= usize::from(group));
+            by_column[column].values += 1;
+            by_column[column].unseen +=
+                u64::from(is_unknown(key) || groups.is_outside_bins(group, value));
+        }
+        ValueCounts { rows: 1, by_column }
+    }
+
+    /// Compares these counts with the training data, for each column that the model reads.
+    pub fn unseen_values(&self, counts: &ValueCounts) -> Vec<UnseenValues> {
+        let inputs = self.featuriser.inputs().iter().map(|it| (&*it.name, it.groups.clone()));
+        let columns = if self.is_text() { inputs.collect() } else { vec![("features", 0..1)] };
+        let term_counts = &self.header.contents.term_counts;
+        let describe = |(place, (name, groups)): (usize, (&str, Range<usize>))| {
+            let ColumnCounts { values, unseen, rows_not_utf8 } =
+                counts.by_column.get(place).copied().unwrap_or_default();
+            let share = unseen as f64 / values.max(1) as f64;
+            let groups = groups.start as u16..groups.end as u16;
+            let outside_bins = self
+                .groups()
+                .map_or(0.0, |it| it.share_outside_bins(groups.start, self.shape().rows));
+            let in_training = term_counts.occurrences.range(groups).map(|(_, counts)| counts);
+            let (all, unknown) = in_training.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+            // Catalogues before version 3 have no counts.
+            let expected = (term_counts.distinct > 0)
+                .then(|| unknown as f64 / all.max(1) as f64 + outside_bins);
+            let per_row = all as f64 / self.shape().rows as f64;
+            let mut found = UnseenValues {
+                column: name.into(),
+                values,
+                unseen,
+                share,
+                expected,
+                warning: None,
+            };
+            found.warning = match rows_not_utf8 {
+                0 => found.find_problem(counts.rows, per_row),
+                count => {
+                    Some(format!("in {count} of the {} rows, `{name}` {NOT_UTF8}", counts.rows))
+                }
+            };
+            found
+        };
+        columns.into_iter().enumerate().map(describe).collect()
+    }
+}
+
+impl UnseenValues {
+    /// Returns a warning if the column is plainly unlike the training data's. `usual_per_row` is
+    /// the mean number of values that a training row had in the column.
+    fn find_problem(&self, rows: u64, usual_per_row: f64) -> Option<String> {
+        let (column, expected) = (&self.column, self.expected?);
+        let odds = FAR_ODDS_RATIO * expected;
+        let limit = f64::max(odds / (odds + 1.0 - expected), expected + FAR_DIFFERENCE);
+        // This is at least two standard errors, even if a row's values are all seen or all unseen
+        // together.
+        let luck = 1.0 / (rows.min(self.values) as f64).sqrt();
+        let usual = usual_per_row * rows as f64;
+        let problem = if self.share - luck > limit {
+            format!(
+                "{:.1}% of the values in `{column}` are new to the model, where rows like the \
+                 training rows would give {:.1}%",
+                100.0 * self.share,
+                100.0 * expected
+            )
+        } else if usual.min(rows as f64) >= EMPTIED_LEAST_EXPECTED
+            && (self.values as f64) < EMPTIED_SHARE * usual
+        {
+            format!(
+                "`{column}` has {} values in {rows} rows, where as many training rows had {usual:.0}",
+                self.values
+            )
+        } else {
+            return None;
+        };
+        Some(format!("{problem}; check whether the data's format or source has changed"))
+    }
+}
+
+/// Writes the share and the expected one, like `12.5% (11.9% expected)`.
+impl fmt::Display for UnseenValues {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:.1}%", 100.0 * self.share)?;
+        self.expected.map_or(Ok(()), |expected| write!(f, " ({:.1}% expected)", 100.0 * expected))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn warns(rows: u64, values: u64, share: f64, expected: Option<f64>) -> bool {
+        let (column, unseen) = ("brand".to_owned(), (share * values as f64) as u64);
+        let found = UnseenValues { column, values, unseen, share, expected, warning: None };
+        found.find_problem(rows, 1.0).is_some()
+    }
+
+    #[test]
+    fn only_a_share_far_above_the_expected_one_gives_a_warning() {
+        for (expected, usual, far) in [(0.0, 0.09, 0.13), (0.3, 0.45, 0.5), (0.8, 0.89, 0.95)] {
+            assert!(!warns(10_000, 10_000, usual, Some(expected)));
+            assert!(warns(10_000, 10_000, far, Some(expected)));
+        }
+        assert!(!warns(10_000, 10_000, 1.0, None));
+    }
+
+    #[test]
+    fn a_row_or_two_prove_nothing() {
+        assert!(!warns(1, 20, 1.0, Some(0.0)) && warns(10, 10, 1.0, Some(0.0)));
+        assert!(!warns(50, 0, 0.0, Some(0.0)) && warns(500, 0, 0.0, Some(0.0)));
+    }
+}

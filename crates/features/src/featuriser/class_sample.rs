@@ -1,0 +1,184 @@
+//! Samples a few rows from each of a few classes, from which [`super::scaling`] judges a table's
+//! columns.
+//!
+//! Classes and rows are chosen by their hashes, so the sample does not depend on the order of the
+//! rows, or on how they were shared among parsers.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use rotamax_sources::{RawRow, Terms};
+
+/// At most this many classes are sampled.
+const MOST_CLASSES: usize = 512;
+/// The sampled classes share this many distinct rows equally.
+const MOST_ROWS: usize = 4096;
+/// A row keeps this many terms of each group: those with the smallest keys. Two rows therefore tend
+/// to keep the same ones among the terms that they share.
+const MOST_TERMS: usize = 16;
+
+/// One term of a sampled row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct SampledTerm {
+    pub group: u16,
+    #[serde(with = "postcard::fixint::le")]
+    pub key: u64,
+    /// The bits of the term's count, or of a number column's value.
+    pub value_bits: u32,
+}
+
+/// One distinct row of the sample.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct SampledRow {
+    /// How often the row occurs. A table of a few category columns repeats its rows many times.
+    pub copies: u64,
+    pub terms: Vec<SampledTerm>,
+}
+
+/// A sample of a table's rows. It has the classes with the smallest hashes, and for each of those
+/// the distinct rows with the smallest hashes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClassSample {
+    /// The sampled rows, by the hash of the label and then by the hash of the row.
+    classes: BTreeMap<u64, BTreeMap<u64, SampledRow>>,
+    /// The sum of [`SampledRow::memory_bytes`].
+    bytes: usize,
+}
+
+impl SampledRow {
+    fn memory_bytes(&self) -> usize {
+        96 + size_of_val(&self.terms[..])
+    }
+}
+
+impl ClassSample {
+    /// Adds a row, if its hashes put it in the sample. A single group of features needs no scale,
+    /// so such rows are sampled only if the group is a number column, whose bins must be chosen.
+    pub fn offer(&mut self, row: &RawRow) {
+        let terms = row.text.as_ref().filter(|it| it.groups > 1 || !it.numbers.is_empty());
+        let Some(terms) = terms else { return };
+        let class = xxh3_64(row.label.as_bytes());
+        if !has_room_for(&self.classes, class, MOST_CLASSES) {
+            return;
+        }
+        self.insert(class, row.content_hash(), 1, || {
+            let mut kept = vec![0; terms.groups];
+            let all = terms.places.iter().zip(&row.keys).zip(&row.values);
+            all.map(|((&(group, _), &key), x)| SampledTerm { group, key, value_bits: x.to_bits() })
+                .filter(|term| {
+                    kept[usize::from(term.group)] += 1;
+                    kept[usize::from(term.group)] <= MOST_TERMS
+                })
+                .collect()
+        });
+    }
+
+    /// Adds the sample of other rows. The order of merging does not change the result, because a
+    /// row that is left out of a partial sample would be left out of the whole sample too.
+    pub fn merge(&mut self, other: Self) {
+        for (class, rows) in other.classes {
+            for (hash, row) in rows {
+                self.insert(class, hash, row.copies, || row.terms);
+            }
+        }
+    }
+
+    /// The approximate memory that the sample takes.
+    pub fn memory_bytes(&self) -> usize {
+        self.bytes + 512 * self.classes.len()
+    }
+
+    /// The most that [`memory_bytes`](Self::memory_bytes) grows by when this row is offered.
+    pub fn most_growth_bytes(terms: &Terms) -> usize {
+        1024 + size_of::<SampledTerm>() * terms.places.len().min(MOST_TERMS * terms.groups)
+    }
+
+    /// Estimates the memory that the sample takes once it is full of rows like its present ones.
+    pub fn full_bytes(&self) -> usize {
+        self.memory_bytes() * MOST_ROWS / self.classes().flatten().count().max(1)
+    }
+
+    /// The sampled rows, class by class.
+    pub(super) fn classes(&self) -> impl Iterator<Item = impl Iterator<Item = &SampledRow>> {
+        self.classes.values().map(BTreeMap::values)
+    }
+
+    fn rows_per_class(&self) -> usize {
+        MOST_ROWS / self.classes.len().clamp(1, MOST_CLASSES)
+    }
+
+    /// Adds `copies` copies of the row with this hash. `terms` is called only if the row is new to
+    /// the sample and is kept.
+    fn insert(
+        &mut self,
+        class: u64,
+        hash: u64,
+        copies: u64,
+        terms: impl FnOnce() -> Vec<SampledTerm>,
+    ) {
+        let most_rows = self.rows_per_class();
+        let rows = self.classes.entry(class).or_default();
+        if let Some(row) = rows.get_mut(&hash) {
+            row.copies = row.copies.saturating_add(copies);
+        } else if has_room_for(rows, hash, most_rows) {
+            let mut row = SampledRow { copies, terms: terms() };
+            row.terms.shrink_to_fit();
+            self.bytes += row.memory_bytes();
+            rows.insert(hash, row);
+            self.bytes -= truncate(rows, most_rows);
+        }
+        if self.classes.len() > MOST_CLASSES
+            && let Some((_, mut rows)) = self.classes.pop_last()
+        {
+            self.bytes -= truncate(&mut rows, 0);
+        }
+        let share = self.rows_per_class();
+        if share < most_rows {
+            self.bytes -=
+                self.classes.values_mut().map(|rows| truncate(rows, share)).sum::<usize>();
+        }
+    }
+}
+
+/// Whether `hash` would be among the `most` smallest keys.
+fn has_room_for<T>(map: &BTreeMap<u64, T>, hash: u64, most: usize) -> bool {
+    map.len() < most || map.last_key_value().is_some_and(|(&last, _)| hash <= last)
+}
+
+/// Keeps the first `most` rows, and returns the bytes of the others.
+fn truncate(rows: &mut BTreeMap<u64, SampledRow>, most: usize) -> usize {
+    let excess = rows.len().saturating_sub(most);
+    (0..excess).filter_map(|_| rows.pop_last()).map(|(_, row)| row.memory_bytes()).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use rotamax_kernel::mix;
+
+    use super::*;
+
+    /// The sample of the rows with these numbers, in which many rows repeat.
+    fn sample_of(numbers: impl Iterator<Item = u64>, classes: u64) -> ClassSample {
+        let mut sample = ClassSample::default();
+        for number in numbers {
+            let key = mix(mix(number) % 20_000);
+            let term = SampledTerm { group: 0, key, value_bits: 0 };
+            sample.insert(mix(key % classes), key, 1, || vec![term]);
+        }
+        sample
+    }
+
+    #[test]
+    fn the_sample_does_not_depend_on_the_order_of_the_rows_or_on_the_cuts() {
+        for classes in [2, 100, 1000] {
+            let whole = sample_of(0..30_000, classes);
+            assert!((3000..=MOST_ROWS).contains(&whole.classes().flatten().count()));
+            let mut merged = sample_of(29_990..30_000, classes);
+            merged.merge(sample_of((0..12_000).rev(), classes));
+            merged.merge(sample_of(12_000..29_990, classes));
+            assert_eq!(merged, whole);
+        }
+    }
+}

@@ -1,0 +1,300 @@
+//! How the counts and numbers in a table's row become the values of its features.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    ClassSample, FeatureGroup, Featuriser, Kind, NumberSamples, bins,
+    scaling::{Scaling, explained_share},
+};
+use rotamax_sources::ReadOptions;
+
+/// What a model that reads text or tables knows about each of its groups of features. Its size
+/// does not grow with the number of terms.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FeatureGroups {
+    groups: Vec<FeatureGroup>,
+    /// For each group, the centres of its bins, or nothing if it is not a number column. The bins
+    /// have consecutive feature numbers, and a row's key for the column is that of the first bin.
+    centres: Vec<Vec<f32>>,
+    /// For each group, the factor from [`Scaling::scales`]. It is empty if there is only one group,
+    /// and in models from before groups had scales.
+    scales: Vec<f32>,
+    /// For each group, the factors from [`Scaling::damping`]. It is empty whenever `scales` is.
+    damping: Vec<BTreeMap<u64, f32>>,
+    typical_norm: f32,
+}
+
+impl FeatureGroups {
+    /// The groups that these options ask for, with bins for the number columns.
+    pub fn new(
+        options: &ReadOptions,
+        numbers: &NumberSamples,
+        by_class: &ClassSample,
+        rows_per_class: u64,
+    ) -> Self {
+        let groups = Featuriser::new(options).groups;
+        let centres_of = |group| {
+            numbers.centres(group, rows_per_class, |it| explained_share(by_class, group, it))
+        };
+        let centres = Vec::from_iter((0..groups.len()).map(centres_of));
+        let scaling = Scaling::new(by_class, &groups, &centres);
+        let (scales, damping) = (scaling.scales(), scaling.damping());
+        Self { groups, centres, scales, damping, typical_norm: scaling.typical_norm() }
+    }
+
+    /// The groups of a model that was saved with version 1 or 2 of the catalogue.
+    pub fn of_old_model(
+        groups: Vec<FeatureGroup>,
+        centres: Vec<Vec<f32>>,
+        typical_norm: f32,
+    ) -> Self {
+        Self { groups, centres, scales: Vec::new(), damping: Vec::new(), typical_norm }
+    }
+
+    /// How many groups there are.
+    pub fn len(&self) -> usize {
+        self.groups.len()
+    }
+
+    /// Whether there are no groups.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Whether the fields agree with each other. Check this after deserializing.
+    pub fn is_sound(&self) -> bool {
+        !self.groups.is_empty()
+            && self.centres.len() == self.groups.len()
+            && [0, self.groups.len()].contains(&self.scales.len())
+    }
+
+    /// Whether the group's terms are word or character n-grams.
+    pub fn is_text(&self, group: u16) -> bool {
+        self.groups[usize::from(group)].kind.is_text()
+    }
+
+    /// Whether the group's terms are character n-grams.
+    pub fn is_characters(&self, group: u16) -> bool {
+        matches!(self.groups[usize::from(group)].kind, Kind::Characters(_))
+    }
+
+    /// Whether any number column has two bins or more.
+    pub fn has_bins(&self) -> bool {
+        self.centres.iter().any(|centres| centres.len() > 1)
+    }
+
+    /// How many bins the group has. It is 0 unless the group is a number column.
+    pub fn bins(&self, group: u16) -> u32 {
+        self.centres[usize::from(group)].len() as u32
+    }
+
+    /// The centres of the group's first and last bins, if it has any.
+    pub fn outermost_centres(&self, group: u16) -> Option<(f32, f32)> {
+        let centres = &self.centres[usize::from(group)];
+        Some((*centres.first()?, *centres.last()?))
+    }
+
+    /// Whether the group is a number column, and `number` is beyond its outermost centres.
+    pub fn is_outside_bins(&self, group: u16, number: f32) -> bool {
+        let centres = &self.centres[usize::from(group)];
+        centres
+            .first()
+            .zip(centres.last())
+            .is_some_and(|(&low, &high)| number < low || number > high)
+    }
+
+    /// The approximate share of a number column's values that should fall outside its bins, in new
+    /// rows that are like the `rows` training rows. The outermost centres are the extremes of a
+    /// sample of n values, and a new value passes each with a probability of 1 / (n + 1).
+    pub fn share_outside_bins(&self, group: u16, rows: u64) -> f64 {
+        let sampled = rows.min(bins::SAMPLE_VALUES as u64);
+        if self.bins(group) > 0 { 2.0 / (sampled + 1) as f64 } else { 0.0 }
+    }
+
+    /// The key of one of the group's terms.
+    pub fn term_key(&self, group: u16, term: &[u8]) -> u64 {
+        self.groups[usize::from(group)].key(term)
+    }
+
+    /// The key of one of a number column's bins.
+    pub fn bin_key(&self, group: u16, bin: u32) -> u64 {
+        let term = if bin == 0 { String::new() } else { bin.to_string() };
+        self.term_key(group, term.as_bytes())
+    }
+
+    /// The factor on a term's count in a row, if `rows_with_term` of all the `rows` have the term.
+    /// For text it is the inverse document frequency, in scikit-learn's smoothed form. For other
+    /// groups it is 1.
+    pub fn term_factor(&self, group: u16, rows_with_term: u64, rows: u64) -> f32 {
+        if !self.is_text(group) {
+            return 1.0;
+        }
+        (rotamax_kernel::ln((rows as f64 + 1.0) / (rows_with_term as f64 + 1.0)) + 1.0) as f32
+    }
+
+    /// A further factor on a category's value, which is lower for commoner categories. For any
+    /// other term it is 1, and `key`, which computes the term's key, is not called.
+    #[inline]
+    pub fn damping(&self, group: u16, key: impl FnOnce() -> u64) -> f32 {
+        match self.groups[usize::from(group)].kind {
+            Kind::Category => self.look_up_damping(group, key()),
+            _ => 1.0,
+        }
+    }
+
+    /// The [`Self::damping`] of one of a number column's bins.
+    pub fn bin_damping(&self, group: u16, bin: u32) -> f32 {
+        self.look_up_damping(group, bin.into())
+    }
+
+    fn look_up_damping(&self, group: u16, feature: u64) -> f32 {
+        self.damping.get(usize::from(group)).and_then(|it| it.get(&feature).copied()).unwrap_or(1.0)
+    }
+
+    /// The squared length of a typical row.
+    pub fn typical_norm(&self) -> f32 {
+        self.typical_norm
+    }
+
+    /// Whether these are the groups that `featuriser` makes from a row.
+    pub fn are_made_by(&self, featuriser: &Featuriser) -> bool {
+        self.groups == featuriser.groups
+    }
+
+    /// The group together with which this one is brought to unit length, which is usually itself.
+    /// In a model without scales, a column's character n-grams are joined with its words, which are
+    /// the group before.
+    fn scaled_with(&self, group: usize) -> usize {
+        let follows_words = || matches!(self.groups[group - 1].kind, Kind::Words(_));
+        let is_characters = || matches!(self.groups[group].kind, Kind::Characters(_));
+        group
+            - usize::from(self.scales.is_empty() && group > 0 && is_characters() && follows_words())
+    }
+
+    /// Finishes a row's values. A group of text gets unit length, and a number is shared between
+    /// two bins. Then each group's scale applies.
+    pub fn weigh(&self, row: &mut NumberedRow) {
+        let NumberedRow { features, values, groups, lengths } = row;
+        if self.scaled_with(self.groups.len() - 1) == 0 && self.groups[0].kind.is_text() {
+            let length = values.iter().map(|value| value * value).sum::<f32>().sqrt();
+            return values.iter_mut().for_each(|value| *value /= length);
+        }
+        lengths.clear();
+        lengths.resize(self.groups.len(), 0.0);
+        for (value, &group) in values.iter().zip(&*groups) {
+            lengths[self.scaled_with(group.into())] += value * value;
+        }
+        lengths.iter_mut().for_each(|squares| *squares = squares.sqrt());
+        for (i, &group) in groups.iter().enumerate() {
+            let index = usize::from(group);
+            let scale = self.scales.get(index).copied().unwrap_or(1.0);
+            let value = match &self.centres[index][..] {
+                [] if self.is_text(group) => values[i] / lengths[self.scaled_with(index)],
+                [] => values[i],
+                [_] => self.bin_damping(group, 0),
+                centres => {
+                    let (below, share) = bins::locate(centres, values[i]);
+                    let below = below as u32;
+                    features[i] += below;
+                    features.push(features[i] + 1);
+                    values.push(scale * share * self.bin_damping(group, below + 1));
+                    (1.0 - share) * self.bin_damping(group, below)
+                }
+            };
+            values[i] = scale * value;
+        }
+    }
+
+    /// A term's name for people: `red cup`, `title: [ re]` or `brand = Acme`.
+    pub fn term_name(&self, group: u16, term: &str) -> String {
+        let FeatureGroup { column, kind } = &self.groups[usize::from(group)];
+        let colon = if column.is_empty() { "" } else { ": " };
+        match kind {
+            Kind::Words(_) => format!("{column}{colon}{term}"),
+            Kind::Characters(_) => format!("{column}{colon}[{term}]"),
+            Kind::Category => format!("{column} = {term}"),
+            Kind::Number => format!("{column} near {term}"),
+        }
+    }
+
+    /// A bin's name for people, such as `price near 9.5`.
+    pub fn bin_name(&self, group: u16, bin: u32) -> String {
+        self.term_name(group, &self.centres[usize::from(group)][bin as usize].to_string())
+    }
+
+    /// For each of `parent`'s groups, the group here that makes the same kind of features from the
+    /// same column. Each model's groups come with the options that name its columns.
+    pub fn matches_for(
+        &self,
+        options: &ReadOptions,
+        (parent, parent_options): (&Self, &ReadOptions),
+    ) -> Vec<Option<u16>> {
+        let full_name = |group: &FeatureGroup, options: &ReadOptions| match &options.text_columns[..]
+        {
+            [only] if group.column.is_empty() => only.clone(),
+            _ => group.column.clone(),
+        };
+        let matching_group = |old: &FeatureGroup| {
+            let place = self.groups.iter().position(|new| {
+                let is_same_column = new.column == old.column
+                    || full_name(new, options) == full_name(old, parent_options);
+                is_same_column && new.kind.tag() == old.kind.tag()
+            });
+            place.map(|place| place as u16)
+        };
+        parent.groups.iter().map(matching_group).collect()
+    }
+
+    /// The bin of `group` that stands for a bin of one of `parent`'s groups. The quantiles move
+    /// from week to week, so two bins match if each is the other's nearest.
+    pub fn matching_bin(&self, group: u16, parent: &Self, old: (u16, u32)) -> Option<u32> {
+        let (old_centres, old_bin) = (&parent.centres[usize::from(old.0)], old.1 as usize);
+        let new_centres = &self.centres[usize::from(group)];
+        let new_bin = bins::nearest(new_centres, *old_centres.get(old_bin)?);
+        let is_mutual = bins::nearest(old_centres, *new_centres.get(new_bin)?) == old_bin;
+        is_mutual.then_some(new_bin as u32)
+    }
+}
+
+/// A row whose terms are being turned into features. It can be cleared and reused for the next row.
+#[derive(Clone, Debug, Default)]
+pub struct NumberedRow {
+    /// The numbers of the row's features.
+    pub features: Vec<u32>,
+    /// The value of each of those features.
+    pub values: Vec<f32>,
+    /// The group of each feature that has been pushed.
+    groups: Vec<u16>,
+    /// Working memory for the length of each group.
+    lengths: Vec<f32>,
+}
+
+impl NumberedRow {
+    /// An empty row with room for this many features.
+    pub fn with_capacity(features: usize) -> Self {
+        Self {
+            features: Vec::with_capacity(features),
+            values: Vec::with_capacity(features),
+            groups: Vec::with_capacity(features),
+            lengths: Vec::new(),
+        }
+    }
+
+    /// Empties the row, and keeps its memory.
+    pub fn clear(&mut self) {
+        self.features.clear();
+        self.values.clear();
+        self.groups.clear();
+    }
+
+    /// Appends a feature. `value` is a number column's number, or else the term's count times its
+    /// [`FeatureGroups::term_factor`] and its [`FeatureGroups::damping`].
+    #[inline]
+    pub fn push(&mut self, feature: u32, group: u16, value: f32) {
+        self.features.push(feature);
+        self.groups.push(group);
+        self.values.push(value);
+    }
+}

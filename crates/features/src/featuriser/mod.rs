@@ -1,0 +1,393 @@
+//! Makes features from the cells of a table's row. A line of raw text is a row with one cell.
+//!
+//! It takes two steps. A [`Featuriser`] looks at one row alone, and gives a key to each word
+//! n-gram, character n-gram, category and number column. Once all rows have been counted, the
+//! catalogue turns keys into feature numbers, and its [`FeatureGroups`] turn counts and numbers
+//! into feature values.
+
+mod bins;
+mod choice;
+mod class_sample;
+mod groups;
+mod key_sorter;
+mod scaling;
+mod text_cost;
+mod tokens;
+
+use std::{collections::BTreeSet, ops::Range};
+
+use rotamax_base::{Error, Result};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub(crate) use self::text_cost::{TextCost, cost_with};
+pub use self::{
+    bins::MOST_DOUBLED_BINS,
+    bins::NumberSamples,
+    choice::TextSizes,
+    class_sample::ClassSample,
+    groups::{FeatureGroups, NumberedRow},
+};
+use self::{
+    key_sorter::KeySorter,
+    tokens::{CuttingSize, Tokeniser},
+};
+use rotamax_sources::{
+    Cell, CellSink, CharNgrams, ColumnKind, FOUND_TERM_BYTES, FeatureColumn, FeatureColumns,
+    RawRow, ReadOptions, Terms, TextFeatures, TextSize,
+};
+
+/// The terms of a cell that is longer than this are counted before memory is reserved for them.
+/// For a shorter one an upper bound will do.
+const LONG_CELL_BYTES: usize = 4 << 10;
+/// The memory for one occurrence of a term, in [`Found`] and in the [`KeySorter`].
+const OCCURRENCE_BYTES: usize = 40;
+/// The memory for one distinct term of a row: its key, its value and its place.
+const ROW_TERM_BYTES: usize = 24;
+/// A row with more occurrences than this reserves the memory for its distinct terms.
+const MANY_OCCURRENCES: usize = 4 << 10;
+
+/// The way in which features are made from a column.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    /// Word n-grams, from one word up to this many.
+    Words(u32),
+    /// Character n-grams of these lengths.
+    Characters(CharNgrams),
+    /// One feature for each distinct value.
+    Category,
+    /// A few bins, between which each number is shared. See [`bins`].
+    Number,
+}
+
+impl Kind {
+    /// The kinds of features that are made from a text column.
+    fn of_text(features: TextFeatures) -> Vec<Self> {
+        let words = (features.ngrams > 0).then_some(Self::Words(features.ngrams));
+        words.into_iter().chain(features.char_ngrams.map(Self::Characters)).collect()
+    }
+
+    /// A number that identifies the kind, whatever its lengths of n-gram are.
+    fn tag(self) -> u64 {
+        match self {
+            Self::Words(_) => 0,
+            Self::Characters(_) => 1,
+            Self::Category => 2,
+            Self::Number => 3,
+        }
+    }
+
+    /// An approximate upper bound on how many terms of this kind occur in a cell of `bytes` bytes.
+    #[inline]
+    fn most_terms(self, bytes: u64) -> u64 {
+        match self {
+            Self::Words(longest) => bytes.div_ceil(2) * u64::from(longest),
+            Self::Characters(lengths) => (bytes + 1) * lengths.lengths().count() as u64,
+            Self::Category | Self::Number => 1,
+        }
+    }
+
+    /// Measures what cutting this text takes, without allocating anything.
+    fn cutting_size(self, text: &[u8]) -> CuttingSize {
+        match self {
+            Self::Words(longest) => CuttingSize::of_words(text, longest as usize),
+            Self::Characters(lengths) => CuttingSize::of_characters(text, lengths),
+            Self::Category | Self::Number => CuttingSize::of_whole(text),
+        }
+    }
+
+    fn is_text(self) -> bool {
+        matches!(self, Self::Words(_) | Self::Characters(_))
+    }
+}
+
+/// A group of features: those of one kind that come from one column.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeatureGroup {
+    /// The column's name. It is left empty for the only text column, so that the same texts give
+    /// the same features in a table and in a file of plain lines.
+    column: String,
+    kind: Kind,
+}
+
+impl FeatureGroup {
+    /// The seed with which the group's terms are hashed, so that equal terms of different groups
+    /// get different keys.
+    fn seed(&self) -> u64 {
+        match (self.column.as_str(), self.kind) {
+            ("", Kind::Words(_)) => 0,
+            (column, kind) => xxh3_64_with_seed(column.as_bytes(), kind.tag()),
+        }
+    }
+
+    fn key(&self, term: &[u8]) -> u64 {
+        xxh3_64_with_seed(term, self.seed())
+    }
+
+    /// The group of the only text column, if that is cut into runs of up to `longest` words.
+    pub fn of_words(longest: u32) -> Self {
+        Self { column: String::new(), kind: Kind::Words(longest) }
+    }
+}
+
+/// A column that a reader must supply, and the groups of features that are made from it.
+#[derive(Clone, Debug)]
+pub struct Input {
+    pub name: String,
+    /// The kind of the column's first group.
+    pub kind: Kind,
+    /// The numbers of the groups that are made from the column.
+    pub groups: Range<usize>,
+}
+
+/// Every occurrence of a term in a row, in the order in which they were found.
+#[derive(Clone, Debug, Default)]
+struct Found {
+    keys: Vec<u64>,
+    /// For each occurrence, its count or number, its group, and the range of its term in the row's
+    /// text.
+    details: Vec<(f32, u16, Range<u32>)>,
+}
+
+impl Found {
+    fn clear(&mut self) {
+        self.keys.clear();
+        self.details.clear();
+    }
+
+    #[inline]
+    fn push(&mut self, key: u64, value: f32, group: u16, span: Range<u32>) {
+        self.keys.push(key);
+        self.details.push((value, group, span));
+    }
+}
+
+/// Cuts a row's cells into terms, and gives each term its key.
+#[derive(Clone, Debug)]
+pub struct Featuriser {
+    columns: FeatureColumns,
+    inputs: Vec<Input>,
+    groups: Vec<FeatureGroup>,
+    /// Each group's [`FeatureGroup::seed`].
+    seeds: Vec<u64>,
+    found: Found,
+    sorter: KeySorter,
+    tokeniser: Tokeniser,
+    /// See [`ReadOptions::untyped_cells`].
+    untyped_cells: bool,
+    /// See [`ReadOptions::rounds_numbers`].
+    rounds_numbers: bool,
+}
+
+impl Featuriser {
+    /// Makes the featuriser for these options. The order in which they list the columns makes no
+    /// difference.
+    pub fn new(options: &ReadOptions) -> Self {
+        let (columns, text_count) = (FeatureColumns::of(options), options.text_names().len());
+        let (mut inputs, mut groups) = (Vec::new(), Vec::new());
+        for FeatureColumn { name, kind } in columns.all() {
+            let kinds = match kind {
+                ColumnKind::Text => {
+                    Kind::of_text(options.features_of(name).unwrap_or(TextFeatures::PROVISIONAL))
+                }
+                ColumnKind::Category => vec![Kind::Category],
+                ColumnKind::Number => vec![Kind::Number],
+            };
+            let is_only_text = *kind == ColumnKind::Text && text_count == 1;
+            let column = if is_only_text { String::new() } else { name.clone() };
+            let first = groups.len();
+            groups.extend(
+                kinds.into_iter().map(|kind| FeatureGroup { column: column.clone(), kind }),
+            );
+            let kind = groups.get(first).map_or(Kind::Words(0), |group| group.kind);
+            inputs.push(Input { name: name.clone(), kind, groups: first..groups.len() });
+        }
+        let ReadOptions { untyped_cells, rounds_numbers, .. } = *options;
+        let seeds = groups.iter().map(FeatureGroup::seed).collect();
+        let (found, sorter, tokeniser) = Default::default();
+        Self {
+            columns,
+            inputs,
+            groups,
+            seeds,
+            found,
+            sorter,
+            tokeniser,
+            untyped_cells,
+            rounds_numbers,
+        }
+    }
+
+    /// Makes the featuriser that a reader gives its cells to. This is a [`rotamax_sources::NewSink`].
+    pub fn sink(options: &ReadOptions) -> Box<dyn CellSink> {
+        Box::new(Self::new(options))
+    }
+
+    /// The table's columns that the featuriser reads.
+    pub fn columns(&self) -> &FeatureColumns {
+        &self.columns
+    }
+
+    /// The columns that the featuriser reads. A column that is used in two ways is listed twice.
+    pub fn inputs(&self) -> &[Input] {
+        &self.inputs
+    }
+
+    /// Whether it makes the same features from a row as `other` does.
+    pub fn is_same_as(&self, other: &Self) -> bool {
+        self.groups == other.groups
+    }
+
+    /// An approximate upper bound on how many terms occur in a line of `line_bytes` bytes. For a
+    /// column whose features are still to be chosen, it assumes the choice that makes the most.
+    pub fn most_terms(options: &ReadOptions, line_bytes: u64) -> u64 {
+        let of_column =
+            |name: &String| Kind::of_text(options.features_of(name).unwrap_or(choice::RICHEST));
+        let terms = |kinds: Vec<Kind>| kinds.iter().map(|kind| kind.most_terms(line_bytes)).sum();
+        options.text_names().iter().map(of_column).map(terms).max().unwrap_or(0)
+    }
+
+    /// The numbers of the groups that are number columns.
+    pub fn number_groups(&self) -> BTreeSet<u16> {
+        (0..).zip(&self.groups).filter(|(_, it)| it.kind == Kind::Number).map(|it| it.0).collect()
+    }
+
+    /// Cuts a cell into the terms of one group, and adds them to those that have been found.
+    fn add_to_group(
+        &mut self,
+        input: usize,
+        group: usize,
+        cell: Cell,
+        terms: &mut Terms,
+    ) -> Result<()> {
+        let (kind, seed) = (self.groups[group].kind, self.seeds[group]);
+        let mut written = String::new();
+        let text = match kind {
+            Kind::Number => &[],
+            _ if self.untyped_cells => cell.untyped_spelling(kind == Kind::Category, &mut written),
+            _ if self.rounds_numbers => cell.rounded().spelling(&mut written),
+            _ => cell.spelling(&mut written),
+        };
+        // The cells' hashes are added, because the cells may come in any order.
+        let mut hash_cell = |bytes: &[u8]| {
+            terms.cells_hash =
+                terms.cells_hash.wrapping_add(xxh3_64_with_seed(bytes, input as u64));
+        };
+        if group == self.inputs[input].groups.start && !text.is_empty() {
+            hash_cell(text);
+            let is_utf8 = text.is_ascii() || str::from_utf8(text).is_ok();
+            terms.inputs_not_utf8.extend((!is_utf8).then_some(input));
+        }
+        let (found, group) = (&mut self.found, group as u16);
+        let mut emit = |all: &str, span: Range<usize>, value| {
+            let key = xxh3_64_with_seed(&all.as_bytes()[span.clone()], seed);
+            found.push(key, value, group, span.start as u32..span.end as u32);
+        };
+        let (out, tokeniser) = (&mut terms.text, &mut self.tokeniser);
+        match kind {
+            Kind::Words(longest) => {
+                let start = out.len();
+                let words =
+                    tokeniser.words(text, longest as usize, out, |all, span| emit(all, span, 1.0));
+                terms.text_sizes.push((group, TextSize::of(&out[start..], words)));
+            }
+            Kind::Characters(lengths) => {
+                tokeniser.characters(text, lengths, out, |all, span| emit(all, span, 1.0));
+            }
+            Kind::Category => {
+                if let Some(span) = tokens::category(text, out) {
+                    emit(out, span, 1.0);
+                }
+            }
+            Kind::Number => match cell.number()? {
+                Some(number) if number.is_infinite() => {
+                    return Err(Error::bad_input("numbers must be finite as 32-bit floats"));
+                }
+                Some(number) => {
+                    // Adding zero turns -0 into 0.
+                    emit("", 0..0, number + 0.0);
+                    hash_cell(&(number + 0.0).to_le_bytes());
+                    terms.numbers.push((group, number + 0.0));
+                }
+                None => {}
+            },
+        }
+        Ok(())
+    }
+
+    /// Adds the texts that were deferred to a finished row. The row is then the same as if they
+    /// had been cut into terms at once.
+    pub fn add_deferred_texts(&mut self, row: &mut RawRow) -> Result<()> {
+        let texts = row.deferred_texts.take().filter(|texts| !texts.is_empty());
+        let (Some(texts), Some(terms)) = (texts, &mut row.text) else { return Ok(()) };
+        let others = row.keys.drain(..).zip(row.values.drain(..)).zip(terms.places.drain(..));
+        self.found.clear();
+        others.for_each(|((key, value), (group, span))| self.found.push(key, value, group, span));
+        texts.iter().try_for_each(|(input, text)| self.add(*input, Cell::Text(text), row))?;
+        self.finish(row)
+    }
+}
+
+impl CellSink for Featuriser {
+    /// Starts on a row that has no features yet.
+    fn begin(&mut self, row: &mut RawRow) {
+        let terms = row.text.get_or_insert_default();
+        terms.text.clear();
+        terms.places.clear();
+        terms.numbers.clear();
+        terms.cells_hash = 0;
+        terms.inputs_not_utf8.clear();
+        terms.text_sizes.clear();
+        terms.groups = self.groups.len();
+        self.found.clear();
+    }
+
+    /// Adds the features of one cell. `input` is the cell's place among the inputs.
+    fn add(&mut self, input: usize, cell: Cell, row: &mut RawRow) -> Result<()> {
+        if let (Some(deferred), Cell::Text(text)) = (&mut row.deferred_texts, cell)
+            && self.inputs[input].kind.is_text()
+        {
+            deferred.push((input, text.to_vec()));
+            return Ok(());
+        }
+        let terms = row.text.as_mut().expect("the row was begun");
+        for group in self.inputs[input].groups.clone() {
+            if let Cell::Text(text) = cell {
+                let kind = self.groups[group].kind;
+                if text.len() <= LONG_CELL_BYTES {
+                    let bytes = FOUND_TERM_BYTES * kind.most_terms(text.len() as u64);
+                    row.term_memory.reserve(2 * text.len() + bytes as usize)?;
+                } else {
+                    let size = kind.cutting_size(text);
+                    row.term_memory.reserve(OCCURRENCE_BYTES * size.terms + size.working_bytes)?;
+                    self.found.keys.reserve_exact(size.terms);
+                    self.found.details.reserve_exact(size.terms);
+                }
+            }
+            self.add_to_group(input, group, cell, terms)
+                .map_err(|error| error.at(format_args!("column `{}`", self.inputs[input].name)))?;
+        }
+        Ok(())
+    }
+
+    /// Writes the row's keys in ascending order, each with its count or its number.
+    fn finish(&mut self, row: &mut RawRow) -> Result<()> {
+        let terms = row.text.as_mut().expect("the row was begun");
+        let distinct = self.sorter.sort(&self.found.keys).chunk_by(|a, b| a.0 == b.0);
+        if self.found.keys.len() > MANY_OCCURRENCES {
+            let count = distinct.clone().count();
+            row.term_memory.reserve(ROW_TERM_BYTES * count)?;
+            row.keys.reserve_exact(count);
+            row.values.reserve_exact(count);
+            terms.places.reserve_exact(count);
+        }
+        for same in distinct {
+            let (key, first) = same[0];
+            let (value, group, span) = self.found.details[first as usize].clone();
+            row.keys.push(key);
+            row.values.push(value * same.len() as f32);
+            terms.places.push((group, span));
+        }
+        Ok(())
+    }
+}

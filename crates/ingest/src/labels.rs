@@ -1,0 +1,113 @@
+//! A table of the labels that some rows have, with the number of rows and the total weight of each.
+//!
+//! Every piece of a data set has such a table, with up to all of the classes in it, and the tables
+//! are merged while the whole cluster waits. So a table is two flat lists and not a tree.
+
+use std::cmp::Ordering;
+
+use serde::{Deserialize, Serialize};
+
+use rotamax_sources::Names;
+
+/// Sample weights are added in units of 2^-48.
+const WEIGHT_ONE: f64 = (1_u64 << 48) as f64;
+
+/// The number of rows that have one label, and their total weight in fixed point.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LabelTotal {
+    pub rows: u64,
+    weight: u128,
+}
+
+impl LabelTotal {
+    pub fn of_row(weight: f32) -> Self {
+        Self { rows: 1, weight: (f64::from(weight) * WEIGHT_ONE) as u128 }
+    }
+
+    pub fn weight(&self) -> f64 {
+        self.weight as f64 / WEIGHT_ONE
+    }
+
+    pub fn add(&mut self, other: Self) {
+        self.rows = self.rows.saturating_add(other.rows);
+        self.weight = self.weight.saturating_add(other.weight);
+    }
+}
+
+/// Distinct labels in byte order, with a total for each.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Labels {
+    names: Names,
+    totals: Vec<LabelTotal>,
+}
+
+impl Labels {
+    pub fn len(&self) -> usize {
+        self.totals.len()
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = &str> {
+        (0..self.len()).map(|index| self.names.get(index))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&str, &LabelTotal)> {
+        self.keys().zip(&self.totals)
+    }
+
+    pub fn get(&self, label: &str) -> Option<&LabelTotal> {
+        let mut range = 0..self.len();
+        while !range.is_empty() {
+            let middle = range.start.midpoint(range.end);
+            match self.names.get(middle).cmp(label) {
+                Ordering::Less => range.start = middle + 1,
+                Ordering::Equal => return Some(&self.totals[middle]),
+                Ordering::Greater => range.end = middle,
+            }
+        }
+        None
+    }
+
+    /// Adds the other table's rows to this one's.
+    pub fn merge(&mut self, other: &Self) {
+        let mut merged = Self { totals: Vec::with_capacity(self.len()), ..Self::default() };
+        let (mut ours, mut theirs) = (self.iter().peekable(), other.iter().peekable());
+        while let Some(order) = match (ours.peek(), theirs.peek()) {
+            (Some(a), Some(b)) => Some(a.0.cmp(b.0)),
+            (a, b) => a.map(|_| Ordering::Less).or(b.map(|_| Ordering::Greater)),
+        } {
+            let (a, b) = (ours.next_if(|_| order.is_le()), theirs.next_if(|_| order.is_ge()));
+            let (name, &(mut total)) = a.or(b).expect("one side has a label");
+            a.and(b).inspect(|(_, more)| total.add(**more));
+            merged.names.push(name);
+            merged.totals.push(total);
+        }
+        drop((ours, theirs));
+        *self = merged;
+    }
+
+    /// Whether a table that was read from bytes is well formed.
+    pub fn is_sound(&self) -> bool {
+        self.names.len() == self.len() && self.keys().is_sorted_by(|a, b| a < b)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.names.memory_bytes() + size_of_val(&*self.totals)
+    }
+}
+
+/// The labels must be distinct, and may come in any order.
+impl<'a> FromIterator<(&'a str, LabelTotal)> for Labels {
+    fn from_iter<I: IntoIterator<Item = (&'a str, LabelTotal)>>(labels: I) -> Self {
+        // Comparing the first eight bytes as a number settles most pairs without reading the text.
+        let prefix = |name: &str| {
+            let bytes = name.bytes().chain(std::iter::repeat(0)).take(8);
+            bytes.fold(0_u64, |prefix, byte| prefix << 8 | u64::from(byte))
+        };
+        let mut labels = Vec::from_iter(labels.into_iter().map(|it| (prefix(it.0), it.0, it.1)));
+        labels.sort_unstable_by(|a, b| (a.0, a.1).cmp(&(b.0, b.1)));
+        Self {
+            names: labels.iter().map(|&(_, name, _)| name).collect(),
+            totals: labels.iter().map(|&(.., total)| total).collect(),
+        }
+    }
+}

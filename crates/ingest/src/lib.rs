@@ -1,0 +1,66 @@
+//! Turns training data into shuffled example blocks and a catalogue, which numbers the labels and
+//! the features and becomes part of the model. This crate knows nothing about clusters, and does no
+//! training.
+//!
+//! Ingest has five steps, each of which is a pure function. No task of any step sees all the rows,
+//! or all the distinct terms.
+//!
+//! 1. A [`Parser`] turns a piece of a file into [`Chunk`]s of rows, each with a list of its own
+//!    terms, and a [`Summary`] of their labels. The summaries are merged, in any order.
+//! 2. The terms are divided into *shards* by their hashes, and [`count_terms`] counts the rows that
+//!    have each term of one shard.
+//! 3. [`Counts`] numbers the features, from the summary and a histogram for each shard.
+//! 4. A [`Scatterer`] gives a chunk's rows those numbers and groups them by example block, in a
+//!    [`Run`].
+//! 5. [`assemble`] makes one example block from its section of every run, and [`assemble_page`]
+//!    makes one page of the catalogue's names in the same way.
+//!
+//! A run also has a sample of its rows, from which the order of the classes is made during step 5.
+//!
+//! The catalogue and the example blocks depend only on the rows and their order. They do not depend
+//! on the files' format, or on how the work was cut into pieces, chunks and shards. [`ingest()`]
+//! runs the steps on one machine, and a cluster runs the same steps as tasks.
+
+#![warn(missing_docs)]
+
+mod bounds;
+mod chunk;
+mod columns;
+mod dataset;
+mod estimate;
+mod labels;
+mod noise;
+mod numbering;
+mod parser;
+mod pipeline;
+mod rescaler;
+mod rows_hash;
+mod sample;
+mod sample_columns;
+pub mod sections;
+mod shard;
+mod shuffle;
+mod size;
+mod sketch;
+mod spill_store;
+mod summary;
+mod summary_builder;
+mod suspects;
+mod warnings;
+
+pub use bounds::{Bounds, ExcessSearch};
+pub use chunk::{Chunk, bucket_count};
+pub use dataset::Dataset;
+pub use estimate::LeastSize;
+pub use numbering::{Counts, Numbered, NumberedFeatures, Numbering};
+pub use parser::{Forecast, Parser};
+pub use pipeline::{IngestOptions, Spill, Step, ingest, ingest_rows};
+pub use rows_hash::RowsHash;
+pub use sample::rows_per_sampled_row;
+pub use shard::{count_terms, counting_memory_bytes, listed_terms, rank_bytes, term_list_bytes};
+pub use shuffle::{Run, Scatterer, assemble, assemble_page};
+pub use size::{PieceSize, SHORT_NAME_BYTES};
+pub use sketch::SummarySketch;
+pub use spill_store::SpillStore;
+pub use summary::{FeatureChoice, Summary};
+pub use warnings::ReadReport;

@@ -1,0 +1,582 @@
+//! The third step of ingest: the features get their numbers, from the shards' histograms alone.
+//!
+//! Features are numbered by how many rows have them, then by group, and then by the hash of their
+//! key. Each shard has ranked its own terms in that order, and an earlier shard has lower hashes.
+//! So merging the histograms says which numbers each run of a shard's ranks gets, and the result
+//! depends on the rows alone: not on how they were cut into chunks, or the terms into shards.
+
+use std::{cmp::Reverse, ops::Range};
+
+use rotamax_algorithm::{ClassStats, DataStats, Limit, Shape};
+use rotamax_base::{Error, Result};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    chunk::NUMBERED,
+    shard::{EqualTerms, Indices, ShardSummary},
+    summary::RowNorms,
+};
+use crate::{
+    Bounds, ReadReport, Summary,
+    columns::{ColumnSearch, KeptIndex, Rescaling},
+};
+use rotamax_features::{
+    CatalogueHeader, Contents, FeatureGroups, FeatureRun, Featuriser, Pages, TermCounts,
+    frequency_steps, push_run,
+};
+use rotamax_sources::ReadOptions;
+
+/// The shards' indices are read for about this many features at a time.
+const INDICES_AT_ONCE: usize = 1 << 18;
+
+/// The information that a [`crate::Scatterer`] needs to turn a chunk's labels and terms into
+/// classes and features.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Numbering {
+    pub(crate) stats: DataStats,
+    pub(crate) groups: Option<FeatureGroups>,
+    /// For each shard, its ranks that are kept, in ascending order.
+    shards: Vec<Vec<KeptRanks>>,
+}
+
+/// Consecutive ranks of one shard that become consecutive features.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct KeptRanks {
+    first_rank: u32,
+    count: u32,
+    first: Feature,
+}
+
+impl KeptRanks {
+    fn features(&self) -> Range<u32> {
+        self.first.number..self.first.number + self.count
+    }
+}
+
+/// The feature that a term has become.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Feature {
+    /// The feature's number. For a number column, it is that of the first bin.
+    pub number: u32,
+    pub group: u16,
+    /// The feature's [`FeatureGroups::term_factor`].
+    pub factor: f32,
+}
+
+impl Numbering {
+    /// What training needs to know about the data.
+    pub fn stats(&self) -> &DataStats {
+        &self.stats
+    }
+
+    /// The stored form.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a numbering is plain data")
+    }
+
+    /// Reads what [`to_bytes`](Self::to_bytes) wrote.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
+        let is_sound = |it: &Self| {
+            let groups = it.groups.as_ref().map_or(1, FeatureGroups::len);
+            it.groups.as_ref().is_none_or(FeatureGroups::is_sound)
+                && it.stats.columns.iter().all(|column| column.is_sound(it.stats.shape.features))
+                && Limit::are_sound(&it.stats.limits, it.stats.shape.features)
+                && it.stats.classes.len() == it.stats.shape.classes as usize
+                && it.shards.iter().flatten().all(|ranks| {
+                    let end = ranks.first.number.checked_add(ranks.count);
+                    end.is_some_and(|end| end <= it.stats.shape.features)
+                        && usize::from(ranks.first.group) < groups
+                })
+        };
+        let numbering = postcard::from_bytes(bytes).ok().filter(is_sound);
+        numbering.ok_or_else(|| Error::damaged("the numbering of the features is damaged"))
+    }
+
+    /// How many shards counted the terms.
+    pub(crate) fn shards(&self) -> usize {
+        self.shards.len()
+    }
+
+    /// The feature that a shard's term of this rank has become, unless it was dropped.
+    #[inline]
+    pub(crate) fn feature(&self, shard: usize, rank: u32) -> Option<Feature> {
+        let kept = &self.shards[shard];
+        let ranks = kept[kept.partition_point(|ranks| ranks.first_rank <= rank).checked_sub(1)?];
+        let offset = rank - ranks.first_rank;
+        (offset < ranks.count)
+            .then(|| Feature { number: ranks.first.number + offset, ..ranks.first })
+    }
+}
+
+/// All that has been counted in a data set, from which its features are numbered.
+pub struct Counts {
+    summary: Summary,
+    shards: Vec<ShardSummary>,
+    options: ReadOptions,
+}
+
+/// The state of ingest once the features have their numbers. Features that may be out of scale must
+/// still be found by their indices, which only the shards have. So while there are
+/// [`wanted_shards`](Self::wanted_shards), call [`add_indices`](Self::add_indices), and then call
+/// [`finish`](Self::finish).
+pub struct NumberedFeatures {
+    counts: Counts,
+    groups: Option<FeatureGroups>,
+    chosen: Chosen,
+    search: ColumnSearch,
+    /// The first shard whose indices have not been added in this pass of the search.
+    next_shard: usize,
+}
+
+/// The result of the third step of ingest.
+pub struct Numbered {
+    /// The catalogue, without the names of its features.
+    pub header: CatalogueHeader,
+    /// An upper bound on the size of the catalogue's pages.
+    pub page_bytes: u64,
+    /// An upper bound on the size of any one page.
+    pub most_page_bytes: u64,
+    /// The root of the sum of the squares of the rows' lengths, in non-zeros. The rows are dealt at
+    /// random, so what some example blocks get has a standard deviation of at most half of this.
+    pub row_spread: u64,
+    /// See [`rotamax_features::ReadingNeeds::terms_per_kib`].
+    pub terms_per_kib: u64,
+    /// The input of the next step, which scatters the rows.
+    pub numbering: Numbering,
+    /// The warnings and the bad rows, which the user should see.
+    pub report: ReadReport,
+}
+
+/// One entry of one shard's histogram.
+struct Candidate {
+    shard: usize,
+    first_rank: u32,
+    terms: EqualTerms,
+    /// The number of bins if the entry is a number column, and otherwise 0.
+    bins: u32,
+}
+
+impl Candidate {
+    /// The number of non-zeros that one of the terms gives. A number is shared between two bins, so
+    /// it gives two for each row.
+    fn nonzeros(&self) -> u64 {
+        self.terms.rows.saturating_mul(self.bins.clamp(1, 2).into())
+    }
+
+    /// The number of rows that have each of the features.
+    fn feature_rows(&self) -> u64 {
+        (self.nonzeros() / u64::from(self.bins.max(1))).max(1)
+    }
+
+    /// The group under which the catalogue lists the terms, which is 0 for numbered features.
+    fn group(&self) -> u16 {
+        if self.terms.group == NUMBERED { 0 } else { self.terms.group }
+    }
+}
+
+/// The features that have been given numbers so far.
+#[derive(Default)]
+struct Chosen {
+    features: u32,
+    nonzeros: u64,
+    page_bytes: u64,
+    /// Features with consecutive numbers, and the most that their names take together.
+    names: Vec<(Range<u32>, u64)>,
+    runs: Vec<FeatureRun>,
+    shards: Vec<Vec<KeptRanks>>,
+    /// How many terms `--max-features` has dropped, and how many rows the commonest of them has.
+    over_the_limit: Option<(u64, u64)>,
+}
+
+impl Chosen {
+    /// Terms that are in equally many rows may lie on several pages, and any of those may have all
+    /// their long names.
+    fn most_page_bytes(&self) -> u64 {
+        let pages = Pages::new(self.features);
+        let mut page_bytes = vec![0_u64; pages.count() as usize];
+        for (features, bytes) in &self.names {
+            for page in pages.page_of(features.start)..=pages.page_of(features.end - 1) {
+                page_bytes[page as usize] = page_bytes[page as usize].saturating_add(*bytes);
+            }
+        }
+        page_bytes.into_iter().max().unwrap_or(0)
+    }
+}
+
+impl Counts {
+    /// Gathers the results of the first two steps. `summary` must cover every row of the data set
+    /// exactly once. `shard_summaries` has the second last section of each shard's result, in
+    /// order.
+    pub fn new<'a>(
+        summary: Summary,
+        shard_summaries: impl IntoIterator<Item = &'a [u8]>,
+        options: &ReadOptions,
+    ) -> Result<Self> {
+        let shards = shard_summaries.into_iter().map(ShardSummary::from_bytes);
+        Ok(Self { summary, shards: shards.collect::<Result<_>>()?, options: options.clone() })
+    }
+
+    /// The approximate memory that numbering the features takes, including these counts.
+    pub fn memory_bytes(&self) -> u64 {
+        let histograms: usize = self.shards.iter().map(|it| 128 * it.histogram.len()).sum();
+        let terms = self.shards.iter().map(ShardSummary::kept_terms);
+        let kept_terms: usize = terms.clone().sum();
+        let at_once = kept_terms.min(INDICES_AT_ONCE + terms.max().unwrap_or(0));
+        let search = ColumnSearch::memory_bytes(&self.summary, kept_terms);
+        let indices = if search == 0 { 0 } else { 22 * at_once };
+        (4 * self.summary.memory_bytes()
+            + 256 * self.summary.labels.len()
+            + histograms
+            + indices
+            + search) as u64
+    }
+
+    /// Whether the data exceeds any of the bounds that the user has declared.
+    pub fn exceed(&self, bounds: &Bounds) -> bool {
+        let least_rows = self.options.least_rows(self.is_text());
+        let histograms = self.shards.iter().flat_map(|shard| &shard.histogram);
+        let common = histograms.filter(|terms| terms.rows >= least_rows);
+        let common_terms: u64 = common.map(|terms| u64::from(terms.terms)).sum();
+        let kept = common_terms.min(self.options.most_terms(self.is_text()));
+        bounds.are_exceeded_by(&self.summary, kept)
+    }
+
+    fn is_text(&self) -> bool {
+        self.summary.text_rows > 0
+    }
+
+    /// Chooses the features and numbers them. It fails if nothing could be learnt from the data.
+    pub fn number_features(self) -> Result<NumberedFeatures> {
+        self.summary.check_bad_rows(&self.options)?;
+        self.check_trainable()?;
+        let Self { summary, options, .. } = &self;
+        let rows_per_class = summary.rows() / summary.labels.len() as u64;
+        let groups = self.is_text().then(|| {
+            FeatureGroups::new(options, &summary.numbers, &summary.by_class, rows_per_class)
+        });
+        let chosen = self.choose(groups.as_ref())?;
+        self.check_chosen(&chosen)?;
+
+        let search = ColumnSearch::new(summary, options);
+        Ok(NumberedFeatures { counts: self, groups, chosen, search, next_shard: 0 })
+    }
+
+    /// The entries of all the histograms, in the order in which they get their numbers.
+    fn candidates(&self, groups: Option<&FeatureGroups>) -> Result<Vec<Candidate>> {
+        let mut candidates = Vec::new();
+        for (shard, summary) in self.shards.iter().enumerate() {
+            let mut first_rank = 0_u32;
+            for &terms in &summary.histogram {
+                let bins = match groups {
+                    Some(groups) if usize::from(terms.group) < groups.len() => {
+                        groups.bins(terms.group)
+                    }
+                    None if terms.group == NUMBERED => 0,
+                    _ => {
+                        return Err(Error::damaged(
+                            "the terms were counted with other reading options than this job has",
+                        ));
+                    }
+                };
+                candidates.push(Candidate { shard, first_rank, terms, bins });
+                first_rank = first_rank.saturating_add(terms.terms);
+            }
+        }
+        // The sort is stable, so the shards stay in order.
+        candidates.sort_by_key(|it| (Reverse(it.feature_rows()), it.terms.group));
+        Ok(candidates)
+    }
+
+    /// Keeps every number column, and as many of the terms as `--max-features` allows.
+    fn choose(&self, groups: Option<&FeatureGroups>) -> Result<Chosen> {
+        let mut chosen =
+            Chosen { shards: vec![Vec::new(); self.shards.len()], ..Chosen::default() };
+        let mut terms_left = self.options.most_terms(self.is_text());
+        for candidate in self.candidates(groups)? {
+            let Candidate { shard, first_rank, terms, bins } = candidate;
+            let (group, rows) = (candidate.group(), candidate.feature_rows());
+            let count = if bins > 0 { 1 } else { terms_left.min(terms.terms.into()) as u32 };
+            terms_left -= if bins > 0 { 0 } else { u64::from(count) };
+            if count < terms.terms {
+                chosen.over_the_limit.get_or_insert((0, rows)).0 += u64::from(terms.terms - count);
+            }
+            if count == 0 {
+                continue;
+            }
+            let factor = groups.map_or(1.0, |it| it.term_factor(group, rows, self.summary.rows()));
+            let first = Feature { number: chosen.features, group, factor };
+            chosen.shards[shard].push(KeptRanks { first_rank, count, first });
+            let features = count.max(bins);
+            chosen.features = (chosen.features.checked_add(features).filter(|&it| it < u32::MAX))
+                .ok_or_else(|| {
+                Error::bad_input(
+                    "the data has over 4 billion features; keep fewer with --min-count",
+                )
+            })?;
+            push_run(&mut chosen.runs, FeatureRun { features, group, rows, factor });
+            let nonzeros = candidate.nonzeros().saturating_mul(count.into());
+            chosen.nonzeros = chosen.nonzeros.saturating_add(nonzeros);
+            chosen.page_bytes =
+                chosen.page_bytes.saturating_add(terms.page_bytes) + u64::from(bins);
+            chosen.names.push((
+                first.number..chosen.features,
+                terms.page_bytes.saturating_add(bins.into()),
+            ));
+        }
+        Ok(chosen)
+    }
+
+    fn distinct_terms(&self) -> u64 {
+        self.shards.iter().map(|shard| shard.distinct_terms).fold(0, u64::saturating_add)
+    }
+
+    /// Estimates how often a new row's term will be unknown, by leaving out each training row in
+    /// turn. Without that row, a term is known only if it is still common enough to be kept.
+    fn term_counts(&self, chosen: &Chosen, groups: Option<&FeatureGroups>) -> TermCounts {
+        let mut counts = TermCounts { distinct: self.distinct_terms(), ..TermCounts::default() };
+        for (&group, &rows) in self.shards.iter().flat_map(|shard| &shard.occurrences) {
+            let group = if group == NUMBERED { 0 } else { group };
+            let (all, unseen) = counts.occurrences.entry(group).or_default();
+            *all = all.saturating_add(rows);
+            *unseen = *all;
+        }
+        let limit = chosen.over_the_limit.map_or(0, |(_, rows)| rows);
+        let least_rows = self.options.least_rows(self.is_text()).max(limit);
+        for run in &chosen.runs {
+            let Some((_, unseen)) = counts.occurrences.get_mut(&run.group) else { continue };
+            if groups.is_some_and(|groups| groups.bins(run.group) > 0) {
+                *unseen = 0;
+            } else if run.rows > least_rows {
+                *unseen = unseen.saturating_sub(run.rows.saturating_mul(run.features.into()));
+            }
+        }
+        counts
+    }
+
+    /// Tells the user how many terms `--max-features` has dropped, if it has dropped any.
+    fn limit_warning(&self, chosen: &Chosen) -> Option<String> {
+        let (dropped, rows) = chosen.over_the_limit?;
+        let (limit, distinct) = (self.options.most_terms(true), self.distinct_terms());
+        Some(format!(
+            "--max-features kept the {limit} commonest of the data's {distinct} distinct terms. It \
+             dropped {dropped} that --min-count would have kept, each in at most {rows} rows"
+        ))
+    }
+
+    /// Refuses data from which no model could be trained, and options that do not apply to its
+    /// kind.
+    fn check_trainable(&self) -> Result<()> {
+        let Self { summary, options, .. } = self;
+        // A line of CSV has no spaces, so it reads as one label, or as a list of them.
+        let only_labels = self.distinct_terms() == 0 && !self.is_text();
+        let problem = match summary.labels.keys().next() {
+            None => "the data has no rows".to_owned(),
+            Some(_) if self.is_text() && summary.numeric_rows > 0 => {
+                "some files hold raw text and others numbered features; train on one kind".into()
+            }
+            Some(only) if summary.labels.len() == 1 => {
+                format!(
+                    "every row has the label `{only}`, and a classifier needs at least two classes"
+                )
+            }
+            Some(_) if only_labels && options.first_label => {
+                "no row has a feature, so the file may be CSV; to read a table, name its columns"
+                    .into()
+            }
+            Some(_) if self.is_text() && options.same_indices && !options.remembered => {
+                "--same-indices applies to numbered features, not to text or tables".to_owned()
+            }
+            Some(_) if !self.is_text() && options.max_features.is_some() => {
+                "--max-features applies to text and categories, not to numbered features".to_owned()
+            }
+            Some(_) => return self.check_no_column_is_empty(),
+        };
+        Err(Error::bad_input(problem))
+    }
+
+    fn check_no_column_is_empty(&self) -> Result<()> {
+        let is_filled = |group: usize| {
+            self.shards.iter().any(|shard| shard.occurrences.contains_key(&(group as u16)))
+        };
+        let featuriser = Featuriser::new(&self.options);
+        let has_columns = self.options.has_feature_columns() || self.summary.has_tables;
+        match featuriser.inputs().iter().find(|input| !input.groups.clone().any(is_filled)) {
+            Some(empty) if self.is_text() && has_columns => {
+                Err(Error::bad_input(format!("the column `{}` is empty in every row", empty.name)))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Refuses data that has no feature left, or a matrix whose columns' names are missing or
+    /// repeated.
+    fn check_chosen(&self, chosen: &Chosen) -> Result<()> {
+        let names = &self.summary.index_names;
+        let mut sorted_names = Vec::from_iter(names.iter());
+        sorted_names.sort_unstable();
+        let repeated = sorted_names.windows(2).find(|pair| pair[0] == pair[1]);
+        let highest_index = self.summary.highest_index;
+        let problem = if chosen.features == 0 && self.distinct_terms() > 0 {
+            let least_rows = self.options.least_rows(self.is_text());
+            format!(
+                "no feature is in {least_rows} rows or more, so none is left; lower --min-count"
+            )
+        } else if (1..=highest_index).contains(&(names.len() as u64)) {
+            format!("feature {highest_index} has no name, but others do; name every column")
+        } else if let Some(pair) = repeated {
+            format!("two features are called `{}`; rename one of them", pair[0])
+        } else {
+            return Ok(());
+        };
+        Err(Error::bad_input(problem))
+    }
+}
+
+impl NumberedFeatures {
+    /// The shards whose indices are needed next, if any are.
+    pub fn wanted_shards(&self) -> Option<Range<usize>> {
+        let mut terms = 0;
+        let has_room = |shard: &&ShardSummary| {
+            let before = terms;
+            terms += shard.kept_terms();
+            before < INDICES_AT_ONCE
+        };
+        let count = self.counts.shards[self.next_shard..].iter().take_while(has_room).count();
+        self.search.is_searching().then_some(self.next_shard..self.next_shard + count)
+    }
+
+    /// Takes the last section of the result of the first shard that is wanted.
+    pub fn add_indices(&mut self, section: &[u8]) -> Result<()> {
+        let (shard, kept) =
+            (&self.counts.shards[self.next_shard], &self.chosen.shards[self.next_shard]);
+        let (indices, largest) = postcard::from_bytes(section)
+            .ok()
+            .filter(|it: &Indices| [it.0.len(), it.1.len()] == [shard.kept_terms(); 2])
+            .ok_or_else(|| Error::damaged("a shard's indices are damaged"))?;
+        // `--max-features` does not apply to numbered features, so the whole histogram is kept.
+        for (ranks, terms) in kept.iter().zip(&shard.histogram) {
+            for (rank, feature) in (ranks.first_rank as usize..).zip(ranks.features()) {
+                let (index, largest) = (indices[rank], largest[rank]);
+                self.search.add(KeptIndex { index, feature, rows: terms.rows, largest });
+            }
+        }
+        self.next_shard = (self.next_shard + 1) % self.counts.shards.len();
+        if self.next_shard == 0 {
+            self.search.end_pass(&self.counts.summary);
+        }
+        Ok(())
+    }
+
+    /// Makes all the passes and finishes, for a caller that has every shard's result at hand.
+    /// `indices_of` gives the last section of the result of the shard with that number.
+    pub fn finish_with<B: AsRef<[u8]>>(
+        mut self,
+        indices_of: impl Fn(usize) -> Result<B>,
+    ) -> Result<Numbered> {
+        while self.search.is_searching() {
+            self.add_indices(indices_of(self.next_shard)?.as_ref())?;
+        }
+        self.finish()
+    }
+
+    /// Makes the catalogue's header. Call it once no shard is wanted.
+    pub fn finish(self) -> Result<Numbered> {
+        let Self { counts, groups, mut chosen, search, .. } = self;
+        let Counts { summary, options, .. } = &counts;
+        let mut labels = Vec::from_iter(summary.labels.iter());
+        labels.sort_by_cached_key(|(label, _)| label_order(label));
+        let classes = labels.iter().map(|(it, sum)| ClassStats::new(it, sum.rows, sum.weight()));
+        let classes = Vec::from_iter(classes);
+        check_label_keys(&classes)?;
+        let (rescaling, summaries) = search.finish();
+        let Rescaling { columns, norms, filled_nonzeros, muted, limits, unclamped_ratios, warning } =
+            rescaling.unwrap_or_else(|| Rescaling {
+                columns: Vec::new(),
+                // The rows of text and of tables are scaled to much the same length.
+                norms: groups.as_ref().map_or(summary.row_norms(), |groups| {
+                    let norm = groups.typical_norm().into();
+                    RowNorms { typical: norm, long: norm }
+                }),
+                filled_nonzeros: 0,
+                muted: None,
+                limits: Vec::new(),
+                unclamped_ratios: Vec::new(),
+                warning: None,
+            });
+        let nonzeros = chosen.nonzeros.saturating_add(filled_nonzeros);
+        let is_characters = |group| groups.as_ref().is_some_and(|it| it.is_characters(group));
+        let counted = chosen.runs.iter().filter(|run| !is_characters(run.group));
+        let stats = DataStats {
+            shape: Shape::new(summary.rows(), nonzeros, chosen.features, classes.len() as u32),
+            typical_norm: norms.typical,
+            long_norm: norms.long,
+            row_length: counted.map(|run| run.rows as f64 * f64::from(run.features)).sum::<f64>()
+                / summary.rows() as f64,
+            has_bins: groups.as_ref().is_some_and(FeatureGroups::has_bins),
+            classes,
+            columns,
+            muted,
+            limits,
+            unclamped_ratios,
+            summaries,
+            frequency_steps: frequency_steps(&chosen.runs),
+        };
+
+        let (most_page_bytes, row_spread) =
+            (chosen.most_page_bytes(), summary.squared_lengths.isqrt());
+        let terms_per_kib = rotamax_features::ReadingNeeds::terms_per_kib(options);
+        let mut report = summary.report();
+        report.chosen_features = options.features_were_chosen.then(|| options.text_feature_flags());
+        report.warnings.extend(counts.limit_warning(&chosen).into_iter().chain(warning));
+        let contents = Contents {
+            stats: stats.clone(),
+            labels: labels.into_iter().map(|(label, _)| label.to_owned()).collect(),
+            term_counts: counts.term_counts(&chosen, groups.as_ref()),
+            groups: groups.clone(),
+            runs: chosen.runs,
+        };
+        let trusted_lines = summary.trusted_lines(options);
+        let mut options = ReadOptions { trusted_lines, ..options.for_model(counts.is_text()) };
+        // See `CatalogueHeader::start_from`.
+        (options.same_indices, options.matrix_width) = (false, 0);
+        options.nan_is_missing = counts.summary.has_number_labels();
+        options.had_header =
+            summary.has_tables && counts.is_text() && !options.has_feature_columns();
+        options.had_values = summary.lists.is_some_and(|it| it.values);
+        let had_indices = summary.lists.is_some_and(|it| it.indices);
+        options.indexed_width =
+            if had_indices { summary.highest_index.saturating_add(1) } else { 0 };
+        let (index_names, inherited) = (counts.summary.index_names, Default::default());
+        let header = CatalogueHeader { options, index_names, inherited, contents };
+        for kept in &mut chosen.shards {
+            // A number column's place among the features is not its place among the ranks.
+            kept.sort_unstable_by_key(|ranks| ranks.first_rank);
+        }
+        let numbering = Numbering { stats, groups, shards: chosen.shards };
+        Ok(Numbered {
+            header,
+            page_bytes: chosen.page_bytes,
+            most_page_bytes,
+            row_spread,
+            terms_per_kib,
+            numbering,
+            report,
+        })
+    }
+}
+
+/// The sort key of a label, which puts integers first and in numeric order. The sort is stable and
+/// starts from byte order, which therefore breaks ties.
+fn label_order(label: &str) -> (bool, i128) {
+    label.parse().map_or((true, 0), |number| (false, number))
+}
+
+/// Fails if two labels have the same hash, because a chunk's rows name their labels by that hash.
+fn check_label_keys(classes: &[ClassStats]) -> Result<()> {
+    let mut keys = Vec::from_iter(classes.iter().map(|class| class.label_key));
+    keys.sort_unstable();
+    match keys.is_sorted_by(|a, b| a < b) {
+        true => Ok(()),
+        false => Err(Error::bad_input("two different labels have the same hash; rename one")),
+    }
+}

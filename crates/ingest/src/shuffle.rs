@@ -1,0 +1,277 @@
+//! The last two steps of ingest, which shuffle the rows. *Scattering* groups a chunk's rows by
+//! example block, and *assembling* makes each example block from its rows of every chunk.
+//!
+//! The names of the features travel in the same way. The first chunk that has a term sends its name
+//! to the catalogue's page for it, so the names of dropped terms never leave their chunks.
+
+use foldhash::HashMap;
+use rotamax_algorithm::{
+    DataStats, ExampleBlock, ExampleBlockBuilder, Limit, Row, RowCoding, Sampler, Shape,
+    example_block_of, shuffle_key, varint,
+};
+use rotamax_base::{Error, Result};
+
+use crate::{
+    Numbering, chunk::ChunkReader, numbering::Feature, rescaler::Rescaler, sections::SectionWriter,
+    shard::Rank,
+};
+use rotamax_features::{NumberedRow, Pages, take_name, write_name};
+use rotamax_sources::{Record, record};
+
+/// Rows that are read in order are prefetched this many bytes ahead.
+const AHEAD_BYTES: usize = 4096;
+/// Rows that are read in shuffled order are prefetched this many rows ahead.
+const AHEAD_ROWS: usize = 6;
+
+/// One chunk's rows, with numbered features, grouped by example block.
+///
+/// It has one section for each example block, then one for each page of the catalogue, and then one
+/// with a sample of the rows for each of the [`Sampler`]'s ranges of classes. Sections with the
+/// same number may be joined end to end, in any order. A row is its number in the data set, and
+/// then the form that it has in an example block.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Run {
+    /// The number of rows in the run.
+    pub rows: u64,
+    /// The sections, laid out as [`crate::sections`] describes.
+    pub bytes: Vec<u8>,
+}
+
+impl Run {
+    /// The number of the first section that has a sample. All before it are for example blocks and
+    /// pages.
+    pub fn first_sample_section(shape: Shape) -> u32 {
+        shape.example_blocks + Pages::new(shape.features).count()
+    }
+}
+
+/// A row of a chunk, and where it goes.
+struct Destination {
+    example_block: u32,
+    class: u32,
+    number: u64,
+    start: usize,
+}
+
+/// The features that a chunk's terms have become.
+struct NumberedTerms {
+    /// For each local number, the term's feature, or `None` if it was dropped.
+    features: Vec<Option<Feature>>,
+    /// For each page, the names that this chunk must supply, each after its feature's number.
+    names: Vec<Vec<u8>>,
+}
+
+/// Turns chunks into runs.
+pub struct Scatterer {
+    numbering: Numbering,
+    class_by_label_key: HashMap<u64, u32>,
+    sampler: Sampler,
+    rescaler: Rescaler,
+}
+
+impl Scatterer {
+    /// Makes a scatterer for the chunks of the data set that has this numbering.
+    pub fn new(numbering: Numbering) -> Self {
+        let stats = numbering.stats();
+        Self {
+            class_by_label_key: stats.classes.iter().map(|it| it.label_key).zip(0..).collect(),
+            sampler: Sampler::new(stats),
+            rescaler: Rescaler::new(&stats.columns),
+            numbering,
+        }
+    }
+
+    /// An approximate upper bound on the memory that scattering a chunk of `chunk_bytes` bytes
+    /// takes, including the chunk, its ranks and the run. `numbering_bytes` is the size of the
+    /// stored [`Numbering`].
+    pub fn memory_bytes(numbering_bytes: u64, chunk_bytes: u64) -> u64 {
+        6 * numbering_bytes + 6 * chunk_bytes
+    }
+
+    /// Turns a chunk into a run. `first_row` is the number of rows of the data set that come before
+    /// the chunk. `ranks` has the chunk's section of each shard's result, in order.
+    pub fn scatter(&self, chunk: &[u8], first_row: u64, ranks: &[&[u8]]) -> Result<Run> {
+        let (chunk, shape) = (ChunkReader::new(chunk)?, self.numbering.stats().shape);
+        let NumberedTerms { features, names } = self.number_terms(&chunk, ranks)?;
+        let (records, rows) = (chunk.records(), self.place_rows(chunk.records(), first_row)?);
+        let mut samples = vec![Vec::new(); self.sampler.ranges() as usize];
+        let sections = Run::first_sample_section(shape) + self.sampler.ranges();
+        // A run can be twice as large as the records, because a count that was stored once for a
+        // whole row becomes a value for each feature.
+        let mut run = SectionWriter::new(sections, 2 * records.len());
+
+        let (mut terms, mut counts, mut row) = (Vec::new(), Vec::new(), NumberedRow::default());
+        for (i, &Destination { example_block, class, number, start }) in rows.iter().enumerate() {
+            prefetch_row(rows.get(i + AHEAD_ROWS).map_or(&[], |ahead| &records[ahead.start..]));
+            let record = Record::take(&mut &records[start..])?;
+            record.unpack::<u32>(&mut terms, &mut counts);
+            row.clear();
+            for (&term, &count) in terms.iter().zip(&counts) {
+                if let Some(feature) = features.get(term as usize).ok_or_else(foreign_rows)? {
+                    row.push(feature.number, feature.group, count * feature.factor);
+                }
+            }
+            if let Some(groups) = &self.numbering.groups {
+                groups.weigh(&mut row);
+                RowCoding::round(&mut row.values);
+            }
+            let section = run.section(example_block);
+            varint::write(section, number);
+            Row::write(section, class, record.weight, &row.features, &row.values);
+            if self.sampler.takes(number, class) {
+                Limit::clamp(&self.numbering.stats().limits, &row.features, &mut row.values);
+                self.rescaler.apply(&mut row.features, &mut row.values);
+                self.sampler.add(class, &row.features, &row.values, &mut samples);
+            }
+        }
+        let rest_bytes = names.iter().chain(&samples).map(Vec::len).sum();
+        run.section(shape.example_blocks).reserve_exact(rest_bytes);
+        for (section, bytes) in (shape.example_blocks..).zip(names.into_iter().chain(samples)) {
+            run.section(section).extend_from_slice(&bytes);
+        }
+        Ok(Run { rows: rows.len() as u64, bytes: run.finish() })
+    }
+
+    /// Numbers the chunk's terms, given their `ranks` from each shard of the vocabulary.
+    fn number_terms(&self, chunk: &ChunkReader, ranks: &[&[u8]]) -> Result<NumberedTerms> {
+        let mut local_numbers = chunk.local_numbers();
+        let replies: usize = ranks.iter().map(|section| Rank::all_in(section).len()).sum();
+        if ranks.len() != self.numbering.shards() || replies != local_numbers.len() {
+            return Err(foreign_rows());
+        }
+        let pages = Pages::new(self.numbering.stats().shape.features);
+        let (mut features, mut names) = (vec![None; replies], vec![vec![]; pages.count() as usize]);
+        for (shard, section) in ranks.iter().enumerate() {
+            for (rank, term) in Rank::all_in(section).zip(&mut local_numbers) {
+                let Some(mut feature) = rank.get().and_then(|it| self.numbering.feature(shard, it))
+                else {
+                    continue;
+                };
+                if let Some(groups) = &self.numbering.groups {
+                    let key =
+                        || groups.term_key(feature.group, chunk.name(term).unwrap_or_default());
+                    feature.factor *= groups.damping(feature.group, key);
+                }
+                *features.get_mut(term).ok_or_else(foreign_rows)? = Some(feature);
+                if rank.is_first_occurrence() {
+                    let page = &mut names[pages.page_of(feature.number) as usize];
+                    page.extend(feature.number.to_le_bytes());
+                    write_name(page, chunk.name(term)?);
+                }
+            }
+        }
+        Ok(NumberedTerms { features, names })
+    }
+
+    /// The chunk's rows, in the order of their example blocks.
+    fn place_rows(&self, records: &[u8], first_row: u64) -> Result<Vec<Destination>> {
+        let shape = self.numbering.stats().shape;
+        let (mut rows, mut labels, mut rest) = (Vec::new(), Vec::new(), records);
+        while !rest.is_empty() {
+            let number = first_row + rows.len() as u64;
+            if number >= shape.rows {
+                return Err(foreign_rows());
+            }
+            let example_block = example_block_of(shuffle_key(number), shape.example_blocks);
+            rows.push(Destination {
+                example_block,
+                class: 0,
+                number,
+                start: records.len() - rest.len(),
+            });
+            prefetch_row(rest.get(AHEAD_BYTES..).unwrap_or_default());
+            let tag = Record::take(&mut rest)?.tag.try_into().map_err(|_| record::damaged())?;
+            labels.push(u64::from_le_bytes(tag));
+        }
+        // The labels are looked up in a loop of their own, so that the cache misses of a large
+        // table overlap.
+        for (row, label) in rows.iter_mut().zip(labels) {
+            row.class = *self.class_by_label_key.get(&label).ok_or_else(foreign_rows)?;
+        }
+        rows.sort_unstable_by_key(|row| row.example_block);
+        Ok(rows)
+    }
+}
+
+/// Makes one page of the catalogue from its section of every run, in any order.
+pub fn assemble_page<'a>(
+    shape: Shape,
+    page: u32,
+    sections: impl IntoIterator<Item = &'a [u8]>,
+) -> Result<Vec<u8>> {
+    let features = Pages::new(shape.features).features_on(page);
+    // Of a number column's bins only the first is sent a name. The names of the others stay empty.
+    let mut names = vec![&[][..]; features.len()];
+    for mut section in sections {
+        while let Some((feature, rest)) = section.split_first_chunk() {
+            section = rest;
+            let place = u32::from_le_bytes(*feature).wrapping_sub(features.start);
+            *names.get_mut(place as usize).ok_or_else(foreign_rows)? = take_name(&mut section)?;
+        }
+    }
+    let mut bytes = Vec::with_capacity(names.iter().map(|name| name.len() + 1).sum());
+    names.into_iter().for_each(|name| write_name(&mut bytes, name));
+    Ok(bytes)
+}
+
+/// Makes an example block from its section of every run, in any order.
+///
+/// A section that is repeated, or that belongs to another block, is an error. A missing one cannot
+/// be seen from here: check that the blocks' rows add up to the catalogue's.
+pub fn assemble<'a>(
+    stats: &DataStats,
+    sections: impl IntoIterator<Item = &'a [u8]>,
+) -> Result<ExampleBlock> {
+    let (shape, rescaler) = (stats.shape, Rescaler::new(&stats.columns));
+    let (mut rows, mut nonzeros, mut stored_bytes) = (Vec::new(), 0, 0);
+    for mut section in sections {
+        section.chunks(256).take(AHEAD_BYTES / 256).for_each(prefetch_row);
+        while !section.is_empty() {
+            prefetch_row(section.get(AHEAD_BYTES..).unwrap_or_default());
+            let number = varint::take(&mut section).ok_or_else(record::damaged)?;
+            let start = section;
+            nonzeros += Row::take(&mut section).ok_or_else(record::damaged)?.count();
+            rows.push((shuffle_key(number), start));
+            stored_bytes += start.len() - section.len();
+        }
+    }
+    rows.sort_unstable_by_key(|&(key, _)| key);
+    let block_of = |&(key, _): &(u64, _)| example_block_of(key, shape.example_blocks);
+    if rows.first().map(block_of) != rows.last().map(block_of) {
+        return Err(Error::damaged("the sections belong to different example blocks"));
+    }
+    if rows.windows(2).any(|pair| pair[0].0 == pair[1].0) {
+        return Err(Error::damaged("the same row was sent to its example block twice"));
+    }
+
+    let mut block = ExampleBlockBuilder::new(shape.features);
+    // Rescaling adds values and lengthens others. Without it, a row is stored as it is in its run.
+    let rescaled_bytes = 8 * (nonzeros + rows.len() * (2 + rescaler.filled().len()));
+    let is_rescaled = !stats.columns.is_empty();
+    block.reserve(if is_rescaled { rescaled_bytes } else { stored_bytes });
+    let (mut features, mut values) = (Vec::new(), Vec::new());
+    for (i, &(_, mut start)) in rows.iter().enumerate() {
+        prefetch_row(rows.get(i + AHEAD_ROWS).map_or(&[], |&(_, start)| start));
+        let row = Row::take(&mut start).expect("it was read before");
+        row.copy_to(&mut features, &mut values);
+        if row.class >= shape.classes
+            || !Row::is_sound(row.weight, &features, &values, shape.features)
+        {
+            return Err(foreign_rows());
+        }
+        rescaler.apply(&mut features, &mut values);
+        block.push(row.class, row.weight, &features, &values);
+    }
+    Ok(block.finish())
+}
+
+fn foreign_rows() -> Error {
+    Error::damaged("the rows are not the ones that the catalogue was made from")
+}
+
+/// Prefetches the first six cache lines of `bytes`. Rows are found by following lengths or in
+/// shuffled order, so the processor cannot predict which comes next.
+#[inline]
+fn prefetch_row(bytes: &[u8]) {
+    rotamax_kernel::prefetch(bytes.as_ptr(), bytes.len().min(6 * 64));
+}

@@ -1,0 +1,275 @@
+//! Summaries, which hold everything that the catalogue needs to know about some rows except their
+//! terms. A summary adds only integers, so the order in which summaries are merged does not matter.
+
+use std::collections::BTreeMap;
+
+use rotamax_base::{Error, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    labels::Labels,
+    sample::Sample,
+    suspects::{DoubtfulValues, Suspect},
+};
+use rotamax_features::{ClassSample, Featuriser, NumberSamples, TextSizes};
+use rotamax_sources::{BadRowLog, LineCounts, Lists, Names, Place, ReadOptions};
+
+/// Squared norms are counted in buckets: their f64 bits, rounded to 7 bits of mantissa.
+const NORM_BITS_DROPPED: u32 = 45;
+
+/// The longest this share of the rows count as outliers. Rows whose `‖x‖²` is over [`HUGE_NORM`] times
+/// the typical one are probably mistakes, so more of them are needed before they count.
+const LONG_SHARE: f64 = 0.005;
+const HUGE_SHARE: f64 = 0.05;
+const HUGE_NORM: f64 = 1e5;
+
+/// A value is far under the others if its square is under this share of their mean square.
+const TINY_SQUARE: f64 = 1.0 / 64.0;
+/// The most `‖x‖²` of a row that has been normalised, and then written with a few digits.
+const LONGEST_NORMALISED: f64 = 1.001;
+
+/// The result of [`Summary::choose_features`]. Its options give the features of every text column.
+#[derive(Clone, Debug)]
+pub enum FeatureChoice {
+    /// The rows have been read with the right features, and ingest goes on with these options.
+    AsRead(ReadOptions),
+    /// Ingest must start again, with these options.
+    ReadAgain(ReadOptions),
+}
+
+/// The labels, counts and samples of some rows. Each parser makes one, and they are merged into the
+/// summary of the whole data set. The default is the summary of no rows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub(crate) numeric_rows: u64,
+    pub(crate) text_rows: u64,
+    /// Whether some of the rows come from a file that names its columns.
+    pub(crate) has_tables: bool,
+    /// The columns that all the Parquet files of numbered features have.
+    pub(crate) lists: Option<Lists>,
+    pub(crate) labels: Labels,
+    /// The sum of the squares of the rows' lengths. See [`crate::Numbered::row_spread`].
+    pub(crate) squared_lengths: u64,
+    /// The highest index of a numbered feature.
+    pub(crate) highest_index: u64,
+    /// A histogram of the `‖x‖²` of the rows of numbered features, by [`norm_bucket`].
+    pub(crate) norms: BTreeMap<u32, u64>,
+    /// A sample of the rows of numbered features that are neither empty nor of unit length.
+    pub(crate) sample: Sample,
+    /// A sample of the rows of unit length that [may have a tiny column](may_have_tiny_column).
+    pub(crate) unit_sample: Sample,
+    pub(crate) numbers: NumberSamples,
+    pub(crate) text_sizes: TextSizes,
+    /// A sample of the rows that have several groups of features.
+    pub(crate) by_class: ClassSample,
+    /// The name of each index, if the rows came from a matrix whose columns have names.
+    pub(crate) index_names: Names,
+    /// The rows that may be junk, by label. It has only labels that no other row has.
+    pub(crate) suspects: BTreeMap<String, Suspect>,
+    pub(crate) bad_rows: BadRowLog,
+    /// The number of lines in each piece, with which the bad rows and the suspect rows are located.
+    pub(crate) lines: LineCounts,
+    /// The number of rows with a text or a category that is not UTF-8. They are not bad rows.
+    pub(crate) rows_not_utf8: u64,
+    /// The first row whose label is `nan`.
+    pub(crate) first_nan_label: Option<Place>,
+    /// The number of rows with a quoted value whose lines could be rows, and the first of them.
+    pub(crate) rows_hiding_rows: u64,
+    pub(crate) first_hiding_rows: Option<Place>,
+    pub(crate) doubtful_values: DoubtfulValues,
+    /// The numbers of labelled texts that have each of the shapes of a header.
+    pub(crate) rows_like_names: u64,
+    pub(crate) rows_like_phrases: u64,
+    /// How many of those are the first lines of their files.
+    pub(crate) first_lines_like_headers: u64,
+}
+
+impl Summary {
+    /// The number of rows that the summary covers.
+    pub(crate) fn rows(&self) -> u64 {
+        self.numeric_rows.saturating_add(self.text_rows)
+    }
+
+    /// The number of distinct labels, and the size of their names and those of a matrix's columns.
+    pub fn classes_and_name_bytes(&self) -> (u64, u64) {
+        let label_bytes: usize = self.labels.keys().map(str::len).sum();
+        (self.labels.len() as u64, (label_bytes + self.index_names.memory_bytes()) as u64)
+    }
+
+    /// The most bins into which the number columns can be cut.
+    pub fn most_bins(&self) -> u64 {
+        self.numbers.most_bins()
+    }
+
+    /// Adds the summary of other rows. The order of merging does not change the result.
+    pub fn merge(&mut self, other: Self) {
+        if other == Self::default() {
+            return;
+        }
+        if *self == Self::default() {
+            return *self = other;
+        }
+        self.highest_index = self.highest_index.max(other.highest_index);
+        self.numeric_rows = self.numeric_rows.saturating_add(other.numeric_rows);
+        self.text_rows = self.text_rows.saturating_add(other.text_rows);
+        self.squared_lengths = self.squared_lengths.saturating_add(other.squared_lengths);
+        self.has_tables |= other.has_tables;
+        self.lists = Lists::common(self.lists, other.lists);
+        self.labels.merge(&other.labels);
+        for (bucket, rows) in other.norms {
+            let total = self.norms.entry(bucket).or_default();
+            *total = total.saturating_add(rows);
+        }
+        self.sample.merge(other.sample);
+        self.unit_sample.merge(other.unit_sample);
+        self.numbers.merge(other.numbers);
+        self.text_sizes.merge(other.text_sizes);
+        self.by_class.merge(other.by_class);
+        if other.index_names > self.index_names {
+            self.index_names = other.index_names;
+        }
+        self.bad_rows.merge(other.bad_rows);
+        self.lines.merge(other.lines);
+        self.rows_not_utf8 = self.rows_not_utf8.saturating_add(other.rows_not_utf8);
+        self.rows_hiding_rows = self.rows_hiding_rows.saturating_add(other.rows_hiding_rows);
+        self.doubtful_values.merge(other.doubtful_values);
+        self.rows_like_names = self.rows_like_names.saturating_add(other.rows_like_names);
+        self.rows_like_phrases = self.rows_like_phrases.saturating_add(other.rows_like_phrases);
+        self.first_lines_like_headers =
+            self.first_lines_like_headers.saturating_add(other.first_lines_like_headers);
+        for (ours, theirs) in [
+            (&mut self.first_nan_label, other.first_nan_label),
+            (&mut self.first_hiding_rows, other.first_hiding_rows),
+        ] {
+            *ours = ours.take().into_iter().chain(theirs).min();
+        }
+        for (label, theirs) in other.suspects {
+            let joined = match self.suspects.remove(&label) {
+                Some(ours) => ours.and(theirs),
+                None => Some(theirs),
+            };
+            self.suspects.extend(joined.map(|suspect| (label, suspect)));
+        }
+        self.clear_suspects();
+    }
+
+    /// Chooses the features of the text columns for which `options` leaves them open. The summary
+    /// must cover all the rows, and they must have been read with `options`. The rows are also read
+    /// again if some of them have turned out to lack a label, and may be skipped.
+    pub fn choose_features(&self, options: &ReadOptions) -> FeatureChoice {
+        if options.bad_row_limit() > 0 && self.missing_label().is_some() {
+            return FeatureChoice::ReadAgain(ReadOptions {
+                nan_is_missing: true,
+                ..options.clone()
+            });
+        }
+        let is_text = self.text_rows > 0 && self.numeric_rows == 0;
+        let chosen = self.text_sizes.choose(options, self.rows(), self.labels.len() as u64);
+        match chosen.filter(|_| is_text) {
+            None => FeatureChoice::AsRead(options.clone()),
+            Some(chosen) if Featuriser::new(&chosen).is_same_as(&Featuriser::new(options)) => {
+                FeatureChoice::AsRead(chosen)
+            }
+            Some(chosen) => FeatureChoice::ReadAgain(chosen),
+        }
+    }
+
+    /// Forgets the suspect rows whose label has turned out to have other rows.
+    pub(crate) fn clear_suspects(&mut self) {
+        self.suspects.retain(|label, suspect| {
+            self.labels.get(label).is_some_and(|it| it.rows == suspect.rows)
+        });
+    }
+
+    /// The stored form, in which a summary passes between the tasks of ingest.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a summary can be serialized")
+    }
+
+    /// Reads what [`to_bytes`](Self::to_bytes) wrote.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
+        let summary = postcard::from_bytes(bytes).ok().filter(|it: &Self| it.labels.is_sound());
+        summary.ok_or_else(|| Error::damaged("the summary of the rows is damaged"))
+    }
+
+    /// The approximate memory that the summary takes. A merge briefly needs as much again as both
+    /// sides.
+    pub fn memory_bytes(&self) -> usize {
+        self.labels.memory_bytes()
+            + self.norms.len() * 24
+            + self.index_names.memory_bytes()
+            + self.suspects.values().map(Suspect::memory_bytes).sum::<usize>()
+            + self.doubtful_values.memory_bytes()
+            + self.bad_rows.memory_bytes()
+            + self.lines.memory_bytes()
+            + self.sample.memory_bytes()
+            + self.unit_sample.memory_bytes()
+            + self.numbers.memory_bytes()
+            + self.by_class.memory_bytes()
+    }
+
+    /// The squared norms of the rows of numbered features, to within 0.4%.
+    pub(crate) fn row_norms(&self) -> RowNorms {
+        RowNorms::of(&Vec::from_iter(self.norm_counts(|_| true)))
+    }
+
+    /// The squared norm of each wanted [`norm_bucket`], in order, with its number of rows.
+    pub(crate) fn norm_counts(
+        &self,
+        is_wanted: fn(u32) -> bool,
+    ) -> impl Iterator<Item = (f64, f64)> {
+        let wanted = self.norms.iter().filter(move |&(&bucket, _)| is_wanted(bucket));
+        wanted.map(|(&bucket, &rows)| (norm_of(bucket), rows as f64))
+    }
+}
+
+/// The `‖x‖²` of a typical row and of a long one. Empty rows do not count.
+#[derive(Clone, Copy)]
+pub(crate) struct RowNorms {
+    pub typical: f64,
+    pub long: f64,
+}
+
+impl RowNorms {
+    /// Finds them in a list of norms in ascending order, each with its number of rows.
+    pub fn of(norms: &[(f64, f64)]) -> Self {
+        let all_rows: f64 = norms.iter().map(|&(_, rows)| rows).sum();
+        let quantile = |share: f64| {
+            let mut left = share * all_rows;
+            let found = norms.iter().find(|&&(_, rows)| {
+                left -= rows;
+                left <= 0.0
+            });
+            found.map_or(1.0, |&(norm, _)| norm)
+        };
+        let (typical, long) = (quantile(0.5), quantile(1.0 - LONG_SHARE));
+        let is_huge = long > HUGE_NORM * typical;
+        Self { typical, long: if is_huge { quantile(1.0 - HUGE_SHARE) } else { long } }
+    }
+}
+
+/// The `‖x‖²` of the rows in this [`norm_bucket`].
+fn norm_of(bucket: u32) -> f64 {
+    f64::from_bits(u64::from(bucket) << NORM_BITS_DROPPED)
+}
+
+/// Whether the rows in this [`norm_bucket`] have unit length. The user has normalised such a row
+/// already, so it says nothing about which columns are too large.
+pub(crate) fn is_unit_length(bucket: u32) -> bool {
+    (0.98..=1.02).contains(&norm_of(bucket))
+}
+
+/// Whether a row of unit length may have had a tiny column added to it. Either a value is far under
+/// the others, or the row is slightly too long. Few rows of plain tf-idf are like that, so such data
+/// is spared the cost of a sample.
+pub(crate) fn may_have_tiny_column(values: &[f32]) -> bool {
+    let squares = values.iter().map(|&value| f64::from(value) * f64::from(value));
+    let (sum, least) = squares.fold((0.0, f64::MAX), |(sum, least), it| (sum + it, it.min(least)));
+    least * (values.len() as f64) < TINY_SQUARE || sum > LONGEST_NORMALISED
+}
+
+/// The bucket of a row's `‖x‖²` in the histogram of norms.
+pub(crate) fn norm_bucket(values: &[f32]) -> u32 {
+    let squared: f64 = values.iter().map(|&value| f64::from(value) * f64::from(value)).sum();
+    ((squared.to_bits() + (1 << (NORM_BITS_DROPPED - 1))) >> NORM_BITS_DROPPED) as u32
+}

@@ -1,0 +1,170 @@
+use rotamax_features::RowReader;
+use rotamax_sources::{Format, RawRow, ReadOptions};
+
+use crate::{Folder, SKIP_ADVICE, load, load_bytes, load_with, load_words, upload};
+
+const TITLES: &str =
+    "Home > Cups\tRed cup, red lid\nHome > Cups\tblue CUP\ntoys\tred ball 12:30\ntoys\t\n";
+
+fn names(text: &str, ngrams: u32) -> Vec<String> {
+    let options =
+        ReadOptions { ngrams: Some(ngrams), min_count: Some(1), ..ReadOptions::default() };
+    let data =
+        load_with(Folder::new().write("a.tsv", format!("a\t{text}\nb\t\n")), &options).unwrap();
+    let catalogue = data.catalogue();
+    let mut names: Vec<_> =
+        (0..catalogue.shape().features).map(|f| catalogue.feature_name(f)).collect();
+    names.sort();
+    names
+}
+
+#[test]
+fn text_is_cut_into_lower_case_words_and_ngrams() {
+    assert_eq!(names("USB-C Ladegerät, 20W—ÉTÉ", 1), ["20w", "c", "ladegerät", "usb", "été"]);
+    assert_eq!(names("a  b, c", 2), ["a", "a b", "b", "b c", "c"]);
+    assert_eq!(names("手机x", 2), ["x", "手", "手 机", "机", "机 x"]);
+}
+
+#[test]
+fn values_are_tf_idf_at_unit_length_without_the_rarest_words() {
+    let data = load_words(Folder::new().write("a", format!("{TITLES}toys\tred\n")));
+    let catalogue = data.catalogue();
+    assert_eq!(catalogue.labels(), ["Home > Cups", "toys"]);
+    assert_eq!([0, 1].map(|f| catalogue.feature_name(f)), ["red", "cup"]);
+    assert_eq!((catalogue.shape().features, catalogue.shape().nonzeros), (2, 5));
+
+    let row = catalogue.encode_line("cup of RED red").unwrap();
+    let expected = [2.0 * (1.0 + (6.0_f32 / 4.0).ln()), 1.0 + (6.0_f32 / 3.0).ln()];
+    assert_eq!(row.features.len(), 2);
+    for (feature, value) in row.features.iter().zip(row.values) {
+        assert!(
+            (value - expected[*feature as usize] / expected[0].hypot(expected[1])).abs() < 1e-6
+        );
+    }
+}
+
+#[test]
+fn both_text_formats_give_the_same_data_however_they_are_cut() {
+    let (folder, options) =
+        (Folder::new(), ReadOptions { ngrams: Some(2), ..ReadOptions::default() });
+    let tsv = folder.write("a", "label\ttext\nx\tred cup\n\ny\tthe red cup\ny\tthe\tball\n");
+    let fasttext =
+        folder.write("b", "__label__x red cup\nthe red cup __label__y\n__label__y\tthe ball");
+    let expected = load_with(&tsv, &options).unwrap();
+    assert_eq!(expected.catalogue().shape().features, 4);
+    for piece_bytes in 1..60 {
+        assert_eq!(upload(&tsv, piece_bytes, 1, &options).unwrap(), expected.hash());
+        assert_eq!(upload(&fasttext, piece_bytes, 1, &options).unwrap(), expected.hash());
+    }
+}
+
+#[test]
+fn a_query_gets_the_values_that_training_rounded_and_every_line_is_a_query() {
+    let (data, folder) = (load_words(Folder::new().write("a", TITLES)), Folder::new());
+    let path = folder.write("titles", "Red cup, red lid\n\nunheard of\n");
+    let mut reader = RowReader::open(&[path], data.catalogue()).unwrap();
+    let rows: Vec<_> = std::iter::from_fn(|| reader.next_row().unwrap()).collect();
+    assert_eq!(rows.iter().map(|row| row.features.len()).collect::<Vec<_>>(), [2, 0, 0]);
+    let mut rounded = rows[0].values.clone();
+    rotamax_algorithm::RowCoding::round(&mut rounded);
+    let asked: Vec<_> = rows[0].features.iter().copied().zip(rounded).collect();
+    assert!(data.block(0).unwrap().iter().any(|row| row.nonzeros().eq(asked.clone())));
+}
+
+#[test]
+fn a_line_by_itself_is_read_as_it_is_in_a_file() {
+    let (data, folder) =
+        (load_bytes("a", format!("{TITLES}toys\ttoys label\n").repeat(2)), Folder::new());
+    for line in
+        ["__label__toys red cup", "red\tcup __label__toys", "toys\tred cup", "a__label__toys"]
+    {
+        let path = folder.write("q", format!("{line}\n"));
+        let in_file = RowReader::open(&[path], data.catalogue()).unwrap().next_row().unwrap();
+        assert_eq!(data.catalogue().encode_line(line).ok(), in_file, "{line}");
+    }
+    let several = data.catalogue().encode_line("__label__toys __label__cups red");
+    assert!(folder.refusal(several).contains("several labels"));
+}
+
+#[test]
+fn a_catalogue_of_version_1_makes_the_same_features() {
+    // Commit 655cc66 wrote it, from these titles with --ngrams 2 and --min-count 1.
+    let old = rotamax_features::Catalogue::from_bytes(include_bytes!("catalogue-1.bin")).unwrap();
+    let options = ReadOptions { ngrams: Some(2), min_count: Some(1), ..ReadOptions::default() };
+    let new = load_with(Folder::new().write("a", TITLES), &options).unwrap();
+    let row = old.encode_line("toys\tred cup, blue lid").unwrap();
+    assert_eq!((row.features.len(), row.class), (5, Some(1)));
+    // Equally common features are numbered in another order now.
+    let shared = crate::shared_features(new.catalogue(), &old).unwrap();
+    assert_eq!(shared.len(), old.feature_keys().len());
+    let features = row.features.iter().map(|&feature| shared[feature as usize].1).collect();
+    let renumbered = rotamax_sources::EncodedRow { features, ..row };
+    assert_eq!(new.catalogue().encode_line("toys\tred cup, blue lid").unwrap(), renumbered);
+}
+
+#[test]
+fn text_and_numbers_are_not_mistaken_for_each_other() {
+    let (data, folder) = (load_bytes("a", TITLES), Folder::new());
+    let mut reader = RowReader::open(&[folder.write("n", "toys 1:1\n")], data.catalogue()).unwrap();
+    assert_eq!(
+        folder.refusal(reader.next_row()),
+        "n:1: the model reads text, but this looks like LIBSVM; if it is text, use --format tsv"
+    );
+    assert!(data.catalogue().encode(&RawRow::from_pairs("", [(1, 1.0)]).unwrap()).is_err());
+}
+
+#[test]
+fn lines_without_exactly_one_label_are_refused() {
+    let folder = Folder::new();
+    let refusal = |text| folder.refusal(load(folder.write("a", text)));
+    assert_eq!(
+        refusal("x\tred cup\nblue cup\n"),
+        format!("a:2: expected a label, a tab, and then text{SKIP_ADVICE}")
+    );
+    assert_eq!(
+        refusal("__label__x cup\nblue cup\n"),
+        format!("a:2: the row has no label{SKIP_ADVICE}")
+    );
+    assert!(refusal("__label__x __label__y cup\n").starts_with("a:1: the row has several labels"));
+}
+
+#[test]
+fn a_quoted_line_by_itself_may_have_its_ending() {
+    let data = load_bytes("a", TITLES.repeat(2));
+    let encode = |line: &str| data.catalogue().encode_line(line).unwrap();
+    for line in [r#""red 27"" cup""#, "\"toys\"\"\"\t\"red \"\"ball\"\"\""] {
+        assert!(!encode(line).features.is_empty());
+        for ending in ["\n", "\r\n"] {
+            assert_eq!(encode(&format!("{line}{ending}")), encode(line), "{line}");
+        }
+    }
+    // Only a tab ends a label.
+    let text = "\"red\t\"\" cup\"\nball";
+    let rest = serde_json::json!({"text": text.split_once('\t').unwrap().1});
+    assert_eq!(encode(text).features, data.catalogue().encode_json(&rest).unwrap().features);
+}
+
+#[test]
+fn a_quoted_line_break_between_tabs_gets_no_extra_answer() {
+    let (data, folder) = (load_bytes("a.csv", "label,text\na,cup\nb,ball\na,cup\n"), Folder::new());
+    let answers = |text: &str, format: Format| {
+        let reader = RowReader::open(&[folder.write("q.tsv", text)], data.catalogue())?;
+        let mut reader = reader.with_options(format);
+        std::iter::from_fn(|| reader.next_row().transpose()).try_fold(0, |n, it| it.map(|_| n + 1))
+    };
+    for start in ["label\ttext\na\t", "a\t", "text\n"] {
+        for value in ["\"red\ncup\"", "\"a \"\"red\"\"\n\n9\"\"\ncup\"", "\"cup\n\"", "\"\ncup\""] {
+            let text = format!("{start}{value}\n");
+            let message = folder.refusal(answers(&text, Format::Auto));
+            assert!(message.contains("cannot hold a line break"), "{message}");
+        }
+        for rows in ["\"red\ncup", "\"red\n\"a\" cup\n9\"", "\"red\"\n9\"", "\"red\n9\" cup\n9\""] {
+            let text = format!("{start}{rows}\n");
+            assert_eq!(answers(&text, Format::Auto), Ok(rows.lines().count()), "{text}");
+        }
+    }
+    assert_eq!(answers("a\t\"red\ncup\"\n", Format::Tsv), Ok(2));
+    for rows in ["a\t\"red\nb\t9\"\n", "\"red\n9\"\n"] {
+        assert_eq!(answers(rows, Format::Auto), Ok(2), "{rows}");
+    }
+}

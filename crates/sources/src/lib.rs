@@ -1,0 +1,53 @@
+//! Reads rows of typed cells from files and buckets, whatever their layout, compression and dialect.
+//! This crate does not know how cells become features: a reader hands them to a [`CellSink`].
+//!
+//! A [`Part`] is one file of a data set, and a [`Piece`] is the range of it that one task reads,
+//! with a [`PieceReader`].
+//!
+//! Each module uses only those before it: `support`, `options`, `row` and `read`.
+
+#![warn(missing_docs)]
+
+mod options;
+mod read;
+mod row;
+mod support;
+
+pub use options::{
+    CharNgrams, ColumnKind, Contained, FeatureColumn, FeatureColumns, Format, ModelColumns,
+    NumberedTable, ParentOptions, RawForms, ReadOptions, TextFeatures,
+};
+pub use read::{
+    LONGEST_LINE_BYTES, Lists, Origin, Outline, PieceReader, Purpose,
+    bad_rows::{BadRow, BadRowLog, BadRows, MOST_LISTED, ReadError, one_too_many},
+    cell_sink::{CellSink, NewSink},
+    csr::CsrRows,
+    libsvm::read_line as read_libsvm_line,
+    line_sizes::LineSizes,
+    part::{Cutting, Part, cut_pieces, list_parts, list_parts_through, share_format},
+    piece::{Piece, number_lines},
+    place::{LineCounts, Place},
+    read_log::ReadLog,
+    s3::is_address as is_s3_address,
+    sniff::detect_plain,
+    store::{CheckedPath, FileAccess, OpenFile, any_file, is_pipe},
+    text::split_line,
+    version::FileVersion,
+};
+pub use row::{
+    EncodedRow, HiddenRows, LabelHash, LineShape, RawRow, RowId, Terms, TextSize,
+    cell::{
+        Cell, is_nan_label, is_number_label, period_spellings, period_text, quoted_label,
+        rounded_label, standard_f32, standard_label, without_idle_zeros, without_needless_quotes,
+    },
+    label_hash,
+    memory_limit::{Holding, LocalLimit, MemoryLimit, StoredBytes, ask},
+    record::{self, Record},
+    term_memory::{DISTINCT_TERM_BYTES, FOUND_TERM_BYTES, NONZERO_BYTES},
+    value_counts::{ColumnCounts, ValueCounts},
+};
+pub use support::{
+    file_name::compare_names,
+    message::{NOT_UTF8, excerpt, name_list},
+    names::Names,
+};

@@ -1,0 +1,597 @@
+//! The reading options: how files are read, and which features are made from their rows.
+
+mod feature_columns;
+mod raw_forms;
+mod stored_data;
+mod text_features;
+
+use std::{collections::BTreeMap, str::FromStr};
+
+use rotamax_base::{Error, Result};
+use serde::{Deserialize, Deserializer, Serialize};
+
+pub use self::feature_columns::{ColumnKind, FeatureColumn, FeatureColumns};
+pub use self::raw_forms::Contained;
+pub use self::raw_forms::RawForms;
+pub use self::stored_data::ModelColumns;
+use self::text_features::LONGEST_WORD_NGRAM;
+pub use self::text_features::{CharNgrams, TextFeatures};
+
+/// The default of [`ReadOptions::min_count`] for text. A word that only one row has can teach
+/// nothing about another row.
+const TEXT_MIN_COUNT: u64 = 2;
+/// The default of [`ReadOptions::max_features`]. Feature numbers then fit in three bytes, with room
+/// for the bins of number columns.
+const DEFAULT_MAX_FEATURES: u32 = 16_000_000;
+const MOST_COLUMNS: usize = 2048;
+const LONGEST_COLUMN_NAME_BYTES: usize = 200;
+const LABEL_FLAG: &str = "--label-column";
+/// The column that holds the label if none is named.
+pub(crate) const DEFAULT_LABEL_COLUMN: &str = "label";
+/// The column that is read as text if no text, category or number column is named.
+pub(crate) const DEFAULT_TEXT_COLUMN: &str = "text";
+
+/// The layout of a data file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Format {
+    /// The format is detected from each file's name and first bytes.
+    #[default]
+    Auto,
+    /// Lines of the form `label index:value index:value ...`.
+    Libsvm,
+    /// Lines of the form `label<TAB>text`. If the options name columns, the file is a table, as for
+    /// [`Self::Csv`].
+    Tsv,
+    /// Lines of the form `__label__name text`.
+    Fasttext,
+    /// Apache Parquet.
+    Parquet,
+    /// The binary format in which [`crate::CsrRows::write_to`] writes a matrix.
+    Rows,
+    /// A table with a header line. The header shows whether commas, tabs or semicolons separate
+    /// the fields.
+    Csv,
+    /// Like [`Self::Csv`], and a quoted value is one value even if its lines look like rows.
+    #[serde(rename = "multiline-csv")]
+    MultilineCsv,
+}
+
+impl FromStr for Format {
+    type Err = Error;
+
+    fn from_str(name: &str) -> Result<Self> {
+        Ok(match name {
+            "auto" => Self::Auto,
+            "libsvm" => Self::Libsvm,
+            "csv" => Self::Csv,
+            "multiline-csv" => Self::MultilineCsv,
+            "tsv" => Self::Tsv,
+            "fasttext" => Self::Fasttext,
+            "parquet" => Self::Parquet,
+            "rows" => Self::Rows,
+            _ => {
+                return Err(Error::bad_input(format!(
+                    "`{name}` is not a format; choose auto, libsvm, csv, multiline-csv, tsv, \
+                     fasttext or parquet"
+                )));
+            }
+        })
+    }
+}
+
+/// The options that say how training data is read. An option that the user did not give is `None`,
+/// empty or false. So an option that was given, but cannot apply to the data, can be refused.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ReadOptions {
+    /// The layout of every file.
+    pub format: Format,
+    /// The longest word n-gram that is a feature of a text, or 0 for no words. If neither this nor
+    /// `char_ngrams` is given, both are chosen from the data. Otherwise it is 1 by default.
+    pub ngrams: Option<u32>,
+    /// The lengths of the character n-grams that are also features of a text.
+    pub char_ngrams: Option<CharNgrams>,
+    /// The features of particular text columns, by name. They override `ngrams` and `char_ngrams`.
+    pub text_features: BTreeMap<String, TextFeatures>,
+    /// Features in fewer rows than this are dropped. By default it is 2 for text and categories,
+    /// and 1 for numbered features.
+    pub min_count: Option<u64>,
+    /// How many rows that cannot be read may be skipped. By default the first one is an error.
+    pub max_bad_rows: Option<u64>,
+    /// Only this many of the commonest terms of text and categories are kept. By default it is 16
+    /// million.
+    pub max_features: Option<u32>,
+    /// Train on the first label of a row that has several, instead of refusing the row.
+    // It lets data with several labels in a row be trained on as it is. It is off because the other
+    // labels are dropped, which only the user can allow. Turn it on if the first label is the one
+    // to predict. Its gain was not measured, and no journal entry covers it.
+    pub first_label: bool,
+    /// The column of a table that holds the label. By default it is `label`.
+    pub label_column: Option<String>,
+    /// The column of a table that holds the sample weight.
+    pub weight_column: Option<String>,
+    /// The columns of a table that hold text.
+    #[serde(rename = "text_column", deserialize_with = "one_or_many")]
+    pub text_columns: Vec<String>,
+    /// The columns of a table in which each distinct value is a feature.
+    #[serde(rename = "category_column", deserialize_with = "one_or_many")]
+    pub category_columns: Vec<String>,
+    /// The columns of a table that hold numbers.
+    #[serde(rename = "number_column", deserialize_with = "one_or_many")]
+    pub number_columns: Vec<String>,
+    /// The Parquet column that holds a list of feature indices. By default it is `indices`.
+    pub indices_column: Option<String>,
+    /// The Parquet column that holds a list of feature values. By default it is `values`.
+    pub values_column: Option<String>,
+    /// Match features with a warm start's parent by index, even if they seem to be renumbered.
+    // It lets a warm start go on that the check for renumbered features has refused wrongly. It is
+    // off because the check stops weights from going to the wrong features: fitting a vectoriser
+    // again on 0.1% more rows moved 91% of the common features' non-zeros. Turn it on if you know
+    // that each index means what it did. How often the check is wrong was not measured. See
+    // journal/tables.md.
+    pub same_indices: bool,
+    /// Leave one row in this many out of training, so that settings can be judged on those rows. A
+    /// row is chosen by a hash of its cells or features, so rows that differ only in their labels
+    /// are all kept or all left out.
+    pub hold_out: Option<u32>,
+    /// Whether the names of the columns came from a model and not from the user. A file without
+    /// columns, such as LIBSVM, is then read without them instead of being refused.
+    pub remembered: bool,
+    /// Whether the model was trained on a table with a header, although no option named its feature
+    /// columns.
+    pub had_header: bool,
+    /// Unless a format is given, a quoted value with up to this many further lines only gives a warning
+    /// if they look like rows. It is 0 unless the model, or one that it was started from, was trained
+    /// with [`Format::MultilineCsv`].
+    pub trusted_lines: u64,
+    /// Whether the model was trained on Parquet files that all had a column of values. Later ones must
+    /// have it too.
+    pub had_values: bool,
+    /// If the model was trained on Parquet files that all had a column of indices, one more than the
+    /// highest index, and otherwise 0. In a later file without that column, a row with fewer values
+    /// than this is not a dense row.
+    pub indexed_width: u64,
+    /// Whether the features of some text columns were chosen from the data, in which case the user
+    /// is told the choice.
+    pub features_were_chosen: bool,
+    /// Whether the model was trained by rotamax 0.2.0 or earlier, which made features from a cell
+    /// as it was spelt and read Parquet's dates as integers. Its queries are still read in that
+    /// way.
+    pub untyped_cells: bool,
+    /// Whether the label `nan` is a missing value, as it is if all the other labels are numbers.
+    pub nan_is_missing: bool,
+    /// The number of columns, if Python was given a matrix without names, and otherwise 0. It decides
+    /// whether a parent's names are true of the matrix, and a model keeps it only if there were some.
+    pub matrix_width: u64,
+    /// How Python read its table, if all the columns were called by numbers. No model keeps it.
+    pub numbered_table: Option<NumberedTable>,
+    /// Whether Python's `feature_names` replaced names that were numbers, and not the columns'
+    /// positions. In a query, a number could then mean either, so it cannot stand for a name.
+    pub had_numbered_columns: bool,
+    /// Whether the model was trained when every fraction was read as a 64-bit float, even one with
+    /// more digits than that can hold. Its queries are still read in that way. The catalogue's
+    /// header stores it.
+    #[serde(skip)]
+    pub rounds_numbers: bool,
+    /// Whether the model was trained when raw text kept all its quotes, a period of
+    /// pandas in Parquet or Arrow was read as its ordinal, and the label `0.00000010` kept its last
+    /// zero. An audit reads the training rows in that way. The catalogue's header stores it.
+    #[serde(skip)]
+    pub raw_cells: bool,
+    /// Whether the model was trained when the label `"mugs"` and its text kept their quotes in raw text,
+    /// and a duration or a period in a struct of Parquet was read as an integer. An audit reads the
+    /// training rows in that way. The catalogue's header stores it.
+    #[serde(skip)]
+    pub raw_fields: bool,
+    /// What a model's queries must keep undecoded. It is empty in training.
+    #[serde(skip)]
+    pub raw_forms: RawForms,
+    /// Whether to do as commit e5a49b2c did, so that its models can be audited. It gave no column a
+    /// limit, rescaled no column of rows of length 1, and matched no name by its rounded spelling.
+    #[serde(skip)]
+    pub is_early: bool,
+    /// Whether the model was saved by commit 1be4038 or before. That had a draft of recipe 5, by which
+    /// some jobs gave other models. The catalogue's header shows it.
+    #[serde(skip)]
+    pub is_from_draft: bool,
+    /// The column of a table that identifies each row to be predicted. A model never keeps it.
+    #[serde(skip)]
+    pub id_column: Option<String>,
+}
+
+/// Columns that are called by numbers are read as names or as indices, whichever a parent needs. So a
+/// job's stored rows of such a table do not suit every other job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NumberedTable {
+    /// It was read as it is without a parent.
+    ReadAsGiven,
+    /// It was read in another way, for this job's parent.
+    ReadForParent,
+}
+
+/// The part of a job's [`ReadOptions`] that concerns its parent, and that its data set does not keep.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ParentOptions {
+    /// See [`ReadOptions::same_indices`].
+    pub same_indices: bool,
+    /// See [`ReadOptions::matrix_width`].
+    pub matrix_width: u64,
+    /// Whether the job takes its parent's [`ReadOptions::trusted_lines`].
+    pub inherits_trust: bool,
+    /// See [`ReadOptions::numbered_table`].
+    pub numbered_table: Option<NumberedTable>,
+}
+
+/// Lets a job file say `text_column = "title"` as well as `text_column = ["title", "notes"]`.
+fn one_or_many<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<String>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged, expecting = "expected a column's name, or a list of names")]
+    enum OneOrMany {
+        One(String),
+        Many(Vec<String>),
+    }
+    if !from.is_human_readable() {
+        return Vec::deserialize(from);
+    }
+    Ok(match OneOrMany::deserialize(from)? {
+        OneOrMany::One(name) => vec![name],
+        OneOrMany::Many(names) => names,
+    })
+}
+
+impl ReadOptions {
+    /// The keys that a user may write in a job file or give to Python.
+    pub const KEYS: [&str; 16] = [
+        "format",
+        "ngrams",
+        "char_ngrams",
+        "text_features",
+        "min_count",
+        "max_bad_rows",
+        "max_features",
+        "first_label",
+        "label_column",
+        "weight_column",
+        "text_column",
+        "category_column",
+        "number_column",
+        "indices_column",
+        "values_column",
+        "same_indices",
+    ];
+
+    /// Refuses values that are out of range, and options that contradict each other.
+    pub fn validate(&self) -> Result<()> {
+        let refuse = |problem: String| Err(Error::bad_input(problem));
+        if self.ngrams > Some(LONGEST_WORD_NGRAM) {
+            return refuse(format!("ngrams must be from 1 to {LONGEST_WORD_NGRAM}"));
+        }
+        if self.ngrams == Some(0) && self.char_ngrams.is_none() {
+            return refuse("--ngrams 0 leaves text with no features; add --char-ngrams".into());
+        }
+        if self.max_features == Some(0) {
+            return refuse("--max-features must be at least 1".into());
+        }
+        if self.hold_out.is_some_and(|one_in| one_in < 2) {
+            return refuse("--hold-out must be at least 2".into());
+        }
+        self.validate_column_names()?;
+        if let Some(name) = self.text_features.keys().find(|&it| !self.text_names().contains(it)) {
+            return refuse(format!("--text-features names `{name}`, which is not a --text-column"));
+        }
+        if !self.has_feature_columns() {
+            return Ok(());
+        }
+        if let Some(flag) = self.list_flag() {
+            return refuse(format!(
+                "{flag} is for a Parquet column of lists, and cannot be used with text, category \
+                 or number columns; for a column of single numbers, use --number-column"
+            ));
+        }
+        if let Some(flag) = self.text_flag().filter(|_| self.text_columns.is_empty()) {
+            return refuse(format!("{flag} applies to text, but no --text-column is named"));
+        }
+        let only_numbers = self.text_columns.is_empty() && self.category_columns.is_empty();
+        if only_numbers && self.min_count.is_some() {
+            return refuse("--min-count does not apply to number columns".into());
+        }
+        if only_numbers && self.max_features.is_some() {
+            return refuse("--max-features does not apply to number columns".into());
+        }
+        Ok(())
+    }
+
+    fn validate_column_names(&self) -> Result<()> {
+        let refuse = |problem: String| Err(Error::bad_input(problem));
+        let mut columns = Vec::from_iter(self.named_columns());
+        if columns.len() > MOST_COLUMNS {
+            return refuse(format!("at most {MOST_COLUMNS} columns can be named"));
+        }
+        let is_bad = |name: &str| name.is_empty() || name.len() > LONGEST_COLUMN_NAME_BYTES;
+        if let Some((flag, _)) = columns.iter().find(|(_, name)| is_bad(name)) {
+            return refuse(format!(
+                "{flag} needs a name of 1 to {LONGEST_COLUMN_NAME_BYTES} bytes"
+            ));
+        }
+        let label = self.label_name();
+        if let Some((flag, _)) = columns.iter().find(|&&(f, name)| name == label && f != LABEL_FLAG)
+        {
+            return refuse(format!("`{label}` holds the label, so it cannot be a {flag} too"));
+        }
+        columns.sort_unstable();
+        match columns.windows(2).find(|pair| pair[0] == pair[1]) {
+            Some([(flag, name), _]) => refuse(format!("{flag} names `{name}` twice")),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns these options, with those that were not given taken from the model that a warm start
+    /// begins from.
+    #[must_use]
+    pub fn inheriting(&self, parent: &Self) -> Self {
+        let mut options = self.clone();
+        if !self.has_feature_columns() && self.list_flag().is_none() {
+            options.text_columns.clone_from(&parent.text_columns);
+            options.category_columns.clone_from(&parent.category_columns);
+            options.number_columns.clone_from(&parent.number_columns);
+            options.indices_column.clone_from(&parent.indices_column);
+            options.values_column.clone_from(&parent.values_column);
+            (options.had_values, options.indexed_width) = (parent.had_values, parent.indexed_width);
+        }
+        if self.for_parent().inherits_trust {
+            options.trusted_lines = options.trusted_lines.max(parent.trusted_lines);
+        }
+        options.label_column = options.label_column.or_else(|| parent.label_column.clone());
+        options.weight_column = options.weight_column.or_else(|| parent.weight_column.clone());
+        if options.reads_text() {
+            if self.ngrams.is_none() && self.char_ngrams.is_none() {
+                let names = options.text_names();
+                let inherited =
+                    parent.text_features.iter().filter(|(name, _)| names.contains(name));
+                for (name, &features) in inherited {
+                    options.text_features.entry(name.clone()).or_insert(features);
+                }
+            }
+            options.ngrams = options.ngrams.or(parent.ngrams);
+            options.char_ngrams = options.char_ngrams.or(parent.char_ngrams);
+        }
+        if options.reads_text() || !options.category_columns.is_empty() {
+            options.min_count = options.min_count.or(parent.min_count);
+            options.max_features = options.max_features.or(parent.max_features);
+        }
+        options.remembered = self.column_flag().is_none() && options.column_flag().is_some();
+        options
+    }
+
+    /// Returns what `CatalogueHeader::start_from` needs of these options.
+    pub fn for_parent(&self) -> ParentOptions {
+        let Self { same_indices, matrix_width, format, numbered_table, .. } = *self;
+        let inherits_trust = format != Format::Csv;
+        ParentOptions { same_indices, matrix_width, inherits_trust, numbered_table }
+    }
+
+    /// Refuses `same_indices` in a job that has no parent model to match features with.
+    pub fn check_warm_start(&self, is_warm_start: bool) -> Result<()> {
+        if self.same_indices && !is_warm_start {
+            return Err(Error::bad_input("--same-indices applies only with --warm-start"));
+        }
+        Ok(())
+    }
+
+    /// Returns the options as a model stores them, to read later files with.
+    pub fn for_model(&self, is_text: bool) -> Self {
+        // The format was that of the training files. Later files may have another.
+        let mut options = Self {
+            format: Format::Auto,
+            remembered: true,
+            features_were_chosen: false,
+            numbered_table: None,
+            ..self.clone()
+        };
+        if is_text && self.column_flag().is_some() && !self.has_feature_columns() {
+            options.text_columns.push(DEFAULT_TEXT_COLUMN.to_owned());
+        }
+        options
+    }
+
+    /// The format to read a file in, given the one that its name and first bytes suggest.
+    pub(crate) fn format_of(&self, name: &str, seen: Format) -> Format {
+        let names_a_table = self.names_a_table();
+        let has_tsv_name = crate::support::file_name::extension(name) == "tsv";
+        match (self.format, seen) {
+            (Format::Tsv, _) | (Format::Auto, Format::Auto | Format::Tsv) if names_a_table => {
+                Format::Csv
+            }
+            // A column of times like 12:30 makes a table look like LIBSVM.
+            (Format::Auto, Format::Libsvm) if names_a_table && has_tsv_name => Format::Csv,
+            (Format::Auto, seen) => seen,
+            (Format::MultilineCsv, _) => Format::Csv,
+            (chosen, _) => chosen,
+        }
+    }
+
+    /// Whether a file whose rows look like the format `seen` is a table if it has the right header.
+    pub(crate) fn header_outweighs(&self, seen: Format) -> bool {
+        self.format == Format::Auto
+            && matches!(seen, Format::Libsvm | Format::Fasttext)
+            && self.names_a_table()
+    }
+
+    fn names_a_table(&self) -> bool {
+        self.has_feature_columns() || self.given_column_flag().is_some() || self.id_column.is_some()
+    }
+
+    /// Refuses the options that have no meaning for data in this format.
+    pub fn check_applies_to(&self, format: Format) -> Result<()> {
+        let (data, has_columns, has_label_lists) = match format {
+            Format::Auto | Format::Libsvm => ("LIBSVM", false, true),
+            Format::Fasttext => ("fastText's format", false, true),
+            Format::Tsv => ("tab-separated text", false, false),
+            Format::Rows => ("a matrix", false, false),
+            Format::Csv | Format::MultilineCsv => ("a table", true, false),
+            Format::Parquet => ("Parquet", true, false),
+        };
+        let misplaced = [
+            self.given_column_flag().filter(|_| !has_columns),
+            self.list_flag().filter(|_| format == Format::Csv && !self.remembered),
+            self.text_flag()
+                .filter(|_| matches!(format, Format::Auto | Format::Libsvm | Format::Rows)),
+            (self.bad_row_limit() > 0 && format == Format::Rows && !self.remembered)
+                .then_some("--max-bad-rows"),
+            (self.max_features.map(|_| "--max-features"))
+                .filter(|_| matches!(format, Format::Auto | Format::Libsvm | Format::Rows)),
+            (self.first_label && !has_label_lists && !self.remembered).then_some("--first-label"),
+        ];
+        match misplaced.into_iter().flatten().next() {
+            Some(flag) => Err(Error::bad_input(format!("{flag} does not apply to {data}"))),
+            None => Ok(()),
+        }
+    }
+
+    /// Whether any text, category or number column is named.
+    pub fn has_feature_columns(&self) -> bool {
+        [&self.text_columns, &self.category_columns, &self.number_columns]
+            .iter()
+            .any(|names| !names.is_empty())
+    }
+
+    /// Whether the model was trained on a table, so that the files which it is given usually have a
+    /// header.
+    pub fn expects_header(&self) -> bool {
+        self.had_header || self.has_feature_columns()
+    }
+
+    /// See [`Self::raw_fields`], which [`Self::raw_cells`] implies.
+    pub fn has_raw_fields(&self) -> bool {
+        self.raw_fields || self.raw_cells
+    }
+
+    /// Whether a period in this column is read as its ordinal. A dot names a field of a struct.
+    pub fn keeps_ordinals(&self, column: &str) -> bool {
+        self.raw_cells || (self.raw_fields && column.contains('.'))
+    }
+
+    /// How many rows that cannot be read may be skipped.
+    pub fn bad_row_limit(&self) -> u64 {
+        self.max_bad_rows.unwrap_or(0)
+    }
+
+    /// Whether rows of text or of a table would have a text column.
+    pub fn reads_text(&self) -> bool {
+        !self.has_feature_columns() || !self.text_columns.is_empty()
+    }
+
+    /// The names of the text columns.
+    pub fn text_names(&self) -> Vec<String> {
+        match self.has_feature_columns() {
+            true => self.text_columns.clone(),
+            false => vec![DEFAULT_TEXT_COLUMN.to_owned()],
+        }
+    }
+
+    /// The features of a text column, unless they are to be chosen from the data.
+    pub fn features_of(&self, column: &str) -> Option<TextFeatures> {
+        let Self { ngrams, char_ngrams, .. } = *self;
+        let of_all = || {
+            (ngrams.is_some() || char_ngrams.is_some())
+                .then(|| TextFeatures { ngrams: ngrams.unwrap_or(1), char_ngrams })
+        };
+        self.text_features.get(column).copied().or_else(of_all)
+    }
+
+    /// Whether the rows may have to be read a second time: with features that are chosen from the
+    /// data, or to skip those whose label turns out to be missing.
+    pub fn may_read_again(&self) -> bool {
+        let may_choose = self.text_names().iter().any(|name| self.features_of(name).is_none());
+        !matches!(self.format, Format::Libsvm | Format::Rows)
+            && (may_choose || self.bad_row_limit() > 0)
+    }
+
+    /// Returns these options with the given text features, which must cover every text column.
+    pub fn with_chosen_features(&self, by_column: BTreeMap<String, TextFeatures>) -> Self {
+        let options = Self { features_were_chosen: true, ..self.clone() };
+        match by_column.values().next() {
+            Some(&first) if by_column.values().all(|&features| features == first) => Self {
+                ngrams: Some(first.ngrams),
+                char_ngrams: first.char_ngrams,
+                text_features: BTreeMap::new(),
+                ..options
+            },
+            _ => Self { text_features: by_column, ..options },
+        }
+    }
+
+    /// The command-line flags that give every text column the features that it has in these
+    /// options. The result is empty if all features are still to be chosen.
+    pub fn text_feature_flags(&self) -> String {
+        let quoted = |text: String| match text
+            .chars()
+            .all(|it| it.is_alphanumeric() || "=:,-_.".contains(it))
+        {
+            true => text,
+            false => format!("'{}'", text.replace('\'', r"'\''")),
+        };
+        let by_column = self.text_features.iter();
+        let by_column = by_column
+            .map(|(name, it)| format!("--text-features {}", quoted(format!("{name}={it}"))));
+        let words = self.ngrams.map(|longest| format!("--ngrams {longest}"));
+        let characters = self.char_ngrams.map(|lengths| format!("--char-ngrams {lengths}"));
+        Vec::from_iter(words.into_iter().chain(characters).chain(by_column)).join(" ")
+    }
+
+    /// The fewest rows that must have a term, or a numbered feature, for it to be kept.
+    pub fn least_rows(&self, is_text: bool) -> u64 {
+        self.min_count.unwrap_or(if is_text { TEXT_MIN_COUNT } else { 1 }).max(1)
+    }
+
+    /// The most terms that are kept. There is no limit on numbered features.
+    pub fn most_terms(&self, is_text: bool) -> u64 {
+        if is_text { self.max_features.unwrap_or(DEFAULT_MAX_FEATURES).into() } else { u64::MAX }
+    }
+
+    /// The name of the column that holds the label.
+    pub fn label_name(&self) -> &str {
+        self.label_column.as_deref().unwrap_or(DEFAULT_LABEL_COLUMN)
+    }
+
+    /// The flag of an option that applies only to text, if one is given.
+    pub(crate) fn text_flag(&self) -> Option<&'static str> {
+        let by_column = self.text_features.first_key_value().map(|_| "--text-features");
+        self.ngrams.map(|_| "--ngrams").or(self.char_ngrams.map(|_| "--char-ngrams")).or(by_column)
+    }
+
+    /// The flag of an option that applies only to Parquet's lists, if one is given.
+    pub(crate) fn list_flag(&self) -> Option<&'static str> {
+        let indices = self.indices_column.as_ref().map(|_| "--indices-column");
+        indices.or(self.values_column.as_ref().map(|_| "--values-column"))
+    }
+
+    fn column_flag(&self) -> Option<&'static str> {
+        self.named_columns().next().map(|(flag, _)| flag)
+    }
+
+    fn given_column_flag(&self) -> Option<&'static str> {
+        self.column_flag().filter(|_| !self.remembered)
+    }
+
+    /// The names of all the columns that may be looked for in a table.
+    pub(crate) fn column_names(&self) -> impl Iterator<Item = &str> {
+        self.named_columns().map(|(_, name)| name).chain(self.id_column.as_deref())
+    }
+
+    /// Every column that is named, with the flag that names it.
+    fn named_columns(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        let by_flag = [
+            (LABEL_FLAG, self.label_column.as_slice()),
+            ("--text-column", &self.text_columns[..]),
+            ("--category-column", &self.category_columns[..]),
+            ("--number-column", &self.number_columns[..]),
+            ("--weight-column", self.weight_column.as_slice()),
+            ("--indices-column", self.indices_column.as_slice()),
+            ("--values-column", self.values_column.as_slice()),
+        ];
+        by_flag.into_iter().flat_map(|(flag, names)| names.iter().map(move |name| (flag, &**name)))
+    }
+}

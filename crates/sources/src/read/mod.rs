@@ -1,0 +1,575 @@
+//! Reads the rows of a data file, whatever its format.
+//!
+//! [`part`] lists a data set's files and cuts them into pieces. A [`PieceReader`] opens one piece,
+//! has [`sniff`] detect its compression and its format, and takes rows from that format's
+//! [`Decoder`].
+
+pub(crate) mod bad_rows;
+pub(crate) mod cell_sink;
+pub(crate) mod csr;
+pub(crate) mod libsvm;
+pub(crate) mod line_sizes;
+mod lines;
+mod number;
+pub(crate) mod parquet;
+pub(crate) mod part;
+pub(crate) mod piece;
+mod piece_bytes;
+pub(crate) mod place;
+pub(crate) mod read_log;
+pub(crate) mod rows_file;
+pub(crate) mod s3;
+mod s3_answers;
+pub(crate) mod sniff;
+pub(crate) mod store;
+pub(crate) mod table;
+pub(crate) mod text;
+pub(crate) mod version;
+
+use std::{io, ops::Range, sync::Arc};
+
+use rotamax_base::{Error, ErrorKind, Result};
+use serde::{Deserialize, Serialize};
+
+use self::{
+    bad_rows::{BadRowLog, ReadError},
+    lines::Lines,
+    place::{Place, Position},
+    sniff::Detected,
+    store::{OpenFile, Stream},
+};
+use crate::{
+    CsrRows, Format, MemoryLimit, NewSink, Piece, RawRow, ReadOptions, StoredBytes,
+    row::{
+        cell::{Cell, is_nan_label, rounded_label, without_idle_zeros},
+        memory_limit::InOrder,
+    },
+    support::{message::name_list, names::Names},
+};
+
+/// No reader accepts a longer line, however much memory it has.
+pub const LONGEST_LINE_BYTES: usize = 256 << 20;
+
+/// What the rows are read for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// The rows are training data, so each needs a label.
+    Training,
+    /// A model is to score the rows. They need no labels, and must be text if the model reads text.
+    Query {
+        /// Whether the model reads text or a table.
+        text: bool,
+        /// Whether they are the data from which the model's training held rows out.
+        held_out: bool,
+    },
+}
+
+impl Purpose {
+    /// Whether the rows need not be read exactly as training read them.
+    fn is_new_query(self) -> bool {
+        matches!(self, Self::Query { held_out: false, .. })
+    }
+
+    /// Whether sample weights are read. A row of the training data that is bad for its weight must
+    /// not come back as a held-out row.
+    fn reads_weights(self) -> bool {
+        matches!(self, Self::Training | Self::Query { held_out: true, .. })
+    }
+}
+
+/// Says whether the model that is to score the rows has a label. Training has none yet.
+pub(crate) type IsLabel<'a> = &'a dyn Fn(&str) -> bool;
+
+/// Where a reader gets the bytes of its piece.
+pub enum Origin<'a> {
+    /// The reader opens the file that the piece names. With any other origin it never touches that
+    /// path.
+    Path,
+    /// That file is open already.
+    File(OpenFile),
+    /// The stream has what [`Piece::open`] gave, perhaps on another machine.
+    Stream(Stream<'a>),
+    /// Those bytes have been stored, so Parquet can be read from them without a copy.
+    Stored(Arc<dyn StoredBytes>),
+}
+
+/// The reader of one format. It leaves it to the [`PieceReader`] to check the rows, and to add
+/// their place to errors.
+trait Decoder: Send {
+    /// Fills `row`, which is empty, or returns false at the end of the piece.
+    fn next_row(&mut self, row: &mut RawRow, longest_line: usize) -> Result<bool, ReadError>;
+
+    /// The position in its file of the row that was read last from `piece`.
+    fn position(&self, piece: &Piece) -> Position;
+
+    /// Returns a warning if the last row was read by a doubtful guess, at the format or at a quote.
+    fn take_warning(&mut self) -> Option<String> {
+        None
+    }
+
+    /// Returns the names of a matrix's columns, if the piece has them and no row has been read yet.
+    fn take_index_names(&mut self) -> Option<Names> {
+        None
+    }
+
+    /// Whether the rows come from a file that names its columns.
+    fn is_table(&self) -> bool {
+        false
+    }
+
+    /// Whether a label is only the first word of a line, so that a malformed pair can pass for one.
+    fn guesses_labels(&self) -> bool {
+        false
+    }
+
+    /// The columns of lists that the rows come from, if the file is Parquet and has any.
+    fn lists(&self) -> Option<Lists> {
+        None
+    }
+
+    /// Makes a blank line of LIBSVM or raw text a row that has no label and no features, so that a
+    /// model's answers can be pasted beside its input.
+    fn keep_blank_lines(&mut self) {}
+
+    /// How far it has come, if it reads lines and is between two rows. Such a decoder can go on
+    /// after a row has been refused memory.
+    fn line_progress(&self) -> Option<LineProgress> {
+        None
+    }
+
+    /// Measures a piece of numbered features without holding any of its rows, if its format allows
+    /// that. `note_label` is given each row's label. Call it in place of reading the rows.
+    fn outline(&self, _note_label: &mut dyn FnMut(&str)) -> Result<Option<Outline>> {
+        Ok(None)
+    }
+}
+
+/// The most that a piece's rows can have. See [`Decoder::outline`].
+#[derive(Clone, Copy, Default)]
+pub struct Outline {
+    /// The non-zeros of all the rows.
+    pub nonzeros: u64,
+    /// The non-zeros of one row.
+    pub row_nonzeros: u64,
+    /// The memory that the decoder takes to read the rows.
+    pub decoder_bytes: u64,
+}
+
+/// Which of the two columns of numbered features some Parquet files all have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lists {
+    /// Whether they all have the list of indices.
+    pub indices: bool,
+    /// Whether they all have the list of values.
+    pub values: bool,
+    /// The fewest values in a row of a file without indices, apart from empty rows.
+    pub(crate) shortest_dense_row: Option<u64>,
+}
+
+impl Lists {
+    /// The columns that two sets of files both have. `None` stands for no files.
+    pub fn common(a: Option<Self>, b: Option<Self>) -> Option<Self> {
+        let both = |a: Self, b: Self| Self {
+            indices: a.indices && b.indices,
+            values: a.values && b.values,
+            shortest_dense_row: a.shortest_dense_row.into_iter().chain(b.shortest_dense_row).min(),
+        };
+        a.into_iter().chain(b).reduce(both)
+    }
+
+    /// The column for whose lack these files would have been refused, had they been read with `options`.
+    pub fn lacking_for(self, options: &ReadOptions) -> Option<&'static str> {
+        let is_too_short = self.shortest_dense_row.is_some_and(|it| it < options.indexed_width);
+        (options.had_values && !self.values)
+            .then_some("values")
+            .or(is_too_short.then_some("indices"))
+    }
+}
+
+/// See [`Decoder::line_progress`].
+#[derive(Clone, Copy)]
+pub struct LineProgress {
+    /// See [`Lines::used_bytes`].
+    pub bytes: u64,
+    /// Whether the lines have text, and not numbered features.
+    pub is_text: bool,
+}
+
+/// Takes the place of a decoder whose memory has been freed.
+struct Closed(Position);
+
+impl Decoder for Closed {
+    fn next_row(&mut self, _: &mut RawRow, _: usize) -> Result<bool, ReadError> {
+        Ok(false)
+    }
+
+    fn position(&self, _: &Piece) -> Position {
+        self.0
+    }
+}
+
+/// Reads and checks the rows of one piece, in any format.
+pub struct PieceReader<'a> {
+    piece: Piece,
+    /// The piece's file, unless its bytes came from elsewhere.
+    file: Option<OpenFile>,
+    longest_line: usize,
+    /// Copies of [`ReadOptions::rounds_numbers`], [`ReadOptions::raw_cells`] and
+    /// [`ReadOptions::nan_is_missing`].
+    rounds_numbers: bool,
+    raw_cells: bool,
+    nan_is_missing: bool,
+    memory_limit: Option<Arc<dyn MemoryLimit>>,
+    decoder: Box<dyn Decoder + 'a>,
+}
+
+impl<'a> PieceReader<'a> {
+    /// Opens a piece. `new_sink` makes the [`crate::CellSink`] that is given the cells of its rows.
+    pub fn open(
+        piece: &Piece,
+        origin: Origin<'a>,
+        options: &ReadOptions,
+        purpose: Purpose,
+        is_label: IsLabel,
+        new_sink: NewSink,
+        memory_limit: Option<Arc<dyn MemoryLimit>>,
+    ) -> Result<Self> {
+        options.validate()?;
+        let file = match &origin {
+            Origin::Path => Some(piece.open_file()?),
+            Origin::File(file) => Some(file.clone()),
+            Origin::Stream(_) | Origin::Stored(_) => None,
+        };
+        let of_parquet = |source| parquet::decoder(source, piece, options, purpose, new_sink);
+        let of_stream = |stream| {
+            decoder(piece, stream, options, purpose, is_label, new_sink, memory_limit.clone())
+        };
+        let of_sent_stream = |stream| match piece.range.is_some() && piece.format != Format::Parquet
+        {
+            true => of_stream(
+                sniff::decompress_lines(stream, memory_limit.clone()).map_err(read_error)?,
+            ),
+            false => of_stream(stream),
+        };
+        let of_file = |file| match piece.format {
+            Format::Parquet => of_parquet(parquet::Source::open(file, memory_limit.clone())?),
+            _ => of_stream(piece.bytes_in(file)?),
+        };
+        let decoder = match origin {
+            Origin::Path | Origin::File(_) => of_file(file.as_ref().expect("it is open")),
+            Origin::Stream(stream) => of_sent_stream(stream),
+            Origin::Stored(stored) if is_plain_parquet(piece, &stored, options)? => {
+                parquet::Source::stored(stored, piece.range.is_some(), memory_limit.clone())
+                    .and_then(of_parquet)
+            }
+            Origin::Stored(stored) => of_sent_stream(Box::new(InOrder { stored, position: 0 })),
+        };
+        let decoder = decoder.map_err(|error| change_of(&file).unwrap_or(error).at(&piece.name))?;
+        Ok(Self { file, memory_limit, ..Self::new(piece.clone(), decoder, options) })
+    }
+
+    /// Reads a range of the rows of a matrix in memory.
+    pub fn of_matrix(
+        rows: CsrRows<'a>,
+        range: Range<usize>,
+        options: &ReadOptions,
+        memory_limit: Option<Arc<dyn MemoryLimit>>,
+    ) -> Self {
+        let piece = Piece { format: Format::Rows, ..Piece::whole("", 0) };
+        Self { memory_limit, ..Self::new(piece, Box::new(csr::Matrix { rows, range }), options) }
+    }
+
+    fn new(piece: Piece, decoder: Box<dyn Decoder + 'a>, options: &ReadOptions) -> Self {
+        let ReadOptions { rounds_numbers, raw_cells, nan_is_missing, .. } = *options;
+        let longest_line = LONGEST_LINE_BYTES;
+        Self {
+            piece,
+            file: None,
+            longest_line,
+            rounds_numbers,
+            raw_cells,
+            nan_is_missing,
+            memory_limit: None,
+            decoder,
+        }
+    }
+
+    /// Closes the file, and frees the memory for reading it. There are no more rows after that.
+    pub fn close(&mut self) {
+        (self.decoder, self.file) = (Box::new(Closed(self.decoder.position(&self.piece))), None);
+    }
+
+    /// Makes the reader refuse a line of more than `bytes` bytes.
+    pub fn set_longest_line(&mut self, bytes: usize) {
+        self.longest_line = bytes;
+    }
+
+    /// The limit that the reader asks for memory.
+    pub fn memory_limit(&self) -> Option<&Arc<dyn MemoryLimit>> {
+        self.memory_limit.as_ref()
+    }
+
+    /// See [`Decoder::keep_blank_lines`].
+    pub fn keep_blank_lines(&mut self) {
+        self.decoder.keep_blank_lines();
+    }
+
+    /// Overwrites `row` with the next row, or returns false at the end of the piece.
+    pub fn next_row(&mut self, row: &mut RawRow) -> Result<bool, ReadError> {
+        match self.read_row(row) {
+            // A lack of memory is fatal, because which rows are skipped must not depend on a node's
+            // memory.
+            Err(ReadError::BadRow(error)) if error.kind == ErrorKind::NoCapacity => Err(error)?,
+            other => other,
+        }
+    }
+
+    fn read_row(&mut self, row: &mut RawRow) -> Result<bool, ReadError> {
+        row.clear();
+        row.term_memory.begin(self.memory_limit.as_ref());
+        let is_row = self.decoder.next_row(row, self.longest_line)?;
+        if is_row {
+            if self.nan_is_missing && is_nan_label(&row.label) {
+                row.label.clear();
+            } else if let Some(label) =
+                self.rounds_numbers.then(|| rounded_label(&row.label)).flatten()
+            {
+                row.label = label;
+            } else if !self.raw_cells {
+                row.label.truncate(without_idle_zeros(&row.label).len());
+            }
+            row.tidy().map_err(ReadError::BadRow)?;
+        } else if let Some(change) = change_of(&self.file) {
+            return Err(change.into());
+        }
+        Ok(is_row)
+    }
+
+    /// The place of the row that was read last.
+    pub fn place(&self) -> Place {
+        Place { file: self.piece.name.clone(), position: self.decoder.position(&self.piece) }
+    }
+
+    /// The place after the last line, if later pieces need it to number their lines. Call it once
+    /// all rows have been read.
+    pub fn end_of_piece(&self) -> Option<Place> {
+        (self.piece.range.is_some() && self.piece.lines_before.is_none()).then(|| self.place())
+    }
+
+    /// Adds the file and the line of the last row to an error.
+    pub fn locate_error(&self, error: Error) -> Error {
+        if let Some(change) = change_of(&self.file) {
+            return change.at(&self.piece.name);
+        }
+        let mut place = self.place();
+        if let Position::Line { from_byte: 1.., line } = place.position
+            && let Some(file) = &self.file
+            && let Some(before) = self.piece.count_lines_before(file)
+        {
+            place.position = Position::Line { from_byte: 0, line: before + line };
+        }
+        error.at(place)
+    }
+
+    /// Adds the last row to `log`, if `error` says that it is a bad row and `limit` allows one
+    /// more. Otherwise returns the error, with the row's file and line.
+    pub fn skip(&self, error: ReadError, log: &mut BadRowLog, limit: u64) -> Result<()> {
+        match error {
+            // `--max-bad-rows` does not apply to a matrix.
+            ReadError::BadRow(error) if self.piece.format == Format::Rows => Err(error),
+            ReadError::BadRow(error) => log.add(self.place(), error, limit),
+            ReadError::Fatal(error) => Err(error),
+        }
+        .map_err(|error| self.locate_error(error))
+    }
+
+    /// See [`OpenFile::was_touched`].
+    pub fn was_touched(&self) -> bool {
+        self.file.as_ref().is_some_and(OpenFile::was_touched)
+    }
+
+    /// See [`Decoder::take_warning`].
+    pub fn take_warning(&mut self) -> Option<String> {
+        self.decoder.take_warning().map(|warning| format!("{}: {warning}", self.place()))
+    }
+
+    /// See [`Decoder::take_index_names`].
+    pub fn take_index_names(&mut self) -> Option<Names> {
+        self.decoder.take_index_names()
+    }
+
+    /// See [`Decoder::line_progress`].
+    pub fn line_progress(&self) -> Option<LineProgress> {
+        self.decoder.line_progress()
+    }
+
+    /// See [`Decoder::outline`].
+    pub fn outline(&self, note_label: &mut dyn FnMut(&str)) -> Result<Option<Outline>> {
+        self.decoder.outline(note_label)
+    }
+
+    /// See [`Decoder::lists`].
+    pub fn lists(&self) -> Option<Lists> {
+        self.decoder.lists()
+    }
+
+    /// See [`Decoder::guesses_labels`].
+    pub fn guesses_labels(&self) -> bool {
+        self.decoder.guesses_labels()
+    }
+
+    /// See [`Decoder::is_table`].
+    pub fn is_table(&self) -> bool {
+        self.decoder.is_table()
+    }
+}
+
+/// Returns an error if the file has been written to since it was opened. That is then the real
+/// cause of any other error.
+fn change_of(file: &Option<OpenFile>) -> Option<Error> {
+    file.as_ref()?.check_unchanged().err()
+}
+
+/// Whether stored bytes are Parquet that has not been compressed as a whole file, and is to be read
+/// as such.
+fn is_plain_parquet(
+    piece: &Piece,
+    stored: &Arc<dyn StoredBytes>,
+    options: &ReadOptions,
+) -> Result<bool> {
+    let detected = match piece.range {
+        Some(_) => Some(piece.format),
+        None => {
+            let stream = Box::new(InOrder { stored: stored.clone(), position: 0 });
+            sniff::detect_plain(&piece.name, stream)?.map(|detected| detected.format)
+        }
+    };
+    Ok(detected == Some(Format::Parquet)
+        && matches!(options.format, Format::Auto | Format::Parquet))
+}
+
+/// Detects the compression and the format of a stream, and returns the decoder for that format.
+fn decoder<'a>(
+    piece: &Piece,
+    stream: Stream<'a>,
+    options: &ReadOptions,
+    purpose: Purpose,
+    is_label: IsLabel,
+    new_sink: NewSink,
+    memory_limit: Option<Arc<dyn MemoryLimit>>,
+) -> Result<Box<dyn Decoder + 'a>> {
+    // A name that a client has sent means nothing on a node's disk.
+    let is_local = memory_limit.as_ref().is_none_or(|it| it.is_local());
+    let is_local_query = purpose != Purpose::Training && is_local;
+    let (stream, detected) = match piece.range {
+        Some(_) => (stream, Detected::surely(piece.format)),
+        None if is_local_query && store::is_pipe(&piece.name) => {
+            sniff::detect_in_pipe(&piece.name, stream, memory_limit.clone()).map_err(read_error)?
+        }
+        None => sniff::detect(&piece.name, stream, memory_limit.clone()).map_err(read_error)?,
+    };
+    if detected.is_blank && purpose == Purpose::Training {
+        // No option can be at odds with a file that has no rows.
+        return Ok(Box::new(libsvm::Libsvm::new(Lines::new(stream, true), options)));
+    }
+    let seen = match (detected.is_sure, purpose, piece.format) {
+        (false, Purpose::Query { text: false, .. }, _) => Format::Auto,
+        (true, ..) | (false, _, Format::Auto) => detected.format,
+        (false, _, of_data_set) => of_data_set,
+    };
+    let (stream, seen) = sniff::reconsider(piece, stream, seen, options).map_err(read_error)?;
+    let has_first_line = piece.range.is_none() || piece.as_table;
+    let format = match (options.format_of(&piece.name, seen), purpose) {
+        (Format::Auto | Format::Tsv, Purpose::Query { text: true, .. }) => {
+            // The first line will show whether it is a table or plain text.
+            if has_first_line && options.format == Format::Auto { Format::Csv } else { Format::Tsv }
+        }
+        (format, _) => format,
+    };
+    if purpose == Purpose::Training {
+        options.check_applies_to(format)?;
+    }
+    if format == Format::Csv && !has_first_line {
+        return Err(Error::bad_input(
+            "the file is not in the format that the options ask for; check --format",
+        ));
+    }
+    if options.id_column.is_some() && !matches!(format, Format::Csv | Format::Parquet) {
+        return Err(Error::bad_input("--id-column needs a table with a header, or Parquet"));
+    }
+
+    match format {
+        Format::Rows => Ok(Box::new(rows_file::RowsFile::new(stream, memory_limit.as_ref())?)),
+        Format::Parquet => {
+            let excerpts = piece.range.is_some() && seen == format;
+            let source = parquet::Source::spool(stream, excerpts, memory_limit)?;
+            parquet::decoder(source, piece, options, purpose, new_sink)
+        }
+        _ => {
+            let lines = Lines::new(stream, piece.start() == 0).within(memory_limit);
+            line_decoder(piece, lines, format, options, purpose, is_label, new_sink)
+        }
+    }
+}
+
+/// Returns the decoder for one of the formats that have lines.
+fn line_decoder<'a>(
+    piece: &Piece,
+    mut lines: Lines<'a>,
+    format: Format,
+    options: &ReadOptions,
+    purpose: Purpose,
+    is_label: IsLabel,
+    new_sink: NewSink,
+) -> Result<Box<dyn Decoder + 'a>> {
+    if format == Format::Csv
+        && table::is_table(&piece.name, &mut lines, options, purpose, is_label)?
+    {
+        return table::decoder(piece, lines, options, purpose, new_sink);
+    }
+    if piece.as_table && piece.start() > 0 {
+        // The copy of the first line is no header after all, and the first piece has that row.
+        lines.forget_first(table::LONGEST_HEADER_BYTES + 1)?;
+    }
+    Ok(match format {
+        Format::Auto | Format::Libsvm => Box::new(libsvm::Libsvm::new(lines, options)),
+        Format::Fasttext => Box::new(text::Text::new(lines, format, options, purpose, new_sink)),
+        _ => Box::new(text::Text::new(lines, Format::Tsv, options, purpose, new_sink)),
+    })
+}
+
+/// Converts an error from a stream. Decompressors report what they cannot decode as invalid data,
+/// which is bad input.
+pub(crate) fn read_error(error: io::Error) -> Error {
+    match error.kind() {
+        io::ErrorKind::InvalidData => Error::bad_input(error),
+        // The network's errors keep their kind, so that a cluster knows to try again.
+        _ => error.downcast().unwrap_or_else(Error::from),
+    }
+}
+
+/// A row's sample weight, from the cell that holds it.
+fn weight_of(cell: Cell) -> Result<f32> {
+    let weight = cell.number().map_err(|error| error.at("the weight"))?;
+    weight.ok_or_else(|| Error::bad_input("the row's sample weight is missing"))
+}
+
+/// The error for a table that lacks the column `name`, which `flag` chooses.
+fn no_such_column(
+    name: &str,
+    flag: &str,
+    present: impl Iterator<Item = impl AsRef<str>>,
+    purpose: Purpose,
+) -> Error {
+    let present = name_list(present);
+    Error::bad_input(match (purpose, flag) {
+        (Purpose::Query { .. }, _) if flag != "--id-column" => {
+            format!("the model reads a column `{name}`, but the table has only {present}")
+        }
+        (_, "--text-column") if name == crate::options::DEFAULT_TEXT_COLUMN => format!(
+            "there is no column `{name}`; choose among {present} with --text-column, \
+             --category-column and --number-column"
+        ),
+        _ => format!("there is no column `{name}`; choose among {present} with {flag}"),
+    })
+}

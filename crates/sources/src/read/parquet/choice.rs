@@ -1,0 +1,227 @@
+//! Finds the columns of a Parquet file that hold the label, the weight, the id and the features.
+
+use parquet::{
+    basic::ConvertedType,
+    schema::types::{ColumnDescriptor, SchemaDescriptor, Type},
+};
+use rotamax_base::{Error, Result};
+
+use super::column::Kind::{self, Boolean, Float, Integer, Text};
+use crate::FeatureColumns;
+use crate::{
+    ReadOptions,
+    read::{Purpose, no_such_column},
+};
+
+/// The columns that are read. `T` is a column's index in the schema, or its open reader. There are
+/// either `inputs` or lists of `indices` and `values`, but not both.
+pub struct Columns<T> {
+    pub label: Option<T>,
+    pub weight: Option<T>,
+    pub id: Option<T>,
+    /// The featuriser's inputs, in its order.
+    pub inputs: Vec<T>,
+    pub indices: Option<T>,
+    pub values: Option<T>,
+}
+
+/// What a column is wanted for.
+struct Role {
+    flag: &'static str,
+    is_list: bool,
+    kinds: &'static [Kind],
+    description: &'static str,
+}
+
+const INDICES: Role = Role {
+    flag: "--indices-column",
+    is_list: true,
+    kinds: &[Integer],
+    description: "a list of integers",
+};
+const VALUES: Role = Role {
+    flag: "--values-column",
+    is_list: true,
+    kinds: &[Float, Integer],
+    description: "a list of numbers",
+};
+const WEIGHT: Role = Role {
+    flag: "--weight-column",
+    is_list: false,
+    kinds: &[Float, Integer],
+    description: "a number",
+};
+
+impl Columns<usize> {
+    /// Finds the columns that the options ask for, and checks their types.
+    pub fn choose(
+        schema: &SchemaDescriptor,
+        options: &ReadOptions,
+        purpose: Purpose,
+    ) -> Result<Self> {
+        let training = purpose == Purpose::Training;
+        // A column that was asked for by name must be there.
+        let optional = |role: &Role, chosen: &Option<String>, usual: &str| match chosen {
+            Some(name) => role.require(schema, name, purpose).map(Some),
+            None => role.find(schema, usual),
+        };
+        let label = match Role::scalar("--label-column") {
+            role if training => Some(role.require(schema, options.label_name(), purpose)?),
+            role => role.find(schema, options.label_name())?,
+        };
+        let (indices, values) = match purpose {
+            Purpose::Query { text: true, .. } => (None, None),
+            _ if options.has_feature_columns() => (None, None),
+            _ => match map_of_values(schema, options) {
+                Some((keys, values)) => (Some(keys), Some(values)),
+                None => (
+                    optional(&INDICES, &options.indices_column, "indices")?,
+                    optional(&VALUES, &options.values_column, "values")?,
+                ),
+            },
+        };
+        let has_lists = indices.or(values).is_some();
+        if let Some(flag) = options.text_flag().filter(|_| has_lists) {
+            return Err(Error::bad_input(format!(
+                "{flag} applies to text, but the file's lists are read; name a --text-column"
+            )));
+        }
+        if matches!(purpose, Purpose::Query { text: false, .. }) && !has_lists {
+            VALUES.require(schema, "values", purpose)?;
+        }
+        if has_lists && values.is_none() && options.had_values {
+            return Err(lacks_list("values", "--indices-column", purpose));
+        }
+        let columns = FeatureColumns::of(options);
+        let inputs = columns.all().iter().filter(|_| !has_lists);
+        let inputs =
+            inputs.map(|it| Role::scalar(it.kind.flag()).require(schema, &it.name, purpose));
+        let inputs = inputs.collect::<Result<_>>()?;
+        // In a table of products, a column that is called `weight` is not a sample weight.
+        let may_have_weights = has_lists || options.weight_column.is_some();
+        let weight = match purpose.reads_weights() && may_have_weights {
+            true => optional(&WEIGHT, &options.weight_column, "weight")?,
+            false => None,
+        };
+        let id = options.id_column.as_ref();
+        let id = id.map(|name| Role::scalar("--id-column").require(schema, name, purpose));
+        Ok(Self { label, weight, id: id.transpose()?, inputs, indices, values })
+    }
+
+    pub fn open<T>(&self, open: impl Fn(usize) -> Result<T>) -> Result<Columns<T>> {
+        let inputs = self.inputs.iter().map(|&index| open(index)).collect::<Result<_>>()?;
+        let open = |index: Option<usize>| index.map(&open).transpose();
+        Ok(Columns {
+            label: open(self.label)?,
+            weight: open(self.weight)?,
+            id: open(self.id)?,
+            inputs,
+            indices: open(self.indices)?,
+            values: open(self.values)?,
+        })
+    }
+}
+
+impl<T> Columns<T> {
+    pub fn all_mut(&mut self) -> impl Iterator<Item = &mut T> {
+        let Self { label, weight, id, inputs, indices, values } = self;
+        [label, weight, id, indices, values].into_iter().flatten().chain(inputs)
+    }
+}
+
+impl Role {
+    fn scalar(flag: &'static str) -> Self {
+        let kinds = &[Text, Integer, Float, Boolean];
+        Self { flag, is_list: false, kinds, description: "a string, a number, a date or a time" }
+    }
+
+    fn require(&self, schema: &SchemaDescriptor, name: &str, purpose: Purpose) -> Result<usize> {
+        let present = schema.root_schema().get_fields().iter().map(|field| field.name());
+        self.find(schema, name)?.ok_or_else(|| no_such_column(name, self.flag, present, purpose))
+    }
+
+    /// Returns the index of the column called `name`, if there is one. It fails if the column's
+    /// type does not suit this role.
+    fn find(&self, schema: &SchemaDescriptor, name: &str) -> Result<Option<usize>> {
+        // Spark's vectors are a struct of the two lists, usually called `features`.
+        let in_spark_vector =
+            || Field::named(schema, &format!("features.{name}")).filter(|_| self.is_list);
+        match Field::named(schema, name).or_else(in_spark_vector) {
+            None => Ok(None),
+            Some(Field { leaves, is_map: false }) if self.suits(schema, &leaves) => {
+                Ok(Some(leaves[0]))
+            }
+            Some(_) => {
+                Err(Error::bad_input(format!("the column `{name}` must be {}", self.description)))
+            }
+        }
+    }
+
+    /// Whether there is exactly one of these columns, and it has a type for this role.
+    fn suits(&self, schema: &SchemaDescriptor, leaves: &[usize]) -> bool {
+        let &[leaf] = leaves else { return false };
+        let column = schema.column(leaf);
+        Kind::of(&column).is_some_and(|kind| self.kinds.contains(&kind))
+            && column.max_rep_level() == i16::from(self.is_list)
+    }
+}
+
+/// The error for a file that lacks a list which the model, or a warm start's parent, was trained on.
+/// `other_flag` names the other list, and a warm start that does so inherits neither.
+pub fn lacks_list(name: &str, other_flag: &str, purpose: Purpose) -> Error {
+    let problem = format!("the model was trained with a column `{name}`, and this file has none");
+    Error::bad_input(match purpose {
+        Purpose::Training => format!(
+            "{problem}; add it, or to train without it, name the other list with {other_flag}"
+        ),
+        Purpose::Query { .. } => format!("{problem}; add it, or correct its name"),
+    })
+}
+
+/// The columns of the keys and of the values, if `--values-column` names a map from indices to
+/// numbers and no other column is named for the indices.
+fn map_of_values(schema: &SchemaDescriptor, options: &ReadOptions) -> Option<(usize, usize)> {
+    let name = options.values_column.as_ref()?;
+    let Field { leaves, is_map } = Field::named(schema, name)?;
+    let (keys, values) = leaves.split_at(1);
+    let is_wanted = is_map && options.indices_column.as_ref().is_none_or(|other| other == name);
+    (is_wanted && INDICES.suits(schema, keys) && VALUES.suits(schema, values))
+        .then(|| (keys[0], values[0]))
+}
+
+/// A field of the schema that a user has named.
+struct Field {
+    /// The indices of the columns that store it. There is at least one.
+    leaves: Vec<usize>,
+    is_map: bool,
+}
+
+impl Field {
+    fn named(schema: &SchemaDescriptor, name: &str) -> Option<Self> {
+        let columns = schema.columns();
+        let path = columns.iter().find_map(|column| path_named(column, name))?;
+        let leaves = (0..columns.len()).filter(|&it| columns[it].path().parts().starts_with(path));
+        let field = path.iter().try_fold(schema.root_schema(), |group: &Type, name| {
+            let fields = if group.is_group() { group.get_fields() } else { &[] };
+            fields.iter().map(|field| &**field).find(|field| field.name() == name)
+        });
+        let is_map = field.is_some_and(|field| {
+            let kind = field.get_basic_info().converted_type();
+            matches!(kind, ConvertedType::MAP | ConvertedType::MAP_KEY_VALUE)
+        });
+        let mut leaves = Vec::from_iter(leaves);
+        if field.is_some_and(Type::is_primitive) {
+            // Of several plain columns with one name, the first is read.
+            leaves.truncate(1);
+        }
+        Some(Self { leaves, is_map })
+    }
+}
+
+/// The start of the column's path that the user would call `name`, if there is one. The values of a
+/// list are two levels below the list's name in the schema, or one level in old files.
+fn path_named<'a>(column: &'a ColumnDescriptor, name: &str) -> Option<&'a [String]> {
+    let path = column.path().parts();
+    let shortest = path.len().saturating_sub(2 * column.max_rep_level() as usize).max(1);
+    (shortest..=path.len()).map(|length| &path[..length]).find(|start| start.join(".") == name)
+}

@@ -1,0 +1,340 @@
+//! Reads Parquet files. A row has a label, perhaps a weight, and either lists of indices and values
+//! or the columns of a table.
+
+mod arrow_schema;
+mod choice;
+mod column;
+mod cursor;
+mod decoded;
+mod outline;
+mod pages;
+mod source;
+mod thrift;
+mod unpacking;
+
+use std::{cell, io, ops::Range, panic, sync::Once};
+
+use parquet::{
+    errors::ParquetError,
+    file::{
+        metadata::RowGroupMetaData,
+        reader::{FileReader, Length, SerializedFileReader},
+    },
+};
+use rotamax_base::{Error, Result};
+
+use self::{
+    choice::{Columns, lacks_list},
+    column::{Column, Meanings},
+};
+use super::{Decoder, Lists, Outline, Position, Purpose, ReadError, read_error, weight_of};
+use crate::{CellSink, NewSink};
+use crate::{
+    Format, Holding, OpenFile, Piece, RawRow, ReadOptions, read::store::Stream, row::cell::Cell,
+};
+pub use source::Source;
+
+/// A file ends with the footer's length and `PAR1`, which take this many bytes.
+const TAIL_BYTES: u64 = 8;
+/// A parsed footer takes up to about this many times its stored size.
+const FOOTER_GROWTH: u64 = 8;
+
+/// The decoder of one piece of a Parquet file.
+struct Parquet {
+    source: Source,
+    file: SerializedFileReader<Source>,
+    chosen: Columns<usize>,
+    sink: Box<dyn CellSink>,
+    meanings: Meanings,
+    purpose: Purpose,
+    /// See [`ReadOptions::indexed_width`]. It is 0 if the file has a column of indices.
+    least_dense_width: u64,
+    /// See [`Lists::shortest_dense_row`].
+    shortest_dense_row: Option<u64>,
+    /// The row groups of the piece that have not been opened yet.
+    groups: Range<usize>,
+    columns: Option<Columns<Column>>,
+    /// The number of the last row that was read, counted from 1 through the whole file.
+    row: u64,
+    /// The number of rows before the open row group.
+    group_start: u64,
+    /// The number of rows before the next row group.
+    group_end: u64,
+}
+
+/// Reads the footer, and returns the decoder of the piece's row groups.
+pub(super) fn decoder(
+    source: Source,
+    piece: &Piece,
+    options: &ReadOptions,
+    purpose: Purpose,
+    new_sink: NewSink,
+) -> Result<Box<dyn Decoder>> {
+    if !matches!(options.format, Format::Auto | Format::Parquet) {
+        return Err(Error::bad_input(
+            "the file is Parquet, but --format names another format; leave --format out",
+        ));
+    }
+    if purpose == Purpose::Training {
+        options.check_applies_to(Format::Parquet)?;
+    }
+    guarded(|| {
+        let file = read_footer(&source)?;
+        let metadata = file.metadata();
+        let schema = metadata.file_metadata().schema_descr();
+        let chosen = Columns::choose(schema, options, purpose)?;
+        let (start, end) = piece.range.unwrap_or((0, u64::MAX));
+        let groups = groups_in(metadata.row_groups(), start..end);
+        let row = metadata.row_groups()[..groups.start].iter().map(rows).sum();
+        let in_structs = !options.has_raw_fields();
+        let mut period_frequencies =
+            arrow_schema::period_frequencies(metadata.file_metadata(), in_structs);
+        period_frequencies.retain(|column, &mut frequency| match purpose {
+            Purpose::Training => !options.raw_cells,
+            _ => !options.raw_forms.has_ordinals_of(column, frequency),
+        });
+        Ok(Box::new(Parquet {
+            meanings: Meanings {
+                duration_units: arrow_schema::duration_units(metadata.file_metadata(), in_structs),
+                period_frequencies,
+                untyped_cells: options.untyped_cells,
+            },
+            purpose,
+            least_dense_width: if chosen.indices.is_none() { options.indexed_width } else { 0 },
+            shortest_dense_row: None,
+            source: source.clone(),
+            file,
+            chosen,
+            sink: new_sink(options),
+            groups,
+            columns: None,
+            row,
+            group_start: row,
+            group_end: row,
+        }) as _)
+    })
+}
+
+/// Extracts the row groups that start in `range`, and the footer, for a parser on another machine.
+pub fn extract(file: &OpenFile, range: Range<u64>) -> Result<Stream<'static>> {
+    let source = Source::open(file, None)?;
+    guarded(|| {
+        let file = read_footer(&source)?;
+        let groups = file.metadata().row_groups();
+        let spans = groups[groups_in(groups, range)].iter().filter_map(span);
+        let rows = spans.reduce(hull).unwrap_or(0..0);
+        Ok(source.excerpts([rows, source.len() - footer_bytes(&source)?..source.len()]))
+    })
+}
+
+/// Parses the footer, once it has been checked and its memory has been granted.
+fn read_footer(source: &Source) -> Result<SerializedFileReader<Source>> {
+    let stored_bytes = footer_bytes(source)?;
+    let usual_bytes = FOOTER_GROWTH * stored_bytes;
+    source.tracker.hold(0, usual_bytes)?;
+    let footer = source.read(source.len() - stored_bytes..source.len())?;
+    let listed_bytes = stored_bytes + thrift::check_footer(&footer)?;
+    source.tracker.hold(usual_bytes, usual_bytes.max(listed_bytes))?;
+    SerializedFileReader::new(source.clone()).map_err(failure)
+}
+
+/// Returns the length of the footer, including the [`TAIL_BYTES`] after it.
+fn footer_bytes(source: &Source) -> Result<u64> {
+    let tail = source.read(source.len().saturating_sub(TAIL_BYTES)..source.len())?;
+    let length =
+        tail.first_chunk().map(|&length| TAIL_BYTES + u64::from(u32::from_le_bytes(length)));
+    length.filter(|&bytes| bytes <= source.len()).ok_or_else(source::cut_short)
+}
+
+/// Returns the indices of the row groups that start in a range of bytes. If a file is cut into
+/// ranges, each group falls in exactly one of them, in order, even if the groups' offsets are not
+/// ascending.
+fn groups_in(groups: &[RowGroupMetaData], range: Range<u64>) -> Range<usize> {
+    let starts_before = |group, at| span(group).map_or(0, |span| span.start) < at;
+    let first_from = |at| groups.iter().take_while(|group| starts_before(group, at)).count();
+    first_from(range.start)..first_from(range.end)
+}
+
+fn span(group: &RowGroupMetaData) -> Option<Range<u64>> {
+    let columns = group.columns().iter().map(|column| column.byte_range());
+    columns.map(|(start, length)| start..start + length).reduce(hull).filter(|_| rows(group) > 0)
+}
+
+fn hull(a: Range<u64>, b: Range<u64>) -> Range<u64> {
+    a.start.min(b.start)..a.end.max(b.end)
+}
+
+fn rows(group: &RowGroupMetaData) -> u64 {
+    group.num_rows().max(0).cast_unsigned()
+}
+
+impl Decoder for Parquet {
+    fn next_row(&mut self, row: &mut RawRow, _: usize) -> Result<bool, ReadError> {
+        guarded(|| {
+            while self.row == self.group_end {
+                let Some(index) = self.groups.next() else { return Ok(false) };
+
+                let group = self.file.metadata().row_group(index);
+                self.group_start = self.row;
+                self.group_end += rows(group);
+                let open = |index| Column::open(group, index, &self.source, &self.meanings);
+                self.columns = Some(self.chosen.open(open)?);
+            }
+            self.row += 1;
+            let columns = self.columns.as_mut().expect("a group is open");
+            if let Some(column) = &mut columns.id {
+                row.id = column.next_id()?;
+            }
+            let decoded = decode(columns, &mut *self.sink, row);
+            if let Err(ReadError::BadRow(_)) = decoded {
+                // Some columns have not given their value for this row yet.
+                let rows = self.row - self.group_start;
+                columns.all_mut().try_for_each(|column| column.skip_to(rows))?;
+            }
+            decoded?;
+            let (width, least) = (row.values.len() as u64, self.least_dense_width);
+            if columns.values.is_some() && (1..least).contains(&width) {
+                let reason =
+                    format!("the row has {width} values, where a dense row would have {least}");
+                return Err(lacks_list("indices", "--values-column", self.purpose)
+                    .at(reason)
+                    .into());
+            }
+            if columns.indices.is_none() && columns.values.is_some() && width > 0 {
+                self.shortest_dense_row = self.shortest_dense_row.into_iter().chain([width]).min();
+            }
+            Ok(true)
+        })
+    }
+
+    fn is_table(&self) -> bool {
+        true
+    }
+
+    fn lists(&self) -> Option<Lists> {
+        let (indices, values) = (self.chosen.indices.is_some(), self.chosen.values.is_some());
+        let shortest_dense_row = self.shortest_dense_row;
+        (indices || values).then_some(Lists { indices, values, shortest_dense_row })
+    }
+
+    fn position(&self, _: &Piece) -> Position {
+        Position::Row(self.row)
+    }
+
+    fn outline(&self, note_label: &mut dyn FnMut(&str)) -> Result<Option<Outline>> {
+        let Some(label) = self.chosen.label.filter(|_| self.chosen.inputs.is_empty()) else {
+            return Ok(None);
+        };
+        guarded(|| {
+            let (mut outline, mut text) = (Outline::default(), String::new());
+            for group in &self.file.metadata().row_groups()[self.groups.clone()] {
+                outline::add_group(&mut outline, group, &self.chosen, &self.source)?;
+                let mut labels = Column::open(group, label, &self.source, &self.meanings)?;
+                for _ in 0..rows(group) {
+                    text.clear();
+                    // A bad row is counted too, which only raises the bounds.
+                    let _ =
+                        labels.next_scalar().map_err(ReadError::into_error)?.write_label(&mut text);
+                    note_label(&text);
+                }
+            }
+            Ok(Some(outline))
+        })
+    }
+}
+
+/// Reads one row from the columns.
+fn decode(
+    columns: &mut Columns<Column>,
+    sink: &mut dyn CellSink,
+    row: &mut RawRow,
+) -> Result<(), ReadError> {
+    if let Some(column) = &mut columns.label {
+        match column.next_scalar()? {
+            Cell::Float(number) if number.is_infinite() => {}
+            other => other.write_label(&mut row.label).map_err(ReadError::BadRow)?,
+        }
+    }
+    if let Some(column) = &mut columns.weight {
+        row.weight = weight_of(column.next_scalar()?).map_err(ReadError::BadRow)?;
+    }
+    if columns.inputs.is_empty() {
+        return read_lists(columns, row);
+    }
+    sink.begin(row);
+    for (input, column) in columns.inputs.iter_mut().enumerate() {
+        sink.add(input, column.next_scalar()?, row).map_err(ReadError::BadRow)?;
+    }
+    Ok(sink.finish(row)?)
+}
+
+/// Reads a row of numbered features. Values without indices are a dense row. Indices without a
+/// values column all have the value 1.
+fn read_lists(columns: &mut Columns<Column>, row: &mut RawRow) -> Result<(), ReadError> {
+    let bad_row = |problem: String| Err(ReadError::BadRow(Error::bad_input(problem)));
+    row.text = None;
+    if let Some(column) = &mut columns.values {
+        let number = |cell: Cell| cell.number().ok().flatten().unwrap_or(f32::NAN);
+        if let Some(values) = column.next_row()? {
+            row.make_room(Holding::Terms, values.len())?;
+            row.values.extend(values.map(number));
+        }
+    }
+    let Some(indices) = columns.indices.as_mut().map(Column::next_row).transpose()?.flatten()
+    else {
+        row.keys.extend(0..row.values.len() as u64);
+        return Ok(());
+    };
+    row.make_room(Holding::Terms, indices.len())?;
+    for index in indices {
+        match index {
+            Cell::Integer(index @ 0..) => row.keys.push(index as u64),
+            _ => return bad_row("an index is negative".into()),
+        }
+    }
+    if columns.values.is_none() {
+        row.values.resize(row.keys.len(), 1.0);
+    }
+    if row.keys.len() != row.values.len() {
+        let (indices, values) = (row.keys.len(), row.values.len());
+        return bad_row(format!("there are {indices} indices but {values} values"));
+    }
+    Ok(())
+}
+
+/// Runs `read`, and turns a panic in it into an error. The `parquet` crate panics on some damaged
+/// files. That is bad input and not a bug, so the program's panic hook, which would print a trace
+/// or end a node, is not called.
+fn guarded<T, E: From<Error>>(read: impl FnOnce() -> Result<T, E>) -> Result<T, E> {
+    thread_local!(static GUARDED: cell::Cell<bool> = const { cell::Cell::new(false) });
+    static WRAP_HOOK: Once = Once::new();
+    WRAP_HOOK.call_once(|| {
+        let hook = panic::take_hook();
+        panic::set_hook(Box::new(move |panic| {
+            if !GUARDED.get() {
+                hook(panic);
+            }
+        }));
+    });
+    GUARDED.set(true);
+    let result = panic::catch_unwind(panic::AssertUnwindSafe(read));
+    GUARDED.set(false);
+    result.unwrap_or_else(|_| Err(Error::bad_input("the Parquet data is damaged").into()))
+}
+
+/// Converts an error of the `parquet` crate. One of our own that it has wrapped keeps its kind.
+fn failure(error: ParquetError) -> Error {
+    let unreadable = |why: &dyn std::fmt::Display| {
+        Error::bad_input(format!("the Parquet data cannot be read ({why})"))
+    };
+    let ParquetError::External(cause) = error else { return unreadable(&error) };
+    let cause = match cause.downcast::<Error>() {
+        Ok(ours) => return *ours,
+        Err(cause) => cause,
+    };
+    match cause.downcast::<io::Error>() {
+        Ok(io) if io.get_ref().is_some_and(|inner| inner.is::<Error>()) => read_error(*io),
+        Ok(io) => unreadable(&io),
+        Err(cause) => unreadable(&cause),
+    }
+}

@@ -1,0 +1,76 @@
+//! Pieces, which let several parsers share the reading of one file.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{FileVersion, Format, ReadLog, read::place::Position};
+
+/// The share of one file that one parser reads.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    /// The name of the file, as in [`crate::Part::name`].
+    pub name: String,
+    /// The piece has the lines, or Parquet's row groups, that start in this range of bytes. With
+    /// `None` it is the whole file.
+    pub range: Option<(u64, u64)>,
+    /// The approximate number of stored bytes that the piece covers.
+    pub bytes: u64,
+    /// The file's [`crate::Part::format`]. A piece from the middle cannot see the file's start, and
+    /// a whole file that gives no evidence of its format is read in this one.
+    pub format: Format,
+    /// Whether the file is cut as a table: between records, and with a copy of its first line at
+    /// the start of each later piece.
+    #[serde(default)]
+    pub as_table: bool,
+    /// If it is set, opening the piece fails unless the file still has this version.
+    #[serde(default)]
+    pub version: Option<FileVersion>,
+    /// The number of the file's lines that come before the piece, if they have been counted. See
+    /// [`number_lines`].
+    pub lines_before: Option<u64>,
+    /// What this process has read of the piece's file, which must stay as it was.
+    #[serde(skip)]
+    pub reads: ReadLog,
+}
+
+impl Piece {
+    /// Makes a piece that is a whole file of `bytes` bytes. Its format is detected when it is read.
+    pub fn whole(name: &str, bytes: u64) -> Self {
+        Self {
+            name: name.to_owned(),
+            range: None,
+            bytes,
+            format: Format::Auto,
+            as_table: false,
+            version: None,
+            lines_before: None,
+            reads: ReadLog::default(),
+        }
+    }
+
+    /// The offset in its file at which the piece starts.
+    pub fn start(&self) -> u64 {
+        self.range.map_or(0, |(start, _)| start)
+    }
+
+    /// The position of a line that is counted from 1 at the piece's first.
+    pub(crate) fn position_of(&self, line: u64) -> Position {
+        match self.lines_before {
+            Some(before) => Position::Line { from_byte: 0, line: line.saturating_add(before) },
+            None => Position::Line { from_byte: self.start(), line },
+        }
+    }
+}
+
+/// Fills in [`Piece::lines_before`], so that a machine which cannot open the files can still name
+/// their lines. The pieces are in order, each with the number of line feeds that it gave when
+/// opened.
+pub fn number_lines<'a>(pieces: impl IntoIterator<Item = (&'a mut Piece, u64)>) {
+    let mut lines = 0;
+    for (piece, line_feeds) in pieces {
+        let is_first = piece.start() == 0;
+        lines = if is_first { 0 } else { lines };
+        piece.lines_before = piece.range.map(|_| lines);
+        let has_copy_of_header = !is_first && piece.as_table;
+        lines += line_feeds.saturating_sub(has_copy_of_header.into());
+    }
+}

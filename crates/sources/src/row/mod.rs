@@ -1,0 +1,306 @@
+//! One row of data, both as a reader gives it ([`RawRow`]) and as a model scores it
+//! ([`EncodedRow`]).
+
+pub(crate) mod cell;
+mod doubts;
+pub(crate) mod memory_limit;
+pub mod record;
+pub(crate) mod term_memory;
+pub(crate) mod value_counts;
+
+use std::{borrow::Cow, ops::Range};
+
+use bytemuck::cast_slice;
+use rotamax_base::{Error, Result};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+pub use self::doubts::{HiddenRows, LineShape};
+use self::{
+    cell::Cell,
+    term_memory::{NONZERO_BYTES, TermMemory},
+};
+use crate::{Holding, ValueCounts};
+
+/// Sample weights are added up in fixed point, so they need an upper bound.
+const LARGEST_WEIGHT: f32 = 1e12;
+
+/// A row as it was read from a file, before a catalogue has given numbers to its label and its
+/// features.
+#[derive(Clone, Default)]
+pub struct RawRow {
+    /// The row's label, which is empty if it has none.
+    pub label: String,
+    /// The row's sample weight.
+    pub weight: f32,
+    /// The keys of the row's terms, in ascending order. A key is the feature's index in the file
+    /// or, for text and tables, a hash of the term.
+    pub keys: Vec<u64>,
+    /// The value for each key, which for text is how often the term occurs. Values are finite, and
+    /// only a number column's can be zero.
+    pub values: Vec<f32>,
+    /// The text of the terms, if the row was made from text or from a table.
+    pub text: Option<Terms>,
+    /// The shape of the row's line, if it is labelled text whose format was guessed, or is the first.
+    pub shape: LineShape,
+    /// Whether the row is the first line of a file of labelled text.
+    pub is_first_line: bool,
+    /// Whether the row has a quoted value whose lines could be rows of their own.
+    pub may_hide_rows: bool,
+    /// Those lines, if their labels must decide whether they are rows.
+    pub hidden_rows: Option<Box<HiddenRows>>,
+    /// Whether the row could not be read. It then has no label and no features, but it may have its
+    /// id.
+    pub is_bad: bool,
+    /// How many bad rows a `RowReader` had met when it gave this one.
+    pub bad_rows_before: u64,
+    /// The row's value in [`crate::ReadOptions::id_column`].
+    pub id: RowId,
+    /// If this is `Some`, a reader leaves the row's texts here without cutting them into terms, so
+    /// that another thread can do that. Each text comes with its index among the featuriser's
+    /// inputs.
+    pub deferred_texts: Option<Vec<(usize, Vec<u8>)>>,
+    /// The memory that has been granted for the row's terms.
+    pub term_memory: TermMemory,
+}
+
+/// What a row of text or of a table has in addition to its keys and values.
+#[derive(Clone, Default)]
+pub struct Terms {
+    /// A hash of the row's cells, which does not depend on how they are cut into terms.
+    pub cells_hash: u64,
+    /// Every term is a substring of this.
+    pub text: String,
+    /// For each of the row's keys, its feature group and the range of its term in `text`.
+    pub places: Vec<(u16, Range<u32>)>,
+    /// The group and the value of each number column that is not missing.
+    pub numbers: Vec<(u16, f32)>,
+    /// The group and the size of each text that was cut into words.
+    pub text_sizes: Vec<(u16, TextSize)>,
+    /// The number of feature groups that the row would have if no cell were missing.
+    pub groups: usize,
+    /// The featuriser's inputs whose text or category has bytes that are not UTF-8.
+    pub inputs_not_utf8: Vec<usize>,
+}
+
+/// The total size of some texts, from which their features are chosen.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TextSize {
+    /// The number of texts that have at least one word.
+    pub texts: u64,
+    /// The number of words in those texts.
+    pub words: u64,
+    /// The number of characters in those words.
+    pub characters: u64,
+}
+
+impl TextSize {
+    /// The size of one text, given as its words with a space after each.
+    pub fn of(spaced_words: &str, words: usize) -> Self {
+        let is_ascii = spaced_words.is_ascii();
+        let length = if is_ascii { spaced_words.len() } else { spaced_words.chars().count() };
+        let characters = length.saturating_sub(words) as u64;
+        Self { texts: (words > 0).into(), words: words as u64, characters }
+    }
+
+    /// Adds the sizes of other texts.
+    pub fn add(&mut self, other: Self) {
+        self.texts = self.texts.saturating_add(other.texts);
+        self.words = self.words.saturating_add(other.words);
+        self.characters = self.characters.saturating_add(other.characters);
+    }
+}
+
+impl Terms {
+    /// The group and the text of the row's key at `position`.
+    pub fn get(&self, position: usize) -> (u16, &str) {
+        let (group, span) = &self.places[position];
+        (*group, &self.text[span.start as usize..span.end as usize])
+    }
+}
+
+/// The value that identifies a row in the user's table. It keeps its type, so that predictions can
+/// be joined to the table.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum RowId {
+    /// The cell is null, or no id column was named.
+    #[default]
+    Missing,
+    /// A value of a Parquet column of integers.
+    Integer(i128),
+    /// Any other value, exactly as the file has it.
+    Text(Vec<u8>),
+}
+
+impl RowId {
+    /// The id as a CSV file would have it.
+    pub fn to_bytes(&self) -> Cow<'_, [u8]> {
+        match self {
+            Self::Missing => Cow::Borrowed(&[]),
+            Self::Integer(number) => number.to_string().into_bytes().into(),
+            Self::Text(text) => text.into(),
+        }
+    }
+
+    /// The id as text. It fails if it is not UTF-8, because replacing bytes could make two ids one.
+    pub fn to_text(&self) -> Result<String> {
+        String::from_utf8(self.to_bytes().into()).map_err(|error| {
+            Error::bad_input(format!(
+                "the id `{}` is not UTF-8; convert the ids, or write a .csv file with --out",
+                error.as_bytes().escape_ascii()
+            ))
+        })
+    }
+
+    pub(crate) fn of(cell: Cell) -> Self {
+        match cell {
+            Cell::Missing => Self::Missing,
+            Cell::Integer(number) => Self::Integer(number),
+            Cell::Text(text) => Self::Text(text.to_vec()),
+            other => Self::Text(other.to_string().into()),
+        }
+    }
+}
+
+/// A row whose label and features have a catalogue's numbers. Features that the catalogue does not
+/// know are left out.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct EncodedRow {
+    /// The row's class, or `None` if it has no label or one that the catalogue does not know.
+    pub class: Option<u32>,
+    /// The numbers of the row's features.
+    pub features: Vec<u32>,
+    /// The value of each of those features.
+    pub values: Vec<f32>,
+    /// How many of the row's values the catalogue knew, for each column. See
+    /// `Catalogue::unseen_values`.
+    pub counts: ValueCounts,
+}
+
+impl RawRow {
+    /// Makes a row of numbered features from (index, value) pairs in any order. `label` may be
+    /// empty.
+    pub fn from_pairs(label: &str, pairs: impl IntoIterator<Item = (u64, f32)>) -> Result<Self> {
+        let (keys, values) = pairs.into_iter().unzip();
+        let mut row =
+            Self { label: label.to_owned(), weight: 1.0, keys, values, ..Self::default() };
+        row.tidy()?;
+        Ok(row)
+    }
+
+    /// Whether the row was made from text or from a table, and not from numbered features.
+    pub fn is_text(&self) -> bool {
+        self.text.is_some()
+    }
+
+    /// A hash of the label and the features, which is the same whatever file the row came from.
+    pub fn content_hash(&self) -> u64 {
+        self.features_hash(xxh3_64(self.label.as_bytes()))
+    }
+
+    fn features_hash(&self, seed: u64) -> u64 {
+        xxh3_64_with_seed(cast_slice(&self.values), xxh3_64_with_seed(cast_slice(&self.keys), seed))
+    }
+
+    /// Whether [`crate::ReadOptions::hold_out`] leaves the row out of training.
+    pub fn is_held_out(&self, one_in: Option<u32>) -> bool {
+        // Trials with different features of one text must be judged on the same rows, so the hash
+        // is of the cells. It leaves out the label, or the model could be trained on a held-out
+        // text that also occurs with another label.
+        let hash = || match &self.text {
+            Some(terms) => xxh3_64(&terms.cells_hash.to_le_bytes()),
+            None => self.features_hash(0),
+        };
+        let is_chosen = |one_in: u32| hash().is_multiple_of(one_in.into());
+        one_in.is_some_and(is_chosen) && !self.label.is_empty()
+    }
+
+    /// Empties the row for the next one, and keeps its memory.
+    pub(crate) fn clear(&mut self) {
+        self.label.clear();
+        self.weight = 1.0;
+        (self.is_first_line, self.may_hide_rows, self.is_bad) = (false, false, false);
+        (self.shape, self.hidden_rows) = (LineShape::Other, None);
+        self.id = RowId::Missing;
+        self.deferred_texts.iter_mut().for_each(Vec::clear);
+        self.keys.clear();
+        self.values.clear();
+    }
+
+    /// Makes room for `count` keys and values in all, once the memory limit has granted it.
+    #[inline]
+    pub(crate) fn make_room(&mut self, holding: Holding, count: usize) -> Result<()> {
+        self.term_memory.hold(holding, NONZERO_BYTES * count)?;
+        self.keys.reserve_exact(count.saturating_sub(self.keys.len()));
+        self.values.reserve_exact(count.saturating_sub(self.values.len()));
+        Ok(())
+    }
+
+    /// The approximate memory of the row's buffers, which keep the size of its longest row.
+    pub fn memory_bytes(&self) -> usize {
+        let text_bytes = self.text.as_ref().map_or(0, |terms| terms.text.capacity());
+        self.label.capacity() + NONZERO_BYTES * self.keys.capacity() + text_bytes
+    }
+
+    /// Marks the row as bad, and drops everything that was read of it except its id.
+    pub fn make_bad(&mut self, is_text: bool) {
+        let id = std::mem::take(&mut self.id);
+        self.clear();
+        (self.id, self.is_bad, self.text) = (id, true, is_text.then(Terms::default));
+    }
+
+    /// Checks a row from any source. Numbered features are also sorted, and their zeros are
+    /// dropped, so that equal rows have equal bytes.
+    pub fn tidy(&mut self) -> Result<()> {
+        if !(0.0..=LARGEST_WEIGHT).contains(&self.weight) {
+            return Err(Error::bad_input(format!(
+                "the weight {} is not between 0 and {LARGEST_WEIGHT:e}",
+                self.weight
+            )));
+        }
+        self.weight = self.weight.abs();
+        cell::check_label_length(self.label.len())?;
+        if self.is_text() {
+            return Ok(());
+        }
+        // These folds do not stop early, so that they compile to vector code. Most rows pass both.
+        let ascending = self.keys.windows(2).fold(true, |so_far, k| so_far & (k[0] < k[1]));
+        let usable =
+            self.values.iter().fold(true, |so_far, v| so_far & v.is_finite() & (*v != 0.0));
+        if ascending && usable { Ok(()) } else { self.sort_and_drop_zeros() }
+    }
+
+    fn sort_and_drop_zeros(&mut self) -> Result<()> {
+        self.term_memory.reserve((NONZERO_BYTES + size_of::<(u64, f32)>()) * self.keys.len())?;
+        let mut pairs: Vec<_> = self.keys.drain(..).zip(self.values.drain(..)).collect();
+        pairs.sort_unstable_by_key(|&(key, _)| key);
+        if let Some(twins) = pairs.windows(2).find(|pair| pair[0].0 == pair[1].0) {
+            return Err(Error::bad_input(format!(
+                "index {} occurs twice; add the two values, or drop one",
+                twins[0].0
+            )));
+        }
+        for (key, value) in pairs {
+            if !value.is_finite() {
+                return Err(Error::bad_input(format!(
+                    "index {key} has the value {value}; values must be finite as 32-bit floats"
+                )));
+            }
+            if value != 0.0 {
+                self.keys.push(key);
+                self.values.push(value);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A 128-bit hash of a label. Hash tables use it in place of the label, which saves following a
+/// pointer for every row.
+pub type LabelHash = [u64; 2];
+
+/// Hashes the text of a label.
+pub fn label_hash(label: &[u8]) -> LabelHash {
+    let hash = xxhash_rust::xxh3::xxh3_128(label);
+    [hash as u64, (hash >> 64) as u64]
+}
