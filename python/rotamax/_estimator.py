@@ -165,8 +165,8 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         does. A warm start and `Model.compare` then match features by name and not by position.
         """
         naming = _numbers.renaming_options(_table.frame_columns(X), feature_names)
-        if _table.period_metadata(y):
-            # `classes_` has the values that numpy makes of `y`, and the model must have the same.
+        if period := _table.period_metadata(y):
+            # `classes_` has the ordinals that numpy makes of `y`. The model has the periods.
             y = _missing.listed(y)
         if is_matrix := not self._makes_features(X):
             X = _missing.with_nulls_plain(X)
@@ -196,15 +196,22 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         classes = np.unique(labels)
         if len(classes) < 2:
             raise BadInputError("y has only one class; a classifier needs two or more")
-        place = {_table.label_of(label): index for index, label in enumerate(classes)}
-        for index, label in enumerate(classes):
+        class_weight, names = _weights_of_present(self.class_weight, classes), list(classes)
+        if period:
+            names = _table.period_texts(classes, period)
+            y = np.array(_table.period_texts(y, period), object)
+            if isinstance(class_weight, Mapping):
+                spelt = _table.period_texts(class_weight, period)
+                class_weight = dict(zip(spelt, class_weight.values(), strict=True))
+        place = {_table.label_of(label): index for index, label in enumerate(names)}
+        for index, label in enumerate(names):
             if (other := place[_table.label_of(label)]) != index:
                 raise BadInputError(
                     f"the labels '{label}' and '{classes[other]}' are two spellings of one class; "
                     "write them in the same way"
                 )
         weights = _checked_weights(sample_weight, len(np.asarray(y)))
-        model = self._train(rows, y, weights, classes, feature_names=feature_names, **naming)
+        model = self._train(rows, y, weights, class_weight, feature_names=feature_names, **naming)
 
         if is_matrix:
             validate_data(self, X, skip_check_array=True)
@@ -229,15 +236,13 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
     def _parent(self) -> Model | None:
         return getattr(self, "model_", None) if self.warm_start else None
 
-    def _train(
-        self, X: Any, y: ArrayLike, weights: Any, classes: NDArray[Any], **naming: Any
-    ) -> Model:
+    def _train(self, X: Any, y: ArrayLike, weights: Any, class_weight: Any, **naming: Any) -> Model:
         options: dict[str, Any] = {
             "exact": self.exact,
             "C": self.C,
             "epochs": self.epochs,
             "step": self.step,
-            "class_weight": _weights_of_present(self.class_weight, classes),
+            "class_weight": class_weight,
             "block_width": self.block_width,
             "seed": _seed(self.random_state),
             "sample_weight": weights,

@@ -21,7 +21,7 @@ from ._missing import with_nulls_plain
 from ._numbers import Features
 from ._table import (
     FEATURE_KEYS,
-    HasOrdinals,
+    CheckPeriods,
     Table,
     as_table,
     is_texts,
@@ -40,8 +40,8 @@ class Reading(NamedTuple):
     """The columns that it makes features from. There are none if it was trained on a matrix."""
     features: Features = Features()
     """What it knows of that matrix's columns."""
-    has_ordinals: HasOrdinals | None = None
-    """Whether it has learnt a column of pandas' periods as their ordinals."""
+    check_periods: CheckPeriods | None = None
+    """Refuses a column of pandas' periods if the model may have learnt their ordinals."""
 
 
 @dataclass(frozen=True)
@@ -152,7 +152,7 @@ def training_data(
             raise BadInputError("sample_weight needs y; in files, use weight_column")
         yield Prepared(_paths(data), options)
     else:
-        table.spell_periods(_only_numbers(options))
+        table.spell_periods()
         names = _add_labels_and_weights(table, y, sample_weight, options, parent)
         if is_list and names == ["text", "label"]:
             # These are the default columns. If the model named them, its children could not read
@@ -265,7 +265,7 @@ def test_files(
 
     Without `y`, a table's labels are in the label column of `labelled_for`, or else of the model.
     """
-    y = with_periods_spelt(y, model.options["label_column"] or "label", model.has_ordinals)
+    y = with_periods_spelt(y)
     if not is_in_memory(data, y):
         yield _paths(data)
     elif not model.columns:
@@ -385,14 +385,8 @@ def _table_for(X: Any, model: Reading) -> Table:
         if set(table.columns) - known - {model.options["weight_column"]}:
             table.require(model.columns)
         return Table({name: [None] * len(X) for name in model.columns} | table.columns)
-    table.spell_periods(_only_numbers(model.options), model.has_ordinals)
+    table.spell_periods(model.check_periods)
     return table
-
-
-def _only_numbers(options: Mapping[str, Any]) -> set[str]:
-    """Returns the columns that are read as numbers, and in no other way."""
-    texts, categories, numbers = (set(_listed(options.get(key, ()))) for key in FEATURE_KEYS)
-    return numbers - texts - categories
 
 
 def _matrix_for(X: Any, y: ArrayLike | None, model: Reading) -> Matrix:

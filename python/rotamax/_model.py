@@ -155,7 +155,9 @@ class Model:
             options["had_numbered_columns"],
             *native.inheritance(),
         )
-        return _inputs.Reading(options, native.input_columns(), features, native.has_ordinals)
+        return _inputs.Reading(
+            options, native.input_columns(), features, native.check_period_column
+        )
 
     def predict(
         self,

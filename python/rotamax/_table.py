@@ -9,7 +9,7 @@ import json
 import numbers
 import re
 import warnings
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
 from typing import Any
@@ -29,8 +29,8 @@ _ON_ONE_LINE = str.maketrans("\r\n\0", "   ")
 _NOT_IN_A_LABEL = re.compile("[\r\n\0]")
 _PERIOD_TYPE = "pandas.period"
 
-HasOrdinals = Callable[[str, str], bool]
-"""Whether a model has ordinals for the column of periods that has this name and this metadata."""
+CheckPeriods = Callable[[str, str], None]
+"""Refuses the column of periods that has this name and this metadata, unless it suits a model."""
 
 
 class Table:
@@ -55,7 +55,7 @@ class Table:
         """Returns the columns' names, unless they are the 0, 1, 2... that pandas gives a matrix."""
         return None if self._is_unnamed else list(self.columns)
 
-    def spell_periods(self, as_numbers: Collection[str], kept: HasOrdinals | None = None) -> None:
+    def spell_periods(self, check: CheckPeriods | None = None) -> None:
         """Replaces the ordinals that Arrow and Polars have for pandas' periods by their texts."""
         # Until pandas has registered its type, Arrow gives integers, and notes it in the schema.
         noted = {
@@ -64,9 +64,10 @@ class Table:
             if (field.metadata or {}).get(b"ARROW:extension:name") == _PERIOD_TYPE.encode()
         }
         for name, column in self.columns.items():
-            metadata = period_metadata(column) or noted.get(name)
-            if metadata and not (kept and kept(name, metadata)):
-                self.columns[name] = _period_texts(column, metadata, name in as_numbers)
+            if metadata := period_metadata(column) or noted.get(name):
+                if check:
+                    check(name, metadata)
+                self.columns[name] = period_texts(column, metadata)
 
     def require(self, names: Iterable[str]) -> None:
         """Raises an error unless these are columns of one length."""
@@ -169,19 +170,15 @@ def period_metadata(column: Any) -> str | None:
     return str(kind.ext_metadata()) if is_polars else None
 
 
-def with_periods_spelt(labels: Any, name: str = "", kept: HasOrdinals | None = None) -> Any:
+def with_periods_spelt(labels: Any) -> Any:
     """Does what `Table.spell_periods` does, for one column of labels."""
     metadata = period_metadata(labels)
-    if not metadata or (kept and kept(name, metadata)):
-        return labels
-    return _period_texts(labels, metadata, as_number=False)
+    return period_texts(labels, metadata) if metadata else labels
 
 
-def _period_texts(column: Any, metadata: str, as_number: bool) -> list[str | None]:
-    return [
-        None if is_missing(it) else _native.period_text(metadata, it, as_number)
-        for it in listed(column)
-    ]
+def period_texts(column: Any, metadata: str) -> list[str | None]:
+    """Spells the ordinals of a column whose type has this metadata as pandas does."""
+    return [None if is_missing(it) else _native.period_text(metadata, it) for it in listed(column)]
 
 
 def frame_columns(data: Any) -> list[Any] | None:

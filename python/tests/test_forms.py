@@ -6,6 +6,7 @@ import json
 import random
 from collections import deque
 from decimal import Decimal
+from pathlib import Path
 
 import numpy as np
 import pandas as pd
@@ -176,23 +177,36 @@ def test_a_period_of_pandas_means_the_same_in_every_form(freq, tmp_path):
         assert model.evaluate(data) == model.evaluate(frame)
     assert rotamax.train(table, table["label"], **options).data_hash == model.data_hash
     assert model.evaluate(table, table["label"]) == model.evaluate(frame)
-    # As text, a week, a month or a quarter is no number.
-    as_numbers = stored if freq.lstrip("2")[0] in "QMW" else [frame, *stored]
-    assert len({rotamax.train(it, number_column="x", epochs=1).data_hash for it in as_numbers}) == 1
+    by_number = rotamax.train(frame, number_column="x", epochs=1)
+    for data in [tmp_path / "pandas.csv", *stored]:
+        assert rotamax.train(data, number_column="x", epochs=1).data_hash == by_number.data_hash
+        assert by_number.evaluate(data) == by_number.evaluate(frame)
 
 
-@pytest.mark.parametrize("key", ["category_column", "number_column"])
-@pytest.mark.parametrize("freq", ["Y", "M", "h"])
-def test_a_model_that_has_the_ordinals_of_periods_is_given_those(freq, key, tmp_path):
-    periods = pd.period_range("2021-01-01", periods=3, freq=freq).repeat(9)
-    table = pa.table(pd.DataFrame({"label": periods, "x": periods}))
-    pd.DataFrame({"label": periods, "x": periods}).to_parquet(tmp_path / "periods.parquet")
-    # A number under 300 may be a year, so only an earlier model takes it for a year's ordinal.
-    x = periods if (freq, key) == ("Y", "number_column") else periods.asi8
-    ordinals = pa.table(pd.DataFrame({"label": periods.asi8, "x": x}))
-    model = rotamax.train(ordinals, **{key: "x"}, threads=1)
-    for data in [(table,), (table, table["label"]), (tmp_path / "periods.parquet",)]:
-        assert model.evaluate(*data) == model.evaluate(ordinals)
+@pytest.mark.filterwarnings("ignore:.*Period.*(BDay|B).*deprecated")
+@pytest.mark.parametrize("key", ["text_column", "category_column", "number_column"])
+@pytest.mark.parametrize("freq", ["Y", "M", "B", "h"])
+def test_a_model_of_ordinals_refuses_periods(freq: str, key: str, tmp_path: Path) -> None:
+    periods = pd.period_range("1980-01-01", periods=3, freq=freq).repeat(9)
+    frame = pd.DataFrame({"label": np.repeat(list("abc"), 9), "x": periods})
+    frame.to_parquet(tmp_path / "periods.parquet")
+    frame.assign(x=periods.asi8).to_parquet(tmp_path / "ordinals.parquet")
+    model = rotamax.train(tmp_path / "ordinals.parquet", **{key: "x"}, threads=1)
+    assert model.evaluate(tmp_path / "ordinals.parquet")["top1"] == 1
+    for data in pa.table(frame), tmp_path / "periods.parquet":
+        with pytest.raises(rotamax.errors.BadInputError, match="`x` has pandas' periods here"):
+            model.evaluate(data)
+
+
+@pytest.mark.filterwarnings("ignore:.*Period.*(BDay|B).*deprecated")
+@pytest.mark.parametrize(("freq", "year"), [("B", 2021), ("h", 2562)])
+def test_a_model_of_dates_reads_periods_as_dates(freq: str, year: int, tmp_path: Path) -> None:
+    days = [f"{year + 11 * later}-06-01" for later in range(3)] * 20
+    frame = pd.DataFrame({"label": list("abc") * 20, "x": pd.PeriodIndex(days, freq=freq)})
+    frame.to_parquet(tmp_path / "periods.parquet")
+    model = rotamax.train(frame.astype({"x": str}), number_column="x", threads=1)
+    assert model.evaluate(tmp_path / "periods.parquet") == model.evaluate(frame)
+    assert model.evaluate(frame)["top1"] == 1
 
 
 @pytest.mark.parametrize("form", [pa.table, lambda frame: pl.from_arrow(pa.table(frame))])

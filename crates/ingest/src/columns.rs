@@ -18,7 +18,6 @@ use crate::{
     sample_columns::{Cell, SampleColumns},
     summary::{RowNorms, is_unit_length},
 };
-use rotamax_sources::ReadOptions;
 
 /// With fewer sampled rows than this, nothing is rescaled.
 const LEAST_SAMPLE_ROWS: usize = 16;
@@ -106,8 +105,8 @@ pub(crate) struct KeptIndex {
 /// It makes up to two passes over all the features. While it [`is_searching`](Self::is_searching),
 /// [`add`](Self::add) each feature in any order, and then call [`end_pass`](Self::end_pass).
 pub(crate) enum ColumnSearch {
-    /// The first pass finds the features that the samples have. See [`ReadOptions::is_early`].
-    Sampled { is_early: bool, indices: HashSet<u64>, found: Vec<KeptIndex> },
+    /// The first pass finds the features that the samples have.
+    Sampled { indices: HashSet<u64>, found: Vec<KeptIndex> },
     /// The second pass finds the features that the sample missed, and that are probably large too.
     Unsampled { rescaling: Rescaling, guesser: Guesser, summaries: Vec<ColumnSummary> },
     /// The search is over. See [`Self::finish`].
@@ -144,18 +143,14 @@ impl RowKind {
 impl ColumnSearch {
     /// Starts a search of the rows that `summary` covers. Text needs no pass, and nor do rows of unit
     /// length that show no sign of a tiny column.
-    pub fn new(summary: &Summary, options: &ReadOptions) -> Self {
+    pub fn new(summary: &Summary) -> Self {
         let mut indices = HashSet::default();
         let all = RowKind::sampled_in(summary).flat_map(|kind| kind.indices(summary));
         all.for_each(|index| _ = indices.insert(index));
         if indices.is_empty() {
             return Self::Done(None, Vec::new());
         }
-        Self::Sampled {
-            is_early: options.is_early,
-            found: Vec::with_capacity(indices.len()),
-            indices,
-        }
+        Self::Sampled { found: Vec::with_capacity(indices.len()), indices }
     }
 
     /// The most memory that a search takes for the features that the sample has, if the data set has
@@ -185,13 +180,13 @@ impl ColumnSearch {
     /// Ends a pass, in which every feature must have been added.
     pub fn end_pass(&mut self, summary: &Summary) {
         *self = match std::mem::replace(self, Self::Done(None, Vec::new())) {
-            Self::Sampled { is_early, mut found, indices } => {
+            Self::Sampled { mut found, indices } => {
                 drop(indices);
                 found.sort_unstable_by_key(|kept| kept.feature);
                 let scan = |kind: RowKind| {
-                    let is_wanted = kind == RowKind::Plain || !is_early;
-                    (is_wanted && RowKind::sampled_in(summary).any(|it| it == kind))
-                        .then(|| ColumnScan::new(summary, kind, &found, !is_early))
+                    RowKind::sampled_in(summary)
+                        .any(|it| it == kind)
+                        .then(|| ColumnScan::new(summary, kind, &found))
                 };
                 let has_plain_rows = summary.sample.offered >= summary.unit_sample.offered;
                 let commonest = if has_plain_rows { RowKind::Plain } else { RowKind::Unit };
@@ -289,10 +284,8 @@ impl Guesser {
 fn choose(scan: ColumnScan, for_small: bool) -> Option<Rescaling> {
     let summary = scan.summary;
     let mut scale = Scale::of(&scan.profiles, summary.rows())?;
-    if scan.may_clamp {
-        scale.count_centred(&scan.profiles, summary.rows());
-        scale.leave_room_for_small(&scan.profiles);
-    }
+    scale.count_centred(&scan.profiles, summary.rows());
+    scale.leave_room_for_small(&scan.profiles);
     let large = scale.columns(scan.profiles.iter().filter(|p| p.exceeds(scale.usual_size)));
     let norms = scan.norms(&[]).zip(scan.norms(&large));
     let halved = norms.filter(|(before, after)| *before > 2.0 * after).count();
@@ -337,10 +330,8 @@ fn choose_tiny(mut scan: ColumnScan) -> Option<Rescaling> {
 fn rescale(mut scan: ColumnScan, scale: &Scale) -> Rescaling {
     let mut columns = scale.columns(scan.profiles.iter());
     let rescaler = Rescaler::new(&columns);
-    if scan.may_clamp {
-        scan.limits = limits(&scan, scale);
-        add_unchanged(&mut columns, scan.limits.iter().map(|limit| limit.feature));
-    }
+    scan.limits = limits(&scan, scale);
+    add_unchanged(&mut columns, scan.limits.iter().map(|limit| limit.feature));
     let muted = mute(&scan, scale, &mut columns);
     let missing = |it: &Column| scan.summary.rows().saturating_sub(scan.rows_with(it.feature));
     let unclamped_ratio = |profile: &Profile| {
@@ -491,22 +482,18 @@ struct ColumnScan<'a> {
     profiles: Vec<Profile>,
     /// The size beside which some columns are tiny, if any are. See [`SampledLabels::judge`].
     ordinary_size: Option<f64>,
-    /// Whether columns may get limits, and those that they have got.
-    may_clamp: bool,
+    /// The limits that columns have got.
     limits: Vec<Limit>,
 }
 
 impl<'a> ColumnScan<'a> {
-    fn new(summary: &'a Summary, kind: RowKind, sampled: &'a [KeptIndex], may_clamp: bool) -> Self {
+    fn new(summary: &'a Summary, kind: RowKind, sampled: &'a [KeptIndex]) -> Self {
         let sample = kind.sample(summary);
         let cells = SampleColumns::new(sample);
         let profile = |kept: &KeptIndex| {
             let values = Vec::from_iter(cells.of(kept.index).iter().map(|it| f64::from(it.value)));
             let rows = summary.rows();
             let whole = (!values.is_empty()).then(|| Profile::new(kept, rows, &values))?;
-            if !may_clamp {
-                return Some(whole);
-            }
             let profile = whole.without_spikes(kept, rows, &values);
             // If many rows have length 1, the sample may hold only those with a sentinel. The others are
             // nowhere near such a centre, and count as lacking the column.
@@ -530,7 +517,6 @@ impl<'a> ColumnScan<'a> {
             cells,
             profiles,
             ordinary_size: None,
-            may_clamp,
             limits: Vec::new(),
         };
         scan.ordinary_size = scan.judge();
@@ -560,7 +546,7 @@ impl<'a> ColumnScan<'a> {
                 scan.profiles.iter_mut().zip(settled).filter(|(_, is_settled)| *is_settled);
             settled.for_each(|(profile, _)| profile.verdict = Verdict::Useful);
         }
-        if may_clamp && kind == RowKind::Plain {
+        if kind == RowKind::Plain {
             // A column that is still shifted is as large as its centre makes it, and is scaled down.
             let shifted = scan.profiles.iter_mut().filter(|profile| profile.is_shifted());
             shifted.for_each(|profile| profile.size = profile.spread);

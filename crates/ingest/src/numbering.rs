@@ -257,7 +257,7 @@ impl Counts {
         let chosen = self.choose(groups.as_ref())?;
         self.check_chosen(&chosen)?;
 
-        let search = ColumnSearch::new(summary, options);
+        let search = ColumnSearch::new(summary);
         Ok(NumberedFeatures { counts: self, groups, chosen, search, next_shard: 0 })
     }
 
@@ -547,7 +547,8 @@ impl NumberedFeatures {
         options.indexed_width =
             if had_indices { summary.highest_index.saturating_add(1) } else { 0 };
         let (index_names, inherited) = (counts.summary.index_names, Default::default());
-        let header = CatalogueHeader { options, index_names, inherited, contents };
+        let column_types = counts.summary.column_types;
+        let header = CatalogueHeader { options, index_names, inherited, contents, column_types };
         for kept in &mut chosen.shards {
             // A number column's place among the features is not its place among the ranks.
             kept.sort_unstable_by_key(|ranks| ranks.first_rank);

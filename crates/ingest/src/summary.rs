@@ -12,7 +12,7 @@ use crate::{
     suspects::{DoubtfulValues, Suspect},
 };
 use rotamax_features::{ClassSample, Featuriser, NumberSamples, TextSizes};
-use rotamax_sources::{BadRowLog, LineCounts, Lists, Names, Place, ReadOptions};
+use rotamax_sources::{BadRowLog, CellTypes, LineCounts, Lists, Names, Place, ReadOptions};
 
 /// Squared norms are counted in buckets: their f64 bits, rounded to 7 bits of mantissa.
 const NORM_BITS_DROPPED: u32 = 45;
@@ -60,6 +60,8 @@ pub struct Summary {
     pub(crate) unit_sample: Sample,
     pub(crate) numbers: NumberSamples,
     pub(crate) text_sizes: TextSizes,
+    /// The types of the cells in each column that features are made from.
+    pub(crate) column_types: Vec<CellTypes>,
     /// A sample of the rows that have several groups of features.
     pub(crate) by_class: ClassSample,
     /// The name of each index, if the rows came from a matrix whose columns have names.
@@ -124,6 +126,7 @@ impl Summary {
         self.unit_sample.merge(other.unit_sample);
         self.numbers.merge(other.numbers);
         self.text_sizes.merge(other.text_sizes);
+        CellTypes::merge_columns(&mut self.column_types, &other.column_types);
         self.by_class.merge(other.by_class);
         if other.index_names > self.index_names {
             self.index_names = other.index_names;

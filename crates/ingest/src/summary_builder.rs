@@ -13,8 +13,8 @@ use crate::{
 };
 use rotamax_features::{ClassSample, NumberSamples};
 use rotamax_sources::{
-    BadRowLog, LabelHash, LineShape, Lists, NONZERO_BYTES, Names, Place, RawRow, is_nan_label,
-    label_hash,
+    BadRowLog, CellTypes, LabelHash, LineShape, Lists, NONZERO_BYTES, Names, Place, RawRow,
+    is_nan_label, label_hash,
 };
 
 /// The builder asks for at least this much more than it has, so that it seldom has to ask.
@@ -114,6 +114,7 @@ impl SummaryBuilder {
             self.summary.rows_not_utf8 += u64::from(!terms.inputs_not_utf8.is_empty());
             self.summary.numbers.offer(terms);
             self.summary.text_sizes.add_row(terms);
+            CellTypes::merge_columns(&mut self.summary.column_types, &terms.types);
             self.summary.by_class.offer(row);
         } else {
             self.add_numbers(row, key);

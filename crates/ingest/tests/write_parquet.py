@@ -117,8 +117,6 @@ write("gzip-v2", good, compression="gzip", data_page_version="2.0")
 write("good", good)
 
 period = {"ARROW:extension:name": "pandas.period", "ARROW:extension:metadata": '{"freq": "M"}'}
-months = pa.schema([pa.field("label", pa.int64(), metadata=period), ("text", pa.string())])
-write("months", {"label": [614, -1], "text": ["red", "red"]}, months)
 for freq, first in {"Y": 50, "M": 614, "W-WED": 2700, "D": 18687, "h": 448500}.items():
     noted = period | {"ARROW:extension:metadata": f'{{"freq": "{freq}"}}'}
     schema = pa.schema(pa.field(name, pa.int64(), metadata=noted) for name in ["label", "x"])

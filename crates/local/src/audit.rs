@@ -23,8 +23,6 @@ use crate::{
     parent::{ClosedParent, Parent, initial_block, make_schedule},
 };
 
-const FAILED: &str = "the audit failed: ";
-
 /// Which class blocks to recompute.
 #[derive(Clone, Debug)]
 pub enum Sample {
@@ -81,27 +79,14 @@ pub fn audit(
     progress: Progress,
 ) -> Result<AuditReport> {
     let pool = options.machine.thread_pool()?;
-    // Many jobs gave the same model then as now, so such a model is checked, and may pass.
-    let is_from_draft =
-        || Folder::open(model).is_ok_and(|it| it.catalogue().options().is_from_draft);
     pool.install(|| check(model, data, options, progress)).map_err(|error| match error.kind {
         ErrorKind::Damaged => failed(error),
-        ErrorKind::AuditFailed if is_from_draft() => undecided(&error).at(model.display()),
         _ => error,
     })
 }
 
 fn failed(reason: impl std::fmt::Display) -> Error {
-    Error::new(ErrorKind::AuditFailed, format!("{FAILED}{reason}"))
-}
-
-/// Rewrites a failure that an honest model of the draft of this recipe could meet too.
-fn undecided(failure: &Error) -> Error {
-    Error::bad_input(format!(
-        "the model was trained with an earlier recipe, a draft of number 5, so this build cannot tell \
-         whether it is right. By the present recipe, {}; to audit it, use commit 1be4038 of rotamax",
-        failure.message.trim_start_matches(FAILED)
-    ))
+    Error::new(ErrorKind::AuditFailed, format!("the audit failed: {reason}"))
 }
 
 /// What is kept of the model while the rows are read.
@@ -118,6 +103,12 @@ impl ClosedModel {
     fn check(folder: Folder, options: &AuditOptions) -> Result<Self> {
         // This also refuses a model of an older recipe, and names the version that can audit it.
         let schedule = folder.schedule()?;
+        if folder.catalogue().options().uncomposed_text {
+            let problem = "it was trained on data that an earlier release had stored on a cluster, and \
+                           this build reads the same files into other example blocks; train on the \
+                           files again to get a model that can be audited";
+            return Err(Error::bad_input(problem).at(folder.path().display()));
+        }
         if !folder.has_normalizers() {
             let problem = "it was saved without its normalizers, which an audit needs; export the \
                            job again without --no-normalizers";
@@ -126,12 +117,11 @@ impl ClosedModel {
         let checked_blocks = options.sample.choose(schedule.layout().class_blocks())?;
         folder.verify()?;
         folder.verify_copies_of_catalogue()?;
-        let (format, is_early) = (options.format, schedule.is_early());
         let provenance = &folder.manifest().provenance;
         Ok(Self {
             fingerprint: provenance.fingerprint,
             parent: provenance.config.parent,
-            read: ReadOptions { format, is_early, ..folder.catalogue().options().clone() },
+            read: ReadOptions { format: options.format, ..folder.catalogue().options().clone() },
             checked_blocks,
         })
     }
@@ -171,43 +161,32 @@ fn check(
     if let Some(data) = Arc::get_mut(&mut data).filter(|_| parent.is_some()) {
         data.name_as(folder.catalogue());
     }
-    let mut parent =
+    let parent =
         parent.map(|it| Parent::new(it.open(&budget, &data)?, &data, &budget)).transpose()?;
-    let check_with = |parent: Option<&Parent>| -> Result<AuditReport> {
-        let (schedule, inherited) = make_schedule(&provenance.config, &data, parent)?;
-        let schedule = Arc::new(schedule.with_rules_of(&stored_schedule));
-        check_catalogue(&folder, &data, &inherited)?;
-        check_schedule(manifest, &stored_schedule, &schedule)?;
-        check_saved_blocks(&folder)?;
+    let parent = parent.as_ref();
+    let (schedule, inherited) = make_schedule(&provenance.config, &data, parent)?;
+    let schedule = Arc::new(schedule);
+    check_catalogue(&folder, &data, &inherited)?;
+    check_schedule(manifest, &stored_schedule, &schedule)?;
+    check_saved_blocks(&folder)?;
 
-        let layout = schedule.layout();
-        let parent_memory = parent.map(Parent::memory).unwrap_or_default();
-        let plan = budget.plan(&data, &schedule, parent_memory, 0)?;
-        let kernel = options.machine.kernel.unwrap_or_else(Kernel::fastest);
-        let mut engine = Engine::new(&schedule, &data, (plan, kernel), &scratch)?;
-        engine.start(&checked_blocks, &|index| initial_block(&schedule, parent, index))?;
+    let layout = schedule.layout();
+    let parent_memory = parent.map(Parent::memory).unwrap_or_default();
+    let plan = budget.plan(&data, &schedule, parent_memory, 0)?;
+    let kernel = options.machine.kernel.unwrap_or_else(Kernel::fastest);
+    let mut engine = Engine::new(&schedule, &data, (plan, kernel), &scratch)?;
+    engine.start(&checked_blocks, &|index| initial_block(&schedule, parent, index))?;
 
-        progress(Event::Started { layout, epochs: provenance.epoch, resumed_epoch: 0 })?;
-        let normalizers_checked = train_again(&folder, &mut engine, &checked_blocks, progress)?;
-        Ok(AuditReport {
-            fingerprint: provenance.fingerprint,
-            data_hash: data.hash(),
-            epoch: provenance.epoch,
-            class_blocks: layout.class_blocks(),
-            checked_blocks: checked_blocks.clone(),
-            normalizers_checked,
-        })
-    };
-    match check_with(parent.as_ref()) {
-        // Nothing in a model says that commit 5f82b141 trained it, so that commit's rule is tried too.
-        Err(error)
-            if error.kind == ErrorKind::AuditFailed
-                && parent.as_mut().is_some_and(Parent::keep_moved_columns) =>
-        {
-            check_with(parent.as_ref()).map_err(|_| error)
-        }
-        result => result,
-    }
+    progress(Event::Started { layout, epochs: provenance.epoch, resumed_epoch: 0 })?;
+    let normalizers_checked = train_again(&folder, &mut engine, &checked_blocks, progress)?;
+    Ok(AuditReport {
+        fingerprint: provenance.fingerprint,
+        data_hash: data.hash(),
+        epoch: provenance.epoch,
+        class_blocks: layout.class_blocks(),
+        checked_blocks,
+        normalizers_checked,
+    })
 }
 
 /// Trains `class_blocks` for all the model's epochs, and compares them with the saved ones. Returns

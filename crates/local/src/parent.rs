@@ -102,11 +102,6 @@ impl Parent {
         Ok(Self { folder, inheritance, blocks_at_once })
     }
 
-    /// See [`Inheritance::keep_moved_columns`].
-    pub fn keep_moved_columns(&mut self) -> bool {
-        self.inheritance.keep_moved_columns()
-    }
-
     /// Returns what it takes during training.
     pub fn memory(&self) -> ParentMemory {
         let held_bytes = self.folder.catalogue().memory_bytes() + self.inheritance.memory_bytes();
@@ -129,7 +124,7 @@ pub(crate) fn make_schedule(
     let blocks = parent.map(|it| it.folder.parent_blocks(&it.inheritance, it.blocks_at_once));
     let blocks = blocks.transpose()?.unwrap_or_default();
     let mut schedule = Schedule::new(config, stats, data.class_order(), &blocks)?;
-    let parent = parent.filter(|_| config.has_limits() && !data.catalogue().options().is_early);
+    let parent = parent.filter(|_| config.has_limits());
     let inherited = parent.map(|it| it.inheritance.columns(&schedule, stats)).unwrap_or_default();
     schedule.inherit_columns(&inherited, stats);
     Ok((schedule, inherited))

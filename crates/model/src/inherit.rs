@@ -78,8 +78,6 @@ pub struct Inheritance {
     parent_full_features: u32,
     /// How many of them its ingest saw enough of to have scaled them up, had they been tiny.
     parent_measured_features: u32,
-    /// See [`Self::keep_moved_columns`].
-    keeps_moved_columns: bool,
 }
 
 impl Inheritance {
@@ -97,9 +95,7 @@ impl Inheritance {
         }
         let parent_full_features = parent.features_in(parent.stats().shape.rows);
         let least_rows = LEAST_LIMITED_ROWS * rows_per_sampled_row(parent.stats().shape);
-        // The recipes that rounded numbers scaled no column up.
-        let parent_measured_features =
-            if parent.options().rounds_numbers { 0 } else { parent.features_in(least_rows) };
+        let parent_measured_features = parent.features_in(least_rows);
         let (stats, parent) = (child.stats(), parent.stats());
         Ok(Self {
             child_classes,
@@ -117,7 +113,6 @@ impl Inheritance {
             summed_up_features: child.features_in(LEAST_SUMMED_UP_ROWS),
             parent_full_features,
             parent_measured_features,
-            keeps_moved_columns: false,
         })
     }
 
@@ -127,23 +122,11 @@ impl Inheritance {
         Self { child_features, ..self }
     }
 
-    /// Goes back to the rule of commit 5f82b141, which inherited a clamped column that had moved. An audit
-    /// of that commit's models needs it. Returns whether this may change the child.
-    pub fn keep_moved_columns(&mut self) -> bool {
-        let has_any = self.parent_limits.iter().any(|limit| {
-            let feature = self.child_features.get(limit.feature as usize);
-            feature.is_some_and(|&feature| self.has_clamped_column_moved(limit.feature, feature))
-        });
-        self.keeps_moved_columns = true;
-        has_any
-    }
-
     /// Whether a column that both clamp has moved as a whole, as an unclamped one must to be left out.
     fn has_clamped_column_moved(&self, parent_feature: u32, feature: u32) -> bool {
         let limit = find(&self.child_limits, feature, |it| it.feature);
         let column = find(&self.child_columns, feature, |it| it.feature);
-        if self.keeps_moved_columns
-            || limit.is_none()
+        if limit.is_none()
             || column.is_none_or(|it| it.centre == 0.0)
             || find(&self.parent_limits, parent_feature, |it| it.feature).is_none()
         {
@@ -375,7 +358,7 @@ impl Inheritance {
     /// If a feature's weights would wreck the child, or it lacks a column that the parent has centred,
     /// this returns the value at which they go into the intercepts instead.
     fn stand_in(&self, schedule: &Schedule, parent_feature: u32, feature: u32) -> Option<f32> {
-        if schedule.is_early() || schedule.has_inherited_column(feature) {
+        if schedule.has_inherited_column(feature) {
             return None;
         }
         let old = find(&self.parent_columns, parent_feature, |column| column.feature);

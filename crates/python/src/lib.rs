@@ -40,8 +40,8 @@ fn standard_label(label: &str) -> String {
 }
 
 #[pyfunction]
-fn period_text(metadata: &str, ordinal: i64, as_number: bool) -> String {
-    rotamax_sources::period_text(metadata, ordinal, as_number)
+fn period_text(metadata: &str, ordinal: i64) -> String {
+    rotamax_sources::period_text(metadata, ordinal)
 }
 
 /// Converts an error to the exception class for its kind, from `rotamax.errors`.

@@ -101,9 +101,10 @@ impl Model {
         to_json(self.catalogue().options())
     }
 
-    /// Returns whether the model has ordinals for a column of pandas' periods with this metadata.
-    fn has_ordinals(&self, column: &str, metadata: &str) -> bool {
-        self.catalogue().raw_forms().has_ordinals(column, metadata)
+    /// Refuses a column of pandas' periods with this metadata, unless it suits the model.
+    fn check_period_column(&self, column: &str, metadata: &str) -> PyResult<()> {
+        let types = rotamax_sources::CellTypes::of_period_column(metadata);
+        self.catalogue().check_column_type(column, types).map_err(exception)
     }
 
     /// Returns the columns that features are made from. There are none for numbered features.

@@ -14,8 +14,8 @@ mod row;
 mod support;
 
 pub use options::{
-    CharNgrams, ColumnKind, Contained, FeatureColumn, FeatureColumns, Format, ModelColumns,
-    NumberedTable, ParentOptions, RawForms, ReadOptions, TextFeatures,
+    CharNgrams, ColumnKind, FeatureColumn, FeatureColumns, Format, ModelColumns, NumberedTable,
+    ParentOptions, ReadOptions, TextFeatures,
 };
 pub use read::{
     LONGEST_LINE_BYTES, Lists, Origin, Outline, PieceReader, Purpose,
@@ -37,8 +37,8 @@ pub use read::{
 pub use row::{
     EncodedRow, HiddenRows, LabelHash, LineShape, RawRow, RowId, Terms, TextSize,
     cell::{
-        Cell, is_nan_label, is_number_label, period_spellings, period_text, quoted_label,
-        rounded_label, standard_f32, standard_label, without_idle_zeros, without_needless_quotes,
+        Cell, CellTypes, as_uncomposed, composed, is_nan_label, is_number_label, period_text,
+        standard_f32, standard_label,
     },
     label_hash,
     memory_limit::{Holding, LocalLimit, MemoryLimit, StoredBytes, ask},

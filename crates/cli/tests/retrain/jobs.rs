@@ -120,16 +120,13 @@ fn a_job_starts_from_a_model_of_an_earlier_recipe() {
     let cluster = Cluster::start(TINY, 2, "--memory 96MiB");
     let saved = concat!(env!("CARGO_MANIFEST_DIR"), "/../model/tests");
     std::os::unix::fs::symlink(saved, cluster.path("saved")).unwrap();
-    for (data, parent) in
-        [("format-1/numbers.svm", "format-3/numbers"), ("format-2/table.csv", "format-2/table")]
-    {
-        let job = format!("saved/{data} --epochs 1 --warm-start saved/{parent}");
-        let expected = cluster.json(&format!("train {job} --no-save"));
-        let found = cluster.json(&format!("submit {job} --wait"));
-        assert_eq!(found["fingerprint"], expected["fingerprint"]);
-        let refusal = cluster.error(2, &format!("audit saved/{parent} saved/{data}"));
-        assert!(refusal.contains("trained with an earlier recipe"), "{refusal}");
-    }
+    let (data, parent) = ("format-2/table.csv", "format-2/table");
+    let job = format!("saved/{data} --epochs 1 --warm-start saved/{parent}");
+    let expected = cluster.json(&format!("train {job} --no-save"));
+    let found = cluster.json(&format!("submit {job} --wait"));
+    assert_eq!(found["fingerprint"], expected["fingerprint"]);
+    let refusal = cluster.error(2, &format!("audit saved/{parent} saved/{data}"));
+    assert!(refusal.contains("trained with an earlier recipe"), "{refusal}");
 }
 
 #[test]

@@ -2,7 +2,10 @@
 
 use rotamax_base::Result;
 
-use super::header::{CatalogueHeader, FeatureRun, PageReader, index_named};
+use super::{
+    header::{CatalogueHeader, FeatureRun},
+    pages::{PageReader, index_named},
+};
 
 /// One feature, as the header and its page describe it.
 #[derive(Clone, Copy)]

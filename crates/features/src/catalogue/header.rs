@@ -3,55 +3,21 @@
 //! A stored catalogue is its header followed by its pages, which hold the names of the features.
 //! Ingest makes each of these parts in a task of its own, so no node needs the whole.
 
-use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
+use std::collections::BTreeMap;
 
-use foldhash::HashMap;
 use rotamax_algorithm::{
     ClassStats, Column, ColumnSummary, DataStats, InheritedColumns, Limit, MAX_EXAMPLE_BLOCKS,
-    MutedColumns, Shape, varint,
+    MutedColumns, Shape,
 };
-use rotamax_base::{Digest, Error, FormatVersion, Hasher, Result};
+use rotamax_base::{Digest, Error, Hasher};
+use rotamax_sources::{CellTypes, Names, ReadOptions};
 use serde::{Deserialize, Serialize};
 
-use super::periods::PeriodMatches;
 use crate::featuriser::{FeatureGroups, Featuriser};
-use rotamax_sources::{
-    LabelHash, Names, ReadOptions, label_hash, quoted_label, rounded_label, without_idle_zeros,
-    without_needless_quotes,
-};
 
-/// The stored form starts with this, and then with one byte for its version.
-pub(super) const MARK: &[u8] = b"rotamax catalogue ";
-pub(super) const VERSION: FormatVersion =
-    FormatVersion::new("the catalogue of labels and features", 3);
-
-/// This key is added to the stored options of every model that does not have
-/// [`ReadOptions::rounds_numbers`]. Earlier models have that without saying so.
-const EXACT_NUMBERS: &str = "exact_numbers";
-/// The same, for [`ReadOptions::raw_cells`].
-const DECODED_CELLS: &str = "decoded_cells";
-/// The same, for [`ReadOptions::raw_fields`].
-const DECODED_FIELDS: &str = "decoded_fields";
-/// Every model stores this option, unless it has [`ReadOptions::is_from_draft`].
-const STORED_SINCE_DRAFT: &str = "had_numbered_columns";
-/// This key is added to the stored options if the stored names are [`Inherited`].
-const INHERITED: &str = "inherited";
-/// These options are stored only if they are set, so that an earlier catalogue keeps its bytes.
-const OMITTED_OPTIONS: [&str; 5] = [
-    "\"had_values\":false,",
-    "\"indexed_width\":0,",
-    "\"matrix_width\":0,",
-    "\"numbered_table\":null,",
-    "\"trusted_lines\":0,",
-];
-
-/// This key is added to the stored options if [`DataStats::limits`] follow the rest of the header. A program that
-/// does not know the key refuses the model.
-const HAS_LIMITS: &str = "has_limits";
-
-/// A page has this many features, unless that would make more than [`MOST_PAGES`] pages.
-const PAGE_FEATURES: u32 = 1 << 16;
-const MOST_PAGES: u32 = 256;
+/// Ends what [`CatalogueHeader::prediction_digest`] covers, for a model of text that does not have
+/// [`ReadOptions::uncomposed_text`]. So the models of earlier releases keep their fingerprints.
+const COMPOSED_TEXT: &[u8] = b"composed text";
 
 /// The memory that a feature takes in addition to its name, for the name's offset, its key and its
 /// run.
@@ -70,10 +36,13 @@ pub struct CatalogueHeader {
     pub inherited: Inherited,
     /// What ingest found in the rows.
     pub contents: Contents,
+    /// The types that each of the [`rotamax_sources::FeatureColumns`] held in training. It is empty
+    /// for numbered features, and if the release that read the data did not record them.
+    pub column_types: Vec<CellTypes>,
 }
 
 /// What a model has taken from the names of its parent's columns.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub enum Inherited {
     #[default]
     Nothing,
@@ -150,41 +119,6 @@ pub struct TermCounts {
 }
 
 impl CatalogueHeader {
-    /// The stored form, which starts with its version. The options are JSON, so that a model stays
-    /// readable when an option is added.
-    pub fn to_bytes(&self) -> Vec<u8> {
-        let mut options = serde_json::to_string(&self.options).expect("the options are plain data");
-        if !self.options.rounds_numbers {
-            options.insert_str(1, &format!("\"{EXACT_NUMBERS}\":true,"));
-        }
-        if !self.options.raw_cells {
-            options.insert_str(1, &format!("\"{DECODED_CELLS}\":true,"));
-        }
-        if !self.options.has_raw_fields() {
-            options.insert_str(1, &format!("\"{DECODED_FIELDS}\":true,"));
-        }
-        match self.inherited {
-            Inherited::Nothing => {}
-            Inherited::Names => options.insert_str(1, &format!("\"{INHERITED}\":\"names\",")),
-            Inherited::Order(_) => options.insert_str(1, &format!("\"{INHERITED}\":\"order\",")),
-        }
-        if !self.stats().limits.is_empty() {
-            options.insert_str(1, &format!("\"{HAS_LIMITS}\":true,"));
-        }
-        let options = OMITTED_OPTIONS.iter().fold(options, |all, unset| all.replace(unset, ""));
-        let start = [MARK, &[VERSION.number() as u8]].concat();
-        let bytes = postcard::to_extend(&(options, self.stored_names(), &self.contents), start);
-        self.append_limits(bytes.expect("a header is plain data"))
-    }
-
-    /// Appends the limits to `bytes`, if there are any.
-    fn append_limits(&self, bytes: Vec<u8>) -> Vec<u8> {
-        match &self.stats().limits[..] {
-            [] => bytes,
-            limits => postcard::to_extend(limits, bytes).expect("limits are plain data"),
-        }
-    }
-
     /// Turns a data set's header into that of a model, which has all the data's limits or none. See
     /// [`rotamax_algorithm::Config::has_limits`].
     #[must_use]
@@ -218,100 +152,10 @@ impl CatalogueHeader {
         }
     }
 
-    /// Reads what follows the version in [`to_bytes`](Self::to_bytes), and returns what is left.
-    pub(super) fn take(bytes: &[u8]) -> Option<(Self, &[u8])> {
-        let ((options, names, mut contents), mut rest): ((_, _, Contents), _) =
-            postcard::take_from_bytes(bytes).ok()?;
-        let mut keys: serde_json::Map<_, _> = serde_json::from_str(options).ok()?;
-        if keys.remove(HAS_LIMITS).is_some() {
-            (contents.stats.limits, rest) = postcard::take_from_bytes(rest).ok()?;
-        }
-        let rounds_numbers = keys.remove(EXACT_NUMBERS).is_none();
-        let raw_cells = keys.remove(DECODED_CELLS).is_none();
-        let raw_fields = keys.remove(DECODED_FIELDS).is_none();
-        let (index_names, inherited) = match keys.remove(INHERITED) {
-            None => (names, Inherited::Nothing),
-            Some(kind) if kind == "names" => (names, Inherited::Names),
-            Some(kind) if kind == "order" => (Names::default(), Inherited::Order(names)),
-            Some(_) => return None,
-        };
-        let is_from_draft = !keys.contains_key(STORED_SINCE_DRAFT);
-        let stored = serde_json::from_value(keys.into()).ok()?;
-        let options =
-            ReadOptions { rounds_numbers, raw_cells, raw_fields, is_from_draft, ..stored };
-        Some((Self { options, index_names, inherited, contents }, rest))
-    }
-
-    /// Reads what [`to_bytes`](Self::to_bytes) wrote.
-    pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        let (&version, rest) =
-            bytes.strip_prefix(MARK).and_then(<[u8]>::split_first).ok_or_else(damaged)?;
-        VERSION.check(version.into())?;
-        match Self::take(rest) {
-            Some((header, [])) if header.is_sound() => Ok(header),
-            _ => Err(damaged()),
-        }
-    }
-
     /// The most memory that reading a header takes, with its stored bytes and with the tables in
     /// which its labels and the names of its indices are looked up.
     pub fn most_memory_bytes(classes: u32, stored_bytes: u64) -> u64 {
         4 * stored_bytes + 96 * u64::from(classes)
-    }
-
-    /// For each of `parent`'s classes, the class here that has the same label, as the parent reads
-    /// it. If it reads several labels as one, the class with the most rows is the match.
-    pub fn match_classes(&self, parent: &Self) -> Vec<Option<u32>> {
-        let mut parent_classes = parent.class_by_label();
-        if parent.options.has_raw_fields() && !self.options.has_raw_fields() {
-            for (class, label) in (0..).zip(&parent.contents.labels) {
-                if let Some(bare) = without_needless_quotes(label) {
-                    parent_classes.entry(label_hash(bare.as_bytes())).or_insert(class);
-                }
-            }
-        }
-        let mut matches = vec![None; parent.contents.labels.len()];
-        let find = |label: &str| parent_classes.get(&label_hash(label.as_bytes())).copied();
-        let rank = |&class: &u32| (self.stats().classes[class as usize].rows, Reverse(class));
-        let is_decoded = !self.options.raw_cells;
-        for (class, label) in (0..).zip(&self.contents.labels) {
-            let found =
-                find(label).or_else(|| find(&self.rounded_for(parent, label)?)).or_else(|| {
-                    find(&quoted_label(label).filter(|_| is_decoded && label.contains('"'))?)
-                });
-            if let Some(parent_class) = found {
-                let matched = &mut matches[parent_class as usize];
-                *matched = matched.iter().copied().chain([class]).max_by_key(rank);
-            }
-        }
-        let [ours, theirs] =
-            [self, parent].map(|it| it.options.keeps_ordinals(it.options.label_name()));
-        if theirs && !ours && matches.iter().all(Option::is_none) {
-            let (classes, mut periods) = (self.class_by_label(), PeriodMatches::default());
-            for (class, label) in (0..).zip(&parent.contents.labels) {
-                periods.add(label, class, |it| classes.get(&label_hash(it.as_bytes())).copied());
-            }
-            periods.best().into_iter().for_each(|(class, old)| matches[old as usize] = Some(class));
-        }
-        matches
-    }
-
-    /// The name that `parent` has for one of the labels or categories here, if it rounds it to another.
-    pub(super) fn rounded_for(&self, parent: &Self, name: &str) -> Option<String> {
-        (parent.options.rounds_numbers && !self.options.is_early).then(|| rounded_label(name))?
-    }
-
-    /// Builds the table that finds a class by the hash of its label.
-    pub(super) fn class_by_label(&self) -> HashMap<LabelHash, u32> {
-        let labels = &self.contents.labels;
-        let label_keys = labels.iter().map(|label| label_hash(label.as_bytes()));
-        // An old model may have a class `101.0`, which is now read as `101`.
-        let is_old = |label: &str| self.options.untyped_cells || without_idle_zeros(label) != label;
-        let respelt = labels.iter().zip(0..).filter(|(label, _)| is_old(label));
-        let respelt = respelt.map(|(label, class)| {
-            (label_hash(rotamax_sources::standard_label(label).as_bytes()), class)
-        });
-        respelt.chain(label_keys.zip(0..)).collect()
     }
 
     /// See [`crate::Catalogue::is_text`].
@@ -332,17 +176,6 @@ impl CatalogueHeader {
     /// See [`crate::Catalogue::options`].
     pub fn options(&self) -> &ReadOptions {
         &self.options
-    }
-
-    /// The key of the feature that has this name, and is at this offset in the run with this
-    /// number.
-    pub(super) fn key_of(&self, run: usize, offset: u32, name: &[u8]) -> u64 {
-        let group = self.contents.runs[run].group;
-        match &self.contents.groups {
-            Some(groups) if groups.bins(group) > 0 => groups.bin_key(group, offset),
-            Some(groups) => groups.term_key(group, name),
-            None => index_named(name),
-        }
     }
 
     /// What training needs to know about the data.
@@ -379,7 +212,14 @@ impl CatalogueHeader {
         let inputs = featuriser.inputs().iter().filter(|_| self.contents.groups.is_some());
         let columns = Vec::from_iter(inputs.map(|input| &input.name));
         let parts = postcard::to_stdvec(&(self.digest(), columns, &self.index_names));
-        Digest::of(&self.append_limits(parts.expect("names are plain data")))
+        let mut bytes = parts.expect("names are plain data");
+        if let limits @ [_, ..] = &self.stats().limits[..] {
+            bytes = postcard::to_extend(limits, bytes).expect("limits are plain data");
+        }
+        if self.is_text() && !self.options.uncomposed_text {
+            bytes.extend_from_slice(COMPOSED_TEXT);
+        }
+        Digest::of(&bytes)
     }
 
     /// Whether queries are read as the [`prediction_digest`](Self::prediction_digest) implies. They
@@ -440,121 +280,6 @@ pub fn catalogue_digest(header: Digest, pages: impl IntoIterator<Item = Digest>)
     hasher.finish()
 }
 
-/// How the features of a catalogue are cut into pages.
-///
-/// A page is the names of its features, in order, each after its length. A term's name is its text,
-/// a numbered feature's is the bytes of its index, and a bin's is empty.
-#[derive(Clone, Copy, Debug)]
-pub struct Pages {
-    features: u32,
-    page_features: u32,
-}
-
-impl Pages {
-    /// The pages of a catalogue that has `features` features.
-    pub fn new(features: u32) -> Self {
-        Self { features, page_features: features.div_ceil(MOST_PAGES).max(PAGE_FEATURES) }
-    }
-
-    /// How many pages there are.
-    pub fn count(self) -> u32 {
-        self.features.div_ceil(self.page_features)
-    }
-
-    /// The features on one page.
-    pub fn features_on(self, page: u32) -> Range<u32> {
-        let start = page * self.page_features;
-        start..start.saturating_add(self.page_features).min(self.features)
-    }
-
-    /// The page that a feature is on.
-    pub fn page_of(self, feature: u32) -> u32 {
-        feature / self.page_features
-    }
-}
-
-/// Reads a catalogue's pages in order, and keeps its place among the header's runs.
-#[derive(Default)]
-pub(super) struct PageReader {
-    run: usize,
-    offset: u32,
-}
-
-impl PageReader {
-    /// Calls `visit` with the number of each feature's run, its offset in that run, and its name.
-    pub fn read(
-        &mut self,
-        header: &CatalogueHeader,
-        mut page: &[u8],
-        mut visit: impl FnMut(usize, u32, &[u8]),
-    ) -> Result<()> {
-        while !page.is_empty() {
-            let run = header.contents.runs.get(self.run).ok_or_else(damaged)?;
-            if self.offset == run.features {
-                *self = Self { run: self.run + 1, offset: 0 };
-                continue;
-            }
-            visit(self.run, self.offset, take_name(&mut page)?);
-            self.offset += 1;
-        }
-        Ok(())
-    }
-}
-
-/// Appends a name to a page, preceded by its length.
-pub fn write_name(page: &mut Vec<u8>, name: &[u8]) {
-    varint::write(page, name.len() as u64);
-    page.extend_from_slice(name);
-}
-
-/// Takes what [`write_name`] wrote off the front of `bytes`.
-#[inline]
-pub fn take_name<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8]> {
-    let (name, rest) = postcard::take_from_bytes(bytes).map_err(|_| damaged())?;
-    *bytes = rest;
-    Ok(name)
-}
-
-/// The name of a numbered feature: the little-endian bytes of its index, without the high zeros.
-pub fn index_name(index: &[u8; 8]) -> &[u8] {
-    &index[..8 - u64::from_le_bytes(*index).leading_zeros() as usize / 8]
-}
-
-/// Undoes [`index_name`].
-pub(super) fn index_named(name: &[u8]) -> u64 {
-    name.iter().rev().fold(0, |index, &byte| index << 8 | u64::from(byte))
-}
-
 pub(super) fn damaged() -> Error {
     Error::damaged("the catalogue of labels and features is damaged")
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn names_of_any_length_and_indices_of_any_size_come_back() {
-        let (names, mut page) = ([0, 1, 127, 128, 70_000].map(|n| vec![b'x'; n]), Vec::new());
-        names.iter().for_each(|name| write_name(&mut page, name));
-        let mut rest = &page[..];
-        names.iter().for_each(|name| assert_eq!(take_name(&mut rest).unwrap(), name));
-        assert!(rest.is_empty());
-        for index in [0, 1, 255, 256, 1 << 40, u64::MAX] {
-            assert_eq!(index_named(index_name(&index.to_le_bytes())), index);
-        }
-    }
-
-    #[test]
-    fn the_pages_cover_every_feature_once() {
-        for features in [0, 1, PAGE_FEATURES, PAGE_FEATURES + 1, 30_000_001, u32::MAX] {
-            let (pages, mut end) = (Pages::new(features), 0);
-            for page in 0..pages.count() {
-                let range = pages.features_on(page);
-                assert_eq!((range.start, pages.page_of(range.end - 1)), (end, page));
-                end = range.end;
-            }
-            assert!(end == features && pages.count() <= MOST_PAGES);
-        }
-    }
 }

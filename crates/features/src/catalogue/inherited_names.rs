@@ -14,8 +14,9 @@ use serde::Deserialize;
 
 use super::{
     Catalogue, CatalogueHeader,
-    header::{Inherited, PageReader, index_named},
+    header::Inherited,
     matching::LEAST_EXPECTED_ROWS,
+    pages::{PageReader, index_named},
 };
 use rotamax_sources::{Names, NumberedTable, ParentOptions, ReadOptions};
 

@@ -5,7 +5,10 @@
 //! fitted again gives the same indices new meanings, so indices are checked before they are
 //! trusted.
 
-use std::{borrow::Borrow, collections::BTreeMap, hash::BuildHasher};
+use std::{
+    borrow::{Borrow, Cow},
+    hash::BuildHasher,
+};
 
 use foldhash::{HashMap, fast::FixedState};
 use hashbrown::HashTable;
@@ -14,10 +17,11 @@ use rotamax_base::{Error, Result};
 
 use super::{
     Catalogue, CatalogueHeader,
-    header::{Inherited, PageReader, damaged, index_named},
-    periods::PeriodMatches,
+    header::{Inherited, damaged},
+    pages::{PageReader, index_named},
 };
-use rotamax_sources::Names;
+use crate::featuriser::cut_as_before;
+use rotamax_sources::{Names, as_uncomposed, composed};
 
 /// Stands for a feature of the parent model that the new data does not have.
 pub const NO_MATCH: u32 = u32::MAX;
@@ -59,7 +63,7 @@ pub struct FeatureMatcher<H> {
     parent: H,
     child_pages: PageReader,
     parent_pages: PageReader,
-    /// The key of each of the child's features. A category's is that of its name as the parent reads it.
+    /// The key of each of the child's features. A term's is that of its [`shared_spelling`].
     child_keys: Vec<u64>,
     /// The child's features, by the hashes of their keys.
     child_features: HashTable<u32>,
@@ -68,13 +72,28 @@ pub struct FeatureMatcher<H> {
     child_indices: HashTable<u32>,
     /// For each of the parent's features, the child's feature or [`NO_MATCH`].
     matches: Vec<u32>,
-    /// For each of the parent's groups of categories, its matches as periods, or `None` once one of
-    /// them has matched as it is.
-    periods: BTreeMap<u16, Option<PeriodMatches>>,
 }
 
 fn hash(value: impl std::hash::Hash) -> u64 {
     FixedState::default().hash_one(value)
+}
+
+/// Returns the name by which a term of `own` is matched with the terms of `other`. If only one of them
+/// has [`rotamax_sources::ReadOptions::uncomposed_text`], that one's terms are composed, and the
+/// other's words are cut as that one would cut them.
+fn shared_spelling<'a>(
+    own: &CatalogueHeader,
+    other: &CatalogueHeader,
+    group: u16,
+    name: &'a [u8],
+) -> Cow<'a, [u8]> {
+    let Some(groups) = &own.contents.groups else { return name.into() };
+    let respelt = match (own.options.uncomposed_text, other.options.uncomposed_text) {
+        (true, false) => as_uncomposed(name).map(|it| composed(it).into_owned()),
+        (false, true) if groups.is_words(group) && !name.is_ascii() => Some(cut_as_before(name)),
+        _ => None,
+    };
+    respelt.map_or(name.into(), |it| it.into_bytes().into())
 }
 
 /// Returns the indices of `names`, by the hashes of the names.
@@ -113,7 +132,6 @@ impl<H: Borrow<CatalogueHeader>> FeatureMatcher<H> {
             child_keys: Vec::with_capacity(features(&child)),
             child_features: HashTable::with_capacity(features(&child)),
             child_indices,
-            periods: BTreeMap::new(),
             matches: Vec::with_capacity(features(&parent)),
             child,
             parent,
@@ -125,14 +143,10 @@ impl<H: Borrow<CatalogueHeader>> FeatureMatcher<H> {
         let Self { child, parent, child_keys: keys, child_features, .. } = self;
         let (child, parent) = ((*child).borrow(), (*parent).borrow());
         self.child_pages.read(child, page, |run, offset, name| {
-            let group = child.contents.runs[run].group;
-            let is_value = child.contents.groups.as_ref().is_some_and(|it| !it.is_text(group));
-            let category = is_value.then(|| str::from_utf8(name).ok()).flatten();
-            let rounded = category.and_then(|name| child.rounded_for(parent, name));
-            let name = rounded.as_ref().map_or(name, String::as_bytes);
-            let (feature, key) = (keys.len() as u32, child.key_of(run, offset, name));
+            let name = shared_spelling(child, parent, child.contents.runs[run].group, name);
+            let (feature, key) = (keys.len() as u32, child.key_of(run, offset, &name));
             keys.push(key);
-            // If the parent reads several categories as one, the commonest comes first and stays.
+            // If the parent reads several terms as one, the commonest comes first and stays.
             let key_of = |&feature: &u32| keys[feature as usize];
             let entry =
                 child_features.entry(hash(key), |it| key_of(it) == key, |it| hash(key_of(it)));
@@ -168,21 +182,9 @@ impl<H: Borrow<CatalogueHeader>> FeatureMatcher<H> {
                 feature_of(u64::from(*self.child_indices.find(hash(names.get(index)), has_name)?))
             }
         };
-        let may_have_ordinals = (parent.options.category_columns.iter())
-            .any(|it| parent.options.keeps_ordinals(it) && !child.options.keeps_ordinals(it));
         self.parent_pages.read(parent, page, |run, offset, name| {
             let group = parent.contents.runs[run].group;
-            let found = counterpart(group, offset, name);
-            let is_category =
-                groups.is_some_and(|(_, old)| !old.is_text(group) && old.bins(group) == 0);
-            if is_category && may_have_ordinals {
-                let periods = self.periods.entry(group).or_insert_with(|| Some(Default::default()));
-                periods.take_if(|_| found.is_some());
-                if let (Some(periods), Ok(name)) = (periods, str::from_utf8(name)) {
-                    let find = |it: &str| counterpart(group, offset, it.as_bytes());
-                    periods.add(name, self.matches.len() as u32, find);
-                }
-            }
+            let found = counterpart(group, offset, &shared_spelling(parent, child, group, name));
             self.matches.push(found.unwrap_or(NO_MATCH));
         })
     }
@@ -193,15 +195,19 @@ impl<H: Borrow<CatalogueHeader>> FeatureMatcher<H> {
     pub fn finish(self) -> Result<Vec<u32>> {
         let Self { child, parent, child_keys, child_features, child_indices, mut matches, .. } =
             self;
-        for (feature, old) in self.periods.into_values().flatten().flat_map(PeriodMatches::best) {
-            matches[old as usize] = feature;
-        }
         let (child, parent) = (child.borrow(), parent.borrow());
         let features = [child, parent].map(|header| header.stats().shape.features as usize);
         if [child_keys.len(), matches.len()] != features {
             return Err(damaged());
         }
         drop((child_keys, child_features));
+        // If the parent has several spellings of one term, the commonest comes first and stays.
+        let mut is_taken = vec![false; features[0]];
+        for feature in matches.iter_mut().filter(|feature| **feature != NO_MATCH) {
+            if std::mem::replace(&mut is_taken[*feature as usize], true) {
+                *feature = NO_MATCH;
+            }
+        }
         let is_by_index = !child.is_text() && !parent.is_text() && child_indices.is_empty();
         if is_by_index && !child.options.same_indices {
             let order = check_order(&child.index_names, &parent.inherited);

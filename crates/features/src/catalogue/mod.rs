@@ -1,16 +1,18 @@
 //! The catalogue, which numbers a data set's labels and features. A model keeps it, to encode the
 //! rows that it scores.
 
+mod column_types;
 mod feature;
 mod header;
 mod inherited_names;
+mod labels;
 mod matching;
 mod old_versions;
 mod paged;
-mod periods;
+mod pages;
 mod query;
-mod raw_forms;
 pub(crate) mod row_reader;
+mod stored;
 mod stream;
 mod unseen;
 
@@ -24,26 +26,24 @@ use foldhash::HashMap;
 use rotamax_algorithm::{Config, DataStats, InheritedColumns, Limit, Shape};
 use rotamax_base::{Digest, Error, Hasher, Result};
 
-pub use self::header::{
-    Contents, FeatureRun, TermCounts, frequency_steps, index_name, push_run, take_name, write_name,
-};
-use self::header::{MARK, VERSION, damaged};
+use self::header::damaged;
 pub use self::{
     feature::{CataloguePages, Feature},
-    header::{CatalogueHeader, Pages, catalogue_digest},
+    header::{
+        CatalogueHeader, Contents, FeatureRun, TermCounts, catalogue_digest, frequency_steps,
+        push_run,
+    },
     inherited_names::IndexShares,
     matching::{FeatureMatcher, NO_MATCH},
     paged::PagedEncoder,
+    pages::{Pages, index_name, take_name, write_name},
     unseen::UnseenValues,
 };
 use crate::{
     featuriser::{FeatureGroups, Featuriser, NumberedRow},
     key_map::KeyMap,
 };
-use rotamax_sources::{
-    EncodedRow, LabelHash, RawForms, RawRow, ReadOptions, label_hash, quoted_label, rounded_label,
-    without_idle_zeros,
-};
+use rotamax_sources::{EncodedRow, LabelHash, RawRow, ReadOptions, label_hash, standard_label};
 
 /// The labels and features of a data set, and all that is needed to featurise a new row as the
 /// training rows were. Its clones share the tables that grow with the number of features.
@@ -64,8 +64,6 @@ pub struct Catalogue {
     feature_by_key: OnceLock<KeyMap>,
     /// Finds a matrix's column by its name. It is built on first use.
     index_by_name: OnceLock<NameIndex>,
-    /// These are found on first use too.
-    raw_forms: OnceLock<RawForms>,
 }
 
 /// Finds a matrix's columns by their names.
@@ -122,7 +120,6 @@ impl Catalogue {
             class_by_label,
             feature_by_key,
             index_by_name,
-            raw_forms: OnceLock::new(),
         }
     }
 
@@ -166,13 +163,11 @@ impl Catalogue {
 
     /// Reads what [`to_bytes`](Self::to_bytes) wrote, in this release or an earlier one.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        let parts = match bytes.strip_prefix(MARK).and_then(<[u8]>::split_first) {
-            None => old_versions::convert_version_1(bytes),
-            Some((2, rest)) => old_versions::convert_version_2(rest),
-            Some((&version, rest)) => {
-                VERSION.check(version.into())?;
-                CatalogueHeader::take(rest).map(|(header, pages)| (header, pages.to_vec()))
-            }
+        let parts = match stored::split_version(bytes) {
+            (1, rest) => old_versions::convert_version_1(rest),
+            (2, rest) => old_versions::convert_version_2(rest),
+            (version, rest) => CatalogueHeader::take(version, rest)?
+                .map(|(header, pages)| (header, pages.to_vec())),
         };
         let (header, pages) = parts.ok_or_else(damaged)?;
         Self::new(header, pages)
@@ -222,14 +217,12 @@ impl Catalogue {
         &self.header.contents.labels
     }
 
-    /// The class that has this label.
+    /// The class that has this label, or else its standard spelling.
     pub fn class_of(&self, label: impl AsRef<[u8]>) -> Option<u32> {
         let find = |label: &[u8]| self.class_by_label.get(&label_hash(label)).copied();
         find(label.as_ref()).or_else(|| {
-            let label = str::from_utf8(label.as_ref()).ok()?;
-            let rounded = self.options().rounds_numbers.then(|| rounded_label(label)).flatten();
-            find(rounded.as_deref().unwrap_or_else(|| without_idle_zeros(label)).as_bytes())
-                .or_else(|| find(quoted_label(label)?.as_bytes()))
+            let label = str::from_utf8(label.as_ref()).ok().filter(|it| !it.is_empty())?;
+            find(standard_label(label).as_bytes())
         })
     }
 
@@ -248,7 +241,6 @@ impl Catalogue {
     /// Builds the table of keys now, so that the first query does not wait for it.
     pub fn prepare_for_queries(&self) {
         self.feature_by_key();
-        self.raw_forms();
     }
 
     #[inline]
@@ -465,6 +457,7 @@ mod tests {
             index_names: Default::default(),
             inherited: Default::default(),
             contents,
+            column_types: Vec::new(),
         };
         assert_eq!(Catalogue::from_bytes(&header.to_bytes()).unwrap().shape(), shape);
     }

@@ -1,16 +1,22 @@
-//! Reads the catalogues of models that earlier releases saved, and converts them.
+//! Reads the catalogues that earlier releases saved, and converts them. What a release did not record
+//! stays unknown, and is never inferred from the labels or the features.
 //!
 //! The types here repeat those releases' stored forms field for field, so they must not change.
 
+use std::borrow::Cow;
+
 use rotamax_algorithm::{ClassStats, Column, DataStats, Shape};
 use serde::Deserialize;
+use serde_json::{Map, Value};
 
-use super::header::{
-    CatalogueHeader, Contents, FeatureRun, TermCounts, frequency_steps, index_name, push_run,
-    write_name,
+use super::{
+    header::{
+        CatalogueHeader, Contents, FeatureRun, Inherited, TermCounts, frequency_steps, push_run,
+    },
+    pages::{index_name, write_name},
 };
 use crate::featuriser::{FeatureGroup, FeatureGroups};
-use rotamax_sources::{CharNgrams, Format, Names, ReadOptions};
+use rotamax_sources::{CharNgrams, Format, Names, ReadOptions, composed, standard_label};
 
 /// The part that versions 1 and 2 share. `V` is the version's vocabulary.
 #[derive(Deserialize)]
@@ -179,8 +185,52 @@ fn convert(
     };
     let groups = vocabulary
         .map(|old| FeatureGroups::of_old_model(old.groups, old.centres, typical_norm as f32));
-    let options =
-        ReadOptions { untyped_cells: true, raw_cells: true, ..options.for_model(groups.is_some()) };
+    let options = ReadOptions {
+        untyped_cells: true,
+        uncomposed_text: true,
+        ..options.for_model(groups.is_some())
+    };
     let contents = Contents { stats, labels, groups, runs, term_counts: TermCounts::default() };
-    Some((CatalogueHeader { options, index_names, inherited: Default::default(), contents }, pages))
+    let (inherited, column_types) = Default::default();
+    Some((CatalogueHeader { options, index_names, inherited, contents, column_types }, pages))
+}
+
+/// Converts the header of version 3, which release 0.3.0 wrote, and returns what follows it too.
+/// `bytes` is what follows its mark and its version. Extra keys among its options said whether it
+/// ends with limits, and whose names it has.
+pub(super) fn take_version_3(bytes: &[u8]) -> Option<(CatalogueHeader, &[u8])> {
+    let ((options, names, mut contents), mut rest): ((&str, Names, Contents), _) =
+        postcard::take_from_bytes(bytes).ok()?;
+    let mut keys: Map<String, Value> = serde_json::from_str(options).ok()?;
+    if keys.remove("has_limits").is_some() {
+        (contents.stats.limits, rest) = postcard::take_from_bytes(rest).ok()?;
+    }
+    let (index_names, inherited) = match keys.remove("inherited") {
+        None => (names, Inherited::Nothing),
+        Some(kind) if kind == "names" => (names, Inherited::Names),
+        Some(kind) if kind == "order" => (Names::default(), Inherited::Order(names)),
+        Some(_) => return None,
+    };
+    let (options, column_types) = (options_of_version_3(keys)?, Vec::new());
+    Some((CatalogueHeader { options, index_names, inherited, contents, column_types }, rest))
+}
+
+fn options_of_version_3(mut keys: Map<String, Value>) -> Option<ReadOptions> {
+    for dropped in ["exact_numbers", "decoded_cells", "decoded_fields"] {
+        keys.remove(dropped);
+    }
+    Some(ReadOptions { uncomposed_text: true, ..serde_json::from_value(keys.into()).ok()? })
+}
+
+/// Returns the spelling that a label of a model with these options has today. Release 0.3.0 did not
+/// compose a label. Earlier ones kept all its spelling, with the quotes round it in raw text.
+pub(super) fn present_label<'a>(label: &'a str, options: &ReadOptions) -> Cow<'a, str> {
+    if options.untyped_cells {
+        let quoted = label.strip_prefix('"').and_then(|rest| rest.strip_suffix('"'));
+        standard_label(&quoted.map_or(label.to_owned(), |it| it.replace("\"\"", "\""))).into()
+    } else if options.uncomposed_text {
+        composed(label)
+    } else {
+        label.into()
+    }
 }

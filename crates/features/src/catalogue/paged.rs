@@ -7,14 +7,14 @@ use rotamax_base::Result;
 
 use super::{
     Catalogue, CatalogueHeader,
-    header::{PageReader, index_named},
     inherited_names::TableFit,
+    pages::{PageReader, index_named},
 };
 use crate::Featuriser;
 use crate::{RowReader, featuriser::NumberedRow};
 use rotamax_sources::{
-    EncodedRow, Format, Holding, MemoryLimit, Origin, Piece, PieceReader, Purpose, RawForms,
-    RawRow, ReadOptions, StoredBytes,
+    EncodedRow, Format, Holding, MemoryLimit, Origin, Piece, PieceReader, Purpose, RawRow,
+    ReadOptions, StoredBytes,
 };
 
 /// The memory for each non-zero of a batch: its key and its value.
@@ -71,9 +71,7 @@ impl MemoryLimit for LinesReserved {
 impl PagedEncoder {
     /// Makes an encoder for the catalogue that has this header.
     pub fn new(header: CatalogueHeader) -> Self {
-        // Raw forms cannot be found without the pages. A job's own training rows were decoded.
-        let raw_forms = RawForms::default().into();
-        let catalogue = Catalogue { raw_forms, ..Catalogue::without_pages(header) };
+        let catalogue = Catalogue::without_pages(header);
         Self { catalogue: Arc::new(catalogue), batch: Batch::default(), fit: None }
     }
 

@@ -31,11 +31,12 @@ impl Catalogue {
     pub fn encode_line(&self, line: &str) -> Result<EncodedRow> {
         if self.is_text() {
             let (mut words, first_label) = (Vec::new(), self.options().first_label);
-            let (label, text) = split_line(line, first_label, self.raw_forms(), &mut words)?;
+            let (label, text) = split_line(line, first_label, &mut words)?;
             let label = rotamax_sources::standard_label(&String::from_utf8_lossy(label));
             let mut row = RawRow { label, ..RawRow::default() };
             self.featuriser.columns().check_is_one_text()?;
             self.featuriser.clone().fill_with_text(text, &mut row)?;
+            self.check_types(&row)?;
             return self.encode(&row);
         }
         let mut row = RawRow::default();
@@ -111,6 +112,7 @@ impl Catalogue {
             featuriser.add(index, cell, &mut row)?;
         }
         featuriser.finish(&mut row)?;
+        self.check_types(&row)?;
         Ok(row)
     }
 

@@ -5,7 +5,11 @@ use std::io::{BufRead, Read};
 use rotamax_algorithm::varint;
 use rotamax_base::{Digest, Hasher, Result};
 
-use super::header::{CatalogueHeader, MARK, Pages, VERSION, damaged};
+use super::{
+    header::{CatalogueHeader, damaged},
+    pages::Pages,
+    stored::split_version,
+};
 
 /// This much is read first in search of a header's end, and then twice as much each time.
 const FIRST_READ_BYTES: u64 = 256 << 10;
@@ -15,15 +19,14 @@ const LONGEST_VARINT_BYTES: usize = 10;
 
 impl CatalogueHeader {
     /// Reads the header at the start of a stored catalogue, and returns it with its length. Returns
-    /// `None` for any other version, which only [`crate::Catalogue::from_bytes`] reads or refuses.
+    /// `None` for versions 1 and 2, which only [`crate::Catalogue::from_bytes`] reads.
     pub fn read_from(mut stored: impl Read) -> Result<Option<(Self, u64)>> {
         let mut bytes = Vec::new();
         loop {
             let wanted = FIRST_READ_BYTES.max(bytes.len() as u64);
             let read = (&mut stored).take(wanted).read_to_end(&mut bytes)?;
-            let start = [MARK, &[VERSION.number() as u8]].concat();
-            let Some(rest) = bytes.strip_prefix(&start[..]) else { return Ok(None) };
-            match Self::take(rest) {
+            let (version @ 3.., rest) = split_version(&bytes) else { return Ok(None) };
+            match Self::take(version, rest)? {
                 Some((header, rest)) if header.is_sound() => {
                     return Ok(Some((header, (bytes.len() - rest.len()) as u64)));
                 }

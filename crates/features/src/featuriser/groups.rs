@@ -75,6 +75,11 @@ impl FeatureGroups {
         self.groups[usize::from(group)].kind.is_text()
     }
 
+    /// Whether the group's terms are word n-grams.
+    pub fn is_words(&self, group: u16) -> bool {
+        matches!(self.groups[usize::from(group)].kind, Kind::Words(_))
+    }
+
     /// Whether the group's terms are character n-grams.
     pub fn is_characters(&self, group: u16) -> bool {
         matches!(self.groups[usize::from(group)].kind, Kind::Characters(_))
@@ -88,12 +93,6 @@ impl FeatureGroups {
     /// How many bins the group has. It is 0 unless the group is a number column.
     pub fn bins(&self, group: u16) -> u32 {
         self.centres[usize::from(group)].len() as u32
-    }
-
-    /// The centres of the group's first and last bins, if it has any.
-    pub fn outermost_centres(&self, group: u16) -> Option<(f32, f32)> {
-        let centres = &self.centres[usize::from(group)];
-        Some((*centres.first()?, *centres.last()?))
     }
 
     /// Whether the group is a number column, and `number` is beyond its outermost centres.

@@ -20,7 +20,6 @@ use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub(crate) use self::text_cost::{TextCost, cost_with};
 pub use self::{
     bins::MOST_DOUBLED_BINS,
     bins::NumberSamples,
@@ -30,16 +29,22 @@ pub use self::{
 };
 use self::{
     key_sorter::KeySorter,
-    tokens::{CuttingSize, Tokeniser},
+    tokens::{CuttingSize, Tokeniser, WordRule},
+};
+pub(crate) use self::{
+    text_cost::{TextCost, cost_with},
+    tokens::cut_as_before,
 };
 use rotamax_sources::{
-    Cell, CellSink, CharNgrams, ColumnKind, FOUND_TERM_BYTES, FeatureColumn, FeatureColumns,
-    RawRow, ReadOptions, Terms, TextFeatures, TextSize,
+    Cell, CellSink, CellTypes, CharNgrams, ColumnKind, FOUND_TERM_BYTES, FeatureColumn,
+    FeatureColumns, RawRow, ReadOptions, Terms, TextFeatures, TextSize, as_uncomposed, composed,
 };
 
 /// The terms of a cell that is longer than this are counted before memory is reserved for them.
 /// For a shorter one an upper bound will do.
 const LONG_CELL_BYTES: usize = 4 << 10;
+/// Composing a text takes at most this many times its length, with the library's working memory.
+const COMPOSING_GROWTH: usize = 16;
 /// The memory for one occurrence of a term, in [`Found`] and in the [`KeySorter`].
 const OCCURRENCE_BYTES: usize = 40;
 /// The memory for one distinct term of a row: its key, its value and its place.
@@ -88,9 +93,9 @@ impl Kind {
     }
 
     /// Measures what cutting this text takes, without allocating anything.
-    fn cutting_size(self, text: &[u8]) -> CuttingSize {
+    fn cutting_size(self, text: &[u8], rule: WordRule) -> CuttingSize {
         match self {
-            Self::Words(longest) => CuttingSize::of_words(text, longest as usize),
+            Self::Words(longest) => CuttingSize::of_words(text, longest as usize, rule),
             Self::Characters(lengths) => CuttingSize::of_characters(text, lengths),
             Self::Category | Self::Number => CuttingSize::of_whole(text),
         }
@@ -175,8 +180,8 @@ pub struct Featuriser {
     tokeniser: Tokeniser,
     /// See [`ReadOptions::untyped_cells`].
     untyped_cells: bool,
-    /// See [`ReadOptions::rounds_numbers`].
-    rounds_numbers: bool,
+    /// See [`ReadOptions::uncomposed_text`].
+    uncomposed_text: bool,
 }
 
 impl Featuriser {
@@ -202,9 +207,11 @@ impl Featuriser {
             let kind = groups.get(first).map_or(Kind::Words(0), |group| group.kind);
             inputs.push(Input { name: name.clone(), kind, groups: first..groups.len() });
         }
-        let ReadOptions { untyped_cells, rounds_numbers, .. } = *options;
+        let ReadOptions { untyped_cells, uncomposed_text, .. } = *options;
         let seeds = groups.iter().map(FeatureGroup::seed).collect();
-        let (found, sorter, tokeniser) = Default::default();
+        let (found, sorter) = Default::default();
+        let tokeniser =
+            Tokeniser::new(if uncomposed_text { WordRule::Old } else { WordRule::Present });
         Self {
             columns,
             inputs,
@@ -214,7 +221,7 @@ impl Featuriser {
             sorter,
             tokeniser,
             untyped_cells,
-            rounds_numbers,
+            uncomposed_text,
         }
     }
 
@@ -265,7 +272,6 @@ impl Featuriser {
         let text = match kind {
             Kind::Number => &[],
             _ if self.untyped_cells => cell.untyped_spelling(kind == Kind::Category, &mut written),
-            _ if self.rounds_numbers => cell.rounded().spelling(&mut written),
             _ => cell.spelling(&mut written),
         };
         // The cells' hashes are added, because the cells may come in any order.
@@ -337,20 +343,38 @@ impl CellSink for Featuriser {
         terms.numbers.clear();
         terms.cells_hash = 0;
         terms.inputs_not_utf8.clear();
+        terms.types.resize(self.inputs.len(), CellTypes::default());
         terms.text_sizes.clear();
         terms.groups = self.groups.len();
         self.found.clear();
     }
 
     /// Adds the features of one cell. `input` is the cell's place among the inputs.
-    fn add(&mut self, input: usize, cell: Cell, row: &mut RawRow) -> Result<()> {
+    fn add(&mut self, input: usize, mut cell: Cell, row: &mut RawRow) -> Result<()> {
+        let Input { name, kind, .. } = &self.inputs[input];
+        if *kind == Kind::Number {
+            cell = cell.numeric().map_err(|error| error.at(format_args!("column `{name}`")))?;
+        }
+        let terms = row.text.as_mut().expect("the row was begun");
+        terms.types[input] = CellTypes::of(cell);
         if let (Some(deferred), Cell::Text(text)) = (&mut row.deferred_texts, cell)
-            && self.inputs[input].kind.is_text()
+            && kind.is_text()
         {
             deferred.push((input, text.to_vec()));
             return Ok(());
         }
-        let terms = row.text.as_mut().expect("the row was begun");
+        let respelt;
+        let cell = match cell {
+            Cell::Text(text) if !self.uncomposed_text => match as_uncomposed(text) {
+                Some(text) => {
+                    row.term_memory.reserve(COMPOSING_GROWTH * text.len())?;
+                    respelt = composed(text);
+                    Cell::Text(respelt.as_bytes())
+                }
+                None => cell,
+            },
+            _ => cell,
+        };
         for group in self.inputs[input].groups.clone() {
             if let Cell::Text(text) = cell {
                 let kind = self.groups[group].kind;
@@ -358,7 +382,7 @@ impl CellSink for Featuriser {
                     let bytes = FOUND_TERM_BYTES * kind.most_terms(text.len() as u64);
                     row.term_memory.reserve(2 * text.len() + bytes as usize)?;
                 } else {
-                    let size = kind.cutting_size(text);
+                    let size = kind.cutting_size(text, self.tokeniser.rule());
                     row.term_memory.reserve(OCCURRENCE_BYTES * size.terms + size.working_bytes)?;
                     self.found.keys.reserve_exact(size.terms);
                     self.found.details.reserve_exact(size.terms);

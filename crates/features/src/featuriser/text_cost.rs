@@ -7,8 +7,9 @@ use foldhash::HashSet;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    Featuriser, Kind, LONG_CELL_BYTES, OCCURRENCE_BYTES, ROW_TERM_BYTES, choice::CHOICES,
-    tokens::Tokeniser,
+    Featuriser, Kind, LONG_CELL_BYTES, OCCURRENCE_BYTES, ROW_TERM_BYTES,
+    choice::CHOICES,
+    tokens::{Tokeniser, WordRule},
 };
 use rotamax_sources::{FOUND_TERM_BYTES, ReadOptions, TextFeatures};
 
@@ -55,7 +56,7 @@ fn cost_of(kind: Kind, text: &[u8]) -> u64 {
         return 2 * text.len() as u64 + FOUND_TERM_BYTES * kind.most_terms(text.len() as u64);
     }
     let (mut keys, mut tokeniser, out) =
-        (HashSet::default(), Tokeniser::default(), &mut String::new());
+        (HashSet::default(), Tokeniser::new(WordRule::Present), &mut String::new());
     let count = |all: &str, span: std::ops::Range<usize>| {
         if keys.len() < MOST_COUNTED_TERMS {
             keys.insert(xxh3_64(all[span].as_bytes()));
@@ -66,7 +67,7 @@ fn cost_of(kind: Kind, text: &[u8]) -> u64 {
         Kind::Characters(lengths) => tokeniser.characters(text, lengths, out, count),
         Kind::Category | Kind::Number => unreachable!("only texts are deferred"),
     }
-    let size = kind.cutting_size(text);
+    let size = kind.cutting_size(text, WordRule::Present);
     let distinct = if keys.len() < MOST_COUNTED_TERMS { keys.len() } else { size.terms };
     (OCCURRENCE_BYTES * size.terms + size.working_bytes + SCORED_TERM_BYTES * distinct) as u64
 }

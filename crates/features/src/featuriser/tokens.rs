@@ -3,6 +3,10 @@
 
 use std::ops::Range;
 
+use icu_properties::props::{
+    BinaryProperty, DefaultIgnorableCodePoint, EnumeratedProperty, GeneralCategory,
+    GeneralCategoryGroup,
+};
 use rotamax_sources::CharNgrams;
 
 /// Maps each ASCII letter or digit to its lower case, and every other byte to a space.
@@ -20,6 +24,57 @@ const WORD_BYTES: [u8; 256] = {
 /// ASCII text is cleaned this many bytes at a time.
 const BLOCK_BYTES: usize = 128;
 
+/// It is invisible, but scripts without spaces use it to part words.
+const ZERO_WIDTH_SPACE: char = '\u{200b}';
+
+/// Which characters outside ASCII make up words.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum WordRule {
+    /// Letters and digits, with the marks that follow them.
+    Present,
+    /// The rule of a model that has [`rotamax_sources::ReadOptions::uncomposed_text`]. It knows only
+    /// Latin accents and the signs of Indic scripts as marks.
+    Old,
+}
+
+/// What one character does to the word that is being read.
+#[derive(Clone, Copy)]
+enum Role {
+    /// It continues the word, or starts one.
+    Letter,
+    /// It continues the word, if there is one, as an accent or a tone mark does.
+    Mark,
+    /// It is a word by itself.
+    Ideograph,
+    /// It is left out without ending the word, as a soft hyphen or a joiner is.
+    Invisible,
+    /// It ends the word.
+    Separator,
+}
+
+impl WordRule {
+    #[inline]
+    fn role_of(self, letter: char) -> Role {
+        if letter.is_ascii() {
+            return if letter.is_ascii_alphanumeric() { Role::Letter } else { Role::Separator };
+        }
+        if letter.is_alphanumeric() {
+            return if is_ideograph(letter) { Role::Ideograph } else { Role::Letter };
+        }
+        match (self, letter) {
+            (Self::Old, '\u{300}'..='\u{36f}' | '\u{900}'..='\u{963}' | '\u{980}'..='\u{dff}') => {
+                Role::Letter
+            }
+            (Self::Old, _) | (_, ZERO_WIDTH_SPACE) => Role::Separator,
+            _ if DefaultIgnorableCodePoint::for_char(letter) => Role::Invisible,
+            _ if GeneralCategoryGroup::Mark.contains(GeneralCategory::for_char(letter)) => {
+                Role::Mark
+            }
+            _ => Role::Separator,
+        }
+    }
+}
+
 /// What it takes to cut one text.
 pub(super) struct CuttingSize {
     /// An upper bound on the occurrences of terms, which is nearly exact for a long text.
@@ -31,18 +86,17 @@ pub(super) struct CuttingSize {
 
 impl CuttingSize {
     /// The size for [`Tokeniser::words`].
-    pub fn of_words(text: &[u8], longest: usize) -> Self {
+    pub fn of_words(text: &[u8], longest: usize, rule: WordRule) -> Self {
         let mut words = 0;
         for stretch in text.utf8_chunks() {
             let mut is_in_word = false;
             for letter in stretch.valid().chars() {
-                let is_part = match letter.is_ascii() {
-                    true => letter.is_ascii_alphanumeric(),
-                    false => is_part_of_word(letter),
-                };
-                let is_alone = !letter.is_ascii() && is_ideograph(letter);
-                words += usize::from(is_part && (is_alone || !is_in_word));
-                is_in_word = is_part && !is_alone;
+                match rule.role_of(letter) {
+                    Role::Letter => words += usize::from(!std::mem::replace(&mut is_in_word, true)),
+                    Role::Ideograph => (words, is_in_word) = (words + 1, false),
+                    Role::Separator => is_in_word = false,
+                    Role::Mark | Role::Invisible => {}
+                }
             }
         }
         Self::new(words * longest, text.len() + words, words)
@@ -71,16 +125,25 @@ impl CuttingSize {
 }
 
 /// Cuts texts into word or character n-grams. It keeps its memory from one text to the next.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub(super) struct Tokeniser {
+    rule: WordRule,
     /// Where each word or character starts in the cleaned text, and then where a further one would
     /// start.
     starts: Vec<usize>,
 }
 
 impl Tokeniser {
+    pub fn new(rule: WordRule) -> Self {
+        Self { rule, starts: Vec::new() }
+    }
+
+    pub fn rule(&self) -> WordRule {
+        self.rule
+    }
+
     /// Reports every n-gram of one to `longest` words, and returns the number of words. A word is a
-    /// sequence of letters and digits, in lower case. Each is appended to `out` with a space after
+    /// sequence of letters, digits and marks, in lower case. Each is appended to `out` with a space after
     /// it.
     #[inline]
     pub fn words(
@@ -94,7 +157,7 @@ impl Tokeniser {
         self.starts.push(out.len());
         match text.is_ascii() {
             true => clean_ascii_words(text, out, &mut self.starts),
-            false => clean_words(text, out, &mut self.starts),
+            false => clean_words(self.rule, text, out, &mut self.starts),
         }
         for length in 1..=longest {
             for run in self.starts.windows(length + 1) {
@@ -169,37 +232,40 @@ fn clean_ascii_words(text: &[u8], out: &mut String, starts: &mut Vec<usize>) {
 
 /// Appends each word to `out` with one space after it, and the position after that space to
 /// `starts`.
-fn clean_words(text: &[u8], out: &mut String, starts: &mut Vec<usize>) {
+fn clean_words(rule: WordRule, text: &[u8], out: &mut String, starts: &mut Vec<usize>) {
     let mut start = out.len();
-    let mut end_word = |out: &mut String| {
-        if out.len() > start {
+    let mut end_word = |out: &mut String, start: &mut usize| {
+        if out.len() > *start {
             out.push(' ');
-            start = out.len();
-            starts.push(start);
+            *start = out.len();
+            starts.push(*start);
         }
     };
     for stretch in text.utf8_chunks() {
         for letter in stretch.valid().chars() {
-            if letter.is_ascii_alphanumeric() {
-                out.push(letter.to_ascii_lowercase());
-            } else if letter.is_ascii() || !is_part_of_word(letter) {
-                end_word(out);
-            } else if is_ideograph(letter) {
-                end_word(out);
-                out.push(letter);
-                end_word(out);
-            } else {
-                out.extend(letter.to_lowercase());
+            match rule.role_of(letter) {
+                Role::Letter if letter.is_ascii() => out.push(letter.to_ascii_lowercase()),
+                Role::Letter => out.extend(letter.to_lowercase()),
+                Role::Mark if out.len() > start => out.push(letter),
+                Role::Mark | Role::Invisible => {}
+                Role::Separator => end_word(out, &mut start),
+                Role::Ideograph => {
+                    end_word(out, &mut start);
+                    out.push(letter);
+                    end_word(out, &mut start);
+                }
             }
         }
-        end_word(out);
+        end_word(out, &mut start);
     }
 }
 
-/// Combining accents, and the signs of Indic scripts, are not letters but belong to words.
-fn is_part_of_word(letter: char) -> bool {
-    letter.is_alphanumeric()
-        || matches!(letter, '\u{300}'..='\u{36f}' | '\u{900}'..='\u{963}' | '\u{980}'..='\u{dff}')
+/// Returns the term that [`WordRule::Old`] makes of a word n-gram's text.
+pub fn cut_as_before(term: &[u8]) -> String {
+    let mut words = String::new();
+    clean_words(WordRule::Old, term, &mut words, &mut Vec::new());
+    words.pop();
+    words
 }
 
 /// Whether the character is a CJK ideograph. Chinese and Japanese have no spaces, so each ideograph
@@ -225,10 +291,34 @@ mod tests {
 
     use super::*;
 
+    fn words(rule: WordRule, text: &str) -> Vec<String> {
+        let mut words = Vec::new();
+        let report = |all: &str, span: Range<usize>| words.push(all[span].to_owned());
+        let count = Tokeniser::new(rule).words(text.as_bytes(), 1, &mut String::new(), report);
+        assert_eq!(count, CuttingSize::of_words(text.as_bytes(), 1, rule).terms);
+        words
+    }
+
+    #[test]
+    fn a_mark_belongs_to_its_word_in_every_script() {
+        // Thai, Lao, Burmese, Khmer, Tibetan, Hindi, Hebrew, Yoruba, Russian and Ainu.
+        let text = "น้ำ ເຂົ້າ မြန်မာ ខ្មែរ ཞེ༹ས हिन्दी אֶ֑רֶץ ẹ́ja за́мок セ゚カ";
+        assert_eq!(words(WordRule::Present, text), Vec::from_iter(text.split(' ')));
+        assert_eq!(words(WordRule::Old, "น้ำ हिन्दी"), ["น", "ำ", "हिन्दी"]);
+    }
+
+    #[test]
+    fn an_invisible_character_neither_ends_a_word_nor_makes_one() {
+        let text = "Tea\u{ad}pot ❤\u{fe0f} #\u{20e3} می\u{200c}روم น้ำ\u{200b}ชา 葛\u{e0100}城";
+        assert_eq!(words(WordRule::Present, text), ["teapot", "میروم", "น้ำ", "ชา", "葛", "城"]);
+    }
+
     proptest! {
         #[test]
         fn ascii_is_cleaned_as_any_text_is(text in "[aZ9]{0,140}[\\x00-\\x7f]{0,300}") {
-            let [quick, general] = [clean_ascii_words, clean_words].map(|clean| {
+            let clean_any: fn(&[u8], &mut String, &mut Vec<usize>) =
+                |text, out, starts| clean_words(WordRule::Present, text, out, starts);
+            let [quick, general] = [clean_ascii_words, clean_any].map(|clean| {
                 let (mut out, mut starts) = ("earlier ".to_owned(), Vec::new());
                 clean(text.as_bytes(), &mut out, &mut starts);
                 (out, starts)

@@ -198,13 +198,6 @@ fn a_new_model_whose_texts_have_doubled_quotes_reads_its_own_file_as_training_di
 }
 
 #[test]
-fn the_integer_labels_of_a_new_parent_are_not_taken_for_periods() {
-    let rows = |first: u32| format!("{first}\tcup\n{}\tball\n", first + 1).repeat(2);
-    let [parent, child] = [30, 2000].map(|first| load_bytes("a.tsv", rows(first)));
-    assert_eq!(child.catalogue().header().match_classes(parent.catalogue().header()), [None; 2]);
-}
-
-#[test]
 fn quoted_lines_mean_the_same_in_a_file_without_the_header() {
     let (folder, read) = (Folder::new(), ReadOptions::default());
     let rows = format!("{QUOTED}\"c\"\t\"red\"\n");
@@ -229,62 +222,6 @@ fn fully_quoted_lines_mean_the_same_in_a_file_without_the_header() {
     let features = |row| whole.catalogue().encode_json(&row).unwrap().features;
     assert_eq!(features(json!("\"a\"\t\"cup\"")), features(json!({"text": "cup"})));
     assert_eq!(features(json!("a\t\"cup\"")), features(json!({"text": "\"cup\""})));
-}
-
-#[test]
-fn a_saved_model_that_has_needless_quotes_keeps_them_and_passes_its_classes_on() {
-    let (folder, read) = (Folder::new(), options(json!({"char_ngrams": "2-4", "min_count": 1})));
-    let path = folder.write("a.tsv", ALL_QUOTED);
-    let new = load_with(&path, &read).unwrap();
-    let earlier = crate::without_key(new.catalogue(), "decoded_fields");
-    assert_eq!(
-        earlier.encode_line("\"a\"\t\"cup\""),
-        new.catalogue().encode_line("\"a\"\t\"cup\"")
-    );
-    let old = load_with(&path, earlier.options()).unwrap();
-    let stored = rotamax_features::Catalogue::from_bytes(&old.catalogue().to_bytes()).unwrap();
-    assert_eq!(stored.labels(), ["\"a\"", "27\""]);
-    check(&path, stored.options(), &old);
-    assert_eq!(asked(&old, &path).unwrap(), ["\"a\"", "27\"", "\"a\""]);
-    assert_eq!(new.catalogue().header().match_classes(stored.header()), [Some(1), Some(0)]);
-}
-
-#[test]
-fn the_quotes_of_a_query_are_read_by_what_the_model_contains() {
-    let (folder, read) = (Folder::new(), options(json!({"char_ngrams": "2-4", "min_count": 1})));
-    let earlier = ReadOptions { raw_cells: true, ..read.clone() };
-    let line = "\"27\"\"\"\t\"a \"\"red\"\" cup\"";
-    let quoted = folder.write("quoted.tsv", format!("label\ttext\n{line}\nb\tball\n"));
-    let plain = folder.write("plain.tsv", "27\"\ta \"red\" cup\nb\tball\n");
-    for (path, read, text) in [
-        (&plain, &read, "a \"red\" cup"),
-        (&plain, &earlier, "a \"red\" cup"),
-        (&quoted, &earlier, "\"a \"\"red\"\" cup\""),
-    ] {
-        let data = load_with(path, read).unwrap();
-        let model = data.catalogue();
-        let expected = model.encode_json(&json!({"text": text})).unwrap().features;
-        let in_file = RowReader::open(&[&quoted], model).unwrap().next_row().unwrap().unwrap();
-        for row in [in_file, model.encode_line(line).unwrap()] {
-            assert_eq!((row.class, &row.features), (Some(0), &expected), "{path:?}");
-        }
-    }
-}
-
-#[test]
-fn a_model_that_was_trained_on_quotes_keeps_them_and_passes_its_classes_on() {
-    let (folder, earlier) = (Folder::new(), ReadOptions { raw_cells: true, ..Default::default() });
-    let path = folder.write("a.tsv", format!("label\ttext\n{QUOTED}"));
-    let (old, new) = (load_with(&path, &earlier).unwrap(), load(&path).unwrap());
-    let stored = rotamax_features::Catalogue::from_bytes(&old.catalogue().to_bytes()).unwrap();
-    let as_csv =
-        |line: &str| format!("\"{}\"\n", line.replace('"', "\"\"").replacen('\t', "\",\"", 1));
-    let rows = String::from_iter(QUOTED.lines().map(as_csv));
-    check(&path, stored.options(), &load_bytes("raw.csv", format!("label,text\n{rows}")));
-    assert_eq!(stored.labels()[0], "\"27\"\"\"");
-    assert_eq!(stored.class_of(&asked(&old, &path).unwrap()[0]), Some(0));
-    let matches = new.catalogue().header().match_classes(stored.header());
-    assert_eq!(matches[0], new.catalogue().class_of("27\""));
 }
 
 #[test]
@@ -525,22 +462,6 @@ fn labels_and_categories_that_are_different_numbers_stay_apart() {
 }
 
 #[test]
-fn a_model_that_was_trained_on_rounded_numbers_still_rounds_them() {
-    let (folder, read) = (Folder::new(), options(json!({"category_column": "x", "min_count": 1})));
-    let data = load_with(folder.write("a.csv", "label,x\n0,0\n1,1\n"), &read).unwrap();
-    let (present, mark) = (data.catalogue().to_bytes(), br#""exact_numbers":true,"#);
-    let (mut earlier, at) = (present.clone(), memchr::memmem::find(&present, mark).unwrap());
-    earlier[at..][..mark.len()].fill(b' ');
-    for (bytes, expected) in [(present, (None, 0)), (earlier, (Some(0), 1))] {
-        let bytes = rotamax_features::Catalogue::from_bytes(&bytes).unwrap().to_bytes();
-        let catalogue = rotamax_features::Catalogue::from_bytes(&bytes).unwrap();
-        let query = folder.write("q.csv", "label,x\n3E-401,3E-401\n");
-        let row = RowReader::open(&[query], &catalogue).unwrap().next_row().unwrap().unwrap();
-        assert_eq!((row.class, row.features.len()), expected);
-    }
-}
-
-#[test]
 fn a_tiny_decimal_is_one_label_with_or_without_an_exponent() {
     let folder = Folder::new();
     let path = folder.write("a.svm", "0.00000010 1:1\n1.10 2:1\n0.0000010 2:1\n");
@@ -548,28 +469,7 @@ fn a_tiny_decimal_is_one_label_with_or_without_an_exponent() {
     assert_eq!(new.catalogue().labels(), ["0.0000001", "0.0000010", "1.10"]);
     check(&path, &ReadOptions::default(), &new);
     assert_eq!(rotamax_sources::standard_label("0.00000010"), "0.0000001");
-    let old = load_with(&path, &ReadOptions { raw_cells: true, ..Default::default() }).unwrap();
-    assert_eq!(old.catalogue().labels()[0], "0.00000010");
-    assert_eq!(old.catalogue().class_of("0.0000001"), Some(0));
     assert_eq!(new.catalogue().class_of("0.00000010"), Some(0));
-}
-
-#[test]
-fn a_warm_start_matches_the_categories_that_its_parent_has_rounded() {
-    let (folder, read) = (Folder::new(), options(json!({"category_column": "x", "min_count": 1})));
-    let load =
-        |name, rows| load_with(folder.write(name, format!("label,x\n{rows}")), &read).unwrap();
-    let (mut bytes, mark) =
-        (load("a.csv", "0,0\n1,1\n").catalogue().to_bytes(), br#""exact_numbers":true,"#);
-    let at = memchr::memmem::find(&bytes, mark).unwrap();
-    bytes[at..][..mark.len()].fill(b' ');
-    let parent = rotamax_features::Catalogue::from_bytes(&bytes).unwrap();
-    let child = load("b.csv", "0,3E-401\n0,3E-401\n0,2E-401\n1,1\n");
-    let matches = child.catalogue().match_features(&parent).unwrap().into_iter();
-    let known = matches.filter(|&feature| feature != rotamax_features::NO_MATCH);
-    let mut names = Vec::from_iter(known.map(|feature| child.catalogue().feature_name(feature)));
-    names.sort();
-    assert_eq!(names, ["x = 1", "x = 3E-401"]);
 }
 
 #[test]

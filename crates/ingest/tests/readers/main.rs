@@ -3,6 +3,7 @@
 mod bad_input;
 mod bad_rows;
 mod bounds;
+mod cells;
 mod data_sets;
 mod fuzz;
 mod libsvm;
@@ -229,12 +230,4 @@ fn shared_features(
 ) -> rotamax_base::Result<Vec<(u32, u32)>> {
     let matches = (0..).zip(child.match_features(parent)?);
     Ok(matches.filter(|&(_, feature)| feature != rotamax_features::NO_MATCH).collect())
-}
-
-/// The same contents, as a build that did not know this key of the options would have stored them.
-fn without_key(catalogue: &rotamax_features::Catalogue, key: &str) -> rotamax_features::Catalogue {
-    let (mut bytes, mark) = (catalogue.to_bytes(), format!("\"{key}\":true,"));
-    let at = memchr::memmem::find(&bytes, mark.as_bytes()).unwrap();
-    bytes[at..][..mark.len()].fill(b' ');
-    rotamax_features::Catalogue::from_bytes(&bytes).unwrap()
 }

@@ -10,7 +10,7 @@ use serde_json::json;
 
 use crate::{AtMost, Folder, SKIP_ADVICE, fuzz, gzip, load, load_with, tables::options, upload};
 
-fn files() -> Folder {
+pub fn files() -> Folder {
     let folder = Folder::new();
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/write_parquet.py");
     let status = Command::new("python3").arg(script).arg(folder.path()).status().unwrap();
@@ -105,50 +105,6 @@ fn a_model_and_its_children_refuse_a_file_that_lacks_one_of_its_lists() {
 }
 
 #[test]
-fn a_period_is_spelt_as_pandas_does_except_for_an_earlier_model() {
-    let folder = files();
-    for (raw_cells, labels) in [(false, ["1969-12", "2021-03"]), (true, ["-1", "614"])] {
-        let options = ReadOptions { raw_cells, ..ReadOptions::default() };
-        let data = load_with(folder.path().join("months.parquet"), &options).unwrap();
-        assert_eq!(data.catalogue().labels(), labels);
-    }
-}
-
-/// Calls `visit` with each file of periods, the way in which its column is read, and the data that an
-/// earlier build and this one make of it.
-fn with_periods(visit: impl Fn(&std::path::Path, &str, [&rotamax_features::Catalogue; 2])) {
-    let folder = files();
-    for frequency in ["Y", "M", "W-WED", "D", "h"] {
-        let path = folder.path().join(format!("periods-{frequency}.parquet"));
-        for key in ["category_column", "number_column", "text_column"] {
-            let read = |raw_cells| ReadOptions { raw_cells, ..options(json!({key: "x"})) };
-            let data = [true, false].map(|raw_cells| load_with(&path, &read(raw_cells)).unwrap());
-            visit(&path, key, data.each_ref().map(|it| it.catalogue()));
-        }
-    }
-}
-
-#[test]
-fn a_period_in_a_query_is_read_by_what_the_model_contains() {
-    with_periods(|path, key, [old, new]| {
-        let answers = |model: &rotamax_features::Catalogue| {
-            let mut reader = RowReader::open(&[path], model).unwrap();
-            [(); 3].map(|()| reader.next_row().unwrap().unwrap()).map(|it| (it.class, it.features))
-        };
-        // The same contents, as the other build would have stored them.
-        let (mut unmarked, mark) = (new.to_bytes(), br#""decoded_cells":true,"#);
-        let at = memchr::memmem::find(&unmarked, mark).unwrap();
-        unmarked[at..][..mark.len()].fill(b' ');
-        let unmarked = rotamax_features::Catalogue::from_bytes(&unmarked).unwrap();
-        assert_eq!(answers(&unmarked), answers(new), "{path:?} {key}");
-        for rows in [answers(old), answers(new)] {
-            assert_eq!(rows.each_ref().map(|it| it.0), [0, 1, 2].map(Some), "{path:?} {key}");
-            assert_ne!(rows[0].1, rows[2].1, "{path:?} {key}");
-        }
-    });
-}
-
-#[test]
 fn a_new_model_reads_its_own_periods_as_training_did_however_late_they_are() {
     let folder = files();
     let path = folder.path().join("open-ended.parquet");
@@ -158,18 +114,6 @@ fn a_new_model_reads_its_own_periods_as_training_did_however_late_they_are() {
         let spelt = data.catalogue().encode_json(&json!({"x": hour})).unwrap();
         assert_eq!(reader.next_row().unwrap().unwrap().features, spelt.features, "{hour}");
     }
-}
-
-#[test]
-fn a_parent_that_has_ordinals_passes_on_its_classes_and_categories() {
-    with_periods(|path, key, [old, new]| {
-        assert_eq!(new.header().match_classes(old.header()), [0, 1, 2].map(Some), "{path:?}");
-        if key == "category_column" {
-            let mut matches = new.match_features(old).unwrap();
-            matches.sort_unstable();
-            assert_eq!(matches, [0, 1, 2], "{path:?}");
-        }
-    });
 }
 
 #[test]
@@ -355,22 +299,7 @@ fn a_page_header_cannot_hide_its_size_and_gzip_pages_of_both_versions_are_read()
 }
 
 #[test]
-fn a_parent_that_has_the_ordinals_of_a_struct_passes_on_its_classes_and_categories() {
-    let folder = files();
-    let integers = folder.write("a.csv", format!("label,a.month\n{}", "x,614\ny,615\n".repeat(9)));
-    for (label, key) in [("a.month", "label"), ("label", "a.month")] {
-        let read = options(json!({"label_column": label, "category_column": key}));
-        let parent = load_with(&integers, &read).unwrap();
-        let parent = crate::without_key(parent.catalogue(), "decoded_fields");
-        let child = load_with(folder.path().join("struct-s.parquet"), &read).unwrap();
-        let child = child.catalogue();
-        assert_eq!(child.header().match_classes(parent.header()), [0, 1].map(Some), "{key}");
-        assert_eq!(child.match_features(&parent).unwrap().iter().sum::<u32>(), 1, "{key}");
-    }
-}
-
-#[test]
-fn a_duration_or_period_in_a_struct_has_its_unit_except_for_an_earlier_model() {
+fn a_duration_or_period_in_a_struct_has_its_unit() {
     let folder = files();
     let read = options(json!({"number_column": "a.b.wait", "category_column": "a.month"}));
     let table = |rows: &str| {
@@ -389,9 +318,4 @@ fn a_duration_or_period_in_a_struct_has_its_unit_except_for_an_earlier_model() {
         let expected = new.catalogue().encode_json(&row).unwrap().features;
         assert_eq!(first_row(path, new.catalogue()), expected);
     }
-    let old = table("x,60,614\ny,120,615\n");
-    let saved = crate::without_key(old.catalogue(), "decoded_fields");
-    assert_eq!(load_with(&seconds, saved.options()).unwrap().hash(), old.hash());
-    let row = json!({"a.b.wait": 60, "a.month": 614});
-    assert_eq!(first_row(&seconds, &saved), saved.encode_json(&row).unwrap().features);
 }

@@ -34,25 +34,6 @@ fn assert_fails(fixture: &Fixture, model: &str, sample: Sample, because: &str) {
     assert!(error.message.contains(because), "{error}");
 }
 
-#[test]
-fn an_honest_model_of_the_first_draft_of_this_recipe_is_not_called_forged() {
-    let saved = Path::new(env!("CARGO_MANIFEST_DIR")).join("../model/tests/recipe-5");
-    let fixture = Fixture::of(&fs::read_to_string(saved.join("rows.svm")).unwrap());
-    let (parent, child) = (saved.join("parent"), saved.join("child"));
-    run(&fixture, parent.to_str().unwrap(), Sample::All, None).unwrap();
-    let error = run(&fixture, child.to_str().unwrap(), Sample::All, Some(&parent)).unwrap_err();
-    assert_eq!(error.kind, ErrorKind::BadInput, "{error}");
-    assert!(error.message.contains("an earlier recipe"), "{error}");
-    assert!(error.message.contains("use commit 1be4038"), "{error}");
-
-    // Damage needs no training to be seen.
-    let mut copy = std::process::Command::new("cp");
-    assert!(copy.arg("-r").arg(&parent).arg(fixture.path("model")).status().unwrap().success());
-    fs::copy(child.join("weights/blocks-0.bin"), fixture.path("model/weights/blocks-0.bin"))
-        .unwrap();
-    assert_fails(&fixture, "model", Sample::All, "blocks-0.bin");
-}
-
 enum Part<'a> {
     Config(&'a mut Config),
     Block(u32, &'a mut [u8]),
@@ -184,51 +165,9 @@ fn only_a_whole_audit_checks_the_last_normalizers() {
 }
 
 #[test]
-fn a_child_that_kept_a_moved_tiny_column_passes() {
-    let saved = Path::new(env!("CARGO_MANIFEST_DIR")).join("../model/tests/kept-move");
-    let (child, parent) = (saved.join("child"), saved.join("parent"));
-    let fixture = Fixture::of(&fs::read_to_string(child.with_extension("svm")).unwrap());
-    let report = run(&fixture, child.to_str().unwrap(), Sample::All, Some(&parent)).unwrap();
-    let options = Options { warm_start: Some(parent), ..Options::default() };
-    let now = fixture.train(&epochs(1), &options).unwrap();
-    assert_eq!(now.data_hash, report.data_hash);
-    assert_ne!(now.fingerprint, report.fingerprint);
-}
-
-#[test]
-fn split_laps_pass_with_a_summed_penalty_and_with_an_averaged_one() {
-    let saved = Path::new(env!("CARGO_MANIFEST_DIR")).join("../model/tests/summed-penalty/model");
-    let fixture = Fixture::of(&fs::read_to_string(saved.with_extension("svm")).unwrap());
-    let summed = run(&fixture, saved.to_str().unwrap(), Sample::All, None).unwrap();
+fn split_laps_pass() {
+    let fixture = Fixture::of(&"a 1:1 2:0.5\nb 2:1 3:0.25\nc 3:1\n".repeat(400));
     let config = Config { c: Some(0.1), part_rows: Some(600), ..epochs(2) };
-    fixture.train(&config, &fixture.saving("model")).unwrap();
-    let averaged = run(&fixture, "model", Sample::All, None).unwrap();
-    assert_eq!(averaged.data_hash, summed.data_hash);
-    assert_ne!(averaged.fingerprint, summed.fingerprint);
-}
-
-/// This build would train them otherwise. See the README beside them.
-#[test]
-fn models_of_an_early_build_of_this_recipe_pass() {
-    let saved = Path::new(env!("CARGO_MANIFEST_DIR")).join("../model/tests");
-    for (name, parent) in [
-        ("spiked", None),
-        ("unit", Some(saved.join("format-3/numbers"))),
-        ("moved", Some(saved.join("early-5/spiked"))),
-    ] {
-        let model = saved.join("early-5").join(name);
-        let fixture = Fixture::of(&fs::read_to_string(model.with_extension("svm")).unwrap());
-        let report =
-            run(&fixture, model.to_str().unwrap(), Sample::All, parent.as_deref()).unwrap();
-        let options = Options { warm_start: parent, ..Options::default() };
-        assert_ne!(fixture.train(&epochs(1), &options).unwrap().data_hash, report.data_hash);
-        if name == "spiked" {
-            assert_fails(
-                &Fixture::small(),
-                model.to_str().unwrap(),
-                Sample::All,
-                "trained on data",
-            );
-        }
-    }
+    let trained = fixture.train(&config, &fixture.saving("model")).unwrap();
+    assert_eq!(run(&fixture, "model", Sample::All, None).unwrap().fingerprint, trained.fingerprint);
 }

@@ -1,7 +1,5 @@
 //! This week's job starts from last week's model, whose classes and features have other numbers.
 
-use std::{fs, path::Path};
-
 use rotamax_algorithm::Config;
 use rotamax_base::ErrorKind;
 use rotamax_local::{Options, Sample};
@@ -91,27 +89,4 @@ fn in_one_epoch_it_beats_a_cold_start_and_gives_the_references_bits() {
             audit::run(&fixture, "warm", Sample::All, wrong_parent.as_deref()).unwrap_err();
         assert_eq!(refusal.kind, ErrorKind::BadInput);
     }
-}
-
-/// The parent was saved when long numbers were rounded, so it reads `3E-401` as its class `0`.
-#[test]
-fn it_inherits_a_class_whose_label_the_parent_has_rounded() {
-    let saved = Path::new(env!("CARGO_MANIFEST_DIR")).join("../model/tests");
-    let text = format!("\n{}", fs::read_to_string(saved.join("format-1/numbers.svm")).unwrap());
-    let inherited = |text: String, label: &str| {
-        let (fixture, warm_start) = (Fixture::of(&text), Some(saved.join("format-3/numbers")));
-        let keep_epochs = Some(fixture.path("kept"));
-        let options = Options { warm_start, keep_epochs, ..fixture.saving("model") };
-        fixture.train(&epochs(1), &options).unwrap();
-        audit::run(&fixture, "model", Sample::All, options.warm_start.as_deref()).unwrap();
-        let all = weights(&fixture.path("kept/epoch-1")).into_iter();
-        Vec::from_iter(all.filter(|(name, _)| name.0 == label).map(|(name, it)| (name.1, it)))
-    };
-    let expected = inherited(text.clone(), "0");
-    assert!(!expected.is_empty());
-    let respelt = text.replace("\n0 ", "\n3E-401 ");
-    assert_eq!(inherited(respelt.clone(), "3E-401"), expected);
-    // Of the labels that the parent took for one, the commonest gets what it has learnt.
-    let split = format!("{respelt}0 1:1 3:0.5 6:1\n2E-401 1:1 3:0.5 6:1\n4E-401 1:1 3:0.5 6:1\n");
-    assert!(!inherited(split.clone(), "3E-401").is_empty() && inherited(split, "0").is_empty());
 }

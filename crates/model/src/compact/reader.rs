@@ -64,7 +64,7 @@ impl CompactModel {
     fn parse(bytes: Buffer, path: &Path) -> Result<Self> {
         let header = bytes.get(..size_of::<Header>()).ok_or_else(|| damaged("it is cut short"))?;
         let header: Header = pod_read_unaligned(header);
-        if header.version != 1 {
+        if !(1..VERSION).contains(&header.version) {
             FormatVersion::new("the compact format", VERSION).check(header.version)?;
         }
         let sections = header.sections().filter(|sections| sections.lists.end == bytes.len());

@@ -4,9 +4,6 @@ use std::{cmp::Reverse, collections::BTreeMap, path::Path};
 
 use rotamax_base::{Error, Result};
 use rotamax_features::{QueryOptions, RowReader, UnseenValues};
-use rotamax_sources::{
-    period_spellings, quoted_label, rounded_label, standard_label, without_needless_quotes,
-};
 use serde::Serialize;
 
 use super::{
@@ -128,7 +125,7 @@ impl TestSet {
         loop {
             match (&old_next, &new_next) {
                 (Some((row, a)), Some((same_row, b))) if row == same_row => {
-                    if !are_one_label(&a.label, &b.label) {
+                    if !old.catalogue().is_same_label(&a.label, new.catalogue(), &b.label) {
                         return Err(disagree());
                     }
                     counts.add([(old, a), (new, b)]);
@@ -162,19 +159,6 @@ impl TestSet {
         }
         Ok(test)
     }
-}
-
-/// Whether two models may have read these from one cell. An earlier model rounds long numbers,
-/// and keeps the quotes of raw text, the ordinal of a period and the last zeros of a tiny number.
-fn are_one_label(a: &str, b: &str) -> bool {
-    let was_once = |now, then| {
-        rounded_label(now).as_deref() == Some(then)
-            || quoted_label(now).as_deref() == Some(then)
-            || without_needless_quotes(then).as_deref() == Some(now)
-            || period_spellings(then).any(|it| it == now)
-            || standard_label(then) == now
-    };
-    a == b || was_once(a, b) || was_once(b, a)
 }
 
 #[derive(Default)]

@@ -10,10 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{TableSize, scoring::MAX_WIDTH};
 
-/// No model of this recipe or a later one has [`rotamax_sources::ReadOptions::rounds_numbers`].
-const FIRST_EXACT_RECIPE: u32 = 5;
 /// The version of the folder that this build writes.
-pub(super) const FORMAT: u32 = 3;
+pub(super) const FORMAT: u32 = 4;
 
 /// The oldest version that it still reads, which has a file of `f32` weights for each class block.
 const DENSE_FORMAT: u32 = 1;
@@ -125,9 +123,7 @@ impl Manifest {
         digest: impl FnOnce() -> Digest,
     ) -> bool {
         let is_covered = |recorded| recorded == digest() && catalogue.reads_as_its_digest_implies();
-        let may_round = self.provenance.config.recipe < FIRST_EXACT_RECIPE;
         catalogue.stats().shape == self.shape
-            && (may_round || !catalogue.options().rounds_numbers)
             && self.catalogue_digest.map_or(self.format < 3, is_covered)
     }
 

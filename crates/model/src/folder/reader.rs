@@ -207,7 +207,7 @@ pub struct UnloadedFolder {
 
 impl UnloadedFolder {
     /// Opens and checks the model at `path`, as [`Folder::open`] does. Returns `None` if its
-    /// catalogue has an earlier version, which can only be read whole.
+    /// catalogue is of release 0.2.0 or earlier, and so can only be read whole.
     pub fn open(path: &Path) -> Result<Option<Self>> {
         let saved = SavedBlocks::open(path)?;
         let mut file = saved.files.stream(CATALOGUE, |_| Ok(()))?;

@@ -119,25 +119,10 @@ fn rows_on_which_both_models_only_guess_give_no_verdict() {
 }
 
 #[test]
-fn a_model_that_rounds_long_numbers_can_be_compared_with_one_that_does_not() {
-    for (folder, rounds) in [("tests/format-1/numbers", false), ("tests/format-3/numbers", true)] {
-        let old = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join(folder);
-        let old = rotamax_model::LocalModel::open(&old, None).unwrap();
-        assert_eq!(old.catalogue().options().rounds_numbers, rounds);
-        let new = lookup(&["cup", "3E-401"], Config::default());
-        fs::write(new.path("test.svm"), "cup 0:1\n3E-401 1:1\n").unwrap();
-        let data = [new.path("test.svm")];
-        let comparison =
-            compare(("old", &old), ("new", &new.model()), &data, Format::Auto).unwrap();
-        assert_eq!(comparison.test.unwrap().top1.new.value, 1.0);
-    }
-}
-
-#[test]
 fn a_model_that_keeps_the_quotes_of_raw_text_can_be_compared_with_one_that_does_not() {
     let old = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("tests/format-1/text");
     let old = rotamax_model::LocalModel::open(&old, None).unwrap();
-    assert!(old.catalogue().options().raw_cells);
+    assert!(old.catalogue().options().untyped_cells);
     let table = "label\ttext\n\"27\"\"\"\tred cup\n\"27\"\"\"\tred cup\nb\tblue\n";
     let new = Fixture::new(table, Config::default(), |_, _| 0.0);
     fs::write(new.path("test.tsv"), table).unwrap();

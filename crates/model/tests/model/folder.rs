@@ -229,10 +229,3 @@ fn no_nan_reaches_a_model() {
     assert_eq!(fixture.write(&fixture.path("model")).unwrap_err().kind, ErrorKind::Damaged);
     assert!(!fixture.path("model").exists());
 }
-
-/// `audit`, and a warm start on a cluster, read a saved model's schedule.
-#[test]
-fn a_schedule_that_an_earlier_commit_saved_with_this_recipe_is_still_read() {
-    let saved = include_bytes!("../recipe-5/schedule.bin");
-    assert_eq!(rotamax_algorithm::Schedule::from_bytes(saved).unwrap().to_bytes(), saved);
-}

@@ -1,4 +1,4 @@
-//! Models that commits 655cc66, ef6f374 and 6c4962e wrote still give the answers that they gave.
+//! Models that commits 655cc66 and ef6f374 wrote still give the answers that they gave.
 
 use std::{fs, path::PathBuf};
 
@@ -16,8 +16,7 @@ pub fn fixture(name: &str) -> PathBuf {
 #[test]
 fn they_predict_and_evaluate_as_they_did() {
     let table = ("../format-2/table", "../format-2/table.csv");
-    let recipe_4 = ("../format-3/numbers", "numbers.svm");
-    for (name, data) in [("numbers", "numbers.svm"), ("text", "text.txt"), table, recipe_4] {
+    for (name, data) in [("numbers", "numbers.svm"), ("text", "text.txt"), table] {
         let (model, data) = (LocalModel::open(&fixture(name), None).unwrap(), [fixture(data)]);
         let batches = Batches::open(&data, Format::Auto, model.catalogue()).unwrap();
         let mut answers = Answers::new(&model, batches, 1);
@@ -57,9 +56,7 @@ fn their_weights_are_not_rounded() {
 
 #[test]
 fn an_audit_is_told_which_version_to_use() {
-    for (name, commit) in
-        [("text", "655cc66"), ("../format-2/table", "ef6f374"), ("../format-3/numbers", "6c4962e")]
-    {
+    for (name, commit) in [("text", "655cc66"), ("../format-2/table", "ef6f374")] {
         let error = Folder::open(&fixture(name)).unwrap().schedule().unwrap_err();
         assert!(error.kind == ErrorKind::BadInput && error.message.contains(commit), "{error}");
     }

@@ -1,7 +1,6 @@
 //! The reading options: how files are read, and which features are made from their rows.
 
 mod feature_columns;
-mod raw_forms;
 mod stored_data;
 mod text_features;
 
@@ -11,8 +10,6 @@ use rotamax_base::{Error, Result};
 use serde::{Deserialize, Deserializer, Serialize};
 
 pub use self::feature_columns::{ColumnKind, FeatureColumn, FeatureColumns};
-pub use self::raw_forms::Contained;
-pub use self::raw_forms::RawForms;
 pub use self::stored_data::ModelColumns;
 use self::text_features::LONGEST_WORD_NGRAM;
 pub use self::text_features::{CharNgrams, TextFeatures};
@@ -169,32 +166,11 @@ pub struct ReadOptions {
     /// Whether Python's `feature_names` replaced names that were numbers, and not the columns'
     /// positions. In a query, a number could then mean either, so it cannot stand for a name.
     pub had_numbered_columns: bool,
-    /// Whether the model was trained when every fraction was read as a 64-bit float, even one with
-    /// more digits than that can hold. Its queries are still read in that way. The catalogue's
-    /// header stores it.
+    /// Whether the model's data was read by rotamax 0.3.0 or earlier, which kept each text's Unicode
+    /// spelling, and ended a word at the marks of some scripts. Its queries are still read in that
+    /// way. The catalogue's header stores it.
     #[serde(skip)]
-    pub rounds_numbers: bool,
-    /// Whether the model was trained when raw text kept all its quotes, a period of
-    /// pandas in Parquet or Arrow was read as its ordinal, and the label `0.00000010` kept its last
-    /// zero. An audit reads the training rows in that way. The catalogue's header stores it.
-    #[serde(skip)]
-    pub raw_cells: bool,
-    /// Whether the model was trained when the label `"mugs"` and its text kept their quotes in raw text,
-    /// and a duration or a period in a struct of Parquet was read as an integer. An audit reads the
-    /// training rows in that way. The catalogue's header stores it.
-    #[serde(skip)]
-    pub raw_fields: bool,
-    /// What a model's queries must keep undecoded. It is empty in training.
-    #[serde(skip)]
-    pub raw_forms: RawForms,
-    /// Whether to do as commit e5a49b2c did, so that its models can be audited. It gave no column a
-    /// limit, rescaled no column of rows of length 1, and matched no name by its rounded spelling.
-    #[serde(skip)]
-    pub is_early: bool,
-    /// Whether the model was saved by commit 1be4038 or before. That had a draft of recipe 5, by which
-    /// some jobs gave other models. The catalogue's header shows it.
-    #[serde(skip)]
-    pub is_from_draft: bool,
+    pub uncomposed_text: bool,
     /// The column of a table that identifies each row to be predicted. A model never keeps it.
     #[serde(skip)]
     pub id_column: Option<String>,
@@ -461,16 +437,6 @@ impl ReadOptions {
     /// header.
     pub fn expects_header(&self) -> bool {
         self.had_header || self.has_feature_columns()
-    }
-
-    /// See [`Self::raw_fields`], which [`Self::raw_cells`] implies.
-    pub fn has_raw_fields(&self) -> bool {
-        self.raw_fields || self.raw_cells
-    }
-
-    /// Whether a period in this column is read as its ordinal. A dot names a field of a struct.
-    pub fn keeps_ordinals(&self, column: &str) -> bool {
-        self.raw_cells || (self.raw_fields && column.contains('.'))
     }
 
     /// How many rows that cannot be read may be skipped.

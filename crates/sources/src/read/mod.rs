@@ -41,7 +41,7 @@ use self::{
 use crate::{
     CsrRows, Format, MemoryLimit, NewSink, Piece, RawRow, ReadOptions, StoredBytes,
     row::{
-        cell::{Cell, is_nan_label, rounded_label, without_idle_zeros},
+        cell::{Cell, is_nan_label, respell_label},
         memory_limit::InOrder,
     },
     support::{message::name_list, names::Names},
@@ -214,10 +214,8 @@ pub struct PieceReader<'a> {
     /// The piece's file, unless its bytes came from elsewhere.
     file: Option<OpenFile>,
     longest_line: usize,
-    /// Copies of [`ReadOptions::rounds_numbers`], [`ReadOptions::raw_cells`] and
-    /// [`ReadOptions::nan_is_missing`].
-    rounds_numbers: bool,
-    raw_cells: bool,
+    /// Copies of [`ReadOptions::uncomposed_text`] and [`ReadOptions::nan_is_missing`].
+    uncomposed_text: bool,
     nan_is_missing: bool,
     memory_limit: Option<Arc<dyn MemoryLimit>>,
     decoder: Box<dyn Decoder + 'a>,
@@ -280,14 +278,13 @@ impl<'a> PieceReader<'a> {
     }
 
     fn new(piece: Piece, decoder: Box<dyn Decoder + 'a>, options: &ReadOptions) -> Self {
-        let ReadOptions { rounds_numbers, raw_cells, nan_is_missing, .. } = *options;
+        let ReadOptions { uncomposed_text, nan_is_missing, .. } = *options;
         let longest_line = LONGEST_LINE_BYTES;
         Self {
             piece,
             file: None,
             longest_line,
-            rounds_numbers,
-            raw_cells,
+            uncomposed_text,
             nan_is_missing,
             memory_limit: None,
             decoder,
@@ -331,13 +328,8 @@ impl<'a> PieceReader<'a> {
         if is_row {
             if self.nan_is_missing && is_nan_label(&row.label) {
                 row.label.clear();
-            } else if let Some(label) =
-                self.rounds_numbers.then(|| rounded_label(&row.label)).flatten()
-            {
-                row.label = label;
-            } else if !self.raw_cells {
-                row.label.truncate(without_idle_zeros(&row.label).len());
             }
+            respell_label(&mut row.label, self.uncomposed_text);
             row.tidy().map_err(ReadError::BadRow)?;
         } else if let Some(change) = change_of(&self.file) {
             return Err(change.into());

@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{CellSink, FeatureColumns, NewSink};
 use crate::{
-    Format, Piece, RawForms, RawRow, ReadOptions,
+    Format, Piece, RawRow, ReadOptions,
     row::{LineShape, cell::Cell},
     support::message::excerpt,
 };
@@ -57,12 +57,6 @@ pub(super) struct Text<'a> {
     is_guessed: bool,
     /// See [`ReadOptions::expects_header`].
     expects_header: bool,
-    /// Whether these are the training rows of a model that has [`ReadOptions::raw_cells`].
-    raw_cells: bool,
-    /// See [`crate::RawForms::quotes`].
-    keeps_quotes: bool,
-    /// See [`keeps_needless_quotes`].
-    keeps_needless_quotes: bool,
     line_breaks: LineBreakCheck,
     /// A warning for [`Decoder::take_warning`] to return.
     warning: Option<String>,
@@ -90,9 +84,6 @@ impl<'a> Text<'a> {
             may_be_table,
             is_guessed: options.format == Format::Auto,
             expects_header: options.expects_header(),
-            raw_cells: options.raw_cells && !purpose.is_new_query(),
-            keeps_quotes: options.raw_forms.quotes,
-            keeps_needless_quotes: keeps_needless_quotes(options, purpose),
             line_breaks: LineBreakCheck::default(),
             warning: None,
             columns: FeatureColumns::of(options),
@@ -140,14 +131,7 @@ impl Decoder for Text<'_> {
             let (name, text) = if self.format == Format::Fasttext {
                 let name = take_labels(line, self.first_label, &mut self.rewritten);
                 (name.map_err(ReadError::BadRow)?, &self.rewritten[..])
-            } else if !self.raw_cells
-                && let Some(fields) = unquoted(
-                    line,
-                    self.keeps_quotes,
-                    self.keeps_needless_quotes,
-                    &mut self.rewritten,
-                )
-            {
+            } else if let Some(fields) = unquoted(line, &mut self.rewritten) {
                 fields
             } else if let Some(tab) = memchr::memchr(b'\t', line) {
                 (&line[..tab], &line[tab + 1..])
@@ -302,50 +286,34 @@ fn is_numeric_table(text: &[u8]) -> bool {
 pub fn split_line<'a>(
     line: &'a str,
     first_label: bool,
-    forms: &RawForms,
     words: &'a mut Vec<u8>,
 ) -> Result<(&'a [u8], &'a [u8])> {
     if line.split_ascii_whitespace().any(|word| word.as_bytes().starts_with(LABEL_PREFIX)) {
         return Ok((take_labels(line.as_bytes(), first_label, words)?, words));
     }
     let (label, text) = line.split_once('\t').unwrap_or(("", line));
-    Ok(unquoted(without_ending(line.as_bytes()), forms.quotes, forms.needless_quotes, words)
+    Ok(unquoted(without_ending(line.as_bytes()), words)
         .unwrap_or((label.as_bytes(), text.as_bytes())))
 }
 
-/// Whether a label such as `"mugs"` keeps its quotes. See [`ReadOptions::raw_fields`].
-pub(super) fn keeps_needless_quotes(options: &ReadOptions, purpose: Purpose) -> bool {
-    if purpose.is_new_query() {
-        options.raw_forms.needless_quotes
-    } else {
-        options.has_raw_fields()
-    }
-}
-
 /// Returns the label and the text of a line that a CSV library has quoted. Only the line decides, so
-/// that it means the same in any file. With `keeps_quotes`, the text is left as it is.
-fn unquoted<'a>(
-    line: &'a [u8],
-    keeps_quotes: bool,
-    keeps_needless_quotes: bool,
-    fields: &'a mut Vec<u8>,
-) -> Option<(&'a [u8], &'a [u8])> {
+/// that it means the same in any file.
+fn unquoted<'a>(line: &'a [u8], fields: &'a mut Vec<u8>) -> Option<(&'a [u8], &'a [u8])> {
     let tab = memchr::memchr(b'\t', line)?;
     let (first, rest) = (&line[..tab], &line[tab + 1..]);
     // A label in quotes loses them whatever its text is, and shows that the text's are not its own.
-    if is_quoted(first) && !keeps_needless_quotes {
+    if is_quoted(first) {
         fields.clear();
         fields.reserve_exact(line.len());
         push_unquoted(first, fields);
-        if keeps_quotes || !is_quoted(rest) {
+        if !is_quoted(rest) {
             return Some((fields, rest));
         }
         let middle = fields.len();
         push_unquoted(rest, fields);
         return Some(fields.split_at(middle));
     }
-    let (label, text) = unquote_pair(line, fields)?;
-    Some((label, if keeps_quotes { rest } else { text }))
+    unquote_pair(line, fields)
 }
 
 /// Returns the line's label, which may be anywhere in it, and leaves the other words in `text`.

@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use self::doubts::{HiddenRows, LineShape};
 use self::{
-    cell::Cell,
+    cell::{Cell, CellTypes},
     term_memory::{NONZERO_BYTES, TermMemory},
 };
 use crate::{Holding, ValueCounts};
@@ -81,6 +81,8 @@ pub struct Terms {
     pub groups: usize,
     /// The featuriser's inputs whose text or category has bytes that are not UTF-8.
     pub inputs_not_utf8: Vec<usize>,
+    /// The type of the cell of each of the featuriser's inputs.
+    pub types: Vec<CellTypes>,
 }
 
 /// The total size of some texts, from which their features are chosen.
@@ -157,6 +159,7 @@ impl RowId {
             Cell::Missing => Self::Missing,
             Cell::Integer(number) => Self::Integer(number),
             Cell::Text(text) => Self::Text(text.to_vec()),
+            Cell::StoredPeriod(frequency, ordinal) => Self::of(frequency.cell(ordinal)),
             other => Self::Text(other.to_string().into()),
         }
     }

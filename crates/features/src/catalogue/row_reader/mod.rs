@@ -62,10 +62,7 @@ impl<'a> RowReader<'a> {
 
     fn without_rows(catalogue: Arc<dyn Deref<Target = Catalogue> + Send + Sync + 'a>) -> Self {
         Self {
-            options: ReadOptions {
-                raw_forms: catalogue.raw_forms().clone(),
-                ..catalogue.options().clone()
-            },
+            options: catalogue.options().clone(),
             catalogue,
             waiting: Vec::new().into_iter(),
             current: None,
@@ -231,6 +228,9 @@ impl<'a> RowReader<'a> {
         // now.
         if reader.guesses_labels() && !self.only_held_out {
             self.catalogue.check_query_label(row, self.needs_labels).map_err(ReadError::BadRow)?;
+        }
+        if !self.only_held_out {
+            self.catalogue.check_types(row).map_err(ReadError::BadRow)?;
         }
         if let Some(renumbering) = &self.renumbering {
             renumbering.apply(&mut row.keys);

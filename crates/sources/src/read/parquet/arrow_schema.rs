@@ -17,8 +17,8 @@ use crate::row::cell::Frequency;
 const CONTINUATION_MARK: &[u8] = &[0xff; 4];
 
 /// For each column of durations, by name, the nanoseconds in its unit.
-pub(super) fn duration_units(file: &FileMetaData, in_structs: bool) -> BTreeMap<String, i64> {
-    by_column(file, in_structs, |field| {
+pub(super) fn duration_units(file: &FileMetaData) -> BTreeMap<String, i64> {
+    by_column(file, |field| {
         let TypeRef::Duration(duration) = field.type_().ok()?? else { return None };
         Some(match duration.unit().ok()? {
             TimeUnit::Second => 1_000_000_000,
@@ -30,11 +30,8 @@ pub(super) fn duration_units(file: &FileMetaData, in_structs: bool) -> BTreeMap<
 }
 
 /// The frequency of each column of periods, by name.
-pub(super) fn period_frequencies(
-    file: &FileMetaData,
-    in_structs: bool,
-) -> BTreeMap<String, Frequency> {
-    by_column(file, in_structs, |field| {
+pub(super) fn period_frequencies(file: &FileMetaData) -> BTreeMap<String, Frequency> {
+    by_column(file, |field| {
         let entries = field.custom_metadata().ok()??;
         let value_of = |key| {
             entries
@@ -49,13 +46,9 @@ pub(super) fn period_frequencies(
     })
 }
 
-/// What `find` says of each field of the Arrow schema, by name. With `in_structs`, that includes
+/// What `find` says of each field of the Arrow schema, by name. That includes
 /// the fields of structs, whose names are joined with dots.
-fn by_column<T>(
-    file: &FileMetaData,
-    in_structs: bool,
-    find: impl Fn(FieldRef) -> Option<T>,
-) -> BTreeMap<String, T> {
+fn by_column<T>(file: &FileMetaData, find: impl Fn(FieldRef) -> Option<T>) -> BTreeMap<String, T> {
     let read = || {
         let entry = file.key_value_metadata()?.iter().find(|it| it.key == "ARROW:schema")?;
         let bytes = BASE64_STANDARD.decode(entry.value.as_ref()?).ok()?;
@@ -71,8 +64,7 @@ fn by_column<T>(
                 let Ok(Some(name)) = field.name() else { continue };
                 if let Some(about) = find(field) {
                     found.entry(format!("{prefix}{name}")).or_insert(about);
-                } else if in_structs
-                    && let Ok(Some(TypeRef::Struct(_))) = field.type_()
+                } else if let Ok(Some(TypeRef::Struct(_))) = field.type_()
                     && let Ok(Some(children)) = field.children()
                     && let Some(inner) = group.get_fields().get(place)
                     && inner.is_group()

@@ -1,10 +1,10 @@
 //! Reads one column of a row group, a row at a time.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::ops::Range;
 
 use half::f16;
 use parquet::{
-    basic::{ConvertedType, LogicalType, TimeUnit, Type},
+    basic::{ConvertedType, LogicalType, Type},
     column::reader::{ColumnReader, ColumnReaderImpl, get_column_reader},
     data_type::{
         BoolType, ByteArrayType, DataType, DoubleType, FixedLenByteArrayType, FloatType, Int32Type,
@@ -16,11 +16,17 @@ use parquet::{
 };
 use rotamax_base::{Error, Result};
 
-use super::{failure, pages::CheckedPages, source::Source, unpacking::Unpacker};
+use super::{
+    failure,
+    meaning::{Meaning, Meanings},
+    pages::CheckedPages,
+    source::Source,
+    unpacking::Unpacker,
+};
 use crate::{
     RowId,
     read::bad_rows::ReadError,
-    row::cell::{Cell, Frequency, MICROSECONDS_IN_A_DAY},
+    row::cell::{Cell, Frequency},
 };
 
 /// Long rows are read fewer at a time, so that a batch stays small.
@@ -68,82 +74,7 @@ impl Kind {
     }
 }
 
-/// What is needed, in addition to the schema, to interpret the values of a file's columns.
-pub struct Meanings {
-    /// For each column of durations, by name, the nanoseconds in its unit.
-    pub duration_units: BTreeMap<String, i64>,
-    /// The frequency of each column of periods, by name.
-    pub period_frequencies: BTreeMap<String, Frequency>,
-    /// A copy of [`crate::ReadOptions::untyped_cells`].
-    pub untyped_cells: bool,
-}
-
 const NANOSECONDS_IN_A_SECOND: i64 = 1_000_000_000;
-
-/// What the integers of a column stand for.
-#[derive(Clone, Copy)]
-enum Meaning {
-    Signed,
-    Unsigned,
-    Decimal {
-        places: u8,
-    },
-    Date,
-    /// A timestamp, with the number of nanoseconds in its unit.
-    Timestamp(i64),
-    /// A duration or a time of day, with the number of nanoseconds in its unit.
-    Duration(i64),
-    Period(Frequency),
-}
-
-impl Meaning {
-    fn of(column: &ColumnDescriptor, meanings: &Meanings) -> Self {
-        let duration_unit = meanings.duration_units.get(&column.path().string()).copied();
-        let nanoseconds = |unit| match unit {
-            TimeUnit::MILLIS => 1_000_000,
-            TimeUnit::MICROS => 1000,
-            TimeUnit::NANOS => 1,
-        };
-        match (column.converted_type(), column.logical_type_ref()) {
-            (ConvertedType::UINT_32 | ConvertedType::UINT_64, _) => Self::Unsigned,
-            (ConvertedType::DECIMAL, _) => {
-                Self::Decimal { places: column.type_scale().clamp(0, 40) as u8 }
-            }
-            _ if meanings.untyped_cells => Self::Signed,
-            (_, Some(LogicalType::Timestamp(about))) => Self::Timestamp(nanoseconds(about.unit)),
-            (_, Some(LogicalType::Time(about))) => Self::Duration(nanoseconds(about.unit)),
-            (ConvertedType::DATE, _) => Self::Date,
-            // Old writers give only a converted type, and no logical type.
-            (ConvertedType::TIMESTAMP_MILLIS, _) => Self::Timestamp(1_000_000),
-            (ConvertedType::TIMESTAMP_MICROS, _) => Self::Timestamp(1000),
-            (ConvertedType::TIME_MILLIS, _) => Self::Duration(1_000_000),
-            (ConvertedType::TIME_MICROS, _) => Self::Duration(1000),
-            _ => match meanings.period_frequencies.get(&column.path().string()) {
-                Some(&Frequency::Fixed(unit)) => Self::Timestamp(unit),
-                Some(&frequency) => Self::Period(frequency),
-                None => duration_unit.map_or(Self::Signed, Self::Duration),
-            },
-        }
-    }
-
-    /// Interprets a stored integer, which is given both as a signed and as an unsigned number.
-    #[inline]
-    fn cell(self, signed: i64, unsigned: u64) -> Cell<'static> {
-        let microseconds = |unit: i64| match unit {
-            1 => signed.div_euclid(1000),
-            _ => signed.saturating_mul(unit / 1000),
-        };
-        match self {
-            Self::Signed => Cell::Integer(signed.into()),
-            Self::Unsigned => Cell::Integer(unsigned.into()),
-            Self::Decimal { places } => Cell::Decimal { digits: signed.into(), places },
-            Self::Date => Cell::Timestamp(signed.saturating_mul(MICROSECONDS_IN_A_DAY)),
-            Self::Timestamp(unit) => Cell::Timestamp(microseconds(unit)),
-            Self::Duration(unit) => Cell::Duration(microseconds(unit)),
-            Self::Period(frequency) => frequency.cell(signed),
-        }
-    }
-}
 
 /// A column's reader, and the values that it read last.
 struct Batch<T: DataType> {
@@ -288,7 +219,10 @@ impl Column {
             (AnyBatch::Double(batch), _) if batch.values[at].fract().abs() > 0.0 => {
                 Some(batch.values[at].to_string())
             }
-            (AnyBatch::Int64(batch), Meaning::Timestamp(1)) => timestamp_text(batch.values[at]),
+            (
+                AnyBatch::Int64(batch),
+                Meaning::Timestamp(1) | Meaning::Period(Frequency::Fixed(1)),
+            ) => timestamp_text(batch.values[at]),
             (AnyBatch::Int96(batch), _) => {
                 let (time, rough) = (batch.values[at].to_nanos(), batch.values[at].to_micros());
                 // A time that is centuries away does not fit in nanoseconds.

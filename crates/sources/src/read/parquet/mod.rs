@@ -6,6 +6,7 @@ mod choice;
 mod column;
 mod cursor;
 mod decoded;
+mod meaning;
 mod outline;
 mod pages;
 mod source;
@@ -25,10 +26,11 @@ use rotamax_base::{Error, Result};
 
 use self::{
     choice::{Columns, lacks_list},
-    column::{Column, Meanings},
+    column::Column,
+    meaning::Meanings,
 };
 use super::{Decoder, Lists, Outline, Position, Purpose, ReadError, read_error, weight_of};
-use crate::{CellSink, NewSink};
+use crate::{CellSink, FeatureColumns, NewSink};
 use crate::{
     Format, Holding, OpenFile, Piece, RawRow, ReadOptions, read::store::Stream, row::cell::Cell,
 };
@@ -86,19 +88,16 @@ pub(super) fn decoder(
         let (start, end) = piece.range.unwrap_or((0, u64::MAX));
         let groups = groups_in(metadata.row_groups(), start..end);
         let row = metadata.row_groups()[..groups.start].iter().map(rows).sum();
-        let in_structs = !options.has_raw_fields();
-        let mut period_frequencies =
-            arrow_schema::period_frequencies(metadata.file_metadata(), in_structs);
-        period_frequencies.retain(|column, &mut frequency| match purpose {
-            Purpose::Training => !options.raw_cells,
-            _ => !options.raw_forms.has_ordinals_of(column, frequency),
-        });
+        let meanings = Meanings {
+            duration_units: arrow_schema::duration_units(metadata.file_metadata()),
+            period_frequencies: arrow_schema::period_frequencies(metadata.file_metadata()),
+            untyped_cells: options.untyped_cells,
+        };
+        for (&index, input) in chosen.inputs.iter().zip(FeatureColumns::of(options).all()) {
+            meanings.check_input(&schema.column(index), input)?;
+        }
         Ok(Box::new(Parquet {
-            meanings: Meanings {
-                duration_units: arrow_schema::duration_units(metadata.file_metadata(), in_structs),
-                period_frequencies,
-                untyped_cells: options.untyped_cells,
-            },
+            meanings,
             purpose,
             least_dense_width: if chosen.indices.is_none() { options.indexed_width } else { 0 },
             shortest_dense_row: None,

@@ -116,8 +116,6 @@ struct Table<'a> {
     /// The number of lines that the piece has and the file does not. A piece from the middle of a
     /// file starts with a copy of the header.
     added_lines: u64,
-    /// See [`text::keeps_needless_quotes`].
-    keeps_needless_quotes: bool,
 }
 
 impl<'a> Table<'a> {
@@ -164,7 +162,6 @@ impl<'a> Table<'a> {
         };
         let (records, added_lines) =
             (Records::new(lines, record, rules), (piece.start() > 0).into());
-        let keeps_needless_quotes = text::keeps_needless_quotes(options, purpose);
         Ok(Self {
             records,
             header,
@@ -174,7 +171,6 @@ impl<'a> Table<'a> {
             inputs,
             sink: new_sink(options),
             added_lines,
-            keeps_needless_quotes,
         })
     }
 
@@ -193,7 +189,7 @@ impl<'a> Table<'a> {
         if let Some(field) = self.label {
             let (mut label, mut unquoted) = (record.field(field), Vec::new());
             // A stray quote in another field must not give the label another name.
-            if record.is_plain() && !self.keeps_needless_quotes && is_quoted(label) {
+            if record.is_plain() && is_quoted(label) {
                 push_unquoted(label, &mut unquoted);
                 label = &unquoted;
             }

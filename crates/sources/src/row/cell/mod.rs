@@ -7,14 +7,23 @@
 
 mod period;
 mod time;
+mod types;
+mod unicode;
 
-use std::fmt::{self, Write};
+use std::{
+    borrow::Cow,
+    fmt::{self, Write},
+};
 
 use rotamax_base::{Error, Result};
 
 use self::period::LongFrequency;
-pub use self::period::{period_spellings, period_text};
 pub(crate) use self::{period::Frequency, time::MICROSECONDS_IN_A_DAY};
+pub use self::{
+    period::period_text,
+    types::CellTypes,
+    unicode::{as_uncomposed, composed},
+};
 use crate::support::message::excerpt;
 
 /// How spreadsheets, pandas and R write a missing number. Case does not matter.
@@ -48,7 +57,10 @@ pub enum Cell<'a> {
     /// A length of time in microseconds. A time of day is the time since midnight.
     Duration(i64),
     /// A week, a month or a quarter of pandas, with its ordinal, which is also its value as a number.
-    Period(LongFrequency, i64),
+    LongPeriod(LongFrequency, i64),
+    /// A period of pandas as Parquet stores it, with its ordinal. It means what pandas writes for it:
+    /// a year, a date, a timestamp or a long period.
+    StoredPeriod(Frequency, i64),
     /// A string, or a field of a text file. It may spell any of the above.
     Text(&'a [u8]),
 }
@@ -70,20 +82,31 @@ impl<'a> Cell<'a> {
 
     /// Returns the cell as a number, or `None` if it is missing. The number may be infinite. Dates,
     /// times and durations are measured in days.
+    #[inline]
     pub fn number(self) -> Result<Option<f32>> {
         let number = match self {
             Self::Missing => return Ok(None),
+            Self::StoredPeriod(frequency, ordinal) => return frequency.cell(ordinal).number(),
             Self::Boolean(truth) => truth.into(),
             Self::Integer(number) => number as f64,
-            Self::Period(_, ordinal) => ordinal as f64,
+            Self::LongPeriod(_, ordinal) => ordinal as f64,
             Self::Float(number) => number,
             Self::Decimal { digits, places } => decimal_value(digits, places),
             Self::Timestamp(time) | Self::Duration(time) => {
                 time as f64 / MICROSECONDS_IN_A_DAY as f64
             }
-            Self::Text(text) => return number_of_text(text.trim_ascii()),
+            Self::Text(text) => return number_of_text(text.trim_ascii())?.number(),
         };
         Ok(Some(number as f32).filter(|number| !number.is_nan()))
+    }
+
+    /// Returns the value that the cell has in a number column. Text that is no number is refused.
+    #[inline]
+    pub fn numeric(self) -> Result<Self> {
+        match self {
+            Self::Text(text) => number_of_text(text.trim_ascii()),
+            typed => Ok(typed),
+        }
     }
 
     /// Returns the standard spelling, which is empty for a missing value. The result may borrow
@@ -128,18 +151,6 @@ impl<'a> Cell<'a> {
         scratch.as_bytes()
     }
 
-    /// Returns the value that a model with [`rounds_numbers`](crate::ReadOptions::rounds_numbers)
-    /// expects. It differs only for a number that no 64-bit float stands for.
-    pub fn rounded(self) -> Self {
-        match self.typed() {
-            Self::Decimal { digits, places } => Self::Float(decimal_value(digits, places)),
-            Self::Text(text) if text.iter().any(|byte| matches!(byte, b'e' | b'E')) => {
-                spelt_number(text).unwrap_or(self)
-            }
-            typed => typed,
-        }
-    }
-
     /// Appends the cell as a label, or nothing if it is missing.
     ///
     /// Two classes must not be joined by mistake, so a label keeps three things that the standard
@@ -178,11 +189,13 @@ impl<'a> Cell<'a> {
                     spelt_number(text)
                         .filter(is_exact)
                         .or_else(|| time::parse(text))
+                        .or_else(|| period::parse(text))
                         .unwrap_or(Self::Text(text))
                 }
                 text @ [b'P', ..] => time::parse(text).unwrap_or(Self::Text(text)),
                 text => boolean(text).map_or(Self::Text(text), Self::Boolean),
             },
+            Self::StoredPeriod(frequency, ordinal) => frequency.cell(ordinal),
             other => other,
         };
         let Self::Decimal { digits, places } = cell else { return cell };
@@ -220,7 +233,8 @@ impl fmt::Display for Cell<'_> {
             }
             Self::Timestamp(time) => time::write_timestamp(time, f),
             Self::Duration(time) => time::write_duration(time, f),
-            Self::Period(frequency, ordinal) => frequency.write(ordinal, f),
+            Self::LongPeriod(frequency, ordinal) => frequency.write(ordinal, f),
+            Self::StoredPeriod(frequency, ordinal) => frequency.cell(ordinal).fmt(f),
             Self::Text(text) => f.write_str(&String::from_utf8_lossy(text)),
         }
     }
@@ -231,43 +245,28 @@ impl fmt::Display for Cell<'_> {
 pub fn standard_label(label: &str) -> String {
     let mut standard = String::new();
     let written = Cell::Text(label.as_bytes()).write_label(&mut standard);
-    standard.truncate(without_idle_zeros(&standard).len());
+    respell_label(&mut standard, false);
     if written.is_ok() { standard } else { label.to_owned() }
+}
+
+/// Completes the standard spelling of what [`Cell::write_label`] has written. See
+/// [`uncomposed_text`](crate::ReadOptions::uncomposed_text).
+#[inline]
+pub(crate) fn respell_label(label: &mut String, uncomposed_text: bool) {
+    label.truncate(without_idle_zeros(label).len());
+    if !uncomposed_text && let Cow::Owned(respelt) = composed(label) {
+        *label = respelt;
+    }
 }
 
 /// Drops the zeros that end a label which is a number under a millionth. Python and Arrow write such
 /// a decimal as `1.0E-7`, which cannot be told from a float, so its zeros cannot count in any format.
-pub fn without_idle_zeros(label: &str) -> &str {
+fn without_idle_zeros(label: &str) -> &str {
     let digits = label.strip_prefix('-').unwrap_or(label).strip_prefix("0.000000");
     let is_tiny = |digits: &str| {
         digits.bytes().all(|it| it.is_ascii_digit()) && digits.bytes().any(|it| it != b'0')
     };
     if digits.is_some_and(is_tiny) { label.trim_end_matches('0') } else { label }
-}
-
-/// Returns the name that a model with [`rounds_numbers`](crate::ReadOptions::rounds_numbers) has
-/// for a label in the standard spelling, if that is another one.
-pub fn rounded_label(label: &str) -> Option<String> {
-    let cell = Cell::Text(label.as_bytes());
-    let is_kept = match cell.typed() {
-        Cell::Decimal { digits, places } => digits % 10 == 0 && places <= 38,
-        Cell::Text(_) => !matches!(cell.rounded(), Cell::Float(_)),
-        _ => true,
-    };
-    (!is_kept).then(|| cell.rounded().to_string())
-}
-
-/// Returns the name that a model with [`raw_fields`](crate::ReadOptions::raw_fields) may have for a
-/// label, if a CSV library wrote its raw text.
-pub fn quoted_label(label: &str) -> Option<String> {
-    (!label.is_empty()).then(|| format!("\"{}\"", label.replace('"', "\"\"")))
-}
-
-/// Returns the present name of a label such as `"mugs"`, which a model with
-/// [`raw_fields`](crate::ReadOptions::raw_fields) may have.
-pub fn without_needless_quotes(label: &str) -> Option<String> {
-    let inner = label.strip_prefix('"')?.strip_suffix('"')?;
-    (!inner.contains('"')).then(|| standard_label(inner))
 }
 
 /// Whether the label is one of the ways in which programs print a missing number.
@@ -309,15 +308,16 @@ fn label_text(bytes: &[u8]) -> Result<&str> {
     Err(Error::bad_input(format!("the label {} {problem}", excerpt(bytes))))
 }
 
-fn number_of_text(text: &[u8]) -> Result<Option<f32>> {
+fn number_of_text(text: &[u8]) -> Result<Cell<'static>> {
     if let Ok(number) = fast_float2::parse(text) {
-        return Cell::Float(number).number();
+        return Ok(Cell::Float(number));
     }
     if MISSING_NUMBERS.iter().any(|word| text.eq_ignore_ascii_case(word.as_bytes())) {
-        return Ok(None);
+        return Ok(Cell::Missing);
     }
-    let typed = boolean(text).map(Cell::Boolean).or_else(|| time::parse(text));
-    typed.ok_or_else(|| Error::bad_input(format!("{} is not a number", excerpt(text))))?.number()
+    let typed = boolean(text).map(Cell::Boolean);
+    let typed = typed.or_else(|| time::parse(text)).or_else(|| period::parse(text));
+    typed.ok_or_else(|| Error::bad_input(format!("{} is not a number", excerpt(text))))
 }
 
 /// Parses numbers such as `+1`, `3.0`, `1.50` and `1e-05`. Programs do not write numbers as `007`
@@ -436,7 +436,21 @@ mod tests {
 
     #[test]
     fn codes_stay_as_they_are() {
-        for code in ["007", "007.0", "1e5", "1.2.3", "-", "2020-13-01", "16:09", "NA", "1e+999"] {
+        for code in [
+            "007",
+            "007.0",
+            "1e5",
+            "1.2.3",
+            "-",
+            "2020-13-01",
+            "2020-13",
+            "0999-01",
+            "2020Q5",
+            "2021-03-01/2021-03-08",
+            "16:09",
+            "NA",
+            "1e+999",
+        ] {
             assert_eq!(spelling(Cell::Text(code.as_bytes())), code);
             assert_eq!(standard_label(code), code);
         }
@@ -450,23 +464,17 @@ mod tests {
     }
 
     #[test]
-    fn numbers_that_a_float_cannot_tell_apart_stay_apart_except_for_an_earlier_model() {
-        for (text, as_float) in [
-            ("3E-401", "0"),
-            ("20240101120000.000001", "20240101120000"),
-            ("-0.12345678901234567891", "-0.12345678901234568"),
-            ("1.00000000000000000001e+03", "1000"),
+    fn numbers_that_a_float_cannot_tell_apart_stay_apart() {
+        for text in [
+            "3E-401",
+            "20240101120000.000001",
+            "-0.12345678901234567891",
+            "1.00000000000000000001e+03",
         ] {
-            let cell = Cell::Text(text.as_bytes());
-            assert_eq!([spelling(cell), standard_label(text)], [text; 2]);
-            assert_eq!([spelling(cell.rounded()), rounded_label(text).unwrap()], [as_float; 2]);
+            assert_eq!([spelling(Cell::Text(text.as_bytes())), standard_label(text)], [text; 2]);
         }
         let decimal = Cell::Decimal { digits: 202_401_011_200_000_000_010, places: 7 };
         assert_eq!(spelling(decimal), "20240101120000.000001");
-        for label in ["1.10", "1.1", "7", "007", "1e5", "hall", "true", "P3D", "nan"] {
-            let cell = Cell::Text(label.as_bytes());
-            assert_eq!((spelling(cell.rounded()), rounded_label(label)), (spelling(cell), None));
-        }
     }
 
     #[test]
@@ -493,6 +501,10 @@ mod tests {
             (-years..years).prop_map(Cell::Timestamp),
             (-MICROSECONDS_IN_A_DAY..MICROSECONDS_IN_A_DAY).prop_map(Cell::Duration),
             (-years..years).prop_map(Cell::Duration),
+            (-3000..9000_i64).prop_map(|it| Cell::LongPeriod(LongFrequency::Quarter, it)),
+            (-9000..9000_i64).prop_map(|it| Cell::LongPeriod(LongFrequency::Month, it)),
+            (0..7_u8, -9000..9000_i64)
+                .prop_map(|(end, it)| Cell::LongPeriod(LongFrequency::Week(end), it)),
         ]
     }
 

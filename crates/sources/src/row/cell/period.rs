@@ -3,7 +3,7 @@
 
 use std::fmt;
 
-use super::{Cell, MICROSECONDS_IN_A_DAY};
+use super::{Cell, MICROSECONDS_IN_A_DAY, time};
 
 const FIRST_YEAR: i128 = 1970;
 /// 1970 began on a Thursday, so the Sunday before is this many days earlier.
@@ -12,7 +12,7 @@ const WEEKDAYS: [&str; 7] = ["SUN", "MON", "TUE", "WED", "THU", "FRI", "SAT"];
 
 /// What the ordinals of a column of periods count.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Frequency {
+pub enum Frequency {
     Year,
     /// Days from Monday to Friday.
     BusinessDay,
@@ -72,7 +72,7 @@ impl Frequency {
             }
             Self::Fixed(1) => Cell::Timestamp(ordinal.div_euclid(1000)),
             Self::Fixed(unit) => Cell::Timestamp(ordinal.saturating_mul(unit / 1000)),
-            Self::Long(frequency) => Cell::Period(frequency, ordinal),
+            Self::Long(frequency) => Cell::LongPeriod(frequency, ordinal),
         }
     }
 }
@@ -105,22 +105,32 @@ fn date(days: i64) -> Cell<'static> {
     Cell::Timestamp(days.saturating_mul(MICROSECONDS_IN_A_DAY))
 }
 
-/// Returns the text that means what this ordinal does in Parquet, in a column of the type
-/// `pandas.period` with this metadata. `as_number` says that the column is read only as numbers.
-pub fn period_text(metadata: &str, ordinal: i64, as_number: bool) -> String {
-    match Frequency::of_metadata(metadata).map(|it| it.cell(ordinal)) {
-        Some(Cell::Period(..)) if as_number => ordinal.to_string(),
-        Some(cell) => cell.to_string(),
-        None => ordinal.to_string(),
-    }
+/// Reads a quarter, a month or a week, if it is spelt exactly as [`LongFrequency::write`] does.
+pub(super) fn parse(text: &[u8]) -> Option<Cell<'static>> {
+    let (year @ [b'1'..=b'9', ..], rest) = text.split_first_chunk::<4>()? else { return None };
+    let years = time::digits(year)? - FIRST_YEAR as i64;
+    let (frequency, ordinal) = match *rest {
+        [b'Q', quarter @ b'1'..=b'4'] => {
+            (LongFrequency::Quarter, 4 * years + i64::from(quarter - b'1'))
+        }
+        [b'-', tens, units] => {
+            let month = time::digits(&[tens, units]).filter(|it| (1..=12).contains(it))?;
+            (LongFrequency::Month, 12 * years + month - 1)
+        }
+        [_, _, _, _, _, _, b'/', ref last @ ..] if last.len() == 10 => {
+            let day =
+                |date| Some(time::timestamp(date)? / MICROSECONDS_IN_A_DAY + DAYS_SINCE_SUNDAY);
+            let last = day(last).filter(|&last| day(&text[..10]) == Some(last - 6))?;
+            (LongFrequency::Week(last.rem_euclid(7) as u8), last.div_euclid(7))
+        }
+        _ => return None,
+    };
+    Some(Cell::LongPeriod(frequency, ordinal))
 }
 
-/// Returns what pandas writes for a name at each of its frequencies, if the name could be an ordinal.
-pub fn period_spellings(name: &str) -> impl Iterator<Item = String> {
-    const UNITS: [&str; 11] = ["M", "Q", "Y", "D", "B", "h", "min", "s", "ms", "us", "ns"];
-    name.parse().into_iter().flat_map(|ordinal| {
-        let weeks = (0..7).map(|end| Frequency::Long(LongFrequency::Week(end)));
-        let frequencies = UNITS.into_iter().filter_map(Frequency::named).chain(weeks);
-        frequencies.map(move |it| it.cell(ordinal).to_string())
-    })
+/// Returns what pandas writes for this ordinal, in a column of the type `pandas.period` with this
+/// metadata.
+pub fn period_text(metadata: &str, ordinal: i64) -> String {
+    let cell = Frequency::of_metadata(metadata).map(|it| it.cell(ordinal));
+    cell.unwrap_or(Cell::Integer(ordinal.into())).to_string()
 }

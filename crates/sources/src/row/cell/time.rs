@@ -18,7 +18,7 @@ pub(super) fn parse(text: &[u8]) -> Option<Cell<'static>> {
 }
 
 /// Reads `2020-01-31`, or a date, a `T` or a space, a time and perhaps a time zone.
-fn timestamp(text: &[u8]) -> Option<i64> {
+pub(super) fn timestamp(text: &[u8]) -> Option<i64> {
     let &[y0, y1, y2, y3, b'-', m0, m1, b'-', d0, d1, ref rest @ ..] = text else { return None };
     let (year, month, day) = (digits(&[y0, y1, y2, y3])?, digits(&[m0, m1])?, digits(&[d0, d1])?);
     let date = NaiveDate::from_ymd_opt(year as i32, month as u32, day as u32)?;
@@ -142,7 +142,7 @@ fn minutes(hours: [u8; 2], minutes: [u8; 2]) -> Option<i64> {
     (hours < 24 && minutes < 60).then_some((60 * hours + minutes) * MICROSECONDS_IN_A_MINUTE)
 }
 
-fn digits(text: &[u8]) -> Option<i64> {
+pub(super) fn digits(text: &[u8]) -> Option<i64> {
     text.iter().try_fold(0, |so_far, byte| {
         byte.is_ascii_digit().then(|| 10 * so_far + i64::from(byte - b'0'))
     })

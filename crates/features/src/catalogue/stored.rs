@@ -1,0 +1,88 @@
+//! The stored form of a catalogue's header, in a model and on a cluster's disks.
+
+use std::borrow::Cow;
+
+use rotamax_algorithm::Limit;
+use rotamax_base::{FormatVersion, Result};
+use rotamax_sources::{CellTypes, Names, ReadOptions};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    header::{CatalogueHeader, Contents, Inherited, damaged},
+    old_versions,
+};
+
+/// The stored form starts with this, and then with one byte for its version.
+const MARK: &[u8] = b"rotamax catalogue ";
+const VERSION: FormatVersion = FormatVersion::new("the catalogue of labels and features", 4);
+
+/// What follows the version. A new field needs a value in [`old_versions`] too.
+#[derive(Serialize, Deserialize)]
+struct Stored<'a> {
+    /// The [`ReadOptions`] as JSON, so that a model stays readable when an option is added.
+    options: String,
+    uncomposed_text: bool,
+    index_names: Cow<'a, Names>,
+    inherited: Cow<'a, Inherited>,
+    contents: Cow<'a, Contents>,
+    limits: Cow<'a, [Limit]>,
+    column_types: Cow<'a, [CellTypes]>,
+}
+
+/// Splits a stored catalogue into its version and the rest. Version 1 had no mark.
+pub(super) fn split_version(bytes: &[u8]) -> (u8, &[u8]) {
+    let marked = bytes.strip_prefix(MARK).and_then(<[u8]>::split_first);
+    marked.map_or((1, bytes), |(&version, rest)| (version, rest))
+}
+
+impl CatalogueHeader {
+    /// The stored form, which starts with its version.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let stored = Stored {
+            options: serde_json::to_string(&self.options).expect("the options are plain data"),
+            uncomposed_text: self.options.uncomposed_text,
+            index_names: Cow::Borrowed(&self.index_names),
+            inherited: Cow::Borrowed(&self.inherited),
+            contents: Cow::Borrowed(&self.contents),
+            limits: Cow::Borrowed(&self.stats().limits),
+            column_types: Cow::Borrowed(&self.column_types),
+        };
+        let start = [MARK, &[VERSION.number() as u8]].concat();
+        postcard::to_extend(&stored, start).expect("a header is plain data")
+    }
+
+    /// Reads a header that was stored without its pages, by this release or by 0.3.0.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
+        let (version @ 3.., rest) = split_version(bytes) else { return Err(damaged()) };
+        match Self::take(version, rest)? {
+            Some((header, [])) if header.is_sound() => Ok(header),
+            _ => Err(damaged()),
+        }
+    }
+
+    /// Reads what follows the version, which must be one that has its pages after its header, and
+    /// returns what is left too. Returns `None` if the bytes are damaged or cut short.
+    pub(super) fn take(version: u8, bytes: &[u8]) -> Result<Option<(Self, &[u8])>> {
+        if version == 3 {
+            return Ok(old_versions::take_version_3(bytes));
+        }
+        VERSION.check(version.into())?;
+        let taken = postcard::take_from_bytes::<Stored>(bytes).ok();
+        Ok(taken.and_then(|(stored, rest)| Some((stored.into_header()?, rest))))
+    }
+}
+
+impl Stored<'_> {
+    fn into_header(self) -> Option<CatalogueHeader> {
+        let options = serde_json::from_str(&self.options).ok()?;
+        let mut contents = self.contents.into_owned();
+        contents.stats.limits = self.limits.into_owned();
+        Some(CatalogueHeader {
+            options: ReadOptions { uncomposed_text: self.uncomposed_text, ..options },
+            index_names: self.index_names.into_owned(),
+            inherited: self.inherited.into_owned(),
+            contents,
+            column_types: self.column_types.into_owned(),
+        })
+    }
+}
