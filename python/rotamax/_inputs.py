@@ -290,23 +290,29 @@ def test_files(
 
 @contextmanager
 def compared_files(
-    data: Any, y: ArrayLike | None, old: Reading, new: Reading
-) -> Iterator[tuple[list[str], list[str] | None]]:
+    data: Any, old_data: Any, y: ArrayLike | None, old: Reading, new: Reading
+) -> Iterator[tuple[list[str], list[str]]]:
     """Yields the new model's test files, and the old one's if it does not read the same files.
 
-    Each model takes its own columns from a table. Files and matrices are shared, and so is a table
-    for two models without names that put its columns in the same places. Those are then checked to
-    number their features alike.
+    Without `old_data`, each model takes its own columns from a table. Files and matrices are
+    shared, and so is a table for two models without names that put its columns in the same places.
+    Those are then checked to number their features alike.
     """
     has_names = any(model.columns or model.features.names for model in (old, new))
     table = as_table(data)
     is_table = table is not None or (y is not None and bool(new.columns))
+    # A frame that is too narrow for an old model without names has no rows of that model's own.
+    if table and table.records is None and not (old.columns or old.features.names or new.columns):
+        is_table = not old.features.indices or len(old.features.indices()) <= len(table.columns)
     with test_files(data, y, new) as files:
-        if is_table and (has_names or _numbers.differ_on(table, old.features, new.features)):
+        if old_data is not None:
+            with test_files(old_data, y, old) as old_files:
+                yield files, old_files
+        elif is_table and (has_names or _numbers.differ_on(table, old.features, new.features)):
             with test_files(data, y, old, labelled_for=new) as old_files:
                 yield files, old_files
         else:
-            yield files, None
+            yield files, []
 
 
 @contextmanager

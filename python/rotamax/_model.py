@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from . import _data, _display, _inputs, _native, _numbers
+from . import _data, _display, _inputs, _native
 from ._data import StrPath
 from ._numbers import Features
 from ._progress import progress_bar
@@ -240,22 +240,33 @@ class Model:
         self._native.compact(Path(file), prune)
         return Model.load(file)
 
-    def compare(self, new: "Model", data: Any = (), y: ArrayLike | None = None) -> Comparison:
+    def compare(
+        self,
+        new: "Model",
+        data: Any = (),
+        y: ArrayLike | None = None,
+        *,
+        old_data: Any = None,
+        tolerance: float | None = None,
+        max_churn: float | None = None,
+    ) -> Comparison:
         """Reports whether `new` is the same model, why not, and how both do on labelled rows.
 
         Each model reads a table as its `evaluate` does. The columns of a matrix must be those that
         `new` was trained on. They are matched with this model's by name, if both were given
-        `feature_names`.
+        `feature_names`. If this model has other features, `old_data` gives it the same rows with
+        its own.
+
+        `["test"]["passes"]` is the verdict of a gate. `tolerance`, in percentage points, and
+        `max_churn`, a share, are as for `rotamax compare`.
         """
-        names = self.name, new.name
-        with _inputs.compared_files(data, y, self._reading, new._reading) as files:
-            found, text, html, problems = self._native.compare(new._native, names, *files)
+        names, limits = (self.name, new.name), (tolerance, max_churn)
+        with _inputs.compared_files(data, old_data, y, self._reading, new._reading) as files:
+            if not files[0] and any(it is not None for it in (old_data, *limits)):
+                raise BadInputError("old_data, tolerance and max_churn need test rows")
+            found, text, html, problems = self._native.compare(new._native, names, *files, limits)
         _warn(problems, stacklevel=2)
-        comparison = Comparison(found, text, html)
-        has_passed = comparison["test"] and not comparison["test"]["worse"]
-        if has_passed and isinstance(data, np.ndarray) and data.ndim == 2:
-            _numbers.check_has_columns(data.shape[1], self._reading.features, new._reading.features)
-        return comparison
+        return Comparison(found, text, html)
 
     def save(self, folder: StrPath, *, normalizers: bool = True) -> None:
         """Writes the model's folder or compact file, which appears whole or not at all.

@@ -64,7 +64,12 @@ class Model:
     def compact(self, file: Path, prune: float | None) -> None: ...
     def details(self) -> str: ...
     def compare(
-        self, new: Model, names: tuple[str, str], data: list[str], old_data: list[str] | None
+        self,
+        new: Model,
+        names: tuple[str, str],
+        data: list[str],
+        old_data: list[str],
+        limits: tuple[float | None, float | None],
     ) -> tuple[str, str, str, list[str]]: ...
     def save(self, folder: Path, normalizers: bool) -> None: ...
 

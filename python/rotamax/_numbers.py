@@ -45,15 +45,6 @@ def stacked(table: Table, names: Sequence[str]) -> Any:
     return np.column_stack([np.asarray(with_nulls_plain(table.columns[name])) for name in names])
 
 
-def check_has_columns(width: int, old: Features, new: Features) -> None:
-    """Refuses to judge `old` on too narrow a dense matrix, unless names match the columns."""
-    if not (old.names and new.names) and old.indices and (old.indices() >= width).any():
-        raise BadInputError(
-            f"the matrix has {width} columns, but the old model reads more, so it would seem worse "
-            "than it is. Give a matrix with both models' columns, or `evaluate` each on its own"
-        )
-
-
 def is_numbered(table: Table) -> bool:
     """Whether the name of every column could be the index of a feature."""
     return all(_index(name) is not None for name in table.columns)

@@ -147,7 +147,8 @@ def test_a_refitted_vectoriser_is_matched_by_name_or_refused():
     old = rotamax.train(X[0], y[0], feature_names=names[0])
     # The step is too small to learn anything, so all that it knows is inherited.
     new = rotamax.train(X[1], y[1], feature_names=names[1], warm_start=old, epochs=1, step=1e-9)
-    top1 = old.compare(new, X_test, y[2])["test"]["top1"]
+    old_rows = vectorisers[0].transform(titles[2])
+    top1 = old.compare(new, X_test, y[2], old_data=old_rows)["test"]["top1"]
     assert top1["old"]["value"] > 0.99 and top1["new"]["value"] > 0.99
 
 

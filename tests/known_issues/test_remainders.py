@@ -9,8 +9,6 @@ import numpy as np
 import pytest
 from sklearn.datasets import dump_svmlight_file
 
-import rotamax
-
 from . import known_issue, symptom
 from .clusters import attempt, run, write_table
 
@@ -107,54 +105,3 @@ def test_few_new_tiny_columns_are_learnt_slowly():
     run("train", "this.svm", "--out", "cold")
     warm, cold = (run("evaluate", it, "test.svm")["log_loss"] for it in ["warm", "cold"])
     symptom(warm > 1.02 * cold, f"the log-loss is {warm:.3f}, and {cold:.3f} without a parent")
-
-
-@known_issue("compare-misses-a-few-lost-features")
-def test_compare_misses_a_few_lost_features():
-    y = np.arange(3000) % 5
-    X = np.hstack([np.eye(5)[y], np.random.default_rng(0).random((len(y), 30)) < 0.4])
-    names = [f"word{it}" for it in range(35)]
-    old, new = (rotamax.train(X[:, it:], y, feature_names=names[it:]) for it in (0, 2))
-    assert old.evaluate(X, y)["top1"] > new.evaluate(X[:, 2:], y)["top1"] + 0.1
-    test = old.compare(new, X[:, 2:], y)["test"]
-    symptom(
-        "top1" not in test["worse"], f"the old top-1 is given as {test['top1']['old']['value']}"
-    )
-
-
-@known_issue("compare-misses-a-few-lost-features")
-def test_compare_misses_lost_columns_without_names_in_a_list():
-    y = np.arange(3000) % 5
-    X = np.eye(5)[y] + 0.4 * np.random.default_rng(0).normal(size=(3000, 5))
-    old, new = rotamax.train(X, y), rotamax.train(X[:, :3], y)
-    assert "top1" in old.compare(new, X, y)["test"]["worse"]
-    test = old.compare(new, X[:, :3].tolist(), y)["test"]
-    symptom(not test["worse"], f"the old top-1 is given as {test['top1']['old']['value']}")
-
-
-@known_issue("compare-refuses-a-week-with-new-common-words")
-def test_compare_refuses_a_week_with_new_common_words():
-    y = np.arange(3000) % 5
-    X = np.hstack([np.eye(5)[y], np.eye(500)[np.arange(3000) % 500]])
-    names = [f"word{it}" for it in range(505)]
-    old = rotamax.train(X, y, feature_names=names, C=0.01)
-    # Half of the rare words have been replaced by as many others.
-    names = [*names[:255], *(f"other{it}" for it in range(258))]
-    assert old.compare(rotamax.train(X, y, feature_names=names[:505]), X, y)["test"]
-    with_footer = np.hstack([X, np.full((len(y), 8), 0.01)])
-    try:
-        old.compare(rotamax.train(with_footer, y, feature_names=names), with_footer, y)
-    except rotamax.errors.BadInputError as error:
-        symptom("lack 25%" in str(error), str(error))
-        raise
-
-
-@known_issue("rare-label-seems-certain")
-def test_rare_label_seems_certain():
-    old, new = (rotamax.train(np.eye(3), labels) for labels in (list("aab"), list("abb")))
-    # The models differ only on the second column, which ten common rows have, and no rare one.
-    X, y = np.eye(3)[[0] * 990 + [1] * 10 + [2] * 3], ["a"] * 1000 + ["b"] * 3
-    change = old.compare(new, X, y)["test"]["macro_recall"]["change"]
-    assert change["value"] == pytest.approx(-0.005)
-    # If a tenth of the rare label's rows have that column, three usually do not.
-    symptom(change["high"] < 0.045, f"the interval ends at {change['high']}")

@@ -11,7 +11,8 @@ use rotamax_features::Catalogue;
 use rotamax_model::{
     Abstention, Batches, BlockWeights, CompactModel, Compaction, DEFAULT_PRUNE, LocalModel,
     Partial, Parts, Provenance, Query, Report, ReportOptions, Scorer, Taxonomy, Weights, compact,
-    compare::compare_apart, explain, predict, row_bytes,
+    compare::{CompareOptions, Limits, compare},
+    explain, predict, row_bytes,
 };
 use rotamax_sources::{CsrRows, EncodedRow, Format, RawRow, ValueCounts};
 use serde_json::json;
@@ -266,18 +267,21 @@ impl Model {
         Ok(to_json(&all))
     }
 
-    /// Returns the comparison as JSON, as text and as a web page, and its warnings.
+    /// Returns the comparison as JSON, as text and as a web page, and its warnings. `limits` are the
+    /// tolerance and the most churn.
     fn compare(
         &self,
         py: Python,
         new: &Self,
         names: (String, String),
         data: Vec<PathBuf>,
-        old_data: Option<Vec<PathBuf>>,
+        old_data: Vec<PathBuf>,
+        limits: (Option<f64>, Option<f64>),
     ) -> PyResult<(String, String, String, Vec<String>)> {
         Task::run(py, 0, None, |_| {
-            let own = old_data.as_deref();
-            let found = compare_apart((&names.0, self), (&names.1, new), &data, own, Format::Auto)?;
+            let limits = Limits::new(limits.0, limits.1)?;
+            let options = CompareOptions { old_data, limits, ..Format::Auto.into() };
+            let found = compare((&names.0, self), (&names.1, new), &data, options)?;
             Ok((to_json(&found), found.to_string(), found.to_html(), found.warnings().collect()))
         })
     }

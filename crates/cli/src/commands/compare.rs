@@ -3,15 +3,13 @@
 use std::{io::Write, path::PathBuf};
 
 use rotamax_base::{Error, Result};
-use rotamax_model::compare::{Comparison, compare};
+use rotamax_model::compare::{CompareOptions, Comparison, Limits, compare};
 use rotamax_sources::Format;
 
 use crate::{Global, models::ScoreArgs, output};
 
-/// The exit status when `--fail-if-worse` finds the new model worse.
+/// The exit status when `--fail-if-worse` or `--max-churn` rejects the new model.
 const WORSE_STATUS: u8 = 5;
-/// With fewer test rows than this, even a useless model is unlikely to be found worse.
-const FEWEST_ROWS_TO_PASS: u64 = 10;
 
 /// Say whether two models are the same, why not, and which does better
 ///
@@ -25,15 +23,30 @@ pub struct Args {
     new: String,
     /// Files or folders of test rows
     data: Vec<PathBuf>,
+    /// The same test rows with OLD's own features, if those differ from NEW's, as when a vectoriser
+    /// has been fitted again. Repeat it for more files
+    #[arg(long, value_name = "DATA", requires = "data")]
+    old_data: Vec<PathBuf>,
     /// Also write the report as one self-contained web page
     #[arg(long, value_name = "FILE")]
     html: Option<PathBuf>,
-    /// Exit with status 5 if top-1, macro recall or log-loss is worse beyond its confidence interval
+    /// Exit with status 5 if top-1, macro recall or log-loss is worse by more than the tolerance,
+    /// and with status 2 if the rows cannot tell
     // It makes the comparison a gate that can stop a release. It is off because a report of a worse
     // model is not a failure of the command. Turn it on in a pipeline that deploys the new model.
-    // Its gain was not measured. See journal/bugs/gate-passes-on-unknown-test-labels.md.
+    // journal/weekly-gate.md says which models it stops.
     #[arg(long, requires = "data")]
     fail_if_worse: bool,
+    /// The change of top-1 or macro recall, in percentage points, that is put down to the luck of
+    /// training. Each point allows 0.08 of log-loss [default: 0.5]
+    #[arg(long, value_name = "POINTS", requires = "data", allow_negative_numbers = true)]
+    tolerance: Option<f64>,
+    /// Exit with status 5 if more than this share of the answers has changed, such as 0.2
+    // It stops a model that is as good but answers differently. It is off because a new seed alone
+    // changes 1 to 12% of the answers, depending on the data (journal/weekly-gate.md). Turn it on
+    // where changed answers have a cost.
+    #[arg(long, value_name = "SHARE", requires = "data", allow_negative_numbers = true)]
+    max_churn: Option<f64>,
     #[command(flatten)]
     scoring: ScoreArgs,
 }
@@ -46,11 +59,16 @@ pub fn run(args: Args, global: &Global) -> Result<u8> {
     if args.data.is_empty() && args.scoring.max_bad_rows.is_some() {
         return Err(Error::bad_input("--max-bad-rows applies to test rows, and none were given"));
     }
+    let options = CompareOptions {
+        reading: args.scoring.reading(),
+        old_data: args.old_data.clone(),
+        limits: Limits::new(args.tolerance, args.max_churn)?,
+    };
     let comparison = args.scoring.with_models([&args.old, &args.new], global, |[old, new]| {
         if let Some(path) = &args.html {
-            global.check_output(path, &args.data, &[old, new])?;
+            global.check_output(path, &[&args.data[..], &args.old_data].concat(), &[old, new])?;
         }
-        compare((&args.old, old), (&args.new, new), &args.data, args.scoring.reading())
+        compare((&args.old, old), (&args.new, new), &args.data, options)
     })?;
     if let Some(path) = &args.html {
         output::replace_file(path, |mut file| {
@@ -60,20 +78,18 @@ pub fn run(args: Args, global: &Global) -> Result<u8> {
     }
     let printed = global.report(&comparison, Comparison::to_string);
     output::warn(comparison.warnings());
+    let is_gate = args.fail_if_worse || args.max_churn.is_some();
+    let Some(test) = comparison.test.filter(|_| is_gate) else { return printed.map(|()| 0) };
     // The verdict stands even if nobody reads the report, as with `| head`.
-    match comparison.why_worse().filter(|_| args.fail_if_worse) {
+    let why_worse = test.why_worse().filter(|_| args.fail_if_worse);
+    if let Some(reason) = why_worse.or_else(|| test.why_too_changed()) {
+        let _ = writeln!(std::io::stderr(), "error: {reason}");
+        return Ok(WORSE_STATUS);
+    }
+    match test.cannot_tell {
         Some(reason) => {
-            let _ = writeln!(std::io::stderr(), "error: {reason}");
-            Ok(WORSE_STATUS)
+            Err(Error::bad_input(format!("cannot tell whether the new model may pass: {reason}")))
         }
-        None if args.fail_if_worse && comparison.why_no_verdict().is_some() => {
-            Err(Error::bad_input("--fail-if-worse needs test rows on which a model beats chance"))
-        }
-        None => match comparison.test.filter(|_| args.fail_if_worse).map(|test| test.rows) {
-            Some(rows @ ..FEWEST_ROWS_TO_PASS) => Err(Error::bad_input(format!(
-                "--fail-if-worse needs at least {FEWEST_ROWS_TO_PASS} test rows, and has {rows}"
-            ))),
-            _ => printed.map(|()| 0),
-        },
+        None => printed.map(|()| 0),
     }
 }

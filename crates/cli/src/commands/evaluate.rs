@@ -2,12 +2,16 @@
 
 use std::{fmt, path::PathBuf};
 
+use console::{Term, measure_text_width};
 use rotamax_base::Result;
 use rotamax_model::{
     Batches, ClassMetrics, Coverage, LevelAccuracy, Metrics, Report, ReportOptions,
 };
 
 use crate::{Global, models::ScoreArgs, output};
+
+/// The width of the table of classes if stdout is not a terminal, as with `| less`.
+const PIPE_WIDTH: usize = 100;
 
 /// Measure a model on labelled rows
 ///
@@ -87,25 +91,75 @@ fn write_report(f: &mut fmt::Formatter<'_>, report: &Report) -> fmt::Result {
     for LevelAccuracy { level, rows, accuracy } in &report.levels {
         writeln!(f, "{level:>5} {rows:>10} {:>8.2}%", 100.0 * accuracy)?;
     }
-    write_classes(f, &report.classes)
+    let terminal_width = Term::stdout().size_checked().map(|(_, columns)| usize::from(columns));
+    f.write_str(&class_table(&report.classes, terminal_width.unwrap_or(PIPE_WIDTH)))
 }
 
-fn write_classes(f: &mut fmt::Formatter<'_>, classes: &[ClassMetrics]) -> fmt::Result {
-    let Some(longest) = classes.iter().map(|class| class.label.chars().count()).max() else {
-        return Ok(());
+/// Returns a line for each label, of at most `width` columns unless one label is wider than that.
+/// No label is cut short, because the paths of a taxonomy differ only at their ends. So a long label
+/// has a line to itself, and wrong answers that do not fit go on the lines below.
+fn class_table(classes: &[ClassMetrics], width: usize) -> String {
+    const FIGURES: &str = "     rows  recall  precision";
+    const MISTAKES: &str = "most often taken for";
+    let Some(longest) = classes.iter().map(|class| measure_text_width(&class.label)).max() else {
+        return String::new();
     };
-    let width = longest.clamp("label".len(), 40);
+    let room = width.saturating_sub(FIGURES.len() + 2 + MISTAKES.len());
+    let label_width = longest.min(room).max("label".len());
     let percent = |share: f64| format!("{:.1}%", 100.0 * share);
-    writeln!(f, "\n{:width$}     rows  recall  precision  most often taken for", "label")?;
-    classes.iter().try_for_each(|class| {
-        let (recall, precision) =
-            (percent(class.recall), class.precision.map_or("-".into(), percent));
-        let wrong = class.confused_with.iter().map(|it| format!("{} ({})", it.label, it.rows));
-        let (label, rows, wrong) = (&class.label, class.rows, Vec::from_iter(wrong).join(", "));
-        writeln!(
-            f,
-            "{}",
-            format!("{label:width$} {rows:>8} {recall:>7} {precision:>10}  {wrong}").trim_end()
-        )
-    })
+    let mut lines = vec![format!("\n{:label_width$}{FIGURES}  {MISTAKES}", "label")];
+    for ClassMetrics { label, rows, recall, precision, confused_with, .. } in classes {
+        let mut line = match label_width.checked_sub(measure_text_width(label)) {
+            Some(padding) => format!("{label}{:padding$}", ""),
+            None => {
+                lines.push(label.clone());
+                " ".repeat(label_width)
+            }
+        };
+        let (recall, precision) = (percent(*recall), precision.map_or("-".into(), percent));
+        line += &format!(" {rows:>8} {recall:>7} {precision:>10}");
+        for (rank, wrong) in confused_with.iter().enumerate() {
+            let wrong = format!("{} ({})", wrong.label, wrong.rows);
+            if measure_text_width(&line) + 2 + measure_text_width(&wrong) <= width {
+                line += if rank == 0 { "  " } else { ", " };
+            } else {
+                lines.push(std::mem::replace(&mut line, "  -> ".to_owned()));
+            }
+            line += &wrong;
+        }
+        lines.push(line);
+    }
+    lines.join("\n") + "\n"
+}
+
+#[cfg(test)]
+mod tests {
+    use rotamax_model::Confusion;
+
+    use super::*;
+
+    #[test]
+    fn the_table_of_classes_fits_the_terminal_and_has_whole_labels() {
+        let labels = [
+            "pot",
+            "家居 > 厨房 > 杯子",
+            "Home > Kitchen and dining > Cups and mugs > Espresso cups",
+        ];
+        let classes = labels.map(|label| ClassMetrics {
+            label: label.to_owned(),
+            rows: 1200,
+            predicted: 900,
+            recall: 0.5,
+            precision: Some(0.75),
+            confused_with: labels.map(|it| Confusion { label: it.to_owned(), rows: 200 }).into(),
+        });
+        for width in [80, 100, 240] {
+            let table = class_table(&classes, width);
+            assert!(table.lines().all(|line| measure_text_width(line) <= width), "{table}");
+            assert!(labels.iter().all(|label| table.matches(label).count() == 4), "{table}");
+            let before_recall = table.lines().filter_map(|line| line.split_once("50.0%"));
+            let places = Vec::from_iter(before_recall.map(|it| measure_text_width(it.0)));
+            assert_eq!(places, [places[0]; 3], "{table}");
+        }
+    }
 }

@@ -36,10 +36,6 @@ const FEWEST_SHARED_TERMS: usize = 10;
 /// Two numberings differ if the features that moved have more than this share of the non-zeros that
 /// count.
 const MOVED_SHARE: f64 = 1.0 / 3.0;
-/// A model cannot be judged on rows that lack this share of the non-zeros that it was trained on,
-const BLINDING_SHARE: f64 = 0.1;
-/// or a feature that was in this share of its rows, as a column of a table is.
-const COLUMN_SHARE: f64 = 0.5;
 
 /// Turns the indices of rows that were made for one model into those of another.
 #[derive(Clone, Debug)]
@@ -251,62 +247,6 @@ impl Catalogue {
         }
         let matches = other.keys.iter().map(|&key| self.feature_of(key).unwrap_or(NO_MATCH));
         check_numbering(&self.header, &other.header, &Vec::from_iter(matches)).map(|()| None)
-    }
-
-    /// Fails if rows that were made for `newer` cannot have much of what this model reads, because
-    /// they have no columns of those names. Rare features come and go, so they count only as far as
-    /// more of them are lost than gained.
-    pub fn check_can_read_rows_of(&self, newer: &Self) -> Result<()> {
-        if !(self.has_index_names() && newer.has_index_names()) {
-            return Ok(());
-        }
-        let (lost, gained) = (Unnamed::of(self, newer), Unnamed::of(newer, self));
-        let turnover = gained.share - gained.common_share;
-        if lost.common_share.max(lost.share - turnover) <= BLINDING_SHARE
-            && lost.commonest.0 < COLUMN_SHARE
-        {
-            return Ok(());
-        }
-        Err(Error::bad_input(format!(
-            "the rows have only the new model's columns, so they lack {:.0}% of what the old model \
-             reads, such as `{}`, and it would seem worse than it is. Give Python's `compare` a table \
-             with both models' columns, or `evaluate` each model on rows of its own",
-            100.0 * lost.share,
-            lost.commonest.1
-        )))
-    }
-}
-
-/// The features of one model whose names another does not have.
-#[derive(Default)]
-struct Unnamed<'a> {
-    /// Their share of the model's non-zeros.
-    share: f64,
-    /// The same, for those that both data sets should have in [`LEAST_EXPECTED_ROWS`] rows.
-    common_share: f64,
-    /// The share of the rows that have the commonest, and its name.
-    commonest: (f64, &'a str),
-}
-
-impl<'a> Unnamed<'a> {
-    fn of(model: &'a Catalogue, other: &Catalogue) -> Self {
-        let (own, others) = (Frequencies::of(&model.header), Frequencies::of(&other.header));
-        let names = &model.header.index_names;
-        let named = (0..).zip(model.keys.iter()).filter(|it| *it.1 < names.len() as u64);
-        let shares =
-            named.map(|(feature, &index)| (own.share(feature, &others), names.get(index as usize)));
-        let all = shares.clone().map(|it| it.0).sum::<f64>().max(f64::MIN_POSITIVE);
-        let mut unnamed = Self::default();
-        for (share, name) in shares.filter(|it| other.index_named(it.1).is_none()) {
-            unnamed.share += share / all;
-            if share * own.rows.min(others.rows) >= LEAST_EXPECTED_ROWS {
-                unnamed.common_share += share / all;
-            }
-            if share > unnamed.commonest.0 {
-                unnamed.commonest = (share, name);
-            }
-        }
-        unnamed
     }
 }
 

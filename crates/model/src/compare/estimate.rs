@@ -5,6 +5,9 @@ use serde::Serialize;
 /// The normal distribution's quantile for a two-sided 95% interval.
 const Z: f64 = 1.959_963_984_540_054;
 
+/// How many changed rows are imagined in the interval of a mean of shares, beside those that were seen.
+const PSEUDO_ROWS: f64 = 2.0;
+
 /// A measured value with its 95% confidence interval.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Estimate {
@@ -26,10 +29,6 @@ impl Estimate {
         Self { value, low: low.clamp(0.0, value), high: high.clamp(value, 1.0) }
     }
 
-    pub(super) fn excludes_zero(&self) -> bool {
-        self.low > 0.0 || self.high < 0.0
-    }
-
     fn within(self, least: f64, most: f64) -> Self {
         Self { low: self.low.max(least), high: self.high.min(most), ..self }
     }
@@ -45,6 +44,10 @@ pub struct Paired {
     pub new: Estimate,
     /// The new figure minus the old one.
     pub change: Estimate,
+    /// The change with an interval from the changed rows alone, on which the verdict rests. With
+    /// pseudo-counts, the doubt about a label of one row would hide the collapse of another.
+    #[serde(skip)]
+    pub(super) seen_change: Estimate,
 }
 
 /// How two models have answered one group of rows.
@@ -79,10 +82,19 @@ impl Paired {
             let [fixed, broken, rows] = [it.fixed, it.broken, it.rows].map(|count| count as f64);
             ((fixed - broken) / rows, (fixed + broken) / (rows * rows))
         };
+        // A small group none of whose rows has changed must not seem certain either. One changed
+        // row adds `1 / rows²` to the variance, and the pseudo-counts are shared out in that ratio.
+        let weight = |it: &Outcomes| (it.rows as f64).powi(-2);
+        let all_weights: f64 = groups.iter().map(weight).sum();
+        let cautious_change = |it: &Outcomes| {
+            let (value, variance) = change(it);
+            (value, variance + PSEUDO_ROWS * weight(it) / all_weights * weight(it))
+        };
         Self {
             old: mean(&|it| share(it.both_right + it.broken, it.rows)).within(0.0, 1.0),
             new: mean(&|it| share(it.both_right + it.fixed, it.rows)).within(0.0, 1.0),
-            change: mean(&change).within(-1.0, 1.0),
+            change: mean(&cautious_change).within(-1.0, 1.0),
+            seen_change: mean(&change).within(-1.0, 1.0),
         }
     }
 }
@@ -134,7 +146,8 @@ impl Pairs {
     /// Returns the means of values that range from 0 to `most`.
     pub fn means(&self, most: f64) -> Paired {
         let [old, new] = [self.old, self.new].map(|mean| mean.estimate().within(0.0, most));
-        Paired { old, new, change: self.change.estimate().within(-most, most) }
+        let change = self.change.estimate().within(-most, most);
+        Paired { old, new, change, seen_change: change }
     }
 
     /// Returns the means of values that are either 0 or 1.
@@ -175,29 +188,50 @@ mod tests {
         assert!((1860..=1940).contains(&covered), "{covered} of 2000");
     }
 
+    /// In how many of 2,000 test sets the interval of the change in macro recall has the truth. Only
+    /// the new model is right on 6% of each label's rows, and only the old one on 4%.
+    fn times_covered(rows_of_labels: &[u64]) -> usize {
+        let covers = |&trial: &u64| {
+            let outcomes = |(label, &rows)| {
+                let draws =
+                    Vec::from_iter((0..rows).map(|it| hash_words(&[trial, label, it]) % 100));
+                let count =
+                    |from, to| draws.iter().filter(|&it| (from..to).contains(it)).count() as u64;
+                Outcomes {
+                    rows,
+                    both_right: count(4, 54),
+                    fixed: count(54, 60),
+                    broken: count(0, 4),
+                }
+            };
+            let groups = Vec::from_iter((0..).zip(rows_of_labels).map(outcomes));
+            let change = Paired::mean_of_shares(&groups).change;
+            (change.low..change.high).contains(&0.02)
+        };
+        (0..2000).filter(covers).count()
+    }
+
     #[test]
     fn the_interval_of_a_change_in_macro_recall_covers_the_truth_for_any_number_of_labels() {
         for (labels, rows) in [(2, 500), (5, 200), (1000, 1)] {
-            let covers = |&trial: &u64| {
-                let outcomes = |label| {
-                    let draws =
-                        Vec::from_iter((0..rows).map(|it| hash_words(&[trial, label, it]) % 100));
-                    let count = |from, to| {
-                        draws.iter().filter(|&it| (from..to).contains(it)).count() as u64
-                    };
-                    Outcomes {
-                        rows,
-                        both_right: count(4, 54),
-                        fixed: count(54, 60),
-                        broken: count(0, 4),
-                    }
-                };
-                let change =
-                    Paired::mean_of_shares(&Vec::from_iter((0..labels).map(outcomes))).change;
-                (change.low..change.high).contains(&0.02)
-            };
-            let covered = (0..2000).filter(covers).count();
+            let covered = times_covered(&vec![rows; labels]);
             assert!((1860..=1940).contains(&covered), "{covered} of 2000 with {labels} labels");
         }
+    }
+
+    #[test]
+    fn the_interval_of_a_change_in_macro_recall_covers_the_truth_if_a_label_is_rare() {
+        for rows in [&[3000, 1][..], &[3000, 3], &[3000, 20], &[3000, 500, 10, 5]] {
+            let covered = times_covered(rows);
+            assert!(covered >= 1880, "{covered} of 2000 with {rows:?}");
+        }
+    }
+
+    #[test]
+    fn a_rare_label_does_not_hide_the_collapse_of_another() {
+        let collapsed = Outcomes { rows: 500, both_right: 100, fixed: 0, broken: 400 };
+        let rare = Outcomes { rows: 1, both_right: 1, fixed: 0, broken: 0 };
+        let Paired { change, seen_change, .. } = Paired::mean_of_shares(&[collapsed, rare]);
+        assert!(change.high > 0.0 && seen_change.high < -0.3, "{change:?} {seen_change:?}");
     }
 }

@@ -2,10 +2,7 @@
 
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
-use super::{
-    ClassChange, Comparison, Estimate, Identity, TestSet,
-    report::{INTERVALS, Metric},
-};
+use super::{ClassChange, Comparison, Estimate, Identity, TestSet, report::Metric};
 use crate::CoverageCurve;
 
 const CLASSES_SHOWN: usize = 20;
@@ -70,15 +67,15 @@ fn test_set(test: &TestSet) -> Markup {
                 tr {
                     td { (metric.name) }
                     @for (value, range) in metric.cells() { td { (value) " " span.quiet { (range) } } }
-                    td class=(metric.verdict()) {
+                    td class=(metric.verdict.name()) {
                         (interval(metric.paired.change, if metric.is_share { share_reach } else { reach(metric) }))
                     }
-                    td class=(metric.verdict()) { (metric.verdict()) }
+                    td class=(metric.verdict.name()) { (metric.verdict.name()) }
                 }
             }
         }
         p { (test.churn()) }
-        p.quiet { (INTERVALS) }
+        p.quiet { (test.legend()) }
         h2 { "Precision against coverage " span.quiet { "if only the surest rows are answered" } }
         div.coverage {
             (coverage_plot(test))

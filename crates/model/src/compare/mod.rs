@@ -2,12 +2,14 @@
 
 mod chance;
 mod estimate;
+mod gate;
 mod html;
 mod identity;
+mod lost_features;
 mod report;
 mod test_set;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rotamax_base::Result;
 use rotamax_features::QueryOptions;
@@ -15,6 +17,7 @@ use serde::Serialize;
 
 pub use self::{
     estimate::{Estimate, Paired},
+    gate::{DEFAULT_TOLERANCE, Limits},
     identity::{Difference, Identity, Input, Side},
     test_set::{ClassChange, OldAndNew, TestSet},
 };
@@ -30,27 +33,35 @@ pub struct Comparison {
     pub test: Option<TestSet>,
 }
 
+/// How [`compare`] reads the test rows, and judges what they show.
+#[derive(Clone, Debug)]
+pub struct CompareOptions {
+    /// How the files are read.
+    pub reading: QueryOptions,
+    /// The same rows with the old model's own columns or indices. If there are none, both models
+    /// read the same files.
+    pub old_data: Vec<PathBuf>,
+    /// How far the models may differ.
+    pub limits: Limits,
+}
+
+impl<T: Into<QueryOptions>> From<T> for CompareOptions {
+    fn from(reading: T) -> Self {
+        Self { reading: reading.into(), old_data: Vec::new(), limits: Limits::default() }
+    }
+}
+
 /// Compares two models, each of which comes with the name that the report should call it by. `data`
 /// are files of test rows, and may be empty.
 pub fn compare(
     old: (&str, &dyn Scorer),
     new: (&str, &dyn Scorer),
     data: &[impl AsRef<Path>],
-    options: impl Into<QueryOptions>,
+    options: impl Into<CompareOptions>,
 ) -> Result<Comparison> {
-    compare_apart(old, new, data, None, options)
-}
-
-/// Like [`compare`], but the old model reads `old_data`, if that is given. It has the same rows as
-/// `data`, with the old model's own columns or indices.
-pub fn compare_apart<P: AsRef<Path>>(
-    old: (&str, &dyn Scorer),
-    new: (&str, &dyn Scorer),
-    data: &[P],
-    old_data: Option<&[P]>,
-    options: impl Into<QueryOptions>,
-) -> Result<Comparison> {
-    let measure = || TestSet::measure(old.1, new.1, data, old_data, options.into());
+    let data = Vec::from_iter(data.iter().map(|path| path.as_ref().to_owned()));
+    let CompareOptions { reading, old_data, limits } = options.into();
+    let measure = || TestSet::measure(old.1, new.1, &data, &old_data, reading, limits);
     let test = (!data.is_empty()).then(measure);
     Ok(Comparison { identity: Identity::of(old, new), test: test.transpose()? })
 }

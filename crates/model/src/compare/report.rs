@@ -8,13 +8,11 @@ use serde_json::Value;
 
 use super::{
     ClassChange, Comparison, Difference, Estimate, Identity, Input, OldAndNew, Paired, TestSet,
+    gate::{FEWEST_ROWS_TO_PASS, Verdict},
 };
 use crate::Coverage;
 
 const CLASSES_SHOWN: usize = 10;
-
-pub(super) const INTERVALS: &str = "Brackets hold 95% confidence intervals. They cover the luck \
-    of the test rows, not that of the seed.";
 
 impl Identity {
     /// Returns one sentence that says whether the models are the same, and if not why.
@@ -77,12 +75,13 @@ pub(super) struct Metric {
     pub paired: Paired,
     /// Whether it is a share, of which more is better. Otherwise it is a loss.
     pub is_share: bool,
+    pub verdict: Verdict,
 }
 
 impl Metric {
     /// Returns the old value, the new one and the change, each with its interval.
     pub fn cells(&self) -> [(String, String); 3] {
-        let Paired { old, new, change } = self.paired;
+        let Paired { old, new, change, .. } = self.paired;
         let (scale, digits, unit) = if self.is_share { (100.0, 2, "%") } else { (1.0, 4, "") };
         let scaled = |e: Estimate| [e.value, e.low, e.high].map(|number| number * scale);
         let [old, new] = [old, new].map(scaled).map(|[value, low, high]| {
@@ -90,16 +89,6 @@ impl Metric {
         });
         let [value, low, high] = scaled(change);
         [old, new, (format!("{value:+.digits$}"), format!("[{low:+.digits$}, {high:+.digits$}]"))]
-    }
-
-    pub fn verdict(&self) -> &'static str {
-        let change = self.paired.change;
-        match (change.excludes_zero(), (change.value > 0.0) == self.is_share) {
-            (false, _) if change.low == change.high => "same",
-            (false, _) => "unclear",
-            (true, true) => "better",
-            (true, false) => "worse",
-        }
     }
 }
 
@@ -113,14 +102,57 @@ impl TestSet {
         ];
         all.into_iter()
             .filter_map(|(key, name, paired, is_share)| {
-                Some(Metric { key, name, paired: paired?, is_share })
+                let paired = paired?;
+                let verdict =
+                    match Verdict::of(paired.seen_change, is_share, self.limits.margin(is_share)) {
+                        // A new model that loses even to a handicapped one is worse in any case.
+                        Verdict::Worse => Verdict::Worse,
+                        _ if self.hides_old_model => Verdict::CannotTell,
+                        verdict => verdict,
+                    };
+                Some(Metric { key, name, paired, is_share, verdict })
             })
             .collect()
     }
 
-    /// Returns the metrics for which `--fail-if-worse` rejects the new model. Top-5 never counts.
+    /// Returns the metrics that can stop a gate, which are all but top-5.
+    pub(super) fn gated_metrics(&self) -> impl Iterator<Item = Metric> + use<> {
+        self.metrics().into_iter().filter(|it| it.key != "top5")
+    }
+
+    /// Returns the metrics for which `--fail-if-worse` rejects the new model.
     pub(super) fn worse_metrics(&self) -> impl Iterator<Item = Metric> + use<> {
-        self.metrics().into_iter().filter(|it| it.key != "top5" && it.verdict() == "worse")
+        self.gated_metrics().filter(|it| it.verdict == Verdict::Worse)
+    }
+
+    /// If the new model is worse, returns a sentence that says in what and by how much.
+    pub fn why_worse(&self) -> Option<String> {
+        let reasons = Vec::from_iter(self.worse_metrics().map(|mut metric| {
+            metric.paired.change = metric.paired.seen_change;
+            let [(old, _), (new, _), (change, interval)] = metric.cells();
+            format!("{} went from {old} to {new}, a change of {change} {interval}", metric.name)
+        }));
+        (!reasons.is_empty()).then(|| format!("the new model is worse: {}", reasons.join("; ")))
+    }
+
+    /// If more answers have changed than the limit on churn allows, returns a sentence that says so.
+    pub fn why_too_changed(&self) -> Option<String> {
+        let changed = self.changed.value;
+        let most = self.limits.churn_limit_under(changed).filter(|_| !self.hides_old_model)?;
+        let [changed, most] = [changed, most].map(|share| 100.0 * share);
+        Some(format!(
+            "the new model changes {changed:.2}% of the answers, and --max-churn allows {most:.2}%"
+        ))
+    }
+
+    /// Returns the note that explains the intervals and the verdicts.
+    pub(super) fn legend(&self) -> String {
+        format!(
+            "Brackets hold 95% confidence intervals, which cover the luck of the test rows.\n\
+             Changes of up to {} points, or {:.3} of log-loss, are put down to the luck of training.",
+            self.limits.tolerance(),
+            self.limits.margin(false),
+        )
     }
 
     /// Returns, for each usual precision, the share of rows that each model answers and its
@@ -169,32 +201,17 @@ impl TestSet {
 
 impl Comparison {
     /// Returns a sentence for each column in which the test rows are unlike a model's training
-    /// rows.
+    /// rows, and one if they give no verdict for a reason other than being few.
     pub fn warnings(&self) -> impl Iterator<Item = String> {
         let sides =
             self.test.iter().flat_map(|it| [("old", &it.unseen.old), ("new", &it.unseen.new)]);
         let of_columns = sides.flat_map(|(side, columns)| {
             columns.iter().flat_map(|it| &it.warning).map(move |it| format!("{side} model: {it}"))
         });
-        of_columns.chain(self.why_no_verdict().map(str::to_owned))
-    }
-
-    /// If the test rows would find no model worse than another, returns a sentence that says why.
-    pub fn why_no_verdict(&self) -> Option<&'static str> {
-        self.test.as_ref()?.are_both_guessing.then_some(
-            "neither model does better on the test rows than by chance; check that those rows have \
-             the right columns and labels",
-        )
-    }
-
-    /// If the new model is worse on the test rows, returns a sentence that says in what and by how
-    /// much.
-    pub fn why_worse(&self) -> Option<String> {
-        let reasons = Vec::from_iter(self.test.as_ref()?.worse_metrics().map(|metric| {
-            let [(old, _), (new, _), (change, interval)] = metric.cells();
-            format!("{} went from {old} to {new}, a change of {change} {interval}", metric.name)
-        }));
-        (!reasons.is_empty()).then(|| format!("the new model is worse: {}", reasons.join("; ")))
+        let test =
+            self.test.iter().filter(|it| it.hides_old_model || it.rows >= FEWEST_ROWS_TO_PASS);
+        let reason = test.flat_map(|it| &it.cannot_tell);
+        of_columns.chain(reason.map(|it| format!("cannot tell which model is better: {it}")))
     }
 }
 
@@ -227,7 +244,7 @@ impl fmt::Display for TestSet {
         let rows = self.metrics().into_iter().map(|metric| {
             let [old, new, change] =
                 metric.cells().map(|(value, range)| format!("{value} {range}"));
-            [metric.name.to_owned(), old, new, change, metric.verdict().to_owned()]
+            [metric.name.to_owned(), old, new, change, metric.verdict.name().to_owned()]
         });
         f.write_str(&text_table(
             [&format!("{} rows", self.rows), "old", "new", "change", ""],
@@ -263,6 +280,6 @@ impl fmt::Display for TestSet {
                 rows,
             ))?;
         }
-        writeln!(f, "\n{INTERVALS}")
+        writeln!(f, "\n{}", self.legend())
     }
 }

@@ -1,6 +1,6 @@
 //! How two models do on the same rows. Classes are matched by label.
 
-use std::{cmp::Reverse, collections::BTreeMap, path::Path};
+use std::{cmp::Reverse, collections::BTreeMap, path::PathBuf};
 
 use rotamax_base::{Error, Result};
 use rotamax_features::{QueryOptions, RowReader, UnseenValues};
@@ -9,6 +9,8 @@ use serde::Serialize;
 use super::{
     chance::ChanceTest,
     estimate::{Estimate, Outcomes, Paired, Pairs},
+    gate::{FEWEST_ROWS_TO_PASS, Limits},
+    lost_features::why_old_is_hidden,
 };
 use crate::{Answer, Answers, Batches, Coverage, CoverageCurve, EVALUATED_TOP, Scorer, is_pipe};
 
@@ -34,8 +36,16 @@ pub struct TestSet {
     pub macro_recall: Paired,
     /// The mean log-loss of the rows whose label both models have, if there are any.
     pub log_loss: Option<Paired>,
-    /// Those of `top1`, `macro_recall` and `log_loss` whose change is worse beyond its interval.
+    /// How far the models may differ.
+    #[serde(flatten)]
+    pub limits: Limits,
+    /// Whether a gate passes the new model: nothing is worse, and the rows could have shown it.
+    pub passes: bool,
+    /// Those of `top1`, `macro_recall`, `log_loss` and `churn` that are beyond their limits. If the
+    /// rows lack features of the old model and show none of that, the three that may be.
     pub worse: Vec<&'static str>,
+    /// Why the rows could not show that the new model is worse, if they could not.
+    pub cannot_tell: Option<String>,
     /// Each model's thresholds for precisions of 90, 95 and 99%.
     pub coverage: OldAndNew<[Coverage; 3]>,
     /// How much of each column each model has never seen.
@@ -43,10 +53,10 @@ pub struct TestSet {
     /// Each model's precision and coverage at every threshold, for the page to plot.
     #[serde(skip)]
     pub(super) curves: [CoverageCurve; 2],
-    /// Whether the rows are many and varied, and neither model does better on them than by chance.
+    /// Whether the rows lack features of the old model, so that its figures are not its own.
     #[serde(skip)]
-    pub(super) are_both_guessing: bool,
-    /// The share of rows whose best label changed.
+    pub(super) hides_old_model: bool,
+    /// The share of rows whose best label changed, which is called the churn.
     pub changed: Estimate,
     /// How many rows went from wrong to right.
     pub fixed_rows: u64,
@@ -92,14 +102,15 @@ impl TestSet {
     /// Scores `data` with both models. Each reads it for itself, because they may cut text into
     /// different features. Numbered features are taken to be numbered as the new model has them,
     /// unless the old model has the same rows in `old_data`.
-    pub(super) fn measure<P: AsRef<Path>>(
+    pub(super) fn measure(
         old: &dyn Scorer,
         new: &dyn Scorer,
-        data: &[P],
-        old_data: Option<&[P]>,
+        data: &[PathBuf],
+        old_data: &[PathBuf],
         mut options: QueryOptions,
+        limits: Limits,
     ) -> Result<Self> {
-        if data.iter().any(is_pipe) {
+        if data.iter().chain(old_data).any(is_pipe) {
             return Err(Error::bad_input(
                 "the data is read once for each model, so it must be files",
             ));
@@ -107,20 +118,30 @@ impl TestSet {
         // Both models have the same limit on bad rows.
         options.max_bad_rows = options.max_bad_rows.or(new.catalogue().options().max_bad_rows);
         let most_bad_rows = *options.max_bad_rows.get_or_insert(0);
-        let rows = |model, data: &[P]| {
+        let rows = |model, data: &[PathBuf]| {
             RowReader::open(data, Scorer::catalogue(model))
                 .map(|it| it.with_options(options).labelled())
         };
-        let old_rows = match old_data {
-            Some(old_data) => rows(old, old_data)?.without_warnings(),
-            None => rows(old, data)?.without_warnings().numbered_for(new.catalogue())?,
+        let shared_rows = || rows(old, data)?.without_warnings().numbered_for(new.catalogue());
+        let (old_rows, why_hidden) = match old_data {
+            [] => {
+                (shared_rows()?, why_old_is_hidden(old.catalogue(), new.catalogue(), shared_rows)?)
+            }
+            _ => (rows(old, old_data)?.without_warnings(), None),
         };
         let mut old_answers = Answers::new(old, Batches::new(old_rows), EVALUATED_TOP);
         let mut new_answers = Answers::new(new, Batches::new(rows(new, data)?), EVALUATED_TOP);
         let (mut old_next, mut new_next) =
             (old_answers.next_numbered()?, new_answers.next_numbered()?);
         let (mut counts, mut paired) = (Counts::default(), 0);
-        let disagree = || Error::bad_input("the two models read different rows from the data");
+        let disagree = || {
+            Error::bad_input(match old_data {
+                [] => "the two models read different rows from the data",
+                _ => {
+                    "the old model's own data must have the same rows and labels, in the same order"
+                }
+            })
+        };
         // The models may read different columns. A row that either cannot read is left out for both.
         loop {
             match (&old_next, &new_next) {
@@ -152,12 +173,7 @@ impl TestSet {
             )));
         }
         let [old_unseen, new_unseen] = [&old_answers, &new_answers].map(Answers::unseen_values);
-        let test = counts.finish(bad_rows, OldAndNew { old: old_unseen, new: new_unseen })?;
-        // A new model that loses even to a handicapped one is worse in any case.
-        if old_data.is_none() && test.worse.is_empty() {
-            old.catalogue().check_can_read_rows_of(new.catalogue())?;
-        }
-        Ok(test)
+        counts.finish(bad_rows, OldAndNew { old: old_unseen, new: new_unseen }, limits, why_hidden)
     }
 }
 
@@ -263,14 +279,36 @@ impl<'a> Counts<'a> {
         }
     }
 
-    fn finish(self, bad_rows: u64, unseen: OldAndNew<Vec<UnseenValues>>) -> Result<TestSet> {
+    /// If the rows would find no model worse than another, returns a sentence that says why.
+    fn why_too_weak(&self) -> Option<String> {
+        let rows = self.top1.count();
+        if rows < FEWEST_ROWS_TO_PASS {
+            return Some(format!(
+                "a verdict needs at least {FEWEST_ROWS_TO_PASS} test rows, and there are {rows}"
+            ));
+        }
+        let are_both_guessing = !self.chance.iter().any(ChanceTest::beats_chance)
+            && self.chance.iter().any(|it| it.telling_rows() >= ENOUGH_TELLING_ROWS);
+        are_both_guessing.then(|| {
+            "neither model does better on the test rows than by chance; check that those rows have \
+             the right columns and labels"
+                .to_owned()
+        })
+    }
+
+    /// `why_hidden` says why the rows cannot show how the old model does, if they cannot.
+    fn finish(
+        self,
+        bad_rows: u64,
+        unseen: OldAndNew<Vec<UnseenValues>>,
+        limits: Limits,
+        why_hidden: Option<String>,
+    ) -> Result<TestSet> {
         let (rows, evidence) = (self.top1.count(), self.check_evidence(bad_rows));
         if rows == 0 {
             return evidence.and(Err(Error::bad_input("the data has no rows")));
         }
         let evidence = evidence.and_then(|()| self.check_understood(&unseen));
-        let are_both_guessing = !self.chance.iter().any(ChanceTest::beats_chance)
-            && self.chance.iter().any(|it| it.telling_rows() >= ENOUGH_TELLING_ROWS);
         let classes: Vec<_> =
             self.by_label.iter().map(|(name, label)| label.change(name)).collect();
         let outcomes = Vec::from_iter(self.by_label.values().map(LabelCounts::outcomes));
@@ -293,15 +331,27 @@ impl<'a> Counts<'a> {
             broken_rows: self.by_label.values().flat_map(|label| label.broken.values()).sum(),
             gained: ranked(1),
             lost: ranked(-1),
+            limits,
+            passes: false,
             worse: Vec::new(),
+            hides_old_model: why_hidden.is_some(),
+            cannot_tell: why_hidden.or_else(|| self.why_too_weak()),
             coverage: OldAndNew { old, new },
             unseen,
             curves: self.curves,
-            are_both_guessing,
         };
         test.worse = test.worse_metrics().map(|metric| metric.key).collect();
         // However few the rows, a change for the worse that they show is real.
-        if test.worse.is_empty() { evidence.map(|()| test) } else { Ok(test) }
+        if test.worse.is_empty() {
+            evidence?;
+            // A script that looks only at `worse` must not pass a model that has not been judged.
+            if test.hides_old_model {
+                test.worse = test.gated_metrics().map(|metric| metric.key).collect();
+            }
+        }
+        test.worse.extend(test.why_too_changed().map(|_| "churn"));
+        test.passes = test.worse.is_empty() && test.cannot_tell.is_none();
+        Ok(test)
     }
 }
 

@@ -91,7 +91,7 @@ fn rows_that_mostly_say_nothing_give_no_verdict() {
     };
     assert!(test(&old, [90, 6, 4, 0]).unwrap().to_string().contains("were left out: 4"));
     test(&old, [400, 600, 0, 0]).unwrap();
-    assert!(test(&new, [20, 40, 40, 0]).unwrap().why_worse().is_some());
+    assert!(test(&new, [20, 40, 40, 0]).unwrap().test.unwrap().why_worse().is_some());
     for (model, rows, says) in [
         (&new, [0, 100, 0, 0], "such as `vase`"),
         (&new, [1, 0, 99, 0], "99 could not be read"),
@@ -112,10 +112,10 @@ fn rows_on_which_both_models_only_guess_give_no_verdict() {
         compare(("old", &old.model()), ("new", &new.model()), &[old.path("test.svm")], Format::Auto)
     };
     let (telling, shuffled) = ("cup 0:1\nmug 1:1\n", "cup 0:1\nmug 0:1\ncup 1:1\nmug 1:1\n");
-    assert_eq!(test(&old, telling, 500).unwrap().why_no_verdict(), None);
-    assert_eq!(test(&new, shuffled, 5).unwrap().why_no_verdict(), None);
+    assert_eq!(test(&old, telling, 500).unwrap().test.unwrap().cannot_tell, None);
+    assert_eq!(test(&new, shuffled, 5).unwrap().test.unwrap().cannot_tell, None);
     let comparison = test(&new, shuffled, 500).unwrap();
-    assert!(comparison.why_no_verdict().is_some() && comparison.warnings().count() == 1);
+    assert!(comparison.warnings().count() == 1 && !comparison.test.unwrap().passes);
 }
 
 #[test]
