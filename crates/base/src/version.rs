@@ -5,41 +5,27 @@ use crate::{Error, Result};
 /// The release of this program, as `rotamax --version` prints it.
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 
-/// The one version of a format that this build reads and writes.
+/// The version of a format that this build writes, and the range of versions that it reads.
 #[derive(Clone, Copy, Debug)]
 pub struct FormatVersion {
     name: &'static str,
+    oldest: u32,
     number: u32,
-    revision: u32,
 }
 
 impl FormatVersion {
-    /// How a node begins to tell a caller that their protocols differ.
+    /// How a node of any release begins to tell a caller that their protocols differ.
     pub const REFUSED: &str = "the node refuses this program";
-    /// A handshake gives the revision in the thousands of the version, because that is the one part of
-    /// it which every build checks.
-    const REVISION_STEP: u32 = 1000;
 
-    /// Declares a format's version. `name` is used in messages, as in "version 2 of the network
-    /// protocol".
+    /// Declares a format of which this build reads one version. `name` is used in messages, as in
+    /// "version 2 of the network protocol".
     pub const fn new(name: &'static str, number: u32) -> Self {
-        Self { name, number, revision: 0 }
+        Self { name, oldest: number, number }
     }
 
-    /// Declares a protocol's revision, which tells apart the unreleased forms of one version.
-    pub const fn revised(self, revision: u32) -> Self {
-        Self { revision, ..self }
-    }
-
-    /// The version and the revision, as one number to send in a handshake.
-    pub const fn offer(self) -> u32 {
-        self.revision * Self::REVISION_STEP + self.number
-    }
-
-    /// Refuses a handshake that offers another version or another revision.
-    pub fn check_offer(self, found: u32) -> Result<()> {
-        self.check(found % Self::REVISION_STEP).map_err(|it| it.at(Self::REFUSED))?;
-        if found == self.offer() { Ok(()) } else { Err(self.other_build()) }
+    /// Declares that this build also reads the earlier versions, from `oldest` on.
+    pub const fn reading_from(self, oldest: u32) -> Self {
+        Self { oldest, ..self }
     }
 
     /// The number to store or send.
@@ -47,36 +33,21 @@ impl FormatVersion {
         self.number
     }
 
-    /// Refuses any other version, with a message that names both.
+    /// The earliest version that this build reads.
+    pub const fn oldest(self) -> u32 {
+        self.oldest
+    }
+
+    /// Refuses a version that this build does not read, with a message that names both.
     pub fn check(self, found: u32) -> Result<()> {
-        let Self { name, number, .. } = self;
-        if found == number {
+        let Self { name, oldest, number } = self;
+        if (oldest..=number).contains(&found) {
             return Ok(());
         }
         Err(Error::bad_input(format!(
             "found version {found} of {name}, but rotamax {RELEASE} uses version {number}; \
              see docs/recovery.md#upgrading"
         )))
-    }
-
-    /// Returns the refusal of a format that has this version's number, but that changed again before
-    /// it was released.
-    pub fn older_form(self) -> Error {
-        let Self { name, number, .. } = self;
-        Error::bad_input(format!(
-            "found an older, unreleased form of version {number} of {name}, which rotamax {RELEASE} \
-             cannot read; see docs/recovery.md#upgrading"
-        ))
-    }
-
-    /// Returns the refusal of a program that has this version of a protocol, but in another form.
-    pub fn other_build(self) -> Error {
-        let Self { name, number, .. } = self;
-        Error::bad_input(format!(
-            "it is of another build, which has another form of version {number} of {name}. Install \
-             the same build on every node and client; see docs/recovery.md#upgrading"
-        ))
-        .at(Self::REFUSED)
     }
 
     /// Checks a file that begins with `prefix` and then its version in decimal digits. Bytes that
@@ -99,5 +70,11 @@ mod tests {
         assert_eq!(format.check_magic(b"rows ", b"something else"), Ok(()));
         let message = format.check_magic(b"rows ", b"rows 12\n").unwrap_err().message;
         assert!(message.contains("found version 12 of") && message.contains("uses version 2;"));
+    }
+
+    #[test]
+    fn only_the_declared_range_is_read() {
+        let format = FormatVersion::new("the format", 5).reading_from(3);
+        assert_eq!(Vec::from_iter((0..9).filter(|&it| format.check(it).is_ok())), [3, 4, 5]);
     }
 }

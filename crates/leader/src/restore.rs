@@ -7,7 +7,7 @@ use rotamax_base::{Error, Result};
 use rotamax_wire::{
     AuditEvent, JobId, Policy, SavedBlock, Source, Users,
     pages::Pages,
-    record::{AbsentNode, ClusterRecord, JobKey, Key, LeaderMemory, Progress, StoredRecord},
+    record::{AbsentNode, ClusterRecord, JobKey, Key, Progress, StoredRecord},
 };
 use serde::de::DeserializeOwned;
 
@@ -182,11 +182,7 @@ pub(crate) fn restore(
         Some(records.take_if_readable(key.clone()).unwrap_or_else(|| unknown(name.clone())))
     });
     cluster.members.set_absent(absent.collect());
-    let memory = OwnMemory::new(records.take_if_readable(Key::LeaderMemory).unwrap_or_else(|| {
-        // Commit 6c4962e would lead a cluster that has no job, and spoil its lineage, but for this key.
-        cluster.log.put(Key::LeaderMemory, &LeaderMemory::default());
-        LeaderMemory::default()
-    }));
+    let memory = OwnMemory::new(records.take_if_readable(Key::LeaderMemory).unwrap_or_default());
     let policy: Policy = records.take(Key::Policy)?.unwrap_or_default();
     let (mut jobs, mut users, mut events) = (JobQueue::default(), Users::default(), Vec::new());
     let mut job_ids = Vec::new();
@@ -203,7 +199,11 @@ pub(crate) fn restore(
             _ => {}
         }
     }
-    job_ids.into_iter().for_each(|id| jobs.insert(records.take_job(id, &events, cluster)));
+    for id in job_ids {
+        let mut job = records.take_job(id, &events, cluster);
+        job.leave_other_recipe(cluster);
+        jobs.insert(job);
+    }
     if jobs.iter().any(Job::is_damaged) {
         // The pages that no record refers to may be those of a damaged one.
         records.0.retain(|key, _| !matches!(key, Key::Page(..)));

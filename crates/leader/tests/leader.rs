@@ -461,15 +461,6 @@ fn a_leader_that_is_too_small_says_so_in_etcd_and_gives_way_to_a_larger_node() {
     }
 }
 
-/// Commit 6c4962e reads every other record of such a cluster. It does not lead if it finds this key.
-#[test]
-fn a_cluster_without_jobs_has_a_key_that_the_earliest_build_of_its_version_refuses() {
-    let mut etcd = BTreeMap::new();
-    let mut leader = leader_with_memory(&etcd, 1 << 30, false);
-    run_for(&mut leader, 0..5, &mut etcd);
-    assert!(etcd.contains_key(&Key::Cluster) && etcd.contains_key(&Key::LeaderMemory));
-}
-
 #[test]
 fn an_overfull_leader_lists_no_copies_but_deletes_jobs_and_then_starts_again() {
     let mut etcd = records_of_a_wide_model(25, true);

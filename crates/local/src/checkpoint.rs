@@ -9,14 +9,16 @@
 //! Every file is checked before a job resumes, so at worst a power cut makes the job start again.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use rayon::prelude::*;
-use rotamax_algorithm::{ClassBlock, Config, Normalizer, Schedule, pack_normalizers};
+use rotamax_algorithm::{
+    ClassBlock, Config, Normalizer, RECIPE, Schedule, pack_normalizers, program_with_recipe,
+};
 use rotamax_base::{Digest, Error, Result, guard::WorkFolder};
 use rotamax_model::{
     Durability, Folder, ModelWriter, NormalizerReader, NormalizerWriter, SavedBlocks,
@@ -78,9 +80,23 @@ pub(crate) struct Checkpoint<'a> {
 }
 
 impl<'a> Checkpoint<'a> {
-    /// Fails if a checkpoint could not be kept for the model that will be at `model`.
+    /// Fails if a checkpoint could not be kept for the model that will be at `model`, or if that
+    /// would delete the checkpoint of a release with another recipe.
     pub fn check_place(model: &Path) -> Result<()> {
-        WorkFolder::check_beside(model, RESUME)
+        WorkFolder::check_beside(model, RESUME)?;
+        let outer = WorkFolder::outer_beside(model, RESUME);
+        let runs = fs::read_dir(&outer).into_iter().flatten().flatten().map(|entry| entry.path());
+        let mut saved = runs.chain([outer.clone()]).filter_map(|run| recipe_and_epoch(&run));
+        let Some((recipe, epoch)) = saved.find(|&(recipe, _)| recipe != RECIPE) else {
+            return Ok(());
+        };
+        Err(Error::bad_input(format!(
+            "an interrupted job has saved epoch {epoch} here with recipe {recipe}, and this release \
+             has recipe {RECIPE}. To finish that job, run its command again with {}. To start \
+             afresh, remove this folder",
+            program_with_recipe(recipe)
+        ))
+        .at(outer.display()))
     }
 
     /// Opens the checkpoint of the model that will be at `model`. Also returns the epochs that an
@@ -220,6 +236,14 @@ impl Drop for Checkpoint<'_> {
             let _ = self.remove_unsaved();
         }
     }
+}
+
+/// Returns the recipe and the last epoch of the checkpoint in a work folder, whichever release wrote it.
+fn recipe_and_epoch(work: &Path) -> Option<(u32, usize)> {
+    let json = fs::read(work.join(CHECKPOINT).join("progress.json")).ok()?;
+    let progress: serde_json::Value = serde_json::from_slice(&json).ok()?;
+    let recipe = u32::deserialize(&progress["identity"]["config"]["recipe"]).ok()?;
+    Some((recipe, progress["epochs"].as_array()?.len()))
 }
 
 /// Whether a checkpoint's folder may have an entry with this name.

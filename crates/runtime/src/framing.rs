@@ -35,14 +35,16 @@ pub const STEP_BYTES: usize = 16 << 10;
 /// The progress of a slow transfer is reported at most this often.
 pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The handshake is these bytes, [`FormatVersion::offer`], and a byte for the link. Earlier builds may leave
-/// out the last. Every version ignores bytes after the version which it does not know.
+/// The handshake is these bytes, the protocol's version, and an optional byte for the link. Every
+/// release ignores the bytes after the version that it does not know.
 const HANDSHAKE_MAGIC: [u8; 7] = *b"rotamax";
 /// This byte follows the version if the caller's link may be slow.
 const SLOW_LINK: u8 = 1;
 const MAX_HANDSHAKE_BYTES: usize = 64;
 /// The protocol version that is assumed for a caller that sends no handshake.
 const UNNUMBERED_VERSION: u32 = 1;
+/// The number that release 0.3.0 sends for its version, which is 3.
+const VERSION_3_AS_SENT: u32 = 2003;
 /// The longest that a caller waits for a reply while the peer keeps saying that it is still
 /// working. There must be a limit, because a peer that is alive may still be stuck.
 pub const LONGEST_WAIT: Duration = Duration::from_secs(600);
@@ -63,14 +65,11 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
 /// A two-way byte stream to a peer, which may be TCP, TLS or simulated.
 pub type Stream = Box<dyn Duplex>;
 
-/// What a caller's handshake says, besides its version and its revision.
+/// What a caller's handshake says, besides its version.
 #[derive(Clone, Copy, Debug)]
 pub struct Handshake {
     /// Whether the caller says that its link may be slow.
     pub may_be_slow: bool,
-    /// Whether it has the bare version and nothing else. Hand-made probes greet like that, but so do
-    /// programs of earlier builds, whose messages differ.
-    pub has_only_version: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -482,13 +481,13 @@ impl Connection {
     }
 
     fn offer(&mut self, protocol: FormatVersion, link: u8) {
-        let handshake = (HANDSHAKE_MAGIC, protocol.offer(), link);
+        let handshake = (HANDSHAKE_MAGIC, protocol.number(), link);
         self.sender.unsent = append_frame(Vec::new(), &handshake).expect("a handshake is small");
     }
 
     /// Does the server's side of the handshake, and waits up to `failure_timeout` for the caller to
     /// begin. A caller with another version is told both versions, in the reply to its first
-    /// request. One with another revision is refused there too.
+    /// request.
     pub async fn accept_version(
         &mut self,
         protocol: FormatVersion,
@@ -500,14 +499,13 @@ impl Connection {
             _ => self.receiver.skip_rest(frame).await.map(|()| Vec::new())?,
         };
         let (version, rest) = match postcard::take_from_bytes(&body) {
+            Ok(((HANDSHAKE_MAGIC, VERSION_3_AS_SENT), rest)) => (3, rest),
             Ok(((HANDSHAKE_MAGIC, version), rest)) => (version, rest),
             _ => (UNNUMBERED_VERSION, &[][..]),
         };
-        let has_only_version = version == protocol.number() && rest.is_empty();
-        let Some(refusal) = protocol.check_offer(version).err().filter(|_| !has_only_version)
+        let Err(refusal) = protocol.check(version).map_err(|it| it.at(FormatVersion::REFUSED))
         else {
-            let may_be_slow = rest.first() == Some(&SLOW_LINK);
-            return Ok(Handshake { may_be_slow, has_only_version });
+            return Ok(Handshake { may_be_slow: rest.first() == Some(&SLOW_LINK) });
         };
         self.reply::<()>(Err(refusal.clone())).await?;
         // Closing a socket that has unread bytes resets it, and the caller could lose the refusal.

@@ -204,6 +204,7 @@ pub(crate) fn check_format(objects: &Path) -> Result<()> {
     rotamax_worker::check_folder_format(&Vec::from_iter(
         entries.flat_map(|it| it.file_name().into_string()),
     ))
+    .map(drop)
 }
 
 #[cfg(test)]

@@ -19,6 +19,7 @@ mod block_run;
 pub mod limits;
 mod log_position;
 mod measurements;
+pub mod migration;
 mod names;
 pub mod pages;
 mod progress;

@@ -108,10 +108,17 @@ impl RecordSum {
 }
 
 /// The records' present position, and enough about earlier ones to recognise them.
+///
+/// The digest covers this type's JSON, so a lineage of any version must be written back as it was
+/// read. A new field is therefore left out while it has its default.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RecordLineage {
-    /// The version of every record in etcd. This field must never be renamed or moved.
+    /// The version of the records in etcd. This field must never be renamed or moved.
     version: u32,
+    /// While a migration is unfinished, the last key that it has converted. The records after that
+    /// key are still of the version before.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    migrated_up_to: Option<String>,
     position: LogPosition,
     /// Each earlier writer and the number of its last change, oldest first.
     earlier_writers: VecDeque<(u64, u64)>,
@@ -142,6 +149,7 @@ impl RecordLineage {
     pub fn new(cluster: u64) -> Self {
         Self {
             version: RECORDS.number(),
+            migrated_up_to: None,
             position: LogPosition::start(cluster),
             earlier_writers: VecDeque::new(),
             archive: Arc::default(),
@@ -154,15 +162,29 @@ impl RecordLineage {
         }
     }
 
-    /// Reads the form that is stored in etcd, and refuses records of another version.
+    /// Reads the form that is stored in etcd, and refuses a version that this build cannot read.
     pub fn from_json(json: &[u8]) -> Result<Self> {
         let json: serde_json::Value = serde_json::from_slice(json).map_err(Error::damaged)?;
         RECORDS.check(u32::deserialize(&json["version"]).map_err(Error::damaged)?)?;
-        // The unreleased forms of this version differ in these two keys. One flipped bit spoils only one.
-        if json.get("records_digest").is_none() && json.get("abandoned_histories").is_none() {
-            return Err(RECORDS.older_form());
-        }
         Self::deserialize(json).map_err(Error::damaged)
+    }
+
+    /// Whether some records are of an earlier version than this build's.
+    pub fn needs_migration(&self) -> bool {
+        self.migration().0 < RECORDS.number()
+    }
+
+    /// Returns the earliest version that any record has, and the key after which the records have it.
+    pub fn migration(&self) -> (u32, &str) {
+        match &self.migrated_up_to {
+            Some(key) => (self.version - 1, key),
+            None => (self.version, ""),
+        }
+    }
+
+    /// Notes that the records up to `last_key`, or all of them, have been converted from `version`.
+    pub fn note_migrated(&mut self, version: u32, last_key: Option<String>) {
+        (self.version, self.migrated_up_to) = (version + 1, last_key);
     }
 
     /// Adds the archive that was stored with this lineage.
@@ -425,32 +447,6 @@ mod tests {
             let archive = other.archive_since(&snapshot).unwrap_or_default();
             assert!(archive.len() < crate::pages::MAX_VALUE_BYTES);
         }
-    }
-
-    #[test]
-    fn records_of_the_form_before_absent_nodes_had_keys_of_their_own_are_refused() {
-        let json = serde_json::json!({
-            "version": 3,
-            "position": LogPosition::start(7),
-            "earlier_writers": [],
-            "unlisted_changes": 0,
-            "replaced_cluster": null,
-            "given_up": [],
-            "absent_nodes": [],
-            "digest": Digest::default(),
-        });
-        let refusal = RecordLineage::from_json(json.to_string().as_bytes()).unwrap_err();
-        assert_eq!(refusal, RECORDS.older_form());
-    }
-
-    #[test]
-    fn records_of_the_form_before_jobs_noted_their_models_columns_are_refused() {
-        let present = serde_json::to_string(&RecordLineage::new(7)).unwrap();
-        assert!(RecordLineage::from_json(present.as_bytes()).is_ok());
-        let earlier = present
-            .replace("records_digest", "state_digest")
-            .replace("abandoned_histories", "histories_given_up");
-        assert_eq!(RecordLineage::from_json(earlier.as_bytes()).unwrap_err(), RECORDS.older_form());
     }
 
     #[test]

@@ -5,6 +5,8 @@
 //! reference to them. The pages are written first, and mean nothing until the reference is. So a
 //! long record still changes in one transaction.
 
+use std::fmt::Display;
+
 use rotamax_base::{Digest, Error, Result};
 use serde::{Deserialize, Serialize};
 
@@ -24,7 +26,7 @@ pub struct Pages {
 
 impl Pages {
     /// The reference for this value, or `None` if the value is short enough to be stored as it is.
-    pub fn for_value(key: &Key, value: &[u8]) -> Option<Self> {
+    pub fn for_value(key: &impl Display, value: &[u8]) -> Option<Self> {
         (value.len() > MAX_VALUE_BYTES).then(|| {
             let name = format!("{key} {}", Digest::of(value));
             let hash = Digest::of(name.as_bytes()).0;

@@ -33,7 +33,7 @@ pub enum Key {
     Page(u64, u32),
     /// An [`AbsentNode`], by its name and any address, as `NAME@ADDRESS`.
     Absent(NodeName),
-    /// A [`LeaderMemory`], which is all zeros while there are only a few records.
+    /// A [`LeaderMemory`], which is missing or all zeros while there are only a few records.
     LeaderMemory,
 }
 

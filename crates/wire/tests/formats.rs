@@ -11,7 +11,7 @@ use std::{
 };
 
 use quote::ToTokens;
-use rotamax_base::{Digest, FormatVersion};
+use rotamax_base::FormatVersion;
 use rotamax_wire::versions::{NODE_FOLDER, PROTOCOL, RECORDS};
 use syn::{Attribute, Item};
 
@@ -149,8 +149,8 @@ fn check(format: &str, version: FormatVersion, shape: &str) {
     assert!(
         recorded == shape,
         "the source does not match crates/{name}; the first difference is {difference:?}. Raise the \
-         version in wire/src/versions.rs and in docs/recovery.md, delete that file, and run this \
-         test with ROTAMAX_RECORD_FORMATS=1. Keep the version only if it has not been released"
+         version in wire/src/versions.rs and in docs/recovery.md, write the migration, and run this \
+         test with ROTAMAX_RECORD_FORMATS=1. See CONTRIBUTING.md#changing-bits-or-formats"
     );
 }
 
@@ -171,15 +171,6 @@ fn records_have_the_shape_of_their_version() {
 fn objects_and_replicas_have_the_shape_of_their_version() {
     let shape = shape(["DataStats", "Schedule", "RecordChange", "LogPosition"]);
     check("node-folder", NODE_FOLDER, &shape);
-    // A version that is unreleased keeps its number, so only the marker has older folders refused.
-    let (marker, hash) = ("revision.6", "120b96d62ad4");
-    assert!(
-        include_str!("../../worker/src/store/mod.rs").contains(&format!("\"{marker}\""))
-            && Digest::of(shape.as_bytes()).short() == hash,
-        "the stored objects now have the shape {}. Raise REVISION_FILE in worker/src/store/mod.rs, \
-         and put its name and that hash in this test",
-        Digest::of(shape.as_bytes()).short()
-    );
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use rotamax_base::{Caller, Error, ErrorKind, Result, Variant};
-use rotamax_runtime::{Connection, Frame, Responder, Runtime, Stream, undecodable};
+use rotamax_runtime::{Connection, Frame, Responder, Runtime, Stream};
 use rotamax_wire::{
     Ask, AskReply, ClientRequest, ListJobs, NodeName, NodeSpec, Pin, Request, Timeouts, WriteBatch,
     WriteObject, upload_key, versions::PROTOCOL,
@@ -118,12 +118,6 @@ impl Node {
         while let Ok(frame) = connection.receiver.receive_start(idle_limit).await {
             let admitted = self.admit(&caller);
             let served = match self.receive(&mut connection, frame, &caller, &admitted).await {
-                received
-                    if handshake.has_only_version && is_of_earlier_build(&received, &caller) =>
-                {
-                    let _ = connection.reply::<()>(Err(PROTOCOL.other_build())).await;
-                    return tracing::debug!("a caller of an earlier build was refused");
-                }
                 // A session is part of the leader, which must not carry on after a panic.
                 Ok((request @ Request::Join(_), _room)) => {
                     Ok(self.route(&mut connection, request, caller.clone()).await)
@@ -391,20 +385,6 @@ impl Node {
                 Box::pin(reply_with(&mut connection, recovery)).await
             }
         }
-    }
-}
-
-/// Whether this shows that a caller whose handshake has only the version is a program of an earlier build.
-fn is_of_earlier_build(received: &Served<(Request, Room)>, caller: &Caller) -> bool {
-    match received {
-        // Hand-made probes of a node ask these two, and an earlier client cannot be told from them.
-        Ok((Request::Ask(Ask { passed_on_for: None, client_request }), _)) => {
-            !matches!(client_request, ClientRequest::ListJobs(_) | ClientRequest::GetNextJob(_))
-        }
-        // A user who tries this is turned away for a better reason.
-        Ok((Request::Join(_) | Request::Ask(_), _)) => *caller == Caller::Node,
-        Err(CallError::Broken(error)) => *error == undecodable(),
-        _ => false,
     }
 }
 

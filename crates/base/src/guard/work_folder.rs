@@ -53,6 +53,11 @@ impl WorkFolder {
         }
     }
 
+    /// Returns the outer folder beside `output`, which has any work folder that a run has left there.
+    pub fn outer_beside(output: &Path, suffix: &str) -> PathBuf {
+        outer_name(output, suffix)
+    }
+
     /// Opens an empty work folder in `$TMPDIR`.
     pub fn temporary() -> Result<Self> {
         // Machines may share the folder, and not see each other's locks.

@@ -104,7 +104,7 @@ fn a_node_refuses_a_folder_of_another_version_and_leaves_it_alone() {
     for name in [".unfinished-1".to_owned(), format!("{}.1.scratch", "0".repeat(64))] {
         fs::write(folder.join(name), "").unwrap();
     }
-    fs::rename(folder.join("revision.6"), folder.join("revision.5")).unwrap();
+    fs::rename(format, folder.join("format.3")).unwrap();
     let before = BTreeSet::from_iter(files_under(&folder));
     let others = ["cluster.json", "connection.toml", "pids/etcd-0.pid", "logs/node-0.log"];
     let read_others =
@@ -113,12 +113,12 @@ fn a_node_refuses_a_folder_of_another_version_and_leaves_it_alone() {
     let node = "node --dir cluster/nodes/node-0 --name a --etcd 127.0.0.1:1 --listen 127.0.0.1:0 --memory 64MiB";
     for (status, command) in [(1, "cluster up --nodes 2 --memory 96MiB"), (2, node)] {
         let refusal = cluster.error(status, command);
-        assert!(refusal.contains("found an older, unreleased form of version 3 of"), "{refusal}");
+        assert!(refusal.contains("of a build from before release 0.3.0"), "{refusal}");
     }
     assert!(read_others() == others_before && !cluster.path("cluster/nodes/node-1").exists());
     assert_eq!(BTreeSet::from_iter(files_under(&folder)), before);
 
-    fs::rename(format, folder.join("format.77")).unwrap();
+    fs::rename(folder.join("format.3"), folder.join("format.77")).unwrap();
     for version in [77, 1] {
         let before = BTreeSet::from_iter(files_under(&folder));
         let refusal = cluster.error(1, "cluster up");

@@ -4,13 +4,15 @@
 //! can be doing, and `drive` moves it from one phase to the next. `disk` and `metadata` work out its
 //! reservations, and `view` describes it to clients. `recovery` makes lost objects again, and `loss`
 //! says how their absence affects the job meanwhile. `damage` sets aside a job whose records cannot
-//! be read. `readers` keeps old epochs for clients that are paused.
+//! be read. `readers` keeps old epochs for clients that are paused. `other_recipe` sees to the jobs
+//! of an earlier release.
 
 mod damage;
 mod disk;
 mod drive;
 mod loss;
 mod metadata;
+mod other_recipe;
 mod phase;
 mod readers;
 mod recovery;
@@ -413,7 +415,8 @@ impl Job {
     pub fn files(&self) -> Option<&Source> {
         let own = &self.submission.source;
         let is_read_by_nodes = matches!(own, Source::Shared(_) | Source::Local { .. });
-        self.files.as_ref().or(is_read_by_nodes.then_some(own))
+        // Another release's data is not what this one would make from the same files.
+        self.files.as_ref().or(is_read_by_nodes.then_some(own)).filter(|_| !self.has_other_recipe())
     }
 
     /// Whether it is reading files that each lie on one machine, and so may wait for any node.

@@ -95,7 +95,7 @@ impl Job {
     /// Adds the objects that it has lost and will make again to `rebuilds`. Call it for every job
     /// before any is reviewed.
     pub fn promise_rebuilds(&mut self, cluster: &Cluster, rebuilds: &mut Rebuilds) {
-        if cluster.replicas.shortages().len() == 0 || self.is_halted() {
+        if cluster.replicas.shortages().len() == 0 || self.is_halted() || self.has_other_recipe() {
             return;
         }
         self.give_files_a_last_chance(cluster);
@@ -185,7 +185,9 @@ impl Job {
         let urgency = if is_blocked { Rebuild::Urgent } else { Rebuild::Unhurried };
         // A replay that cannot go on gives up its nodes, and the old epochs that it has made.
         let is_suspended = !self.is_active()
-            && (self.loss.lacks_an_input() || !self.computing_attempts.is_due(cluster.now));
+            && (self.has_other_recipe()
+                || self.loss.lacks_an_input()
+                || !self.computing_attempts.is_due(cluster.now));
         let goal = if is_suspended {
             self.committed_epochs.review(cluster, desired, Rebuild::Never);
             self.committed_epochs.review(cluster, &mut DesiredObjects::default(), urgency)
@@ -216,7 +218,7 @@ impl Job {
         if cluster.replicas.shortages().len() == 0 {
             return Vec::new();
         }
-        let first_epoch = replayed_epoch.or(self.next_epoch());
+        let first_epoch = replayed_epoch.or(self.next_epoch()).filter(|_| !self.has_other_recipe());
         let lacks_schedule = (self.schedule.is_none() && self.is_active())
             || self.scheduled_objects().any(|it| cluster.replicas.is_lost(it));
         let lacks_first_weights =
@@ -246,6 +248,7 @@ impl Job {
         let lacks_layout = self.has_laps_to_run() && self.layout.is_none();
         let is_needed = (is_lost || lacks_layout)
             && !self.is_halted()
+            && !self.has_other_recipe()
             && self.computing_attempts.is_due(cluster.now)
             && !matches!(self.work.phase, Phase::Scheduling(_));
         match (&self.data, &self.work.rebuilding.schedule) {
@@ -358,7 +361,9 @@ impl Job {
     ) -> Loss {
         // Why the object cannot be made again, as the end of a sentence, or `None` if it may be.
         let obstacle = |Lost { part, object, .. }: &Lost| match part {
-            _ if part.is_computed() => self.computing_attempts.error().map(|it| format!(": {it}")),
+            _ if part.is_computed() => self
+                .recipe_obstacle()
+                .or_else(|| self.computing_attempts.error().map(|it| format!(": {it}"))),
             _ if rebuilds.promised.contains(&object.digest) => None,
             _ if part.is_data() && self.files().is_some() => {
                 reading_error.as_ref().map(|error| format!(" from the job's files: {error}"))

@@ -648,15 +648,15 @@ fn records_of_another_version_are_refused_and_left_alone() {
     });
 }
 
-/// Version 3 had no digest at first. The nodes' disks are new, so only etcd can stop them.
+/// The nodes' disks are new, so only etcd can stop them.
 #[test]
-fn records_without_a_digest_are_refused_before_anything_is_written_to_etcd() {
+fn records_that_are_too_old_are_refused_before_anything_is_written_to_etcd() {
     on_many_seeds(|| async {
         let (cluster, _) = finished_job(3).await;
         power_off(&cluster);
         cluster.nodes().into_iter().for_each(|node| disk::replace(node, disk::Image::default()));
         etcd::forge_lineage(
-            br#"{"version":3,"position":{"cluster":7,"recoveries":0,"changes":9,"writer":1},
+            br#"{"version":2,"position":{"cluster":7,"recoveries":0,"changes":9,"writer":1},
                  "earlier_writers":[[0,0]],"unlisted_changes":0,"replaced_cluster":null}"#,
         );
         sleep(seconds(10)).await;
@@ -665,7 +665,7 @@ fn records_without_a_digest_are_refused_before_anything_is_written_to_etcd() {
         sleep(seconds(30)).await;
         let listed = cluster.client.ask(ListJobs).await.unwrap_err();
         for refusal in [listed, cluster.recover(RecoverOptions::default()).await.unwrap_err()] {
-            assert!(refusal.message.contains("older, unreleased form of version 3"), "{refusal}");
+            assert!(refusal.message.contains("found version 2 of the etcd records"), "{refusal}");
         }
         assert_eq!(etcd::revision(), revision);
     });

@@ -19,7 +19,7 @@ use std::{
 
 use rotamax_base::{ByteSize, Error, ErrorKind, Result};
 use rotamax_planner::{memory_for_task, overfull_bytes, overhead_bytes, room_bytes};
-use rotamax_runtime::{Etcd, Runtime};
+use rotamax_runtime::{Etcd, LeaseId, Runtime};
 use rotamax_wire::{Peer, Timeouts, record::LeaderMemory};
 
 use self::{election::ElectionResult, session::LeaderHandle};
@@ -100,7 +100,7 @@ impl LeaderDriver {
 
     /// Stands for election, and starts leading if this node wins. Returns the revision at which it
     /// won. If it wins but cannot lead with etcd's records, it gives up the leader key. It then
-    /// fails, unless the records were damaged and it has mended them for the next election.
+    /// fails, unless it has mended or migrated the records for the next election.
     ///
     /// It calls `release_tasks` if it has won, and the records need memory that tasks may be holding.
     pub async fn try_to_lead(
@@ -187,8 +187,13 @@ impl LeaderDriver {
     async fn take_lead(self: &Arc<Self>, won: ElectionResult) -> Result<Option<Revision>> {
         let (lease, revision) = (won.lease, won.fence.revision());
         let started = match won.records.lineage() {
-            Ok(lineage) => self.start_term(won, lineage).await.map(|()| Some(revision)),
-            Err(why) => self.mend_records(won, why).await.map(|()| None),
+            Ok(lineage) => {
+                self.start_term(won, lineage).await.map(|leads| leads.then_some(revision))
+            }
+            Err(why) => {
+                let mending = self.records.mend(won.fence, won.records, why);
+                self.rewrite_records(lease, mending).await.map(|()| None)
+            }
         };
         if !matches!(started, Ok(Some(_))) {
             let _ = self.etcd.revoke(lease).await;
@@ -196,16 +201,21 @@ impl LeaderDriver {
         started
     }
 
-    async fn mend_records(&self, won: ElectionResult, why: Error) -> Result<()> {
-        let mended = tokio::select! {
+    /// Keeps the etcd lease while `work` mends or migrates the records.
+    async fn rewrite_records(
+        &self,
+        lease: LeaseId,
+        work: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let result = tokio::select! {
             biased;
-            mended = self.records.mend(won.fence, won.records, why) => mended,
-            ended = self.keep_lease(won.lease) => match ended? {},
+            result = work => result,
+            ended = self.keep_lease(lease) => match ended? {},
         };
-        if mended.as_ref().is_err_and(|error| error.kind == ErrorKind::BadInput) {
+        if result.as_ref().is_err_and(|error| error.kind == ErrorKind::BadInput) {
             self.abstain();
         }
-        mended
+        result
     }
 
     /// Keeps this node out of the elections for a while.

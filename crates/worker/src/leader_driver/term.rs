@@ -36,11 +36,13 @@ const _: () = assert!(
 impl LeaderDriver {
     /// Checks the records against what this node's disk knows, builds the state machine from them,
     /// and spawns the task that leads until the term ends. A new cluster has no `lineage`.
+    ///
+    /// Returns false if it has only migrated the records, for the winner of the next election.
     pub(super) async fn start_term(
         self: &Arc<Self>,
         won: ElectionResult,
         lineage: Option<RecordLineage>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let ElectionResult { fence, lease, records } = won;
         let (now, name) = (self.runtime.now(), self.this_node.name.clone());
         // A node that founds a cluster has waited for the others already.
@@ -58,6 +60,10 @@ impl LeaderDriver {
             // If this fails, it is tried again when a leader refuses the node.
             let _ = self.records.announce_if_stranger().await;
             return Err(Error::bad_input(OTHER_CLUSTERS_DISK));
+        }
+        if lineage.needs_migration() {
+            let migration = self.records.migrate(fence, records, lineage);
+            return self.rewrite_records(lease, migration).await.map(|()| false);
         }
         let mut leader = records
             .state()
@@ -91,7 +97,7 @@ impl LeaderDriver {
             *this.handle.lock().unwrap() = None;
             let _ = this.etcd.revoke(lease).await;
         }));
-        Ok(())
+        Ok(true)
     }
 
     /// Drives the state machine, and returns only when this node must stop leading. It keeps

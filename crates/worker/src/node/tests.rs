@@ -126,46 +126,24 @@ fn a_caller_who_is_not_a_valid_user_is_told_why_and_loses_the_connection() {
     });
 }
 
+/// The bytes are spelt out, because every release must greet and refuse in exactly this form.
 #[test]
-fn another_build_is_refused() {
+fn a_caller_of_another_release_is_told_both_versions() {
     World::run(async |world| {
         let alone = Alone::start(world).await;
-        let is_refused = async |caller: &Caller, after_magic: &[u8], request: &[u8]| {
-            let mut stream = alone.open(caller.clone(), 1 << 16);
-            let handshake = [&b"rotamax"[..], after_magic].concat();
-            for body in [&handshake, request] {
+        for (sent, version) in [(&[0xd3, 0x0f, 1][..], 3), (&[77, 1, 2, 3], 77)] {
+            let mut stream = alone.open(Caller::User(certificate("ann")), 1 << 16);
+            for body in [&[b"rotamax", sent].concat()[..], &[1, 99]] {
                 let header = [body.len() as u32, crc32fast::hash(body)].map(u32::to_le_bytes);
                 stream.write_all(&[header.as_flattened(), body].concat()).await.unwrap();
             }
-            let mut connection = Connection::new(Box::new(stream), world.runtime.clone(), TIMEOUT);
-            let refusal = connection.await_reply::<()>().await.unwrap().err();
-            refusal.inspect(|it| assert_eq!(*it, PROTOCOL.other_build())).is_some()
-        };
-        let encode = |it: Ask| postcard::to_extend(&Request::from(it), Vec::new()).unwrap();
-        let direct = encode(ask(ListUsers));
-        let (version, offer) = (PROTOCOL.number() as u8, PROTOCOL.offer());
-        let of_client = |offer: u32| postcard::to_extend(&(offer, 1_u8), Vec::new()).unwrap();
-        for caller in [Caller::User(certificate("ann")), Caller::Node] {
-            // Commit e5a49b2c, with a request that has kept its form and with two that have not.
-            for request in [&direct[..], &[1, 99], &[&[1, 99][..], &[0; 2000]].concat()] {
-                assert!(is_refused(&caller, &[version], request).await);
-            }
-            for probe in [ask(ListJobs), ask(rotamax_wire::GetNextJob)] {
-                assert!(!is_refused(&caller, &[version], &encode(probe)).await);
-            }
-            // A client of commit 5f82b141, of this build, and of a later one.
-            assert!(is_refused(&caller, &[version, 1], &direct).await);
-            assert!(!is_refused(&caller, &of_client(offer), &direct).await);
-            assert!(is_refused(&caller, &of_client(offer + 1000), &direct).await);
+            let mut reply = Vec::new();
+            tokio::io::AsyncReadExt::read_to_end(&mut stream, &mut reply).await.unwrap();
+            let refusal = PROTOCOL.check(version).unwrap_err().message;
+            let words = format!("the node refuses this program: {refusal}");
+            // The reply is `Done`, holds an error, and that is of the kind `BadInput`.
+            assert_eq!(reply[8..], postcard::to_extend(&words, vec![1, 1, 0]).unwrap());
         }
-        // A node of commit 5f82b141.
-        let passed_on = encode(Ask { passed_on_for: Some(Caller::Node), ..ask(ListUsers) });
-        assert!(is_refused(&Caller::Node, &[version], &passed_on).await);
-        let join = Request::from(rotamax_wire::Join { hello: crate::testing::hello("old") });
-        let join = postcard::to_extend(&join, Vec::new()).unwrap();
-        assert!(is_refused(&Caller::Node, &[version], &join).await);
-        // Those builds take only the bare version, and so refuse this one.
-        assert!(PROTOCOL.check(offer).is_err());
     });
 }
 

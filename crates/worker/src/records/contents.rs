@@ -79,7 +79,7 @@ impl Records {
         self.0.get(key).map(Value::to_plain)
     }
 
-    /// Returns the lineage, or `None` if there are no records. Records of another version are an
+    /// Returns the lineage, or `None` if there are no records. Records of an unknown version are an
     /// error of the kind `BadInput`, and records that do not match their digest one of `Damaged`.
     pub fn lineage(&self) -> Result<Option<RecordLineage>> {
         match self.get(LINEAGE_KEY) {
@@ -108,6 +108,26 @@ impl Records {
         let state = self.0.iter().filter(|(key, _)| *key != LINEAGE_KEY);
         state.for_each(|(key, value)| sum.toggle(key, &value.json()));
         sum
+    }
+
+    /// Moves `lineage` and `sum` on by one transaction of `writer`, which makes these changes to
+    /// different keys. Returns the changes, with those that store the lineage.
+    pub(super) fn seal(
+        &self,
+        mut changes: Vec<RecordChange>,
+        lineage: &mut RecordLineage,
+        sum: &mut RecordSum,
+        writer: u64,
+    ) -> Vec<RecordChange> {
+        let before = lineage.clone();
+        lineage.advance(writer);
+        let archive = lineage.archive_since(&before);
+        changes.extend(archive.map(|json| (ARCHIVE_KEY.to_owned(), Some(json.into()))));
+        for (key, value) in &changes {
+            self.get(key).iter().chain(value).for_each(|value| sum.toggle(key, value));
+        }
+        changes.push((LINEAGE_KEY.to_owned(), Some(lineage.to_json(*sum).into())));
+        changes
     }
 
     /// Returns the changes that turn these records into `other`.

@@ -15,7 +15,7 @@ use crate::etcd::{Fence, LINEAGE_KEY, read_records};
 const OTHER_MEMBERS_TRIED: usize = 4;
 
 impl RecordReplica {
-    /// Fails if etcd has records of another format. It only reads, so call it before anything is
+    /// Fails if etcd has records that this build cannot read. It only reads, so call it before anything is
     /// written to etcd.
     pub async fn check_format(&self) -> Result<()> {
         let mut members_left = OTHER_MEMBERS_TRIED;

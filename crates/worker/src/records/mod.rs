@@ -11,6 +11,7 @@ mod alarm;
 mod contents;
 mod files;
 mod mend;
+mod migrate;
 mod reader;
 mod recover;
 mod replicator;
@@ -98,7 +99,7 @@ impl RecordReplica {
     /// Marks this node's disk as belonging to `cluster`, after removing any other cluster's
     /// records.
     pub async fn join_cluster(&self, cluster: u64) -> Result<()> {
-        if self.store.cluster() == Some(cluster) {
+        if self.store.has_joined(cluster) {
             return Ok(());
         }
         let (store, files) = (self.store.clone(), self.files.clone());

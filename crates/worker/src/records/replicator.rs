@@ -23,7 +23,7 @@ use super::{
     contents::{Records, into_pages_by},
     value::Value,
 };
-use crate::etcd::{ARCHIVE_KEY, LINEAGE_KEY, STATE_PREFIX};
+use crate::etcd::STATE_PREFIX;
 
 /// There is one more replica than is waited for, so that a slow replica delays nothing.
 const REPLICAS: usize = 3;
@@ -114,15 +114,7 @@ impl Replicator {
         let mut changes: Vec<RecordChange> = writes.into_iter().map(change).collect();
         if !changes.is_empty() {
             let mut lineage = self.lineage.clone();
-            lineage.advance(self.writer);
-            let archive = lineage.archive_since(&self.lineage);
-            changes.extend(archive.map(|json| (ARCHIVE_KEY.to_owned(), Some(json.into()))));
-            // A transaction never writes a key twice.
-            for (key, value) in &changes {
-                let old = self.records.get(key);
-                old.iter().chain(value).for_each(|value| self.sum.toggle(key, value));
-            }
-            changes.push((LINEAGE_KEY.to_owned(), Some(lineage.to_json(self.sum).into())));
+            changes = self.records.seal(changes, &mut lineage, &mut self.sum, self.writer);
             self.unconfirmed = Some((changes.clone(), lineage));
         }
         changes

@@ -15,7 +15,7 @@ use std::{
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_wire::{Defect, Durability};
 
-use super::{CopyFile, ObjectStore, Reader, Traffic, format_file_name, no_copy};
+use super::{CopyFile, ObjectStore, Reader, Traffic, no_copy};
 
 const MARK_PREFIX: &str = "set-aside.";
 /// The scrubber reads no faster than this, and pauses between its rounds.
@@ -116,7 +116,7 @@ impl ObjectStore {
     /// If the format file is missing too, then the whole folder is away, and may come back.
     pub(super) fn shows_file_is_gone(&self, error: &Error) -> bool {
         error.kind == ErrorKind::NotFound
-            && (self.cluster().is_none() || self.probe_file(&format_file_name()).is_ok())
+            && (self.cluster().is_none() || self.probe_file(&self.format_file()).is_ok())
     }
 
     /// Sets a saved copy aside, or removes a scratch copy, which can be made again. Returns false if
@@ -218,7 +218,7 @@ impl ObjectStore {
         }
         let store = self.clone();
         let probe = move || {
-            store.probe_file(&format_file_name()).or_else(|error| {
+            store.probe_file(&store.format_file()).or_else(|error| {
                 let copies = Vec::from_iter(store.inventory().files().take(COPIES_PROBED));
                 let can_read_one = copies.iter().any(|file| store.probe_file(&file.name()).is_ok());
                 if can_read_one { Ok(()) } else { Err(error) }

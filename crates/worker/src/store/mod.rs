@@ -13,6 +13,7 @@
 mod access;
 mod copy_file;
 mod copy_list;
+mod format;
 mod group_commit;
 mod health;
 mod inventory;
@@ -33,10 +34,11 @@ use std::{
 
 use rotamax_base::{Digest, Error, ErrorKind, Result};
 use rotamax_runtime::{Disk, Runtime};
-use rotamax_wire::{Durability, StoredCopy, Timeouts, versions::NODE_FOLDER};
+use rotamax_wire::{Durability, StoredCopy, Timeouts};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub use self::copy_file::CopyFile;
+pub use self::format::check_folder_format;
 pub(crate) use self::{
     access::{Reader, Writer},
     group_commit::{Batch, split_objects},
@@ -46,9 +48,6 @@ use self::{group_commit::GroupCommit, inventory::Inventory, watchdog::Watchdog};
 use crate::reports::Reports;
 
 const CLUSTER_FILE_PREFIX: &str = "cluster.";
-const FORMAT_FILE_PREFIX: &str = "format.";
-/// Version 3 changed after some folders had been written with that number. Those lack this file.
-const REVISION_FILE: &str = "revision.6";
 
 /// The kinds of transfer to and from the disk. Each has its own permits, so that clients on slow
 /// links cannot hold up training, and two nodes that write to each other cannot deadlock on reads.
@@ -80,6 +79,8 @@ pub(crate) struct ObjectStore {
     group_commit: GroupCommit,
     permits: [Semaphore; 4],
     cluster: Mutex<Option<u64>>,
+    /// The files that give the folder's version.
+    version_marks: Mutex<Vec<String>>,
     damaged_copies: AtomicU64,
     /// The withdrawn copies whose names could not be removed. The scrubber tries again.
     not_unlinked: Mutex<Vec<CopyFile>>,
@@ -100,6 +101,8 @@ impl ObjectStore {
         let disk = watchdog.watch(disk);
         let mut names = disk.list()?;
         check_folder_format(&Vec::from_iter(names.iter().map(|(name, _)| name)))?;
+        let is_mark = |name: &&String| format::is_mark(name);
+        let version_marks = names.iter().map(|(name, _)| name).filter(is_mark).cloned().collect();
         let marked = names.iter().filter_map(|(name, _)| health::marked_by(name)).collect();
         let mut cluster = None;
         // A scratch copy was never fsynced, so it may be torn. A damaged pack may have lost its end.
@@ -127,6 +130,7 @@ impl ObjectStore {
             group_commit: GroupCommit::new(runtime.clone()),
             permits: TRANSFERS_AT_ONCE.map(Semaphore::new),
             cluster: Mutex::new(cluster),
+            version_marks: Mutex::new(version_marks),
             damaged_copies: AtomicU64::new(0),
             not_unlinked: Mutex::default(),
             marks: Mutex::default(),
@@ -159,10 +163,27 @@ impl ObjectStore {
         *self.cluster.lock().unwrap()
     }
 
-    /// Durably marks the disk as belonging to this cluster, and to no other.
+    /// Returns the name of the folder's format file, which is an earlier version's until the migration.
+    fn format_file(&self) -> String {
+        // `format.N` sorts before any other mark.
+        self.version_marks.lock().unwrap().iter().min().cloned().unwrap_or_default()
+    }
+
+    /// Returns whether the disk belongs to this cluster, and has the present format.
+    pub fn has_joined(&self, cluster: u64) -> bool {
+        self.cluster() == Some(cluster)
+            && *self.version_marks.lock().unwrap() == [format::format_file()]
+    }
+
+    /// Durably marks the disk as belonging to this cluster, and to no other. A folder of an earlier
+    /// version is migrated.
     pub fn join_cluster(&self, cluster: u64) -> Result<()> {
-        self.disk.create()?.finish(REVISION_FILE, true)?;
-        self.disk.create()?.finish(&format_file_name(), true)?;
+        let marks = self.version_marks.lock().unwrap().clone();
+        format::migrate_folder(&*self.disk, &marks)?;
+        *self.version_marks.lock().unwrap() = vec![format::format_file()];
+        if self.cluster() == Some(cluster) {
+            return Ok(());
+        }
         if let Some(former) = self.cluster() {
             self.disk.remove(&format!("{CLUSTER_FILE_PREFIX}{former:x}"))?;
             *self.cluster.lock().unwrap() = None;
@@ -276,25 +297,6 @@ impl ObjectStore {
     }
 }
 
-fn format_file_name() -> String {
-    format!("{FORMAT_FILE_PREFIX}{}", NODE_FOLDER.number())
-}
-
 fn no_copy(digest: Digest) -> Error {
     Error::not_found(format!("there is no copy of {digest:?}"))
-}
-
-/// Fails if a folder of objects that has these names was written in another format. The format file
-/// is written before the cluster file, so a folder that has only the cluster file is of version 1.
-pub fn check_folder_format(names: &[impl AsRef<str>]) -> Result<()> {
-    let find = |prefix| names.iter().find_map(|name| name.as_ref().strip_prefix(prefix));
-    let check = || match (find(FORMAT_FILE_PREFIX), find(CLUSTER_FILE_PREFIX)) {
-        (Some(version), _) => {
-            NODE_FOLDER.check(version.parse().map_err(Error::damaged)?)?;
-            find(REVISION_FILE).map(drop).ok_or_else(|| NODE_FOLDER.older_form())
-        }
-        (None, Some(_)) => NODE_FOLDER.check(1),
-        (None, None) => Ok(()),
-    };
-    check().map_err(|error| error.at("cannot use the node's --dir"))
 }

@@ -1,0 +1,69 @@
+//! Jobs that were submitted to a release with another recipe.
+//!
+//! A build trains with one recipe, so it can neither continue such a job nor compute its lost class
+//! blocks again. The job's committed epochs and its data stay, and can be used as any others.
+
+use rotamax_algorithm::{RECIPE, program_with_recipe};
+use rotamax_base::Error;
+use rotamax_wire::record::{JobKey, Progress};
+
+use super::Job;
+use crate::{cluster::Cluster, write_log::put};
+
+impl Job {
+    /// Whether its model is of another recipe than this build's.
+    pub(super) fn has_other_recipe(&self) -> bool {
+        self.submission.config.recipe != RECIPE
+    }
+
+    /// Says why lost parts of its model cannot be computed again, as the end of a sentence.
+    pub(super) fn recipe_obstacle(&self) -> Option<String> {
+        let recipe = self.submission.config.recipe;
+        self.has_other_recipe().then(|| {
+            format!(
+                ": the job was trained with recipe {recipe}, and this release has recipe {RECIPE}"
+            )
+        })
+    }
+
+    /// Sees to an unfinished job of another recipe, which a new leader has just restored. It starts
+    /// afresh with this build's recipe if it has no committed epoch, and is stopped otherwise.
+    pub fn leave_other_recipe(&mut self, cluster: &mut Cluster) {
+        if !self.has_other_recipe() || !self.is_active() || self.is_damaged() {
+            return;
+        }
+        let (id, recipe) = (self.id, self.submission.config.recipe);
+        let (epoch, planned) = (self.progress.committed_epoch, self.planned_epochs());
+        if epoch == 0 {
+            return self.start_afresh(cluster);
+        }
+        let error = Error::bad_input(format!(
+            "the job was stopped after epoch {epoch} of {planned}, because {} trained it with recipe \
+             {recipe}, and this release has recipe {RECIPE}. That epoch's model and the data are \
+             kept. To go on, run `rotamax submit --data-of {id} --warm-start {id} --epochs {}`, with \
+             the job's other training options",
+            program_with_recipe(recipe),
+            planned - epoch
+        ));
+        self.fail(cluster, error);
+    }
+
+    /// Drops all that the other release has worked out, except for a data set that it has stored.
+    fn start_afresh(&mut self, cluster: &mut Cluster) {
+        self.submission.config.recipe = RECIPE;
+        (self.schedule, self.progress.model_header) = (None, None);
+        if self.data.is_none() {
+            // This release may read the files into other rows, so the job is admitted again.
+            let Progress { turn, kept, revision, submitted_at, submitted_by, .. } =
+                std::mem::take(&mut self.progress);
+            self.progress =
+                Progress { turn, kept, revision, submitted_at, submitted_by, ..Default::default() };
+        }
+        cluster.log.atomically(vec![
+            put(self.key(JobKey::Submission), &self.submission),
+            put(self.key(JobKey::Progress), &self.progress),
+            (self.key(JobKey::Schedule), None),
+        ]);
+        cluster.log.announce(format!("job {} starts afresh with recipe {RECIPE}", self.id));
+    }
+}

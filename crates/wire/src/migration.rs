@@ -1,0 +1,31 @@
+//! Converts etcd's records from each earlier version to the next. To raise [`RECORDS`], add a step
+//! to [`STEPS`]. `worker/src/records/migrate.rs` applies a step to each record exactly once.
+//!
+//! A step edits JSON, and must not name the present types of the records. A later change to those
+//! types then cannot alter how an old record is read. `tests/formats/records-N.txt` lists the types
+//! that version N had.
+//!
+//! A recovery, and the election before a migration, read the records `cluster`, `policy`,
+//! `leader-memory` and `nodes/NAME` as they are. So the present types must read those in any version.
+
+use serde_json::Value;
+
+use crate::versions::RECORDS;
+
+/// Edits one record. It is given the record's key cut at each `/`, such as `["jobs", "7", "progress"]`.
+type Step = fn(&[&str], &mut Value);
+
+/// The step from each version that this build reads, oldest first.
+const STEPS: [Step; (RECORDS.number() - RECORDS.oldest()) as usize] = [from_version_3];
+
+/// Returns the record in the version after `version`, or `None` if it stays as it is. A record that
+/// is not JSON stays too, and the leader reports it.
+pub fn migrate_record(version: u32, key: &str, json: &[u8]) -> Option<Vec<u8>> {
+    let old: Value = serde_json::from_slice(json).ok()?;
+    let mut new = old.clone();
+    STEPS[(version - RECORDS.oldest()) as usize](&Vec::from_iter(key.split('/')), &mut new);
+    (new != old).then(|| new.to_string().into_bytes())
+}
+
+/// Converts a record of release 0.3.0.
+fn from_version_3(_key: &[&str], _record: &mut Value) {}

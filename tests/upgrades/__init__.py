@@ -1,0 +1,1 @@
+"""Opens what earlier releases stored, with the present build. README.md describes the files."""

@@ -1,0 +1,158 @@
+"""Unpacks what release 0.3.0 stored, and compares answers with those that it recorded."""
+
+import base64
+import json
+import shutil
+import subprocess
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+import pytest
+from known_issues.clusters import (
+    MEMBERS,
+    PATIENT,
+    PROGRAM,
+    LocalCluster,
+    attempt,
+    eventually,
+    run,
+)
+
+RELEASE = Path(__file__).parent / "0.3.0"
+TABLE = ["--text-column", "title", "--category-column", "brand"]
+TABLE += ["--number-column", "price", "--number-column", "stock"]
+# The jobs that were submitted with `--shared` name files in this folder.
+SHARED = Path("/tmp/rotamax-0.3.0/data")
+needs_a_new_recipe = pytest.mark.skipif(
+    "RECIPE: u32 = 5" in (RELEASE.parents[2] / "crates/algorithm/src/config.rs").read_text(),
+    reason="this build still has the release's recipe",
+)
+
+
+def unpack(archive: str, *members: str) -> None:
+    subprocess.run(["tar", "--no-same-owner", "-xf", RELEASE / archive, *members], check=True)
+
+
+def recorded(name: str) -> Any:
+    return json.loads((RELEASE / "answers" / name).read_text())
+
+
+def predictions(model: object, rows: object, *options: object) -> str:
+    outcome = attempt("predict", model, rows, "--top", 3, *options)
+    assert outcome.status == 0, outcome.error
+    return outcome.output
+
+
+def check_answers(model: object, name: str, rows: str, *options: object) -> None:
+    """Fails unless the model answers, and is measured, as the release recorded under `name`."""
+    expected = (RELEASE / f"answers/{name}.predicted").read_text()
+    assert predictions(model, rows, *options) == expected
+    found, wanted = run("evaluate", model, rows, *options), recorded(f"{name}.evaluated")
+    for key in ["fingerprint", "epoch", "rows", "top1", "top5", "log_loss", "objective"]:
+        assert found.get(key) == wanted.get(key), key
+
+
+def files_under(folder: Path) -> dict[str, bytes]:
+    files = (path for path in folder.rglob("*") if path.is_file())
+    return {str(path.relative_to(folder)): path.read_bytes() for path in files}
+
+
+class OldCluster(LocalCluster):
+    """The release's stopped cluster, moved to this folder and to free ports."""
+
+    def __init__(self, clean_up: ExitStack):
+        self._clean_up = clean_up
+        self.connection = self.folder = Path("cluster").resolve()
+        self.nodes = [f"node-{number}" for number in range(3)]
+        self._processes: dict[str, subprocess.Popen[bytes]] = {}
+        unpack("cluster.tar.xz", "--exclude=cluster/etcd")
+        self._place_shared_files()
+        self.settings = json.loads((self.folder / "cluster.json").read_text())
+        del self.settings["every_node"]["link-rate"]
+        self._take_free_ports()
+        clean_up.callback(self.attempt, "cluster", "down")
+
+    def _place_shared_files(self) -> None:
+        # Tests that run side by side share these, so each is put there whole, and then left alone.
+        SHARED.mkdir(parents=True, exist_ok=True)
+        for name in ["train.txt", "train.svm", "later.txt"]:
+            if not (SHARED / name).exists():
+                Path(shutil.copy(f"data/{name}", SHARED / Path.cwd().name)).rename(SHARED / name)
+
+    def _take_free_ports(self) -> None:
+        """Has `cluster up` choose the ports for an empty cluster, which then gives them up."""
+        run("cluster", "up", "--dir", "empty", "--nodes", 3, "--memory", "64MiB")
+        run("cluster", "down", "--dir", "empty")
+        chosen = json.loads(Path("empty/cluster.json").read_text())
+        shutil.rmtree("empty/etcd")
+        self.settings |= {"etcd_ports": chosen["etcd_ports"], "nodes": chosen["nodes"]}
+        (self.folder / "cluster.json").write_text(json.dumps(self.settings))
+        for connection in self.folder.glob("*.toml"):
+            text = connection.read_text()
+            for number, node in enumerate(chosen["nodes"]):
+                text = text.replace(f"127.0.0.1:{7420 + number}", f"127.0.0.1:{node['port']}")
+            connection.write_text(text)
+
+    def start(self, name: str) -> None:
+        """Starts an etcd member or a node by hand, as an operator of many machines would."""
+        etcd = [f"127.0.0.1:{port}" for port in self.settings["etcd_ports"]]
+        if name in MEMBERS:
+            words = ["etcd", "--dir", self.folder / "etcd" / name]
+            words += ["--advertise", etcd[MEMBERS.index(name)]]
+        else:
+            port = self.settings["nodes"][self.nodes.index(name)]["port"]
+            words = ["node", "--dir", self.folder / "nodes" / name, "--listen", f"127.0.0.1:{port}"]
+            words += ["--name", name, "--host", f"simulated-{name}", "--data-root", SHARED]
+            words += ["--memory", "256MiB", "--disk", "1GiB", "--threads", 1]
+        words += ["--credentials", self.folder / "credentials", "--etcd", ",".join(etcd)]
+        with open(f"{name}.log", "a") as log:
+            process = subprocess.Popen([PROGRAM, *map(str, words)], stdout=log, stderr=log)
+        self._processes[name] = process
+        self._clean_up.callback(process.wait)
+        self._clean_up.callback(process.terminate)
+
+    def crash(self, *nodes: str) -> None:
+        """Kills nodes that were started by hand."""
+        for node in nodes:
+            self._processes[node].kill()
+        for node in nodes:
+            self._processes[node].wait()
+
+    def start_etcd(self) -> None:
+        """Starts an empty etcd by hand."""
+        for member in MEMBERS:
+            self.start(member)
+        for member in MEMBERS:
+            eventually(f"{member} votes", lambda it=member: self.etcdctl(it, "get", "x") == "")
+
+    def fill_etcd(self) -> None:
+        """Starts etcd by hand, with the release's keys."""
+        self.start_etcd()
+        saved = json.loads((self.folder / "etcd.json").read_text())
+        puts = [f"put {key} {json.dumps(value)}" for key, value in saved["values"].items()]
+        # Terms come from revisions, so there must be more transactions than the last term's number.
+        for first in range(0, len(puts), 50):
+            self._transact(puts[first : first + 50])
+
+    def _transact(self, operations: list[str]) -> None:
+        keys, port = self.folder / "credentials", self.settings["etcd_ports"][0]
+        command = ["etcdctl", f"--endpoints=https://127.0.0.1:{port}", f"--cacert={keys}/ca.pem"]
+        command += [f"--cert={keys}/node.pem", f"--key={keys}/node.key", "txn"]
+        script = "\n" + "\n".join(operations) + "\n\n\n"
+        subprocess.run(command, input=script, text=True, check=True, stdout=subprocess.DEVNULL)
+
+    def lineage(self) -> Any:
+        reply = eventually(
+            "etcd answers", lambda: self.etcdctl("etcd-0", "get", "rotamax/history", "-w", "json")
+        )
+        return json.loads(base64.b64decode(json.loads(reply)["kvs"][0]["value"]))
+
+    def upgrade(self) -> None:
+        """Starts the whole cluster with `cluster up`."""
+        self.fill_etcd()
+        for member in MEMBERS:
+            self._processes[member].terminate()
+        for member in MEMBERS:
+            self._processes[member].wait()
+        self.up(*PATIENT)

@@ -1,0 +1,212 @@
+"""The stopped cluster of release 0.3.0, started with the present build."""
+
+import json
+import re
+import shlex
+import shutil
+import subprocess
+import time
+from pathlib import Path
+from typing import Any
+
+import pytest
+from known_issues.clusters import PATIENT, PROGRAM, attempt, eventually, run
+
+from .release import (
+    TABLE,
+    OldCluster,
+    check_answers,
+    needs_a_new_recipe,
+    predictions,
+    recorded,
+    unpack,
+)
+
+BEFORE = recorded("cluster.json")
+JOBS = {job["name"]: job for job in BEFORE["jobs"]["jobs"]}
+ENDED = {"uploaded": "csv", "shared": "txt", "reused": "csv", "warm": "csv"}
+ENDED |= {"adopted": "svm", "cancelled": "svm"}
+HALF_TRAINED = {"half": "csv", "half-shared": "svm", "half-warm": "csv"}
+# The arguments with which `train` gives the model of each job that had not stored its data.
+UNREAD = {"ingesting": ["data/later.csv", *TABLE], "ingesting-shared": ["data/later.txt"]}
+
+
+def check_nothing_is_lost(cluster: OldCluster) -> None:
+    """Fails unless the cluster has all that the release had shown to its clients."""
+    jobs = {job["name"]: job for job in cluster.ask("jobs")["jobs"]}
+    assert jobs.keys() == JOBS.keys()
+    for name, job in JOBS.items():
+        same = ["job", "user", "priority", "kept", "submitted_at", "sources", "planned_epochs"]
+        if name in ENDED:
+            same += ["state", "fingerprint", "committed_epoch", "ended_at", "shape", "validation"]
+        assert {key: jobs[name][key] for key in same} == {key: job[key] for key in same}
+        assert job["options"].items() <= jobs[name]["options"].items()
+        assert jobs[name]["committed_epoch"] >= job["committed_epoch"]
+    for name, suffix in ENDED.items():
+        check_answers(name, f"job-{name}", f"data/test.{suffix}", "--cluster", cluster.folder)
+
+    def lasting(user: dict[str, Any]) -> list[Any]:
+        return [user[key] for key in ["name", "admin", "revoked", "quota_bytes", "expires_at"]]
+
+    users = cluster.run("user", "list")["users"]
+    assert list(map(lasting, users)) == list(map(lasting, BEFORE["user list"]["users"]))
+    policy = cluster.run("policy")
+    for key in ["default_quota_bytes", "expire_after_seconds"]:
+        assert policy[key] == BEFORE["policy"][key]
+    events = BEFORE["events"]["events"]
+    assert cluster.run("events")["events"][: len(events)] == events
+
+
+def check_unstarted_jobs_finish(cluster: OldCluster) -> None:
+    for name, arguments in UNREAD.items():
+        expected = run("train", *arguments, "--epochs", 3, "--no-save")["fingerprint"]
+        assert cluster.run("wait", name)["fingerprint"] == expected, name
+    assert cluster.run("wait", "queued")["committed_epoch"] == 3
+    assert cluster.run("evaluate", "queued", "data/test.txt")["top5"] > 0.9
+
+
+def check_is_migrated(cluster: OldCluster) -> None:
+    lineage = cluster.lineage()
+    assert lineage["version"] > 3 and "migrated_up_to" not in lineage
+    for node in cluster.nodes:
+        objects = cluster.folder / "nodes" / node / "objects"
+        eventually(f"{node} is migrated", lambda it=objects: not (it / "format.3").exists())
+
+
+def test_cluster_up_keeps_every_job_and_user(cluster: OldCluster) -> None:
+    cluster.upgrade()
+    check_nothing_is_lost(cluster)
+    check_unstarted_jobs_finish(cluster)
+    check_is_migrated(cluster)
+    check_answers("uploaded", "job-uploaded", "data/test.csv", "--cluster", "cluster/ada.toml")
+    assert "revoked" in attempt("jobs", "--cluster", "cluster/bob.toml").error
+    assert cluster.run("evaluate", "shared@1", "data/test.txt")["epoch"] == 1
+
+    # The replicas are now of the migrated records.
+    cluster.run("cluster", "down")
+    shutil.rmtree(cluster.folder / "etcd")
+    assert "cluster recover" in cluster.attempt("cluster", "up").error
+    assert cluster.run("cluster", "recover")["recovered"]
+    check_nothing_is_lost(cluster)
+
+
+def test_old_jobs_are_exported_and_serve_as_parents_and_as_data(cluster: OldCluster) -> None:
+    cluster.upgrade()
+    for name, suffix in ENDED.items():
+        rows = f"data/test.{suffix}"
+        cluster.run("export", name, "--out", name)
+        check_answers(name, f"job-{name}", rows)
+        before = recorded(f"job-{name}.evaluated")
+        again = cluster.run("submit", "--data-of", name, "--epochs", 3, "--wait")
+        assert again["shape"] == JOBS[name]["shape"]
+        assert cluster.run("evaluate", again["job"], rows)["top5"] >= before["top5"] - 0.1
+
+        child = [f"data/later.{suffix}", "--epochs", 1, "--warm-start"]
+        expected = run("train", *child, name, "--no-save")["fingerprint"]
+        for parent in [JOBS[name]["job"], f"./{name}"]:
+            assert cluster.run("submit", *child, parent, "--wait")["fingerprint"] == expected
+    cluster.run("compact", JOBS["shared"]["job"], "--out", "shared.rmx")
+    check_answers("shared.rmx", "text.rmx", "data/test.txt")
+
+
+def test_a_key_from_before_the_upgrade_gives_its_job(cluster: OldCluster) -> None:
+    cluster.upgrade()
+    same = ["data/train.csv", *TABLE, "--validation", "data/test.csv", "--epochs", 3]
+    same += ["--name", "uploaded", "--key", "week-1", "--cluster", "cluster/ada.toml"]
+    assert run("submit", *same)["job"] == JOBS["uploaded"]["job"]
+
+
+@needs_a_new_recipe
+def test_a_half_trained_job_keeps_its_epoch_and_its_advice_works(cluster: OldCluster) -> None:
+    cluster.upgrade()
+    for name, suffix in HALF_TRAINED.items():
+        job, rows = cluster.ask("status", name), f"data/test.{suffix}"
+        assert job["state"] == "failed"
+        if name != "half-warm":
+            check_answers(name, f"job-{name}", rows, "--cluster", cluster.folder)
+        cluster.run("export", name, "--out", name)
+        assert predictions(name, rows) == predictions(job["job"], rows, "--cluster", cluster.folder)
+
+        advice = re.search(r"`rotamax (.*) --epochs (\d+)`", job["error"]["message"])
+        assert advice and int(advice[2]) == job["planned_epochs"] - job["committed_epoch"]
+        # The step is too small to learn anything, so all that the child knows is inherited.
+        child = cluster.run(*shlex.split(advice[1]), "--epochs", 1, "--step", 1e-6, "--wait")
+        top1 = cluster.run("evaluate", child["job"], rows)["top1"]
+        assert top1 >= run("evaluate", name, rows)["top1"] - 0.1
+
+
+@pytest.mark.skip(reason="the shuffle has not changed yet")
+def test_audit_says_that_a_new_model_has_the_releases_data(cluster: OldCluster) -> None:
+    cluster.upgrade()
+    job = cluster.run("submit", "--data-of", "shared", "--epochs", 2, "--wait")["job"]
+    cluster.run("export", job, "--out", "new")
+    outcome = attempt("audit", "new", "data/train.txt")
+    assert outcome.status == 2 and "an earlier release" in outcome.error, outcome.error
+
+
+@needs_a_new_recipe
+def test_lost_class_blocks_are_not_computed_with_another_recipe(cluster: OldCluster) -> None:
+    saved = json.loads((cluster.folder / "etcd.json").read_text())["values"]
+    block = json.loads(saved[f"rotamax/state/jobs/{JOBS['reused']['job']}/blocks/3/0"])[0]
+    copies = list(cluster.folder.glob(f"nodes/*/objects/{block['object']['digest']}.*"))
+    hidden = {copy: copy.read_bytes() for copy in copies}
+    for copy in copies:
+        copy.unlink()
+    cluster.upgrade()
+    error = eventually("the loss shows", lambda: cluster.ask("status", "reused")["error"])
+    assert "is gone" in error["message"] and "trained with recipe 5" in error["message"]
+    job = cluster.ask("status", "reused")
+    assert (job["state"], job["slices"]) == ("done", [])
+
+    cluster.kill(*cluster.nodes)
+    for copy, content in hidden.items():
+        copy.write_bytes(content)
+    cluster.up()
+    check_answers("reused", "job-reused", "data/test.csv", "--cluster", cluster.folder)
+
+
+def test_the_records_are_recovered_from_the_releases_replicas(cluster: OldCluster) -> None:
+    assert "cluster recover" in cluster.attempt("cluster", "up", *PATIENT).error
+    assert cluster.run("cluster", "recover")["warnings"] == []
+    check_nothing_is_lost(cluster)
+    check_unstarted_jobs_finish(cluster)
+    check_is_migrated(cluster)
+
+
+def test_nodes_that_are_killed_while_they_migrate_lose_nothing(cluster: OldCluster) -> None:
+    def migrations() -> int:
+        return sum(Path(f"{node}.log").read_text().count("migrating") for node in cluster.nodes)
+
+    cluster.fill_etcd()
+    for attempts in range(8):
+        for node in cluster.nodes:
+            cluster.start(node)
+        deadline = time.monotonic() + 300
+        while migrations() <= attempts:
+            assert time.monotonic() < deadline
+            time.sleep(0.001)
+        time.sleep(0.004 * attempts)
+        cluster.crash(*cluster.nodes)
+        # A transaction that etcd has received may still be applied.
+        time.sleep(0.5)
+        if (lineage := cluster.lineage())["version"] > 3 and "migrated_up_to" not in lineage:
+            break
+    for node in cluster.nodes:
+        cluster.start(node)
+    check_nothing_is_lost(cluster)
+    check_unstarted_jobs_finish(cluster)
+    check_is_migrated(cluster)
+
+
+def test_the_releases_own_etcd_folders_start() -> None:
+    """They name their ports, so the cluster gets a network of its own."""
+    isolated = ["unshare", "--map-root-user", "--net", "sh", "-c"]
+    if subprocess.run([*isolated, "ip link set lo up"]).returncode != 0:
+        pytest.skip("this machine gives no network namespaces")
+    unpack("cluster.tar.xz")
+    script = f"""ip link set lo up
+        "$0" cluster up --dir cluster {" ".join(PATIENT)} >&2 && "$0" jobs --cluster cluster --json
+        "$0" cluster down --dir cluster >&2"""
+    jobs = json.loads(subprocess.check_output([*isolated, script, PROGRAM]))["jobs"]
+    found = {job["name"]: job["fingerprint"] for job in jobs if job["name"] in ENDED}
+    assert found == {name: JOBS[name]["fingerprint"] for name in ENDED}

@@ -1,0 +1,71 @@
+"""The models, compact files and checkpoint of release 0.3.0."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+from known_issues.clusters import ROOT, attempt, run
+
+from .release import (
+    RELEASE,
+    TABLE,
+    check_answers,
+    files_under,
+    needs_a_new_recipe,
+    predictions,
+    recorded,
+)
+
+SUFFIXES = {"text": "txt", "csv": "csv", "parquet": "parquet", "warm": "csv"}
+SUFFIXES |= {"libsvm": "svm", "exact": "svm"}
+each_model = pytest.mark.parametrize(("name", "suffix"), SUFFIXES.items())
+
+
+@each_model
+def test_a_model_and_its_compact_file_answer_as_they_did(name: str, suffix: str) -> None:
+    before = files_under(Path("models"))
+    for model in [name, f"{name}.rmx"]:
+        check_answers(f"models/{model}", model, f"data/test.{suffix}")
+    found = run("evaluate", f"models/{name}", f"data/test.{suffix}")["fingerprint"]
+    assert found == recorded("fingerprints.json")[name]
+    assert files_under(Path("models")) == before
+
+
+@each_model
+def test_a_model_is_compacted_as_it_was(name: str, suffix: str) -> None:
+    run("compact", f"models/{name}", "--out", "again.rmx")
+    check_answers("again.rmx", f"{name}.rmx", f"data/test.{suffix}")
+
+
+@each_model
+def test_a_model_passes_on_what_it_knows_as_a_parent(name: str, suffix: str) -> None:
+    # The step is too small to learn anything, so all that the child knows is inherited.
+    barely = ["--epochs", 1, "--step", 1e-6]
+    run("train", f"data/later.{suffix}", "--warm-start", f"models/{name}", *barely, "--out", "new")
+    found, parents = run("evaluate", "new", f"data/test.{suffix}"), recorded(f"{name}.evaluated")
+    assert found["top5"] >= parents["top5"] - 0.1 and found["top1"] >= parents["top1"] - 0.1
+
+
+def test_a_compact_file_of_an_earlier_releases_model_answers_as_it_did() -> None:
+    rows = ROOT / "crates/model/tests/format-2/table.csv"
+    expected = (RELEASE / "answers/from-folder-2.rmx.predicted").read_text()
+    assert predictions("models/from-folder-2.rmx", rows) == expected
+
+
+@needs_a_new_recipe
+def test_audit_names_the_release_that_can_check_the_model() -> None:
+    outcome = attempt("audit", "models/text", "data/train.txt")
+    assert outcome.status == 2 and "release 0.3.0" in outcome.error, outcome.error
+
+
+@needs_a_new_recipe
+def test_a_checkpoint_is_kept_until_its_owner_gives_it_up() -> None:
+    before = files_under(Path("interrupted"))
+    command = ["train", "data/train.csv", *TABLE, "--epochs", 3, "--out", "interrupted/model"]
+    outcome = attempt(*command)
+    assert outcome.status == 2, outcome.error
+    for words in ["interrupted/.model.resume", "epoch 1", "release 0.3.0", "remove this folder"]:
+        assert words in outcome.error
+    assert files_under(Path("interrupted")) == before
+    shutil.rmtree("interrupted/.model.resume")
+    run(*command)
