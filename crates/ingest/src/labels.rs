@@ -3,11 +3,11 @@
 //! Every piece of a data set has such a table, with up to all of the classes in it, and the tables
 //! are merged while the whole cluster waits. So a table is two flat lists and not a tree.
 
-use std::cmp::Ordering;
+use std::cmp::{Ordering, Reverse};
 
 use serde::{Deserialize, Serialize};
 
-use rotamax_sources::Names;
+use rotamax_sources::{Names, excerpt, label_hash};
 
 /// Sample weights are added in units of 2^-48.
 const WEIGHT_ONE: f64 = (1_u64 << 48) as f64;
@@ -33,6 +33,9 @@ impl LabelTotal {
         self.weight = self.weight.saturating_add(other.weight);
     }
 }
+
+/// A warning names at most this many pairs of labels, because a cluster keeps every job's warnings.
+const MOST_PAIRS_NAMED: usize = 3;
 
 /// Distinct labels in byte order, with a total for each.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +88,41 @@ impl Labels {
         *self = merged;
     }
 
+    /// A warning about the labels that differ only in capitals or in white space, if there are any.
+    /// They stay separate classes, because `Polish` and `polish` are, and only the user can tell those
+    /// from a slip.
+    pub fn look_alike_warning(&self) -> Option<String> {
+        let mut folded = String::new();
+        let key_of = |(index, label)| (folded_hash(label, &mut folded), index);
+        let mut keys = Vec::from_iter(self.keys().enumerate().map(key_of));
+        let rows = |index: usize| self.totals[index].rows;
+        keys.sort_unstable_by_key(|&(hash, index)| (hash, Reverse(rows(index)), index));
+        let groups = keys.chunk_by(|a, b| a.0 == b.0);
+        let mut pairs =
+            Vec::from_iter(groups.flat_map(|same| same[1..].iter().map(|it| (it.1, same[0].1))));
+        // A rare spelling beside a common one is the likeliest to be a slip.
+        pairs.sort_unstable_by_key(|&(rare, usual)| {
+            (Reverse(rows(usual) / rows(rare).max(1)), rare)
+        });
+        let show = |index| {
+            let plural = if rows(index) == 1 { "" } else { "s" };
+            format!("{} ({} row{plural})", excerpt(self.names.get(index).as_bytes()), rows(index))
+        };
+        let shown = pairs.iter().take(MOST_PAIRS_NAMED);
+        let shown = shown.map(|&(rare, usual)| format!("{} and {}", show(rare), show(usual)));
+        let others = match pairs.len().saturating_sub(MOST_PAIRS_NAMED) {
+            0 => String::new(),
+            more => format!(", and {more} more"),
+        };
+        (!pairs.is_empty()).then(|| {
+            format!(
+                "labels that differ only in capitals or spaces are separate classes: {}{others}; if \
+                 they mean the same, write them in one way",
+                Vec::from_iter(shown).join(", ")
+            )
+        })
+    }
+
     /// Whether a table that was read from bytes is well formed.
     pub fn is_sound(&self) -> bool {
         self.names.len() == self.len() && self.keys().is_sorted_by(|a, b| a < b)
@@ -93,6 +131,21 @@ impl Labels {
     pub fn memory_bytes(&self) -> usize {
         self.names.memory_bytes() + size_of_val(&*self.totals)
     }
+}
+
+/// A hash of the label in lower case, with one space after each word. `scratch` is overwritten.
+fn folded_hash(label: &str, scratch: &mut String) -> u64 {
+    scratch.clear();
+    for word in label.split_whitespace() {
+        if word.is_ascii() {
+            scratch.extend(word.chars().map(|letter| letter.to_ascii_lowercase()));
+        } else {
+            // By way of capitals, `ß` becomes `ss`, and both forms of sigma become one.
+            scratch.extend(word.chars().flat_map(char::to_uppercase).flat_map(char::to_lowercase));
+        }
+        scratch.push(' ');
+    }
+    label_hash(scratch.as_bytes())[0]
 }
 
 /// The labels must be distinct, and may come in any order.

@@ -527,6 +527,7 @@ impl NumberedFeatures {
         let terms_per_kib = rotamax_features::ReadingNeeds::terms_per_kib(options);
         let mut report = summary.report();
         report.chosen_features = options.features_were_chosen.then(|| options.text_feature_flags());
+        report.warnings.extend(summary.labels.look_alike_warning());
         report.warnings.extend(counts.limit_warning(&chosen).into_iter().chain(warning));
         let contents = Contents {
             stats: stats.clone(),

@@ -36,9 +36,10 @@ write_lines("binary.svm", ["".join(f" {i}:1" for i in row) for row in indices])
 write_lines("text.tsv", [f"\t{text}" for text in texts])
 
 sparse = {"label": labels, "indices": indices, "values": values}
-for codec in ("snappy", "zstd", "gzip", "lz4", "none"):
+for codec in ("snappy", "zstd", "gzip", "brotli", "lz4", "none"):
     write(f"sparse-{codec}", sparse, compression=codec, row_group_size=700, data_page_size=999)
 write("sparse-v2", sparse, data_page_version="2.0", use_dictionary=False, row_group_size=1)
+write("sparse-plain", sparse, use_dictionary=False, row_group_size=700)
 write("sparse-legacy", sparse, use_compliant_nested_type=False)
 write("sparse-nulls", {k: [row if row != [] else None for row in v] for k, v in sparse.items()})
 write("sparse-dense", {"label": [str(label) for label in labels], "values": dense})
@@ -53,6 +54,10 @@ vectors = [
     for n, (i, v, d) in enumerate(zip(indices, values, dense))
 ]
 write("sparse-spark", {"label": [float(label) for label in labels], "features": vectors})
+write("sparse-tfidf", {"label": labels, "tfidf": vectors})
+write("vectors", {"label": labels, "tfidf": vectors, "counts": vectors[::-1]})
+write("beside-features", {"label": labels, "features": vectors[::-1], "tfidf": vectors, "x": dense})
+write("vector-and-text", {"label": labels, "tfidf": vectors, "text": texts})
 write("weighted", {**sparse, "weight": weights, "text": texts})
 write("shipping", {**sparse, "weight": ["2 kg"] * ROWS})
 write("misspelt", {"label": labels, "index": indices, "values": values})
@@ -113,6 +118,7 @@ for name, encoding in ("prefixes", "DELTA_BYTE_ARRAY"), ("lengths", "DELTA_LENGT
     write(f"delta-{name}", texts, column_encoding={"text": encoding}, **options)
 write("long-prefixes", same, use_dictionary=False, column_encoding={"text": "DELTA_BYTE_ARRAY"})
 write("gzip-page", same, use_dictionary=False, compression="gzip", data_page_size=1 << 30)
+write("brotli-v2", good, compression="brotli", data_page_version="2.0")
 write("gzip-v2", good, compression="gzip", data_page_version="2.0")
 write("good", good)
 

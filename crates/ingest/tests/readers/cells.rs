@@ -164,3 +164,28 @@ fn the_labels_of_a_model_with_untyped_cells_are_found_by_their_present_spelling(
     let child = shop_model("101,a,b\n\"27\"\"\",a,b\n", &shops());
     assert_eq!(child.header().match_classes(&header), [Some(1), Some(0)]);
 }
+
+#[test]
+fn labels_that_differ_only_in_capitals_stay_apart_and_are_named_in_one_warning() {
+    let warnings = |labels: &[(&str, usize)]| {
+        let rows = labels.iter().map(|(label, rows)| format!("{label},red cup\n").repeat(*rows));
+        let data = crate::load_bytes("a.csv", format!("label,text\n{}", String::from_iter(rows)));
+        assert_eq!(data.catalogue().labels().len(), labels.len());
+        data.report().warnings.clone()
+    };
+    assert_eq!(warnings(&[("Lamps", 9), ("Lámps", 9), ("Lamp s", 9)]), [""; 0]);
+    let look_alikes = [
+        ("Polish", 9),
+        ("polish", 9),
+        ("Straße", 20),
+        ("STRASSE", 2),
+        ("Oil lamps", 30),
+        ("Oil\u{a0}lamps", 1),
+        ("Éclair", 15),
+        ("éclair", 3),
+    ];
+    let [warning] = &warnings(&look_alikes)[..] else { panic!("there is one warning") };
+    let named =
+        "`STRASSE` (2 rows) and `Straße` (20 rows), `éclair` (3 rows) and `Éclair` (15 rows)";
+    assert!(warning.contains(&format!("`Oil lamps` (30 rows), {named}, and 1 more")), "{warning}");
+}

@@ -9,6 +9,7 @@ mod fuzz;
 mod libsvm;
 mod on_nodes;
 mod parquet;
+mod parquet_values;
 mod same_data;
 mod tables;
 mod text;

@@ -24,7 +24,7 @@ fn every_shape_gives_the_same_data_as_text_does() {
     let path = |name: &str| folder.path().join(name);
     let shapes = [
         "snappy", "zstd", "gzip", "lz4", "none", "v2", "legacy", "nulls", "dense", "required",
-        "spark",
+        "spark", "tfidf", "brotli",
     ];
     let sparse = shapes.map(|shape| (format!("sparse-{shape}"), "sparse.svm"));
     let others = [("weighted", "weighted.svm"), ("binary", "binary.svm"), ("text", "text.tsv")];
@@ -291,6 +291,7 @@ fn a_page_header_cannot_hide_its_size_and_gzip_pages_of_both_versions_are_read()
     let folder = files();
     let hash = |name: &str| load(folder.path().join(name)).unwrap().hash();
     assert_eq!(hash("gzip-v2.parquet"), hash("good.parquet"));
+    assert_eq!(hash("brotli-v2.parquet"), hash("good.parquet"));
     // After the size comes a second one of 1 GiB, with the field's number written out.
     let tiny = fs::read(folder.path().join("tiny.parquet")).unwrap();
     let hidden = [&tiny[..8], &[0x05, 0x04, 0xfe, 0xff, 0xff, 0xff, 0x07], &tiny[8..]].concat();

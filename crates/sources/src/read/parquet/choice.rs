@@ -9,7 +9,8 @@ use rotamax_base::{Error, Result};
 use super::column::Kind::{self, Boolean, Float, Integer, Text};
 use crate::FeatureColumns;
 use crate::{
-    ReadOptions,
+    ReadOptions, name_list,
+    options::DEFAULT_TEXT_COLUMN,
     read::{Purpose, no_such_column},
 };
 
@@ -24,6 +25,11 @@ pub struct Columns<T> {
     pub indices: Option<T>,
     pub values: Option<T>,
 }
+
+/// The usual names of the two lists, both as columns and as the fields of a vector.
+const LISTS: [&str; 2] = ["indices", "values"];
+/// What Spark calls its column of vectors by default.
+const USUAL_VECTOR: &str = "features";
 
 /// What a column is wanted for.
 struct Role {
@@ -74,10 +80,13 @@ impl Columns<usize> {
             _ if options.has_feature_columns() => (None, None),
             _ => match map_of_values(schema, options) {
                 Some((keys, values)) => (Some(keys), Some(values)),
-                None => (
-                    optional(&INDICES, &options.indices_column, "indices")?,
-                    optional(&VALUES, &options.values_column, "values")?,
-                ),
+                None => {
+                    let [indices, values] = list_names(schema, options, purpose)?;
+                    (
+                        optional(&INDICES, &indices, "indices")?,
+                        optional(&VALUES, &values, "values")?,
+                    )
+                }
             },
         };
         let has_lists = indices.or(values).is_some();
@@ -136,6 +145,13 @@ impl Role {
     }
 
     fn require(&self, schema: &SchemaDescriptor, name: &str, purpose: Purpose) -> Result<usize> {
+        if Field::named(schema, name).is_none() && is_vector(schema, name) {
+            return Err(Error::bad_input(format!(
+                "the column `{name}` holds Spark's vectors, so it cannot be a {}; name it with \
+                 --values-column",
+                self.flag
+            )));
+        }
         let present = schema.root_schema().get_fields().iter().map(|field| field.name());
         self.find(schema, name)?.ok_or_else(|| no_such_column(name, self.flag, present, purpose))
     }
@@ -143,10 +159,7 @@ impl Role {
     /// Returns the index of the column called `name`, if there is one. It fails if the column's
     /// type does not suit this role.
     fn find(&self, schema: &SchemaDescriptor, name: &str) -> Result<Option<usize>> {
-        // Spark's vectors are a struct of the two lists, usually called `features`.
-        let in_spark_vector =
-            || Field::named(schema, &format!("features.{name}")).filter(|_| self.is_list);
-        match Field::named(schema, name).or_else(in_spark_vector) {
+        match Field::named(schema, name) {
             None => Ok(None),
             Some(Field { leaves, is_map: false }) if self.suits(schema, &leaves) => {
                 Ok(Some(leaves[0]))
@@ -176,6 +189,66 @@ pub fn lacks_list(name: &str, other_flag: &str, purpose: Purpose) -> Error {
         ),
         Purpose::Query { .. } => format!("{problem}; add it, or correct its name"),
     })
+}
+
+/// Returns the names of the lists of indices and of values, or `None` where the usual name applies.
+///
+/// A *vector* is a struct that has both lists, as Spark's do. Its values mean nothing without its
+/// indices, so naming the vector, or one of its lists, names both.
+fn list_names(
+    schema: &SchemaDescriptor,
+    options: &ReadOptions,
+    purpose: Purpose,
+) -> Result<[Option<String>; 2]> {
+    let given = [&options.indices_column, &options.values_column];
+    let named_vector = |name: &String, list: &str| {
+        let parent = name.strip_suffix(list).and_then(|it| it.strip_suffix('.'));
+        // The model of an earlier release has learnt the one list alone, except of the usual vector.
+        let parent = parent.filter(|&it| !options.uncomposed_text || it == USUAL_VECTOR);
+        let mut candidates = [name.as_str()].into_iter().chain(parent);
+        candidates.find(|it| is_vector(schema, it)).map(str::to_owned)
+    };
+    let [of_indices, of_values] = [0, 1].map(|it| named_vector(given[it].as_ref()?, LISTS[it]));
+    let vector = match given {
+        [None, None] => unnamed_vector(schema, purpose)?,
+        _ => of_values.clone().or(of_indices.clone()),
+    };
+    let name = |list: usize, own_vector: Option<String>| match (own_vector, given[list]) {
+        (None, Some(name)) => Some(name.clone()),
+        (own, _) => own.or(vector.clone()).map(|vector| format!("{vector}.{}", LISTS[list])),
+    };
+    Ok([name(0, of_indices), name(1, of_values)])
+}
+
+/// The vector to read if no list is named. There is none if the file has lists of the usual names.
+/// Otherwise it is the one of the usual name, or the only one in a file without a text to read.
+fn unnamed_vector(schema: &SchemaDescriptor, purpose: Purpose) -> Result<Option<String>> {
+    let has = |name: &str| Field::named(schema, name).is_some();
+    if LISTS.into_iter().any(has) {
+        return Ok(None);
+    }
+    if is_vector(schema, USUAL_VECTOR) {
+        return Ok(Some(USUAL_VECTOR.to_owned()));
+    }
+    let groups = schema.root_schema().get_fields().iter().filter(|field| field.is_group());
+    let names = groups.map(|field| field.name());
+    let may_read_text = purpose == Purpose::Training && has(DEFAULT_TEXT_COLUMN);
+    match Vec::from_iter(names.filter(|name| !may_read_text && is_vector(schema, name)))[..] {
+        [] => Ok(None),
+        [only] => Ok(Some(only.to_owned())),
+        ref several => Err(Error::bad_input(format!(
+            "the file has several columns of vectors, {}; {}",
+            name_list(several.iter().copied()),
+            match purpose {
+                Purpose::Training => "choose one with --values-column",
+                Purpose::Query { .. } => "keep only the one that the model reads",
+            }
+        ))),
+    }
+}
+
+fn is_vector(schema: &SchemaDescriptor, name: &str) -> bool {
+    LISTS.iter().all(|list| Field::named(schema, &format!("{name}.{list}")).is_some())
 }
 
 /// The columns of the keys and of the values, if `--values-column` names a map from indices to

@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use half::f16;
 use parquet::{
     basic::{ConvertedType, LogicalType, Type},
     column::reader::{ColumnReader, ColumnReaderImpl, get_column_reader},
@@ -15,6 +14,7 @@ use parquet::{
     schema::types::{ColumnDescPtr, ColumnDescriptor},
 };
 use rotamax_base::{Error, Result};
+use uuid::Uuid;
 
 use super::{
     failure,
@@ -33,6 +33,9 @@ use crate::{
 const BATCH_ROWS: i64 = 256;
 const BATCH_VALUES: i64 = 16 << 10;
 const BATCH_STORED_BYTES: i64 = 256 << 10;
+
+/// An `i128` holds every decimal of this precision.
+const MOST_DECIMAL_DIGITS: i32 = 38;
 
 /// How many rows are decoded at a time from this column of a row group that has `rows`.
 pub fn batch_rows(chunk: &ColumnChunkMetaData, rows: i64) -> usize {
@@ -53,23 +56,19 @@ pub enum Kind {
 
 impl Kind {
     pub fn of(column: &ColumnDescriptor) -> Option<Self> {
-        let is_decimal = column.converted_type() == ConvertedType::DECIMAL;
+        if column.converted_type() == ConvertedType::DECIMAL {
+            return (column.type_precision() <= MOST_DECIMAL_DIGITS).then_some(Self::Float);
+        }
         match column.physical_type() {
-            Type::INT32 | Type::INT64 if is_decimal => Some(Self::Float),
-            Type::FIXED_LEN_BYTE_ARRAY
-                if is_decimal && (1..=16).contains(&column.type_length()) =>
-            {
-                Some(Self::Float)
-            }
-            _ if is_decimal => None,
             Type::INT32 | Type::INT64 | Type::INT96 => Some(Self::Integer),
             Type::FLOAT | Type::DOUBLE => Some(Self::Float),
             Type::BOOLEAN => Some(Self::Boolean),
-            Type::BYTE_ARRAY => Some(Self::Text),
-            Type::FIXED_LEN_BYTE_ARRAY => {
-                matches!(column.logical_type_ref(), Some(LogicalType::Float16))
-                    .then_some(Self::Float)
+            _ if matches!(column.logical_type_ref(), Some(LogicalType::Float16)) => {
+                Some(Self::Float)
             }
+            // An interval counts months, which have no fixed length.
+            _ if column.converted_type() == ConvertedType::INTERVAL => None,
+            Type::BYTE_ARRAY | Type::FIXED_LEN_BYTE_ARRAY => Some(Self::Text),
         }
     }
 }
@@ -110,7 +109,7 @@ enum AnyBatch {
     Float(Batch<FloatType>),
     Double(Batch<DoubleType>),
     Text(Batch<ByteArrayType>),
-    /// This type holds decimals or 16-bit floats.
+    /// This type holds decimals, 16-bit floats, UUIDs or plain bytes.
     Fixed(Batch<FixedLenByteArrayType>),
 }
 
@@ -264,6 +263,13 @@ impl Column {
             AnyBatch::Fixed(batch) => batch.refill(rows, defined, repeated),
         };
         (self.levels, self.next_value) = (0..levels.map_err(failure)?, 0);
+        if let (AnyBatch::Fixed(batch), Meaning::Uuid) = (&mut self.batch, self.meaning) {
+            for value in &mut batch.values {
+                if let Ok(uuid) = Uuid::from_slice(value.data()) {
+                    *value = uuid.to_string().into_bytes().into();
+                }
+            }
+        }
         if self.levels.is_empty() {
             return Err(Error::bad_input(
                 "the Parquet data is damaged: this column has fewer rows than its row group",
@@ -277,17 +283,7 @@ impl Column {
     #[inline]
     fn value(&self, at: usize) -> Cell<'_> {
         match &self.batch {
-            AnyBatch::Fixed(batch) => {
-                let bytes = batch.values[at].data();
-                let Meaning::Decimal { places } = self.meaning else {
-                    return Cell::Float(f16::from_le_bytes([bytes[0], bytes[1]]).to_f64());
-                };
-                // The bytes are a big-endian integer in two's complement.
-                let sign = bytes.first().map_or(0, |&first| i128::from(first.cast_signed() >> 7));
-                let digits =
-                    bytes.iter().fold(sign, |digits, &byte| digits << 8 | i128::from(byte));
-                Cell::Decimal { digits, places }
-            }
+            AnyBatch::Fixed(batch) => self.meaning.cell_of_bytes(batch.values[at].data()),
             AnyBatch::Boolean(batch) => Cell::Boolean(batch.values[at]),
             AnyBatch::Int32(batch) => {
                 self.meaning.cell(batch.values[at].into(), batch.values[at].cast_unsigned().into())
@@ -299,7 +295,7 @@ impl Column {
             AnyBatch::Float(batch) if self.untyped_cells => Cell::Float(batch.values[at].into()),
             AnyBatch::Float(batch) => Cell::of_f32(batch.values[at]),
             AnyBatch::Double(batch) => Cell::Float(batch.values[at]),
-            AnyBatch::Text(batch) => Cell::Text(batch.values[at].data()),
+            AnyBatch::Text(batch) => self.meaning.cell_of_bytes(batch.values[at].data()),
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use half::f16;
 use parquet::{
     basic::{ConvertedType, LogicalType, TimeUnit},
     schema::types::ColumnDescriptor,
@@ -45,10 +46,11 @@ impl Meanings {
     }
 }
 
-/// What the integers of a column stand for.
+/// What the integers or the bytes of a column stand for.
 #[derive(Clone, Copy)]
 pub enum Meaning {
-    Signed,
+    /// A signed integer, or a string.
+    Plain,
     Unsigned,
     Decimal {
         places: u8,
@@ -59,12 +61,15 @@ pub enum Meaning {
     /// A duration or a time of day, with the number of nanoseconds in its unit.
     Duration(i64),
     Period(Frequency),
+    Float16,
+    /// The reader spells each value out as it decodes it.
+    Uuid,
 }
 
 impl Meaning {
     pub fn of(column: &ColumnDescriptor, meanings: &Meanings) -> Self {
         let typed = Self::typed(column, meanings);
-        if meanings.untyped_cells && typed.is_time() { Self::Signed } else { typed }
+        if meanings.untyped_cells && typed.is_time() { Self::Plain } else { typed }
     }
 
     fn is_time(self) -> bool {
@@ -86,6 +91,8 @@ impl Meaning {
             }
             (_, Some(LogicalType::Timestamp(about))) => Self::Timestamp(nanoseconds(about.unit)),
             (_, Some(LogicalType::Time(about))) => Self::Duration(nanoseconds(about.unit)),
+            (_, Some(LogicalType::Float16)) => Self::Float16,
+            (_, Some(LogicalType::Uuid)) => Self::Uuid,
             (ConvertedType::DATE, _) => Self::Date,
             // Old writers give only a converted type, and no logical type.
             (ConvertedType::TIMESTAMP_MILLIS, _) => Self::Timestamp(1_000_000),
@@ -94,8 +101,24 @@ impl Meaning {
             (ConvertedType::TIME_MICROS, _) => Self::Duration(1000),
             _ => match meanings.period_frequencies.get(&column.path().string()) {
                 Some(&frequency) => Self::Period(frequency),
-                None => duration_unit.map_or(Self::Signed, Self::Duration),
+                None => duration_unit.map_or(Self::Plain, Self::Duration),
             },
+        }
+    }
+
+    /// Interprets a stored array of bytes.
+    #[inline]
+    pub fn cell_of_bytes(self, bytes: &[u8]) -> Cell<'_> {
+        match (self, bytes) {
+            (Self::Decimal { places }, _) => {
+                // The bytes are a big-endian integer in two's complement.
+                let sign = bytes.first().map_or(0, |&first| i128::from(first.cast_signed() >> 7));
+                let digits =
+                    bytes.iter().fold(sign, |digits, &byte| digits << 8 | i128::from(byte));
+                Cell::Decimal { digits, places }
+            }
+            (Self::Float16, &[low, high]) => Cell::Float(f16::from_le_bytes([low, high]).to_f64()),
+            _ => Cell::Text(bytes),
         }
     }
 
@@ -107,7 +130,7 @@ impl Meaning {
             _ => signed.saturating_mul(unit / 1000),
         };
         match self {
-            Self::Signed => Cell::Integer(signed.into()),
+            Self::Plain | Self::Float16 | Self::Uuid => Cell::Integer(signed.into()),
             Self::Unsigned => Cell::Integer(unsigned.into()),
             Self::Decimal { places } => Cell::Decimal { digits: signed.into(), places },
             Self::Date => Cell::Timestamp(signed.saturating_mul(MICROSECONDS_IN_A_DAY)),

@@ -18,7 +18,7 @@ use std::{cell, io, ops::Range, panic, sync::Once};
 use parquet::{
     errors::ParquetError,
     file::{
-        metadata::RowGroupMetaData,
+        metadata::{ColumnChunkMetaData, RowGroupMetaData},
         reader::{FileReader, Length, SerializedFileReader},
     },
 };
@@ -155,8 +155,12 @@ fn groups_in(groups: &[RowGroupMetaData], range: Range<u64>) -> Range<usize> {
 }
 
 fn span(group: &RowGroupMetaData) -> Option<Range<u64>> {
-    let columns = group.columns().iter().map(|column| column.byte_range());
-    columns.map(|(start, length)| start..start + length).reduce(hull).filter(|_| rows(group) > 0)
+    let range_of = |column: &ColumnChunkMetaData| {
+        let start = unpacking::dictionary_offset(column).unwrap_or(column.data_page_offset());
+        let [start, length] = [start, column.compressed_size()].map(|it| it.max(0).cast_unsigned());
+        start..start + length
+    };
+    group.columns().iter().map(range_of).reduce(hull).filter(|_| rows(group) > 0)
 }
 
 fn hull(a: Range<u64>, b: Range<u64>) -> Range<u64> {

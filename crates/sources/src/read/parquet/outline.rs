@@ -55,6 +55,8 @@ fn measure(chunk: &ColumnChunkMetaData, rows: i64, source: &Source) -> ParquetRe
             // An entry takes at least 4 bytes.
             dictionary_bytes = bytes + bytes / 4 * value_bytes(&column);
             pages.stored.skip_next_page()?;
+        } else if header.num_levels == Some(0) {
+            pages.stored.skip_next_page()?;
         } else if bytes > LARGEST_READ_PAGE_BYTES {
             let levels = header.num_levels.ok_or_else(damaged)? as u64;
             // Only a page that says how many rows it has is sure to begin with a new one.
@@ -67,5 +69,11 @@ fn measure(chunk: &ColumnChunkMetaData, rows: i64, source: &Source) -> ParquetRe
         }
     }
     let row_levels = if column.max_rep_level() == 0 { 1 } else { by_row.most_levels() };
-    Ok((row_levels, dictionary_bytes + PAGE_COPIES * page_bytes + by_batch.buffer_bytes()))
+    Ok((
+        row_levels,
+        pages.decoder_bytes()
+            + dictionary_bytes
+            + PAGE_COPIES * page_bytes
+            + by_batch.buffer_bytes(),
+    ))
 }

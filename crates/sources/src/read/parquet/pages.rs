@@ -106,7 +106,14 @@ impl Drop for CheckedPages {
 
 impl PageReader for CheckedPages {
     fn get_next_page(&mut self) -> Result<Option<Page>> {
-        let Some(page) = self.pages.next_page()? else { return Ok(None) };
+        // The crate would take a data page without values for the end of the column.
+        let page = loop {
+            match self.pages.next_page()? {
+                Some(page) if page.is_data_page() && page.num_values() == 0 => {}
+                Some(page) => break page,
+                None => return Ok(None),
+            }
+        };
         let (bytes, values) = (page.buffer().len() as u64, u64::from(page.num_values()));
         // Strings point into their page, and keep it alive.
         let is_string =

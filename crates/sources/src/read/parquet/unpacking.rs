@@ -1,6 +1,6 @@
 //! Reads and unpacks the pages of one column, each within the size that its header states.
 //!
-//! The `parquet` crate allocates whatever a header says, and unpacks gzip without any bound. These
+//! The `parquet` crate allocates whatever a header says, and unpacks gzip and Brotli without any bound. These
 //! checks run first, so that a few damaged bytes cannot take gigabytes.
 
 use std::{
@@ -34,24 +34,55 @@ const HEADER_BYTES: [u64; 4] = [8 << 10, 128 << 10, 2 << 20, 32 << 20];
 const LZ4_FRAME_MAGIC: &[u8] = b"\x04\x22\x4d\x18";
 const LZ4_GROWTH: u64 = 255;
 
+/// Brotli's decoder takes up to about this much besides its window, and reads this much at a time.
+const BROTLI_TABLE_BYTES: u64 = 4 << 20;
+const BROTLI_INPUT_BYTES: usize = 4 << 10;
+const LARGEST_BROTLI_WINDOW_BYTES: u64 = 16 << 20;
+
+/// Where the column's dictionary starts, if it has one. Some writers give an offset for a dictionary that is not
+/// there, so the offset counts only if it is between the file's first bytes and the data.
+pub fn dictionary_offset(chunk: &ColumnChunkMetaData) -> Option<i64> {
+    let data = chunk.data_page_offset();
+    // A column without any data page may have 0 for their offset.
+    chunk.dictionary_page_offset().filter(|&it| it > 0 && (it < data || data == 0))
+}
+
+/// The size of the window that a Brotli stream declares in its first bits, as in section 9.1 of
+/// RFC 7932. Returns `None` for the extension that allows up to a gigabyte.
+fn brotli_window_bytes(packed: &[u8]) -> Option<u64> {
+    let first = *packed.first()?;
+    let bits = match (first & 1, first >> 1 & 7, first >> 4 & 7) {
+        (0, ..) => 16,
+        (_, 0, 0) => 17,
+        (_, 0, 1) => return None,
+        (_, 0, small) => 8 + small,
+        (_, large, _) => 17 + large,
+    };
+    Some(1 << bits)
+}
+
 /// Gives out the unpacked pages of one column in one row group.
 pub struct Unpacker {
-    /// The crate's reader. It leaves gzip pages as they are stored.
+    /// The crate's reader. It leaves gzip and Brotli pages as they are stored.
     pub stored: SerializedPageReader<ColumnBytes>,
     bytes: Arc<ColumnBytes>,
-    is_gzip: bool,
+    /// The compression that is left to this type, if any is.
+    compression: Option<Compression>,
 }
 
 impl Unpacker {
     pub fn open(source: &Source, chunk: &ColumnChunkMetaData, rows: i64) -> Result<Self> {
-        let is_gzip = matches!(chunk.compression(), Compression::GZIP(_));
+        let compression = Some(chunk.compression())
+            .filter(|it| matches!(it, Compression::GZIP(_) | Compression::BROTLI(_)));
         let is_lz4 = chunk.compression() == Compression::LZ4;
-        let compression = if is_gzip { Compression::UNCOMPRESSED } else { chunk.compression() };
-        let chunk = chunk.clone().into_builder().set_compression(compression).build()?;
+        let chunk = (chunk.clone().into_builder())
+            .set_compression(compression.map_or(chunk.compression(), |_| Compression::UNCOMPRESSED))
+            .set_dictionary_page_offset(dictionary_offset(chunk))
+            .build()?;
         let bytes =
             Arc::new(ColumnBytes { source: source.clone(), is_lz4, page_bytes: Arc::default() });
         let stored = SerializedPageReader::new(bytes.clone(), &chunk, rows.try_into()?, None)?;
-        Ok(Self { stored, bytes, is_gzip })
+        Ok(Self { stored, bytes, compression })
     }
 
     /// The unpacked size of the page whose header was read last.
@@ -59,31 +90,46 @@ impl Unpacker {
         self.bytes.page_bytes.load(Relaxed)
     }
 
+    /// The most that unpacking a page takes besides the page itself.
+    pub fn decoder_bytes(&self) -> u64 {
+        let is_brotli = matches!(self.compression, Some(Compression::BROTLI(_)));
+        if is_brotli { LARGEST_BROTLI_WINDOW_BYTES + BROTLI_TABLE_BYTES } else { 0 }
+    }
+
     pub fn next_page(&mut self) -> Result<Option<Page>> {
         let mut page = self.stored.get_next_page()?;
-        match page.as_mut().filter(|_| self.is_gzip) {
+        match page.as_mut().filter(|_| self.compression.is_some()) {
             None | Some(Page::DataPageV2 { is_compressed: false, .. }) => {}
             Some(Page::DataPageV2 { buf, rep_levels_byte_len, def_levels_byte_len, .. }) => {
                 *buf = self
-                    .gunzip(buf, *rep_levels_byte_len as usize + *def_levels_byte_len as usize)?;
+                    .unpack(buf, *rep_levels_byte_len as usize + *def_levels_byte_len as usize)?;
             }
             Some(Page::DataPage { buf, .. } | Page::DictionaryPage { buf, .. }) => {
-                *buf = self.gunzip(buf, 0)?;
+                *buf = self.unpack(buf, 0)?;
             }
         }
         Ok(page)
     }
 
     /// Unpacks a page whose first `plain_bytes` are not compressed.
-    fn gunzip(&self, stored: &[u8], plain_bytes: usize) -> Result<Bytes> {
+    fn unpack(&self, stored: &[u8], plain_bytes: usize) -> Result<Bytes> {
         let size = self.bytes.page_bytes.load(Relaxed) as usize;
         let (plain, packed) = stored.split_at_checked(plain_bytes).ok_or_else(damaged)?;
         let mut page = Vec::with_capacity(size + 1);
         page.extend_from_slice(plain);
         if let left @ 1.. = size.saturating_sub(plain_bytes) {
-            flate2::bufread::MultiGzDecoder::new(packed)
-                .take(left as u64 + 1)
-                .read_to_end(&mut page)?;
+            let decoder: Box<dyn Read> = if matches!(self.compression, Some(Compression::GZIP(_))) {
+                Box::new(flate2::bufread::MultiGzDecoder::new(packed))
+            } else {
+                let decoder_bytes =
+                    brotli_window_bytes(packed).ok_or_else(damaged)? + BROTLI_TABLE_BYTES;
+                self.bytes
+                    .source
+                    .tracker
+                    .ask_for_more((stored.len() + size) as u64 + decoder_bytes)?;
+                Box::new(brotli_decompressor::Decompressor::new(packed, BROTLI_INPUT_BYTES))
+            };
+            decoder.take(left as u64 + 1).read_to_end(&mut page)?;
         }
         if page.len() == size { Ok(page.into()) } else { Err(damaged()) }
     }
