@@ -6,12 +6,12 @@ import time
 from contextlib import suppress
 from dataclasses import dataclass, field
 from datetime import datetime, timezone
-from pathlib import Path
 from typing import Any, Literal
 
 from numpy.typing import ArrayLike
 
 from . import _data, _display, _inputs, _native, _table, errors
+from ._addresses import local_path
 from ._data import StrPath
 from ._model import Model
 from ._progress import progress_bar
@@ -110,7 +110,7 @@ class Client:
         cluster = cluster or os.environ.get("ROTAMAX_CLUSTER")
         if not cluster:
             raise errors.BadInputError("name a cluster, or set ROTAMAX_CLUSTER")
-        self.path = Path(cluster).absolute()
+        self.path = local_path(cluster).absolute()
         self._connection = os.getpid(), _native.Cluster(self.path)
 
     @property

@@ -16,6 +16,7 @@ from numpy.typing import ArrayLike
 from scipy import sparse
 
 from . import _data, _native, _numbers
+from ._addresses import is_data_address, local_path
 from ._data import Matrix
 from ._missing import with_nulls_plain
 from ._numbers import Features
@@ -57,7 +58,7 @@ class Prepared:
         """Returns absolute paths, since a cluster's nodes do not share this working folder."""
         if isinstance(self.rows, Matrix) or self.table_file:
             raise BadInputError("only files can be shared, not a matrix or a table in memory")
-        return [path if "://" in path else _for_nodes(path) for path in self.rows]
+        return [path if is_data_address(path) else _for_nodes(path) for path in self.rows]
 
     def warn(self, report: Mapping[str, Any]) -> None:
         """Shows a job's warnings about the data, and one more for the rows that it skipped."""
@@ -83,7 +84,7 @@ def _for_nodes(path: str) -> str:
 
 def with_job_file(options: Mapping[str, Any], config: _data.StrPath | None) -> dict[str, Any]:
     """Returns the keys of the job file `config`, overridden by the keywords that were given."""
-    in_file = json.loads(_native.read_job_file(Path(config))) if config else {}
+    in_file = json.loads(_native.read_job_file(local_path(config))) if config else {}
     if "c" in in_file:
         in_file["C"] = in_file.pop("c")
     return {**in_file, **{key: value for key, value in options.items() if value is not None}}

@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from . import _data, _display, _inputs, _native
+from ._addresses import local_path
 from ._data import StrPath
 from ._numbers import Features
 from ._progress import progress_bar
@@ -103,7 +104,7 @@ class Model:
         `memory` is three quarters of the machine's free memory by default. Weights that do not fit
         in it are read from disk again for every call, and a `RuntimeWarning` says so.
         """
-        path = Path(folder).absolute()
+        path = local_path(folder).absolute()
         native = _native.Model(path, _size(memory))
         native.hold_weights()
         if streamed := native.streamed_bytes():
@@ -237,7 +238,7 @@ class Model:
 
     def compact(self, file: StrPath, *, prune: float | None = None) -> "Model":
         """Writes the small file for serving that `rotamax compact` writes, and opens it."""
-        self._native.compact(Path(file), prune)
+        self._native.compact(local_path(file), prune)
         return Model.load(file)
 
     def compare(
@@ -274,7 +275,7 @@ class Model:
         The normalizers are most of a large model's folder, and only `rotamax audit` reads them.
         Without them the model still predicts, and can be the parent of a warm start.
         """
-        self._native.save(Path(folder), normalizers)
+        self._native.save(local_path(folder), normalizers)
 
     def _best(
         self,
@@ -390,7 +391,7 @@ def train(
 
     if out is None:
         return Model._temporary(write)
-    write(Path(out))
+    write(local_path(out))
     return Model.load(out)
 
 

@@ -20,6 +20,7 @@ from mlflow.models.model import ModelInfo
 from mlflow.protos.databricks_pb2 import BAD_REQUEST
 from mlflow.types import ParamSchema, ParamSpec
 
+from ._addresses import local_path
 from ._data import StrPath
 from ._model import Model
 from ._native import __version__
@@ -51,8 +52,9 @@ def log_model(model: Model, name: str = "model", *, compact: bool = True, **more
 
 def save_model(model: Model, path: StrPath, *, compact: bool = True, **more: Any) -> None:
     """Like `log_model`, but writes MLflow's format to a folder and needs no tracking store."""
+    folder = local_path(path)
     with _arguments(model, compact, more) as arguments:
-        mlflow.pyfunc.save_model(str(path), **arguments)
+        mlflow.pyfunc.save_model(str(folder), **arguments)
 
 
 @contextmanager

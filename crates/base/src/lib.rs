@@ -1,8 +1,9 @@
-//! The types that every other crate shares: errors, hashes, sizes, version checks, memory
+//! The types that every other crate shares: errors, hashes, sizes, addresses, version checks, memory
 //! allocation, failpoints and the guard on commands' outputs. This crate knows nothing about training.
 
 #![warn(missing_docs)]
 
+pub mod address;
 mod allocator;
 mod arena;
 mod buffer;

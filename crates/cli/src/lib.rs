@@ -2,6 +2,7 @@
 
 #![warn(missing_docs)]
 
+mod addresses;
 mod arrivals;
 mod bounds_args;
 mod commands;
@@ -47,10 +48,12 @@ struct Global {
 }
 
 impl Cli {
-    /// Parses a command line, and refuses `--cluster` for a command that would not use it.
-    /// `ROTAMAX_CLUSTER` is set once for many commands, so it is never refused.
+    /// Parses a command line, and refuses an address in place of a path, or `--cluster` for a command
+    /// that would not use it. `ROTAMAX_CLUSTER` is set once for many commands, so any may have it.
     fn parse_and_check(arguments: impl IntoIterator<Item = OsString>) -> Result<Self, clap::Error> {
         let matches = Self::command().try_get_matches_from(arguments)?;
+        addresses::check(&Self::command(), &matches)
+            .map_err(|error| clap::Error::raw(ErrorKind::InvalidValue, format!("{error}\n")))?;
         let cli = Self::from_arg_matches(&matches)?;
         let flag_given = matches.value_source("cluster") == Some(ValueSource::CommandLine);
         match cli.command.why_no_cluster() {

@@ -13,7 +13,7 @@ mod task;
 mod train;
 
 use pyo3::prelude::*;
-use rotamax_base::{ByteSize, Error, Result};
+use rotamax_base::{ByteSize, Error, Result, address};
 use serde::{Serialize, de::DeserializeOwned};
 
 #[pymodule(name = "_native")]
@@ -22,11 +22,19 @@ fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(train::train, module)?)?;
     module.add_function(wrap_pyfunction!(data::write_matrix, module)?)?;
     module.add_function(wrap_pyfunction!(train::read_job_file, module)?)?;
+    module.add_function(wrap_pyfunction!(check_address, module)?)?;
     module.add_function(wrap_pyfunction!(size_bytes, module)?)?;
     module.add_function(wrap_pyfunction!(standard_label, module)?)?;
     module.add_function(wrap_pyfunction!(period_text, module)?)?;
     module.add_class::<cluster::Cluster>()?;
     module.add_class::<model::Model>()
+}
+
+/// Fails if `name` is an address, unless it names data in S3. Returns whether it does.
+#[pyfunction]
+fn check_address(name: std::path::PathBuf, is_data: bool) -> PyResult<bool> {
+    let checked = if is_data { address::check_data(&name) } else { address::check_local(&name) };
+    checked.map(|()| address::is_address(&name)).map_err(exception)
 }
 
 #[pyfunction]

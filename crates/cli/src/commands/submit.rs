@@ -210,7 +210,7 @@ pub fn find_parent(
 
 /// Makes a path absolute, because the nodes do not share this process's working folder.
 pub fn for_nodes(path: &Path) -> Result<String> {
-    let is_address = path.to_string_lossy().contains("://");
+    let is_address = rotamax_base::address::is_address(path);
     let path =
         if is_address { path.to_owned() } else { without_climbs(&std::path::absolute(path)?) };
     let not_text = || Error::bad_input("the name is not UTF-8").at(path.display());

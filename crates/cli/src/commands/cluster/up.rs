@@ -103,7 +103,7 @@ impl Args {
 }
 
 fn absolute(root: String) -> Result<String> {
-    if root.starts_with("s3://") {
+    if rotamax_base::address::is_address(&root) {
         return Ok(root);
     }
     let folder = Path::new(&root).canonicalize().map_err(|e| Error::bad_input(e).at(&root))?;
