@@ -7,6 +7,7 @@
 pub(crate) mod bad_rows;
 pub(crate) mod cell_sink;
 pub(crate) mod csr;
+mod lakehouse;
 pub(crate) mod libsvm;
 pub(crate) mod line_sizes;
 mod lines;
@@ -19,7 +20,6 @@ pub(crate) mod place;
 pub(crate) mod read_log;
 pub(crate) mod rows_file;
 pub(crate) mod s3;
-mod s3_answers;
 pub(crate) mod sniff;
 pub(crate) mod store;
 pub(crate) mod table;

@@ -8,10 +8,11 @@ use std::{
     sync::Arc,
 };
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, Result, address};
 
 use crate::{
     read::{
+        lakehouse::Lakehouse,
         read_log::{LoggedFile, ReadLog},
         s3,
         version::FileVersion,
@@ -53,6 +54,7 @@ pub enum Kind {
 
 /// Lists the file at `name`, or the files under it, in no particular order.
 pub fn list(name: &str, access: FileAccess) -> Result<Vec<Entry>> {
+    address::check_data(name)?;
     if name == STDIN {
         return access(name).map(|_| vec![Entry { name: name.to_owned(), kind: Kind::Pipe }]);
     }
@@ -80,6 +82,11 @@ fn walk(name: &str, depth: usize, access: FileAccess, entries: &mut Vec<Entry>) 
         ))
         .at(name));
     }
+    // A folder is inside a table if any real folder above it is one. Those that the walk has come
+    // through were looked at on the way.
+    let real = fs::canonicalize(&*path).map_err(unreadable)?;
+    let folders = if depth == 0 || Path::new(name).is_symlink() { usize::MAX } else { 1 };
+    real.ancestors().take(folders).try_for_each(|folder| check_is_no_table(folder, access))?;
     for child in fs::read_dir(&*path).map_err(unreadable)? {
         let child = child.map_err(unreadable)?.file_name();
         if !is_bookkeeping(&child.to_string_lossy()) {
@@ -87,6 +94,20 @@ fn walk(name: &str, depth: usize, access: FileAccess, entries: &mut Vec<Entry>) 
         }
     }
     Ok(())
+}
+
+/// Fails if `folder` has the log of a table, as far as `access` lets that be seen.
+fn check_is_no_table(folder: &Path, access: FileAccess) -> Result<()> {
+    let has_log = |kind: &Lakehouse| {
+        let log = folder.join(kind.log_folder());
+        let entries = log.to_str().and_then(|log| fs::read_dir(&*access(log).ok()?).ok());
+        let mut names = entries.into_iter().flatten().flatten().map(|entry| entry.file_name());
+        names.any(|name| kind.is_in_log(&name.to_string_lossy()))
+    };
+    Lakehouse::ALL
+        .into_iter()
+        .find(has_log)
+        .map_or(Ok(()), |kind| Err(kind.refusal(folder.display())))
 }
 
 pub fn name_of(path: &Path) -> Result<String> {

@@ -9,9 +9,9 @@ pub(crate) fn extension(name: &str) -> &str {
 }
 
 /// Whether the file is one that Spark, Hadoop or an editor leaves beside the data, such as
-/// `_SUCCESS`, `.part-0.crc` or `.DS_Store`.
+/// `_SUCCESS`, `.part-0.crc` or `.DS_Store`. A partition's folder, such as `_day=3`, is not.
 pub(crate) fn is_bookkeeping(file_name: &str) -> bool {
-    file_name.starts_with(['.', '_'])
+    file_name.starts_with('.') || (file_name.starts_with('_') && !file_name.contains('='))
 }
 
 /// Compares two names by their bytes, except that digits compare as numbers, so that `part-2` comes

@@ -1,17 +1,20 @@
 //! Checks the answers of an S3 store that the client library takes on trust.
 //!
 //! It reads any well-formed XML as the last page of a listing, and any blank answer to `HEAD` as an
-//! empty object. Files would then be left out in silence.
+//! empty object. Files would then be left out in silence. It also fails on a whole listing if one key is
+//! not a tidy path, as with two slashes in a row, so it is given the keys escaped.
 
 use async_trait::async_trait;
 use memchr::memmem;
 use object_store::{
-    ClientOptions,
+    Certificate, ClientOptions,
     client::{
         HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
         HttpService, ReqwestConnector,
     },
+    path::Path,
 };
+use percent_encoding::{AsciiSet, percent_decode_str, percent_encode};
 use rotamax_base::Error;
 
 /// The message of every error from here starts with these words.
@@ -19,11 +22,19 @@ pub const FAULTY_ANSWER: &str = "the store's answer is faulty";
 
 /// Makes the usual HTTP clients, but with their answers checked.
 #[derive(Debug)]
-pub struct CheckingConnector;
+pub struct CheckingConnector {
+    /// The certificate authorities that are trusted beside the system's.
+    pub authorities: Vec<Certificate>,
+}
 
 impl HttpConnector for CheckingConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(CheckingClient(ReqwestConnector::default().connect(options)?)))
+        let options = self
+            .authorities
+            .iter()
+            .cloned()
+            .fold(options.clone(), ClientOptions::with_root_certificate);
+        Ok(HttpClient::new(CheckingClient(ReqwestConnector::default().connect(&options)?)))
     }
 }
 
@@ -48,8 +59,28 @@ impl HttpService for CheckingClient {
         let (head, body) = answer.into_parts();
         let page = body.bytes().await.map_err(|_| faulty("a listing ends early"))?;
         check_page(&page)?;
-        Ok(HttpResponse::from_parts(head, page.into()))
+        Ok(HttpResponse::from_parts(head, with_keys_escaped(&page).into()))
     }
+}
+
+/// Makes each key of a listing a path of one part. [`listed_key`] undoes that.
+fn with_keys_escaped(mut page: &[u8]) -> Vec<u8> {
+    const ESCAPED: &AsciiSet = &AsciiSet::EMPTY.add(b'%').add(b'/').add(b'.');
+    let mut escaped = Vec::with_capacity(page.len());
+    while let Some(start) = memmem::find(page, b"<Key>").map(|tag| tag + "<Key>".len())
+        && let Some(length) = memmem::find(&page[start..], b"</Key>")
+    {
+        escaped.extend(&page[..start]);
+        escaped.extend(percent_encode(&page[start..][..length], ESCAPED).flat_map(str::bytes));
+        page = &page[start + length..];
+    }
+    escaped.extend(page);
+    escaped
+}
+
+/// Returns the key of an object that a listing gives this location.
+pub fn listed_key(location: &Path) -> String {
+    percent_decode_str(location.as_ref()).decode_utf8_lossy().into_owned()
 }
 
 fn is_blank(answer: &HttpResponse) -> bool {
@@ -81,13 +112,13 @@ fn check_page(page: &[u8]) -> Result<(), HttpError> {
 }
 
 /// The text in the first element of this name. A key cannot pass for one, because its `<` is escaped.
-fn text_in<'a>(page: &'a [u8], name: &str) -> Option<&'a [u8]> {
+pub fn text_in<'a>(page: &'a [u8], name: &str) -> Option<&'a [u8]> {
     let tag = format!("<{name}>");
     let rest = &page[memmem::find(page, tag.as_bytes())? + tag.len()..];
     Some(rest[..memmem::find(rest, b"</")?].trim_ascii())
 }
 
-/// The library does not retry this kind of error, which is left to [`super::s3`].
+/// The library does not retry this kind of error, which is left to [`super::client::ask`].
 fn faulty(why: &str) -> HttpError {
     HttpError::new(HttpErrorKind::Unknown, Error::unavailable(format!("{FAULTY_ANSWER}: {why}")))
 }

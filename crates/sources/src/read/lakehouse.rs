@@ -1,0 +1,80 @@
+//! Recognises the tables of Delta Lake, Iceberg and Hudi. Their folders keep deleted and replaced
+//! rows, and only their logs say which files are current. So they must not be read as folders.
+
+use std::fmt::Display;
+
+use rotamax_base::Error;
+
+use crate::support::file_name::is_bookkeeping;
+
+/// A format whose log says which of a folder's files are its rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lakehouse {
+    Delta,
+    Iceberg,
+    Hudi,
+}
+
+impl Lakehouse {
+    pub const ALL: [Self; 3] = [Self::Delta, Self::Iceberg, Self::Hudi];
+
+    /// The name of the folder, at the top of a table, that has its log.
+    pub fn log_folder(self) -> &'static str {
+        match self {
+            Self::Delta => "_delta_log",
+            Self::Iceberg => "metadata",
+            Self::Hudi => ".hoodie",
+        }
+    }
+
+    /// Whether an entry of this name in the [`log_folder`](Self::log_folder) shows a table. Anyone
+    /// may have a folder called `metadata`, so there it must be a version, a snapshot or a manifest.
+    pub fn is_in_log(self, name: &str) -> bool {
+        if self != Self::Iceberg {
+            return !name.is_empty();
+        }
+        let is_digit = |letter: char| letter.is_ascii_digit();
+        match name.strip_suffix(".avro") {
+            Some(stem) => {
+                stem.starts_with("snap-")
+                    || (stem.ends_with(is_digit) && stem.trim_end_matches(is_digit).ends_with("-m"))
+            }
+            None => {
+                name.trim_end_matches(".gz").ends_with(".metadata.json")
+                    && name.trim_start_matches('v').starts_with(is_digit)
+            }
+        }
+    }
+
+    /// If the file at `path` is in a table's log, returns the format, and the start of `path` that is
+    /// the table's folder. A table in a hidden folder under `listed`, whose files are not read, is ignored.
+    pub fn with_file<'a>(path: &'a str, listed: &str) -> Option<(Self, &'a str)> {
+        let mut start = 0;
+        for (folder, name) in path.split('/').zip(path.split('/').skip(1)) {
+            if let Some(kind) = Self::ALL
+                .into_iter()
+                .find(|kind| kind.log_folder() == folder && kind.is_in_log(name))
+            {
+                return Some((kind, &path[..start]));
+            }
+            if start >= listed.len() && is_bookkeeping(folder) {
+                break;
+            }
+            start += folder.len() + 1;
+        }
+        None
+    }
+
+    /// The error for a folder that is, holds or is inside this `table`.
+    pub fn refusal(self, table: impl Display) -> Error {
+        let name = match self {
+            Self::Delta => "a Delta",
+            Self::Iceberg => "an Iceberg",
+            Self::Hudi => "a Hudi",
+        };
+        Error::bad_input(format!(
+            "{table} is {name} table, whose folders also keep its deleted and replaced rows, and rotamax \
+             cannot read its log; export the table to plain Parquet in another folder"
+        ))
+    }
+}

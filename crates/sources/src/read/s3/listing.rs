@@ -1,0 +1,138 @@
+//! Finds the objects that an address names.
+
+use std::sync::Arc;
+
+use object_store::{
+    ObjectMeta,
+    aws::AmazonS3,
+    list::{PaginatedListOptions, PaginatedListStore},
+};
+use rotamax_base::{Result, address::S3};
+
+use super::{
+    answers::listed_key,
+    client::{Cause, Failure, ask, path_of, resolve},
+    object::{describe, version_of},
+};
+use crate::{
+    read::{lakehouse::Lakehouse, version::FileVersion},
+    support::file_name::is_bookkeeping,
+};
+
+/// What a listing says about an object.
+pub struct Listed {
+    pub bytes: u64,
+    pub version: Option<FileVersion>,
+}
+
+/// An object, with its whole key.
+type Found = (String, ObjectMeta);
+
+/// Lists the object at `address`, or the objects under it as if it were a folder. It is a folder if it
+/// ends in a slash, or if it has no bytes of its own and there is something under it.
+pub fn list(address: &str) -> Result<Vec<(String, Listed)>> {
+    let (name, client, key) = resolve(address)?;
+    let bucket = Bucket { address: format!("{S3}{name}/"), client };
+    let objects = bucket.objects_at(key).map_err(|error| error.at(address))?;
+    let listed = |(key, object): Found| {
+        (
+            format!("{}{key}", bucket.address),
+            Listed { bytes: object.size, version: version_of(&object) },
+        )
+    };
+    Ok(objects.into_iter().map(listed).collect())
+}
+
+struct Bucket {
+    /// It ends in a slash.
+    address: String,
+    client: Arc<AmazonS3>,
+}
+
+impl Bucket {
+    fn objects_at(&self, key: &str) -> Result<Vec<Found>> {
+        if key.is_empty() || key.ends_with('/') {
+            return self.data_among(key, self.all_under(key)?);
+        }
+        let named = match describe(&self.client, key) {
+            Ok(object) if object.size > 0 => return Ok(vec![(key.to_owned(), object)]),
+            Ok(object) => Ok(vec![(key.to_owned(), object)]),
+            Err(Failure { cause: Cause::Missing, .. }) => Ok(Vec::new()),
+            // Neither matters if it is a folder. A policy that allows only `week/*` refuses the key
+            // `week`, and some stores give a blank answer about a folder.
+            Err(Failure { cause: Cause::Refused | Cause::Faulty, error }) => Err(error),
+            Err(failure) => return Err(failure.error),
+        };
+        let folder = format!("{key}/");
+        let objects = self.all_under(&folder)?;
+        if objects.is_empty() { named } else { self.data_among(&folder, objects) }
+    }
+
+    /// Picks the data out of all the `objects` under `folder`.
+    fn data_among(&self, folder: &str, objects: Vec<Found>) -> Result<Vec<Found>> {
+        self.check_no_table_among(folder, &objects)?;
+        if !objects.is_empty() {
+            self.check_no_table_above(folder)?;
+        }
+        let mut data = Vec::new();
+        for (key, object) in objects {
+            // `.` and `..` are not hidden names, so they are refused and not left out.
+            let mut names = key.strip_prefix(folder).unwrap_or(&key).split('/');
+            let is_hidden = names.any(|name| is_bookkeeping(name) && !matches!(name, "." | ".."));
+            // Web consoles and Hadoop create an empty object for each folder.
+            if object.size > 0 && !is_hidden {
+                path_of(&key)?;
+                data.push((key, object));
+            }
+        }
+        Ok(data)
+    }
+
+    fn check_no_table_among(&self, folder: &str, objects: &[Found]) -> Result<()> {
+        match objects.iter().find_map(|(key, _)| Lakehouse::with_file(key, folder)) {
+            Some((kind, table)) => Err(kind.refusal(format_args!("{}{table}", self.address))),
+            None => Ok(()),
+        }
+    }
+
+    /// Looks for a table's log in each folder above this one, as far as the credentials allow.
+    fn check_no_table_above(&self, folder: &str) -> Result<()> {
+        let ends = [0].into_iter().chain(folder.match_indices('/').map(|(slash, _)| slash + 1));
+        for above in ends.filter(|&end| end < folder.len()).map(|end| &folder[..end]) {
+            for kind in Lakehouse::ALL {
+                match self.page(&format!("{above}{}/", kind.log_folder()), None) {
+                    Err(Failure { cause: Cause::Refused, .. }) => {}
+                    page => self.check_no_table_among(above, &page?.0)?,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Lists a folder page by page, so that a faulty page can be asked for again.
+    fn all_under(&self, folder: &str) -> Result<Vec<Found>> {
+        let (mut objects, mut token) = self.page(folder, None)?;
+        while token.is_some() {
+            let more;
+            (more, token) = self.page(folder, token)?;
+            objects.extend(more);
+        }
+        Ok(objects)
+    }
+
+    /// Returns one page of the objects under `folder`, and the token of the next if there is one.
+    fn page(
+        &self,
+        folder: &str,
+        page_token: Option<String>,
+    ) -> Result<(Vec<Found>, Option<String>), Failure> {
+        let prefix = (!folder.is_empty()).then(|| folder.to_owned());
+        let options = PaginatedListOptions { page_token, ..PaginatedListOptions::default() };
+        let page = ask(|| {
+            let (client, prefix, options) = (self.client.clone(), prefix.clone(), options.clone());
+            async move { client.list_paginated(prefix.as_deref(), options).await }
+        })?;
+        let objects = page.result.objects.into_iter().map(|it| (listed_key(&it.location), it));
+        Ok((objects.collect(), page.page_token.filter(|token| !token.is_empty())))
+    }
+}

@@ -1,0 +1,21 @@
+//! Lists and reads files in S3, or in any store that speaks its protocol.
+
+mod answers;
+mod client;
+mod listing;
+mod object;
+mod settings;
+#[cfg(test)]
+mod tests;
+
+use rotamax_base::address::S3;
+
+pub use self::{
+    listing::{Listed, list},
+    object::Object,
+};
+
+/// Whether `name` is in S3, and not a local path.
+pub fn is_address(name: &str) -> bool {
+    name.starts_with(S3)
+}

@@ -1,0 +1,127 @@
+//! Configures a bucket's client from the `AWS_*` variables, and from the profile that they name.
+
+use std::{
+    collections::BTreeMap,
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use ini::{Ini, ParseOption};
+use object_store::{
+    Certificate,
+    aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key},
+};
+use rotamax_base::{Error, Result};
+
+use super::answers::CheckingConnector;
+
+type Profile = BTreeMap<String, String>;
+
+/// A profile with any of these gets its credentials in a way that only AWS's own clients know.
+const INDIRECT_CREDENTIALS: [&str; 4] =
+    ["role_arn", "credential_process", "sso_session", "sso_start_url"];
+
+pub(super) fn connect(bucket: &str) -> Result<AmazonS3> {
+    let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
+    let mut bundle = variable("AWS_CA_BUNDLE");
+    if let Some(name) = variable("AWS_PROFILE") {
+        let in_profile = |error: Error| error.at(format_args!("AWS_PROFILE={name}"));
+        let profile = read_profile(&name).map_err(in_profile)?;
+        builder = with_profile(builder, &profile).map_err(in_profile)?;
+        bundle = bundle.or_else(|| profile.get("ca_bundle").cloned());
+    }
+    let authorities = bundle.map(|path| read_authorities(&path)).transpose()?.unwrap_or_default();
+    // Plain HTTP is allowed only if the user has configured an `http://` endpoint.
+    let endpoints = [Key::Endpoint, Key::S3Endpoint].map(|key| builder.get_config_value(&key));
+    let plain = endpoints.iter().flatten().any(|endpoint| endpoint.starts_with("http://"));
+    let builder =
+        builder.with_allow_http(plain).with_http_connector(CheckingConnector { authorities });
+    builder.build().map_err(Error::bad_input)
+}
+
+fn variable(name: &str) -> Option<String> {
+    std::env::var(name).ok().filter(|value| !value.is_empty())
+}
+
+fn read_authorities(path: &str) -> Result<Vec<Certificate>> {
+    let bad = |problem: &dyn std::fmt::Display| {
+        Error::bad_input(problem).at(format_args!("AWS_CA_BUNDLE={path}"))
+    };
+    let text = fs::read(path).map_err(|error| bad(&error))?;
+    let found = Certificate::from_pem_bundle(&text).map_err(|error| bad(&error))?;
+    if found.is_empty() {
+        Err(bad(&"the file has no certificate in PEM format"))
+    } else {
+        Ok(found)
+    }
+}
+
+/// Returns a profile's settings from AWS's two files, of which `credentials` has the last word.
+fn read_profile(name: &str) -> Result<Profile> {
+    let home = variable("HOME").unwrap_or_default();
+    let file = |given, usual| variable(given).map_or(Path::new(&home).join(usual), PathBuf::from);
+    let (config, credentials) = (
+        file("AWS_CONFIG_FILE", ".aws/config"),
+        file("AWS_SHARED_CREDENTIALS_FILE", ".aws/credentials"),
+    );
+    let default = (name == "default").then(|| (&config, name.to_owned()));
+    let sections = default
+        .into_iter()
+        .chain([(&config, format!("profile {name}")), (&credentials, name.to_owned())]);
+    let mut profile = None;
+    for (path, section) in sections {
+        let options = ParseOption { enabled_escape: false, ..ParseOption::default() };
+        let settings = match Ini::load_from_file_opt(path, options) {
+            Err(ini::Error::Io(error)) if error.kind() == io::ErrorKind::NotFound => continue,
+            loaded => loaded.map_err(|error| Error::bad_input(error).at(path.display()))?,
+        };
+        if let Some(found) = settings.section(Some(section)) {
+            let found = found.iter().map(|(key, value)| (key.to_lowercase(), value.to_owned()));
+            profile.get_or_insert_with(Profile::new).extend(found);
+        }
+    }
+    profile.ok_or_else(|| {
+        Error::bad_input(format!(
+            "there is no such profile in {} or {}",
+            config.display(),
+            credentials.display()
+        ))
+    })
+}
+
+/// Fills in from a profile what the variables have left open, as AWS's own clients do.
+fn with_profile(mut builder: AmazonS3Builder, profile: &Profile) -> Result<AmazonS3Builder> {
+    let has = |keys: &[Key]| keys.iter().any(|key| builder.get_config_value(key).is_some());
+    let mut wanted = Vec::new();
+    if variable("AWS_REGION").or(variable("AWS_DEFAULT_REGION")).is_none() {
+        wanted.push(("region", Key::Region));
+    }
+    if !has(&[Key::Endpoint, Key::S3Endpoint]) {
+        if profile.contains_key("services") {
+            return Err(Error::bad_input(
+                "the profile's `services` are not read; set AWS_ENDPOINT_URL",
+            ));
+        }
+        wanted.push(("endpoint_url", Key::Endpoint));
+    }
+    let is_anonymous = builder.get_config_value(&Key::SkipSignature).is_some_and(|it| it == "true");
+    if !has(&[Key::AccessKeyId]) && !is_anonymous {
+        if let Some(key) = INDIRECT_CREDENTIALS.iter().find(|&&key| profile.contains_key(key)) {
+            return Err(Error::bad_input(format!(
+                "the profile gets its credentials through `{key}`, which rotamax cannot do; first run \
+                 eval \"$(aws configure export-credentials --format env)\""
+            )));
+        }
+        wanted.extend([
+            ("aws_access_key_id", Key::AccessKeyId),
+            ("aws_secret_access_key", Key::SecretAccessKey),
+            ("aws_session_token", Key::Token),
+        ]);
+    }
+    for (name, key) in wanted {
+        if let Some(value) = profile.get(name) {
+            builder = builder.with_config(key, value);
+        }
+    }
+    Ok(builder)
+}
