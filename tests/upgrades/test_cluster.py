@@ -135,7 +135,6 @@ def test_a_half_trained_job_keeps_its_epoch_and_its_advice_works(cluster: OldClu
         assert top1 >= run("evaluate", name, rows)["top1"] - 0.1
 
 
-@pytest.mark.skip(reason="the shuffle has not changed yet")
 def test_audit_says_that_a_new_model_has_the_releases_data(cluster: OldCluster) -> None:
     cluster.upgrade()
     job = cluster.run("submit", "--data-of", "shared", "--epochs", 2, "--wait")["job"]

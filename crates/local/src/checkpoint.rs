@@ -46,8 +46,8 @@ const PACKED_PER_THREAD: usize = 4;
 pub(crate) struct Identity {
     pub data_hash: Digest,
     pub config: Config,
-    /// The hash of the schedule, which another build may have made differently. Early ones saved none.
-    pub schedule: Option<Digest>,
+    /// The hash of the schedule.
+    pub schedule: Digest,
     /// For a warm start whose columns have names, a hash that covers them, and `same_indices`. They
     /// decide which of the parent's weights it takes, but the data's hash does not cover them.
     pub names: Option<(Digest, bool)>,

@@ -69,7 +69,7 @@ impl<'a> Outputs<'a> {
         let identity = Identity {
             data_hash: data.hash(),
             config: config.clone(),
-            schedule: Some(Digest::of(&schedule.to_bytes())),
+            schedule: Digest::of(&schedule.to_bytes()),
             names: (config.parent.is_some() && catalogue.has_index_names()).then(|| {
                 (catalogue.header().prediction_digest(), catalogue.options().same_indices)
             }),

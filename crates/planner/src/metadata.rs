@@ -304,9 +304,7 @@ pub fn ample_copies(memory_bytes: u64) -> u64 {
 
 /// What a leader holds that lists no other node's copies, and whose own have this [`list_bytes`].
 pub fn overfull_bytes(needed: LeaderMemory, list_bytes: u64) -> u64 {
-    // An earlier build did not record the figure, which is never under this.
-    let records_bytes = needed.compressed_bytes.max(needed.reading_bytes / 15 * 8);
-    records_bytes + list_bytes / NODE_COPY_BYTES * SETTLED_COPY_BYTES
+    needed.compressed_bytes + list_bytes / NODE_COPY_BYTES * SETTLED_COPY_BYTES
 }
 
 /// The most metadata that a node can hold, if it has this many sessions and runs no task.

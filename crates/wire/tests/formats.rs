@@ -11,13 +11,24 @@ use std::{
 };
 
 use quote::ToTokens;
-use rotamax_base::FormatVersion;
+use rotamax_algorithm::RECIPE;
 use rotamax_wire::versions::{NODE_FOLDER, PROTOCOL, RECORDS};
 use syn::{Attribute, Item};
 
 /// The crates that define what is sent or stored.
-const CRATES: &[&str] =
-    &["algorithm", "base", "data", "kernel", "leader", "model", "runtime", "wire", "worker"];
+const CRATES: &[&str] = &[
+    "algorithm",
+    "base",
+    "features",
+    "ingest",
+    "kernel",
+    "leader",
+    "model",
+    "runtime",
+    "sources",
+    "wire",
+    "worker",
+];
 
 /// A type's name, and the crate that defines it.
 type Name = (String, &'static str);
@@ -101,6 +112,7 @@ fn definitions() -> BTreeMap<Name, Vec<String>> {
     let mut all = BTreeMap::<Name, Vec<String>>::new();
     for &home in CRATES {
         let mut files = source_files(crates_folder().join(home).join("src"));
+        assert!(files.len() > 1, "there is no crate {home}");
         files.retain(|file| file.extension().is_some_and(|extension| extension == "rs"));
         files.sort();
         for file in files {
@@ -114,7 +126,8 @@ fn definitions() -> BTreeMap<Name, Vec<String>> {
 }
 
 /// The definitions of `roots`, and of every type that they mention. A name means the type in the
-/// same crate if there is one, and otherwise those of that name in the other crates.
+/// same crate if there is one, and otherwise those of that name in the other crates. A root is in
+/// `wire`, unless it is given as `CRATE::NAME`.
 fn shape<'a>(roots: impl IntoIterator<Item = &'a str>) -> String {
     let all = definitions();
     let resolve = |word: &str, from: &'static str| -> Vec<&Name> {
@@ -122,7 +135,11 @@ fn shape<'a>(roots: impl IntoIterator<Item = &'a str>) -> String {
         let is_local = all.contains_key(&(word.to_owned(), from));
         named.filter(|(_, home)| !is_local || *home == from).collect()
     };
-    let mut pending: Vec<&Name> = roots.into_iter().flat_map(|it| resolve(it, "wire")).collect();
+    let resolve_root = |root: &str| {
+        let (home, name) = root.split_once("::").unwrap_or(("wire", root));
+        resolve(name, CRATES.iter().find(|&&it| it == home).unwrap())
+    };
+    let mut pending: Vec<&Name> = roots.into_iter().flat_map(resolve_root).collect();
     let mut reached = BTreeSet::new();
     while let Some(name) = pending.pop() {
         if reached.insert(name) {
@@ -135,8 +152,8 @@ fn shape<'a>(roots: impl IntoIterator<Item = &'a str>) -> String {
     reached.into_iter().map(entry).collect()
 }
 
-fn check(format: &str, version: FormatVersion, shape: &str) {
-    let name = format!("wire/tests/formats/{format}-{}.txt", version.number());
+fn check(format: &str, version: u32, shape: &str) {
+    let name = format!("wire/tests/formats/{format}-{version}.txt");
     let path = crates_folder().join(&name);
     // The variable saves writing the file by hand. It is off because a missing file must fail the
     // test. Turn it on after a deliberate change of a format. Its gain was not measured, and no
@@ -149,28 +166,51 @@ fn check(format: &str, version: FormatVersion, shape: &str) {
     assert!(
         recorded == shape,
         "the source does not match crates/{name}; the first difference is {difference:?}. Raise the \
-         version in wire/src/versions.rs and in docs/recovery.md, write the migration, and run this \
+         format's version, write its migration, and run this \
          test with ROTAMAX_RECORD_FORMATS=1. See CONTRIBUTING.md#changing-bits-or-formats"
     );
 }
 
 #[test]
 fn messages_have_the_shape_of_their_version() {
-    check("protocol", PROTOCOL, &shape(["Request", "Command", "Report", "Query", "Reply"]));
+    // Nodes of two recipes would give different bits for one task, so they must refuse each other.
+    let messages = shape(["Request", "Command", "Report", "Query", "Reply"]);
+    check("protocol", PROTOCOL.number(), &format!("recipe {RECIPE}\n{messages}"));
 }
 
 #[test]
 fn records_have_the_shape_of_their_version() {
     // That file defines each key, and its comments name the type of each value.
     let named = words(include_str!("../src/record.rs"));
-    check("records", RECORDS, &shape(named.chain(["RecordLineage", "Alarm"])));
+    check("records", RECORDS.number(), &shape(named.chain(["RecordLineage", "Alarm"])));
 }
 
-/// Blocks and catalogues begin with versions of their own.
+/// `Stored` is a catalogue's header. Blocks are not serialized, and have versions of their own.
 #[test]
 fn objects_and_replicas_have_the_shape_of_their_version() {
-    let shape = shape(["DataStats", "Schedule", "RecordChange", "LogPosition"]);
-    check("node-folder", NODE_FOLDER, &shape);
+    let shape = shape([
+        "DataStats",
+        "ClassOrder",
+        "features::Stored",
+        "Schedule",
+        "RecordChange",
+        "LogPosition",
+    ]);
+    check("node-folder", NODE_FOLDER.number(), &shape);
+}
+
+/// Returns the value of a private constant, from its source.
+fn constant(source: &str, name: &str) -> u32 {
+    let (_, rest) = source.split_once(&format!("const {name}: u32 = ")).unwrap();
+    rest.split_once(';').unwrap().0.parse().unwrap()
+}
+
+#[test]
+fn models_have_the_shape_of_their_version() {
+    let folder = constant(include_str!("../../model/src/folder/manifest.rs"), "FORMAT");
+    check("model-folder", folder, &shape(["Manifest", "features::Stored", "Schedule"]));
+    let compact = constant(include_str!("../../model/src/compact/format.rs"), "VERSION");
+    check("compact-file", compact, &shape(["Description", "features::Stored"]));
 }
 
 #[test]

@@ -53,8 +53,11 @@ async fn list_jobs(handle: &LeaderHandle) -> Result<(), ErrorKind> {
 fn a_node_that_is_too_small_to_lead_gives_the_others_time_and_reads_no_more_than_it_can_hold() {
     for (reading_bytes, can_read) in [(32 << 20, true), (1 << 40, false)] {
         World::run(async |world| {
-            let needed =
-                LeaderMemory { leading_bytes: 1 << 41, reading_bytes, compressed_bytes: 0 };
+            let needed = LeaderMemory {
+                leading_bytes: 1 << 41,
+                reading_bytes,
+                compressed_bytes: reading_bytes / 15 * 8,
+            };
             let key = format!("{STATE_PREFIX}{}", Key::LeaderMemory);
             let (value, mut sum) = (serde_json::to_vec(&needed).unwrap(), RecordSum::default());
             sum.toggle(&key, &value);

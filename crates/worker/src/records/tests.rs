@@ -520,3 +520,62 @@ fn naming_a_node_that_is_not_of_the_chosen_cluster_recovers_nothing() {
         }
     });
 }
+
+/// Writes records of version 3 to etcd, in which the nodes `a` and `b` are members. Returns the
+/// replicator that has written them.
+async fn write_version_3(world: &World) -> Replicator {
+    let mut lineage = RecordLineage::new(CLUSTER);
+    lineage.note_migrated(2, None);
+    let mut replicator = Replicator::new(Records::default(), lineage, 1, 1, Timeouts::default());
+    let member = |name: &str| (Key::Node(name.into()), serde_json::to_vec(&hello(name).spec).ok());
+    let changes = replicator.begin(vec![member("a"), member("b")]);
+    replicator.confirm();
+    let then = changes.into_iter().map(|(key, value)| put(key, value.unwrap().to_vec())).collect();
+    world.etcd.transact(Transaction { when: Vec::new(), then }).await.unwrap();
+    replicator
+}
+
+/// Has `replica` win an election and migrate. Also returns the version that the records then have.
+async fn migrate(world: &World, replica: &RecordReplica) -> (Result<()>, u32) {
+    let then = vec![put(LEADER_KEY, Vec::new()), Fence::first_sequence(2)];
+    let won = world.etcd.transact(Transaction { when: Vec::new(), then }).await.unwrap();
+    let read = async || Records::from_etcd(world.etcd.peek("").await.unwrap());
+    let records = read().await;
+    let lineage = records.lineage().unwrap().unwrap();
+    let result = replica.migrate(Fence::new(LEADER_KEY, won.revision, 2), records, lineage).await;
+    (result, read().await.lineage().unwrap().unwrap().migration().0)
+}
+
+#[test]
+fn a_member_that_is_down_does_not_hold_up_a_migration() {
+    World::run(async |world| {
+        write_version_3(world).await;
+        assert_eq!(migrate(world, &replica(world, "a")).await, (Ok(()), 4));
+    });
+}
+
+#[test]
+fn no_record_is_migrated_while_a_member_runs_another_release() {
+    World::run(async |world| {
+        write_version_3(world).await;
+        let refusal = || rotamax_base::Error::bad_input("the node refuses this program: version 4");
+        world.listen("b", move |_, _| {
+            async move { Err(crate::call::CallError::Refused(refusal())) }.boxed()
+        });
+        let (result, version) = migrate(world, &replica(world, "a")).await;
+        assert!(result.unwrap_err().message.contains("the node at b runs another release"));
+        assert_eq!(version, 3);
+    });
+}
+
+#[test]
+fn records_that_lack_a_members_changes_are_not_migrated() {
+    World::run(async |world| {
+        let mut replicator = write_version_3(world).await;
+        let [elected, ahead] = ["a", "b"].map(|name| replica(world, name));
+        replicator.admit(0, &mut hello("b")).unwrap();
+        write(&mut replicator, &ahead, "lost by etcd").await;
+        let (result, version) = migrate(world, &elected).await;
+        assert_eq!((result.unwrap_err().kind, version), (ErrorKind::NeedsRecovery, 3));
+    });
+}
