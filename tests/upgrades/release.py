@@ -8,7 +8,6 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
-import pytest
 from known_issues.clusters import (
     MEMBERS,
     PATIENT,
@@ -24,10 +23,6 @@ TABLE = ["--text-column", "title", "--category-column", "brand"]
 TABLE += ["--number-column", "price", "--number-column", "stock"]
 # The jobs that were submitted with `--shared` name files in this folder.
 SHARED = Path("/tmp/rotamax-0.3.0/data")
-needs_a_new_recipe = pytest.mark.skipif(
-    "RECIPE: u32 = 5" in (RELEASE.parents[2] / "crates/algorithm/src/config.rs").read_text(),
-    reason="this build still has the release's recipe",
-)
 
 
 def unpack(archive: str, *members: str) -> None:

@@ -16,7 +16,6 @@ from .release import (
     TABLE,
     OldCluster,
     check_answers,
-    needs_a_new_recipe,
     predictions,
     recorded,
     unpack,
@@ -116,7 +115,6 @@ def test_a_key_from_before_the_upgrade_gives_its_job(cluster: OldCluster) -> Non
     assert run("submit", *same)["job"] == JOBS["uploaded"]["job"]
 
 
-@needs_a_new_recipe
 def test_a_half_trained_job_keeps_its_epoch_and_its_advice_works(cluster: OldCluster) -> None:
     cluster.upgrade()
     for name, suffix in HALF_TRAINED.items():
@@ -143,7 +141,6 @@ def test_audit_says_that_a_new_model_has_the_releases_data(cluster: OldCluster) 
     assert outcome.status == 2 and "an earlier release" in outcome.error, outcome.error
 
 
-@needs_a_new_recipe
 def test_lost_class_blocks_are_not_computed_with_another_recipe(cluster: OldCluster) -> None:
     saved = json.loads((cluster.folder / "etcd.json").read_text())["values"]
     block = json.loads(saved[f"rotamax/state/jobs/{JOBS['reused']['job']}/blocks/3/0"])[0]

@@ -11,7 +11,6 @@ from .release import (
     TABLE,
     check_answers,
     files_under,
-    needs_a_new_recipe,
     predictions,
     recorded,
 )
@@ -52,13 +51,11 @@ def test_a_compact_file_of_an_earlier_releases_model_answers_as_it_did() -> None
     assert predictions("models/from-folder-2.rmx", rows) == expected
 
 
-@needs_a_new_recipe
 def test_audit_names_the_release_that_can_check_the_model() -> None:
     outcome = attempt("audit", "models/text", "data/train.txt")
     assert outcome.status == 2 and "release 0.3.0" in outcome.error, outcome.error
 
 
-@needs_a_new_recipe
 def test_a_checkpoint_is_kept_until_its_owner_gives_it_up() -> None:
     before = files_under(Path("interrupted"))
     command = ["train", "data/train.csv", *TABLE, "--epochs", 3, "--out", "interrupted/model"]

@@ -8,10 +8,19 @@ use rotamax_kernel::LANES;
 use serde::{Deserialize, Serialize};
 
 /// The version of the arithmetic. Any change to the bits of any model needs a new one.
-pub const RECIPE: u32 = 5;
+pub const RECIPE: u32 = 6;
 
-/// What is stored for a job or a data set starts with [`RECIPE`], and is checked against this.
-pub(crate) const STORED_RECIPE: FormatVersion = FormatVersion::new("the recipe", RECIPE);
+/// The recipe of release 0.3.0. Its schedules and orders of classes have the present form, so its
+/// jobs' models and data can still be read from a cluster's disks.
+const OLDEST_STORED_RECIPE: u32 = 5;
+
+/// Checks the number with which a stored schedule or order of classes starts.
+pub(crate) fn check_stored_recipe(recipe: u32) -> Result<()> {
+    match recipe {
+        OLDEST_STORED_RECIPE..RECIPE => Ok(()),
+        _ => FormatVersion::new("the recipe", RECIPE).check(recipe),
+    }
+}
 
 /// Says which version of rotamax can train or audit a model of another recipe than [`RECIPE`].
 pub fn program_with_recipe(recipe: u32) -> &'static str {
@@ -19,6 +28,7 @@ pub fn program_with_recipe(recipe: u32) -> &'static str {
         1 | 2 => "commit 655cc66 of rotamax",
         3 => "commit ef6f374 of rotamax",
         4 => "commit 6c4962e of rotamax",
+        5 => "release 0.3.0 of rotamax",
         _ => "a version of rotamax that has it",
     }
 }

@@ -18,7 +18,7 @@ use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
 pub use self::sample::Sampler;
-use crate::{DataStats, ExampleBlock, RECIPE, config::STORED_RECIPE};
+use crate::{DataStats, ExampleBlock, RECIPE, config::check_stored_recipe};
 
 /// A data set's classes, with similar ones next to each other.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,7 +93,7 @@ impl ClassOrder {
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
         let damaged = || Error::damaged("the order of the classes is damaged");
         let (recipe, rest) = postcard::take_from_bytes::<u32>(bytes).map_err(|_| damaged())?;
-        STORED_RECIPE.check(recipe)?;
+        check_stored_recipe(recipe)?;
         let order: Self = postcard::from_bytes(rest).map_err(|_| damaged())?;
         let mut sorted = order.classes.clone();
         sorted.sort_unstable();
