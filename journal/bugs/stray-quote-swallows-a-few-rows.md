@@ -12,7 +12,7 @@ knows the rows of a class that is swallowed whole, and those of a table without 
 that the lines are one value. `--format csv` does not, because scripts pass it for other reasons.
 The first version refused a review that ended in the line `1,299`, and short values whose other quotes showed a real writer.
 
-**What remains.** Each case of the [known issue](../../docs/known-issues.md#stray-quote-swallows-a-few-rows) is a file that
+**What remains.** Each case of the [known issue, since closed,](../dialects.md) is a file that
 RFC 4180 allows, and that a CSV library writes. Its tests write each file both ways, and check that the bytes are the same.
 `⏎` is a line break.
 

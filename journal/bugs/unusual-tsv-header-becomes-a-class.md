@@ -10,7 +10,7 @@ or if all other labels are numbers. At first the chance was 5% for each file, wh
 Only sums decide, so the cuts do not. `--format tsv` insists that the line is a row.
 
 **What remains.** Labelled text has no header, and any word, a tab and another word make a valid row. So each case of the
-[known issue](../../docs/known-issues.md#unusual-tsv-header-becomes-a-class) has two readings, and its test has a file for each.
+[known issue, since closed,](../dialects.md) has two readings, and its test has a file for each.
 
 | Case | The first lines | With a header | As valid rows |
 |---|---|---|---|

@@ -31,6 +31,8 @@ from ._table import (
 from .errors import BadInputError
 
 _WEIGHT_COLUMN = "sample_weight"
+# The reader knows a file of this name to be quoted by RFC 4180, with nothing for a missing value.
+_FRAME_FILE = "table.frame.csv"
 
 
 class Reading(NamedTuple):
@@ -159,7 +161,7 @@ def training_data(
             # These are the default columns. If the model named them, its children could not read
             # files that have no header. A parent that names them passes them on, as for a file.
             del options["text_column"], options["label_column"]
-        with _temporary_file("table.csv") as path:
+        with _temporary_file(_FRAME_FILE) as path:
             table.write_csv(names, path)
             yield Prepared([str(path)], options, path)
 
@@ -284,7 +286,7 @@ def test_files(
             table.require([given])
         table.columns[label] = table.columns[given] if y is None else _data.checked_labels(y)
         table.check_labels(label)
-        with _temporary_file("table.csv") as path:
+        with _temporary_file(_FRAME_FILE) as path:
             table.write_csv(list(dict.fromkeys([*model.columns, label])), path)
             yield [str(path)]
 

@@ -72,16 +72,6 @@ def test_a_stored_matrix_has_nothing_of_its_first_jobs_parent(client, tmp_path, 
     check_stored(client, tmp_path, X, {"warm_start": renamed, "same_indices": same_indices}, {})
 
 
-@pytest.mark.parametrize("is_first", [True, False])
-def test_a_job_on_a_stored_table_remembers_only_its_own_parents_format(client, tmp_path, is_first):
-    table = tmp_path / "rows.csv"
-    table.write_text("label,text\n" + "".join(f"c{label},w{label}\n" for label in Y))
-    jobs = {"warm_start": rotamax.train(table, format="multiline-csv")}, {}
-    stored = client.submit(table, wait=True, **jobs[not is_first])
-    job = client.submit(data_of=stored, wait=True, **jobs[is_first])
-    assert bool(client.model(job)._reading.options["trusted_lines"]) != is_first
-
-
 @pytest.mark.parametrize(
     ("kind", "first", "second"),
     [

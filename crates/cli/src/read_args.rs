@@ -6,13 +6,17 @@ use rotamax_sources::{CharNgrams, Format, ReadOptions, TextFeatures};
 #[derive(clap::Args)]
 #[command(next_help_heading = "Reading data (--config can hold these too)")]
 pub struct ReadArgs {
-    /// The data's format: auto, libsvm, csv, multiline-csv, tsv, fasttext or parquet [default:
-    /// auto]
+    /// The data's format: auto, libsvm, csv, multiline-csv, spark-csv, decimal-comma-csv, tsv,
+    /// quoted-tsv, fasttext, jsonl or parquet [default: auto]
     #[arg(long)]
     format: Option<Format>,
     /// In a table, the column to predict [default: label]
     #[arg(long, value_name = "NAME")]
     label_column: Option<String>,
+    /// A label that stands for a missing one, such as NA. Repeat it for more, or give '' if every
+    /// label is a class
+    #[arg(long, value_name = "LABEL")]
+    missing_label: Vec<String>,
     /// In a table, a column of text. Repeat it for more [default: text]
     #[arg(long, value_name = "NAME")]
     text_column: Vec<String>,
@@ -88,6 +92,7 @@ impl ReadArgs {
             first_label: self.first_label || file.first_label,
             label_column: self.label_column.clone().or(file.label_column),
             weight_column: self.weight_column.clone().or(file.weight_column),
+            missing_labels: columns(&self.missing_label, file.missing_labels),
             text_columns: columns(&self.text_column, file.text_columns),
             category_columns: columns(&self.category_column, file.category_columns),
             number_columns: columns(&self.number_column, file.number_columns),

@@ -28,6 +28,7 @@ mod chunk;
 mod columns;
 mod dataset;
 mod estimate;
+mod label_checks;
 mod labels;
 mod noise;
 mod numbering;

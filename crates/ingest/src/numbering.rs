@@ -401,9 +401,10 @@ impl Counts {
         let featuriser = Featuriser::new(&self.options);
         let has_columns = self.options.has_feature_columns() || self.summary.has_tables;
         match featuriser.inputs().iter().find(|input| !input.groups.clone().any(is_filled)) {
-            Some(empty) if self.is_text() && has_columns => {
-                Err(Error::bad_input(format!("the column `{}` is empty in every row", empty.name)))
-            }
+            Some(empty) if self.is_text() => Err(Error::bad_input(match has_columns {
+                true => format!("the column `{}` is empty in every row", empty.name),
+                false => "the text is empty in every row, so there is nothing to learn from".into(),
+            })),
             _ => Ok(()),
         }
     }
@@ -525,7 +526,7 @@ impl NumberedFeatures {
         let (most_page_bytes, row_spread) =
             (chosen.most_page_bytes(), summary.squared_lengths.isqrt());
         let terms_per_kib = rotamax_features::ReadingNeeds::terms_per_kib(options);
-        let mut report = summary.report();
+        let mut report = summary.report(options);
         report.chosen_features = options.features_were_chosen.then(|| options.text_feature_flags());
         report.warnings.extend(summary.labels.look_alike_warning());
         report.warnings.extend(counts.limit_warning(&chosen).into_iter().chain(warning));
@@ -536,8 +537,7 @@ impl NumberedFeatures {
             groups: groups.clone(),
             runs: chosen.runs,
         };
-        let trusted_lines = summary.trusted_lines(options);
-        let mut options = ReadOptions { trusted_lines, ..options.for_model(counts.is_text()) };
+        let mut options = options.for_model(counts.is_text());
         // See `CatalogueHeader::start_from`.
         (options.same_indices, options.matrix_width) = (false, 0);
         options.nan_is_missing = counts.summary.has_number_labels();

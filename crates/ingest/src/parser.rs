@@ -161,7 +161,7 @@ impl<'a> Parser<'a> {
 
     /// Adds rows to the chunk until it is full, or the piece ends. Returns whether it has ended.
     fn fill_chunk(&mut self, max_bytes: usize) -> Result<bool> {
-        self.summary.begin_chunk(self.reader.take_index_names(), self.reader.is_table());
+        self.summary.begin_chunk(&mut self.reader);
         // A merge briefly takes as much again.
         let earlier_bytes = 2 * self.earlier_summaries.memory_bytes();
 
@@ -319,7 +319,9 @@ impl<'a> Parser<'a> {
             };
             self.reader.skip(error, &mut self.bad_rows, self.bad_row_limit)?;
         }
-        self.summary.end_piece(self.reader.end_of_piece(), std::mem::take(&mut self.bad_rows));
+        let (bad_rows, evidence) =
+            (std::mem::take(&mut self.bad_rows), self.reader.take_evidence());
+        self.summary.end_piece(self.reader.end_of_piece(), bad_rows, evidence);
         Ok(false)
     }
 

@@ -1,7 +1,7 @@
 //! Summaries, which hold everything that the catalogue needs to know about some rows except their
 //! terms. A summary adds only integers, so the order in which summaries are merged does not matter.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
@@ -9,10 +9,13 @@ use serde::{Deserialize, Serialize};
 use crate::{
     labels::Labels,
     sample::Sample,
-    suspects::{DoubtfulValues, Suspect},
+    suspects::{Mark, Suspect},
 };
 use rotamax_features::{ClassSample, Featuriser, NumberSamples, TextSizes};
-use rotamax_sources::{BadRowLog, CellTypes, LineCounts, Lists, Names, Place, ReadOptions};
+use rotamax_sources::{
+    BadRowLog, CellTypes, Evidence, LineCounts, Lists, Names, ReadOptions, is_missing_mark,
+    is_number_label,
+};
 
 /// Squared norms are counted in buckets: their f64 bits, rounded to 7 bits of mantissa.
 const NORM_BITS_DROPPED: u32 = 45;
@@ -73,17 +76,11 @@ pub struct Summary {
     pub(crate) lines: LineCounts,
     /// The number of rows with a text or a category that is not UTF-8. They are not bad rows.
     pub(crate) rows_not_utf8: u64,
-    /// The first row whose label is `nan`.
-    pub(crate) first_nan_label: Option<Place>,
-    /// The number of rows with a quoted value whose lines could be rows, and the first of them.
-    pub(crate) rows_hiding_rows: u64,
-    pub(crate) first_hiding_rows: Option<Place>,
-    pub(crate) doubtful_values: DoubtfulValues,
-    /// The numbers of labelled texts that have each of the shapes of a header.
-    pub(crate) rows_like_names: u64,
-    pub(crate) rows_like_phrases: u64,
-    /// How many of those are the first lines of their files.
-    pub(crate) first_lines_like_headers: u64,
+    /// The labels that may stand for missing ones.
+    pub(crate) marks: BTreeMap<String, Mark>,
+    /// The dialects of the files, and what the rows have shown of them.
+    pub(crate) dialects: BTreeSet<String>,
+    pub(crate) evidence: Evidence,
 }
 
 impl Summary {
@@ -134,17 +131,12 @@ impl Summary {
         self.bad_rows.merge(other.bad_rows);
         self.lines.merge(other.lines);
         self.rows_not_utf8 = self.rows_not_utf8.saturating_add(other.rows_not_utf8);
-        self.rows_hiding_rows = self.rows_hiding_rows.saturating_add(other.rows_hiding_rows);
-        self.doubtful_values.merge(other.doubtful_values);
-        self.rows_like_names = self.rows_like_names.saturating_add(other.rows_like_names);
-        self.rows_like_phrases = self.rows_like_phrases.saturating_add(other.rows_like_phrases);
-        self.first_lines_like_headers =
-            self.first_lines_like_headers.saturating_add(other.first_lines_like_headers);
-        for (ours, theirs) in [
-            (&mut self.first_nan_label, other.first_nan_label),
-            (&mut self.first_hiding_rows, other.first_hiding_rows),
-        ] {
-            *ours = ours.take().into_iter().chain(theirs).min();
+        self.dialects.extend(other.dialects);
+        self.evidence.merge(other.evidence);
+        for (label, theirs) in other.marks {
+            if self.marks.get(&label).is_none_or(|ours| theirs < *ours) {
+                self.marks.insert(label, theirs);
+            }
         }
         for (label, theirs) in other.suspects {
             let joined = match self.suspects.remove(&label) {
@@ -160,7 +152,7 @@ impl Summary {
     /// must cover all the rows, and they must have been read with `options`. The rows are also read
     /// again if some of them have turned out to lack a label, and may be skipped.
     pub fn choose_features(&self, options: &ReadOptions) -> FeatureChoice {
-        if options.bad_row_limit() > 0 && self.missing_label().is_some() {
+        if options.bad_row_limit() > 0 && self.has_missing_labels(options) {
             return FeatureChoice::ReadAgain(ReadOptions {
                 nan_is_missing: true,
                 ..options.clone()
@@ -175,6 +167,17 @@ impl Summary {
             }
             Some(chosen) => FeatureChoice::ReadAgain(chosen),
         }
+    }
+
+    /// Whether the labels, apart from the marks of missing values, are all numbers.
+    pub(crate) fn has_number_labels(&self) -> bool {
+        let mut others = self.labels.keys().filter(|label| !is_missing_mark(label)).peekable();
+        others.peek().is_some() && others.all(is_number_label)
+    }
+
+    /// Whether some marks have been taken for classes, although among numbers they are missing values.
+    pub(crate) fn has_missing_labels(&self, options: &ReadOptions) -> bool {
+        options.missing_labels.is_empty() && !self.marks.is_empty() && self.has_number_labels()
     }
 
     /// Forgets the suspect rows whose label has turned out to have other rows.
@@ -202,7 +205,7 @@ impl Summary {
             + self.norms.len() * 24
             + self.index_names.memory_bytes()
             + self.suspects.values().map(Suspect::memory_bytes).sum::<usize>()
-            + self.doubtful_values.memory_bytes()
+            + self.evidence.memory_bytes()
             + self.bad_rows.memory_bytes()
             + self.lines.memory_bytes()
             + self.sample.memory_bytes()

@@ -9,12 +9,12 @@ use crate::{
     Summary,
     labels::LabelTotal,
     summary::{is_unit_length, may_have_tiny_column, norm_bucket},
-    suspects::Suspect,
+    suspects::{Mark, Suspect},
 };
 use rotamax_features::{ClassSample, NumberSamples};
 use rotamax_sources::{
-    BadRowLog, CellTypes, LabelHash, LineShape, Lists, NONZERO_BYTES, Names, Place, RawRow,
-    is_nan_label, label_hash,
+    BadRowLog, CellTypes, Evidence, LabelHash, Lists, NONZERO_BYTES, Names, PieceReader, Place,
+    RawRow, is_missing_mark, label_hash,
 };
 
 /// The builder asks for at least this much more than it has, so that it seldom has to ask.
@@ -39,6 +39,8 @@ pub(crate) struct SummaryBuilder {
     norms: HashMap<u32, u64>,
     suspects: Vec<(String, Suspect)>,
     suspect_bytes: usize,
+    /// See [`Mark::has_nulls`].
+    has_nulls: bool,
     /// How much the builder may still grow before it must ask for memory again.
     room_bytes: usize,
 }
@@ -53,8 +55,7 @@ impl SummaryBuilder {
             Some(it) => NumberSamples::most_growth_bytes(it) + ClassSample::most_growth_bytes(it),
             None => NONZERO_BYTES * row.keys.len(),
         };
-        let hidden_bytes = row.hidden_rows.as_ref().map_or(0, |it| it.memory_bytes());
-        let growth = NEW_LABEL_BYTES + 2 * row.label.len() + sampled_bytes + hidden_bytes;
+        let growth = NEW_LABEL_BYTES + 2 * row.label.len() + sampled_bytes;
         if growth > self.room_bytes {
             self.room_bytes = growth.max(LEAST_ROOM_BYTES);
             ask(2 * (self.memory_bytes() + self.room_bytes))?;
@@ -85,8 +86,9 @@ impl SummaryBuilder {
         if total.rows == 0 {
             *key = ClassStats::new(&row.label, 0, 0.0).label_key;
             self.label_names.push(&row.label);
-            if is_nan_label(&row.label) {
-                self.summary.first_nan_label.get_or_insert_with(&place);
+            if is_missing_mark(&row.label) {
+                let mark = Mark { has_nulls: self.has_nulls, place: place() };
+                self.summary.marks.insert(row.label.clone(), mark);
             }
             if let Some(suspect) = Suspect::of(row, &place) {
                 self.suspect_bytes += row.label.len() + suspect.memory_bytes();
@@ -95,20 +97,9 @@ impl SummaryBuilder {
         }
         total.add(LabelTotal::of_row(row.weight));
         let key = *key;
-        self.summary.rows_like_names += u64::from(row.shape == LineShape::Names);
-        self.summary.rows_like_phrases += u64::from(row.shape == LineShape::Phrases);
-        self.summary.first_lines_like_headers +=
-            u64::from(row.is_first_line && row.shape != LineShape::Other);
-        if let Some(lines) = &row.hidden_rows {
-            self.summary.doubtful_values.add(lines, place());
-        }
         let length = row.keys.len() as u64 + NONZEROS_OF_A_ROW_HEAD;
         self.summary.squared_lengths =
             self.summary.squared_lengths.saturating_add(length.saturating_mul(length));
-        if row.may_hide_rows {
-            self.summary.rows_hiding_rows += 1;
-            self.summary.first_hiding_rows.get_or_insert_with(place);
-        }
         if let Some(terms) = &row.text {
             self.summary.text_rows += 1;
             self.summary.rows_not_utf8 += u64::from(!terms.inputs_not_utf8.is_empty());
@@ -123,18 +114,20 @@ impl SummaryBuilder {
     }
 
     /// Records a piece that has been read to its end. `end` is the place after its last row.
-    pub fn end_piece(&mut self, end: Option<Place>, bad_rows: BadRowLog) {
+    pub fn end_piece(&mut self, end: Option<Place>, bad_rows: BadRowLog, evidence: Evidence) {
+        self.summary.evidence.merge(evidence);
         end.into_iter().for_each(|end| self.summary.lines.add(end));
         self.summary.bad_rows.merge(bad_rows);
     }
 
-    /// Records what the reader knows about its file: the names of a matrix's columns, and whether
-    /// it is a table.
-    pub fn begin_chunk(&mut self, index_names: Option<Names>, is_table: bool) {
-        if let Some(names) = index_names {
+    /// Records what the reader knows about its file.
+    pub fn begin_chunk(&mut self, reader: &mut PieceReader) {
+        if let Some(names) = reader.take_index_names() {
             self.summary.index_names = names;
         }
-        self.summary.has_tables |= is_table;
+        self.summary.has_tables |= reader.is_table();
+        self.summary.dialects.extend(reader.dialect().map(str::to_owned));
+        self.has_nulls = !reader.has_untyped_labels();
     }
 
     /// Records the file's lists, once the chunk's rows have been read.

@@ -267,6 +267,7 @@ impl Job<'_> {
             resumed_epoch,
             ingest_seconds,
             warnings: self.data.report().warnings.clone(),
+            dialect: self.data.report().dialect.clone(),
             chosen_features: self.data.report().chosen_features.clone(),
             bad_rows: self.data.report().bad_rows.clone(),
             epochs,

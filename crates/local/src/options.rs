@@ -159,6 +159,8 @@ pub struct Report {
     pub warnings: Vec<String>,
     /// If features of text were chosen from the data, the flags that would give the same ones.
     pub chosen_features: Option<String>,
+    /// The dialects in which the files were read, unless the rows were a matrix.
+    pub dialect: Option<String>,
     /// The rows that could not be read.
     #[serde(flatten)]
     pub bad_rows: rotamax_sources::BadRows,

@@ -90,12 +90,8 @@ impl Submission {
         if !self.validation.is_empty() {
             job.validation = Input::list_held_out(&self.validation)?;
         }
-        // The user's format is that of their own files. But a choice between the two kinds of CSV
-        // also says what the values of a table in memory may hold.
-        let is_table =
-            self.validation.iter().all(|it| it.extension().is_some_and(|it| it == "csv"));
-        let is_for_tables = matches!(job.options.format, Format::Csv | Format::MultilineCsv);
-        if self.wrote_validation && !(is_table && is_for_tables) {
+        // The user's format is that of their own files.
+        if self.wrote_validation {
             job.validation_format = Some(Format::Auto);
         }
         Ok(job)

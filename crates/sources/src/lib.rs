@@ -14,14 +14,16 @@ mod row;
 mod support;
 
 pub use options::{
-    CharNgrams, ColumnKind, FeatureColumn, FeatureColumns, Format, ModelColumns, NumberedTable,
-    ParentOptions, ReadOptions, TextFeatures,
+    CharNgrams, ColumnKind, FeatureColumn, FeatureColumns, Format, MissingLabels, ModelColumns,
+    NumberedTable, ParentOptions, ReadOptions, TextFeatures, is_missing_mark,
 };
 pub use read::{
     LONGEST_LINE_BYTES, Lists, Origin, Outline, PieceReader, Purpose,
     bad_rows::{BadRow, BadRowLog, BadRows, MOST_LISTED, ReadError, one_too_many},
     cell_sink::{CellSink, NewSink},
     csr::CsrRows,
+    evidence::{Clue, Evidence},
+    fasttext::{before_separator, joined_label},
     libsvm::read_line as read_libsvm_line,
     line_sizes::LineSizes,
     part::{Cutting, Part, cut_pieces, list_parts, list_parts_through, share_format},
@@ -35,10 +37,10 @@ pub use read::{
     version::FileVersion,
 };
 pub use row::{
-    EncodedRow, HiddenRows, LabelHash, LineShape, RawRow, RowId, Terms, TextSize,
+    EncodedRow, FirstLine, LabelHash, RawRow, RowId, Terms, TextSize,
     cell::{
-        Cell, CellTypes, as_uncomposed, composed, is_nan_label, is_number_label, period_text,
-        standard_f32, standard_label,
+        Cell, CellTypes, as_uncomposed, composed, is_number_label, period_text, standard_f32,
+        standard_label,
     },
     label_hash,
     memory_limit::{Holding, LocalLimit, MemoryLimit, StoredBytes, ask},

@@ -28,4 +28,11 @@ pub fn migrate_record(version: u32, key: &str, json: &[u8]) -> Option<Vec<u8>> {
 }
 
 /// Converts a record of release 0.3.0.
-fn from_version_3(_key: &[&str], _record: &mut Value) {}
+fn from_version_3(key: &[&str], record: &mut Value) {
+    // A job no longer takes from its parent how long a quoted value may be.
+    if let ["jobs", ..] = key
+        && let Some(Value::Object(options)) = record.get_mut("options")
+    {
+        options.remove("trusted_lines");
+    }
+}

@@ -39,7 +39,8 @@ pub struct Args {
     /// The model's parent, if it was a warm start: a folder, JOB or JOB@EPOCH
     #[arg(long, visible_alias = "parent", value_name = "MODEL")]
     warm_start: Option<PathBuf>,
-    /// The data's format: auto, libsvm, csv, multiline-csv, tsv, fasttext or parquet
+    /// The data's format: auto, libsvm, csv, multiline-csv, spark-csv, decimal-comma-csv, tsv,
+    /// quoted-tsv, fasttext, jsonl or parquet
     #[arg(long, default_value = "auto")]
     format: Format,
     #[command(flatten)]

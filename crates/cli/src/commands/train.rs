@@ -91,6 +91,9 @@ impl fmt::Display for Done {
         if let Some(model) = &self.model {
             writeln!(f, "model        {model}")?;
         }
+        if let Some(dialect) = &self.report.dialect {
+            writeln!(f, "read as      {dialect}")?;
+        }
         if let Some(flags) = &self.report.chosen_features {
             writeln!(f, "features     {flags} (chosen from the data)")?;
         }

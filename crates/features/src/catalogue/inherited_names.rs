@@ -141,12 +141,8 @@ impl CatalogueHeader {
     /// Adds the options that concern a job's parent. A data set's header has none of them, because
     /// jobs with other parents may share it.
     pub fn start_from(&mut self, parent: &Self, options: ParentOptions) {
-        let ParentOptions { same_indices, matrix_width, inherits_trust, .. } = options;
+        let ParentOptions { same_indices, matrix_width, .. } = options;
         self.options.same_indices = same_indices;
-        if inherits_trust {
-            self.options.trusted_lines =
-                self.options.trusted_lines.max(parent.options.trusted_lines);
-        }
         self.options.had_numbered_columns |= parent.options.had_numbered_columns;
         if self.lacks_names_of(parent) {
             self.options.matrix_width = matrix_width;

@@ -216,7 +216,7 @@ pub(super) fn take_version_3(bytes: &[u8]) -> Option<(CatalogueHeader, &[u8])> {
 }
 
 fn options_of_version_3(mut keys: Map<String, Value>) -> Option<ReadOptions> {
-    for dropped in ["exact_numbers", "decoded_cells", "decoded_fields"] {
+    for dropped in ["exact_numbers", "decoded_cells", "decoded_fields", "trusted_lines"] {
         keys.remove(dropped);
     }
     Some(ReadOptions { uncomposed_text: true, ..serde_json::from_value(keys.into()).ok()? })

@@ -13,8 +13,8 @@ use super::{
 use crate::Featuriser;
 use crate::{RowReader, featuriser::NumberedRow};
 use rotamax_sources::{
-    EncodedRow, Format, Holding, MemoryLimit, Origin, Piece, PieceReader, Purpose, RawRow,
-    ReadOptions, StoredBytes,
+    EncodedRow, Evidence, Format, Holding, LineCounts, MemoryLimit, Origin, Piece, PieceReader,
+    Purpose, RawRow, ReadOptions, StoredBytes,
 };
 
 /// The memory for each non-zero of a batch: its key and its value.
@@ -40,6 +40,8 @@ pub struct PagedEncoder {
     batch: Batch,
     /// What the rows assume of the model. It is checked at the last page, which shows the model's width.
     fit: Option<TableFit>,
+    /// What the pieces so far have shown of their dialect.
+    evidence: Evidence,
 }
 
 /// The rows that are waiting for their features, and how far the pages have been searched for them.
@@ -72,7 +74,12 @@ impl PagedEncoder {
     /// Makes an encoder for the catalogue that has this header.
     pub fn new(header: CatalogueHeader) -> Self {
         let catalogue = Catalogue::without_pages(header);
-        Self { catalogue: Arc::new(catalogue), batch: Batch::default(), fit: None }
+        Self {
+            catalogue: Arc::new(catalogue),
+            batch: Batch::default(),
+            fit: None,
+            evidence: Evidence::default(),
+        }
     }
 
     /// Opens a piece that a client has uploaded, for [`fill`](Self::fill) to read. The reader never
@@ -133,6 +140,7 @@ impl PagedEncoder {
             let first = batch.rows.len();
             batch.rows.extend(reader.next_rows(LEAST_READ_BYTES.max(room / READ_SHARE), keep)?);
             if batch.rows.len() == first {
+                self.evidence.merge(reader.take_evidence());
                 return Ok(false);
             }
             for (label, _, keys) in &batch.rows[first..] {
@@ -141,6 +149,11 @@ impl PagedEncoder {
             }
         }
         Ok(true)
+    }
+
+    /// Fails if a row may have been read in the wrong dialect. Call it after the last piece.
+    pub fn check_dialect(&self) -> Result<()> {
+        self.evidence.check(self.catalogue.options(), &LineCounts::default())
     }
 
     /// Whether the batch has no rows.

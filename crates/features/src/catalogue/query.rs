@@ -30,12 +30,11 @@ impl Catalogue {
     /// in text is followed by a tab. A line of text may also be in fastText's format.
     pub fn encode_line(&self, line: &str) -> Result<EncodedRow> {
         if self.is_text() {
-            let (mut words, first_label) = (Vec::new(), self.options().first_label);
-            let (label, text) = split_line(line, first_label, &mut words)?;
-            let label = rotamax_sources::standard_label(&String::from_utf8_lossy(label));
+            let (label, text) = split_line(line, self.options().first_label)?;
+            let label = rotamax_sources::standard_label(&String::from_utf8_lossy(&label));
             let mut row = RawRow { label, ..RawRow::default() };
             self.featuriser.columns().check_is_one_text()?;
-            self.featuriser.clone().fill_with_text(text, &mut row)?;
+            self.featuriser.clone().fill_with_text(&text, &mut row)?;
             self.check_types(&row)?;
             return self.encode(&row);
         }

@@ -38,7 +38,7 @@ fn a_bad_line_is_named_with_its_fix() {
         (b"\xff 1:1", "the label `\u{fffd}` is not UTF-8 text; save the file as UTF-8"),
         (
             b"b\x001:1",
-            "this is binary data or UTF-16, not text; only gzip, zstd and bzip2 are unpacked",
+            "this is binary data, or UTF-16 without a byte order mark; only gzip, zstd and bzip2 are unpacked",
         ),
     ] {
         let path = folder.write("a.svm", [b"# comment\na 1:1\n", line, b"\nc 1:1\n"].concat());

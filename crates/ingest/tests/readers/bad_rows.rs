@@ -4,9 +4,8 @@ use std::path::Path;
 
 use proptest::prelude::*;
 use rotamax_base::Result;
-use rotamax_features::RowReader;
 use rotamax_ingest::{Parser, ReadReport, Summary};
-use rotamax_sources::{Format, ReadOptions, cut_pieces, list_parts};
+use rotamax_sources::{ReadOptions, cut_pieces, list_parts};
 use serde_json::json;
 
 use crate::{Folder, load_with, rows_of, tables::options, upload};
@@ -16,7 +15,7 @@ fn skipping(limit: u64, options: &ReadOptions) -> ReadOptions {
 }
 
 /// The report of nodes that each read one piece of a shared file.
-fn shared_report(path: &Path, piece_bytes: u64, options: &ReadOptions) -> Result<ReadReport> {
+pub fn shared_report(path: &Path, piece_bytes: u64, options: &ReadOptions) -> Result<ReadReport> {
     let parts = Vec::from_iter(list_parts(&[path])?.into_iter().map(|it| it.read_with(options)));
     let mut summary = Summary::default();
     for piece in cut_pieces(&parts, piece_bytes).iter().rev() {
@@ -24,7 +23,7 @@ fn shared_report(path: &Path, piece_bytes: u64, options: &ReadOptions) -> Result
         while parser.next_chunk(99, 8)?.is_some() {}
         summary.merge(parser.finish());
     }
-    summary.check_bad_rows(options).map(|()| summary.report())
+    summary.check_bad_rows(options).map(|()| summary.report(options))
 }
 
 /// Lines that start with `!` are bad. However the file is cut, they must be reported with their
@@ -135,7 +134,8 @@ fn a_stray_quote_beside_a_cut_is_skipped_as_anywhere_else() {
 
 #[test]
 fn a_cut_falls_between_the_records_even_if_both_ways_of_pairing_the_quotes_are_valid() {
-    let (folder, options) = (Folder::new(), options(json!({"category_column": "x"})));
+    let (folder, options) =
+        (Folder::new(), options(json!({"category_column": "x", "format": "multiline-csv"})));
     // Each of these lines could open a record or end one, so only the top of the file can tell.
     let path = folder.write("a.csv", format!("label,x\na,b\n{}", "\",b\n".repeat(200_000)));
     let whole = load_with(&path, &options).unwrap();
@@ -143,155 +143,6 @@ fn a_cut_falls_between_the_records_even_if_both_ways_of_pairing_the_quotes_are_v
     for piece_bytes in [99_991, 170_003] {
         assert_eq!(upload(&path, piece_bytes, 1 << 20, &options), Ok(whole.hash()));
     }
-}
-
-#[test]
-fn a_quote_that_a_later_inch_mark_closes_does_not_swallow_the_rows_between() {
-    let (folder, read) = (Folder::new(), options(json!({"ngrams": 1})));
-    let table = |between: &str| format!("label,text\nb,red\na,\"Big red\n{between}b,red 5\"\n");
-    let path = folder.write("a.csv", table(&"a,red cup\n".repeat(20)));
-    let message = folder.refusal(load_with(&path, &read));
-    assert!(
-        message.starts_with("a.csv:3: a quote opens in this row and takes in the next 21"),
-        "{message}"
-    );
-    assert_eq!(folder.refusal(load_with(&path, &skipping(1, &read))), message);
-    assert!(folder.refusal(upload(&path, 40, 99, &skipping(1, &read))).contains("the next 21"));
-    let spaced = folder.write("a.csv", table(&"a, red cup\n".repeat(20)));
-    assert_eq!(folder.refusal(load_with(spaced, &read)), message);
-
-    // Lines without labels may well be one value.
-    let path = folder.write("a.csv", table("c,red cup\n"));
-    for piece_bytes in [9, u64::MAX] {
-        let warnings = shared_report(&path, piece_bytes, &read).unwrap().warnings;
-        assert!(warnings[0].contains("a.csv:3: a quote opens in this row"), "{warnings:?}");
-    }
-    let others = String::from_iter((0..99).map(|line| format!("c{line}, red cup\n")));
-    let others = load_with(folder.write("a.csv", table(&others)), &read);
-    assert!(others.unwrap().report().warnings[0].contains("a quote opens in this row"));
-    let verse =
-        load_with(folder.write("a.csv", table(&"red, so red\nand blue,\n".repeat(20))), &read);
-    assert_eq!(verse.unwrap().report().warnings, [""; 0]);
-}
-
-#[test]
-fn a_model_remembers_that_its_values_may_look_like_rows() {
-    let folder = Folder::new();
-    let path = folder.write("a.csv", "label,text\nb,red\na,\"big\nb,nail 5\"\n");
-    let read = options(json!({"ngrams": 1, "min_count": 1, "format": "multiline-csv"}));
-    let data = load_with(&path, &read).unwrap();
-    let model = rotamax_features::Catalogue::from_bytes(&data.catalogue().to_bytes()).unwrap();
-    let answers = |format: Format| -> Result<_> {
-        let mut reader = RowReader::open(&[&path], &model)?.with_options(format);
-        let rows = std::iter::from_fn(|| reader.next_row().transpose());
-        Ok((rows.collect::<Result<Vec<_>>>()?.len(), reader.format_warning().is_some()))
-    };
-    // The user has not vouched for this file, so there is a warning.
-    assert_eq!(answers(Format::Auto), Ok((2, true)));
-    assert_eq!(answers(Format::MultilineCsv), Ok((2, false)));
-    assert!(answers(Format::Csv).is_err());
-
-    let for_child = ReadOptions::default().inheriting(model.options());
-    let mut child = load_with(&path, &for_child).unwrap();
-    child.start_from(&model, &for_child).unwrap();
-    assert_eq!(upload(&path, 9, 99, &for_child), Ok(data.hash()));
-    let for_grandchild = ReadOptions::default().inheriting(child.catalogue().options());
-    for read in [&for_grandchild, model.options()] {
-        assert_eq!(load_with(&path, read).unwrap().hash(), data.hash());
-    }
-    assert!(load_with(folder.write("a.tsv", "a\tbig\nb\tred\n"), &for_child).is_ok());
-    // A stray quote that takes in far more lines than the model has seen is still refused.
-    let long = format!("label,text\nb,red\na,\"big\n{}b,nail 5\"\n", "b,red\n".repeat(30));
-    let long = folder.write("long.csv", long);
-    assert!(load_with(&long, &for_child).is_err());
-    assert!(RowReader::open(&[&long], &model).unwrap().next_rows(99, |_, _| ((), 1)).is_err());
-    assert!(load_with(&long, load_with(&long, &read).unwrap().catalogue().options()).is_ok());
-    let strict = ReadOptions { format: Format::Csv, ..ReadOptions::default() };
-    assert!(load_with(&path, &strict.inheriting(model.options())).is_err());
-}
-
-#[test]
-fn a_few_swallowed_rows_are_known_by_their_labels() {
-    let (folder, read) = (Folder::new(), options(json!({"ngrams": 1, "min_count": 1})));
-    let trusting = ReadOptions { format: Format::MultilineCsv, ..read.clone() };
-    let model = load_with(folder.write("m.csv", "label,text\na,red\nb,red\n"), &read).unwrap();
-    let answers = |path: &Path, format: Format| -> Result<usize> {
-        let mut reader = RowReader::open(&[path], model.catalogue())?.with_options(format);
-        std::iter::from_fn(|| reader.next_row().transpose())
-            .try_fold(0, |n, row| row.map(|_| n + 1))
-    };
-    for table in [
-        "label,text\nb,red\na,\"big\nb,nail 5\"\n".to_owned(),
-        format!("label,text\nb,red\na,\"big\n{}a,nail 5½\"\n", "a,red cup\n".repeat(5)),
-        format!("label,text\r\nb,red\r\na,\"big\r\n{}b,cup\"\r\n", "b,red\r\n".repeat(2)),
-        format!("label,text\nb,red\na,\"big\n{}b, 5\"\n", "b, red cup\n".repeat(50)),
-        format!("label,text\nb,red\na,\"big\n{}c,5\"\n", "c,red cup\n".repeat(3)),
-        "text,label\nred,a\n\"big,b\nred,a\nnail 5\",b\n".to_owned(),
-    ] {
-        let path = folder.write("a.csv", &table);
-        for refused in [
-            load_with(&path, &read).map(drop),
-            load_with(&path, &skipping(9, &read)).map(drop),
-            shared_report(&path, 9, &read).map(drop),
-            upload(&path, 9, 99, &read).map(drop),
-            answers(&path, Format::Auto).map(drop),
-        ] {
-            let message = folder.refusal(refused);
-            assert!(message.contains("a.csv:3: a quote opens in this row and takes"), "{message}");
-            assert!(message.contains("--format multiline-csv"), "{message}");
-        }
-        let data = load_with(&path, &trusting).unwrap();
-        assert_eq!((data.catalogue().shape().rows, &data.report().warnings[..]), (2, &[][..]));
-        assert_eq!(upload(&path, 9, 99, &trusting), Ok(data.hash()));
-        assert_eq!(answers(&path, Format::MultilineCsv), Ok(2));
-    }
-    for row in ["1,\"I paid\n1,299\"", "\"1\",\"paid\n1,a 5\"", "1,\"\"\"wow\"\"\n1,a 5\""] {
-        for first in ["label", "id"] {
-            let path = folder.write("a.csv", format!("{first},text\n2,red\n{row}\n"));
-            assert_eq!(answers(&path, Format::Auto), Ok(2), "{row}");
-            assert!(first == "id" || load_with(&path, &read).is_ok(), "{row}");
-        }
-    }
-    let unlabelled = folder.write("a.csv", "id,text\n1,\"big\n2,red\n3,nail 5\"\n");
-    assert!(folder.refusal(answers(&unlabelled, Format::Auto)).contains("the next 2 lines"));
-    for value in ["12 Main St\nSalem, OR 97301", "so?\nb, of course", "track\n52.1,13.4\n52.2,13.5"]
-    {
-        for (header, own) in [("label", "a"), ("id", "1")] {
-            let path = folder.write("a.csv", format!("{header},text\nb,red\n{own},\"{value}\"\n"));
-            assert_eq!(answers(&path, Format::Auto), Ok(2), "{value}");
-            assert!(header == "id" || load_with(&path, &read).is_ok(), "{value}");
-        }
-    }
-}
-
-#[test]
-fn a_records_own_later_fields_do_not_show_that_its_last_line_is_a_row() {
-    let (folder, read) = (Folder::new(), options(json!({"ngrams": 1, "min_count": 1})));
-    let model = load_with(folder.write("m.csv", "label,text\na,red\nb,red\n"), &read).unwrap();
-    let outcomes = |value: &str| {
-        let write = |name, header, own| {
-            folder.write(name, format!("text,{header}\nred,{own}\nred,b\n\"{value}\",{own}\n"))
-        };
-        let (labelled, other) = (write("a.csv", "label", "a"), write("b.csv", "id", "7"));
-        let ask = |path| {
-            let mut reader = RowReader::open(&[path], model.catalogue())?;
-            while reader.next_row()?.is_some() {}
-            Ok(())
-        };
-        let trained = load_with(&labelled, &read).map(drop);
-        [trained, upload(&labelled, 9, 99, &read).map(drop), ask(&labelled), ask(&other)]
-    };
-    for first in ["Refund me.", "Hi Bob,", "Hi Bob,\n", "Hi, refund me", "Thanks, a", "Hi,Bob"] {
-        assert_eq!(
-            outcomes(&format!("{first}\nOrder 48213")),
-            [Ok(()), Ok(()), Ok(()), Ok(())],
-            "{first}"
-        );
-    }
-    for swallowing in ["big,b\nnail 5", "big, red,a\nnail 5"] {
-        assert!(outcomes(swallowing)[..3].iter().all(Result::is_err), "{swallowing}");
-    }
-    assert!(outcomes("big,6\nnail 5")[3].is_err());
 }
 
 #[test]
@@ -315,7 +166,7 @@ proptest! {
         piece_bytes in 1..40_u64,
     ) {
         let folder = Folder::new();
-        let path = folder.write("a.csv", format!("label,x\nc,a\nd,a\n{}", lines.join("\n")));
+        let path = folder.write("a.csv", format!("label,x\nc,a\nd,\"a\nb\"\n{}", lines.join("\n")));
         let options = options(json!({"category_column": "x", "min_count": 1, "max_bad_rows": 99}));
         let whole = load_with(&path, &options).unwrap();
         prop_assert!(rows_of(&whole).len() >= 2);

@@ -11,7 +11,7 @@ use std::{
 use rotamax_base::Result;
 use rotamax_features::RowReader;
 use rotamax_ingest::{Dataset, Parser};
-use rotamax_sources::{Format, Piece, ReadOptions, cut_pieces, list_parts};
+use rotamax_sources::{Piece, ReadOptions, cut_pieces, list_parts};
 use serde_json::json;
 
 use crate::{Folder, gzip, load, load_bytes, load_with, tables::options, upload};
@@ -20,7 +20,7 @@ const LINES: &str = "a\tred cup\nb\tred ball\na\tblue cup\nb\tblue ball\n";
 pub const CHANGED: &str = "the file changed while it was being read";
 
 /// The label of each row that a model is given.
-fn asked(data: &Dataset, path: &Path) -> Result<Vec<String>> {
+pub fn asked(data: &Dataset, path: &Path) -> Result<Vec<String>> {
     let (mut reader, mut labels) = (RowReader::open(&[path], data.catalogue())?, Vec::new());
     while reader.next_row()?.is_some() {
         labels.push(reader.raw_row().label.clone());
@@ -29,7 +29,7 @@ fn asked(data: &Dataset, path: &Path) -> Result<Vec<String>> {
 }
 
 /// Checks that the files give these rows on one machine, and when they are cut and uploaded.
-fn check(path: &Path, read: &ReadOptions, expected: &Dataset) {
+pub fn check(path: &Path, read: &ReadOptions, expected: &Dataset) {
     assert_eq!(load_with(path, read).map(|it| it.hash()), Ok(expected.hash()), "{path:?}");
     for piece_bytes in [7, 1 << 20] {
         assert_eq!(upload(path, piece_bytes, 99, read), Ok(expected.hash()), "{path:?}");
@@ -83,7 +83,8 @@ fn rows_behind_the_other_kind_of_line_end_are_not_skipped_as_one() {
 #[test]
 fn a_file_without_evidence_has_the_format_of_the_others() {
     let read = options(json!({"ngrams": 1}));
-    for odd in ["#new\tred cup\n#sale\tred\n", "c#\tred cup\n", "a\t\nb\t\n", "", "\n \n"] {
+    for odd in ["#new\tred cup\n#sale\tred\n", "c#\tred cup\nc#\tred\n", "a\t\nb\t\n", "", "\n \n"]
+    {
         let expected = load_with(Folder::new().write("a.tsv", format!("{odd}{LINES}")), &read);
         for (first, second) in [(false, false), (false, true), (true, false), (true, true)] {
             let (folder, bytes) = (Folder::new(), |text: &str, is_packed| match is_packed {
@@ -225,103 +226,6 @@ fn fully_quoted_lines_mean_the_same_in_a_file_without_the_header() {
 }
 
 #[test]
-fn a_first_row_whose_label_or_text_is_the_word_text_is_no_header() {
-    let (folder, lines) = (Folder::new(), format!("{LINES}text\tred\n"));
-    let table = format!("label\ttext\n{lines}");
-    for model in [load_bytes("a.tsv", &lines), load_bytes("a.csv", table)] {
-        let ask = |first: &str| asked(&model, &folder.write("q.tsv", format!("{first}\na\tred\n")));
-        for (first, label) in [("text\tdict-de", "text"), ("b\ttext", "b")] {
-            assert_eq!(ask(first).unwrap(), [label, "a"]);
-        }
-        assert_eq!(ask("text\tlabel").unwrap(), ["red"]);
-        let message = folder.refusal(ask("text\tsource"));
-        assert!(message.contains("could be a header or a labelled text"), "{message}");
-    }
-}
-
-#[test]
-fn a_model_of_a_table_refuses_a_first_line_that_may_be_a_header_or_a_row_with_a_new_label() {
-    let (folder, model) = (Folder::new(), load_bytes("a.csv", format!("label\ttext\n{LINES}")));
-    for first in ["lamps\ttext", "text\tdict-de"] {
-        let query = folder.write("q.tsv", format!("{first}\na\tred\n"));
-        let message = folder.refusal(asked(&model, &query));
-        assert!(message.contains("could be a header or a labelled text"), "{message}");
-    }
-}
-
-#[test]
-fn a_model_of_plain_lines_never_answers_a_header() {
-    let (folder, model) = (Folder::new(), load_bytes("a.tsv", LINES));
-    let query = |first: &str| folder.write("q.tsv", format!("{first}\n7\tred\n"));
-    for header in ["uid\ttext", "text\tsource", "Product ID\ttext", "\ttext"] {
-        assert_eq!(asked(&model, &query(header)).unwrap(), [""], "{header}");
-    }
-    let doubtful = ["shelf\ttext", "text\tshelf no", "0\tText", "uid\tbody", "aisle\twording"];
-    for first in doubtful.into_iter().chain(["text", "uid, text", "Product ID\tProduct Name"]) {
-        let message = folder.refusal(asked(&model, &query(first)));
-        assert!(message.starts_with("q.tsv") && message.contains("--format tsv"), "{message}");
-        let reader = RowReader::open(&[query(first)], model.catalogue()).unwrap();
-        let mut reader = reader.with_options(Format::Tsv);
-        assert_eq!(std::iter::from_fn(|| reader.next_row().unwrap()).count(), 2, "{first}");
-    }
-    for row in ["a\tcup", "new\tred cup", "sku7\tcup", "cup", "label, text, and font"] {
-        assert_eq!(asked(&model, &query(row)).unwrap().len(), 2, "{row}");
-    }
-}
-
-#[test]
-fn a_header_of_any_names_that_stands_out_does_not_become_a_class() {
-    let rows = |row: &dyn Fn(usize) -> String| String::from_iter((0..200).map(row));
-    let short = rows(&|row| format!("c{}\tw{} item\n", row % 2, row % 2));
-    let long_tail = rows(&|row| format!("c{}\ta red cup of size {row}\n", row % 150));
-    let numbers = rows(&|row| format!("{}\tred cup\n", row % 150));
-    let words = rows(&|row| format!("c{}\tw{}\n", row % 150, row % 2));
-    let (folder, stated) = (Folder::new(), options(json!({"format": "tsv"})));
-    for (first, rows, is_header) in [
-        ("aisle\twording", &short, true),
-        ("\"catégorie\"\t\"libellé\"", &short, true),
-        ("#aisle\twording\tshop", &long_tail, true),
-        ("Aisle number\tWording (short)", &long_tail, true),
-        ("Aisle number\tWording (short)", &numbers, true),
-        ("c0\twording", &short, false),
-        ("rare\tred item", &short, false),
-        ("rare\tw0", &words, false),
-    ] {
-        let (path, read) = (folder.write("a.tsv", format!("{first}\n{rows}")), Default::default());
-        let as_rows = load_with(&path, &stated).unwrap();
-        if !is_header {
-            check(&path, &read, &as_rows);
-            continue;
-        }
-        let message = folder.refusal(load(&path));
-        assert!(message.contains("a.tsv:1: ") && message.contains("--format tsv"), "{message}");
-        assert!(folder.refusal(upload(&path, 50, 99, &read)).contains("a.tsv:1: this line reads"));
-    }
-}
-
-#[test]
-fn the_headers_of_several_files_do_not_become_a_class() {
-    for header in ["label\tbody\tsource", "kind\tbody"] {
-        let folder = Folder::new();
-        for name in ["part-0.tsv", "part-1.tsv", "part-2.tsv"] {
-            folder.write(name, format!("{header}\n{}", LINES.repeat(5)));
-        }
-        for refused in [
-            load(folder.path()).map(drop),
-            upload(folder.path(), 50, 99, &ReadOptions::default()).map(drop),
-        ] {
-            let message = folder.refusal(refused);
-            assert!(
-                message.contains("part-0.tsv:1: ") && message.contains("like a header"),
-                "{message}"
-            );
-        }
-        let insisting = load_with(folder.path(), &options(json!({"format": "tsv"}))).unwrap();
-        assert!(insisting.report().warnings[0].contains("if the line is a header"));
-    }
-}
-
-#[test]
 fn a_blank_line_of_libsvm_is_answered_but_not_evaluated() {
     let (data, folder) = (load_bytes("a", "a 1:1\nb 2:1\n"), Folder::new());
     let path = folder.write("q", "\na 1:1\n \r\n# a comment\nb 2:1\n");
@@ -429,26 +333,6 @@ fn an_overwrite_that_puts_the_time_back_is_noticed_and_other_touches_do_no_harm(
             refused => assert!(!is_harmless && folder.refusal(refused).contains(CHANGED)),
         }
     }
-}
-
-#[test]
-fn nan_among_numbers_is_a_missing_label_and_among_words_a_class() {
-    let (folder, words) = (Folder::new(), options(json!({"ngrams": 1})));
-    let path = folder.write("a.csv", "label,text\n1,red\n2.0,red\nnan,red\n1,red\nNaN,red\n");
-    for refused in [load(&path).map(drop), upload(&path, 9, 99, &words).map(drop)] {
-        let message = folder.refusal(refused);
-        assert!(message.contains("a.csv:4: the row has no label"), "{message}");
-    }
-    let clean =
-        load_with(folder.write("b.csv", "label,text\n1,red\n2,red\n1,red\n"), &words).unwrap();
-    let skipping = ReadOptions { max_bad_rows: Some(2), ..words };
-    check(&path, &skipping, &clean);
-    assert_eq!(load_with(&path, &skipping).unwrap().report().bad_rows.count, 2);
-    assert_eq!(asked(&clean, &path).unwrap(), ["1", "2", "", "1", ""]);
-
-    let languages = load_bytes("a.csv", "label,text\neng,red\nnan,red\nnan,red\n");
-    assert_eq!(languages.catalogue().labels(), ["eng", "nan"]);
-    assert!(languages.report().warnings[0].contains("a.csv:3: the label `nan` became a class"));
 }
 
 #[test]

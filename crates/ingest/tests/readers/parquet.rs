@@ -129,6 +129,14 @@ fn a_table_gives_the_same_data_in_parquet_and_in_csv() {
 }
 
 #[test]
+fn a_columns_name_may_differ_in_its_case() {
+    let folder = files();
+    let path = folder.path().join("text.parquet");
+    let shouting = options(json!({"label_column": "LABEL", "text_column": "Text"}));
+    assert_eq!(load_with(&path, &shouting).unwrap().hash(), load(&path).unwrap().hash());
+}
+
+#[test]
 fn a_tables_column_called_weight_is_used_only_if_it_is_named() {
     let folder = files();
     let plain = load(folder.path().join("text.tsv")).unwrap().hash();

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use proptest::prelude::*;
 use rotamax_features::Catalogue;
 use rotamax_ingest::{IngestOptions, Parser, Spill, ingest, ingest_rows};
-use rotamax_sources::{CsrRows, Piece, ReadOptions};
+use rotamax_sources::{CsrRows, Format, Piece, ReadOptions};
 use rotamax_synth::{Spec, Synth};
 
 use crate::{Folder, bzip2, gzip, load, load_bytes, rows_of, synthetic, upload, zstd};
@@ -127,7 +127,9 @@ fn nor_do_threads_or_a_memory_budget() {
 #[test]
 fn one_summary_of_two_pieces_is_their_summaries_merged() {
     let summary = |text: &str| {
-        let (piece, options) = (Piece::whole("a", 0), ReadOptions::default());
+        // Otherwise each piece's first line would be a suspected header.
+        let format = if text.contains('\t') { Format::Tsv } else { Format::Auto };
+        let (piece, options) = (Piece::whole("a", 0), ReadOptions { format, ..Default::default() });
         let mut parser = Parser::from_reader(&piece, text.as_bytes(), &options).unwrap();
         parser.next_chunk(usize::MAX, 8).unwrap();
         parser.finish()

@@ -164,13 +164,12 @@ fn a_model_of_one_text_column_takes_tables_lines_and_objects() {
 fn a_piped_table_with_the_wrong_header_is_refused_and_not_answered_as_lines() {
     let one = options(json!({"label_column": "category", "text_column": "title", "ngrams": 1}));
     let of_table = catalogue_of(LISTINGS, &one);
-    for header in ["sku,name", "Item No;Product Name", ",headline", "name", "Title", "id, name"] {
+    for header in ["sku,name", "Item No;Product Name", ",headline", "sku,category"] {
         let refusal = queries(&of_table, "stdin", &format!("{header}\n1,cup\n")).unwrap_err();
         assert!(refusal.contains("reads a column `title`"), "{header}: {refusal}");
         assert!(refusal.ends_with("if these are plain lines, use --format tsv"), "{refusal}");
     }
     let lines = load_words(Folder::new().write("a", "cups\tred cup\ntoys\tred cup\n"));
-    assert!(queries(lines.catalogue(), "stdin", "sku,headline\n1,cup\n").is_err());
     assert_eq!(queries(lines.catalogue(), "stdin", "sku,text\n1,cup\n").unwrap(), [["cup:1.00"]]);
     for line in ["cup", "cup, red", "cup 1,5 l"] {
         assert_eq!(queries(&of_table, "stdin", line).unwrap().len(), 1, "{line}");
@@ -383,7 +382,7 @@ proptest! {
         };
         let rows = cells.iter().enumerate().map(|(i, (x, y))| format!("{},{i},{}\n", quoted(x), quoted(y)));
         let folder = Folder::new();
-        let path = folder.write("a.csv", format!("x,label,y\na,first,b\n{}", String::from_iter(rows)));
+        let path = folder.write("a.csv", format!("x,label,y\na,first,\"b,\"\n{}", String::from_iter(rows)));
         let options = options(json!({"category_column": ["x", "y"], "min_count": 1}));
         let whole = load_with(&path, &options).unwrap();
         prop_assert_eq!(rows_of(&whole).len(), cells.len() + 1);

@@ -1,5 +1,5 @@
 use rotamax_features::RowReader;
-use rotamax_sources::{Format, RawRow, ReadOptions};
+use rotamax_sources::{RawRow, ReadOptions};
 
 use crate::{Folder, SKIP_ADVICE, load, load_bytes, load_with, load_words, upload};
 
@@ -10,7 +10,7 @@ fn names(text: &str, ngrams: u32) -> Vec<String> {
     let options =
         ReadOptions { ngrams: Some(ngrams), min_count: Some(1), ..ReadOptions::default() };
     let data =
-        load_with(Folder::new().write("a.tsv", format!("a\t{text}\nb\t\n")), &options).unwrap();
+        load_with(Folder::new().write("a.tsv", format!("b\t\na\t{text}\n")), &options).unwrap();
     let catalogue = data.catalogue();
     let mut names: Vec<_> =
         (0..catalogue.shape().features).map(|f| catalogue.feature_name(f)).collect();
@@ -142,29 +142,4 @@ fn a_quoted_line_by_itself_may_have_its_ending() {
     let text = "\"red\t\"\" cup\"\nball";
     let rest = serde_json::json!({"text": text.split_once('\t').unwrap().1});
     assert_eq!(encode(text).features, data.catalogue().encode_json(&rest).unwrap().features);
-}
-
-#[test]
-fn a_quoted_line_break_between_tabs_gets_no_extra_answer() {
-    let (data, folder) = (load_bytes("a.csv", "label,text\na,cup\nb,ball\na,cup\n"), Folder::new());
-    let answers = |text: &str, format: Format| {
-        let reader = RowReader::open(&[folder.write("q.tsv", text)], data.catalogue())?;
-        let mut reader = reader.with_options(format);
-        std::iter::from_fn(|| reader.next_row().transpose()).try_fold(0, |n, it| it.map(|_| n + 1))
-    };
-    for start in ["label\ttext\na\t", "a\t", "text\n"] {
-        for value in ["\"red\ncup\"", "\"a \"\"red\"\"\n\n9\"\"\ncup\"", "\"cup\n\"", "\"\ncup\""] {
-            let text = format!("{start}{value}\n");
-            let message = folder.refusal(answers(&text, Format::Auto));
-            assert!(message.contains("cannot hold a line break"), "{message}");
-        }
-        for rows in ["\"red\ncup", "\"red\n\"a\" cup\n9\"", "\"red\"\n9\"", "\"red\n9\" cup\n9\""] {
-            let text = format!("{start}{rows}\n");
-            assert_eq!(answers(&text, Format::Auto), Ok(rows.lines().count()), "{text}");
-        }
-    }
-    assert_eq!(answers("a\t\"red\ncup\"\n", Format::Tsv), Ok(2));
-    for rows in ["a\t\"red\nb\t9\"\n", "\"red\n9\"\n"] {
-        assert_eq!(answers(rows, Format::Auto), Ok(2), "{rows}");
-    }
 }

@@ -1,10 +1,12 @@
 //! The reading options: how files are read, and which features are made from their rows.
 
 mod feature_columns;
+mod format;
+mod missing_labels;
 mod stored_data;
 mod text_features;
 
-use std::{collections::BTreeMap, str::FromStr};
+use std::collections::BTreeMap;
 
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -13,6 +15,10 @@ pub use self::feature_columns::{ColumnKind, FeatureColumn, FeatureColumns};
 pub use self::stored_data::ModelColumns;
 use self::text_features::LONGEST_WORD_NGRAM;
 pub use self::text_features::{CharNgrams, TextFeatures};
+pub use self::{
+    format::Format,
+    missing_labels::{MissingLabels, is_missing_mark},
+};
 
 /// The default of [`ReadOptions::min_count`] for text. A word that only one row has can teach
 /// nothing about another row.
@@ -27,55 +33,6 @@ const LABEL_FLAG: &str = "--label-column";
 pub(crate) const DEFAULT_LABEL_COLUMN: &str = "label";
 /// The column that is read as text if no text, category or number column is named.
 pub(crate) const DEFAULT_TEXT_COLUMN: &str = "text";
-
-/// The layout of a data file.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Format {
-    /// The format is detected from each file's name and first bytes.
-    #[default]
-    Auto,
-    /// Lines of the form `label index:value index:value ...`.
-    Libsvm,
-    /// Lines of the form `label<TAB>text`. If the options name columns, the file is a table, as for
-    /// [`Self::Csv`].
-    Tsv,
-    /// Lines of the form `__label__name text`.
-    Fasttext,
-    /// Apache Parquet.
-    Parquet,
-    /// The binary format in which [`crate::CsrRows::write_to`] writes a matrix.
-    Rows,
-    /// A table with a header line. The header shows whether commas, tabs or semicolons separate
-    /// the fields.
-    Csv,
-    /// Like [`Self::Csv`], and a quoted value is one value even if its lines look like rows.
-    #[serde(rename = "multiline-csv")]
-    MultilineCsv,
-}
-
-impl FromStr for Format {
-    type Err = Error;
-
-    fn from_str(name: &str) -> Result<Self> {
-        Ok(match name {
-            "auto" => Self::Auto,
-            "libsvm" => Self::Libsvm,
-            "csv" => Self::Csv,
-            "multiline-csv" => Self::MultilineCsv,
-            "tsv" => Self::Tsv,
-            "fasttext" => Self::Fasttext,
-            "parquet" => Self::Parquet,
-            "rows" => Self::Rows,
-            _ => {
-                return Err(Error::bad_input(format!(
-                    "`{name}` is not a format; choose auto, libsvm, csv, multiline-csv, tsv, \
-                     fasttext or parquet"
-                )));
-            }
-        })
-    }
-}
 
 /// The options that say how training data is read. An option that the user did not give is `None`,
 /// empty or false. So an option that was given, but cannot apply to the data, can be refused.
@@ -106,6 +63,10 @@ pub struct ReadOptions {
     pub first_label: bool,
     /// The column of a table that holds the label. By default it is `label`.
     pub label_column: Option<String>,
+    /// The labels that stand for a missing one. If any is given, even the empty one, every other label
+    /// is a class. See [`MissingLabels`].
+    #[serde(rename = "missing_label", deserialize_with = "one_or_many")]
+    pub missing_labels: Vec<String>,
     /// The column of a table that holds the sample weight.
     pub weight_column: Option<String>,
     /// The columns of a table that hold text.
@@ -138,10 +99,6 @@ pub struct ReadOptions {
     /// Whether the model was trained on a table with a header, although no option named its feature
     /// columns.
     pub had_header: bool,
-    /// Unless a format is given, a quoted value with up to this many further lines only gives a warning
-    /// if they look like rows. It is 0 unless the model, or one that it was started from, was trained
-    /// with [`Format::MultilineCsv`].
-    pub trusted_lines: u64,
     /// Whether the model was trained on Parquet files that all had a column of values. Later ones must
     /// have it too.
     pub had_values: bool,
@@ -156,7 +113,7 @@ pub struct ReadOptions {
     /// as it was spelt and read Parquet's dates as integers. Its queries are still read in that
     /// way.
     pub untyped_cells: bool,
-    /// Whether the label `nan` is a missing value, as it is if all the other labels are numbers.
+    /// Whether `nan`, `NA` and the like are missing labels, as they are if all the others are numbers.
     pub nan_is_missing: bool,
     /// The number of columns, if Python was given a matrix without names, and otherwise 0. It decides
     /// whether a parent's names are true of the matrix, and a model keeps it only if there were some.
@@ -194,8 +151,6 @@ pub struct ParentOptions {
     pub same_indices: bool,
     /// See [`ReadOptions::matrix_width`].
     pub matrix_width: u64,
-    /// Whether the job takes its parent's [`ReadOptions::trusted_lines`].
-    pub inherits_trust: bool,
     /// See [`ReadOptions::numbered_table`].
     pub numbered_table: Option<NumberedTable>,
 }
@@ -219,7 +174,7 @@ fn one_or_many<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<String>, D::Err
 
 impl ReadOptions {
     /// The keys that a user may write in a job file or give to Python.
-    pub const KEYS: [&str; 16] = [
+    pub const KEYS: [&str; 17] = [
         "format",
         "ngrams",
         "char_ngrams",
@@ -229,6 +184,7 @@ impl ReadOptions {
         "max_features",
         "first_label",
         "label_column",
+        "missing_label",
         "weight_column",
         "text_column",
         "category_column",
@@ -252,6 +208,13 @@ impl ReadOptions {
         }
         if self.hold_out.is_some_and(|one_in| one_in < 2) {
             return refuse("--hold-out must be at least 2".into());
+        }
+        if self.missing_labels.iter().map(|it| it.len() + 1).sum::<usize>()
+            > LONGEST_COLUMN_NAME_BYTES
+        {
+            return refuse(format!(
+                "--missing-label takes up to {LONGEST_COLUMN_NAME_BYTES} bytes in all"
+            ));
         }
         self.validate_column_names()?;
         if let Some(name) = self.text_features.keys().find(|&it| !self.text_names().contains(it)) {
@@ -316,8 +279,8 @@ impl ReadOptions {
             options.values_column.clone_from(&parent.values_column);
             (options.had_values, options.indexed_width) = (parent.had_values, parent.indexed_width);
         }
-        if self.for_parent().inherits_trust {
-            options.trusted_lines = options.trusted_lines.max(parent.trusted_lines);
+        if self.missing_labels.is_empty() {
+            options.missing_labels.clone_from(&parent.missing_labels);
         }
         options.label_column = options.label_column.or_else(|| parent.label_column.clone());
         options.weight_column = options.weight_column.or_else(|| parent.weight_column.clone());
@@ -343,9 +306,8 @@ impl ReadOptions {
 
     /// Returns what `CatalogueHeader::start_from` needs of these options.
     pub fn for_parent(&self) -> ParentOptions {
-        let Self { same_indices, matrix_width, format, numbered_table, .. } = *self;
-        let inherits_trust = format != Format::Csv;
-        ParentOptions { same_indices, matrix_width, inherits_trust, numbered_table }
+        let Self { same_indices, matrix_width, numbered_table, .. } = *self;
+        ParentOptions { same_indices, matrix_width, numbered_table }
     }
 
     /// Refuses `same_indices` in a job that has no parent model to match features with.
@@ -372,30 +334,19 @@ impl ReadOptions {
         options
     }
 
-    /// The format to read a file in, given the one that its name and first bytes suggest.
-    pub(crate) fn format_of(&self, name: &str, seen: Format) -> Format {
-        let names_a_table = self.names_a_table();
-        let has_tsv_name = crate::support::file_name::extension(name) == "tsv";
-        match (self.format, seen) {
-            (Format::Tsv, _) | (Format::Auto, Format::Auto | Format::Tsv) if names_a_table => {
-                Format::Csv
+    /// Whether a file that looks like the format `seen` may be a table, so that each of its pieces needs
+    /// its first line.
+    pub(crate) fn may_read_as_table(&self, seen: Format) -> bool {
+        match self.format {
+            Format::Auto | Format::Tsv | Format::QuotedTsv => {
+                seen == Format::Csv || self.names_a_table()
             }
-            // A column of times like 12:30 makes a table look like LIBSVM.
-            (Format::Auto, Format::Libsvm) if names_a_table && has_tsv_name => Format::Csv,
-            (Format::Auto, seen) => seen,
-            (Format::MultilineCsv, _) => Format::Csv,
-            (chosen, _) => chosen,
+            stated => stated.is_table(),
         }
     }
 
-    /// Whether a file whose rows look like the format `seen` is a table if it has the right header.
-    pub(crate) fn header_outweighs(&self, seen: Format) -> bool {
-        self.format == Format::Auto
-            && matches!(seen, Format::Libsvm | Format::Fasttext)
-            && self.names_a_table()
-    }
-
-    fn names_a_table(&self) -> bool {
+    /// Whether the user, or a model of a table, has named any column.
+    pub(crate) fn names_a_table(&self) -> bool {
         self.has_feature_columns() || self.given_column_flag().is_some() || self.id_column.is_some()
     }
 
@@ -404,14 +355,19 @@ impl ReadOptions {
         let (data, has_columns, has_label_lists) = match format {
             Format::Auto | Format::Libsvm => ("LIBSVM", false, true),
             Format::Fasttext => ("fastText's format", false, true),
-            Format::Tsv => ("tab-separated text", false, false),
+            Format::Tsv | Format::QuotedTsv => ("tab-separated text", false, false),
             Format::Rows => ("a matrix", false, false),
-            Format::Csv | Format::MultilineCsv => ("a table", true, false),
+            Format::Csv
+            | Format::MultilineCsv
+            | Format::SparkCsv
+            | Format::DecimalCommaCsv
+            | Format::Jsonl => ("a table", true, false),
             Format::Parquet => ("Parquet", true, false),
         };
         let misplaced = [
             self.given_column_flag().filter(|_| !has_columns),
-            self.list_flag().filter(|_| format == Format::Csv && !self.remembered),
+            self.list_flag()
+                .filter(|_| matches!(format, Format::Csv | Format::Jsonl) && !self.remembered),
             self.text_flag()
                 .filter(|_| matches!(format, Format::Auto | Format::Libsvm | Format::Rows)),
             (self.bad_row_limit() > 0 && format == Format::Rows && !self.remembered)
@@ -542,9 +498,17 @@ impl ReadOptions {
         self.column_flag().filter(|_| !self.remembered)
     }
 
-    /// The names of all the columns that may be looked for in a table.
-    pub(crate) fn column_names(&self) -> impl Iterator<Item = &str> {
-        self.named_columns().map(|(_, name)| name).chain(self.id_column.as_deref())
+    /// The names of all the columns that may be looked for in a table. One may come twice.
+    pub(crate) fn wanted_columns(&self) -> impl Iterator<Item = &str> {
+        let text = (!self.has_feature_columns()).then_some(DEFAULT_TEXT_COLUMN);
+        let others = [Some(self.label_name()), text, self.id_column.as_deref()];
+        self.named_columns().map(|(_, name)| name).chain(others.into_iter().flatten())
+    }
+
+    /// Whether a text column is known to have runs of characters among its features.
+    pub(crate) fn has_char_ngrams(&self) -> bool {
+        let features = |name: &String| self.features_of(name)?.char_ngrams;
+        self.text_names().iter().any(|name| features(name).is_some())
     }
 
     /// Every column that is named, with the flag that names it.

@@ -136,6 +136,10 @@ impl ReadOptions {
                     && self.most_terms(true) != stored.most_terms(true),
             ),
             ("--max-bad-rows", self.max_bad_rows.is_some_and(|it| it != stored.bad_row_limit())),
+            (
+                "--missing-label",
+                !self.missing_labels.is_empty() && self.missing_labels != stored.missing_labels,
+            ),
             ("--first-label", self.first_label && !stored.first_label),
             ("--same-indices", self.same_indices && !stored.same_indices && is_text),
         ];

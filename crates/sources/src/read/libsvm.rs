@@ -55,6 +55,10 @@ impl Decoder for Libsvm<'_> {
         piece.position_of(self.lines.number())
     }
 
+    fn has_untyped_labels(&self) -> bool {
+        true
+    }
+
     fn guesses_labels(&self) -> bool {
         true
     }
@@ -131,7 +135,7 @@ fn read_label(mut word: &[u8], first_label: bool, label: &mut String) -> Result<
         && is_list_of_numbers(word)
     {
         if !first_label {
-            return Err(super::text::several_labels());
+            return Err(super::several_labels());
         }
         word = &word[..comma];
     }

@@ -5,7 +5,16 @@ use std::io::{self, BufRead, BufReader, Read};
 use rotamax_base::Result;
 
 use super::{
-    Decoder, LONGEST_LINE_BYTES, bad_rows::ReadError, read_error, rows_file::RowsFile, sniff, table,
+    Decoder, LONGEST_LINE_BYTES, Purpose,
+    bad_rows::ReadError,
+    compression,
+    dialect::Facts,
+    lines::{Lines, without_ending},
+    read_error,
+    rows_file::RowsFile,
+    sniff::{self, Detected},
+    store::Stream,
+    table::{Header, Quotes, Records, Rules, Width},
 };
 use crate::{Format, Piece, RawRow, ReadOptions};
 
@@ -32,34 +41,52 @@ impl LineSizes {
     ) -> Result<Self> {
         let unreadable = |error| read_error(error).at(&piece.name);
         let unpack = || -> Result<_> {
-            Ok(match piece.range {
-                Some(_) => (open()?, piece.format),
-                None => {
-                    let (stream, seen) =
-                        sniff::detect(&piece.name, open()?, None).map_err(unreadable)?;
-                    (stream, seen.format)
-                }
-            })
-        };
-        let (stream, seen) = unpack()?;
-        let (stream, seen) = sniff::reconsider(piece, stream, seen, options).map_err(unreadable)?;
-        let format = options.format_of(&piece.name, seen);
-        let longest_line_bytes = match (seen, format) {
-            (Format::Parquet, _) => 0,
-            (Format::Rows, _) => longest_row(RowsFile::new(stream, None)?)?,
-            (_, Format::Libsvm | Format::Fasttext) => longest_line(stream).map_err(unreadable)?,
-            _ => {
-                let further = table::most_further_bytes(&piece.name, unpack()?.0, options);
-                longest_line(stream).map_err(unreadable)? + further as u64
+            match piece.range {
+                Some(_) => Ok((open()? as Stream, Detected::surely(piece.format))),
+                None => sniff::detect(&piece.name, open()?, None).map_err(unreadable),
             }
         };
-        let is_text = !matches!(format, Format::Libsvm | Format::Parquet | Format::Rows);
-        Ok(Self {
-            longest_line_bytes,
-            is_text,
-            decompressor_bytes: sniff::decompressor_bytes(open()?),
-        })
+        let (stream, seen) = unpack()?;
+        let (longest_line_bytes, is_text) = match seen.format {
+            Format::Parquet => (0, false),
+            Format::Rows => (longest_row(RowsFile::new(stream, None)?)?, false),
+            _ => {
+                let mut lines = Lines::new(unpack()?.0, true);
+                let purpose = Purpose::Query { text: true, held_out: false };
+                let facts = Facts { piece, seen, options, purpose, is_label: &|_| false };
+                let first_line = lines.peek(0).map_err(|error| error.at(&piece.name))?;
+                let format = facts.format(Some(without_ending(first_line))).unwrap_or(Format::Csv);
+                let has_quotes = matches!(format, Format::Csv | Format::Tsv);
+                let further =
+                    if has_quotes { most_further_bytes(&piece.name, lines, options) } else { 0 };
+                (
+                    longest_line(stream).map_err(unreadable)? + further as u64,
+                    format != Format::Libsvm,
+                )
+            }
+        };
+        let decompressor_bytes = compression::decompressor_bytes(open()?);
+        Ok(Self { longest_line_bytes, is_text, decompressor_bytes })
     }
+}
+
+/// The most bytes that any record has after its first line, if the lines are read as a table. It stops
+/// at the first fatal error, which the real reader will report.
+fn most_further_bytes(name: &str, mut lines: Lines, options: &ReadOptions) -> usize {
+    let Ok(header) = Header::read(name, &mut lines, options) else { return 0 };
+    let rules = Rules {
+        separator: header.separator(),
+        width: Width::Columns(header.names().len()),
+        quotes: Quotes::Unstated,
+        keeps_blank_lines: false,
+        skips_bad_rows: options.bad_row_limit() > 0,
+        is_cut: false,
+    };
+    let (mut records, mut most) = (Records::new(lines, rules), 0);
+    while let Ok(true) | Err(ReadError::BadRow(_)) = records.next(LONGEST_LINE_BYTES) {
+        most = most.max(records.further_bytes());
+    }
+    most
 }
 
 fn longest_line(stream: impl Read) -> io::Result<u64> {

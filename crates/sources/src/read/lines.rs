@@ -157,32 +157,33 @@ impl<'a> Lines<'a> {
         Ok(Some(without_ending(line)))
     }
 
+    /// Passes over a line, even if it is not text.
+    pub fn pass_over(&mut self, longest: usize) -> Result<()> {
+        match self.next(longest) {
+            Err(ReadError::Fatal(error)) => Err(error),
+            _ => Ok(()),
+        }
+    }
+
     /// Passes over the first line, as if the stream began after it.
     pub fn forget_first(&mut self, longest: usize) -> Result<()> {
-        if let Err(ReadError::Fatal(error)) = self.next(longest) {
-            return Err(error);
-        }
+        self.pass_over(longest)?;
         (self.used, self.number) = (0, 0);
         Ok(())
     }
 
-    /// Returns the start of the first line without consuming it. Call it before
-    /// [`next`](Self::next).
-    pub fn peek_first(&mut self) -> Result<&[u8]> {
+    /// Returns the first line with its ending, or the first `bytes` if that is more, without consuming
+    /// them. A very long line is cut short. Call it before [`next`](Self::next).
+    pub fn peek(&mut self, bytes: usize) -> Result<&[u8]> {
+        let first_line_end = |it: &Self| memchr::memchr(b'\n', &it.buffer[..it.end]);
         while !self.finished
             && self.end < FULL_BUFFER_BYTES
-            && !self.buffer[..self.end].contains(&b'\n')
+            && (self.end < bytes || first_line_end(self).is_none())
         {
             self.fill(FULL_BUFFER_BYTES, &mut |_| {})?;
         }
-        let line = self.buffer[..self.end].split(|&byte| byte == b'\n').next().unwrap_or_default();
-        Ok(line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line))
-    }
-
-    /// Whether the stream has no bytes at all. Call it before [`next`](Self::next).
-    pub fn is_empty(&mut self) -> Result<bool> {
-        self.peek_first()?;
-        Ok(self.end == 0)
+        let end = first_line_end(self).map_or(self.end, |at| bytes.clamp(at + 1, self.end));
+        Ok(&self.buffer[..end])
     }
 
     /// Reads more of the stream. It first drops the bytes that are no longer needed, and grows the
@@ -333,6 +334,7 @@ impl Read for ReturnsAsLineFeeds<'_> {
 
 fn not_text() -> Error {
     Error::bad_input(
-        "this is binary data or UTF-16, not text; only gzip, zstd and bzip2 are unpacked",
+        "this is binary data, or UTF-16 without a byte order mark; only gzip, zstd and bzip2 are \
+         unpacked",
     )
 }

@@ -1,12 +1,18 @@
 //! Reads the rows of a data file, whatever its format.
 //!
 //! [`part`] lists a data set's files and cuts them into pieces. A [`PieceReader`] opens one piece,
-//! has [`sniff`] detect its compression and its format, and takes rows from that format's
-//! [`Decoder`].
+//! has [`sniff`] unpack it and [`dialect`] decide how its lines are rows, and takes those from a
+//! [`Decoder`]. The rows leave [`evidence`] of whether any could have meant something else.
 
 pub(crate) mod bad_rows;
 pub(crate) mod cell_sink;
+mod column_names;
+mod compression;
 pub(crate) mod csr;
+mod dialect;
+pub(crate) mod evidence;
+pub(crate) mod fasttext;
+mod json_lines;
 mod lakehouse;
 pub(crate) mod libsvm;
 pub(crate) mod line_sizes;
@@ -18,6 +24,7 @@ pub(crate) mod piece;
 mod piece_bytes;
 pub(crate) mod place;
 pub(crate) mod read_log;
+mod roles;
 pub(crate) mod rows_file;
 pub(crate) mod s3;
 pub(crate) mod sniff;
@@ -33,15 +40,17 @@ use serde::{Deserialize, Serialize};
 
 use self::{
     bad_rows::{BadRowLog, ReadError},
-    lines::Lines,
+    dialect::{Dialect, Facts},
+    evidence::{Clue, Clues, Evidence},
+    lines::{Lines, without_ending},
     place::{Place, Position},
     sniff::Detected,
     store::{OpenFile, Stream},
 };
 use crate::{
-    CsrRows, Format, MemoryLimit, NewSink, Piece, RawRow, ReadOptions, StoredBytes,
+    CsrRows, Format, MemoryLimit, MissingLabels, NewSink, Piece, RawRow, ReadOptions, StoredBytes,
     row::{
-        cell::{Cell, is_nan_label, respell_label},
+        cell::{Cell, respell_label},
         memory_limit::InOrder,
     },
     support::{message::name_list, names::Names},
@@ -102,9 +111,19 @@ trait Decoder: Send {
     /// The position in its file of the row that was read last from `piece`.
     fn position(&self, piece: &Piece) -> Position;
 
-    /// Returns a warning if the last row was read by a doubtful guess, at the format or at a quote.
-    fn take_warning(&mut self) -> Option<String> {
-        None
+    /// What the rows since the last call have shown of their dialect.
+    fn take_clues(&mut self) -> Clues {
+        Clues::default()
+    }
+
+    /// Whether the file is raw text that nobody has said to be without a header.
+    fn may_have_header(&self) -> bool {
+        false
+    }
+
+    /// Whether the format has no null, so that a word such as `NA` may stand for a missing label.
+    fn has_untyped_labels(&self) -> bool {
+        false
     }
 
     /// Returns the names of a matrix's columns, if the piece has them and no row has been read yet.
@@ -214,11 +233,35 @@ pub struct PieceReader<'a> {
     /// The piece's file, unless its bytes came from elsewhere.
     file: Option<OpenFile>,
     longest_line: usize,
-    /// Copies of [`ReadOptions::uncomposed_text`] and [`ReadOptions::nan_is_missing`].
+    /// A copy of [`ReadOptions::uncomposed_text`].
     uncomposed_text: bool,
-    nan_is_missing: bool,
+    missing_labels: MissingLabels,
     memory_limit: Option<Arc<dyn MemoryLimit>>,
     decoder: Box<dyn Decoder + 'a>,
+    /// See [`Self::dialect`] and [`Self::take_warning`].
+    dialect: Option<String>,
+    warning: Option<String>,
+    /// The clues of the last row and of all the rows so far, and where each first showed.
+    last_clues: Clues,
+    all_clues: Clues,
+    evidence: Evidence,
+}
+
+/// A decoder, with what is to be said about its file.
+struct Opened<'a> {
+    decoder: Box<dyn Decoder + 'a>,
+    dialect: Option<String>,
+    warning: Option<String>,
+}
+
+impl<'a> Opened<'a> {
+    fn of(decoder: Box<dyn Decoder + 'a>, dialect: Option<&str>) -> Self {
+        Self { decoder, dialect: dialect.map(str::to_owned), warning: None }
+    }
+
+    fn parquet(decoder: Box<dyn Decoder + 'a>) -> Self {
+        Self::of(decoder, Some("Parquet"))
+    }
 }
 
 impl<'a> PieceReader<'a> {
@@ -238,7 +281,9 @@ impl<'a> PieceReader<'a> {
             Origin::File(file) => Some(file.clone()),
             Origin::Stream(_) | Origin::Stored(_) => None,
         };
-        let of_parquet = |source| parquet::decoder(source, piece, options, purpose, new_sink);
+        let of_parquet = |source| {
+            parquet::decoder(source, piece, options, purpose, new_sink).map(Opened::parquet)
+        };
         let of_stream = |stream| {
             decoder(piece, stream, options, purpose, is_label, new_sink, memory_limit.clone())
         };
@@ -274,20 +319,26 @@ impl<'a> PieceReader<'a> {
         memory_limit: Option<Arc<dyn MemoryLimit>>,
     ) -> Self {
         let piece = Piece { format: Format::Rows, ..Piece::whole("", 0) };
-        Self { memory_limit, ..Self::new(piece, Box::new(csr::Matrix { rows, range }), options) }
+        let matrix = Opened::of(Box::new(csr::Matrix { rows, range }), None);
+        Self { memory_limit, ..Self::new(piece, matrix, options) }
     }
 
-    fn new(piece: Piece, decoder: Box<dyn Decoder + 'a>, options: &ReadOptions) -> Self {
-        let ReadOptions { uncomposed_text, nan_is_missing, .. } = *options;
+    fn new(piece: Piece, opened: Opened<'a>, options: &ReadOptions) -> Self {
+        let Opened { decoder, dialect, warning } = opened;
         let longest_line = LONGEST_LINE_BYTES;
         Self {
             piece,
             file: None,
             longest_line,
-            uncomposed_text,
-            nan_is_missing,
+            uncomposed_text: options.uncomposed_text,
+            missing_labels: MissingLabels::of(options),
             memory_limit: None,
             decoder,
+            dialect,
+            warning,
+            last_clues: Clues::default(),
+            all_clues: Clues::default(),
+            evidence: Evidence::default(),
         }
     }
 
@@ -324,9 +375,12 @@ impl<'a> PieceReader<'a> {
     fn read_row(&mut self, row: &mut RawRow) -> Result<bool, ReadError> {
         row.clear();
         row.term_memory.begin(self.memory_limit.as_ref());
-        let is_row = self.decoder.next_row(row, self.longest_line)?;
+        let is_row = self.decoder.next_row(row, self.longest_line);
+        self.last_clues = self.decoder.take_clues();
+        self.note_all(self.last_clues);
+        let is_row = is_row?;
         if is_row {
-            if self.nan_is_missing && is_nan_label(&row.label) {
+            if self.missing_labels.contains(&row.label) {
                 row.label.clear();
             }
             respell_label(&mut row.label, self.uncomposed_text);
@@ -380,9 +434,52 @@ impl<'a> PieceReader<'a> {
         self.file.as_ref().is_some_and(OpenFile::was_touched)
     }
 
-    /// See [`Decoder::take_warning`].
+    /// The file's dialect in a few words, unless it is blank or a matrix.
+    pub fn dialect(&self) -> Option<&str> {
+        self.dialect.as_deref()
+    }
+
+    /// Returns a warning, once, if a query that may be a table is read as plain lines.
     pub fn take_warning(&mut self) -> Option<String> {
-        self.decoder.take_warning().map(|warning| format!("{}: {warning}", self.place()))
+        self.warning.take().map(|warning| format!("{}: {warning}", self.place()))
+    }
+
+    /// Whether the last row gave this clue.
+    pub fn has_given(&self, clue: Clue) -> bool {
+        self.last_clues.has(clue)
+    }
+
+    /// Whether any row so far has given this clue.
+    pub fn has_noted(&self, clue: Clue) -> bool {
+        self.all_clues.has(clue)
+    }
+
+    /// Adds a clue of the last row that only the caller can see.
+    pub fn note(&mut self, clue: Clue) {
+        self.note_all(Clues::of(clue));
+    }
+
+    #[inline]
+    fn note_all(&mut self, clues: Clues) {
+        if !self.all_clues.has_all(clues) {
+            self.all_clues.add_all(clues);
+            self.evidence.add(clues, &self.place());
+        }
+    }
+
+    /// Takes what the rows have shown of their dialect. Call it at the end of the piece.
+    pub fn take_evidence(&mut self) -> Evidence {
+        std::mem::take(&mut self.evidence)
+    }
+
+    /// See [`Decoder::may_have_header`].
+    pub fn may_have_header(&self) -> bool {
+        self.decoder.may_have_header()
+    }
+
+    /// See [`Decoder::has_untyped_labels`].
+    pub fn has_untyped_labels(&self) -> bool {
+        self.decoder.has_untyped_labels()
     }
 
     /// See [`Decoder::take_index_names`].
@@ -449,7 +546,7 @@ fn decoder<'a>(
     is_label: IsLabel,
     new_sink: NewSink,
     memory_limit: Option<Arc<dyn MemoryLimit>>,
-) -> Result<Box<dyn Decoder + 'a>> {
+) -> Result<Opened<'a>> {
     // A name that a client has sent means nothing on a node's disk.
     let is_local = memory_limit.as_ref().is_none_or(|it| it.is_local());
     let is_local_query = purpose != Purpose::Training && is_local;
@@ -462,72 +559,65 @@ fn decoder<'a>(
     };
     if detected.is_blank && purpose == Purpose::Training {
         // No option can be at odds with a file that has no rows.
-        return Ok(Box::new(libsvm::Libsvm::new(Lines::new(stream, true), options)));
+        return Ok(Opened::of(
+            Box::new(libsvm::Libsvm::new(Lines::new(stream, true), options)),
+            None,
+        ));
     }
     let seen = match (detected.is_sure, purpose, piece.format) {
         (false, Purpose::Query { text: false, .. }, _) => Format::Auto,
         (true, ..) | (false, _, Format::Auto) => detected.format,
         (false, _, of_data_set) => of_data_set,
     };
-    let (stream, seen) = sniff::reconsider(piece, stream, seen, options).map_err(read_error)?;
-    let has_first_line = piece.range.is_none() || piece.as_table;
-    let format = match (options.format_of(&piece.name, seen), purpose) {
-        (Format::Auto | Format::Tsv, Purpose::Query { text: true, .. }) => {
-            // The first line will show whether it is a table or plain text.
-            if has_first_line && options.format == Format::Auto { Format::Csv } else { Format::Tsv }
-        }
-        (format, _) => format,
-    };
-    if purpose == Purpose::Training {
+    let format = if options.format == Format::Auto { seen } else { options.format };
+    if purpose == Purpose::Training && matches!(format, Format::Rows | Format::Parquet) {
         options.check_applies_to(format)?;
     }
-    if format == Format::Csv && !has_first_line {
-        return Err(Error::bad_input(
-            "the file is not in the format that the options ask for; check --format",
-        ));
-    }
-    if options.id_column.is_some() && !matches!(format, Format::Csv | Format::Parquet) {
-        return Err(Error::bad_input("--id-column needs a table with a header, or Parquet"));
-    }
-
     match format {
-        Format::Rows => Ok(Box::new(rows_file::RowsFile::new(stream, memory_limit.as_ref())?)),
+        Format::Rows if options.id_column.is_some() => Err(dialect::no_id_column()),
+        Format::Rows => {
+            Ok(Opened::of(Box::new(rows_file::RowsFile::new(stream, memory_limit.as_ref())?), None))
+        }
         Format::Parquet => {
             let excerpts = piece.range.is_some() && seen == format;
             let source = parquet::Source::spool(stream, excerpts, memory_limit)?;
-            parquet::decoder(source, piece, options, purpose, new_sink)
+            parquet::decoder(source, piece, options, purpose, new_sink).map(Opened::parquet)
         }
         _ => {
+            let seen = Detected { format: seen, ..detected };
             let lines = Lines::new(stream, piece.start() == 0).within(memory_limit);
-            line_decoder(piece, lines, format, options, purpose, is_label, new_sink)
+            line_decoder(&Facts { piece, seen, options, purpose, is_label }, lines, new_sink)
         }
     }
 }
 
 /// Returns the decoder for one of the formats that have lines.
-fn line_decoder<'a>(
-    piece: &Piece,
-    mut lines: Lines<'a>,
-    format: Format,
-    options: &ReadOptions,
-    purpose: Purpose,
-    is_label: IsLabel,
-    new_sink: NewSink,
-) -> Result<Box<dyn Decoder + 'a>> {
-    if format == Format::Csv
-        && table::is_table(&piece.name, &mut lines, options, purpose, is_label)?
-    {
-        return table::decoder(piece, lines, options, purpose, new_sink);
-    }
-    if piece.as_table && piece.start() > 0 {
-        // The copy of the first line is no header after all, and the first piece has that row.
-        lines.forget_first(table::LONGEST_HEADER_BYTES + 1)?;
-    }
-    Ok(match format {
-        Format::Auto | Format::Libsvm => Box::new(libsvm::Libsvm::new(lines, options)),
-        Format::Fasttext => Box::new(text::Text::new(lines, format, options, purpose, new_sink)),
-        _ => Box::new(text::Text::new(lines, Format::Tsv, options, purpose, new_sink)),
-    })
+fn line_decoder<'a>(facts: &Facts, mut lines: Lines<'a>, new_sink: NewSink) -> Result<Opened<'a>> {
+    let Facts { piece, options, purpose, .. } = *facts;
+    let (dialect, mut warning) = (facts.decide(&mut lines)?, None);
+    let encoding = if facts.seen.is_utf16 { " in UTF-16" } else { "" };
+    let description = format!("{dialect}{encoding}");
+    let decoder: Box<dyn Decoder> = match dialect {
+        Dialect::Libsvm => Box::new(libsvm::Libsvm::new(lines, options)),
+        Dialect::Fasttext => Box::new(fasttext::Fasttext::new(lines, options, new_sink)),
+        Dialect::JsonLines => {
+            Box::new(json_lines::JsonLines::new(lines, options, purpose, new_sink)?)
+        }
+        Dialect::RawText(quotes) => {
+            if piece.start() == 0 {
+                warning = facts.doubt_about_raw_text(without_ending(lines.peek(0)?));
+            }
+            Box::new(text::Text::new(lines, quotes, piece, options, purpose, new_sink))
+        }
+        Dialect::Table(layout) => {
+            Box::new(table::Table::new(lines, *layout, piece, options, purpose, new_sink))
+        }
+    };
+    Ok(Opened { decoder, dialect: Some(description), warning })
+}
+
+fn several_labels() -> Error {
+    Error::bad_input("the row has several labels; keep one, or use --first-label")
 }
 
 /// Converts an error from a stream. Decompressors report what they cannot decode as invalid data,

@@ -58,8 +58,7 @@ impl Part {
     /// a table, whose pieces each need the header.
     #[must_use]
     pub fn read_with(self, options: &ReadOptions) -> Self {
-        let is_table = options.format_of(&self.name, self.format) == Format::Csv
-            || options.header_outweighs(self.format);
+        let is_table = options.may_read_as_table(self.format);
         self.cut_text_as(if is_table { Cutting::Table } else { Cutting::Lines })
     }
 

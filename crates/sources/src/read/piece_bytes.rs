@@ -44,8 +44,8 @@ impl Piece {
         if self.format == Format::Parquet {
             return parquet::extract(file, start..end);
         }
-        if self.as_table {
-            return table::open_range(&self.name, file, start..end);
+        if self.is_cut_between_records() {
+            return table::open_range(self, file, start..end);
         }
         // A line starts at `start` only if the byte before it ends one.
         let mut position = start.saturating_sub(1);
@@ -59,11 +59,16 @@ impl Piece {
         Ok(Box::new(WholeLines { stream, left, mid_line: false }))
     }
 
+    /// Whether a quoted value may join several of the file's lines.
+    fn is_cut_between_records(&self) -> bool {
+        self.as_table || self.format == Format::Tsv
+    }
+
     /// Counts the lines before the piece by reading the file up to it. That is slow, so it is done
     /// only to explain an error.
     pub(crate) fn count_lines_before(&self, file: &OpenFile) -> Option<u64> {
-        let start = match self.as_table {
-            true => table::record_start(&self.name, file, self.start()).ok()?,
+        let start = match self.is_cut_between_records() {
+            true => table::record_start(self, file).ok()?,
             false => self.start(),
         };
         let head = file.stream_from(0).take(start - 1);

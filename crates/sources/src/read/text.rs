@@ -1,217 +1,176 @@
-//! Reads raw text, whose lines are `label<TAB>text` or fastText's `__label__name text`.
+//! Reads raw text, whose lines are `label<TAB>text`, or in a query a text alone.
+
+use std::borrow::Cow;
 
 use rotamax_base::{Error, Result};
 
 use super::{
     Decoder, LineProgress, Position, Purpose, ReadError,
+    evidence::{Clue, Clues},
+    fasttext,
     lines::{Lines, check_line_ends, without_ending},
     number::any_value,
-    table::{LineBreakCheck, is_quoted, push_unquoted, unquote_pair},
+    table::{Quotes, Record, Records, Rules, Width, repeated_header, without_quotes},
 };
-use crate::{CellSink, FeatureColumns, NewSink};
 use crate::{
-    Format, Piece, RawRow, ReadOptions,
-    row::{LineShape, cell::Cell},
-    support::message::excerpt,
+    CellSink, FirstLine, Format, NewSink, Piece, RawRow, ReadOptions,
+    options::{DEFAULT_LABEL_COLUMN, DEFAULT_TEXT_COLUMN},
+    row::cell::Cell,
 };
 
-pub const LABEL_PREFIX: &[u8] = b"__label__";
-/// A field with more words than this is taken for text.
-pub(super) const MOST_WORDS_IN_COLUMN_NAME: usize = 4;
-/// A longer field or line is taken for text too.
-const LONGEST_COLUMN_NAME_BYTES: usize = 40;
-const LONGEST_HEADER_BYTES: usize = 1024;
 /// A text may hold carriage returns and tabs, so a line must have this many parts that look like
 /// rows to be taken for several.
 const FEWEST_ROWS_IN_A_LINE: usize = 3;
 /// The same, if the user has stated the format.
 const FEWEST_ROWS_IN_A_STATED_LINE: usize = 32;
-/// A first line that has two of these as fields is taken for a header.
-const USUAL_COLUMN_NAMES: [&str; 14] = [
-    "brand",
-    "category",
-    "class",
-    "content",
-    "description",
-    "id",
-    "label",
-    "name",
-    "price",
-    "sentence",
-    "sku",
-    "target",
-    "text",
-    "title",
-];
 
-/// The decoder of raw text, in either of its formats.
+/// The decoder of raw text.
 pub(super) struct Text<'a> {
-    lines: Lines<'a>,
-    format: Format,
+    records: Records<'a>,
     purpose: Purpose,
-    first_label: bool,
+    starts_its_file: bool,
     keeps_blank_lines: bool,
-    /// Whether to refuse lines that look like a table of numbers. That is done only when training
-    /// on a file whose format was guessed from its tabs.
-    may_be_table: bool,
-    is_guessed: bool,
-    /// See [`ReadOptions::expects_header`].
-    expects_header: bool,
-    line_breaks: LineBreakCheck,
-    /// A warning for [`Decoder::take_warning`] to return.
-    warning: Option<String>,
-    columns: FeatureColumns,
+    /// Whether the user has stated the format, and so that no line is a header or a row of numbers.
+    is_stated: bool,
+    clues: Clues,
     sink: Box<dyn CellSink>,
-    /// Working memory for a fastText line without its labels, or for a line without its quotes.
-    rewritten: Vec<u8>,
 }
 
 impl<'a> Text<'a> {
     pub fn new(
         lines: Lines<'a>,
-        format: Format,
+        quotes: Quotes,
+        piece: &Piece,
         options: &ReadOptions,
         purpose: Purpose,
         new_sink: NewSink,
     ) -> Self {
-        let may_be_table = options.format == Format::Auto && purpose == Purpose::Training;
+        let rules = Rules {
+            separator: b'\t',
+            width: Width::RawText,
+            quotes,
+            keeps_blank_lines: true,
+            skips_bad_rows: options.bad_row_limit() > 0,
+            is_cut: piece.range.is_some(),
+        };
         Self {
-            lines,
-            format,
+            records: Records::new(lines, rules),
             purpose,
-            first_label: options.first_label,
+            starts_its_file: piece.start() == 0,
             keeps_blank_lines: false,
-            may_be_table,
-            is_guessed: options.format == Format::Auto,
-            expects_header: options.expects_header(),
-            line_breaks: LineBreakCheck::default(),
-            warning: None,
-            columns: FeatureColumns::of(options),
+            is_stated: options.format != Format::Auto,
+            clues: Clues::default(),
             sink: new_sink(options),
-            rewritten: Vec::new(),
         }
+    }
+
+    /// Fills the row from the record that was read last, or returns false if that is no row.
+    fn decode(&mut self, row: &mut RawRow) -> Result<bool, ReadError> {
+        let record = self.records.record();
+        let number = self.starts_its_file.then(|| self.records.first_line());
+        if record.is_plain() {
+            check_labelled_line_ends(record.text(), self.is_stated)?;
+        }
+        if !self.keeps_blank_lines && record.is_plain() && record.text().trim_ascii().is_empty() {
+            return Ok(false);
+        }
+        let (label, text) = label_and_text(record);
+        let is_unquoted = record.is_plain() && !text.is_empty() && !text.starts_with(b"\"");
+        self.clues.add_if(is_unquoted, Clue::UnquotedText);
+        if is_name(&label, DEFAULT_LABEL_COLUMN) && is_name(text, DEFAULT_TEXT_COLUMN) {
+            return if number == Some(1) {
+                Ok(false)
+            } else {
+                Err(ReadError::BadRow(repeated_header()))
+            };
+        }
+        if record.len() == 1 && self.purpose == Purpose::Training {
+            let problem = "expected a label, a tab, and then text";
+            return Err(ReadError::BadRow(Error::bad_input(problem)));
+        }
+        if !self.is_stated {
+            // The first two lines are checked, because the first may be a header.
+            if self.purpose == Purpose::Training && matches!(number, Some(1 | 2)) {
+                check_is_not_numbers(text)?;
+            }
+            match number {
+                Some(1) => row.first_line = Some(first_line(&label, text)),
+                _ => self.clues.add_if(is_one_word(text), Clue::OneWordText),
+            }
+        }
+        Cell::Text(&label).write_label(&mut row.label).map_err(ReadError::BadRow)?;
+        self.sink.fill_with_text(text, row)?;
+        Ok(true)
     }
 }
 
 impl Decoder for Text<'_> {
     fn next_row(&mut self, row: &mut RawRow, longest_line: usize) -> Result<bool, ReadError> {
-        loop {
-            let number = self.lines.next_number_in_file();
-            let Some(line) = self.lines.next(longest_line)? else { return Ok(false) };
-            if self.format == Format::Fasttext {
-                check_line_ends(line, 2, |part| {
-                    memchr::memmem::find(part, LABEL_PREFIX).is_some()
-                })?;
-            } else {
-                check_labelled_line_ends(line, self.is_guessed)?;
+        while self.records.next(longest_line)? {
+            if self.decode(row)? {
+                return Ok(true);
             }
-            if is_usual_header(line) {
-                if number == Some(1) {
-                    continue;
-                }
-                return Err(ReadError::BadRow(repeated_header()));
-            }
-            row.is_first_line = number == Some(1) && self.format == Format::Tsv;
-            if row.is_first_line || (self.may_be_table && self.format == Format::Tsv) {
-                row.shape = shape_of(line);
-            }
-            if row.is_first_line {
-                check_is_no_header(line, self.is_guessed)?;
-                let is_guessed_query = self.is_guessed && self.purpose != Purpose::Training;
-                if is_guessed_query && (self.expects_header || may_be_column_names(line)) {
-                    self.warning = Some(no_header_warning(line, &self.columns));
-                }
-            }
-            if self.is_guessed && self.format == Format::Tsv && self.purpose.is_new_query() {
-                self.line_breaks.add(line, line.contains(&b'\t'))?;
-            }
-            if !self.keeps_blank_lines && line.trim_ascii().is_empty() {
-                continue;
-            }
-            let (name, text) = if self.format == Format::Fasttext {
-                let name = take_labels(line, self.first_label, &mut self.rewritten);
-                (name.map_err(ReadError::BadRow)?, &self.rewritten[..])
-            } else if let Some(fields) = unquoted(line, &mut self.rewritten) {
-                fields
-            } else if let Some(tab) = memchr::memchr(b'\t', line) {
-                (&line[..tab], &line[tab + 1..])
-            } else if self.purpose == Purpose::Training {
-                return Err(ReadError::BadRow(Error::bad_input(
-                    "expected a label, a tab, and then text",
-                )));
-            } else {
-                (&[][..], line)
-            };
-            // The first two lines are checked, because the first may be a header.
-            if self.may_be_table && matches!(number, Some(1 | 2)) && is_numeric_table(text) {
-                return Err(Error::bad_input(
-                    "the row looks like a table of numbers, not text; give it a header and name \
-                     its columns with --number-column, or insist with --format tsv",
-                )
-                .into());
-            }
-            Cell::Text(name).write_label(&mut row.label).map_err(ReadError::BadRow)?;
-            self.columns.check_is_one_text()?;
-            self.sink.fill_with_text(text, row)?;
-            return Ok(true);
         }
+        Ok(false)
     }
 
     fn keep_blank_lines(&mut self) {
         self.keeps_blank_lines = true;
     }
 
+    fn take_clues(&mut self) -> Clues {
+        self.clues.add_all(self.records.take_clues());
+        std::mem::take(&mut self.clues)
+    }
+
+    fn may_have_header(&self) -> bool {
+        !self.is_stated
+    }
+
+    fn has_untyped_labels(&self) -> bool {
+        true
+    }
+
     fn line_progress(&self) -> Option<LineProgress> {
-        Some(LineProgress { bytes: self.lines.used_bytes()?, is_text: true })
+        Some(LineProgress { bytes: self.records.used_bytes()?, is_text: true })
     }
 
     fn position(&self, piece: &Piece) -> Position {
-        piece.position_of(self.lines.number())
-    }
-
-    fn take_warning(&mut self) -> Option<String> {
-        self.warning.take()
+        piece.position_of(self.records.first_line())
     }
 }
 
-/// Says that a query was read as plain lines, although it may be a table.
-fn no_header_warning(first_line: &[u8], columns: &FeatureColumns) -> String {
-    format!(
-        "there is no header that names the column `{}`, so every line is taken as a text, even \
-         the first, {}; pass --format tsv if that is right, or --format csv if this is a table",
-        columns.name_list(),
-        excerpt(first_line)
-    )
-}
-
-/// Whether a line that is read as a text could also be a header.
-fn may_be_column_names(line: &[u8]) -> bool {
-    let fields = Vec::from_iter(line.split(|byte| b",;|\t".contains(byte)).map(<[u8]>::trim_ascii));
-    let is_name = |field: &&[u8]| {
-        field.split(|&byte| byte == b' ').count() <= MOST_WORDS_IN_COLUMN_NAME
-            && !field.first().is_some_and(u8::is_ascii_digit)
-    };
-    // A label, a tab and a short text make an ordinary row, so that needs more evidence.
-    let mut words = line.split(|byte| !byte.is_ascii_alphanumeric());
-    match &fields[..] {
-        [only] => is_usual_column_name(only),
-        _ => {
-            fields.iter().all(is_name)
-                && (!line.contains(&b'\t') || words.any(is_usual_column_name))
-        }
+/// The label is empty if the record has none.
+fn label_and_text(record: &Record) -> (Cow<'_, [u8]>, &[u8]) {
+    match (record.len(), record.is_plain()) {
+        (1, _) => (Cow::Borrowed(&[]), record.field(0)),
+        (_, true) => (without_quotes(record.field(0)), record.field(1)),
+        (_, false) => (record.field(0).into(), record.field(1)),
     }
 }
 
-/// Whether the line is the only header that raw text may have.
-pub(super) fn is_usual_header(line: &[u8]) -> bool {
-    line.eq_ignore_ascii_case(b"label\ttext")
+fn is_name(field: &[u8], name: &str) -> bool {
+    field.eq_ignore_ascii_case(name.as_bytes())
+}
+
+fn is_one_word(text: &[u8]) -> bool {
+    !text.is_empty() && !text.contains(&b' ')
+}
+
+fn first_line(label: &[u8], text: &[u8]) -> FirstLine {
+    let names_a_column = is_name(label, DEFAULT_LABEL_COLUMN) || is_name(text, DEFAULT_TEXT_COLUMN);
+    match names_a_column || text.contains(&b'\t') {
+        true => FirstLine::OfTable,
+        false if is_one_word(text) => FirstLine::OneWord,
+        false => FirstLine::Ordinary,
+    }
 }
 
 /// Fails if carriage returns divide the line into several labelled texts.
-fn check_labelled_line_ends(line: &[u8], is_guessed: bool) -> Result<()> {
+fn check_labelled_line_ends(line: &[u8], is_stated: bool) -> Result<()> {
     let check = |fewest| check_line_ends(line, fewest, |it| it.trim_ascii().contains(&b'\t'));
     check(FEWEST_ROWS_IN_A_STATED_LINE)?;
-    if !is_guessed {
+    if is_stated {
         return Ok(());
     }
     check(FEWEST_ROWS_IN_A_LINE).map_err(|mut error| {
@@ -220,117 +179,26 @@ fn check_labelled_line_ends(line: &[u8], is_guessed: bool) -> Result<()> {
     })
 }
 
-/// How much the line looks like a header. A name may be in quotes, or follow a `#`.
-fn shape_of(line: &[u8]) -> LineShape {
-    let shape_of_field = |field: &[u8]| {
-        let field = field.trim_ascii();
-        let start = field.iter().position(|byte| !b"#\"_ ".contains(byte));
-        let name = &field[start.unwrap_or(field.len())..];
-        let starts_well = name.first().is_some_and(|it| it.is_ascii_alphabetic() || !it.is_ascii());
-        match name.len() <= LONGEST_COLUMN_NAME_BYTES && starts_well {
-            false => LineShape::Other,
-            true => match name.iter().filter(|&&byte| byte == b' ').count() {
-                0 => LineShape::Names,
-                1..MOST_WORDS_IN_COLUMN_NAME => LineShape::Phrases,
-                _ => LineShape::Other,
-            },
-        }
-    };
-    let fields = || line.split(|&byte| byte == b'\t');
-    if line.len() > LONGEST_HEADER_BYTES {
-        return LineShape::Other;
-    }
-    match fields().map(shape_of_field).min().unwrap_or_default() {
-        // Whoever spells out one column's name does not call another by a letter.
-        LineShape::Phrases if fields().any(|field| field.len() == 1) => LineShape::Other,
-        shape => shape,
-    }
-}
-
-/// Fails if the line is plainly a header and the format was only guessed.
-fn check_is_no_header(line: &[u8], is_guessed: bool) -> Result<()> {
-    let fields = || line.split(|&byte| byte == b'\t').map(<[u8]>::trim_ascii);
-    let is_name = |field: &[u8]| {
-        field.first().is_some_and(u8::is_ascii_alphabetic)
-            && field.iter().all(|&byte| byte.is_ascii_alphanumeric() || byte == b'_')
-    };
-    let (are_names, usual) =
-        (fields().all(is_name), fields().filter(|field| is_usual_column_name(field)).count());
-    if is_guessed && (usual >= 2 || (usual == 1 && are_names && fields().count() > 2)) {
-        return Err(Error::bad_input(format!(
-            "{} looks like a header; name its columns with --label-column and --text-column, or \
-             insist that it is a row with --format tsv",
-            excerpt(line)
-        )));
+/// Fails if the text is several numbers between tabs. If it were read as words, `-0.5` would become
+/// `0` and `5`, and the model would be nonsense.
+fn check_is_not_numbers(text: &[u8]) -> Result<()> {
+    let mut fields = text.split(|&byte| byte == b'\t');
+    if text.contains(&b'\t') && fields.all(|field| any_value(field).is_some_and(f32::is_finite)) {
+        return Err(Error::bad_input(
+            "the row looks like a table of numbers, not text; give it a header and name its \
+             columns with --number-column, or insist with --format tsv",
+        ));
     }
     Ok(())
 }
 
-pub(super) fn is_usual_column_name(name: &[u8]) -> bool {
-    USUAL_COLUMN_NAMES.iter().any(|it| name.eq_ignore_ascii_case(it.as_bytes()))
-}
-
-pub(super) fn repeated_header() -> Error {
-    Error::bad_input("the header is repeated here; give each file by itself, without joining them")
-}
-
-/// Whether the text is several numbers between tabs. If it were read as words, `-0.5` would become
-/// `0` and `5`, and the model would be nonsense.
-fn is_numeric_table(text: &[u8]) -> bool {
-    let mut fields = text.split(|&byte| byte == b'\t');
-    text.contains(&b'\t') && fields.all(|field| any_value(field).is_some_and(f32::is_finite))
-}
-
-/// Returns the label and the text of a line that comes by itself, in either format. The text may be
-/// kept in `words`.
-pub fn split_line<'a>(
-    line: &'a str,
-    first_label: bool,
-    words: &'a mut Vec<u8>,
-) -> Result<(&'a [u8], &'a [u8])> {
-    if line.split_ascii_whitespace().any(|word| word.as_bytes().starts_with(LABEL_PREFIX)) {
-        return Ok((take_labels(line.as_bytes(), first_label, words)?, words));
+/// Returns the label and the text of a line that comes by itself, as raw text or in fastText's format.
+pub fn split_line(line: &str, first_label: bool) -> Result<(Vec<u8>, Vec<u8>)> {
+    let (line, mut words) = (without_ending(line.as_bytes()), Vec::new());
+    if fasttext::has_label(line) {
+        return Ok((fasttext::take_labels(line, first_label, &mut words)?.to_vec(), words));
     }
-    let (label, text) = line.split_once('\t').unwrap_or(("", line));
-    Ok(unquoted(without_ending(line.as_bytes()), words)
-        .unwrap_or((label.as_bytes(), text.as_bytes())))
-}
-
-/// Returns the label and the text of a line that a CSV library has quoted. Only the line decides, so
-/// that it means the same in any file.
-fn unquoted<'a>(line: &'a [u8], fields: &'a mut Vec<u8>) -> Option<(&'a [u8], &'a [u8])> {
-    let tab = memchr::memchr(b'\t', line)?;
-    let (first, rest) = (&line[..tab], &line[tab + 1..]);
-    // A label in quotes loses them whatever its text is, and shows that the text's are not its own.
-    if is_quoted(first) {
-        fields.clear();
-        fields.reserve_exact(line.len());
-        push_unquoted(first, fields);
-        if !is_quoted(rest) {
-            return Some((fields, rest));
-        }
-        let middle = fields.len();
-        push_unquoted(rest, fields);
-        return Some(fields.split_at(middle));
-    }
-    unquote_pair(line, fields)
-}
-
-/// Returns the line's label, which may be anywhere in it, and leaves the other words in `text`.
-fn take_labels<'a>(line: &'a [u8], first_label: bool, text: &mut Vec<u8>) -> Result<&'a [u8]> {
-    let mut found = None;
-    text.clear();
-    text.reserve_exact(line.len() + 1);
-    for word in line.split(u8::is_ascii_whitespace) {
-        match word.strip_prefix(LABEL_PREFIX) {
-            Some(_) if found.is_some() && !first_label => return Err(several_labels()),
-            Some(name) => found = found.or(Some(name)),
-            None => text.extend(word.iter().chain(b" ")),
-        }
-    }
-    Ok(found.unwrap_or_default())
-}
-
-pub(super) fn several_labels() -> Error {
-    Error::bad_input("the row has several labels; keep one, or use --first-label")
+    let record = Record::of_raw_text(line);
+    let (label, text) = label_and_text(&record);
+    Ok((label.into_owned(), text.to_vec()))
 }

@@ -2,7 +2,6 @@
 //! ([`EncodedRow`]).
 
 pub(crate) mod cell;
-mod doubts;
 pub(crate) mod memory_limit;
 pub mod record;
 pub(crate) mod term_memory;
@@ -15,7 +14,6 @@ use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-pub use self::doubts::{HiddenRows, LineShape};
 use self::{
     cell::{Cell, CellTypes},
     term_memory::{NONZERO_BYTES, TermMemory},
@@ -41,14 +39,9 @@ pub struct RawRow {
     pub values: Vec<f32>,
     /// The text of the terms, if the row was made from text or from a table.
     pub text: Option<Terms>,
-    /// The shape of the row's line, if it is labelled text whose format was guessed, or is the first.
-    pub shape: LineShape,
-    /// Whether the row is the first line of a file of labelled text.
-    pub is_first_line: bool,
-    /// Whether the row has a quoted value whose lines could be rows of their own.
-    pub may_hide_rows: bool,
-    /// Those lines, if their labels must decide whether they are rows.
-    pub hidden_rows: Option<Box<HiddenRows>>,
+    /// It is set if the row is the first line of raw text whose format was not stated, and so may be a
+    /// header.
+    pub first_line: Option<FirstLine>,
     /// Whether the row could not be read. It then has no label and no features, but it may have its
     /// id.
     pub is_bad: bool,
@@ -62,6 +55,17 @@ pub struct RawRow {
     pub deferred_texts: Option<Vec<(usize, Vec<u8>)>>,
     /// The memory that has been granted for the row's terms.
     pub term_memory: TermMemory,
+}
+
+/// What the first line of raw text has in common with a header, from least to most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum FirstLine {
+    /// It is a label and several words.
+    Ordinary,
+    /// Its text is one word.
+    OneWord,
+    /// It has more than two fields, or its label is `label`, or its text is `text`.
+    OfTable,
 }
 
 /// What a row of text or of a table has in addition to its keys and values.
@@ -222,8 +226,7 @@ impl RawRow {
     pub(crate) fn clear(&mut self) {
         self.label.clear();
         self.weight = 1.0;
-        (self.is_first_line, self.may_hide_rows, self.is_bad) = (false, false, false);
-        (self.shape, self.hidden_rows) = (LineShape::Other, None);
+        (self.first_line, self.is_bad) = (None, false);
         self.id = RowId::Missing;
         self.deferred_texts.iter_mut().for_each(Vec::clear);
         self.keys.clear();

@@ -65,8 +65,7 @@ pub(super) async fn save_model_header(
     let lacks_names = child.lacks_names_of(&parent);
     let has_own_options = model.child_options.same_indices
         || columns.is_some()
-        || parent.options().had_numbered_columns
-        || parent.options().trusted_lines > 0;
+        || parent.options().had_numbered_columns;
     if !lacks_names && !has_own_options && inherited.is_empty() {
         return Ok(None);
     }

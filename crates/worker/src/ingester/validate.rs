@@ -82,6 +82,7 @@ async fn score_pieces(cx: &StepContext<'_>, step: &Validate) -> Result<Metrics, 
         }
         bad_rows = reader.bad_rows();
     }
+    encoder.check_dialect()?;
     if !encoder.is_empty() {
         let (rows, _) = encode_batch(cx, step, encoder).await?;
         squared_norm = Some(score_batch(cx, step, rows, &mut evaluation).await?);

@@ -10,8 +10,9 @@ use super::matching::Renumbering;
 use crate::Catalogue;
 use crate::Featuriser;
 use rotamax_sources::{
-    BadRowLog, EncodedRow, Format, LineShape, MOST_LISTED, MemoryLimit, Origin, Piece, PieceReader,
-    Purpose, RawRow, ReadError, ReadOptions, cut_pieces, excerpt, list_parts,
+    BadRowLog, Clue, EncodedRow, Evidence, FirstLine, Format, LineCounts, MOST_LISTED, MemoryLimit,
+    Origin, Piece, PieceReader, Purpose, RawRow, ReadError, ReadOptions, before_separator,
+    cut_pieces, excerpt, is_missing_mark, joined_label, list_parts,
 };
 
 /// What a user may choose about how a model reads rows. The other options are the model's own.
@@ -45,6 +46,10 @@ pub struct RowReader<'a> {
     only_held_out: bool,
     needs_labels: bool,
     bad_rows: BadRowLog,
+    /// What the files that have ended have shown of their dialect.
+    evidence: Evidence,
+    /// Whether there is no other data, so that the evidence is judged at the end.
+    has_all_rows: bool,
     format_warning: Option<String>,
     warns: bool,
     memory_limit: Option<Arc<dyn MemoryLimit>>,
@@ -71,6 +76,8 @@ impl<'a> RowReader<'a> {
             only_held_out: false,
             needs_labels: false,
             bad_rows: BadRowLog::default(),
+            evidence: Evidence::default(),
+            has_all_rows: true,
             format_warning: None,
             warns: true,
             memory_limit: None,
@@ -83,7 +90,17 @@ impl<'a> RowReader<'a> {
         options: ReadOptions,
         catalogue: Arc<Catalogue>,
     ) -> Self {
-        Self { options, current: Some(reader), ..Self::without_rows(Arc::new(catalogue)) }
+        Self {
+            options,
+            current: Some(reader),
+            has_all_rows: false,
+            ..Self::without_rows(Arc::new(catalogue))
+        }
+    }
+
+    /// Takes the evidence of the one piece that has been read to its end.
+    pub(super) fn take_evidence(&mut self) -> Evidence {
+        std::mem::take(&mut self.evidence)
     }
 
     /// Sets the files' format, and the limit on bad rows.
@@ -154,7 +171,10 @@ impl<'a> RowReader<'a> {
                     return Ok(true);
                 }
                 Ok(false) => {
-                    let Some(piece) = self.waiting.next() else { return Ok(false) };
+                    self.current.iter_mut().for_each(|it| self.evidence.merge(it.take_evidence()));
+                    let Some(piece) = self.waiting.next() else {
+                        return self.check_evidence().map(|()| false);
+                    };
                     let (text, held_out) = (self.catalogue.is_text(), self.only_held_out);
                     let purpose = Purpose::Query { text, held_out };
                     let mut reader = PieceReader::open(
@@ -189,31 +209,12 @@ impl<'a> RowReader<'a> {
             return Ok(false);
         }
         let is_label = |label: &str| self.catalogue.class_of(label).is_some();
-        if let Some(problem) = row.hidden_rows.as_ref().and_then(|it| it.problem(is_label)) {
-            return Err(problem.into());
+        if !self.only_held_out && reader.has_untyped_labels() && !row.label.is_empty() {
+            check_label(reader, row, &self.options, self.needs_labels, is_label)?;
         }
-        // An answer to a header would make every other answer one line late. What stands before the
-        // tab in a row is a label, or else an identifier, which has digits.
-        if row.is_first_line
-            && row.shape == LineShape::Names
-            && self.options.format == Format::Auto
-            && !(self.needs_labels || row.label.is_empty() || is_label(&row.label))
-            && !row.label.contains(|it: char| it.is_ascii_digit())
-        {
-            return Err(ReadError::Fatal(Error::bad_input(format!(
-                "the model has no label {}, so this line may be a header; if it is, remove it, and \
-                 if it is a row, pass --format tsv",
-                excerpt(row.label.as_bytes())
-            ))));
-        }
-        if self.format_warning.is_none() {
-            // A line that starts with one of the model's labels and a tab is no header.
-            let stands = |_: &String| row.may_hide_rows || !is_label(&row.label);
-            self.format_warning = reader.take_warning().filter(stands);
-            if let (true, Some(warning)) = (self.warns, &self.format_warning) {
-                tracing::warn!("{warning}");
-            }
-        }
+        // A line that starts with one of the model's labels and a tab is no header.
+        let warning = reader.take_warning().filter(|_| !is_label(&row.label));
+        warn_once(&mut self.format_warning, warning, self.warns);
         if row.is_text() != self.catalogue.is_text() {
             return Err(ReadError::Fatal(Error::bad_input(match row.is_text() {
                 true => "the model reads numbers, but was given text",
@@ -240,6 +241,16 @@ impl<'a> RowReader<'a> {
             return Err(ReadError::BadRow(Error::bad_input(problem)));
         }
         Ok(true)
+    }
+
+    /// Fails at the end of the data if a row may have been read in the wrong dialect.
+    fn check_evidence(&mut self) -> Result<()> {
+        if self.has_all_rows {
+            let lines = LineCounts::default();
+            self.evidence.check(&self.options, &lines)?;
+            warn_once(&mut self.format_warning, self.evidence.warning(&lines), self.warns);
+        }
+        Ok(())
     }
 
     /// Fails unless the error is that of a bad row within the limit.
@@ -269,4 +280,56 @@ impl<'a> RowReader<'a> {
     pub fn raw_row(&self) -> &RawRow {
         &self.row
     }
+}
+
+/// Keeps `warning` in `first` if that is still empty, and then logs it if the reader `warns`.
+fn warn_once(first: &mut Option<String>, warning: Option<String>, warns: bool) {
+    if let (None, Some(warning)) = (&first, warning) {
+        if warns {
+            tracing::warn!("{warning}");
+        }
+        *first = Some(warning);
+    }
+}
+
+/// Holds a label of a text file against the model's classes, as training holds it against the other
+/// labels. It may be a mark for a missing value, be joined to a word, or be a header's first name.
+fn check_label(
+    reader: &mut PieceReader,
+    row: &mut RawRow,
+    options: &ReadOptions,
+    needs_labels: bool,
+    is_label: impl Fn(&str) -> bool,
+) -> Result<()> {
+    let is_mark = options.missing_labels.is_empty() && is_missing_mark(&row.label);
+    let may_be_joined = reader.has_given(Clue::SeparatorInLabel);
+    // Once a later line has an unknown label, those of the first lines show nothing.
+    let may_show_header = reader.may_have_header() && !reader.has_noted(Clue::UnknownLaterLabel);
+    if !(is_mark || may_be_joined || may_show_header) {
+        return Ok(());
+    }
+    if is_label(&row.label) {
+        reader.note(Clue::KnownLabel);
+        return Ok(());
+    }
+    if may_be_joined && before_separator(&row.label).is_some_and(&is_label) {
+        return Err(joined_label());
+    }
+    match row.first_line {
+        _ if is_mark => row.label.clear(),
+        // An answer to a header would make every other answer one line late. What stands before the
+        // tab in a row is a label, or else an identifier, which has digits.
+        Some(FirstLine::OneWord | FirstLine::OfTable)
+            if !needs_labels && !row.label.contains(|it: char| it.is_ascii_digit()) =>
+        {
+            return Err(Error::bad_input(format!(
+                "the model has no label {}, so this line may be a header; if it is, remove it, and \
+                 if it is a row, pass --format tsv",
+                excerpt(row.label.as_bytes())
+            )));
+        }
+        Some(_) => reader.note(Clue::UnknownFirstLabel),
+        None => reader.note(Clue::UnknownLaterLabel),
+    }
+    Ok(())
 }

@@ -11,7 +11,7 @@ use crate::FeatureColumns;
 use crate::{
     ReadOptions, name_list,
     options::DEFAULT_TEXT_COLUMN,
-    read::{Purpose, no_such_column},
+    read::{Purpose, column_names::find_column, no_such_column},
 };
 
 /// The columns that are read. `T` is a column's index in the schema, or its open reader. There are
@@ -66,14 +66,17 @@ impl Columns<usize> {
         purpose: Purpose,
     ) -> Result<Self> {
         let training = purpose == Purpose::Training;
+        let wanted = Vec::from_iter(options.wanted_columns().map(str::to_owned));
+        let spelt = |name: &str| spelling_in(schema, name, &wanted);
+        let require = |role: &Role, name: &str| role.require(schema, &spelt(name)?, purpose);
         // A column that was asked for by name must be there.
         let optional = |role: &Role, chosen: &Option<String>, usual: &str| match chosen {
-            Some(name) => role.require(schema, name, purpose).map(Some),
+            Some(name) => require(role, name).map(Some),
             None => role.find(schema, usual),
         };
         let label = match Role::scalar("--label-column") {
-            role if training => Some(role.require(schema, options.label_name(), purpose)?),
-            role => role.find(schema, options.label_name())?,
+            role if training => Some(require(&role, options.label_name())?),
+            role => role.find(schema, &spelt(options.label_name())?)?,
         };
         let (indices, values) = match purpose {
             Purpose::Query { text: true, .. } => (None, None),
@@ -103,8 +106,7 @@ impl Columns<usize> {
         }
         let columns = FeatureColumns::of(options);
         let inputs = columns.all().iter().filter(|_| !has_lists);
-        let inputs =
-            inputs.map(|it| Role::scalar(it.kind.flag()).require(schema, &it.name, purpose));
+        let inputs = inputs.map(|it| require(&Role::scalar(it.kind.flag()), &it.name));
         let inputs = inputs.collect::<Result<_>>()?;
         // In a table of products, a column that is called `weight` is not a sample weight.
         let may_have_weights = has_lists || options.weight_column.is_some();
@@ -113,7 +115,7 @@ impl Columns<usize> {
             false => None,
         };
         let id = options.id_column.as_ref();
-        let id = id.map(|name| Role::scalar("--id-column").require(schema, name, purpose));
+        let id = id.map(|name| require(&Role::scalar("--id-column"), name));
         Ok(Self { label, weight, id: id.transpose()?, inputs, indices, values })
     }
 
@@ -177,6 +179,16 @@ impl Role {
         Kind::of(&column).is_some_and(|kind| self.kinds.contains(&kind))
             && column.max_rep_level() == i16::from(self.is_list)
     }
+}
+
+/// The name that the file has for the column `name`, which may differ in its case.
+fn spelling_in(schema: &SchemaDescriptor, name: &str, wanted: &[String]) -> Result<String> {
+    let fields = schema.root_schema().get_fields();
+    let found = match Field::named(schema, name) {
+        Some(_) => None,
+        None => find_column(fields.iter().map(|field| field.name().as_bytes()), name, wanted)?,
+    };
+    Ok(found.map_or(name, |place| fields[place].name()).to_owned())
 }
 
 /// The error for a file that lacks a list which the model, or a warm start's parent, was trained on.

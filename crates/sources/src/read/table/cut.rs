@@ -1,4 +1,4 @@
-//! Cuts a table into pieces that different parsers can read.
+//! Cuts a table or raw text into pieces that different parsers can read.
 //!
 //! A quoted field may hold line breaks, so a line in the middle of a CSV file need not start a
 //! record. But a record ends at most [`WINDOW_BYTES`] after its first line, or else a reader that
@@ -7,6 +7,8 @@
 //! the cut, by the reader's own rules. Those readings soon fall into step, and if they agree at the
 //! cut, it is where a reader of the whole file starts a record. If they do not, it starts further
 //! back.
+//!
+//! Only the options show which separator a header has, so a cut must suit each that occurs in it.
 //!
 //! A reader that skips no rows also accepts longer records, and a cut may fall inside one. The
 //! piece before that cut then ends inside quotes, which is an error. So the rows are never changed.
@@ -20,27 +22,29 @@ use std::{
 use rotamax_base::Result;
 
 use super::{
-    header::{LONGEST_HEADER_BYTES, join_lines, separator_besides_tab},
-    record::{Closing, Quoting, WINDOW_BYTES, closing_quote, separator_of, split_header},
+    header::{LONGEST_HEADER_BYTES, join_lines, separators_in},
+    quoting::{End, Reading, Scan, Width},
+    record::Record,
+    records::WINDOW_BYTES,
 };
+use crate::Piece;
 use crate::read::{
     lines::{BYTE_ORDER_MARK, without_ending},
     read_error,
     store::{OpenFile, Stream, shortened},
 };
-use crate::support::file_name::extension;
 
 /// The readings first get this many bytes in which to fall into step.
 const MARGIN_BYTES: u64 = 32 << 10;
 
-/// Opens a piece of a table. The stream has the header line, and then the records from the cut at
-/// the start of `range` to the cut at its end.
+/// Opens a piece. The stream has the records from the cut at the start of `range` to the cut at its
+/// end, after the header line if the piece is [cut as a table](Piece::as_table).
 pub(crate) fn open_range(
-    name: &str,
+    piece: &Piece,
     file: &OpenFile,
     range: Range<u64>,
 ) -> Result<Stream<'static>> {
-    let cutter = Cutter::new(name, file).map_err(read_error)?;
+    let cutter = Cutter::new(piece, file).map_err(read_error)?;
     // A long line may span many pieces, which must not all read it to find that they are empty.
     if is_within_a_line(file, &range).map_err(read_error)? {
         return Ok(Box::new(Cursor::new(cutter.header)));
@@ -60,9 +64,9 @@ fn is_within_a_line(file: &OpenFile, range: &Range<u64>) -> io::Result<bool> {
     Ok(BufReader::new(file.stream_from(before).take(bytes)).skip_until(b'\n')? as u64 == bytes)
 }
 
-/// Where the piece whose range starts at `offset` has its first record.
-pub(crate) fn record_start(name: &str, file: &OpenFile, offset: u64) -> io::Result<u64> {
-    Cutter::new(name, file)?.cut_at(offset)
+/// Where a piece has its first record.
+pub(crate) fn record_start(piece: &Piece, file: &OpenFile) -> io::Result<u64> {
+    Cutter::new(piece, file)?.cut_at(piece.start())
 }
 
 /// Finds the starts of records in one file.
@@ -73,13 +77,31 @@ struct Cutter<'a> {
     header: Vec<u8>,
     /// How many lines of the file that is, and how many bytes.
     header_size: (usize, u64),
+    /// The ways in which a reader may split the records.
+    splits: Vec<Split>,
+}
+
+#[derive(Clone, Copy)]
+struct Split {
     separator: u8,
-    /// The number of the header's fields, or `None` if no record can have several lines.
-    columns: Option<usize>,
+    width: Width,
+}
+
+impl Split {
+    /// Whether tabs make a table or raw text, no cut falls within what could be a quoted value.
+    const TABS: Self = Self { separator: b'\t', width: Width::Unknown };
+
+    fn scan(self) -> Scan {
+        Scan::new(self.separator, None, self.width)
+    }
 }
 
 impl<'a> Cutter<'a> {
-    fn new(name: &str, file: &'a OpenFile) -> io::Result<Self> {
+    fn new(piece: &Piece, file: &'a OpenFile) -> io::Result<Self> {
+        if !piece.as_table {
+            let (header, splits) = (Vec::new(), vec![Split::TABS]);
+            return Ok(Self { file, header, header_size: (0, 0), splits });
+        }
         let mut head = BufReader::new(file.stream_from(0).take(LONGEST_HEADER_BYTES as u64 + 1));
         let mut header = Vec::new();
         let mut header_size = (1, head.read_until(b'\n', &mut header)? as u64);
@@ -92,48 +114,61 @@ impl<'a> Cutter<'a> {
             size = (size.0 + 1, size.1 + bytes as u64);
             Ok((bytes > 0).then_some(line))
         };
-        if join_lines(name, &mut joined, next).is_ok() && size != header_size {
+        if join_lines(&piece.name, &mut joined, next).is_ok() && size != header_size {
             (header, header_size) = (joined, size);
         }
         failure.map_or(Ok(()), Err)?;
         if !header.ends_with(b"\n") {
             header.push(b'\n');
         }
-        let (line, mut separator) = (without_ending(&header), separator_of(name, &header));
-        // A tab may be part of a name. If it is the separator, then any line starts a record.
-        let may_be_other = separator == b'\t' && extension(name) != "tsv";
-        if may_be_other && line.contains(&separator_besides_tab(line)) {
-            separator = separator_besides_tab(line);
-        }
         // A file whose header cannot be read is either refused or read as plain lines.
-        let names = split_header(separator, line).ok().filter(|_| separator != b'\t');
-        Ok(Self { file, separator, columns: names.map(|it| it.len()), header, header_size })
+        let line = without_ending(&header);
+        let split_at = |separator| match separator {
+            b'\t' => Some(Split::TABS),
+            _ => Some(Split {
+                separator,
+                width: Width::Columns(Record::of_header(separator, line)?.len()),
+            }),
+        };
+        let mut splits = Vec::from_iter(separators_in(line).filter_map(split_at));
+        if splits.is_empty() {
+            splits.push(Split::TABS);
+        }
+        Ok(Self { file, header, header_size, splits })
     }
 
     /// Returns the start of a record at or soon after `offset`. A greater offset never gives an
     /// earlier start.
     fn cut_at(&self, offset: u64) -> io::Result<u64> {
-        let Some(before) = offset.checked_sub(1) else { return Ok(0) };
-        let Some(columns) = self.columns else {
-            return match BufReader::new(self.file.stream_from(before)).skip_until(b'\n')? {
-                0 => Err(shortened()),
-                skipped => Ok(before + skipped as u64),
-            };
-        };
-        let start = self.first_record_from(offset, columns)?;
-        // If a quote that follows could end a very long value, it is safer to cut after it.
-        let mut window = Window::new(self.file, start);
-        match proper_closing(window.peek()?, self.separator) {
-            Some(length) => self.first_record_from(start + length as u64, columns),
-            None => Ok(start),
+        if offset == 0 {
+            return Ok(0);
         }
+        let mut start = self.common_start(offset)?;
+        for split in self.splits.iter().filter(|it| it.separator != b'\t') {
+            // If a quote that follows could end a very long value, it is safer to cut after it.
+            let mut window = Window::new(self.file, start);
+            if let Some(length) = proper_closing(window.peek()?, split.separator) {
+                start = self.common_start(start + length as u64)?;
+            }
+        }
+        Ok(start)
+    }
+
+    /// The first place at or after `offset` where a record starts with every split.
+    fn common_start(&self, mut offset: u64) -> io::Result<u64> {
+        let (mut splits, mut agreeing) = (self.splits.iter().cycle(), 0);
+        while agreeing < self.splits.len() {
+            let start = self.first_record_from(offset, *splits.next().expect("there is one"))?;
+            (agreeing, offset) = (if start == offset { agreeing + 1 } else { 1 }, start);
+        }
+        Ok(offset)
     }
 
     /// Where a reader that skips bad rows starts its first record at or after `offset`.
-    fn first_record_from(&self, offset: u64, columns: usize) -> io::Result<u64> {
+    fn first_record_from(&self, offset: u64, split: Split) -> io::Result<u64> {
         let mut back = WINDOW_BYTES as u64 + MARGIN_BYTES;
         loop {
-            match self.agreed_start(offset.saturating_sub(back), offset, columns)? {
+            match self.agreed_start(offset.saturating_sub(back), offset, split)? {
                 Some(start) => return Ok(start),
                 None => back *= 2,
             }
@@ -142,11 +177,11 @@ impl<'a> Cutter<'a> {
 
     /// Reads from `from` in every way that could be right, and returns the first start at or after
     /// `offset` if they all give the same. From the top of the file there is only one way.
-    fn agreed_start(&self, from: u64, offset: u64, columns: usize) -> io::Result<Option<u64>> {
+    fn agreed_start(&self, from: u64, offset: u64, split: Split) -> io::Result<Option<u64>> {
         let (header_lines, header_bytes) = self.header_size;
-        let (from, lines) = if from < header_bytes { (0, header_lines) } else { (from, 1) };
+        let (from, lines) = if from < header_bytes.max(1) { (0, header_lines) } else { (from, 1) };
         let mut window = Window::new(self.file, from);
-        (0..lines).try_for_each(|_| window.take_line(self.separator).map(drop))?;
+        (0..lines).try_for_each(|_| window.take_line(split).map(drop))?;
         let last_candidate = window.position + if from > 0 { WINDOW_BYTES as u64 } else { 0 };
         // Where each reading starts its next record.
         let mut starts = BTreeSet::new();
@@ -157,61 +192,51 @@ impl<'a> Cutter<'a> {
                 let is_agreed = line_start >= last_candidate && starts.len() == 1;
                 return Ok(starts.pop_first().filter(|_| is_agreed));
             }
-            let open_fields = window.take_line(self.separator)?;
+            let open_record = window.take_line(split)?;
             if starts.remove(&line_start) {
-                let rest = match open_fields {
-                    Some(fields) => self.rest_of_record(window.peek()?, fields, columns),
+                let rest = match open_record {
+                    Some(scan) => rest_of_record(scan, window.peek()?),
                     None => None,
                 };
                 starts.insert(window.position + rest.unwrap_or(0) as u64);
             }
         }
     }
-
-    /// The length of the further lines of a record whose first line ends inside quotes, in its
-    /// `fields`th field. It is `None` if the reader takes that first line for a bad row.
-    fn rest_of_record(&self, ahead: &[u8], mut fields: usize, columns: usize) -> Option<usize> {
-        let mut length = 0;
-        for line in ahead.split_inclusive(|&byte| byte == b'\n') {
-            length += line.len();
-            let line = without_ending(line);
-            if length > WINDOW_BYTES
-                || fields > columns
-                || line.contains(&0)
-                || closing_quote(line, self.separator) == Closing::Misplaced
-            {
-                return None;
-            }
-            if scan(Quoting::Quoted, line, self.separator, &mut fields) != Quoting::Quoted {
-                return (fields == columns).then_some(length);
-            }
-        }
-        None
-    }
 }
 
-/// Returns the state after a part of a line, and counts the fields that begin in it.
-fn scan(state: Quoting, bytes: &[u8], separator: u8, fields: &mut usize) -> Quoting {
-    bytes.iter().fold(state, |state, &byte| {
-        let (next, _) = state.step(byte, separator);
-        *fields += usize::from(next == Quoting::FieldStart);
-        next
-    })
+/// The length of the further lines of a record whose first line ends inside quotes. It is `None` if the
+/// reader takes that first line by itself.
+fn rest_of_record(mut scan: Scan, ahead: &[u8]) -> Option<usize> {
+    let mut length = 0;
+    for line in ahead.split_inclusive(|&byte| byte == b'\n') {
+        length += line.len();
+        if length > WINDOW_BYTES || line.contains(&0) {
+            return None;
+        }
+        match scan.line(without_ending(line)) {
+            End::Open => {}
+            End::Closed(_) => return Some(length),
+            End::Broken(_) => return None,
+        }
+    }
+    None
 }
 
 /// If a quote that is open at the start of `ahead` is properly closed in it, returns the offset
 /// after that value.
 fn proper_closing(ahead: &[u8], separator: u8) -> Option<usize> {
-    let mut state = Quoting::Quoted;
+    let mut reading = Reading::within_quotes(separator);
     for (at, &byte) in ahead.iter().enumerate().skip(memchr::memchr(b'"', ahead)?) {
-        state = match state.step(byte, separator) {
-            (_, true) => return None,
-            (Quoting::FieldStart, _) => return Some(at),
-            (next, _) => next,
-        };
+        if !reading.is_open() && (byte == separator || byte == b'\n') {
+            return Some(at);
+        }
+        reading.step(byte);
+        if reading.has_misplaced_quote() {
+            return None;
+        }
     }
     let ends_the_file = ahead.len() <= WINDOW_BYTES;
-    (ends_the_file && state != Quoting::Quoted).then_some(ahead.len())
+    (ends_the_file && !reading.is_open()).then_some(ahead.len())
 }
 
 /// Goes through a file's lines and can look ahead, in a fixed memory however long they are.
@@ -243,10 +268,9 @@ impl Window {
         Ok(&ahead[..ahead.len().min(WINDOW_BYTES + 1)])
     }
 
-    /// Passes over a line. If it would leave a new record inside quotes, returns how many fields
-    /// that record has begun.
-    fn take_line(&mut self, separator: u8) -> io::Result<Option<usize>> {
-        let (mut state, mut fields, mut has_zero) = (Quoting::FieldStart, 1, false);
+    /// Passes over a line. If it would leave a new record inside quotes, returns the scan of that.
+    fn take_line(&mut self, split: Split) -> io::Result<Option<Scan>> {
+        let (mut scan, mut has_zero) = (None, false);
         let line_start = self.position;
         loop {
             let is_first = self.position == line_start;
@@ -260,12 +284,12 @@ impl Window {
             let used = part.len() + usize::from(line_feed.is_some());
             if !(is_first && is_last) || memchr::memchr(b'"', part).is_some() {
                 let part = part.strip_prefix(BYTE_ORDER_MARK).filter(|_| is_first).unwrap_or(part);
-                state = scan(state, part, separator, &mut fields);
+                scan.get_or_insert_with(|| split.scan()).feed(part);
                 has_zero |= part.contains(&0);
             }
             (self.start, self.position) = (self.start + used, self.position + used as u64);
             if is_last {
-                return Ok((state == Quoting::Quoted && !has_zero).then_some(fields));
+                return Ok(scan.take_if(|it| !has_zero && it.end_line() == End::Open));
             }
         }
     }

@@ -1,81 +1,76 @@
-//! Joins the lines of a table into records, and decides what a quote that is left open means.
+//! Joins the lines of a table or of raw text into records, and notes what their quotes show.
 
 use std::sync::Arc;
 
 use rotamax_base::{Error, ErrorKind, Result};
 
 use super::{
-    record::{Closing, LineBreakCheck, Quoting, Record, WINDOW_BYTES, closing_quote},
-    stray_quote::RowLikeLines,
+    quoting::{End, Escape, Fault, Reading, Scan, Width},
+    record::Record,
 };
 use crate::{
-    Format, MemoryLimit, ReadOptions,
+    Holding, MemoryLimit,
     read::{
         bad_rows::ReadError,
+        evidence::{Clue, Clues},
         lines::{Lines, check_line_ends},
     },
-    row::HiddenRows,
+    row::memory_limit::ask,
 };
 
-/// Gives out the records that follow a table's header. The cutter repeats its rules for a record of
-/// several lines, so change the two together.
-pub(super) struct Records<'a> {
-    lines: Lines<'a>,
-    record: Record,
-    rules: Rules,
-    first_line: u64,
-    further_bytes: usize,
-    /// What the last record's further lines look like, if it has any.
-    row_like: Option<RowLikeLines>,
-    line_breaks: LineBreakCheck,
-    memory_limit: Option<Arc<dyn MemoryLimit>>,
+/// With `--max-bad-rows` or with tabs, a record must end within this many bytes after its first line.
+pub(super) const WINDOW_BYTES: usize = 256 << 10;
+/// A reader's fixed share of memory covers a record with fewer fields than this.
+const UNCOUNTED_FIELDS: usize = 32 << 10;
+
+/// What the user has said about the quotes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::read) enum Quotes {
+    /// Nothing, so a record that is valid in two ways leaves a [`Clue`].
+    Unstated,
+    /// A CSV library wrote them all, with this escape.
+    Written(Escape),
+    /// Between tabs, each line is a row.
+    WithinLines,
 }
 
 /// How the records of one piece are read.
-pub(super) struct Rules {
-    /// The number of the header's fields.
-    pub columns: usize,
+pub(in crate::read) struct Rules {
+    pub separator: u8,
+    pub width: Width,
+    pub quotes: Quotes,
     /// Whether a blank line is a record whose only field is empty.
     pub keeps_blank_lines: bool,
     /// Whether bad rows are skipped, which limits how long a record of several lines may be.
     pub skips_bad_rows: bool,
     /// Whether the piece is only a part of its file.
     pub is_cut: bool,
-    pub row_like_values: RowLikeValues,
 }
 
-/// What becomes of a quoted value whose lines look like rows.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum RowLikeValues {
-    /// It is refused if the evidence is strong and it has more further lines than the model's
-    /// [`ReadOptions::trusted_lines`]. Otherwise it gives a warning.
-    Judged { trusted_lines: u64 },
-    /// The user has said that no quote was opened by mistake.
-    Trusted,
-}
-
-impl RowLikeValues {
-    pub fn with(options: &ReadOptions) -> Self {
-        match options.format {
-            Format::MultilineCsv => Self::Trusted,
-            Format::Auto => Self::Judged { trusted_lines: options.trusted_lines },
-            _ => Self::Judged { trusted_lines: 0 },
-        }
-    }
+/// Gives out the records of one piece.
+pub(in crate::read) struct Records<'a> {
+    lines: Lines<'a>,
+    record: Record,
+    rules: Rules,
+    first_line: u64,
+    further_bytes: usize,
+    /// The lines before this one could be inside a quoted value, but are read as rows.
+    end_of_doubtful_lines: u64,
+    clues: Clues,
+    memory_limit: Option<Arc<dyn MemoryLimit>>,
 }
 
 impl<'a> Records<'a> {
-    /// `record` is the one that has read the header.
-    pub fn new(lines: Lines<'a>, record: Record, rules: Rules) -> Self {
+    pub fn new(lines: Lines<'a>, rules: Rules) -> Self {
         let memory_limit = lines.memory_limit().cloned();
         Self {
             lines,
-            record,
+            record: Record::new(rules.separator),
             rules,
             first_line: 1,
             further_bytes: 0,
-            row_like: None,
-            line_breaks: LineBreakCheck::default(),
+            end_of_doubtful_lines: 0,
+            clues: Clues::default(),
             memory_limit,
         }
     }
@@ -100,150 +95,228 @@ impl<'a> Records<'a> {
         self.further_bytes
     }
 
-    /// Whether that record has a quoted value whose lines could be rows of their own.
-    pub fn may_hide_rows(&self) -> bool {
-        self.rules.row_like_values != RowLikeValues::Trusted
-            && self.row_like.as_ref().is_some_and(RowLikeLines::may_be_rows)
-    }
-
-    /// See [`RowLikeLines::judge`].
-    pub fn hidden_rows(&self, label: Option<usize>) -> Result<Option<HiddenRows>> {
-        let Some(value) = &self.row_like else { return Ok(None) };
-        match (self.rules.row_like_values, value.judge(&self.record, label)) {
-            (_, Ok(None)) => Ok(None),
-            (RowLikeValues::Trusted, _) => Ok(Some(HiddenRows::vouched_for(value.lines()))),
-            (RowLikeValues::Judged { trusted_lines }, verdict) => {
-                if value.lines() as u64 > trusted_lines { verdict } else { Ok(None) }
-            }
-        }
+    /// What the records have shown since the last call.
+    pub fn take_clues(&mut self) -> Clues {
+        std::mem::take(&mut self.clues)
     }
 
     /// Reads lines until they make a whole record. Returns false at the end of the data.
     pub fn next(&mut self, longest_line: usize) -> Result<bool, ReadError> {
-        self.record.clear();
-        (self.further_bytes, self.row_like) = (0, None);
-        let (separator, columns) = (self.record.separator(), self.rules.columns);
-        let quotes = loop {
+        let Rules { separator, width, quotes, .. } = self.rules;
+        self.further_bytes = 0;
+        loop {
             self.first_line = self.lines.next_number();
-            let mut quoting = Quoting::FieldStart;
-            let follow = &mut |bytes: &[u8]| quoting = quoting.after(bytes, separator);
-            let line = match self.lines.next_or_pass_over(longest_line, follow) {
-                Ok(Some(line)) => line,
+            let mut reading = Reading::new(separator, Escape::Doubled);
+            match self.lines.next_or_pass_over(longest_line, &mut |bytes| reading.feed(bytes)) {
+                Ok(Some([])) if !self.rules.keeps_blank_lines => {}
+                Ok(Some(line)) => break self.record.begin(line),
                 Ok(None) => return Ok(false),
-                Err(error) => return Err(self.pass_over_record(error, quoting, longest_line)),
-            };
-            if line.is_empty() && !self.rules.keeps_blank_lines {
-                continue;
+                Err(error) => return Err(self.pass_over_record(error, reading, longest_line)),
             }
-            if let Err(shortage) = self.record.ask_for_fields(line, self.memory_limit.as_ref()) {
-                let quoting = quoting.after(line, separator);
-                return Err(self.pass_over_record(shortage.into(), quoting, longest_line));
-            }
-            // With several columns, the count of fields refuses a part of a row.
-            if separator == b'\t' && self.rules.keeps_blank_lines {
-                self.line_breaks.add(line, true)?;
-            }
-            self.record.push_line(line)?;
-            if self.record.len() > columns {
-                let fields = |part: &[u8]| memchr::memchr_iter(separator, part).count() + 1;
-                check_line_ends(line, 2, |part| fields(part) >= columns)?;
-            }
-            break if self.record.is_open() { memchr::memchr_iter(b'"', line).count() } else { 0 };
-        };
-        if self.record.is_open() {
-            // If the quote was opened by mistake, then only its own line is bad.
-            self.lines.mark();
-            let closed =
-                self.close_record(longest_line, quotes).inspect_err(|_| self.lines.rewind());
-            closed.map_err(|error| match error {
-                // A piece may end before the fault shows, and must still report the same reason.
-                ReadError::BadRow(_) if self.rules.skips_bad_rows => {
-                    ReadError::BadRow(not_closed(""))
-                }
-                ReadError::Fatal(error)
-                    if error.kind == ErrorKind::NoCapacity && !self.rules.skips_bad_rows =>
-                {
-                    self.blame_quote(error, longest_line)
-                }
-                other => other,
-            })?;
-            self.further_bytes = self.lines.bytes_since_mark();
-            self.lines.unmark();
+        }
+        if memchr::memchr(b'"', self.record.text()).is_none() {
+            return self.split_plainly().map(|()| true);
+        }
+        let stated = if let Quotes::Written(escape) = quotes { Some(escape) } else { None };
+        let mut scan = Scan::new(separator, stated, width);
+        let end = scan.line(self.record.text());
+        match separator {
+            b'\t' => self.finish_with_tabs(&mut scan, end, longest_line)?,
+            _ => self.finish(&mut scan, end, longest_line)?,
         }
         Ok(true)
     }
 
-    /// Reads the further lines of a record whose first line has `quotes`, and ends inside them.
-    fn close_record(&mut self, longest_line: usize, quotes: usize) -> Result<(), ReadError> {
-        let Rules { columns, skips_bad_rows, is_cut, .. } = self.rules;
-        let mut row_like = RowLikeLines::new(self.record.separator(), columns, quotes);
-        while self.record.is_open() {
-            let Some(line) = self.lines.next(longest_line)? else {
+    /// Completes a record of CSV whose first line has quotes. A quote that opens a field always counts.
+    fn finish(&mut self, scan: &mut Scan, end: End, longest_line: usize) -> Result<(), ReadError> {
+        self.check_line_ends(scan.fields())?;
+        let escape = match end {
+            End::Closed(escape) => escape,
+            End::Broken(fault) => return Err(ReadError::BadRow(self.error_for(fault))),
+            End::Open => match self.close_record(scan, longest_line) {
+                Ok(escape) => escape,
+                // A piece may end before the fault shows, and must still report the same reason.
+                Err(ReadError::BadRow(_)) if self.rules.skips_bad_rows => {
+                    return Err(ReadError::BadRow(not_closed("")));
+                }
+                Err(ReadError::Fatal(error))
+                    if error.kind == ErrorKind::NoCapacity && !self.rules.skips_bad_rows =>
+                {
+                    return Err(self.blame_quote(error, longest_line));
+                }
+                Err(error) => return Err(error),
+            },
+        };
+        if scan.lines() > 1 && !matches!(self.rules.quotes, Quotes::Written(_)) {
+            let are_rows = scan.is_each_line_a_row();
+            self.clues.add(if are_rows { Clue::RowsAsOneValue } else { Clue::ValueOfLines });
+        }
+        self.split(scan, escape)
+    }
+
+    /// Completes a record with tabs whose first line has quotes. They are ordinary characters unless a
+    /// CSV library could have written them, and they join lines only if some of those are no rows.
+    fn finish_with_tabs(
+        &mut self,
+        scan: &mut Scan,
+        end: End,
+        longest_line: usize,
+    ) -> Result<(), ReadError> {
+        let Rules { quotes, width, .. } = self.rules;
+        let (is_unstated, is_doubtful) =
+            (quotes == Quotes::Unstated, self.first_line < self.end_of_doubtful_lines);
+        match end {
+            End::Closed(_) if !scan.has_right_width() => {
+                self.clues.add_if(!is_doubtful, Clue::BareQuote)
+            }
+            End::Closed(_)
+                if width == Width::RawText
+                    && !matches!(quotes, Quotes::Written(_))
+                    && self.record.has_quotes_of_its_text(scan) =>
+            {
+                self.clues.add_if(is_unstated && scan.fields() == 2, Clue::NeedlessQuotes);
+            }
+            End::Closed(escape) => return self.split(scan, escape),
+            End::Open if quotes != Quotes::WithinLines && !is_doubtful => {
+                match self.close_record(scan, longest_line) {
+                    Ok(_)
+                        if !scan.has_right_width()
+                            || (is_unstated && scan.is_each_line_a_row()) =>
+                    {
+                        self.end_of_doubtful_lines = self.lines.next_number();
+                        self.lines.rewind();
+                        let is_valid = scan.has_right_width();
+                        self.clues.add(if is_valid { Clue::ValueAsRows } else { Clue::BareQuote });
+                    }
+                    Ok(escape) => {
+                        self.clues.add_if(is_unstated, Clue::ValueOfLinesBetweenTabs);
+                        return self.split(scan, escape);
+                    }
+                    Err(ReadError::BadRow(_)) => self.clues.add(Clue::BareQuote),
+                    Err(error) => return Err(error),
+                }
+                self.record.keep_first_line();
+            }
+            _ => self.clues.add_if(!is_doubtful, Clue::BareQuote),
+        }
+        self.split_plainly()
+    }
+
+    fn split(&mut self, scan: &Scan, escape: Escape) -> Result<(), ReadError> {
+        self.further_bytes = self.lines.bytes_since_mark();
+        self.lines.unmark();
+        self.ask_for_fields(scan.fields())?;
+        self.clues.add_all(scan.clues());
+        self.record.split(escape);
+        Ok(())
+    }
+
+    fn split_plainly(&mut self) -> Result<(), ReadError> {
+        if self.rules.width == Width::RawText {
+            self.record.split_plainly(2);
+            return Ok(());
+        }
+        let text = self.record.text();
+        if text.len() >= UNCOUNTED_FIELDS {
+            self.ask_for_fields(memchr::memchr_iter(self.rules.separator, text).count() + 1)?;
+        }
+        self.record.split_plainly(usize::MAX);
+        Ok(self.check_line_ends(self.record.len())?)
+    }
+
+    fn ask_for_fields(&self, fields: usize) -> Result<()> {
+        if fields < UNCOUNTED_FIELDS {
+            return Ok(());
+        }
+        ask(self.memory_limit.as_ref(), Holding::Fields, 2 * size_of::<usize>() * fields)
+    }
+
+    /// Fails if a line has too many `fields` because carriage returns divide it into rows.
+    fn check_line_ends(&self, fields: usize) -> Result<()> {
+        match self.rules.width {
+            Width::Columns(columns) if fields > columns => {
+                let separators =
+                    |part: &[u8]| memchr::memchr_iter(self.rules.separator, part).count();
+                check_line_ends(self.record.text(), 2, |part| separators(part) + 1 >= columns)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Reads the further lines of a record, and leaves a mark before them. If that fails, they will be
+    /// read again, so that a quote which was opened by mistake spoils only its own line.
+    fn close_record(&mut self, scan: &mut Scan, longest_line: usize) -> Result<Escape, ReadError> {
+        self.lines.mark();
+        self.read_further_lines(scan, longest_line).inspect_err(|_| self.lines.rewind())
+    }
+
+    fn read_further_lines(&mut self, scan: &mut Scan, longest: usize) -> Result<Escape, ReadError> {
+        loop {
+            let Some(line) = self.lines.next(longest)? else {
                 let miscut = "; if its value has over 256 KiB, the file could not be cut here, so \
                               compress it or use Parquet";
-                return Err(ReadError::BadRow(not_closed(if is_cut { miscut } else { "" })));
+                let advice = if self.rules.is_cut { miscut } else { "" };
+                return Err(ReadError::BadRow(not_closed(advice)));
             };
-            self.record.ask_for_fields(line, self.memory_limit.as_ref())?;
-            self.record.push_line(line).map_err(ReadError::BadRow)?;
-            row_like.add(line);
-            let further_bytes = self.lines.bytes_since_mark();
-            if skips_bad_rows && further_bytes > WINDOW_BYTES {
-                return Err(ReadError::BadRow(not_closed("")));
-            }
-            if !skips_bad_rows && further_bytes > longest_line {
-                return Err(not_closed("").into());
+            let end = scan.line(line);
+            self.record.push_line(line);
+            match (end, self.lines.bytes_since_mark()) {
+                (End::Broken(fault), _) => return Err(ReadError::BadRow(self.error_for(fault))),
+                (_, bytes) if self.has_window() && bytes > WINDOW_BYTES => {
+                    return Err(ReadError::BadRow(not_closed("")));
+                }
+                (_, bytes) if !self.has_window() && bytes > longest => {
+                    return Err(not_closed("").into());
+                }
+                (End::Closed(escape), _) => return Ok(escape),
+                (End::Open, _) => {}
             }
         }
-        self.check_field_count().map_err(ReadError::BadRow)?;
-        self.row_like = Some(row_like);
-        Ok(())
+    }
+
+    /// Whether [`WINDOW_BYTES`] limits a record of several lines.
+    fn has_window(&self) -> bool {
+        self.rules.skips_bad_rows || self.rules.separator == b'\t'
     }
 
     /// A quote that is never closed takes in rows until the memory runs out. This reads on from the
     /// record's second line without keeping anything, and returns `shortage` only if it is closed.
     fn blame_quote(&mut self, shortage: Error, longest_line: usize) -> ReadError {
-        let (mut bytes, separator) = (0, self.record.separator());
-        while bytes <= longest_line {
-            let mut quoting = Quoting::Quoted;
-            let follow = &mut |bytes: &[u8]| quoting = quoting.after(bytes, separator);
-            let line = match self.lines.next_or_pass_over(longest_line, follow) {
-                Ok(Some(line)) => line,
-                Ok(None) => break,
-                Err(error) => return self.pass_over_record(error, quoting, longest_line),
-            };
-            match closing_quote(line, separator) {
-                Closing::Absent => bytes += line.len() + 1,
-                Closing::Proper => {
-                    let quoting = quoting.after(line, separator);
-                    return self.pass_over_record(shortage.into(), quoting, longest_line);
+        let (mut bytes, mut reading) = (0, Reading::within_quotes(self.rules.separator));
+        while bytes <= longest_line && !reading.has_misplaced_quote() {
+            if !reading.is_open() {
+                return shortage.into();
+            }
+            match self.lines.next_or_pass_over(longest_line, &mut |bytes| reading.feed(bytes)) {
+                Ok(Some(line)) => {
+                    reading.feed(line);
+                    bytes += line.len() + 1;
                 }
-                Closing::Misplaced => break,
+                Ok(None) => break,
+                Err(error) => return self.pass_over_record(error, reading, longest_line),
             }
         }
         ReadError::BadRow(not_closed(""))
     }
 
     /// Returns `error`. If that is a lack of memory, it first reads on to the end of the record, so that
-    /// a refusal can go by its whole length. `quoting` is the state at the end of the last line.
+    /// a refusal can go by its whole length. `reading` has come to the end of the last line.
     #[cold]
     fn pass_over_record(
         &mut self,
         error: ReadError,
-        mut quoting: Quoting,
+        mut reading: Reading,
         longest_line: usize,
     ) -> ReadError {
         let is_shortage =
             |it: &ReadError| matches!(it, ReadError::Fatal(it) if it.kind == ErrorKind::NoCapacity);
-        // If bad rows are skipped, no record of several lines is that long.
-        if !is_shortage(&error) || self.rules.skips_bad_rows {
+        if !is_shortage(&error) || self.has_window() {
             return error;
         }
-        let (separator, start) = (self.record.separator(), self.lines.used_bytes());
-        let end = start.map(|bytes| bytes + longest_line as u64);
-        while quoting == Quoting::Quoted && self.lines.used_bytes() <= end {
-            let follow = &mut |bytes: &[u8]| quoting = quoting.after(bytes, separator);
-            match self.lines.next_or_pass_over(longest_line, follow) {
-                Ok(Some(line)) => quoting = quoting.after(line, separator),
+        let end = self.lines.used_bytes().map(|bytes| bytes + longest_line as u64);
+        while reading.is_open() && self.lines.used_bytes() <= end {
+            match self.lines.next_or_pass_over(longest_line, &mut |bytes| reading.feed(bytes)) {
+                Ok(Some(line)) => reading.feed(line),
                 Err(error) if is_shortage(&error) => {}
                 _ => break,
             }
@@ -253,14 +326,25 @@ impl<'a> Records<'a> {
 
     /// Fails unless the last record has as many fields as the header.
     pub fn check_field_count(&self) -> Result<()> {
-        let (expected, found) = (self.rules.columns, self.record.len());
-        if found == expected {
-            return Ok(());
+        match self.rules.width == Width::Columns(self.record.len()) {
+            true => Ok(()),
+            false => Err(self.error_for(Fault::Fields(self.record.len()))),
         }
-        let advice = self.record.quoting_advice();
-        Err(Error::bad_input(format!(
-            "the header has {expected} fields but this row has {found}; {advice}"
-        )))
+    }
+
+    fn error_for(&self, fault: Fault) -> Error {
+        Error::bad_input(match (fault, self.rules.width) {
+            (Fault::Fields(found), Width::Columns(expected)) => format!(
+                "the header has {expected} fields but this row has {found}; a value that holds the \
+                 separator must be in double quotes"
+            ),
+            (Fault::Backslash, _) => "a backslash stands before a quote, but the row is valid \
+                                      neither as Spark writes it nor by RFC 4180"
+                .to_owned(),
+            _ => "a quote opens in this row, and closes in the middle of a value on a later line; \
+                  inside quotes, write a quote as \"\""
+                .to_owned(),
+        })
     }
 }
 

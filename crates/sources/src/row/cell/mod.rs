@@ -269,11 +269,6 @@ fn without_idle_zeros(label: &str) -> &str {
     if digits.is_some_and(is_tiny) { label.trim_end_matches('0') } else { label }
 }
 
-/// Whether the label is one of the ways in which programs print a missing number.
-pub fn is_nan_label(label: &str) -> bool {
-    label.strip_prefix('-').unwrap_or(label).eq_ignore_ascii_case("nan")
-}
-
 /// Whether a label in the standard spelling is a number or a boolean.
 pub fn is_number_label(label: &str) -> bool {
     label.parse::<f64>().is_ok() || boolean(label.as_bytes()).is_some()

@@ -1,0 +1,44 @@
+//! The labels that stand for a missing one.
+
+use super::ReadOptions;
+
+/// What R, pandas, Python, SQL databases and spreadsheets write for a missing value.
+const MARKS: [&str; 10] =
+    ["NA", "N/A", "n/a", "#N/A", "<NA>", "NaT", "None", "NULL", "null", "\\N"];
+
+/// Whether a program may have written this label for a missing one. It may also be a class: `NA` is
+/// Namibia's code, and `nan` is that of Min Nan.
+pub fn is_missing_mark(label: &str) -> bool {
+    MARKS.contains(&label) || label.strip_prefix('-').unwrap_or(label).eq_ignore_ascii_case("nan")
+}
+
+/// Which labels a reader drops, besides the empty one.
+pub enum MissingLabels {
+    /// The user has listed them.
+    Stated(Vec<String>),
+    /// Every [mark](is_missing_mark), because the other labels are numbers.
+    Marks,
+    /// None, until all the labels have shown what a mark means.
+    Undecided,
+}
+
+impl MissingLabels {
+    /// The labels that these options drop.
+    pub fn of(options: &ReadOptions) -> Self {
+        match (&options.missing_labels[..], options.nan_is_missing) {
+            ([], false) => Self::Undecided,
+            ([], true) => Self::Marks,
+            (stated, _) => Self::Stated(stated.to_vec()),
+        }
+    }
+
+    /// Whether `label` is one of them.
+    #[inline]
+    pub fn contains(&self, label: &str) -> bool {
+        match self {
+            Self::Stated(labels) => labels.iter().any(|it| it == label),
+            Self::Marks => is_missing_mark(label),
+            Self::Undecided => false,
+        }
+    }
+}

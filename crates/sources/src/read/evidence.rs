@@ -1,0 +1,236 @@
+//! Settles whether bytes that two dialects allow have been read in the right one.
+//!
+//! A reader takes each row in its usual meaning, and notes a [`Clue`] if the row has another, or if it
+//! rules a dialect out. The first place of each clue is kept for the whole data set, so the verdict
+//! does not depend on how the rows are cut into files and pieces.
+
+use std::collections::BTreeMap;
+
+use rotamax_base::{Error, Result};
+use serde::{Deserialize, Serialize};
+
+use super::place::{LineCounts, Place};
+use crate::ReadOptions;
+
+/// Something that one row shows about the program which wrote it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Clue {
+    /// In CSV, lines that are each a whole row were read as one quoted value.
+    RowsAsOneValue,
+    /// In CSV, a quoted value has a line that is no row.
+    ValueOfLines,
+    /// Only quoting explains a field, as it holds a separator or an escaped quote, or is a quoted name.
+    NeededQuotes,
+
+    /// Between tabs, lines that could be one quoted value were read as rows.
+    ValueAsRows,
+    /// Between tabs, a quoted value has a line that is no row.
+    ValueOfLinesBetweenTabs,
+    /// Between tabs, a line has a quote that no CSV library writes.
+    BareQuote,
+    /// A text kept quotes that a program which quotes every text would have added.
+    NeedlessQuotes,
+    /// A text is not in quotes.
+    UnquotedText,
+
+    /// A record was read with backslashes as escapes.
+    BackslashesEscape,
+    /// That record could also go on in the next line, by RFC 4180.
+    BackslashMayNotEscape,
+    /// A record was read by RFC 4180, and means something else if backslashes are escapes.
+    BackslashesMayEscape,
+    /// A value has a doubled quote.
+    DoubledQuote,
+
+    /// A number such as `24,5` can only have a decimal comma.
+    DecimalComma,
+    /// A number such as `1,250` was read with a decimal comma.
+    CommaMayGroup,
+    /// A number such as `1.250` was read with a decimal point.
+    PointMayGroup,
+
+    /// A label of fastText has a comma or a semicolon in it.
+    SeparatorInLabel,
+    /// A text that is not on a first line is one word, as a column's name usually is.
+    OneWordText,
+    /// In a query, a first line of labelled text has a label that the model lacks.
+    UnknownFirstLabel,
+    /// In a query, another line has such a label.
+    UnknownLaterLabel,
+    /// In a query, a line has one of the model's labels.
+    KnownLabel,
+}
+
+/// A set of clues.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Clues(u32);
+
+impl Clues {
+    const ALL: [Clue; 20] = [
+        Clue::RowsAsOneValue,
+        Clue::ValueOfLines,
+        Clue::NeededQuotes,
+        Clue::ValueAsRows,
+        Clue::ValueOfLinesBetweenTabs,
+        Clue::BareQuote,
+        Clue::NeedlessQuotes,
+        Clue::UnquotedText,
+        Clue::BackslashesEscape,
+        Clue::BackslashMayNotEscape,
+        Clue::BackslashesMayEscape,
+        Clue::DoubledQuote,
+        Clue::DecimalComma,
+        Clue::CommaMayGroup,
+        Clue::PointMayGroup,
+        Clue::SeparatorInLabel,
+        Clue::OneWordText,
+        Clue::UnknownFirstLabel,
+        Clue::UnknownLaterLabel,
+        Clue::KnownLabel,
+    ];
+
+    pub fn of(clue: Clue) -> Self {
+        Self(1 << clue as u32)
+    }
+
+    pub fn add(&mut self, clue: Clue) {
+        self.add_all(Self::of(clue));
+    }
+
+    pub fn add_if(&mut self, is_shown: bool, clue: Clue) {
+        self.0 |= u32::from(is_shown) << clue as u32;
+    }
+
+    pub fn add_all(&mut self, other: Self) {
+        self.0 |= other.0;
+    }
+
+    pub fn has(self, clue: Clue) -> bool {
+        self.0 & Self::of(clue).0 != 0
+    }
+
+    pub fn has_all(self, other: Self) -> bool {
+        other.0 & !self.0 == 0
+    }
+}
+
+/// The first place of each clue that some rows have given.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Evidence(BTreeMap<Clue, Place>);
+
+const ROWS_OR_VALUE: &str = "a quote opens in this row and takes in lines that are whole rows";
+
+impl Evidence {
+    /// Notes the clues of a row that comes after all those so far.
+    pub(crate) fn add(&mut self, clues: Clues, place: &Place) {
+        for clue in Clues::ALL.into_iter().filter(|&clue| clues.has(clue)) {
+            self.0.entry(clue).or_insert_with(|| place.clone());
+        }
+    }
+
+    /// Adds the evidence of other rows. The order of merging does not change the result.
+    pub fn merge(&mut self, other: Self) {
+        for (clue, place) in other.0 {
+            if self.0.get(&clue).is_none_or(|ours| place < *ours) {
+                self.0.insert(clue, place);
+            }
+        }
+    }
+
+    /// The first row that gave this clue.
+    pub fn first(&self, clue: Clue) -> Option<&Place> {
+        self.0.get(&clue)
+    }
+
+    /// Whether any row gave this clue.
+    pub fn has(&self, clue: Clue) -> bool {
+        self.0.contains_key(&clue)
+    }
+
+    /// Fails if a row has two meanings, and the others do not show that it was given the right one. The
+    /// evidence must cover the whole data set.
+    pub fn check(&self, options: &ReadOptions, lines: &LineCounts) -> Result<()> {
+        let mut doubts =
+            self.0.iter().filter_map(|(&clue, at)| Some((at, self.doubt(clue, options)?)));
+        match doubts.next() {
+            Some((place, doubt)) => Err(Error::bad_input(doubt).at(lines.locate(place))),
+            None => Ok(()),
+        }
+    }
+
+    /// Why the row that gave `clue` may have been misread, if it may.
+    fn doubt(&self, clue: Clue, options: &ReadOptions) -> Option<String> {
+        let has = |clue| self.has(clue);
+        let between_tabs = "pass --format tsv if each line is a row, or --format quoted-tsv if a \
+                            CSV library has quoted the values";
+        let backslashes = "pass --format spark-csv if a backslash escapes a quote, or --format \
+                           multiline-csv if it is an ordinary character";
+        let decimals = "pass --format decimal-comma-csv if commas mark the fractions, or save the \
+                        numbers without separators between thousands";
+        Some(match clue {
+            Clue::RowsAsOneValue if !has(Clue::ValueOfLines) && !has(Clue::NeededQuotes) => {
+                format!(
+                    "{ROWS_OR_VALUE}; if that is a mistake, put the value in quotes and write each \
+                 quote in it as \"\", and if the lines are one value, pass --format multiline-csv"
+                )
+            }
+            Clue::ValueAsRows if !has(Clue::BareQuote) => {
+                format!("{ROWS_OR_VALUE}; {between_tabs}")
+            }
+            Clue::ValueOfLinesBetweenTabs if has(Clue::BareQuote) => format!(
+                "a quote opens in this row and closes on a later line, but other rows' quotes are \
+                 ordinary characters; {between_tabs}"
+            ),
+            Clue::NeedlessQuotes if !has(Clue::UnquotedText) && options.has_char_ngrams() => {
+                "every text is in quotes, which may or may not be part of it; pass --format \
+                 quoted-tsv to remove them, or --format tsv to keep them"
+                    .to_owned()
+            }
+            Clue::BackslashesMayEscape if has(Clue::BackslashesEscape) => format!(
+                "this row's backslashes have two meanings, as other rows use them as escapes; \
+                 {backslashes}"
+            ),
+            Clue::BackslashMayNotEscape if has(Clue::DoubledQuote) => format!(
+                "this row's backslash has two meanings, as other rows double their quotes; \
+                 {backslashes}"
+            ),
+            Clue::CommaMayGroup if !has(Clue::DecimalComma) => format!(
+                "a number in this row has a decimal comma, or else one between thousands; {decimals}"
+            ),
+            Clue::PointMayGroup if has(Clue::DecimalComma) => format!(
+                "other numbers have decimal commas, so a point in this row may stand between \
+                 thousands; {decimals}"
+            ),
+            Clue::UnknownFirstLabel if has(Clue::KnownLabel) && !has(Clue::UnknownLaterLabel) => {
+                "the model has the label of every line but the first, so that may be a header; if \
+                 it is, remove it, and if it is a row, pass --format tsv"
+                    .to_owned()
+            }
+            _ => return None,
+        })
+    }
+
+    /// A warning of the only value of several lines, if those are whole rows. The file is valid only by
+    /// RFC 4180, but someone may have added a stray quote to it by hand.
+    pub fn warning(&self, lines: &LineCounts) -> Option<String> {
+        let place = self.first(Clue::RowsAsOneValue).filter(|_| !self.has(Clue::ValueOfLines))?;
+        Some(format!(
+            "{}: {ROWS_OR_VALUE}; they are read as one value, as other values are quoted too",
+            lines.locate(place)
+        ))
+    }
+
+    /// The traits of the dialect that only its rows could show.
+    pub fn traits(&self) -> impl Iterator<Item = &'static str> {
+        let traits = [
+            (Clue::BackslashesEscape, "backslashes before quotes"),
+            (Clue::DecimalComma, "decimal commas"),
+        ];
+        traits.into_iter().filter(|&(clue, _)| self.has(clue)).map(|(_, name)| name)
+    }
+
+    /// The approximate memory that it takes.
+    pub fn memory_bytes(&self) -> usize {
+        self.0.values().map(|place| place.file.len() + 64).sum()
+    }
+}

@@ -1,0 +1,59 @@
+# Deciding a file's dialect by exact tests
+
+## The problem
+
+Six functions decided a file's format, and three known wrong answers had each been met with one more guess: a list of 14
+usual column names, the "shape" of a header with two probabilities, and 208 lines that judged whether the lines of a quoted
+value read like prose. Each guess had inputs on both of its sides. Meanwhile Spark's `\"` garbled labels, `NA` became a
+class, and a spreadsheet's title, decimal commas and UTF-16 were refused with advice that missed the cause.
+
+## The choice
+
+`read/dialect.rs` decides the dialect from the options and the first line, which every piece has. What only the rows can
+show is a *clue*: "this row has a second meaning", or "only this dialect explains this row". A data set keeps the first
+place of each clue, which merges by `min`, and `Evidence::check` gives one verdict at the end. Training, queries and a
+cluster's validation share it, so no cut can change it.
+
+| Bytes | Read as | Refused if |
+|---|---|---|
+| A quoted value of CSV whose lines are whole rows | One value | No other value needs its quotes |
+| The same between tabs | Rows | No other quote is one that a CSV library cannot write |
+| A quoted value between tabs with a line that is no row | One value | Another quote is such a one |
+| `1<TAB>"red"` | With its quotes | Every text is quoted, and runs of characters are features |
+| `\"` | An escape, if only that makes the record valid | Another record is valid both ways, and differs |
+| `1,250` between semicolons | 1.25 | No other number can only have a decimal comma |
+
+## Options that were not taken
+
+These were weighed and not built, so they have no measurements.
+
+- **Deciding from the first 16 KiB.** The first `\"` of an export may be anywhere, and the verdict would depend on how the
+  rows are split into files.
+- **Reading the data again in the dialect that the evidence shows.** Training can, but `predict` on a pipe cannot, and the
+  two must agree.
+- **An option for each trait.** `--format` already reaches every command, the validation of a cluster and the audit. Three
+  more values cover the dialects that programs write.
+- **Keeping `csv-core`.** It accepts a misplaced quote in silence, so a scanner that reports faults was needed beside it, for
+  the reader and for the cutter. That scanner now splits the fields too.
+
+## Marks of missing labels
+
+`NA` is R's missing value and Namibia's code, and `None` is Python's and a level of severity. Among numbers a mark has one
+meaning. Among words it has two, so a text file is refused until `--missing-label` chooses. A warning, which `nan` had, leaves a
+wrong model. ISO's codes are exempt, because `nan` among languages was documented, and so are formats that have nulls.
+The cost is that data with a true class `None` needs `--missing-label ''` once; warm starts inherit it.
+
+## What went wrong on the way
+
+Between tabs the cutter does not know whether a file is a table, and so how many fields a record has. The reader at first
+used that count to give up on a quote, and the two then paired later quotes differently. A property test found it on its ninth
+case. Now the extent of a record between tabs never depends on its width.
+
+## What is still a guess
+
+- LIBSVM is told from raw text by the majority of the first words, and mixed line ends by a count of rows in one line. Both
+  were there before.
+- A query's first line such as `sku,name` is taken for a wrong header by its shape. That only ever refuses or warns.
+- A header of raw text is trained on, with a warning, if other labels have one row too and other texts are one word. A valid
+  file has the same bytes. The list of names used to catch `category<TAB>title` there.
+- A stray quote in a CSV file whose other values are properly quoted gives at most a warning. Only RFC 4180 explains that file.
