@@ -45,6 +45,12 @@ const HARMLESS_RATIO: f64 = 4.0;
 /// weight. `journal/recipe-5.md` has the measurements.
 const FALL_PER_UPDATE: [f64; 2] = [0.01, 10.0];
 
+/// At most this share of [`long_row_fall`]'s logarithm comes at the start, because short rows teach
+/// large weights only at a large step. The cap on a row's step then starts this many times lower.
+/// `journal/long-rows.md` has the measurements.
+const FIRST_SHARE_OF_FALL: f64 = 0.7;
+const FIRST_FALL_OF_CAP: f64 = 4.0;
+
 /// See [`RowWeights::damping`]. Both were fitted to the runs in `journal/row-weights.md`.
 const DAMPING_PER_VARIANCE: f64 = 10.0;
 const CURVATURE_OF_A_ROW: f64 = 0.025;
@@ -152,8 +158,9 @@ impl Recipe {
             Units::new(config, (&stats.columns, &stats.unclamped_ratios), muted, norm, steps);
         // The intercepts bear no penalty, so their step is given back with that of the columns.
         let (scale, boost) = (units.scale, units.largest_boost());
-        let long_row_fall = long_row_fall(shape, norms, config.epochs, first_step, step);
-        let intercept_share = if config.exact { 0.05 } else { 0.1 };
+        let long_row_fall = long_row_fall(stats, norms, config.epochs, first_step, step);
+        // The intercepts count the same in a long row and in a short one, so they keep their first step.
+        let intercept_share = if config.exact { 0.05 } else { 0.1 } * exp(long_row_fall[0]);
         let nonzeros = (shape.nonzeros as f64 / shape.rows as f64).max(1.0);
         // The most that one row can change the weight of one of its typical features.
         let largest_change = first_step * (norm / nonzeros).sqrt();
@@ -213,16 +220,31 @@ impl Recipe {
         recipe
     }
 
-    /// Returns a tile's step and its rules, if the job's step is `step`. `is_new` says that the
-    /// tile's class block was not inherited from a parent model.
-    pub fn tile_rules(&self, step: f64, is_new: bool) -> (f32, UpdateRule, Option<ScreenRule>) {
+    /// Returns a tile's step and its rules, if the job's step is `step` and this share of the job is
+    /// `left`. `is_new` says that the tile's class block was not inherited from a parent model.
+    pub fn tile_rules(
+        &self,
+        (step, left): (f64, f64),
+        is_new: bool,
+    ) -> (f32, UpdateRule, Option<ScreenRule>) {
         let factor = if is_new { self.new_class_step_factor } else { 1.0 };
-        let update = UpdateRule { step_cap: self.update.step_cap * factor, ..self.update };
+        let step_cap = self.update.step_cap * factor * self.fall_of_cap(left);
+        let update = UpdateRule { step_cap, ..self.update };
         let screen = self.screen.map(|rule| ScreenRule {
             certain_mass_per_step: rule.certain_mass_per_step / factor,
             ..rule
         });
         (self.step_in_tiles(step) as f32 * factor, update, screen)
+    }
+
+    /// The factor on [`UpdateRule::step_cap`] when this share of the job is `left`.
+    ///
+    /// If the step starts low, long rows are no outliers, and the cap is their usual step. So it must
+    /// be as small as the step of even rows is, and fall to zero as that does.
+    fn fall_of_cap(&self, left: f64) -> f32 {
+        let log_fall = ln(FIRST_FALL_OF_CAP);
+        let strength = (self.long_row_fall[0] / log_fall).min(1.0);
+        if strength > 0.0 { exp(strength * (ln(left) - left * log_fall)) as f32 } else { 1.0 }
     }
 
     /// Converts a step to the units that tiles see.
@@ -413,6 +435,11 @@ impl ClassRule {
         let admission = (1 << ALWAYS_ADMITTED_LOG_ROWS) as f32 / rows.max(1) as f32;
         Self { margin: margin as f32, admission, may_hold_out: rows >= 3 }
     }
+
+    /// The class's number of rows. Only the default recipe records it.
+    pub fn rows(&self) -> f32 {
+        (1 << ALWAYS_ADMITTED_LOG_ROWS) as f32 / self.admission
+    }
 }
 
 /// Measures how many classes compete for each row. It rises from 0.12 with two classes to 1 with
@@ -447,10 +474,13 @@ fn abundance(stats: &DataStats) -> f64 {
 /// A row's step is at most `step_cap / ‖x‖²`. While that holds a long row back, it counts for less
 /// than a short one, as if it had a small sample weight. So the step must fall to the one that suits
 /// them. But it may fall only as far as the number of updates of each weight allows, or the weights
-/// of rare features would stop short. With few updates, the model fits the long rows anyway. With
-/// very many, the step starts low too, because a large one leaves the long rows' scores too large.
+/// of rare features would stop short. With few updates, the model fits the long rows anyway.
+///
+/// With very many, the step starts low too. A large one would make the long rows' scores far too
+/// large, and they can shrink only a little in an epoch, because the normalizers are an epoch old. At
+/// a step that suits them, long rows update the weights most, so those updates follow the mean `‖x‖²`.
 fn long_row_fall(
-    shape: Shape,
+    stats: &DataStats,
     (typical_norm, long_norm): (f64, f64),
     epochs: u32,
     first_step: f64,
@@ -458,9 +488,11 @@ fn long_row_fall(
 ) -> [f64; 2] {
     let ratio = first_step * long_norm / step;
     let needed = ratio.min((ratio / HARMLESS_RATIO) * (ratio / HARMLESS_RATIO));
-    let rows_per_weight = rows_per_class(shape) / f64::from(shape.features.max(1));
+    let rows_per_weight = rows_per_class(stats.shape) / f64::from(stats.shape.features.max(1));
     let updates = first_step * typical_norm * f64::from(epochs) * rows_per_weight;
-    FALL_PER_UPDATE.map(|allowed| ln(needed.min(allowed * updates)).max(0.0))
+    let first = ln(FALL_PER_UPDATE[0] * updates * stats.mean_norm_ratio.max(1.0));
+    let first = first.min(FIRST_SHARE_OF_FALL * ln(needed)).max(0.0);
+    [first, ln(needed.min(FALL_PER_UPDATE[1] * updates)).max(first)]
 }
 
 /// Chooses the first step size. A job that sees each class only a few times takes larger steps. So
@@ -491,6 +523,7 @@ mod tests {
             shape: Shape::new(rows, rows * row_length, features, 1000),
             typical_norm: 1.0,
             long_norm: 1.0,
+            mean_norm_ratio: 1.0,
             row_length: row_length as f64,
             has_bins: false,
             classes: Vec::new(),

@@ -1,6 +1,6 @@
 //! What the schedule knows about a data set, and how its rows are dealt into example blocks.
 
-use rotamax_base::Digest;
+use rotamax_base::{Digest, Error, Result};
 use rotamax_kernel::{mix, scale_hash};
 use serde::{Deserialize, Serialize};
 
@@ -118,6 +118,22 @@ pub struct DataStats {
     /// Entry `k` is how many features are in at least `2^k` rows. Features are numbered from the
     /// commonest, so this tells any feature's count to within a factor of two.
     pub frequency_steps: Vec<u32>,
+    /// The rows' mean `‖x‖²` divided by `typical_norm`, with the longest few left out. It is zero
+    /// if it is unknown, as in a stored catalogue.
+    pub mean_norm_ratio: f64,
+}
+
+impl DataStats {
+    /// The bytes that a cluster stores with the data set.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("the statistics are plain data")
+    }
+
+    /// Reads what [`Self::to_bytes`] wrote. The bytes of release 0.3.0 end before the last field, which
+    /// the zeros after them then give.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
+        postcard::from_bytes(&[bytes, &0_f64.to_le_bytes()].concat()).map_err(Error::damaged)
+    }
 }
 
 /// How many example blocks new data of this size is dealt into. Stored data records its own number.

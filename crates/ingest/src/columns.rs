@@ -422,7 +422,7 @@ fn mute(scan: &ColumnScan, scale: &Scale, columns: &mut Vec<Column>) -> Option<M
     for &(feature, ratio) in &ratios {
         lowered[columns.partition_point(|column| column.feature < feature)].factor *= ratio;
     }
-    let RowNorms { typical, long } = scan.row_norms(&lowered);
+    let RowNorms { typical, long, .. } = scan.row_norms(&lowered);
     Some(MutedColumns { ratios, typical_norm: typical, long_norm: long })
 }
 

@@ -496,7 +496,7 @@ impl NumberedFeatures {
                 // The rows of text and of tables are scaled to much the same length.
                 norms: groups.as_ref().map_or(summary.row_norms(), |groups| {
                     let norm = groups.typical_norm().into();
-                    RowNorms { typical: norm, long: norm }
+                    RowNorms { typical: norm, long: norm, mean: norm }
                 }),
                 filled_nonzeros: 0,
                 muted: None,
@@ -511,6 +511,7 @@ impl NumberedFeatures {
             shape: Shape::new(summary.rows(), nonzeros, chosen.features, classes.len() as u32),
             typical_norm: norms.typical,
             long_norm: norms.long,
+            mean_norm_ratio: norms.mean / norms.typical,
             row_length: counted.map(|run| run.rows as f64 * f64::from(run.features)).sum::<f64>()
                 / summary.rows() as f64,
             has_bins: groups.as_ref().is_some_and(FeatureGroups::has_bins),

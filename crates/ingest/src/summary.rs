@@ -234,6 +234,8 @@ impl Summary {
 pub(crate) struct RowNorms {
     pub typical: f64,
     pub long: f64,
+    /// The mean, in which the longest [`HUGE_SHARE`] of the rows count only as much as the next.
+    pub mean: f64,
 }
 
 impl RowNorms {
@@ -250,7 +252,9 @@ impl RowNorms {
         };
         let (typical, long) = (quantile(0.5), quantile(1.0 - LONG_SHARE));
         let is_huge = long > HUGE_NORM * typical;
-        Self { typical, long: if is_huge { quantile(1.0 - HUGE_SHARE) } else { long } }
+        let ordinary = quantile(1.0 - HUGE_SHARE);
+        let sum: f64 = norms.iter().map(|&(norm, rows)| norm.min(ordinary) * rows).sum();
+        Self { typical, long: if is_huge { ordinary } else { long }, mean: sum / all_rows.max(1.0) }
     }
 }
 

@@ -91,6 +91,8 @@ struct StoredStats {
     #[serde(skip)]
     summaries: Vec<ColumnSummary>,
     frequency_steps: Vec<u32>,
+    #[serde(skip)]
+    mean_norm_ratio: f64,
 }
 
 /// Features with consecutive numbers that are in the same group and in equally many rows.

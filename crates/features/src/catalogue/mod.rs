@@ -440,6 +440,7 @@ mod tests {
             shape,
             typical_norm: 1.0,
             long_norm: 1.0,
+            mean_norm_ratio: 1.0,
             muted: None,
             limits: Vec::new(),
             unclamped_ratios: Vec::new(),

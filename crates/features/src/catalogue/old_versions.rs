@@ -173,6 +173,7 @@ fn convert(
         shape,
         typical_norm,
         long_norm: 0.0,
+        mean_norm_ratio: 0.0,
         muted: None,
         limits: Vec::new(),
         unclamped_ratios: Vec::new(),

@@ -149,7 +149,7 @@ fn fingerprints_are_pinned() {
     ];
     assert_eq!(
         found,
-        ["c73f5d3a1546", "f3268bcea956", "11cd353b7790", "91eb90504c24", "f279e7b38326"]
+        ["c73f5d3a1546", "7328b9b2577e", "11cd353b7790", "91eb90504c24", "f279e7b38326"]
     );
 }
 

@@ -97,7 +97,7 @@ async fn save_numbered(
     } = numbered;
     let (shape, scaled_columns) = (header.stats().shape, header.stats().columns.len() as u32);
     let encode = move || {
-        let stats = postcard::to_stdvec(header.stats()).expect("stats are plain data");
+        let stats = header.stats().to_bytes();
         let has_limits = !header.stats().limits.is_empty();
         let unlimited =
             has_limits.then(|| header.clone().keeping_limits(false).prediction_digest());

@@ -17,7 +17,7 @@ use super::{
 pub(super) async fn make(cx: &StepContext<'_>, step: &MakeSchedule) -> Result<Scheduled, Failure> {
     let has_limits = step.config.has_limits();
     let stats = cx.fetch(&step.stats).await?;
-    let read = move || postcard::from_bytes::<DataStats>(&stats).map_err(Error::damaged);
+    let read = move || DataStats::from_bytes(&stats);
     let stats = cx.compute(read).await?;
     let classes = stats.shape.classes;
     let (parent, inheritance) = match &step.parent {

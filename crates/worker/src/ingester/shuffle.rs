@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use rayon::ThreadPoolBuilder;
 use rotamax_algorithm::{ClassOrder, DataStats, Sampler};
-use rotamax_base::{Error, Result};
+use rotamax_base::Result;
 use rotamax_ingest::{Numbering, Run, Scatterer, assemble_page};
 use rotamax_wire::{
     Assemble, Assembled, Failure, Located, Object, OrderClasses, ProfileClasses, Scatter,
@@ -23,7 +23,7 @@ async fn read_stats(
     stats: &Located,
 ) -> Result<(Arc<DataStats>, u64), Failure> {
     let bytes = cx.fetch(stats).await?;
-    let decoded = cx.compute(move || postcard::from_bytes(&bytes).map_err(Error::damaged)).await?;
+    let decoded = cx.compute(move || DataStats::from_bytes(&bytes)).await?;
     Ok((Arc::new(decoded), 2 * stats.object.bytes))
 }
 

@@ -223,6 +223,7 @@ pub fn tiny_job() -> (Arc<Schedule>, ExampleBlock) {
         shape: Shape { example_blocks: 1, ..Shape::new(16, 16, 4, 4) },
         typical_norm: 1.0,
         long_norm: 1.0,
+        mean_norm_ratio: 1.0,
         muted: None,
         limits: Vec::new(),
         unclamped_ratios: Vec::new(),
