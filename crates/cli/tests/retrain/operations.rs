@@ -75,6 +75,27 @@ fn up_again_restarts_only_what_is_down_and_down_loses_nothing() {
 }
 
 #[test]
+fn down_ends_the_processes_of_a_renamed_folder_and_not_those_of_which_it_has_a_copy() {
+    let cluster = Cluster::start(TINY, 2, "--memory 64MiB");
+    let copy = std::process::Command::new("cp")
+        .arg("-a")
+        .args(["cluster", "copy"].map(|it| cluster.path(it)))
+        .status();
+    copy.unwrap();
+    assert_eq!(cluster.json("cluster down --dir copy")["ended"], 0);
+
+    fs::rename(cluster.path("cluster"), cluster.path("renamed")).unwrap();
+    let up = cluster.command("cluster up --dir renamed").output().unwrap();
+    let down = cluster.command("cluster down --dir renamed").output().unwrap();
+    // A running node may have made a folder under the former name.
+    let _ = fs::remove_dir_all(cluster.path("cluster"));
+    fs::rename(cluster.path("renamed"), cluster.path("cluster")).unwrap();
+    assert!(String::from_utf8_lossy(&up.stderr).contains("was renamed"), "{up:?}");
+    assert_eq!(String::from_utf8_lossy(&down.stdout).trim(), "5 processes ended");
+    assert_eq!(cluster.json("cluster down")["ended"], 0);
+}
+
+#[test]
 fn status_is_useful_without_a_quorum() {
     let cluster = Cluster::start(TINY, 2, "--memory 64MiB");
     column(&cluster.json("cluster status")["etcd"], "pid")[..2].iter().for_each(kill);

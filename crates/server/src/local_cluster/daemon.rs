@@ -42,6 +42,13 @@ impl Daemon {
         self.pid().or(self.etcd_pid()).is_some()
     }
 
+    /// Whether it is running, and still looks for its folder under a former name.
+    pub(super) fn has_been_moved(&self) -> bool {
+        // A process that is ending has an empty command line, and may still have its files open.
+        let words = self.pid().map(command_line).unwrap_or_default();
+        !words.is_empty() && !names_folder(&words, &self.folder)
+    }
+
     pub(super) fn spawn(&self) -> Result<Child> {
         let log = File::options().append(true).create(true).open(&self.log)?;
         let mut command = Command::new(std::env::current_exe()?);
@@ -81,11 +88,25 @@ impl Daemon {
     }
 }
 
-/// Reads a pid file, and returns the pid if the process is alive. A pid may have been reused, so
-/// the process must also have `folder` on its command line.
+/// Reads a pid file, and returns the pid if the process is alive. A pid may have been reused, so the
+/// process must also have been started in `folder`, or be using it under a name that it had before.
 fn live_pid(pid_file: &Path, folder: &Path) -> Option<u32> {
     let pid = fs::read_to_string(pid_file).ok()?.trim().parse().ok()?;
-    let command_line = fs::read(format!("/proc/{pid}/cmdline")).ok()?;
-    let mut words = command_line.split(|&byte| byte == 0);
-    words.any(|word| word == folder.as_os_str().as_encoded_bytes()).then_some(pid)
+    (names_folder(&command_line(pid), folder) || has_open_file_in(pid, folder)).then_some(pid)
+}
+
+/// The words of a process's command line, each followed by a zero byte.
+fn command_line(pid: u32) -> Vec<u8> {
+    fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default()
+}
+
+fn names_folder(command_line: &[u8], folder: &Path) -> bool {
+    command_line.split(|&byte| byte == 0).any(|word| word == folder.as_os_str().as_encoded_bytes())
+}
+
+/// Whether the process has a file under `folder` open, as a daemon has its lock. The kernel gives each
+/// file's present path, so this holds for a folder that has been renamed, and not for a copy.
+fn has_open_file_in(pid: u32, folder: &Path) -> bool {
+    let mut files = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+    files.any(|file| fs::read_link(file.path()).is_ok_and(|path| path.starts_with(folder)))
 }

@@ -118,7 +118,13 @@ impl LocalCluster {
         let lock = FolderLock::acquire_within(folder, 2 * TIMEOUT)?;
         let (settings, reserved_ports) = Default::default();
         let new = Self { folder: folder.canonicalize()?, settings, reserved_ports };
-        Ok((Self::open(folder)?.unwrap_or(new), lock))
+        let cluster = Self::open(folder)?.unwrap_or(new);
+        if cluster.nodes().iter().chain(&cluster.etcd_members()).any(Daemon::has_been_moved) {
+            let why = "the folder was renamed while its cluster ran, so the processes cannot find \
+                       their files. Run `rotamax cluster down` on it first";
+            return Err(Error::bad_input(why).at(folder.display()));
+        }
+        Ok((cluster, lock))
     }
 
     /// Fails if this program cannot run the cluster, because a node's folder is of another format or
