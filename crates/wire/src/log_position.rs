@@ -11,7 +11,7 @@ use std::{collections::VecDeque, fmt, str::FromStr, sync::Arc};
 use rotamax_base::{Digest, Error, Hasher, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeName, Term, versions::RECORDS};
+use crate::{JobId, NodeName, Term, versions::RECORDS};
 
 /// A lineage is written with every change, so it lists at most this many leaders itself. Half of them
 /// then move to its *archive*, which is a record of its own.
@@ -31,7 +31,8 @@ pub struct LogPosition {
     cluster: u64,
     /// How often `cluster recover` has rewritten the records.
     recoveries: u32,
-    /// How many transactions have changed them.
+    /// How many transactions have changed them. It is never less than the number of job numbers that
+    /// have been used: see [`RecordLineage::count_job_numbers`].
     changes: u64,
     /// A random number chosen by the leader that made the last change. It tells apart two lineages
     /// that went on separately from one snapshot.
@@ -278,6 +279,13 @@ impl RecordLineage {
     pub fn advance(&mut self, writer: u64) {
         self.change_writer(writer);
         self.position.changes += 1;
+    }
+
+    /// Counts a change for each job number below `next_job`, if there have been fewer. Call it on a
+    /// [recovered](Self::recovered) lineage. A node that remembers only a position then still shows
+    /// how many numbers a later recovery must skip.
+    pub fn count_job_numbers(&mut self, next_job: JobId) {
+        self.position.changes = self.position.changes.max(next_job.saturating_sub(1));
     }
 
     fn change_writer(&mut self, writer: u64) {

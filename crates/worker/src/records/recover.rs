@@ -338,7 +338,7 @@ impl RecordReplica {
         let (mut pages, mut last) = (Vec::new(), vec![(ALARM_KEY.to_owned(), None)]);
         last.push((format!("{STRANGERS_PREFIX}{}", alarm.reporting_node), None));
         if let Some(Source { node, mut records, lineage }) = source {
-            // Each lost change may have given out one job number.
+            // Each lost change may have used one job number, by giving it out or by skipping it.
             let known = || scan.known(&alarm).map(|(_, position)| position);
             let lost = known().filter(|&it| !lineage.lists(it));
             let lost = lost.map(|it| lineage.most_changes_lacking(it)).max();
@@ -347,7 +347,8 @@ impl RecordReplica {
                 .skip_job_numbers_below(next_job.max(alarm.replaced.map_or(0, |it| it.next_job)))?;
             records.restart_expiry();
             let replaced = alarm.replaced.map(|it| it.position);
-            let next = lineage.recovered(known(), &absent, self.runtime.random(), replaced);
+            let mut next = lineage.recovered(known(), &absent, self.runtime.random(), replaced);
+            next.count_job_numbers(records.next_job()?);
             if let Some(archive) = next.archive_since(&lineage) {
                 records.apply((ARCHIVE_KEY.to_owned(), Some(archive.into())));
             }

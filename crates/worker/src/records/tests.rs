@@ -373,6 +373,37 @@ fn the_job_numbers_of_a_cluster_that_a_recovery_replaces_are_not_used_again() {
     });
 }
 
+#[test]
+fn the_job_numbers_that_one_forced_recovery_skips_are_skipped_by_the_next() {
+    // Recovers from a replica of the first change, although a node has seen `lost`.
+    let recovered_without = |lost: LogPosition| {
+        let recovered = std::cell::OnceCell::new();
+        World::run(async |world| {
+            let (old, mut replicator) = (replica(world, "a"), replicator(&["a"]));
+            let record = serde_json::to_vec(&ClusterRecord::new(CLUSTER)).unwrap();
+            replicator.begin(vec![(Key::Cluster, Some(record))]);
+            replicator.confirm();
+            write(&mut replicator, &old, "old").await;
+            raise_alarm(world, &old, lost).await;
+            recover(&old, true).await.unwrap();
+            let records = Records::from_etcd(world.etcd.peek("").await.unwrap());
+            _ = recovered.set((records.lineage().unwrap().unwrap(), records.next_job().unwrap()));
+        });
+        recovered.into_inner().unwrap()
+    };
+    let mut lineage = RecordLineage::new(CLUSTER);
+    (0..500).for_each(|_| lineage.advance(77));
+    let mut last_used = 500;
+    for writer in 100..103 {
+        let next_job;
+        (lineage, next_job) = recovered_without(lineage.position());
+        assert!(next_job > last_used, "job {next_job} would follow job {last_used}");
+        // The next leader's first change is a submission.
+        lineage.advance(writer);
+        last_used = next_job;
+    }
+}
+
 /// The founder of a cluster in the emptied etcd is recovered first, beside a replica of the real
 /// cluster that is from before its first job.
 #[test]
