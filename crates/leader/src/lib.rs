@@ -448,6 +448,10 @@ impl Leader {
             tracing::warn!("{node} is down");
             cluster.tasks.end_session(session);
             cluster.replicas.forget(&node);
+            if self.memory.is_overfull() {
+                // Only a few of its copies were listed.
+                cluster.replicas.forget_departure(&node);
+            }
             self.repair.note_loss();
             self.copy_limit.note_loss();
         }

@@ -329,7 +329,7 @@ fn a_node_can_be_forgotten_before_its_slice_has_been_taken_away() {
     let mut leader = leader_of_two(records(0, 4));
     let job = ask(&mut leader, GetJob { job: 1 }).unwrap();
     assert_eq!(job.slices[0].replicas.len(), 2);
-    let forget = asked(ForgetNode { node: "node-1".into() });
+    let forget = asked(ForgetNode { node: "node-1".into(), force: false });
     let response = tell(&mut leader, [Event::Left(1), forget, asked(GetCluster)]);
     let Some(Ok(ClientResponse::GetCluster(cluster))) = response else { panic!("no cluster") };
     assert_eq!(cluster.nodes.len(), 1);

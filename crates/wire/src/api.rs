@@ -225,6 +225,9 @@ pub struct GetCluster;
 pub struct ForgetNode {
     /// The node, which must be down.
     pub node: NodeName,
+    /// Whether to forget it even if it may have the last copy of something that cannot be made again.
+    #[serde(default)]
+    pub force: bool,
 }
 
 /// Sets whether a job is exempt from expiry.

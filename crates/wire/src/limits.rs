@@ -99,7 +99,7 @@ impl ClientRequest {
             Self::GetJobByKey(GetJobByKey { user, .. }) => {
                 check_name("the user's name", user, MAX_USER_NAME_CHARS)
             }
-            Self::ForgetNode(ForgetNode { node }) => {
+            Self::ForgetNode(ForgetNode { node, .. }) => {
                 check_text("the node's name", node, MAX_TEXT_CHARS)
             }
             Self::AdminChange(

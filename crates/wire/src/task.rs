@@ -31,6 +31,7 @@ request_enum! {
         VerifyCopies -> (),
         RemakeShard -> (),
         ListCopies -> Vec<StoredCopy>,
+        SaveFromMemory -> bool,
     }
 }
 
@@ -279,6 +280,16 @@ pub struct MakeCopy {
     pub from: Located,
     /// Whether the copy must survive a loss of power before the task ends.
     pub durability: Durability,
+}
+
+/// Save an example block that has no copy left, from the bytes that the node has kept since it loaded
+/// the block. The reply is false if the node no longer has them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SaveFromMemory {
+    /// The hash of the example block.
+    pub example_block: Digest,
+    /// Where to save it.
+    pub to: Destination,
 }
 
 /// Read some of the node's own copies in full, and check them against their hashes. Each that fails

@@ -133,6 +133,10 @@ impl TaskRunner {
                 Box::pin(peers.copy_here(&it.from, it.durability, token)).await?;
                 reply(());
             }
+            Task::SaveFromMemory(it) => {
+                let reply = replier(&it, token, reports);
+                reply(Box::pin(slices.save_from_memory(token, it)).await?);
+            }
             Task::RemakeShard(it) => {
                 let reply = replier(&it, token, reports);
                 reply(Box::pin(remake_shard(store, peers, token, it)).await?);

@@ -2,10 +2,10 @@
 //!
 //! This module has the job's records and the facts that follow from them. `phase` lists what a job
 //! can be doing, and `drive` moves it from one phase to the next. `disk` and `metadata` work out its
-//! reservations, and `view` describes it to clients. `recovery` makes lost objects again, and `loss`
-//! says how their absence affects the job meanwhile. `damage` sets aside a job whose records cannot
-//! be read. `readers` keeps old epochs for clients that are paused. `other_recipe` sees to the jobs
-//! of an earlier release.
+//! reservations, and `view` describes it to clients. `recovery` and `rescue` make lost objects again,
+//! and `loss` says how their absence affects the job meanwhile. `damage` sets aside a job whose records
+//! cannot be read. `readers` keeps old epochs for clients that are paused.
+//! `other_recipe` sees to the jobs of an earlier release.
 
 mod damage;
 mod disk;
@@ -16,6 +16,7 @@ mod other_recipe;
 mod phase;
 mod readers;
 mod recovery;
+mod rescue;
 mod view;
 
 use std::{cell::OnceCell, sync::Arc, time::Duration};
@@ -34,6 +35,7 @@ use self::{
     loss::{Attempts, Loss},
     phase::{Phase, Work},
     readers::Readers,
+    rescue::Rescue,
     view::StallState,
 };
 pub(crate) use self::{
@@ -111,6 +113,7 @@ pub(crate) struct Job {
     readers: Readers,
     work: Work,
     loss: Loss,
+    rescue: Rescue,
     /// The attempts to read lost data again, and to compute lost parts of the model again.
     reading_attempts: Attempts,
     computing_attempts: Attempts,
@@ -162,6 +165,7 @@ impl Job {
             readers,
             work: Work::default(),
             loss: Loss::None,
+            rescue: Rescue::default(),
             reading_attempts: Attempts::default(),
             computing_attempts: Attempts::default(),
             waiting_for: None,

@@ -23,6 +23,7 @@ use super::{
     Job,
     loss::Loss,
     phase::{Phase, Reading, Replay},
+    rescue::{self, Rescue},
 };
 use crate::{
     cluster::Cluster,
@@ -94,8 +95,16 @@ struct Lost {
 impl Job {
     /// Adds the objects that it has lost and will make again to `rebuilds`. Call it for every job
     /// before any is reviewed.
-    pub fn promise_rebuilds(&mut self, cluster: &Cluster, rebuilds: &mut Rebuilds) {
-        if cluster.replicas.shortages().len() == 0 || self.is_halted() || self.has_other_recipe() {
+    pub fn promise_rebuilds(&mut self, cluster: &mut Cluster, rebuilds: &mut Rebuilds) {
+        if cluster.replicas.shortages().len() == 0 {
+            self.rescue = Rescue::default();
+            return;
+        }
+        if let (Some(data), Some(schedule)) = (&self.data, self.schedule) {
+            let (blocks, replicas) = (&data.example_blocks, self.submission.replicas);
+            rebuilds.promised.extend(self.rescue.review(cluster, schedule, blocks, replicas));
+        }
+        if self.is_halted() || self.has_other_recipe() {
             return;
         }
         self.give_files_a_last_chance(cluster);
@@ -150,6 +159,43 @@ impl Job {
                 .chain([&data.stats, &data.order].map(|object| (Part::Statistics, object)))
                 .chain(parent.map(|object| (Part::Parent, object)))
         })
+    }
+
+    /// Describes an object that the job may be unable to make again, and for which `is_at_stake`.
+    /// That is asked only about objects that no working node has.
+    pub fn irreplaceable_object(
+        &self,
+        cluster: &Cluster,
+        is_at_stake: impl Fn(&Digest) -> bool,
+    ) -> Option<String> {
+        let is_out_of_reach = |object: &Object| !cluster.can_read(object);
+        let would_go = |object: &Object| is_out_of_reach(object) && is_at_stake(&object.digest);
+        if self.is_damaged() {
+            let is_unknown = |digest: &&Digest| cluster.replicas.of(digest).is_empty();
+            let has_any = self.named_digests().filter(is_unknown).any(is_at_stake);
+            return has_any.then(|| "an object".to_owned());
+        }
+        if self.uploads().any(would_go) {
+            return Some("an uploaded file".to_owned());
+        }
+        let lost = Vec::from_iter(self.parts().filter(|(_, object)| is_out_of_reach(object)));
+        // Files may have changed or gone. Only a job that needs nothing of them now relies on them.
+        let relies_on_files = self.files().is_some()
+            && self.reading_attempts.error().is_none()
+            && !self.is_active()
+            && lost
+                .iter()
+                .all(|(part, _)| matches!(part, Part::ExampleBlock(_) | Part::Statistics));
+        let can_compute = !self.is_halted()
+            && !self.has_other_recipe()
+            && lost.iter().all(|(part, _)| part.is_computed());
+        let at_stake = lost.iter().find(|(_, object)| is_at_stake(&object.digest));
+        if let Some((part, _)) = at_stake.filter(|_| !relies_on_files && !can_compute) {
+            return Some(part.to_string());
+        }
+        // A job that is still queued has no parts, but may have taken data or a parent.
+        let mut taken = self.inputs().filter(|_| !self.progress.started);
+        taken.any(would_go).then(|| "part of the data or of the parent model".to_owned())
     }
 
     /// Starts or stops making lost objects again, and works out the job's [`Loss`].
@@ -225,11 +271,18 @@ impl Job {
             first_epoch == Some(1) && self.committed_epochs.inherited.is_empty();
         // The first commit waits for what is borrowed, unless that can never return.
         let has_borrowed = self.borrowed_objects().next().is_some();
+        let is_in_memory = |index: usize| {
+            let holder = |schedule| rescue::holders(cluster, schedule, index as u32).next();
+            self.schedule.and_then(holder).is_some()
+        };
         let is_needed = |part, object| match part {
             _ if has_borrowed && !cluster.is_gone_for_good(object) => true,
             Part::Catalogue | Part::Schedule | Part::ClassBlock { .. } => true,
             Part::Statistics => lacks_schedule,
-            Part::ExampleBlock(_) => first_epoch.is_some(),
+            // A block that only the nodes' memory has is still good for training.
+            Part::ExampleBlock(index) => {
+                first_epoch.is_some() && !(cluster.is_missing(object) && is_in_memory(index))
+            }
             Part::Parent => lacks_schedule || lacks_first_weights,
         };
         let lost = self.parts().filter(|(_, object)| cluster.replicas.is_lost(object));
@@ -449,6 +502,6 @@ fn describe(cluster: &Cluster, Lost { part, object, .. }: &Lost, why: &str) -> S
     let node = node.label();
     format!(
         "{part} ({digest}) is on no node, unless on {node}{others}, {absence}, or run `rotamax \
-         cluster forget {node}` if it is gone for good. The object cannot be made again{why}"
+         cluster forget {node} --force` if it is gone for good. The object cannot be made again{why}"
     )
 }

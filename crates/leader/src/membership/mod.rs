@@ -153,7 +153,7 @@ impl Membership {
         let name = self.absent.first()?.label();
         Some(format!(
             ", such as {name}, which is no longer a member. Start it, or run `rotamax cluster forget \
-             {name}` if it is gone for good"
+             {name} --force` if it is gone for good"
         ))
     }
 

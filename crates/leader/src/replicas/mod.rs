@@ -45,6 +45,11 @@ pub(crate) fn are_enough(replicas: &[Replica], desired: u8) -> bool {
     hosts >= if Failpoint::OneCopy.is_on() { 1 } else { desired.into() }
 }
 
+/// The start of a hash, which takes little memory and seldom matches another object's.
+fn short(digest: &Digest) -> u32 {
+    u32::from_le_bytes(*digest.0.first_chunk().expect("a hash has 32 bytes"))
+}
+
 /// A copy that is being made.
 struct Transfer {
     file_bytes: u64,
@@ -73,6 +78,8 @@ pub(crate) struct Replicas {
     short_since: BTreeMap<Digest, Duration>,
     set_aside: SetAside,
     deferred: Deferred,
+    /// For each node that has gone down in this term, the sorted [`short`] hashes of what it had then.
+    departed: BTreeMap<NodeName, Box<[u32]>>,
     losses: u64,
     uploads: Uploads,
 }
@@ -89,6 +96,7 @@ impl Replicas {
             short_since: BTreeMap::new(),
             set_aside: SetAside::default(),
             deferred: Deferred::default(),
+            departed: BTreeMap::new(),
             losses: 0,
             uploads: Uploads::default(),
         }
@@ -167,6 +175,7 @@ impl Replicas {
         // A new leader learns only in this way of the loss that caused its election.
         self.uploads.note_loss();
         self.hosts.insert(node.clone(), host.into());
+        self.forget_departure(node);
         let copies = self.held_back.remove(node).unwrap_or_default();
         self.insert(node, copies);
     }
@@ -174,6 +183,7 @@ impl Replicas {
     /// Forgets every copy of a node whose session has ended. It may come back with any disk.
     pub fn forget(&mut self, node: &NodeName) {
         self.losses += 1;
+        self.note_departure(node);
         self.held_back.remove(node);
         self.set_aside.forget(node);
         self.deferred.forget(node);
@@ -184,6 +194,30 @@ impl Replicas {
                 !replicas.is_empty()
             });
         }
+    }
+
+    /// Remembers which objects a node has, if all its copies are listed.
+    fn note_departure(&mut self, node: &NodeName) {
+        self.forget_departure(node);
+        if !self.hosts.contains_key(node) || !self.deferred.is_empty() {
+            return;
+        }
+        let good = self.by_object.values().flatten().map(|it| (&it.node, &it.copy));
+        let all = good.chain(self.set_aside.iter().map(|it| (&it.node, &it.copy)));
+        let own = all.filter(|(on, _)| *on == node).map(|(_, copy)| short(&copy.object.digest));
+        let mut hashes = Box::from_iter(own);
+        hashes.sort_unstable();
+        self.departed.insert(node.clone(), hashes);
+    }
+
+    pub fn forget_departure(&mut self, node: &NodeName) {
+        self.departed.remove(node);
+    }
+
+    /// Whether a node that is away may have a copy of the object. It may have anything, unless this
+    /// leader saw it go.
+    pub fn may_have_left_with(&self, node: &NodeName, digest: &Digest) -> bool {
+        self.departed.get(node).is_none_or(|had| had.binary_search(&short(digest)).is_ok())
     }
 
     /// Forgets every copy, and stops those that are being made. The nodes stay up.

@@ -10,11 +10,11 @@ mod uploads;
 mod view;
 mod waiters;
 
-use rotamax_base::{ByteSize, Caller, Error, Result, Variant};
+use rotamax_base::{ByteSize, Caller, Digest, Error, Result, Variant};
 use rotamax_wire::{
     AbandonUpload, AuditAction, CancelJob, CheckSize, ClientRequest, ClientResponse, ClusterView,
-    DeleteJob, GetModel, GetNormalizers, JobId, JobView, KeepJob, NodeName, Policy, Submission,
-    SubmitJob, Submitted, UserView,
+    DeleteJob, ForgetNode, GetModel, GetNormalizers, JobId, JobView, KeepJob, NodeName, Policy,
+    Submission, SubmitJob, Submitted, UserView,
     limits::printable,
     record::{AbsentNode, ClusterRecord, JobKey, Key},
     upload_key,
@@ -35,6 +35,8 @@ use crate::{
 
 /// This limit keeps a new policy from flooding etcd with deletions.
 const MAX_EXPIRIES_PER_REVIEW: usize = 4;
+/// A refusal to forget a node lists at most this many further jobs.
+const MAX_NAMED_JOBS: usize = 20;
 
 fn no_such_job(id: JobId) -> Error {
     Error::not_found(format!("there is no job {id}; `rotamax jobs` lists them"))
@@ -82,6 +84,7 @@ impl RequestHandler<'_> {
                 | R::SubmitJob(_)
                 | R::GetModel(_)
                 | R::GetNormalizers(_)
+                | R::ForgetNode(ForgetNode { force: false, .. })
         );
         if let Some(error) = depends_on_copies.then(|| self.memory.refusal(self.cluster)).flatten()
         {
@@ -154,7 +157,7 @@ impl RequestHandler<'_> {
                 let view = view::of_cluster(self.cluster, self.jobs, self.repair, self.reports);
                 Ok(ClusterView { waiting_for: self.memory.awaited(self.cluster), ..view })
             }),
-            R::ForgetNode(it) => it.answer(|it| self.forget_for_good(user, &it.node)),
+            R::ForgetNode(it) => it.answer(|it| self.forget_for_good(user, it)),
             R::AdminChange(it) => it.answer(|change| {
                 self.accounts.change(self.cluster, caller, change).map(|()| self.list_users(caller))
             }),
@@ -253,9 +256,14 @@ impl RequestHandler<'_> {
     }
 
     /// Takes an admin's word that a node will not come back.
-    fn forget_for_good(&mut self, user: &str, node: &NodeName) -> Result<()> {
+    fn forget_for_good(&mut self, user: &str, request: ForgetNode) -> Result<()> {
+        let node = &request.node;
         let absent = self.cluster.members.absent().iter().find(|it| it.label() == *node);
         let absent = absent.map(AbsentNode::key);
+        let is_down = self.cluster.members.get(node).is_some_and(|it| it.session.is_none());
+        if (is_down || absent.is_some()) && !request.force {
+            self.check_no_last_copy(node)?;
+        }
         self.cluster.change_absent(|nodes| nodes.retain(|it| it.label() != *node));
         if self.forget(node)? || absent.is_some() {
             let key = absent.unwrap_or(Key::Node(node.clone()));
@@ -271,6 +279,25 @@ impl RequestHandler<'_> {
         Ok(())
     }
 
+    /// Fails if a node that is away may have the last copy of something that cannot be made again.
+    fn check_no_last_copy(&self, node: &NodeName) -> Result<()> {
+        let may_have = |digest: &Digest| self.cluster.replicas.may_have_left_with(node, digest);
+        let at_stake =
+            |job: &Job| Some((job.id(), job.irreplaceable_object(self.cluster, may_have)?));
+        let mut jobs = self.jobs.iter().filter_map(at_stake);
+        let Some((job, object)) = jobs.next() else { return Ok(()) };
+        let others = Vec::from_iter(jobs.map(|(job, _)| job.to_string()).take(MAX_NAMED_JOBS));
+        let others = match others.is_empty() {
+            true => String::new(),
+            false => format!(" Other jobs are at stake too: {}.", others.join(", ")),
+        };
+        Err(Error::bad_input(format!(
+            "{node} may have the last copy of {object} of job {job}, which the cluster may be unable \
+             to make again.{others} Keep its disk, and start it until `rotamax cluster status` shows \
+             nothing to repair. If the disk is lost, add --force"
+        )))
+    }
+
     fn note_forgotten(&mut self, node: &NodeName) {
         self.record.note_forgotten(node);
         self.cluster.log.put(Key::Cluster, self.record);
@@ -280,6 +307,7 @@ impl RequestHandler<'_> {
     fn forget(&mut self, node: &NodeName) -> Result<bool> {
         let was_member = self.cluster.members.forget(node)?;
         if was_member {
+            self.cluster.replicas.forget_departure(node);
             self.cluster.log.delete(Key::Node(node.clone()));
             self.cluster.log.announce(format!("{node} is no longer a member"));
         }

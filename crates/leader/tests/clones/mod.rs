@@ -80,7 +80,7 @@ impl Bench {
             self.join_empty(address, has_its_address);
             let view = self.wait();
             assert_ne!(view.state, JobState::Failed, "{:?}", view.error);
-            let advice = format!("`rotamax cluster forget node-1@{FIRST}`");
+            let advice = format!("`rotamax cluster forget node-1@{FIRST} --force`");
             assert!(view.error.unwrap().message.contains(&advice));
             self.elect();
         }
@@ -133,7 +133,10 @@ fn a_job_fails_once_an_admin_says_that_the_displaced_node_is_gone() {
     bench.elect();
     bench.assert_waits(ELSEWHERE, true);
     bench.join_empty(ELSEWHERE, true);
-    bench.tell([asked(ForgetNode { node: format!("node-1@{FIRST}").into() })]).unwrap().unwrap();
+    bench
+        .tell([asked(ForgetNode { node: format!("node-1@{FIRST}").into(), force: true })])
+        .unwrap()
+        .unwrap();
     assert_eq!(bench.wait().state, JobState::Failed);
     assert!(!bench.etcd.keys().any(|key| matches!(key, Key::Absent(_))));
 }

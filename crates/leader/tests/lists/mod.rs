@@ -354,6 +354,6 @@ fn a_validation_whose_rows_only_a_displaced_node_may_have_names_it_and_can_be_ca
     let mut bench = Bench::new(records, 1 << 30, &[0..2, 0..2]);
     bench.run_for(60);
     let awaited = bench.ask(GetJob { job: 1 }).waiting_for.unwrap();
-    assert!(awaited.contains("`rotamax cluster forget node-1@old:7470`"), "{awaited}");
+    assert!(awaited.contains("`rotamax cluster forget node-1@old:7470 --force`"), "{awaited}");
     assert!(matches!(bench.ask(CancelJob { job: 1 }).validation, Some(Validation::Failed(_))));
 }

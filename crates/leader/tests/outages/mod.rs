@@ -107,7 +107,7 @@ impl Bench {
     }
 
     fn forget(&mut self, node: &str) -> Result<ClientResponse> {
-        self.tell([asked(ForgetNode { node: node.into() })]).unwrap()
+        self.tell([asked(ForgetNode { node: node.into(), force: false })]).unwrap()
     }
 }
 

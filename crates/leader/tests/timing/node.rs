@@ -229,7 +229,9 @@ impl Node {
                 steps.push(Kind::Send(vec![me], from.object, durability), 0.0);
                 MakeCopy::wrap(())
             }
-            Task::RemakeShard(_) | Task::ListCopies(_) => unreachable!("nothing is lost here"),
+            Task::RemakeShard(_) | Task::ListCopies(_) | Task::SaveFromMemory(_) => {
+                unreachable!("nothing is lost here")
+            }
             Task::VerifyCopies(_) => rotamax_wire::VerifyCopies::wrap(()),
         };
         let steps = steps.list;

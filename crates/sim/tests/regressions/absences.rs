@@ -1,7 +1,7 @@
 //! Objects that are out of reach or gone, while the files that they came from stay, change or go.
 
 use rotamax_sim::Files;
-use rotamax_wire::{ForgetNode, JobState, JobView, Object, Source, Timeouts};
+use rotamax_wire::{JobState, JobView, Object, Source, Timeouts};
 
 use crate::*;
 
@@ -161,7 +161,7 @@ fn an_admin_can_say_that_nodes_which_were_forgotten_are_gone_for_good() {
         let (cluster, [done, running], late) = jobs_on_forgotten_nodes().await;
         for node in late {
             disk::replace(node, disk::Image::default());
-            cluster.client.ask(ForgetNode { node: format!("node{node}").into() }).await.unwrap();
+            forget(&cluster, node, true).await.unwrap();
         }
         status_when(&cluster, running, |view| view.state == JobState::Failed).await;
         let view = cluster.status(done).await.unwrap();

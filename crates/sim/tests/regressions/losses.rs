@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use rotamax_base::{Error, ErrorKind};
 use rotamax_sim::{Trigger, count_of, sleep};
-use rotamax_wire::{Durability, ForgetNode, JobState, Pin};
+use rotamax_wire::{Durability, JobState, Pin};
 
 use crate::*;
 
@@ -125,7 +125,7 @@ fn lost_normalizers_come_back_in_their_recorded_shards_on_other_slices() {
             cluster.crash(node);
             disk::replace(node, disk::Image::default());
             sleep(seconds(20)).await;
-            cluster.client.ask(ForgetNode { node: format!("node{node}").into() }).await.unwrap();
+            forget(&cluster, node, true).await.unwrap();
         }
         recorded[&2].iter().for_each(|shard| damage_every_copy(shard.object.digest));
         cluster.settle().await;
@@ -139,6 +139,9 @@ fn a_done_job_that_cannot_be_rebuilt_stays_done_and_names_what_is_gone() {
         let (cluster, job) = finished_job(4).await;
         damage_every_copy(a_block_of(job));
         damage_every_copy(an_example_block_of(job));
+        // Without a restart, the example block would be saved again from the nodes' memory.
+        cluster.nodes().into_iter().for_each(|node| cluster.crash(node));
+        cluster.nodes().into_iter().for_each(|node| cluster.boot(node));
         sleep(seconds(60)).await;
         let view = cluster.status(job).await.unwrap();
         assert!(view.error.unwrap().message.contains("every copy of example block 2"));
@@ -181,7 +184,7 @@ fn a_job_waits_for_the_machines_that_had_its_data_until_they_are_forgotten() {
         let view = cluster.status(job).await.unwrap();
         assert!(view.error.is_none() && view.waiting_for.unwrap().contains("node that is down"));
         for node in gone {
-            cluster.client.ask(ForgetNode { node: format!("node{node}").into() }).await.unwrap();
+            forget(&cluster, node, true).await.unwrap();
         }
         cluster.settle().await;
         assert_eq!(cluster.status(job).await.unwrap().error.unwrap().kind, ErrorKind::NotFound);

@@ -13,6 +13,7 @@ mod crowds;
 mod damaged_inputs;
 mod damaged_records;
 mod full_disks;
+mod last_copies;
 mod losses;
 mod outages;
 mod ownership;
@@ -34,7 +35,7 @@ use rotamax_client::ModelName;
 use rotamax_sim::{
     Cluster, JobPlan, NodePlan, Trigger, disk, eventually, now, records, simulate, sleep,
 };
-use rotamax_wire::{BlockRun, JobId};
+use rotamax_wire::{BlockRun, ForgetNode, JobId};
 
 /// Runs a test on 20 seeds, because it must hold however its tasks happen to interleave.
 fn on_many_seeds<F: Future<Output = ()> + 'static>(regression_test: fn() -> F) {
@@ -128,4 +129,8 @@ async fn query(cluster: &Cluster, job: JobId) -> rotamax_base::Result<u32> {
 
 fn damage_every_copy(digest: Digest) {
     disk::saved_copies(digest).iter().for_each(|copy| disk::flip_bit(copy.node, digest));
+}
+
+async fn forget(cluster: &Cluster, node: usize, force: bool) -> rotamax_base::Result<()> {
+    cluster.client.ask(ForgetNode { node: format!("node{node}").into(), force }).await
 }

@@ -7,7 +7,7 @@ use std::{
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use rotamax_algorithm::{ExampleBlock, Examples, LapRunner, Schedule};
-use rotamax_wire::{BlockRun, Failure, FencingToken, Hold, JobId, Located, Pull};
+use rotamax_wire::{BlockRun, Failure, FencingToken, Hold, JobId, Located, Pull, SaveFromMemory};
 
 use super::{Held, SliceExecutor};
 use crate::{
@@ -123,16 +123,34 @@ impl SliceExecutor {
     ) -> Result<Arc<CachedBlock>, Failure> {
         let index = key.number;
         let place = hold.slice.place_of(index).expect("it is one of the hold's");
-        let examples = match self.peers.fetch(&hold.example_blocks[place as usize]).await {
+        let (examples, stored) = match self.peers.fetch(&hold.example_blocks[place as usize]).await
+        {
             Ok(stored) => {
                 let schedule = schedule.clone();
-                let index = move || schedule.index(index, &ExampleBlock::from_buffer(stored)?);
+                let index = move || {
+                    let block = ExampleBlock::from_buffer(stored)?;
+                    schedule.index(index, &block).map(|examples| (examples, Some(block)))
+                };
                 self.cores.run(index).await?
             }
-            Err(failure) => self.copy_from_memory(hold, key).await.ok_or(failure)?,
+            Err(failure) => (self.copy_from_memory(hold, key).await.ok_or(failure)?, None),
         };
         let permit = self.memory.permit(examples.memory_bytes() as u64).await?;
-        Ok(self.memory.keep(key, examples, permit))
+        let cached_block = self.memory.keep(key, examples, permit);
+        if let Some(block) = stored {
+            self.memory.keep_original(key.example_block, block.into_buffer());
+        }
+        Ok(cached_block)
+    }
+
+    /// Runs [`SaveFromMemory`].
+    pub async fn save_from_memory(
+        &self,
+        token: FencingToken,
+        SaveFromMemory { example_block, to }: SaveFromMemory,
+    ) -> Result<bool, Failure> {
+        let Some(original) = self.memory.original(example_block) else { return Ok(false) };
+        Ok(self.peers.save(original, &to, token).await?.digest == example_block)
     }
 
     /// Copies an example block from another slice replica's memory. This is the last resort, for

@@ -43,6 +43,9 @@ enum Action {
     Forget {
         /// The node's name
         node: String,
+        /// Forget it even if its disk may have the last copy of a job's data or model
+        #[arg(long)]
+        force: bool,
     },
 }
 
@@ -55,9 +58,9 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         Action::Status => status::run(path, global),
         Action::Recover(args) => recover::run(args, path, global),
         Action::Down => down(path, global),
-        Action::Forget { node } => {
+        Action::Forget { node, force } => {
             let cluster = Blocking::connect(path)?.warning_through(crate::output::warn_of);
-            cluster.run(cluster.ask(ForgetNode { node: node.as_str().into() }))?;
+            cluster.run(cluster.ask(ForgetNode { node: node.as_str().into(), force }))?;
             global.report(&json!({ "forgotten": node }), |_| format!("{node} is forgotten"))
         }
     }

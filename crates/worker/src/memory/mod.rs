@@ -1,12 +1,14 @@
 //! The node's memory budget. Code that allocates anything large takes a memory permit first.
 
+mod block_cache;
+
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex},
 };
 
 use rotamax_algorithm::Examples;
-use rotamax_base::{ByteSize, Digest, Error, JobScope, Result, job_memory};
+use rotamax_base::{Buffer, ByteSize, Digest, Error, JobScope, Result, job_memory};
 use rotamax_planner::{
     list_bytes, memory_for_task, overhead_bytes, side_bytes, slice_budget_bytes, task_budget_bytes,
 };
@@ -14,22 +16,8 @@ use rotamax_sources::{Holding, MemoryLimit};
 use rotamax_wire::Failure;
 use tokio::sync::Notify;
 
-/// An example block in memory. It outlives its slice until the memory is needed, so that a node
-/// need not load it again after a change of leader, a lost connection or a new cut of the data.
-pub(crate) struct CachedBlock {
-    pub examples: Examples,
-    _permit: MemoryPermit,
-}
-
-/// Names a cached block. The digest of its bytes is not enough, because an example block is indexed
-/// differently for each schedule and each number, and two example blocks of one data set can have
-/// the same bytes.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct CachedBlockKey {
-    pub schedule: Digest,
-    pub number: u32,
-    pub example_block: Digest,
-}
+use self::block_cache::BlockCache;
+pub(crate) use self::block_cache::{CachedBlock, CachedBlockKey, Original};
 
 /// Hands out memory permits within the node's budget. It also keeps the cached blocks, because it
 /// evicts those that no slice is using when a permit needs their memory.
@@ -37,7 +25,7 @@ pub(crate) struct Memory {
     memory_bytes: u64,
     used: Mutex<Used>,
     freed: Notify,
-    cached_blocks: Mutex<BTreeMap<CachedBlockKey, Arc<CachedBlock>>>,
+    cached_blocks: Mutex<BlockCache>,
 }
 
 #[derive(Default)]
@@ -144,14 +132,18 @@ impl Memory {
                 return Err(self.shortage(bytes));
             }
             if self.take(bytes, self.budget_bytes()) {
-                let job = JobScope::current().job();
-                let mut permit =
-                    MemoryPermit { memory: self.clone(), bytes: 0, job, is_abandoned: false };
-                permit.set_bytes(bytes);
-                return Ok(permit);
+                return Ok(self.permit_for_taken(bytes));
             }
             freed.await;
         }
+    }
+
+    /// The permit of the current job for memory that has just been [taken](Self::take).
+    fn permit_for_taken(self: &Arc<Self>, bytes: u64) -> MemoryPermit {
+        let job = JobScope::current().job();
+        let mut permit = MemoryPermit { memory: self.clone(), bytes: 0, job, is_abandoned: false };
+        permit.set_bytes(bytes);
+        permit
     }
 
     /// Takes this much memory if it is free now, for work that belongs to no job.
@@ -176,20 +168,16 @@ impl Memory {
         used.leader_bytes.max(overhead_bytes(used.list_bytes))
     }
 
-    /// Evicts unused cached blocks until `bytes` more leave the node short of quite full.
-    fn evict_for(&self, bytes: u64) {
+    /// Whether `bytes` more would leave the node nearly full.
+    fn is_crowded_by(&self, bytes: u64) -> bool {
         let comfortable =
             slice_budget_bytes(self.memory_bytes.saturating_sub(self.overhead_bytes()));
-        let is_crowded = || self.used.lock().unwrap().permit_bytes + bytes > comfortable;
-        while is_crowded() && self.evict_one() {}
+        self.used.lock().unwrap().permit_bytes + bytes > comfortable
     }
 
-    fn evict_one(&self) -> bool {
-        let mut cached_blocks = self.cached_blocks.lock().unwrap();
-        cached_blocks
-            .extract_if(.., |_, cached_block| Arc::strong_count(cached_block) == 1)
-            .next()
-            .is_some()
+    /// Evicts from the cache until `bytes` more leave the node short of quite full.
+    fn evict_for(&self, bytes: u64) {
+        while self.is_crowded_by(bytes) && self.cached_blocks.lock().unwrap().evict_one() {}
     }
 
     /// Returns whether a step that needs this much can ever run on this node.
@@ -210,7 +198,7 @@ impl Memory {
     }
 
     pub fn cached_block(&self, key: CachedBlockKey) -> Option<Arc<CachedBlock>> {
-        self.cached_blocks.lock().unwrap().get(&key).cloned()
+        self.cached_blocks.lock().unwrap().block(key)
     }
 
     /// Adds an example block to the cache. It is not evicted while the returned handle exists.
@@ -220,9 +208,22 @@ impl Memory {
         examples: Examples,
         permit: MemoryPermit,
     ) -> Arc<CachedBlock> {
-        let cached_block = Arc::new(CachedBlock { examples, _permit: permit });
-        self.cached_blocks.lock().unwrap().insert(key, cached_block.clone());
-        cached_block
+        self.cached_blocks.lock().unwrap().insert(key, examples, permit)
+    }
+
+    /// Keeps the stored bytes of a block that has just been [kept](Self::keep), if there is memory
+    /// that nothing else of this job uses.
+    pub fn keep_original(self: &Arc<Self>, digest: Digest, stored: Buffer) {
+        let (bytes, cache) = (stored.len() as u64, || self.cached_blocks.lock().unwrap());
+        while self.is_crowded_by(bytes) && cache().evict_one_of_an_earlier_job() {}
+        if !self.is_crowded_by(bytes) && self.take(bytes, self.budget_bytes()) {
+            cache().insert_original(digest, stored, self.permit_for_taken(bytes));
+        }
+    }
+
+    /// The stored bytes of the example block with this hash, if they have been kept.
+    pub fn original(&self, digest: Digest) -> Option<Arc<Original>> {
+        self.cached_blocks.lock().unwrap().original(digest)
     }
 }
 
@@ -402,6 +403,28 @@ mod tests {
         assert!(permit(third).is_none());
         drop(taken);
         assert!(permit(third).is_some());
+    }
+
+    #[test]
+    fn stored_bytes_displace_only_an_earlier_jobs_blocks_and_give_way_to_any_permit() {
+        let (memory, (schedule, block)) = (Arc::new(Memory::new(64 << 20)), tiny_job());
+        let permit = |bytes| memory.permit(bytes).now_or_never().unwrap().unwrap();
+        let [earlier, idle, used] = [(0, 0), (1, 1), (1, 2)].map(|(job, number)| CachedBlockKey {
+            schedule: Digest::of(&[job]),
+            number,
+            example_block: Digest::of(&number.to_le_bytes()),
+        });
+        let keep = |key| memory.keep(key, schedule.index(0, &block).unwrap(), permit(9 << 20));
+        drop((keep(earlier), keep(idle)));
+        let _slice = keep(used);
+        for key in [used, idle] {
+            memory.keep_original(key.example_block, Buffer::zeroed(9 << 20));
+        }
+        let blocks = || [earlier, idle, used].map(|key| memory.cached_block(key).is_some());
+        let originals = || [idle, used].map(|key| memory.original(key.example_block).is_some());
+        assert_eq!((blocks(), originals()), ([false, true, true], [false, true]));
+        let _work = permit(9 << 20);
+        assert_eq!((blocks(), originals()), ([false, true, true], [false, false]));
     }
 
     #[test]

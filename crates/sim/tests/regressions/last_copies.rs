@@ -1,0 +1,112 @@
+//! Uploaded data whose last copies are in the nodes' memory, or on nodes that are down.
+
+use rotamax_base::ErrorKind;
+use rotamax_wire::JobState;
+
+use crate::*;
+
+fn example_block(job: JobId) -> Digest {
+    records(job).unwrap().data.unwrap().example_blocks[2].digest
+}
+
+fn holders(digest: Digest) -> Vec<usize> {
+    Vec::from_iter(disk::saved_copies(digest).iter().filter(|it| it.is_good()).map(|it| it.node))
+}
+
+/// Starts a long job of which every node holds all the data. Then the two nodes that store one
+/// example block come back with empty disks.
+async fn job_that_has_lost_a_block(nodes: Vec<NodePlan>) -> (Cluster, JobId) {
+    let replicas_per_slice = Some(nodes.len() as u32);
+    let plan = JobPlan { epochs: 150, replicas_per_slice, ..JobPlan::default() };
+    let (cluster, job) = start_job(nodes, plan).await;
+    as_soon_as("two epochs are committed", async || counter(job) >= 2).await;
+    let block = example_block(job);
+    let data = records(job).unwrap().data.unwrap();
+    let others = data.objects().filter(|it| !data.example_blocks.contains(it));
+    let others = Vec::from_iter(others.map(|it| it.digest));
+    for node in holders(block) {
+        let before = disk::image(node);
+        cluster.crash(node);
+        disk::replace(node, disk::Image::default());
+        // No node has the catalogue in memory, so it must not be lost too.
+        others.iter().for_each(|&digest| disk::put_back(node, &before, digest));
+        cluster.boot(node);
+    }
+    assert!(holders(block).is_empty());
+    (cluster, job)
+}
+
+#[test]
+fn an_example_block_whose_disks_are_lost_is_saved_again_from_memory() {
+    on_many_seeds(|| async {
+        let (cluster, job) = job_that_has_lost_a_block(NodePlan::large(5)).await;
+        let data = records(job).unwrap().data.unwrap();
+        let is_saved = async || data.objects().all(|it| holders(it.digest).len() >= 2);
+        eventually("every block has two copies", is_saved).await;
+        cluster.nodes().into_iter().for_each(|node| cluster.lose_power(node));
+        cluster.nodes().into_iter().for_each(|node| cluster.boot(node));
+        assert_finishes(&cluster, job).await;
+    });
+}
+
+#[test]
+fn a_done_job_is_rebuilt_from_data_that_is_only_in_memory() {
+    on_many_seeds(|| async {
+        let (cluster, job) = finished_job(4).await;
+        let class_block = records(job).unwrap().blocks(3).next().unwrap().object.digest;
+        [class_block, example_block(job)].into_iter().for_each(damage_every_copy);
+        sleep(seconds(60)).await;
+        assert_eq!(query(&cluster, job).await, Ok(3));
+        assert_eq!(holders(example_block(job)).len(), 2);
+    });
+}
+
+#[test]
+fn a_job_trains_on_from_nodes_that_had_no_memory_for_the_stored_bytes() {
+    on_many_seeds(|| async {
+        let nodes = nodes_for_slices(5, &JobPlan::default(), 1);
+        let (cluster, job) = job_that_has_lost_a_block(nodes).await;
+        assert_finishes(&cluster, job).await;
+    });
+}
+
+#[test]
+fn a_node_that_may_have_a_last_copy_is_forgotten_only_by_force() {
+    on_many_seeds(|| async {
+        let (cluster, job) = finished_job(6).await;
+        let away = holders(example_block(job));
+        cluster.nodes().into_iter().for_each(|node| cluster.crash(node));
+        cluster.others(&away).into_iter().for_each(|node| cluster.boot(node));
+        sleep(seconds(30)).await;
+        for &node in &away {
+            let refusal = forget(&cluster, node, false).await.unwrap_err();
+            assert_eq!(refusal.kind, ErrorKind::BadInput);
+            assert!(refusal.message.contains(&format!("of job {job}")), "{refusal}");
+        }
+
+        // Once one of them has been back, the other has nothing that is missing.
+        cluster.boot(away[0]);
+        sleep(seconds(30)).await;
+        forget(&cluster, away[1], false).await.unwrap();
+        disk::replace(away[1], disk::Image::default());
+        cluster.settle().await;
+        assert_eq!(cluster.status(job).await.unwrap().state, JobState::Done);
+    });
+}
+
+#[test]
+fn a_node_that_is_known_to_have_none_of_the_missing_copies_is_forgotten() {
+    on_many_seeds(|| async {
+        let cluster = start_led_by(0, NodePlan::large(4)).await;
+        [0, 3].into_iter().for_each(|node| disk::fail_writes(node, Some(ErrorKind::Io)));
+        let job = cluster.submit(&JobPlan::default().prepare()).await.unwrap();
+        assert_finishes(&cluster, job).await;
+        let catalogue = records(job).unwrap().data.unwrap().catalogue[0].digest;
+        assert_eq!((holders(catalogue), cluster.leader().await), (vec![1, 2], 0));
+        (1..4).for_each(|node| cluster.crash(node));
+        sleep(seconds(10)).await;
+        assert!(forget(&cluster, 1, false).await.is_err());
+        forget(&cluster, 3, false).await.unwrap();
+        (1..3).for_each(|node| cluster.boot(node));
+    });
+}
