@@ -8,10 +8,11 @@ set -euo pipefail
 # retrain WEEK: reads WEEK/train, WEEK/test.csv and WEEK/unlabelled.csv, and writes WEEK/answers.parquet.
 # Every step ends with `|| return`, because bash ignores `set -e` in a call such as `retrain WEEK || alert`.
 retrain() {
-    local week=$1 submitted job report threshold
+    local week=$1 sums submitted job report threshold
 
-    # 1. Train. With --key, a run that was interrupted finds its job again.
-    submitted=$(rotamax submit "$week/train" --name listings --key "$week" --wait --json \
+    # 1. Train. By its key, a run that was interrupted finds its job again, and a repaired export does not.
+    sums=$(find -L "$week/train" -type f -exec cksum {} +) || return
+    submitted=$(rotamax submit "$week/train" --name listings --key "$sums" --wait --json \
         --label-column category --text-column title --category-column brand --number-column price) || return
     job=$(jq --exit-status .job <<<"$submitted") || return
 

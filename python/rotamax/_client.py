@@ -1,5 +1,6 @@
 """A connection to a cluster."""
 
+import contextlib
 import json
 import os
 import time
@@ -172,10 +173,10 @@ class Client:
         is_given = any(it is not None for it in (data, y, sample_weight, feature_names))
         if is_given == (data_of is not None):
             raise errors.BadInputError("give either the data or data_of")
-        if key is not None and (earlier := self._native.job_with_key(user, key)):
-            view = json.loads(earlier)
-            _inputs.Prepared(rows=[], options={}).warn(view)
-            return self.wait(view["job"], progress=progress) if wait else Job._of(view)
+        parent_job = None if isinstance(warm_start, Model) else _reference(warm_start)
+        holder, start, data_of = self._native.find_inputs(
+            user, key, parent_job, _reference(data_of)
+        )
         parent, parent_folder, reading = None, None, None
         if isinstance(warm_start, Model):
             if warm_start._folder is None:
@@ -183,11 +184,11 @@ class Client:
             parent_folder, reading = warm_start._folder, warm_start._reading
             # With its fingerprint named, a folder that has been replaced since is an error.
             options = {"parent": warm_start.fingerprint} | options
-        elif warm_start is not None:
-            start = self._find(warm_start, None)
+        elif start is not None and holder is not None:
+            parent, reading = start, self._reading_for_repeat(start[0], holder)
+        elif start is not None:
             model = self.model(*start)
             parent, reading = (start[0], model.epoch), model._reading
-        data_of = None if data_of is None else self._find(data_of, None)[0]
         submission: dict[str, Any] = {
             "user": user,
             "key": key,
@@ -208,11 +209,13 @@ class Client:
         given = _inputs.training_data(data, y, sample_weight, feature_names, options, reading)
         inherited, stored = reading.options if reading else {}, None
         if data_of is not None:
-            inherited = self.status(data_of).options
+            # A key's job has the same data, and may outlive the job that it took the data from.
+            reader = data_of if holder is None else holder
+            inherited = self.status(reader).options
             names_columns = any(key in inherited for key in _table.FEATURE_KEYS)
             is_table = _table.as_table(validation) is not None
             if is_table and validation_y is not None and not names_columns:
-                stored = self._reading_of(data_of)
+                stored = self._reading_of(reader)
         with (
             given as prepared,
             _inputs.validation_files(
@@ -291,6 +294,13 @@ class Client:
             raise errors.BadInputError(f"{job!r} names an epoch already")
         return number, epoch if named_epoch is None else named_epoch
 
+    def _reading_for_repeat(self, parent: int, holder: int) -> _inputs.Reading | None:
+        """Returns how a parent read its data or, if it has been deleted, how its child did."""
+        for job in parent, holder:
+            with contextlib.suppress(errors.NotFoundError):
+                return self.model(job)._reading
+        return None
+
     def _reading_of(self, job: int) -> _inputs.Reading:
         """Returns how a job read its data. Only its model says, so this waits for an epoch."""
         while not (status := self.status(job)).committed_epoch:
@@ -338,6 +348,11 @@ class Client:
 
     def __reduce__(self) -> tuple[Any, ...]:
         return Client, (self.path,)
+
+
+def _reference(job: Job | int | str | None) -> str | None:
+    """Returns a job's name or number as the command line would give it."""
+    return job if job is None or isinstance(job, str) else str(_id(job))
 
 
 def _id(job: Job | int) -> int:

@@ -323,17 +323,36 @@ def test_held_out_rows_in_memory_are_not_read_in_the_format_of_the_files(client,
     assert job.validation["top1"] == 1
 
 
-def test_a_repeated_key_needs_neither_the_parent_nor_the_files(client, cluster, catalogue):
+def test_a_repeated_key_does_not_need_the_parent(client, cluster, catalogue):
     parent = client.submit(catalogue.train, epochs=1, wait=True).id
-    job = client.submit(catalogue.train, warm_start=parent, key="again", epochs=1, wait=True).id
+    options = {"warm_start": parent, "epochs": 1, "wait": True}
+    job = client.submit(catalogue.train, key="again", **options).id
+    twin = client.submit(data_of=parent, key="twin", **options).id
     client.delete(parent)
-    assert client.submit("gone.svm", warm_start=parent, key="again").id == job
-    assert client.submit(data_of=parent, key="again", wait=True).id == job
-    repeat = ["submit", "--cluster", cluster, "--key", "again"]
-    assert command(*repeat, "gone.svm", "--warm-start", parent)["job"] == job
-    with subprocess.Popen(["head", "-c", "1M", "/dev/zero"], stdout=subprocess.PIPE) as writer:
-        subprocess.run([COMMAND, *repeat, "-"], stdin=writer.stdout, check=True)
-    assert writer.returncode == 0
+    assert client.submit(catalogue.train, key="again", **options).id == job
+    assert client.submit(data_of=parent, key="twin", **options).id == twin
+    repeat = ["submit", "--cluster", cluster, "--key", "again", "--epochs", 1]
+    assert command(*repeat, catalogue.train, "--warm-start", parent)["job"] == job
+
+
+@pytest.mark.parametrize("form", ["matrix", "frame", "texts"])
+def test_a_key_is_refused_for_other_rows_in_memory(client, form):
+    def submit(last_label, **options):
+        y = ["cups", "spades"] * 20 + [last_label]
+        texts = ["red cup", "steel spade"] * 20 + ["old thing"]
+        X, columns = {
+            "matrix": (np.eye(41, 3), {}),
+            "frame": (pd.DataFrame({"title": texts}), {"text_column": ["title"]}),
+            "texts": (texts, {}),
+        }[form]
+        held_out = {"validation": X, "validation_y": y}
+        return client.submit(X, y, key=form, **columns, **held_out, **{"epochs": 1} | options).id
+
+    job = submit("cups")
+    assert submit("cups") == job
+    for other in lambda: submit("spades"), lambda: submit("cups", epochs=2):
+        with pytest.raises(errors.BadInputError, match=f"the key belongs to job {job}"):
+            other()
 
 
 def test_validation_may_be_a_list_of_dictionaries(client):

@@ -4,6 +4,7 @@ import os
 import re
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pandas as pd
 import pytest
@@ -41,13 +42,18 @@ def served():
     return Model.load("listings.rmx").fingerprint
 
 
+def is_halfway(job):
+    return job.name == "listings" and job.state == "training" and job.committed_epoch > 0
+
+
 def test_a_failed_step_stops_the_function_however_it_is_called(run):
     # A job that was cancelled halfway prints its number, and has a model that could be served.
-    columns = {"label_column": "category", "text_column": "title"}
-    job = Client().submit("good/train", key="./good", epochs=20_000, **columns)
-    eventually(lambda: Client().status(job).committed_epoch)
-    Client().cancel(job)
-    assert run("retrain ./good") != 0 and not os.path.exists("listings.rmx")
+    endless = 'rotamax() { command rotamax "$@" $([ "$1" = submit ] && echo --epochs 20000); }'
+    with ThreadPoolExecutor() as pool:
+        status = pool.submit(run, f"{endless}; retrain ./good")
+        [job] = eventually(lambda: [it for it in Client().jobs() if is_halfway(it)])
+        Client().cancel(job)
+    assert status.result() != 0 and not os.path.exists("listings.rmx")
 
     assert run("retrain good") == 0
     before = served()
@@ -61,3 +67,14 @@ def test_the_gate_needs_no_earlier_job(run):
     delete_jobs()
     assert (run("set -e; retrain useless"), served()) == (5, before)
     assert run("set -e; retrain good") == 0
+
+
+def test_a_repaired_export_is_trained_on_and_an_unchanged_one_is_not(run):
+    [part] = os.scandir("good/train")
+    whole = pd.read_csv(part.path)
+    whole.head(1000).to_csv(part.path, index=False)
+    assert run("retrain good") == 0
+    before = served()
+    whole.to_csv(part.path, index=False)
+    assert run("retrain good && retrain good") == 0
+    assert served() != before and len(Client().jobs()) == 2

@@ -1,7 +1,7 @@
 //! Finds a job by its number or by its name.
 
-use rotamax_base::{Error, Result};
-use rotamax_wire::{JobId, JobState, limits::split_epoch};
+use rotamax_base::{Error, ErrorKind, Result};
+use rotamax_wire::{JobId, JobState, KeyedJob, Source, limits::split_epoch};
 
 use crate::{Blocking, ModelName};
 
@@ -17,6 +17,15 @@ pub enum SharedName {
     /// None of them: a name that several jobs have is an error. This suits an action that cannot be
     /// undone.
     Refuse,
+}
+
+/// What a new job takes from another job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Use {
+    /// Its model, as the parent of a warm start.
+    Model,
+    /// Its stored data.
+    Data,
 }
 
 /// What is needed of a job to find it by its name.
@@ -35,6 +44,35 @@ impl Blocking {
             return Ok(numbered);
         }
         choose_model(&self.named_jobs()?, text, self.user())
+    }
+
+    /// The job or model that a submission names as an input. If `holder` has the submission's key, a
+    /// name keeps the meaning that it had for that job. It may since have come to mean the job itself.
+    pub fn find_input(
+        &self,
+        text: &str,
+        used: Use,
+        holder: Option<&KeyedJob>,
+    ) -> Result<ModelName> {
+        let recorded = holder.and_then(|it| match (used, &it.submission.source) {
+            (Use::Model, _) => it.submission.parent,
+            (Use::Data, Source::SameAs(job)) => Some(*job),
+            (Use::Data, _) => None,
+        });
+        if let Some(job) = recorded.filter(|_| text.parse::<ModelName>().is_err()) {
+            let (name, epoch) = split_epoch(text).map_or((text, None), |it| (it.0, Some(it.1)));
+            match self.run(self.job(job)) {
+                Ok(view) if view.name.as_deref() != Some(name) => {}
+                Err(error) if error.kind != ErrorKind::NotFound => return Err(error),
+                _ => return Ok(ModelName { job, epoch }),
+            }
+        }
+        match used {
+            Use::Model => self.find_model(text),
+            Use::Data => {
+                Ok(ModelName { job: self.find_job(text, SharedName::NewestDone)?, epoch: None })
+            }
+        }
     }
 
     /// The job that has this number or name.

@@ -348,9 +348,10 @@ fn a_job_whose_records_no_leader_could_read_back_is_refused() {
     let mut submit = |key: u64, epochs| {
         let source = Source::SameAs(1);
         let submission = Submission { key, source, ..submission(epochs) };
-        let Ok(Submitted::Job(job)) =
-            ask(&mut leader, SubmitJob { submission: submission.into(), next_job: 1 })
-        else {
+        let Ok(Submitted::Job(job)) = ask(
+            &mut leader,
+            SubmitJob { submission: submission.into(), next_job: 1, retries: None },
+        ) else {
             panic!("it was not recorded")
         };
         let job = ask(&mut leader, GetJob { job: job.job }).unwrap();
@@ -494,7 +495,11 @@ fn no_task_is_started_for_a_job_that_is_not_yet_in_etcd() {
     assert!(!starts_a_task(Event::Requested(
         0,
         Caller::Node,
-        ClientRequest::from(SubmitJob { submission: submission(1).into(), next_job: 1 })
+        ClientRequest::from(SubmitJob {
+            submission: submission(1).into(),
+            next_job: 1,
+            retries: None
+        })
     )));
     assert!(starts_a_task(Event::Confirmed));
 }
@@ -535,7 +540,7 @@ fn one_user_can_neither_overflow_the_list_of_jobs_nor_keep_others_from_submittin
         let source = Source::Shared(vec!["/".repeat(300); 5]);
         let name = Some("😀".repeat(100));
         let submission = Submission { key, user: user.into(), name, source, ..submission(1) };
-        let submit = asked(SubmitJob { submission: submission.into(), next_job: 1 });
+        let submit = asked(SubmitJob { submission: submission.into(), next_job: 1, retries: None });
         let cancel = asked(CancelJob { job: key.max(2) });
         tell(&mut leader, [cancel, submit]).expect("it is answered")
     };
@@ -550,7 +555,7 @@ fn one_user_can_neither_overflow_the_list_of_jobs_nor_keep_others_from_submittin
 }
 
 fn submit(submission: Submission) -> Event {
-    asked(SubmitJob { submission: submission.into(), next_job: 1 })
+    asked(SubmitJob { submission: submission.into(), next_job: 1, retries: None })
 }
 
 /// A billion rows make this many example blocks, whose list takes 2 MB.
@@ -704,7 +709,7 @@ fn a_late_repeat_never_brings_a_job_back_however_many_others_were_deleted_after_
     let mut leader = leader_of_two(etcd.clone());
     let request = |nonce, next_job| {
         let submission = Submission { key: nonce, nonce, ..submission(1) }.into();
-        SubmitJob { submission, next_job }
+        SubmitJob { submission, next_job, retries: None }
     };
     let mut carry_out = |request: ClientRequest| {
         tell_and_record(&mut leader, [asked(request)], &mut etcd).unwrap().unwrap();

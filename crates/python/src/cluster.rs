@@ -9,7 +9,7 @@ use std::{
 
 use pyo3::prelude::*;
 use rotamax_base::{Error, Result};
-use rotamax_client::{Blocking, Data, Input, ModelName, NewJob, Until, outcome};
+use rotamax_client::{Blocking, Data, Input, ModelName, NewJob, Until, Use, outcome};
 use rotamax_local::Source;
 use rotamax_model::Folder;
 use rotamax_sources::{CsrRows, Format, RawRow, ReadOptions};
@@ -39,6 +39,9 @@ const CANCEL_LIMIT: Duration = Duration::from_secs(3);
 #[pyclass(frozen, module = "rotamax._native")]
 pub struct Cluster(ProcessLocal<Blocking>);
 
+/// The job that holds a key, a parent with its epoch, and the job whose data is taken.
+type FoundInputs = (Option<JobId>, Option<(JobId, Option<u32>)>, Option<JobId>);
+
 /// The options of `rotamax submit` that are not keys of a job file.
 #[derive(Deserialize)]
 struct Submission {
@@ -49,7 +52,7 @@ struct Submission {
     shared: bool,
     local_parts: Option<u32>,
     data_of: Option<JobId>,
-    parent: Option<(JobId, u32)>,
+    parent: Option<(JobId, Option<u32>)>,
     replicas_per_slice: Option<u32>,
     replicas: u8,
     keep_epochs: bool,
@@ -71,7 +74,7 @@ impl Submission {
             key: self.key.as_ref().map(|key| NewJob::key_of(user, key)),
             priority: self.priority.parse()?,
             name: self.name.clone(),
-            parent: self.parent.map(|(job, epoch)| ModelName { job, epoch: Some(epoch) }),
+            parent: self.parent.map(|(job, epoch)| ModelName { job, epoch }),
             parent_folder: self
                 .parent_folder
                 .as_deref()
@@ -148,12 +151,27 @@ impl Cluster {
         self.warn(py).map(|()| view)
     }
 
-    /// Returns the job that was submitted with this key, if there is one, once it is known to fit.
-    fn job_with_key(&self, py: Python, user: Option<&str>, key: &str) -> PyResult<Option<String>> {
-        Task::run(py, 1, None, |task| {
+    /// Returns the job that has this key, unless it has failed, and what `warm_start` and `data_of`
+    /// stand for in a submission with that key.
+    fn find_inputs(
+        &self,
+        py: Python,
+        user: Option<&str>,
+        key: Option<&str>,
+        warm_start: Option<&str>,
+        data_of: Option<&str>,
+    ) -> PyResult<FoundInputs> {
+        Task::run(py, 1, None, |_| {
             let cluster = self.0.get()?;
-            let job = cluster.run(cluster.job_with_key(user.unwrap_or(cluster.user()), key))?;
-            job.map(|job| Ok(to_json(&self.follow(task, job, Until::Admitted)?))).transpose()
+            let user = user.unwrap_or(cluster.user());
+            let key = key.map(|words| NewJob::key_of(user, words));
+            let holder = cluster.run(cluster.holder_of_key(user, key))?;
+            let find = |text: Option<&str>, used| {
+                text.map(|text| cluster.find_input(text, used, holder.as_ref())).transpose()
+            };
+            let parent = find(warm_start, Use::Model)?.map(|it| (it.job, it.epoch));
+            let data = find(data_of, Use::Data)?.map(|it| it.job);
+            Ok((holder.map(|it| it.job), parent, data))
         })
     }
 

@@ -11,9 +11,9 @@ use rotamax_ingest::LeastSize;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AdminChange, AuditEvent, Destination, IngestPhase, JobId, Located, NodeMetrics, NodeName,
-    NodeSpec, NormalizerShard, OptionValue, Policy, Priority, SliceView, Submission, Term,
-    UserView, Validation, Workload,
+    AdminChange, AuditEvent, CompareFiles, Comparison, Destination, GetJobByKey, IngestPhase,
+    JobId, KeyedJob, Located, NodeMetrics, NodeName, NodeSpec, NormalizerShard, OptionValue,
+    Policy, Priority, SliceView, Submission, Term, UserView, Validation, Workload,
 };
 
 /// The longest that the leader holds back the answer to [`WaitForJob`].
@@ -70,9 +70,10 @@ request_enum! {
         ListEvents -> Vec<AuditEvent>,
         Guarded -> GuardedReply,
         NoteReader -> Term,
-        GetJobByKey -> Option<Box<JobView>>,
+        GetJobByKey -> Option<Box<KeyedJob>>,
         GetNextJob -> JobId,
         GetHistory -> JobView,
+        CompareFiles -> Comparison,
     }
 }
 
@@ -80,7 +81,7 @@ request_enum! {
 /// the reply has fewer destinations than pieces, and the client uses them in turn.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PlaceUpload {
-    /// The key of the submission that the pieces belong to.
+    /// The [nonce](Submission::nonce) of the submission that the pieces belong to.
     pub upload: u64,
     /// How many pieces there are.
     pub count: u32,
@@ -94,7 +95,7 @@ pub struct PlaceUpload {
 /// A node sends this on a client's behalf before it stores the piece.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ChargeUpload {
-    /// The key of the submission that the pieces belong to.
+    /// The [nonce](Submission::nonce) of the submission that the pieces belong to.
     pub upload: u64,
     /// The disk that one copy of the piece takes.
     pub bytes: u64,
@@ -103,7 +104,7 @@ pub struct ChargeUpload {
 /// Says that an upload will never be submitted, so that its pieces can be deleted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AbandonUpload {
-    /// The key of the submission that the pieces belong to.
+    /// The [nonce](Submission::nonce) of the submission that the pieces belong to.
     pub upload: u64,
 }
 
@@ -127,6 +128,8 @@ pub struct SubmitJob {
     /// The reply to a [`GetNextJob`] that was made before the first copy of this request. No job
     /// with a lower number can have come from this request.
     pub next_job: JobId,
+    /// The failed job whose key this submission takes over, if there is one.
+    pub retries: Option<JobId>,
 }
 
 /// Asks for the number that the next job will get.
@@ -140,6 +143,8 @@ pub enum Submitted {
     Job(Box<JobView>),
     /// No job was made, because these uploads lack copies. The client should send them again.
     UploadsMissing(Vec<Digest>),
+    /// No job was made, because another submission has taken the key meanwhile.
+    KeyTaken,
 }
 
 /// Asks for a job's present state. If the job has committed more than [`GetHistory::FEW_EPOCHS`], this
@@ -294,15 +299,6 @@ pub enum GuardedReply {
     /// The change was made, and this is its response. But no node could save it to its disk, so a
     /// recovery of etcd would undo it. A submission, a cancellation or a deletion may get this too.
     OnlyInEtcd(ClientResponse),
-}
-
-/// Asks for the job that a user has submitted with this key, if there is one.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetJobByKey {
-    /// The job's owner.
-    pub user: String,
-    /// The key of its submission.
-    pub key: u64,
 }
 
 /// Says that a client is reading an epoch of a job, or has finished. If it falls silent in between,

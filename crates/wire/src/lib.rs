@@ -16,6 +16,7 @@
 
 mod api;
 mod block_run;
+mod keys;
 pub mod limits;
 mod log_position;
 mod measurements;
@@ -36,6 +37,7 @@ pub mod versions;
 
 pub use api::*;
 pub use block_run::*;
+pub use keys::*;
 pub use log_position::*;
 pub use measurements::*;
 pub use names::*;

@@ -339,8 +339,11 @@ mod tests {
         for (index, change) in changes.into_iter().enumerate() {
             let mut changed = submission();
             change(&mut changed);
-            let client_request =
-                ClientRequest::from(SubmitJob { submission: Box::new(changed), next_job: 1 });
+            let client_request = ClientRequest::from(SubmitJob {
+                submission: Box::new(changed),
+                next_job: 1,
+                retries: None,
+            });
             let error = client_request.check().expect_err(&format!("change {index} is refused"));
             assert_eq!(error.message, printable(&error.message));
         }

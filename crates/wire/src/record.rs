@@ -263,6 +263,15 @@ pub struct Progress {
     /// be read again, and must then give the same.
     #[serde(default)]
     pub rows_digest: Option<Digest>,
+    /// Identifies the files that the nodes listed for it, and their versions.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub files_digest: Option<Digest>,
+    /// The size of the job's data, if it has been refused for that size.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub refused_shape: Option<Shape>,
+    /// The release under which it has failed. Another may read the same bytes differently.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub failed_in_release: Option<String>,
     /// The most nodes that it trains on, if its records would not fit with more. Each node that
     /// trains adds a shard of normalizers to every epoch.
     #[serde(default)]

@@ -108,10 +108,11 @@ fn shortened(path: &str) -> String {
 /// Everything that a user has asked for in one job.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submission {
-    /// A number that the client chooses. Submitting the same key again gives the same job.
+    /// A number that the client chooses. Of a user's jobs with one key, all but the newest have failed.
     pub key: u64,
     /// A random number that is the same in every retry of one request. If a retry arrives after its
-    /// job has been deleted, this tells it apart from a new submission with the same key.
+    /// job has been deleted, this tells it apart from a new submission with the same key. It also
+    /// names the submission's upload.
     pub nonce: u64,
     /// The job's owner. Only an admin may name someone other than themselves.
     pub user: String,
@@ -161,7 +162,7 @@ pub struct Submission {
 /// Where a job's data comes from.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Source {
-    /// Pieces that the client has uploaded under `Pin::Upload(key)`, in order.
+    /// Pieces that the client has uploaded under `Pin::Upload(nonce)`, in order.
     Uploaded(Vec<(Piece, Object)>),
     /// Paths that every node can read.
     Shared(Vec<String>),

@@ -1,22 +1,15 @@
 //! `rotamax submit`.
 
 use std::{
-    fs::File,
-    io,
-    os::unix::fs::{FileTypeExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use indicatif::ProgressBar;
 use rotamax_base::{Error, Result};
-use rotamax_client::{Blocking, Data, Input, ModelName, NewJob, SharedName, Until, outcome};
+use rotamax_client::{Blocking, Data, Input, ModelName, NewJob, Until, Use, outcome};
 use rotamax_model::Folder;
-use rotamax_wire::{JobId, Priority, Source};
-use rustix::{
-    event::{PollFd, PollFlags, Timespec, poll},
-    fs::{OFlags, fcntl_setfl},
-};
+use rotamax_wire::{JobId, KeyedJob, Priority, Source};
 
 use crate::{
     Global,
@@ -25,9 +18,6 @@ use crate::{
     job_view::{follow, progress_bar},
     read_args::ReadArgs,
 };
-
-/// A repeated submission waits this long for a program to open its named pipe.
-const WRITER_WAIT: Timespec = Timespec { tv_sec: 5, tv_nsec: 0 };
 
 /// Train a model on a cluster
 ///
@@ -75,8 +65,8 @@ pub struct Args {
     /// Jobs of a higher priority go first. Only an admin may ask for high
     #[arg(long, default_value = "normal", value_name = "low|normal|high")]
     priority: Priority,
-    /// Any text that identifies this submission. Submitting with the same key again gives the same
-    /// job, so a script can safely retry
+    /// Any text that identifies this submission. Submitting the same data and options with it again
+    /// gives the same job, and anything else is refused. A job that fails gives up its key
     #[arg(long)]
     key: Option<String>,
     #[command(flatten)]
@@ -113,22 +103,17 @@ pub struct PlacementArgs {
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
     let until = if args.wait { Until::Ended } else { Until::Admitted };
-    if let Some(key) = &args.key {
-        let cluster = global.connect()?;
-        let user = args.user.as_deref().unwrap_or(cluster.user());
-        if let Some(job) = cluster.run(cluster.job_with_key(user, key))? {
-            args.data.iter().chain(&args.validation).try_for_each(|path| drain_if_pipe(path))?;
-            return report(&cluster, job, until, global);
-        }
-    }
     let (config, read) = args.job.config()?;
     let cluster = global.connect()?;
-    let source = args.source(&cluster)?;
     let user = args.user.as_deref().unwrap_or(cluster.user());
-    let (parent, parent_folder) = find_parent(args.warm_start.as_deref(), &cluster, global)?;
+    let key = args.key.as_deref().map(|words| NewJob::key_of(user, words));
+    let holder = cluster.run(cluster.holder_of_key(user, key))?;
+    let source = args.source(&cluster, holder.as_ref())?;
+    let (parent, parent_folder) =
+        find_parent(args.warm_start.as_deref(), holder.as_ref(), &cluster, global)?;
     let mut job = NewJob {
         priority: args.priority,
-        key: args.key.map(|key| NewJob::key_of(user, &key)),
+        key,
         name: args.name,
         parent,
         parent_folder,
@@ -158,22 +143,6 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     report(&cluster, submitted?.job, until, global)
 }
 
-/// Reads a pipe to its end, so that the program that writes to it neither fails nor hangs.
-fn drain_if_pipe(path: &Path) -> Result<()> {
-    if path == Path::new("-") {
-        io::copy(&mut io::stdin(), &mut io::sink())?;
-    } else if path.metadata().is_ok_and(|it| it.file_type().is_fifo()) {
-        // An ordinary open would wait for ever if nobody writes to it again.
-        let mut pipe =
-            File::options().read(true).custom_flags(OFlags::NONBLOCK.bits() as i32).open(path)?;
-        poll(&mut [PollFd::new(&pipe, PollFlags::IN)], Some(&WRITER_WAIT))
-            .map_err(io::Error::from)?;
-        fcntl_setfl(&pipe, OFlags::empty()).map_err(io::Error::from)?;
-        io::copy(&mut pipe, &mut io::sink())?;
-    }
-    Ok(())
-}
-
 fn report(cluster: &Blocking, job: JobId, until: Until, global: &Global) -> Result<()> {
     let view = follow(cluster, job, until)?;
     crate::job_view::warnings(&view).for_each(|warning| tracing::warn!("{warning}"));
@@ -184,10 +153,10 @@ fn report(cluster: &Blocking, job: JobId, until: Until, global: &Global) -> Resu
 
 impl Args {
     /// Returns where the nodes find the data, or `None` if it is to be streamed to them.
-    fn source(&self, cluster: &Blocking) -> Result<Option<Source>> {
+    fn source(&self, cluster: &Blocking, holder: Option<&KeyedJob>) -> Result<Option<Source>> {
         let paths = || self.data.iter().map(|path| for_nodes(path)).collect::<Result<Vec<_>>>();
         Ok(Some(match (&self.data_of, self.local_parts) {
-            (Some(job), _) => Source::SameAs(cluster.find_job(job, SharedName::NewestDone)?),
+            (Some(job), _) => Source::SameAs(cluster.find_input(job, Use::Data, holder)?.job),
             (_, Some(parts)) => Source::Local { paths: paths()?, parts },
             _ if self.shared => Source::Shared(paths()?),
             _ => return Ok(None),
@@ -195,14 +164,17 @@ impl Args {
     }
 }
 
-/// Returns the job or else the folder that `--warm-start` names.
+/// Returns the job or else the folder that `--warm-start` names. `holder` has the submission's key.
 pub fn find_parent(
     name: Option<&str>,
+    holder: Option<&KeyedJob>,
     cluster: &Blocking,
     global: &Global,
 ) -> Result<(Option<ModelName>, Option<Arc<Folder>>)> {
     Ok(match name {
-        Some(name) if global.names_job(Path::new(name)) => (Some(cluster.find_model(name)?), None),
+        Some(name) if global.names_job(Path::new(name)) => {
+            (Some(cluster.find_input(name, Use::Model, holder)?), None)
+        }
         Some(name) => (None, Some(Arc::new(Folder::open(Path::new(name))?))),
         None => (None, None),
     })

@@ -7,20 +7,6 @@ use serde_json::Value;
 use crate::harness::{Cluster, MEDIUM, TINY, eventually};
 
 #[test]
-fn the_same_key_gives_the_same_job_even_after_a_restart() {
-    let cluster = Cluster::start(TINY, 2, "--memory 96MiB");
-    let submit = |more: &str| cluster.submit(&format!("data/train --epochs 1 {more}"));
-    let first = submit("--user ann --key week-1");
-    assert_eq!(submit("--user ann --key week-1"), first);
-    cluster.text("cluster down");
-    cluster.up(2);
-    assert_eq!(submit("--user ann --key week-1"), first);
-    assert_ne!(submit("--user bob --key week-1"), first);
-    assert_ne!(submit("--user ann"), first);
-    assert_eq!(cluster.json("jobs")["jobs"].as_array().unwrap().len(), 3);
-}
-
-#[test]
 fn a_cancelled_job_keeps_its_model_and_a_deleted_one_leaves_nothing() {
     let cluster = Cluster::start(MEDIUM, 3, "--memory 96MiB");
     let stored_bytes = || cluster.disk_bytes().iter().sum::<u64>();

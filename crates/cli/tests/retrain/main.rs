@@ -7,6 +7,7 @@ mod faulty_jobs;
 mod guide;
 mod harness;
 mod jobs;
+mod keys;
 mod least_capacity;
 mod metadata;
 mod operations;

@@ -99,7 +99,15 @@ fn each_node_contributes_its_own_parts() {
 
     fs::remove_file(own(2, 1)).unwrap();
     give(2, 2);
-    assert_eq!(cluster.json(submit)["fingerprint"], reference);
+    let with_key = format!("{submit} --key week");
+    let done = cluster.json(&with_key);
+    assert_eq!(done["fingerprint"], reference);
+
+    // A repeat looks at the parts on every machine.
+    give(1, 4);
+    assert_eq!(cluster.json(&with_key)["job"], done["job"]);
+    fs::copy(own(0, 0), own(1, 4)).unwrap();
+    assert!(cluster.error(2, &with_key).contains("the key belongs to job"));
 }
 
 #[test]
@@ -218,32 +226,6 @@ fn a_source_file_that_hangs_stops_no_other_job() {
     assert!(first.is_err(), "the job waited until the first file stopped hanging");
     drop(leases);
     cluster.text("submit data/train --shared --epochs 1 --wait");
-}
-
-#[test]
-fn a_repeated_submission_does_not_wait_for_ever_for_its_named_pipe() {
-    let cluster = Cluster::start(TINY, 2, "--memory 128MiB");
-    let job = cluster.submit("data/train --epochs 1 --key weekly");
-    let pipe = cluster.path("pipe");
-    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
-    // A writer is still read to its end, and so does not fail.
-    let writer = std::thread::spawn(move || std::fs::write(pipe, vec![b'1'; 1 << 20]));
-    assert_eq!(cluster.submit("pipe --key weekly"), job);
-    writer.join().unwrap().unwrap();
-
-    let mut alone = cluster
-        .command("submit pipe --key weekly")
-        .stdout(std::process::Stdio::null())
-        .spawn()
-        .unwrap();
-    let has_ended = |_: &u32| {
-        std::thread::sleep(std::time::Duration::from_millis(100));
-        alone.try_wait().unwrap().is_some()
-    };
-    if (0..600).find(has_ended).is_none() {
-        alone.kill().unwrap();
-    }
-    assert!(alone.wait().unwrap().success());
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rotamax_base::{Error, ErrorKind, Result};
+use rotamax_base::{Digest, Error, ErrorKind, Hasher, Result};
 use rotamax_sources::{Part, Piece, compare_names, cut_pieces, share_format};
 use rotamax_wire::{ListParts, NodeName, Source};
 
@@ -185,6 +185,18 @@ impl Listing {
         share_format(&mut Vec::from_iter(parts.iter_mut().map(|(part, _)| part)));
         Ok(parts)
     }
+}
+
+/// Identifies the files of these pieces and their versions, however they are cut. Uploads have none.
+pub(super) fn files_digest(inputs: &[Input]) -> Option<Digest> {
+    let (mut hasher, mut last_name) = (Hasher::default(), None);
+    for piece in inputs.iter().flat_map(Input::pieces) {
+        if last_name.replace(&piece.name) != Some(&piece.name) {
+            let stamp = piece.version?.stamp();
+            hasher.update(piece.name.as_bytes()).update(&[0]).update(stamp.as_flattened());
+        }
+    }
+    Some(hasher.finish())
 }
 
 /// Chooses the size of a piece, so that a thread reads its `thread_bytes` in at least

@@ -77,6 +77,7 @@ struct Context<'a> {
 pub(super) struct Ingest {
     steps: StepScheduler,
     state: State,
+    files_digest: Option<Digest>,
     /// Present while the data is measured, because the nodes lack the disk or the memory to count it.
     /// A job that has not been admitted does nothing else meanwhile.
     sizing: Option<Box<Sizing>>,
@@ -106,6 +107,7 @@ impl Ingest {
         Self {
             steps: StepScheduler::new(false),
             state: State::Listing(Listing::default()),
+            files_digest: None,
             sizing: None,
             lack_of_disk: None,
             ended_at: BTreeMap::new(),
@@ -131,6 +133,11 @@ impl Ingest {
         let pipeline = self.pipeline()?;
         let (header, rows) = (pipeline.numbered()?.0.digest, pipeline.parsing.rows_hash()?);
         Some(Digest::of(&[&header.0[..], &rows.to_bytes()].concat()))
+    }
+
+    /// Identifies the files and their versions, once the nodes have listed them.
+    pub fn files_digest(&self) -> Option<Digest> {
+        self.files_digest
     }
 
     /// Whether any of the files that have been listed is Parquet.
@@ -268,6 +275,7 @@ impl Ingest {
         if let State::Listing(listing) = &mut self.state
             && let Some(pieces) = listing.advance(&mut cx, is_admitted)?
         {
+            self.files_digest = listing::files_digest(&pieces);
             let parsing = Parsing::new(cx.cluster, pieces, submission.options.clone());
             self.state = State::Reading(Box::new(Pipeline::new(parsing)));
             cx.ended.push(IngestPhase::List);

@@ -70,7 +70,7 @@ impl Input {
         Self { piece, origin, followers: Vec::new() }
     }
 
-    fn pieces(&self) -> impl Iterator<Item = &Piece> {
+    pub fn pieces(&self) -> impl Iterator<Item = &Piece> {
         [&self.piece].into_iter().chain(self.followers.iter().map(|(piece, _)| piece))
     }
 

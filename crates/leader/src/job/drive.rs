@@ -101,6 +101,7 @@ impl Job {
     /// Takes in what the nodes have finished, and commits an epoch if that completes one.
     pub fn collect(&mut self, cluster: &mut Cluster) {
         self.resume();
+        self.advance_comparisons(cluster);
         if self.is_preempted() {
             return;
         }
@@ -124,6 +125,9 @@ impl Job {
             (Some(read), Some(admitted)) if read != admitted => return Err(changed_files()),
             (Some(read), _) => self.progress.rows_digest = Some(read),
             (None, _) => {}
+        }
+        if self.progress.shape.is_none() {
+            self.progress.files_digest = ingest.files_digest();
         }
         if let Some(report) = ingest.report().filter(|_| self.progress.shape.is_none()) {
             self.progress.warnings = report.warnings.iter().map(|it| printable(it)).collect();
@@ -419,8 +423,9 @@ impl Job {
         self.record_readers(cluster);
         // A node that restarts reports its uploads as pinned again, but the job has taken them over.
         let uploader = self.progress.submitted_by.as_ref().unwrap_or(&self.submission.user);
-        cluster.replicas.uploads_mut().hand_over(upload_key(uploader, self.submission.key));
+        cluster.replicas.uploads_mut().hand_over(upload_key(uploader, self.submission.nonce));
         let replicas = self.submission.replicas;
+        self.comparisons.add_desired(cluster, desired, replicas);
         desired.add(self.inputs(), DesiredReplicas::saved(replicas));
         desired.add(self.borrowed_objects(), DesiredReplicas::urgently(replicas));
         if self.is_halted() || self.is_preempted() {

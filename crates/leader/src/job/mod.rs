@@ -4,9 +4,10 @@
 //! can be doing, and `drive` moves it from one phase to the next. `disk` and `metadata` work out its
 //! reservations, and `view` describes it to clients. `recovery` and `rescue` make lost objects again,
 //! and `loss` says how their absence affects the job meanwhile. `damage` sets aside a job whose records
-//! cannot be read. `readers` keeps old epochs for clients that are paused.
-//! `other_recipe` sees to the jobs of an earlier release.
+//! cannot be read. `readers` keeps old epochs for clients that are paused. `comparison` tells whether
+//! its files have changed. `other_recipe` sees to the jobs of an earlier release.
 
+mod comparison;
 mod damage;
 mod disk;
 mod drive;
@@ -22,7 +23,7 @@ mod view;
 use std::{cell::OnceCell, sync::Arc, time::Duration};
 
 use rotamax_algorithm::{Layout, Shape};
-use rotamax_base::{Digest, Error, Result};
+use rotamax_base::{Digest, Error, ErrorKind, RELEASE, Result};
 use rotamax_planner::{Footprint, Metadata, Needs, StepMemory};
 use rotamax_wire::{
     JobId, Measured, NodeSpec, Object, READ_PIN_TIME, ShuffleSizes, Source, Submission, Validation,
@@ -31,6 +32,7 @@ use rotamax_wire::{
 };
 
 use self::{
+    comparison::Comparisons,
     damage::Damage,
     loss::{Attempts, Loss},
     phase::{Phase, Work},
@@ -111,6 +113,7 @@ pub(crate) struct Job {
     /// Present if its records cannot be used. The fields above then only stand in for them.
     damage: Option<Box<Damage>>,
     readers: Readers,
+    comparisons: Comparisons,
     work: Work,
     loss: Loss,
     rescue: Rescue,
@@ -163,6 +166,7 @@ impl Job {
             committed_epochs,
             damage: None,
             readers,
+            comparisons: Comparisons::default(),
             work: Work::default(),
             loss: Loss::None,
             rescue: Rescue::default(),
@@ -568,6 +572,9 @@ impl Job {
         // The message may quote the job's data, and every user will see it.
         let error = Error::new(error.kind, printable(&error.message));
         cluster.log.announce(format!("job {} failed: {error}", self.id));
+        let is_refusal = error.kind == ErrorKind::NoCapacity && !self.is_admitted();
+        self.progress.refused_shape = self.shape().filter(|_| is_refusal);
+        self.progress.failed_in_release = Some(RELEASE.to_owned());
         self.progress.failure = Some(error);
         self.stop(cluster);
         self.save_progress(cluster);
@@ -577,6 +584,9 @@ impl Job {
     /// the work that matters least is ended. If that was the wrong one, the task panics again.
     pub fn take_panic(&mut self, cluster: &mut Cluster, error: Error) {
         let is_rebuilding = self.work.scheduling().is_some() || self.training().is_some();
+        if self.comparisons.fail(&error) {
+            return;
+        }
         if self.work.rebuilding.data.is_some() {
             self.give_up_reading(cluster, &error);
         } else if matches!(self.work.phase, Phase::Validating(_)) && !is_rebuilding {

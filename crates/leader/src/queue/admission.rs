@@ -106,6 +106,15 @@ impl Judge {
             .unwrap_or(on_all)
     }
 
+    /// Whether a job that was refused for the size of its data would be refused again now.
+    pub fn refuses_again(&self, jobs: &Jobs, cluster: &Cluster, job: &Job) -> bool {
+        job.progress().refused_shape.is_some_and(|shape| {
+            let verdict = || self.verdict_on_most_nodes(jobs, cluster, job, &job.needs(shape)).0;
+            limits::check_shape(cluster, job, shape).is_err()
+                || matches!(verdict(), Verdict::Never(_))
+        })
+    }
+
     /// Returns a refusal if even a job of `size` cannot fit. `source` says where that size came
     /// from: the declared bounds, the client's sample of the files, or the rows that have been parsed
     /// so far. If a job of that size can fit, nothing is decided yet.

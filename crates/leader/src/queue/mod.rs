@@ -24,10 +24,12 @@ use std::{
     time::Duration,
 };
 
-use rotamax_base::{ByteSize, Error, ErrorKind, Failpoint, JobScope, Result};
+use rotamax_base::{ByteSize, Error, ErrorKind, Failpoint, JobScope, RELEASE, Result};
 use rotamax_ingest::LeastSize;
 use rotamax_planner::{Metadata, Verdict};
-use rotamax_wire::{Failure, FencingToken, JobId, JobView, NodeName, Submission, record::Progress};
+use rotamax_wire::{
+    Failure, FencingToken, JobId, JobView, KeyClaim, NodeName, Source, Submission, record::Progress,
+};
 
 pub(crate) use self::limits::MetadataTotals;
 use self::{
@@ -183,6 +185,27 @@ impl JobQueue {
         MetadataTotals::new(&self.jobs, cluster, cluster.members.len())
     }
 
+    /// The newest of a user's jobs that have this key.
+    pub fn newest_with_key(&self, user: &str, key: u64) -> Option<&Job> {
+        self.jobs.values().rfind(|it| it.submission().key == key && it.submission().user == user)
+    }
+
+    /// How far a job keeps its key. One that has failed gives it up, unless trying again is useless.
+    pub fn claim_of(&self, cluster: &Cluster, job: &Job) -> KeyClaim {
+        let Progress { failure: Some(failure), failed_in_release, .. } = job.progress() else {
+            return KeyClaim::Held;
+        };
+        // Files that the nodes read may fail for reasons outside them, such as a store's permissions.
+        let has_bad_upload = failure.kind == ErrorKind::BadInput
+            && matches!(job.submission().source, Source::Uploaded(_))
+            && failed_in_release.as_deref() == Some(RELEASE)
+            && job.submission().config.recipe == rotamax_algorithm::RECIPE;
+        match has_bad_upload || Judge::default().refuses_again(&self.jobs, cluster, job) {
+            true => KeyClaim::OnlyForRepeats,
+            false => KeyClaim::Released,
+        }
+    }
+
     /// Fails if a job that has not been submitted yet is certain to be refused. `sampled` is what
     /// its client has found in the files, and `upload_bytes` is the least that it would send.
     pub fn check_size(
@@ -193,8 +216,8 @@ impl JobQueue {
         upload_bytes: u64,
     ) -> Result<()> {
         // A submission that is repeated must not be refused for the capacity that its own job takes.
-        let is_same = |it: &Submission| it.key == submission.key && it.user == submission.user;
-        if self.iter().any(|job| is_same(job.submission())) {
+        let holder = self.newest_with_key(&submission.user, submission.key);
+        if holder.is_some_and(|job| job.progress().failure.is_none()) {
             return Ok(());
         }
         let source = match (submission.bounds.is_empty(), sampled == LeastSize::default()) {

@@ -13,8 +13,8 @@ mod waiters;
 use rotamax_base::{ByteSize, Caller, Digest, Error, Result, Variant};
 use rotamax_wire::{
     AbandonUpload, AuditAction, CancelJob, CheckSize, ClientRequest, ClientResponse, ClusterView,
-    DeleteJob, ForgetNode, GetModel, GetNormalizers, JobId, JobView, KeepJob, NodeName, Policy,
-    Submission, SubmitJob, Submitted, UserView,
+    DeleteJob, ForgetNode, GetModel, GetNormalizers, JobId, JobView, KeepJob, KeyedJob, NodeName,
+    Policy, Submission, SubmitJob, Submitted, UserView,
     limits::printable,
     record::{AbsentNode, ClusterRecord, JobKey, Key},
     upload_key,
@@ -126,6 +126,10 @@ impl RequestHandler<'_> {
                 Ok(job.view_up_to(it.most_epochs))
             }),
             R::GetJobByKey(it) => it.answer(|it| Ok(self.job_with_key(&it.user, it.key))),
+            R::CompareFiles(it) => it.answer(|it| {
+                let job = self.jobs.get_mut(it.job).ok_or_else(|| no_such_job(it.job))?;
+                job.compare_files(self.cluster, it.nonce)
+            }),
             R::WaitForJob(it) => it.answer(|wait| {
                 let job = self.jobs.get(wait.job).ok_or_else(|| no_such_job(wait.job))?;
                 Ok(if job.has_reached(wait.until) { job.short_view() } else { job.progress_view() })
@@ -181,9 +185,10 @@ impl RequestHandler<'_> {
         self.jobs.get(id).map(Job::short_view).ok_or_else(|| no_such_job(id))
     }
 
-    fn job_with_key(&self, user: &str, key: u64) -> Option<Box<JobView>> {
-        let is_same = |it: &Submission| it.key == key && it.user == user;
-        self.jobs.iter().find(|job| is_same(job.submission())).map(|job| Box::new(job.short_view()))
+    fn job_with_key(&mut self, user: &str, key: u64) -> Option<Box<KeyedJob>> {
+        let job = self.jobs.newest_with_key(user, key)?;
+        let claim = self.cluster.without_spare_metadata(|cluster| self.jobs.claim_of(cluster, job));
+        Some(Box::new(KeyedJob { job: job.id(), submission: job.submission().clone(), claim }))
     }
 
     fn list_users(&self, caller: &Caller) -> (Vec<UserView>, Policy) {
@@ -194,12 +199,20 @@ impl RequestHandler<'_> {
         (self.accounts.list_users(caller, used_bytes), self.accounts.policy())
     }
 
-    /// Creates a job. If the submission is a repeat, returns the job that it created before.
+    /// Creates a job. If the request has arrived before, returns the job that it created then.
     fn submit(&mut self, user: &str, request: SubmitJob) -> Result<Submitted> {
-        if let Some(view) = self.job_with_key(&request.submission.user, request.submission.key) {
-            return Ok(Submitted::Job(view));
+        let Submission { user: owner, key, nonce, .. } = &*request.submission;
+        let is_own = |it: &Submission| (&it.user, it.key, it.nonce) == (owner, *key, *nonce);
+        if let Some(job) = self.jobs.iter().find(|job| is_own(job.submission())) {
+            return Ok(Submitted::Job(Box::new(job.short_view())));
         }
-        self.record.check_not_deleted(request.submission.nonce, request.next_job)?;
+        self.record.check_not_deleted(*nonce, request.next_job)?;
+        // A job that has failed since the request was sent still counts, so a late copy makes none.
+        let is_retried =
+            |job: &Job| job.progress().failure.is_some() && Some(job.id()) <= request.retries;
+        if self.jobs.newest_with_key(owner, *key).is_some_and(|job| !is_retried(job)) {
+            return Ok(Submitted::KeyTaken);
+        }
         let submission = *request.submission;
         let check = |cluster: &Cluster| submission::check(cluster, self.jobs, submission);
         let mut records = match self.cluster.without_spare_metadata(check)? {
@@ -216,7 +229,7 @@ impl RequestHandler<'_> {
         writes.extend(job.first_writes());
         self.cluster.log.atomically(writes);
         self.cluster.log.note_submitted(job.id());
-        self.cluster.replicas.uploads_mut().hand_over(upload_key(user, job.submission().key));
+        self.cluster.replicas.uploads_mut().hand_over(upload_key(user, job.submission().nonce));
         let (key, detail) = (job.key(JobKey::Submission), job.description());
         self.accounts.record(self.cluster, key, Some(user), AuditAction::Submit, detail);
         let view = job.short_view();

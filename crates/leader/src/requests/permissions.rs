@@ -31,6 +31,10 @@ pub(super) fn check(
         ClientRequest::GetJobByKey(it) => {
             (it.user != user).then(|| format!("submit a job for {}", it.user))
         }
+        ClientRequest::CompareFiles(it) => {
+            let other = jobs.get(it.job).filter(|job| job.submission().user != user);
+            other.map(|job| format!("submit a job for {}", job.submission().user))
+        }
         ClientRequest::Guarded(it) => return check(user, &it.change.clone().into(), jobs, members),
         ClientRequest::AdminChange(_) => Some("change users or the policy".to_owned()),
         ClientRequest::ForgetNode(_) => Some("forget a node".to_owned()),

@@ -70,6 +70,11 @@ impl FileVersion {
         Self { sample: sample.to_le_bytes(), ..Self::default() }
     }
 
+    /// Bytes that are the same in two versions only if nothing was done to the file in between.
+    pub fn stamp(&self) -> [[u8; 8]; 4] {
+        [self.sample, self.modified, self.changed, self.inode]
+    }
+
     /// Whether the two have the same size and the same sample.
     pub(super) fn looks_like(&self, other: &Self) -> bool {
         self.sample == other.sample

@@ -72,7 +72,7 @@ pub fn run(sweep: &Sweep, args: &ClusterArgs, global: &Global) -> Result<Report>
     }
     args.name.as_deref().map_or(Ok(()), check_job_name)?;
     let cluster = global.connect()?;
-    let (parent, parent_folder) = find_parent(sweep.warm_start.as_deref(), &cluster, global)?;
+    let (parent, parent_folder) = find_parent(sweep.warm_start.as_deref(), None, &cluster, global)?;
     // All trials start from one epoch, even if its job is still running. The cluster keeps that epoch
     // only while it is open, so it stays open to the end of the sweep.
     let pinned = parent.map(|model| cluster.run(cluster.stored_model(model))).transpose()?;

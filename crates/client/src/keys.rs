@@ -1,0 +1,201 @@
+//! Decides what a submission with a key gets: the job that has the key, a new job, or a refusal.
+//!
+//! It is compared with that job's own record, so nothing is uploaded, and the job's parent need not
+//! exist any more.
+
+use std::{path::Path, time::Duration};
+
+use futures::{StreamExt, stream};
+use rotamax_base::{Error, ErrorKind, Result};
+use rotamax_sources::Piece;
+use rotamax_wire::{
+    CompareFiles, Comparison, GetJobByKey, JobId, KeyClaim, KeyedJob, Object, Source, Submission,
+};
+use serde::Serialize;
+use serde_json::Value;
+
+use crate::{Client, Data, Input, ModelName, NewJob, upload::PARALLEL_PIECES};
+
+/// The shortest and the longest pause before the leader is asked about a comparison again.
+const POLL_RANGE: (Duration, Duration) = (Duration::from_millis(20), Duration::from_secs(1));
+
+/// How a submission stands to the jobs that have had its key.
+pub(crate) enum Standing {
+    Repeats(JobId),
+    /// It makes a job. `retries` is the failed job that has had the key, if there is one.
+    New {
+        retries: Option<JobId>,
+    },
+}
+
+impl Client {
+    /// The job that has this key of `user`'s, unless it has failed.
+    pub async fn holder_of_key(&self, user: &str, key: Option<u64>) -> Result<Option<KeyedJob>> {
+        Ok(self.job_with_key(user, key).await?.filter(|it| it.claim == KeyClaim::Held))
+    }
+
+    async fn job_with_key(&self, user: &str, key: Option<u64>) -> Result<Option<KeyedJob>> {
+        let Some(key) = key else { return Ok(None) };
+        Ok(self.ask(GetJobByKey { user: user.to_owned(), key }).await?.map(|it| *it))
+    }
+
+    /// Fails if a job with other data or options holds the key.
+    pub(crate) async fn standing_of(&self, job: &NewJob, data: &Data) -> Result<Standing> {
+        loop {
+            let earlier = match self.job_with_key(&job.user, job.key).await? {
+                Some(earlier) if earlier.claim != KeyClaim::Released => earlier,
+                other => return Ok(Standing::New { retries: other.map(|it| it.job) }),
+            };
+            let id = earlier.job;
+            let Some(difference) = self.difference(&earlier, job, data).await? else {
+                return Ok(Standing::Repeats(id));
+            };
+            if earlier.claim != KeyClaim::Held {
+                return Ok(Standing::New { retries: Some(id) });
+            }
+            // Comparing takes time, and the job may have failed or been deleted meanwhile.
+            if self.holder_of_key(&job.user, job.key).await?.is_some_and(|it| it.job == id) {
+                return Err(Error::bad_input(format!(
+                    "the key belongs to job {id}, and {difference}. Give another --key, or delete \
+                     job {id}. `rotamax wait {id}` follows that job as it is"
+                )));
+            }
+        }
+    }
+
+    /// Says in a clause how this submission differs from an earlier one, if it does.
+    async fn difference(
+        &self,
+        earlier: &KeyedJob,
+        job: &NewJob,
+        data: &Data,
+    ) -> Result<Option<String>> {
+        let then = &earlier.submission;
+        let reading = match then.source {
+            // Such a job has recorded the options with which its data was read, and not its own.
+            Source::SameAs(_) => {
+                let chosen = self.job(earlier.job).await?.chosen_features;
+                let is_warm_start = then.config.parent.is_some();
+                let flag =
+                    job.options.difference_from(&then.options, chosen.as_deref(), is_warm_start);
+                flag.map(str::to_owned)
+            }
+            _ => other_key(&job.options, &then.options, &[]),
+        };
+        let other = |what: &str| Ok(Some(format!("that job has {what}")));
+        if !self.has_parent_of(then, job).await? {
+            return other("another --warm-start");
+        }
+        if let Some(option) = other_setting(job, then).or(reading) {
+            return other(&format!("another value of {option}"));
+        }
+        if !self.are_uploaded_as(&job.validation, &then.validation).await? {
+            return other("other --validation rows");
+        }
+        let is_same = match (data, &then.source) {
+            (Data::Streamed(inputs), Source::Uploaded(pieces)) => {
+                self.are_uploaded_as(inputs, pieces).await?
+            }
+            (Data::InPlace(source), Source::SameAs(_)) => {
+                other_key(source, &then.source, &[]).is_none()
+            }
+            (Data::InPlace(source), _) if other_key(source, &then.source, &[]).is_none() => {
+                return self.difference_in_files(earlier.job).await;
+            }
+            _ => false,
+        };
+        if is_same { Ok(None) } else { other("other data") }
+    }
+
+    /// Whether the job starts from the model that `then` did. A job without an epoch means the epoch
+    /// that was its latest then.
+    async fn has_parent_of(&self, then: &Submission, job: &NewJob) -> Result<bool> {
+        if job.config.parent.is_some_and(|named| Some(named) != then.config.parent) {
+            return Ok(false);
+        }
+        let fingerprint = match (job.parent, &job.parent_folder) {
+            (Some(ModelName { job, .. }), _) if Some(job) != then.parent => return Ok(false),
+            (Some(ModelName { epoch: None, .. }), _) => return Ok(true),
+            (Some(ModelName { job, epoch: Some(epoch) }), _) => match self.job(job).await {
+                Ok(view) => {
+                    view.epochs.iter().find(|it| it.epoch == epoch).map(|it| it.fingerprint)
+                }
+                Err(error) if error.kind == ErrorKind::NotFound => return Ok(true),
+                Err(error) => return Err(error),
+            },
+            (None, folder) => folder.as_ref().map(|it| it.manifest().provenance.fingerprint),
+        };
+        Ok(fingerprint == then.config.parent)
+    }
+
+    /// Whether uploading `inputs` would give these objects. The files may have been renamed.
+    async fn are_uploaded_as(&self, inputs: &[Input], uploads: &[(Piece, Object)]) -> Result<bool> {
+        let is_alike = |(input, (piece, _)): (&Input, &(Piece, Object))| {
+            input.piece.bytes == piece.bytes && meaning(&input.piece.name).eq(meaning(&piece.name))
+        };
+        if inputs.len() != uploads.len() || !inputs.iter().zip(uploads).all(is_alike) {
+            return Ok(false);
+        }
+        let mut measurements = Vec::new();
+        for (input, (_, upload)) in inputs.iter().cloned().zip(uploads) {
+            measurements.push(async move {
+                let object = self.runtime.blocking(|| input.measure().map(|it| it.1)).await?;
+                Ok::<_, Error>(object == *upload)
+            });
+        }
+        let mut results = stream::iter(measurements).buffer_unordered(PARALLEL_PIECES);
+        while let Some(is_same) = results.next().await {
+            if !is_same? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Has the nodes look at the files that they read for a job.
+    async fn difference_in_files(&self, job: JobId) -> Result<Option<String>> {
+        let (request, mut pause) =
+            (CompareFiles { job, nonce: self.runtime.random() }, POLL_RANGE.0);
+        loop {
+            match self.ask(request).await? {
+                Comparison::Pending => self.runtime.sleep(pause).await,
+                Comparison::Same => return Ok(None),
+                Comparison::Different(how) => return Ok(Some(how)),
+            }
+            pause = (pause * 3 / 2).min(POLL_RANGE.1);
+        }
+    }
+}
+
+/// The parts of a file's path that can affect its rows: its extension, and folders such as `year=2024`.
+fn meaning(path: &str) -> impl Iterator<Item = &str> {
+    let extension = Path::new(path).extension().and_then(|it| it.to_str());
+    path.rsplit('/').skip(1).filter(|folder| folder.contains('=')).chain(extension)
+}
+
+/// The first option for training or placement in which a job differs from an earlier submission.
+fn other_setting(job: &NewJob, then: &Submission) -> Option<String> {
+    let flags = [
+        ("--name", job.name != then.name),
+        ("--priority", job.priority != then.priority),
+        ("--replicas", job.replicas != then.replicas),
+        ("--replicas-per-slice", job.replicas_per_slice != then.replicas_per_slice),
+        ("--keep-epochs", job.keep_epochs != then.keep_epochs),
+        ("--max-model-size", job.max_model_bytes != then.max_model_bytes),
+    ];
+    let flag = flags.into_iter().find(|(_, differs)| *differs).map(|(flag, _)| flag.to_owned());
+    // The recipe is the release's, so an upgrade changes it for the very same command.
+    flag.or_else(|| other_key(&job.config, &then.config, &["parent", "recipe"]))
+        .or_else(|| other_key(&job.bounds, &then.bounds, &[]))
+}
+
+/// The first key, apart from those `ignored`, that has different values in the JSON of the two.
+fn other_key<T: Serialize>(ours: &T, theirs: &T, ignored: &[&str]) -> Option<String> {
+    let [Ok(Value::Object(ours)), Ok(Value::Object(theirs))] =
+        [ours, theirs].map(serde_json::to_value)
+    else {
+        unreachable!("options and sources are JSON objects")
+    };
+    let mut keys = ours.keys().chain(theirs.keys()).filter(|key| !ignored.contains(&key.as_str()));
+    keys.find(|&key| ours.get(key) != theirs.get(key)).map(|key| format!("`{key}`"))
+}

@@ -1,0 +1,296 @@
+//! Sends a submission's files to the nodes, and then submits it.
+
+use std::{sync::Mutex, time::Duration};
+
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use rotamax_base::{ByteSize, Error, ErrorKind, Result};
+use rotamax_features::ReadingNeeds;
+use rotamax_runtime::Sender;
+use rotamax_sources::{Piece, ReadOptions, number_lines};
+use rotamax_wire::{
+    Destination, GetNextJob, JobId, JobView, Object, Peer, Pin, PlaceUpload, Source, SubmitJob,
+    Submitted, WriteObject, record::ParentRecord,
+};
+
+use crate::{
+    Client, ModelName,
+    hedge::Backoff,
+    input::{Input, next_chunk, piece_error},
+    link::Excuses,
+    new_job::{Data, NewJob},
+};
+
+pub(crate) const PARALLEL_PIECES: usize = 24;
+/// A piece is offered to fresh candidates for this long after its first failure.
+const PIECE_LIMIT: Duration = Duration::from_secs(20);
+/// A piece for which there is no disk is retried for this long, because the disk of a job that was
+/// just deleted takes a moment to be freed.
+const NO_CAPACITY_LIMIT: Duration = Duration::from_secs(2);
+/// If uploads lose their copies before the job is recorded, the submission is tried this many
+/// times.
+const MOST_ROUNDS: u32 = 10;
+const PIN_RENEWAL: Duration = Duration::from_secs(2);
+
+/// The uploading of one submission's pieces, which are pinned under its nonce.
+pub(crate) struct Upload<'a> {
+    client: &'a Client,
+    job: &'a NewJob,
+    key: u64,
+    nonce: u64,
+}
+
+impl<'a> Upload<'a> {
+    pub fn new(client: &'a Client, job: &'a NewJob, key: u64, nonce: u64) -> Self {
+        Self { client, job, key, nonce }
+    }
+
+    /// Stores every piece and then submits the job. `parent` is empty, or comes from
+    /// [`Input::of_model`]. Returns `None` if another submission has taken the key.
+    pub async fn submit(
+        &self,
+        data: &Data,
+        parent: &[Input],
+        retries: Option<JobId>,
+        sent: &(dyn Fn(u64) + Sync),
+    ) -> Result<Option<JobView>> {
+        let inputs = &[data.inputs(), &self.job.validation, parent].concat();
+        let stored = self.store_all(inputs.clone(), sent).await;
+        let (objects, line_feeds): (Vec<_>, Vec<_>) =
+            stored.map_err(|error| self.explain(error, inputs))?.into_iter().unzip();
+        // The nodes read the uploads and not the files, so the record needs no versions.
+        let uploaded = |input: &Input| Piece { version: None, ..input.piece.clone() };
+        let mut pieces = Vec::from_iter(inputs.iter().map(uploaded));
+        number_lines(pieces.iter_mut().zip(line_feeds));
+        let mut pieces = pieces.into_iter().zip(objects.iter().copied());
+        let source = match data {
+            Data::Streamed(own) => Source::Uploaded(pieces.by_ref().take(own.len()).collect()),
+            Data::InPlace(source) => source.clone(),
+        };
+        let mut submission = self.job.submission(self.key, self.nonce, source);
+        submission.validation = pieces.take(self.job.validation.len()).collect();
+        for input in &self.job.validation {
+            let needs = self.measure(input, &submission.source).await?;
+            submission.validation_needs = submission.validation_needs.and(needs);
+        }
+        if let Some(folder) = &self.job.parent_folder {
+            let parent = &objects[objects.len() - parent.len()..];
+            let (tables, blocks) =
+                parent.split_at(parent.len() - folder.manifest().class_blocks.len());
+            let (&schedule, catalogue) = tables.split_last().expect("a model has a schedule");
+            let rows = folder.manifest().class_blocks.iter().map(|block| block.stored_rows);
+            submission.uploaded_parent = Some(ParentRecord {
+                catalogue: catalogue.into(),
+                catalogue_digest: folder.manifest().catalogue_digest,
+                ignores_limits: false,
+                schedule,
+                blocks: blocks.into(),
+                shape: folder.catalogue().shape(),
+                most_block_rows: rows.max().unwrap_or(0),
+            });
+        }
+        let request =
+            SubmitJob { submission, next_job: self.client.ask(GetNextJob).await?, retries };
+        for round in 0..MOST_ROUNDS {
+            let missing = match self.client.ask(request.clone()).await? {
+                Submitted::Job(view) => return Ok(Some(*view)),
+                Submitted::KeyTaken => return Ok(None),
+                Submitted::UploadsMissing(missing) => missing,
+            };
+            // The request may have overtaken the nodes' reports of the last pieces.
+            if round % 2 == 0 {
+                self.client.runtime.sleep(Duration::from_millis(100)).await;
+                continue;
+            }
+            let again = inputs.iter().zip(&objects).filter(|(_, o)| missing.contains(&o.digest));
+            let again = again.map(|(input, _)| input.clone()).collect();
+            self.store_all(again, &|_| {}).await?;
+        }
+        Err(Error::unavailable(format!(
+            "some uploaded files still lack copies after {MOST_ROUNDS} tries to submit the job; \
+             look for a failing disk in `rotamax cluster status` and in the nodes' logs"
+        )))
+    }
+
+    /// Measures what a node needs to read a piece of the held-out rows.
+    async fn measure(&self, piece: &Input, source: &Source) -> Result<ReadingNeeds> {
+        let (input, format) = (piece.clone(), self.job.held_out_format());
+        let options = ReadOptions { format, ..self.job.options.clone() };
+        let measure = move || ReadingNeeds::measure(&input.piece, &options, || input.open());
+        let needs = self.client.runtime.blocking(measure).await?;
+        if !needs.has_long_text() {
+            return Ok(needs);
+        }
+        let options = match *source {
+            // Only that job's model says in full how its data was read.
+            Source::SameAs(job) => {
+                match self.client.stored_model(ModelName { job, epoch: None }).await {
+                    Ok(model) => ReadOptions { format, ..model.header().options().clone() },
+                    Err(_) => return Ok(needs),
+                }
+            }
+            _ => ReadOptions { format, ..self.job.options.clone() },
+        };
+        let input = piece.clone();
+        let count = move || Ok(needs.with_counted_terms(&input.piece, &options, input.open()?));
+        self.client.runtime.blocking(count).await
+    }
+
+    /// Rewrites the error of one full disk so that it tells the user what the whole job needs.
+    fn explain(&self, error: Error, inputs: &[Input]) -> Error {
+        // A lack of memory to list the pieces has its own advice.
+        if error.kind != ErrorKind::NoCapacity || error.message.contains("memory") {
+            return error;
+        }
+        let replicas = u64::from(self.job.replicas);
+        let bytes = ByteSize(replicas * inputs.iter().map(|input| input.piece.bytes).sum::<u64>());
+        Error::no_capacity(format!(
+            "the job cannot fit: {replicas} copies of its files need up to {bytes} of disk, and \
+             there is less ({error}). `rotamax plan` says how much would fit: add disk or nodes, \
+             delete jobs, or use --shared"
+        ))
+    }
+
+    pub async fn keep_pinned(&self) -> std::convert::Infallible {
+        loop {
+            self.client.runtime.sleep(PIN_RENEWAL).await;
+            // If the pin lapses all the same, the submission is told which pieces to send again.
+            let _ = self.places(0, 0).await;
+        }
+    }
+
+    async fn places(&self, count: usize, bytes: u64) -> Result<Vec<Destination>> {
+        let (upload, replicas) = (self.nonce, self.job.replicas);
+        let request = PlaceUpload { upload, count: count as u32, bytes, replicas };
+        match self.client.ask(request).await? {
+            places if count == 0 || !places.is_empty() => Ok(places),
+            _ => Err(Error::damaged(format!("the leader gave no destination for {count} pieces"))),
+        }
+    }
+
+    /// Returns each input's object, and how many line feeds the input has.
+    async fn store_all(
+        &self,
+        inputs: Vec<Input>,
+        sent: &(dyn Fn(u64) + Sync),
+    ) -> Result<Vec<(Object, u64)>> {
+        let total_bytes: u64 = inputs.iter().map(|input| input.piece.bytes).sum();
+        let places = self.places(inputs.len(), total_bytes / inputs.len().max(1) as u64).await?;
+        let mut stores = Vec::new();
+        for (index, (input, place)) in
+            inputs.into_iter().zip(places.into_iter().cycle()).enumerate()
+        {
+            stores.push(async move {
+                let (input, object, line_feeds) =
+                    self.client.runtime.blocking(|| input.measure()).await?;
+                self.store(&input, object, place).await?;
+                sent(input.piece.bytes);
+                Ok::<_, Error>((index, (object, line_feeds)))
+            });
+        }
+        let mut stored: Vec<_> =
+            stream::iter(stores).buffer_unordered(PARALLEL_PIECES).try_collect().await?;
+        stored.sort_unstable();
+        Ok(stored.into_iter().map(|(_, measured)| measured).collect())
+    }
+
+    async fn store(&self, input: &Input, object: Object, place: Destination) -> Result<()> {
+        let runtime = &*self.client.runtime;
+        let (mut tried_at, mut excuses) = (runtime.now(), Excuses::default());
+        let Err(mut error) = self.store_at(input, object, &place).await else { return Ok(()) };
+        let (mut backoff, mut failing_since) = (Backoff::new(), runtime.now());
+        loop {
+            let limit = match error.kind {
+                ErrorKind::BadInput => return Err(error),
+                ErrorKind::NoCapacity | ErrorKind::OverQuota => NO_CAPACITY_LIMIT,
+                _ => PIECE_LIMIT,
+            };
+            if error.kind == ErrorKind::Unavailable
+                && self.client.link.excuses(tried_at, &mut excuses)
+            {
+                failing_since = runtime.now();
+            }
+            if self.client.has_passed(failing_since, limit) {
+                return Err(error.at(format!("sending {}", input.piece.name)));
+            }
+            backoff.pause(runtime).await;
+            tried_at = runtime.now();
+            let again = async {
+                let asked_at = runtime.now();
+                let place = self.places(1, object.bytes).await?.swap_remove(0);
+                // The leader holds its reply back while it expects disk to be freed. That wait does
+                // not count against the limit.
+                failing_since += runtime.now() - asked_at;
+                self.store_at(input, object, &place).await
+            };
+            let Err(next) = again.await else { return Ok(()) };
+            error = next;
+        }
+    }
+
+    /// Makes a piece's copies side by side. Each copy tries the next candidate until one accepts
+    /// it.
+    async fn store_at(&self, input: &Input, object: Object, place: &Destination) -> Result<()> {
+        let mut candidates = place.candidates.clone();
+        candidates.sort_by_key(|peer| self.client.is_suspect(&peer.address));
+        let candidates = Mutex::new(candidates.into_iter());
+        let next_candidate = || candidates.lock().unwrap().next();
+        let one_copy = || async {
+            let mut failure = Error::unavailable(format!(
+                "too few nodes are up to store {} copies",
+                place.copies
+            ));
+            while let Some(peer) = next_candidate() {
+                match self.write(&peer, input, object, place).await {
+                    // Every node would give the same answer.
+                    Err(error) if error.kind == ErrorKind::OverQuota => return Err(error),
+                    Err(error) if error.kind != ErrorKind::BadInput => failure = error,
+                    result => return result,
+                }
+                self.client.suspect(&peer.address);
+            }
+            Err(failure)
+        };
+        try_join_all((0..place.copies).map(|_| one_copy())).await.map(drop)
+    }
+
+    async fn write(
+        &self,
+        peer: &Peer,
+        input: &Input,
+        object: Object,
+        place: &Destination,
+    ) -> Result<()> {
+        let Client { runtime, dialer, link, .. } = self.client;
+        let transfer = link.begin(object.bytes).await;
+        let source = input.clone();
+        let mut reader = runtime.blocking(move || source.open()).await?;
+        let request = WriteObject {
+            object,
+            durability: place.durability,
+            pin: Pin::Upload(self.nonce),
+            sender: None,
+        };
+        let mut call = dialer.open_to_send(&peer.address, request).await?;
+        let send = |sender| async move {
+            let sender: &mut Sender = sender;
+            let mut left_bytes = object.bytes;
+            while left_bytes > 0 {
+                let chunk;
+                (chunk, reader) = runtime.blocking(move || (next_chunk(&mut reader), reader)).await;
+                let chunk = chunk.map_err(|error| piece_error(&input.piece, error))?;
+                if chunk.is_empty() || chunk.len() as u64 > left_bytes {
+                    return Err(Error::bad_input(
+                        "the file changed while it was being sent; submit it again",
+                    )
+                    .at(&input.piece.name));
+                }
+                left_bytes -= chunk.len() as u64;
+                sender.send_bytes(&chunk).await?;
+            }
+            Ok(())
+        };
+        transfer.watch(call.send_and_await_reply(send, || transfer.moved())).await?;
+        call.end();
+        Ok(())
+    }
+}
