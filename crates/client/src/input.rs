@@ -147,6 +147,22 @@ impl Input {
         matches!(self.content, Content::Text)
     }
 
+    /// About how much these pieces take once plain text is compressed, going by a sample. It blocks.
+    pub(crate) fn expected_bytes(inputs: &[Self]) -> Result<u64> {
+        const SAMPLE_BYTES: u64 = 256 << 10;
+        let is_compressed = |it: &&Self| it.is_text_file() && it.piece.bytes <= HELD_BYTES;
+        let (text, other): (Vec<_>, Vec<_>) = inputs.iter().partition(is_compressed);
+        let [text_bytes, other_bytes] =
+            [&text, &other].map(|all| all.iter().map(|it| it.piece.bytes).sum::<u64>());
+        let Some(sampled) = text.get(text.len() / 2) else { return Ok(other_bytes) };
+        let mut sample = Vec::new();
+        let read = sampled.open()?.take(SAMPLE_BYTES).read_to_end(&mut sample);
+        read.map_err(|error| piece_error(&sampled.piece, error))?;
+        let ratio =
+            zstd::bulk::compress(&sample, ZSTD_LEVEL)?.len() as f64 / sample.len().max(1) as f64;
+        Ok(other_bytes + (text_bytes as f64 * ratio.min(1.0)) as u64)
+    }
+
     /// Reads the whole piece to hash it and to count its line feeds, which number the lines of
     /// later pieces. It blocks.
     pub(crate) fn measure(mut self) -> Result<(Self, Object, u64)> {

@@ -1,6 +1,12 @@
 //! Sends a submission's files to the nodes, and then submits it.
 
-use std::{sync::Mutex, time::Duration};
+use std::{
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use rotamax_base::{ByteSize, Error, ErrorKind, Result};
@@ -8,8 +14,8 @@ use rotamax_features::ReadingNeeds;
 use rotamax_runtime::Sender;
 use rotamax_sources::{Piece, ReadOptions, number_lines};
 use rotamax_wire::{
-    Destination, GetNextJob, JobId, JobView, Object, Peer, Pin, PlaceUpload, Source, SubmitJob,
-    Submitted, WriteObject, record::ParentRecord,
+    Destination, GetNextJob, JobId, JobView, Object, Origin, Peer, Pin, PlaceUpload, Source,
+    SubmitJob, Submitted, WriteObject, record::ParentRecord,
 };
 
 use crate::{
@@ -37,11 +43,18 @@ pub(crate) struct Upload<'a> {
     job: &'a NewJob,
     key: u64,
     nonce: u64,
+    /// The disk that all its copies are expected to take, going by a sample.
+    expected_bytes: AtomicU64,
+    /// See [`Origin::Client`].
+    begun_bytes: AtomicU64,
+    /// Whether a leader has reserved its disk.
+    is_reserved: AtomicBool,
 }
 
 impl<'a> Upload<'a> {
     pub fn new(client: &'a Client, job: &'a NewJob, key: u64, nonce: u64) -> Self {
-        Self { client, job, key, nonce }
+        let (expected_bytes, begun_bytes, is_reserved) = Default::default();
+        Self { client, job, key, nonce, expected_bytes, begun_bytes, is_reserved }
     }
 
     /// Stores every piece and then submits the job. `parent` is empty, or comes from
@@ -54,7 +67,14 @@ impl<'a> Upload<'a> {
         sent: &(dyn Fn(u64) + Sync),
     ) -> Result<Option<JobView>> {
         let inputs = &[data.inputs(), &self.job.validation, parent].concat();
-        let stored = self.store_all(inputs.clone(), sent).await;
+        let all = inputs.clone();
+        let expected_bytes =
+            self.client.runtime.blocking(move || Input::expected_bytes(&all)).await?;
+        self.expected_bytes.store(expected_bytes * u64::from(self.job.replicas), Relaxed);
+        let note_begun = |object: Object| {
+            self.begun_bytes.fetch_add(object.file_bytes() * u64::from(self.job.replicas), Relaxed);
+        };
+        let stored = self.store_all(inputs.clone(), &note_begun, sent).await;
         let (objects, line_feeds): (Vec<_>, Vec<_>) =
             stored.map_err(|error| self.explain(error, inputs))?.into_iter().unzip();
         // The nodes read the uploads and not the files, so the record needs no versions.
@@ -103,7 +123,7 @@ impl<'a> Upload<'a> {
             }
             let again = inputs.iter().zip(&objects).filter(|(_, o)| missing.contains(&o.digest));
             let again = again.map(|(input, _)| input.clone()).collect();
-            self.store_all(again, &|_| {}).await?;
+            self.store_all(again, &|_| {}, &|_| {}).await?;
         }
         Err(Error::unavailable(format!(
             "some uploaded files still lack copies after {MOST_ROUNDS} tries to submit the job; \
@@ -160,17 +180,26 @@ impl<'a> Upload<'a> {
 
     async fn places(&self, count: usize, bytes: u64) -> Result<Vec<Destination>> {
         let (upload, replicas) = (self.nonce, self.job.replicas);
-        let request = PlaceUpload { upload, count: count as u32, bytes, replicas };
-        match self.client.ask(request).await? {
+        // A mere renewal must not take a reservation for which the upload is still waiting.
+        let whole_bytes = match count > 0 || self.is_reserved.load(Relaxed) {
+            true => self.expected_bytes.load(Relaxed).max(self.begun_bytes.load(Relaxed)),
+            false => 0,
+        };
+        let request = PlaceUpload { upload, count: count as u32, bytes, replicas, whole_bytes };
+        let places = self.client.ask(request).await?;
+        self.is_reserved.fetch_or(count > 0, Relaxed);
+        match places {
             places if count == 0 || !places.is_empty() => Ok(places),
             _ => Err(Error::damaged(format!("the leader gave no destination for {count} pieces"))),
         }
     }
 
-    /// Returns each input's object, and how many line feeds the input has.
+    /// Returns each input's object, and how many line feeds the input has. It calls `begun` before
+    /// it sends a piece, and `sent` afterwards.
     async fn store_all(
         &self,
         inputs: Vec<Input>,
+        begun: &(dyn Fn(Object) + Sync),
         sent: &(dyn Fn(u64) + Sync),
     ) -> Result<Vec<(Object, u64)>> {
         let total_bytes: u64 = inputs.iter().map(|input| input.piece.bytes).sum();
@@ -182,6 +211,7 @@ impl<'a> Upload<'a> {
             stores.push(async move {
                 let (input, object, line_feeds) =
                     self.client.runtime.blocking(|| input.measure()).await?;
+                begun(object);
                 self.store(&input, object, place).await?;
                 sent(input.piece.bytes);
                 Ok::<_, Error>((index, (object, line_feeds)))
@@ -268,7 +298,7 @@ impl<'a> Upload<'a> {
             object,
             durability: place.durability,
             pin: Pin::Upload(self.nonce),
-            sender: None,
+            sender: Origin::Client { begun_bytes: self.begun_bytes.load(Relaxed) },
         };
         let mut call = dialer.open_to_send(&peer.address, request).await?;
         let send = |sender| async move {

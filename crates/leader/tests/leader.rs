@@ -338,7 +338,7 @@ fn a_node_can_be_forgotten_before_its_slice_has_been_taken_away() {
 #[test]
 fn there_is_no_place_for_a_piece_of_an_absurd_size() {
     let mut leader = leader_of_two(BTreeMap::new());
-    let request = PlaceUpload { upload: 0, count: 1, bytes: u64::MAX, replicas: 2 };
+    let request = PlaceUpload { upload: 0, count: 1, bytes: u64::MAX, replicas: 2, whole_bytes: 0 };
     assert_eq!(ask(&mut leader, request).unwrap_err().kind, rotamax_base::ErrorKind::NoCapacity);
 }
 
@@ -479,7 +479,13 @@ fn an_overfull_leader_lists_no_copies_but_deletes_jobs_and_then_starts_again() {
 fn an_upload_of_endless_tiny_pieces_is_stopped_before_their_list_fills_a_node() {
     let mut leader = leader_with_memory(&BTreeMap::new(), 64 << 20, true);
     tell(&mut leader, []);
-    let mut is_allowed = |_: &u32| ask(&mut leader, ChargeUpload { upload: 1, bytes: 1 }).is_ok();
+    let mut is_allowed = |_: &u32| {
+        ask(
+            &mut leader,
+            ChargeUpload { upload: 1, bytes: 1, node: "node-0".into(), begun_bytes: 0 },
+        )
+        .is_ok()
+    };
     let allowed = (0..100_000).take_while(&mut is_allowed).count();
     assert!((20_000..50_000).contains(&allowed), "{allowed}");
 }
@@ -836,7 +842,7 @@ fn neither_events_nor_uploads_take_the_memory_of_an_admitted_job() {
     assert!(least_bytes > 32 << 20);
     let floods: [fn(u64) -> Event; 2] = [
         |count| asked(KeepJob { job: 1, kept: count % 2 == 0 }),
-        |_| asked(ChargeUpload { upload: 1, bytes: 0 }),
+        |_| asked(ChargeUpload { upload: 1, bytes: 0, node: "node-0".into(), begun_bytes: 0 }),
     ];
     for flood in floods {
         let (mut leader, mut etcd) = (leader_with_memory(&etcd, least_bytes, true), etcd.clone());

@@ -77,7 +77,7 @@ request_enum! {
     }
 }
 
-/// Asks where to upload some pieces, and keeps the upload's pin alive. If the pieces are very many,
+/// Asks where to upload some pieces, and renews the upload's lease. If the pieces are very many,
 /// the reply has fewer destinations than pieces, and the client uses them in turn.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PlaceUpload {
@@ -89,6 +89,8 @@ pub struct PlaceUpload {
     pub bytes: u64,
     /// How many copies each piece needs.
     pub replicas: u8,
+    /// The disk that all copies of the whole upload are expected to take, which its lease reserves.
+    pub whole_bytes: u64,
 }
 
 /// Counts a piece against the quota of the upload's owner, or fails if the piece would exceed it.
@@ -97,8 +99,12 @@ pub struct PlaceUpload {
 pub struct ChargeUpload {
     /// The [nonce](Submission::nonce) of the submission that the pieces belong to.
     pub upload: u64,
+    /// The node that is to store it.
+    pub node: NodeName,
     /// The disk that one copy of the piece takes.
     pub bytes: u64,
+    /// See [`Origin::Client`](crate::Origin::Client).
+    pub begun_bytes: u64,
 }
 
 /// Says that an upload will never be submitted, so that its pieces can be deleted.

@@ -76,11 +76,15 @@ impl Request {
     }
 }
 
+/// No sum of uploads of this size overflows.
+const MAX_UPLOAD_BYTES: u64 = 1 << 50;
+
 impl ClientRequest {
     /// Refuses a request in which any field is out of bounds.
     pub fn check(&self) -> Result<()> {
         match self {
-            Self::PlaceUpload(PlaceUpload { bytes, replicas, .. }) => {
+            Self::PlaceUpload(PlaceUpload { bytes, replicas, whole_bytes, .. }) => {
+                within("the upload's size", *whole_bytes, 0..=MAX_UPLOAD_BYTES)?;
                 check_size(*bytes)?;
                 within("--replicas", *replicas, REPLICAS)
             }
@@ -94,7 +98,11 @@ impl ClientRequest {
                 )?;
                 check_size(*upload_bytes)
             }
-            Self::ChargeUpload(ChargeUpload { bytes, .. }) => check_size(*bytes),
+            Self::ChargeUpload(ChargeUpload { bytes, begun_bytes, node, .. }) => {
+                check_text("the node's name", node, MAX_TEXT_CHARS)?;
+                within("the upload's size", *begun_bytes, 0..=MAX_UPLOAD_BYTES)?;
+                check_size(*bytes)
+            }
             Self::SubmitJob(SubmitJob { submission, .. }) => submission.check(),
             Self::GetJobByKey(GetJobByKey { user, .. }) => {
                 check_name("the user's name", user, MAX_USER_NAME_CHARS)

@@ -74,8 +74,23 @@ pub struct WriteObject {
     pub durability: Durability,
     /// What keeps the copy until a record mentions it.
     pub pin: Pin,
-    /// The caller, if it is a node. The receiver stops waiting for a sender that is suspected.
-    pub sender: Option<Peer>,
+    /// Who is sending the bytes.
+    pub sender: Origin,
+}
+
+/// The caller of a [`WriteObject`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Origin {
+    /// It says nothing of itself.
+    Unstated,
+    /// A node. The receiver stops waiting for one that is suspected.
+    Node(Peer),
+    /// A client that is uploading.
+    Client {
+        /// The disk for all copies of the pieces that it has begun to send. This tells a new leader of
+        /// the pieces that an earlier one allowed, and that are still on their way.
+        begun_bytes: u64,
+    },
 }
 
 /// Like [`WriteObject`], for several small objects that one task has made.

@@ -13,7 +13,7 @@ use rotamax_base::{Caller, Error, ErrorKind, Result};
 use rotamax_runtime::{Connection, Receiver, Runtime, Sender};
 use rotamax_wire::{
     Ask, ChargeUpload, ClientRequest, ClientResponse, Command, FencingToken, Hello, Join,
-    ListUsers, NodeMetrics, NodeSpec, Peer, Report, Term, Timeouts, Users,
+    ListUsers, NodeMetrics, NodeSpec, Object, Peer, Report, Term, Timeouts, Users,
 };
 
 use crate::{
@@ -213,10 +213,18 @@ impl Follower {
     /// Fails if the leader says that `bytes` more would exceed the caller's quota. If no leader
     /// answers, the upload goes on only if the caller is known to have no quota. Otherwise their
     /// client tries another node, or waits for a leader.
-    pub async fn charge_upload(&self, caller: Caller, upload: u64, bytes: u64) -> Result<()> {
+    pub async fn charge_upload(
+        &self,
+        caller: Caller,
+        upload: u64,
+        piece: Object,
+        begun_bytes: u64,
+    ) -> Result<()> {
         let needs_answer = self.may_have_quota(&caller);
         let timeouts = if needs_answer { TIMEOUTS_TO_CHARGE } else { 1 };
-        let response = self.ask_leader(caller, ChargeUpload { upload, bytes }.into());
+        let (node, bytes) = (self.spec.peer.name.clone(), piece.file_bytes());
+        let response =
+            self.ask_leader(caller, ChargeUpload { upload, node, bytes, begun_bytes }.into());
         match self.runtime.within(timeouts * self.timeouts.failure_timeout, response).await {
             Err(error) if needs_answer || error.kind != ErrorKind::Unavailable => Err(error),
             _ => Ok(()),

@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use rotamax_base::{Caller, Error, ErrorKind, Result, Variant};
 use rotamax_runtime::{Connection, Frame, Responder, Runtime, Stream};
 use rotamax_wire::{
-    Ask, AskReply, ClientRequest, ListJobs, NodeName, NodeSpec, Pin, Request, Timeouts, WriteBatch,
-    WriteObject, upload_key, versions::PROTOCOL,
+    Ask, AskReply, ClientRequest, ListJobs, NodeName, NodeSpec, Origin, Pin, Request, Timeouts,
+    WriteBatch, WriteObject, upload_key, versions::PROTOCOL,
 };
 use tokio::sync::Notify;
 
@@ -331,9 +331,13 @@ impl Node {
                 let WriteObject { object, durability, mut pin, sender } = it;
                 let mut place = None;
                 if let Pin::Upload(upload) = pin {
+                    let begun_bytes = match sender {
+                        Origin::Client { begun_bytes } => begun_bytes,
+                        _ => 0,
+                    };
                     let charge = async {
                         let turn = self.intake.await_short_turn(caller.name()).await;
-                        follower.charge_upload(caller.clone(), upload, object.file_bytes()).await?;
+                        follower.charge_upload(caller.clone(), upload, object, begun_bytes).await?;
                         drop(turn);
                         Ok(self.uploads.take(caller.name(), 1).await)
                     };
@@ -348,8 +352,8 @@ impl Node {
                 }));
                 // A silent sender would keep its permit to write, and hold up every other sender.
                 match sender {
-                    Some(sender) => peers.unless_suspected(&sender, write).await,
-                    None => unless_wanted(place.as_ref(), write).await,
+                    Origin::Node(sender) => peers.unless_suspected(&sender, write).await,
+                    _ => unless_wanted(place.as_ref(), write).await,
                 }
             }
             Request::WriteBatch(it) => {
@@ -394,7 +398,7 @@ fn is_for_nodes_only(request: &Request) -> bool {
         Request::ReadRanges(_) | Request::Score(_) => false,
         Request::Ask(Ask { passed_on_for, .. }) => passed_on_for.is_some(),
         Request::WriteObject(WriteObject { pin, sender, .. }) => {
-            sender.is_some() || !matches!(pin, Pin::Upload(_))
+            matches!(sender, Origin::Node(_)) || !matches!(pin, Pin::Upload(_))
         }
         Request::Join(_)
         | Request::Pull(_)

@@ -7,7 +7,7 @@ use rotamax_client::Blocking;
 use rotamax_runtime::Dialer;
 use rotamax_transport::{ConnectionFile, Credentials, Link, Role, TcpNetwork, TokioRuntime};
 use rotamax_wire::{
-    AbandonUpload, Ask, DeleteJob, Durability, Object, Pin, ReadRanges, WriteObject,
+    AbandonUpload, Ask, DeleteJob, Durability, Object, Origin, Pin, ReadRanges, WriteObject,
     versions::PROTOCOL,
 };
 use serde_json::{Value, json};
@@ -192,7 +192,8 @@ fn unfinished_uploads_count_against_the_quota_and_are_recorded() {
     let piece = vec![7; 400 << 10];
     let upload = |key: u64| {
         let (object, pin) = (Object::of(&piece), Pin::Upload(key));
-        let request = WriteObject { object, durability: Durability::Fsynced, pin, sender: None };
+        let request =
+            WriteObject { object, durability: Durability::Fsynced, pin, sender: Origin::Unstated };
         client.run(async {
             let mut call = dialer.open_to_send(&file.nodes[key as usize % 2], request).await?;
             call.sender.send_bytes(&piece).await?;

@@ -172,8 +172,6 @@ impl Replicas {
 
     /// Starts to count a node's copies, now that it has reported them all.
     pub fn mark_up(&mut self, node: &NodeName, host: &str) {
-        // A new leader learns only in this way of the loss that caused its election.
-        self.uploads.note_loss();
         self.hosts.insert(node.clone(), host.into());
         self.forget_departure(node);
         let copies = self.held_back.remove(node).unwrap_or_default();
@@ -187,7 +185,7 @@ impl Replicas {
         self.held_back.remove(node);
         self.set_aside.forget(node);
         self.deferred.forget(node);
-        self.uploads.note_loss();
+        self.uploads.forget(node);
         if self.hosts.remove(node).is_some() {
             self.by_object.retain(|_, replicas| {
                 replicas.retain(|replica| replica.node != *node);
@@ -394,7 +392,7 @@ impl Replicas {
     /// Ends the uploads that were abandoned or have timed out, and returns the owner and the size
     /// of each. Call it just before collecting garbage.
     pub fn end_unfinished_uploads(&mut self) -> Vec<(String, u64)> {
-        let copies = self.by_object.values().flatten().map(|replica| &replica.copy);
+        let copies = self.by_object.values().flatten().map(|it| (&it.node, &it.copy));
         self.uploads.review(copies, self.now)
     }
 }

@@ -100,7 +100,9 @@ impl RequestHandler<'_> {
             self.memory.check_room_to_upload(self.cluster, self.jobs, user)?;
         }
         match request {
-            R::PlaceUpload(it) => it.answer(|it| uploads::place(self.cluster, self.jobs, user, it)),
+            R::PlaceUpload(it) => it.answer(|it| {
+                uploads::place(self.cluster, self.jobs, user, self.accounts.quota_bytes(user), it)
+            }),
             R::ChargeUpload(it) => it.answer(|it| {
                 let (quota, copies) = (self.accounts.quota_bytes(user), self.memory.spare_copies());
                 uploads::charge(self.cluster, self.jobs, user, quota, copies, it)

@@ -5,7 +5,8 @@ use rotamax_base::FormatVersion;
 use rotamax_runtime::{LONGEST_WAIT, PIECE_BYTES};
 use rotamax_sim::{now, sleep};
 use rotamax_wire::{
-    Ask, Durability, ListJobs, Object, Pin, Request, Timeouts, WriteObject, versions::PROTOCOL,
+    Ask, Durability, ListJobs, Object, Origin, Pin, Request, Timeouts, WriteObject,
+    versions::PROTOCOL,
 };
 
 use crate::*;
@@ -30,7 +31,7 @@ async fn upload_slowly(cluster: &Cluster, node: usize) -> rotamax_base::Result<(
         object,
         durability: Durability::Fsynced,
         pin: Pin::Upload(1),
-        sender: None,
+        sender: Origin::Unstated,
     });
     let mut connection = cluster.dial(node, PROTOCOL).await?;
     connection.sender.send(&request).await?;

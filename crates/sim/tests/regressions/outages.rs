@@ -1,13 +1,13 @@
 //! What the rest of a cluster can still do while some nodes are silent.
 
 use rotamax_sim::{Trigger, count_of, network};
-use rotamax_wire::{Durability, Object, Pin, Request, SavedBlock, WriteObject};
+use rotamax_wire::{Durability, Object, Origin, Pin, Request, SavedBlock, WriteObject};
 
 use crate::*;
 
 /// Returns whether `node` goes ahead with a transfer that is said to come from `sender`.
 async fn accepts_a_write(cluster: &Cluster, node: usize, sender: usize) -> bool {
-    let sender = Some(NodePlan::large(1)[0].spec(sender).peer);
+    let sender = Origin::Node(NodePlan::large(1)[0].spec(sender).peer);
     let (object, durability) = (Object::of(b"never sent"), Durability::Scratch);
     let request = Request::WriteObject(WriteObject { object, durability, pin: Pin::None, sender });
     let mut connection = cluster.dial_as_a_node(node).await.unwrap();

@@ -8,8 +8,8 @@ use rotamax_runtime::{
     Dialer, Network, Operation, PIECE_BYTES, STEP_BYTES, Transaction, async_trait,
 };
 use rotamax_wire::{
-    AdminChange, Durability, ListUsers, Object, PlaceUpload, ReadRanges, Score, ScoreWork, Source,
-    Submission, SubmitJob,
+    AdminChange, Durability, ListUsers, Object, Origin, PlaceUpload, ReadRanges, Score, ScoreWork,
+    Source, Submission, SubmitJob,
 };
 use tokio::io::{AsyncWriteExt, DuplexStream};
 
@@ -108,7 +108,12 @@ fn submit(paths: Vec<String>) -> Ask {
 
 fn upload(key: u64) -> WriteObject {
     let object = Object { digest: Digest::default(), bytes: 4 * PIECE_BYTES as u64 };
-    WriteObject { object, durability: Durability::Fsynced, pin: Pin::Upload(key), sender: None }
+    WriteObject {
+        object,
+        durability: Durability::Fsynced,
+        pin: Pin::Upload(key),
+        sender: Origin::Unstated,
+    }
 }
 
 #[test]
@@ -410,12 +415,16 @@ fn without_a_leader_only_those_who_have_no_quota_may_upload() {
             world.runtime.sleep(2 * TIMEOUT).await;
             let [ann, bob] = ["ann", "bob"].map(|name| Caller::User(certificate(name)));
             for (caller, may_upload) in [ann, bob, Caller::Node].into_iter().zip(expected) {
-                let charged = node.follower.charge_upload(caller, 1, 2).await.map_err(|it| it.kind);
+                let charged = node
+                    .follower
+                    .charge_upload(caller, 1, Object::of(b"rows"), 0)
+                    .await
+                    .map_err(|it| it.kind);
                 assert_eq!(charged, if may_upload { Ok(()) } else { Err(ErrorKind::Unavailable) });
             }
             // Anyone may have been given a quota by now.
             world.runtime.sleep(Duration::from_secs(60)).await;
-            node.follower.charge_upload(Caller::Node, 1, 2).await.unwrap_err();
+            node.follower.charge_upload(Caller::Node, 1, Object::of(b"rows"), 0).await.unwrap_err();
         });
     }
 }
@@ -471,7 +480,7 @@ fn two_users_can_upload_under_the_same_key() {
         let alone = Alone::start(world).await;
         let _bobs = alone.begin("bob", upload(12)).await.unwrap();
         alone.begin("ann", upload(12)).await.unwrap();
-        let place = PlaceUpload { upload: 12, count: 0, bytes: 1, replicas: 2 };
+        let place = PlaceUpload { upload: 12, count: 0, bytes: 1, replicas: 2, whole_bytes: 0 };
         alone.dial("ann").ask(ask(place)).await.unwrap().unwrap().response.unwrap();
     });
 }

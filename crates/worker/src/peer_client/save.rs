@@ -9,7 +9,7 @@ use futures::{
 use rotamax_base::{Buffer, Error, Variant};
 use rotamax_runtime::PIECE_BYTES;
 use rotamax_wire::{
-    Destination, Failure, FencingToken, Object, Peer, Pin, Request, WriteBatch, WriteObject,
+    Destination, Failure, FencingToken, Object, Origin, Peer, Pin, Request, WriteBatch, WriteObject,
 };
 
 use super::{BATCHES_AT_ONCE, PeerClient, batches, blame};
@@ -35,7 +35,7 @@ impl PeerClient {
         let (bytes, durability, pin) = (&bytes, to.durability, Pin::FencingToken(token));
         let write = |peer| async move {
             if !self.is_this_node(peer) {
-                let sender = Some(self.spec.peer.clone());
+                let sender = Origin::Node(self.spec.peer.clone());
                 let request = WriteObject { object, durability, pin, sender };
                 return self.write_remote(peer, request, bytes).await;
             }
