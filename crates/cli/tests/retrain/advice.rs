@@ -123,6 +123,33 @@ pq.write_table(table, 'rows.parquet', {options})"
     }
 }
 
+/// A zstd frame that asks for a window of 64 MiB. Its blocks are not packed, and the last is empty.
+fn with_large_window(bytes: &[u8]) -> Vec<u8> {
+    let mut frame = vec![0x28, 0xb5, 0x2f, 0xfd, 0, 0x80];
+    for block in bytes.chunks(100_000) {
+        frame.extend([&(block.len() << 3).to_le_bytes()[..3], block].concat());
+    }
+    frame.extend([1, 0, 0]);
+    frame
+}
+
+#[test]
+fn a_refusal_that_has_seen_no_row_says_what_reading_needs_and_that_training_is_unknown() {
+    let cluster = Cluster::start(TINY, 2, "--memory 64MiB");
+    write_long_rows(&cluster, 600_000);
+    let rows = fs::read(cluster.path("rows.svm")).unwrap();
+    fs::write(cluster.path("rows.svm.zst"), with_large_window(&rows)).unwrap();
+    let job = "rows.svm.zst --exact --block-width 32";
+    let refusal = refusal_on(&cluster, 2, 64 * MIB, job).unwrap();
+    assert!(
+        refusal.contains("training needs is unknown") && !refusal.contains("would fit"),
+        "{refusal}"
+    );
+    let to_read = size_after(&refusal, "at least --memory ").unwrap();
+    // The nodes can now look through the file, so their next refusal covers training.
+    advice_that_is_enough(&cluster, 2, to_read, job);
+}
+
 #[test]
 fn the_advice_for_a_large_window_leaves_room_for_usual_rows() {
     let cluster = Cluster::start(TINY, 2, "--memory 64MiB");
@@ -131,13 +158,7 @@ fn the_advice_for_a_large_window_leaves_room_for_usual_rows() {
         format!("c{},{}\n", row % 4, String::from_iter(words))
     };
     let text = format!("label,text\n{}", String::from_iter((0..150_000).map(row)));
-    // A zstd frame that asks for a window of 64 MiB. Its blocks are not packed, and the last is empty.
-    let mut frame = vec![0x28, 0xb5, 0x2f, 0xfd, 0, 0x80];
-    for block in text.as_bytes().chunks(100_000) {
-        frame.extend([&(block.len() << 3).to_le_bytes()[..3], block].concat());
-    }
-    frame.extend([1, 0, 0]);
-    fs::write(cluster.path("rows.csv.zst"), frame).unwrap();
+    fs::write(cluster.path("rows.csv.zst"), with_large_window(text.as_bytes())).unwrap();
     assert!(advice_that_is_enough(&cluster, 2, 48 * MIB, "rows.csv.zst --ngrams 1") < 200 * MIB);
 }
 

@@ -31,8 +31,9 @@ pub(super) fn verdict(jobs: &Jobs, cluster: &Cluster, job: &Job, size: &LargestS
     if !size.is_whole || limits::check_shape(cluster, job, size.shape).is_err() {
         return refuse(match counting {
             Some((why, memory)) => format!(
-                "{CANNOT_FIT}: {NO_MEMORY}: {why}. Give the nodes at least --memory {memory} each. \
-                 They cannot tell how much training it needs, but `rotamax plan` can"
+                "{CANNOT_FIT}: {NO_MEMORY}: {why}. Give the nodes at least --memory {memory} each to \
+                 read its files. What training needs is unknown until they have been read, and may be more: \
+                 `rotamax plan` works that out from the data's size"
             ),
             None => format!("{CANNOT_FIT}. {NO_DISK}. `rotamax plan` says how much disk it needs"),
         });
