@@ -61,7 +61,7 @@ pub use sample::rows_per_sampled_row;
 pub use shard::{count_terms, counting_memory_bytes, listed_terms, rank_bytes, term_list_bytes};
 pub use shuffle::{Run, Scatterer, assemble, assemble_page};
 pub use size::{PieceSize, SHORT_NAME_BYTES};
-pub use sketch::SummarySketch;
+pub use sketch::{SummarySketch, numbering_memory_bytes};
 pub use spill_store::SpillStore;
 pub use summary::{FeatureChoice, Summary};
 pub use warnings::ReadReport;

@@ -224,11 +224,9 @@ impl Counts {
         let at_once = kept_terms.min(INDICES_AT_ONCE + terms.max().unwrap_or(0));
         let search = ColumnSearch::memory_bytes(&self.summary, kept_terms);
         let indices = if search == 0 { 0 } else { 22 * at_once };
-        (4 * self.summary.memory_bytes()
-            + 256 * self.summary.labels.len()
-            + histograms
-            + indices
-            + search) as u64
+        let (labels, summary_bytes) = (self.summary.labels.len(), self.summary.memory_bytes());
+        crate::numbering_memory_bytes(labels as u64, summary_bytes as u64)
+            + (histograms + indices + search) as u64
     }
 
     /// Whether the data exceeds any of the bounds that the user has declared.

@@ -29,6 +29,12 @@ pub struct SummarySketch {
     lowest_hashes: [u32; HASHES],
 }
 
+/// The memory that numbering the features takes for a merged summary of this size, with this many
+/// labels. The term shards' counts come on top of it.
+pub fn numbering_memory_bytes(labels: u64, summary_bytes: u64) -> u64 {
+    4 * summary_bytes + 256 * labels
+}
+
 impl Default for SummarySketch {
     fn default() -> Self {
         let lowest_hashes = [u32::MAX; HASHES];

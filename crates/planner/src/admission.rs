@@ -55,6 +55,22 @@ pub enum Verdict {
 }
 
 impl Needs {
+    /// The verdict of `judge` on a cluster of this many nodes. Rather than be refused, the job is kept
+    /// to fewer, and their number is returned too.
+    pub fn verdict_on_most_nodes(
+        &self,
+        nodes: usize,
+        judge: impl Fn(&Self) -> Verdict,
+    ) -> (Verdict, Option<u32>) {
+        let judge = |needs: &Self| (judge(needs), needs.most_nodes);
+        let is_refusal = |judged: &(Verdict, _)| matches!(judged.0, Verdict::Never(_));
+        let on_all = judge(self);
+        if !is_refusal(&on_all) {
+            return on_all;
+        }
+        self.on_fewer_nodes(nodes).map(|it| judge(&it)).find(|it| !is_refusal(it)).unwrap_or(on_all)
+    }
+
     /// Refuses the job unless the nodes can hold its data and run each of its steps, in the memory
     /// that the metadata leaves them.
     pub fn check_memory(&self, nodes: &[&NodeSpec], overhead: Overhead) -> Result<()> {

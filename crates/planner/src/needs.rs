@@ -1,8 +1,11 @@
 //! What admission and the disk reservations know about a job.
 
+use std::sync::Arc;
+
+use rotamax_algorithm::{Config, Layout, Shape};
 use rotamax_wire::Measured;
 
-use crate::{Footprint, StepMemory};
+use crate::{Footprint, StepMemory, ingest};
 
 /// The facts about a job that decide how much memory and disk it needs.
 #[derive(Clone, Debug)]
@@ -42,9 +45,34 @@ pub struct Needs {
 }
 
 impl Needs {
+    /// What admission is expected to find for a job whose files have not been read. `known` is what an
+    /// earlier job has shown of their sizes, if anything. The options for placement have their defaults.
+    pub fn expected(config: &Config, shape: Shape, known: Measured) -> Self {
+        let measured = ingest::with_usual_sizes(shape, known);
+        let layout = Layout::worst_case(config, shape, measured.scaled_columns, &[]);
+        let name_bytes = ingest::name_bytes(shape, measured);
+        Self {
+            steps: StepMemory::new(&layout, measured).with_numbering(shape, name_bytes),
+            footprint: Footprint::estimated(Arc::new(layout)),
+            epochs: config.last_epoch(),
+            replicas: 2,
+            keep_epochs: false,
+            max_model_bytes: None,
+            warm_start: config.parent.is_some(),
+            parent_header_bytes: 0,
+            replicas_per_slice: None,
+            most_nodes: None,
+            upload_bytes: 0,
+            held_out_bytes: 0,
+            reads_files: true,
+            taken_data_bytes: None,
+            measured,
+        }
+    }
+
     /// The same job on fewer and fewer of this many nodes. Each that trains adds to the records of
     /// every epoch, so a job of very many epochs may fit only if it leaves some alone.
-    pub fn on_fewer_nodes(&self, nodes: usize) -> impl Iterator<Item = Self> {
+    pub(crate) fn on_fewer_nodes(&self, nodes: usize) -> impl Iterator<Item = Self> {
         let halve = |&count: &u32| (count > 1).then(|| count.div_ceil(2));
         let counts = std::iter::successors(Some(nodes as u32), halve).skip(1);
         counts.map(|count| Self { most_nodes: Some(count), ..self.clone() })

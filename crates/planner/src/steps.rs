@@ -10,7 +10,7 @@ use rotamax_features::{CatalogueHeader, FeatureMatcher, Pages, ReadingNeeds};
 use rotamax_model::{Inheritance, TableSize};
 use rotamax_wire::{Measured, ShuffleSizes, Submission, record::ParentRecord};
 
-use crate::{footprint::memory_for_task, lack::Lack};
+use crate::{footprint::memory_for_task, ingest, lack::Lack};
 
 /// A warm start fetches this many pages of the catalogues together.
 pub const PAGES_AT_ONCE: usize = 2;
@@ -45,6 +45,8 @@ pub struct StepMemory {
     /// The memory to read the headers of the job's catalogue and its parent's. The next two sizes
     /// include it.
     pub headers_bytes: u64,
+    /// The memory to count the labels and number the features, while that is still to be done.
+    pub numbering_bytes: u64,
     /// The memory to scatter a chunk, to assemble an example block or a page, and to order the classes.
     pub shuffling_bytes: [u64; 3],
     /// The memory to make the schedule.
@@ -66,6 +68,12 @@ impl StepMemory {
                 + u64::from(measured.scaled_columns) * SCHEDULING_COLUMN_BYTES,
             ..Self::default()
         }
+    }
+
+    /// Adds the numbering of the features, for labels of about `name_bytes`. With 0 it is a lower bound.
+    #[must_use]
+    pub fn with_numbering(self, shape: Shape, name_bytes: u64) -> Self {
+        Self { numbering_bytes: ingest::numbering_bytes(shape, name_bytes), ..self }
     }
 
     /// Adds the header that a job makes if its model remembers other columns than its stored data does.
@@ -169,6 +177,7 @@ impl StepMemory {
     pub(crate) fn check(&self, largest_task_bytes: u64, overhead_bytes: u64) -> Result<(), Lack> {
         let [scattering_bytes, assembling_bytes, ordering_bytes] = self.shuffling_bytes;
         let steps = [
+            ("counting its labels and numbering its features", self.numbering_bytes),
             ("numbering the features of its rows", scattering_bytes),
             ("assembling an example block or a page of its features", assembling_bytes),
             ("grouping its classes", ordering_bytes),

@@ -1,20 +1,23 @@
 //! `rotamax plan`.
 
-use std::{fmt, sync::Arc};
+use std::fmt;
 
-use rotamax_algorithm::{Config, Layout, Sampler, Shape};
+use rotamax_algorithm::{Config, Layout, Shape};
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_client::SharedName;
 use rotamax_planner::{
-    Candidate, Footprint, Needs, Placement, Problem, StepMemory, Taken, Throughput, Verdict, admit,
-    check_messages, expected_sizes, plausible_workloads, process_bytes, rescaled_workload,
+    Candidate, Needs, Placement, Problem, Taken, Throughput, Verdict, admit, check_messages,
+    expected_sizes, plausible_workloads, process_bytes, rescaled_workload,
 };
 use rotamax_transport::BitRate;
-use rotamax_wire::{Measured, NodeSpec, Peer, ShuffleSizes, Workload};
+use rotamax_wire::{Measured, NodeSpec, Peer, Workload};
 use serde::Serialize;
 
 use super::submit::PlacementArgs;
 use crate::{Global, job_args::JobArgs};
+
+/// The size of a submission's record, with the list of a hundred uploaded pieces.
+const USUAL_SUBMISSION_BYTES: usize = 24 << 10;
 
 /// Say whether a job would fit on a cluster, how it would be placed, and how long it would take
 ///
@@ -116,39 +119,21 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     let PlacementArgs { replicas_per_slice, replicas, keep_epochs, max_model_size } =
         args.placement;
     let nodes = args.cluster.nodes();
-    check_messages(&config, shape, 0, 0, nodes.iter())?;
+    check_messages(&config, shape, 0, USUAL_SUBMISSION_BYTES, nodes.iter())?;
     let nodes = Vec::from_iter(&nodes);
     let measured = earlier.as_ref().map_or_else(Measured::default, |job| {
         expected_sizes(shape, nodes[0], (job.shape, job.measured))
     });
-    let layout = Layout::worst_case(&config, shape, measured.scaled_columns, &[]);
-    let footprint = Footprint::estimated(Arc::new(layout));
-    let shuffle = ShuffleSizes {
-        ordering_bytes: Sampler::most_order_memory_bytes(shape),
-        ..Default::default()
-    };
     let needs = Needs {
-        steps: StepMemory::new(footprint.layout(), Measured { shuffle, ..measured }),
-        warm_start: config.parent.is_some(),
-        parent_header_bytes: 0,
-        footprint,
         upload_bytes: args.upload.map_or(0, |size| size.0),
-        epochs: config.last_epoch(),
         replicas,
         keep_epochs,
         max_model_bytes: max_model_size.map(|size| size.0),
         replicas_per_slice,
-        most_nodes: None,
-        held_out_bytes: 0,
-        reads_files: true,
-        taken_data_bytes: None,
-        measured,
+        ..Needs::expected(&config, shape, measured)
     };
-
     let judge = |needs: &Needs| admit(needs, &nodes, Taken::default());
-    if let Verdict::Never(refusal) = judge(&needs)
-        && needs.on_fewer_nodes(nodes.len()).all(|it| judge(&it) != Verdict::Fits)
-    {
+    if let (Verdict::Never(refusal), _) = needs.verdict_on_most_nodes(nodes.len(), judge) {
         return Err(refusal);
     }
     let footprint = &needs.footprint;
@@ -239,7 +224,8 @@ impl ClusterArgs {
     fn nodes(&self) -> Vec<NodeSpec> {
         const PLENTY: ByteSize = ByteSize(1 << 46);
         let node = |number: u32| NodeSpec {
-            peer: Peer { name: number.to_string().into(), address: "".into() },
+            // Their lengths limit how many blocks a message can list, so they are those of `cluster up`.
+            peer: Peer { name: format!("node-{number}").into(), address: "127.0.0.1:20000".into() },
             host: number.to_string(),
             zone: None,
             version: rotamax_base::RELEASE.into(),

@@ -61,6 +61,38 @@ fn plan_agrees_that_no_node_can_order_very_many_classes() {
     assert!(planned.contains("grouping its classes needs"), "{planned}");
 }
 
+#[test]
+fn plan_and_submit_agree_on_the_memory_that_numbering_very_many_classes_takes() {
+    let shape = "--rows 450000 --features 1000 --classes 150000 --nnz 3";
+    let cluster = Cluster::start(shape, 2, "--memory 64MiB");
+    let plan = |memory: u64| format!("plan {shape} --epochs 1 --nodes 4 --memory {memory}");
+    let refusal = cluster.error(3, &plan(64 << 20));
+    assert!(refusal.contains("numbering its features needs"), "{refusal}");
+    let is_refused = |memory| !cluster.command(&plan(memory)).output().unwrap().status.success();
+    let memories = Vec::from_iter((64..256).map(|mebibytes: u64| mebibytes << 20));
+    let least = memories[memories.partition_point(|&memory| is_refused(memory))];
+    for (memory, status) in [(least * 97 / 100, 3), (least, 0)] {
+        cluster.restart_empty(&format!("--nodes 4 --memory {memory}"));
+        cluster.exits(status, "submit data/train --shared --epochs 1");
+    }
+}
+
+#[test]
+fn plan_and_submit_agree_on_how_many_blocks_a_message_can_list() {
+    let cluster = Cluster::start(TINY, 2, "--memory 4GiB --disk 1TiB");
+    for classes in [30_000, 36_000, 42_000, 48_000, 60_000, 100_000] {
+        let size = format!("--rows 200000 --features 500 --classes {classes} --block-width 1");
+        let lines =
+            [format!("plan {size} --nodes 2 --memory 4GiB"), format!("submit absent {size}")];
+        let [planned, submitted] = lines.map(|line| {
+            let said = cluster.command(&line).output().unwrap().stderr;
+            String::from_utf8_lossy(&said).contains("a message may have")
+        });
+        assert_eq!(planned, submitted, "{classes} classes");
+        assert!(submitted || classes < 100_000);
+    }
+}
+
 /// Some columns are out of scale, so the step that numbers the features reads all their indices.
 #[test]
 fn numbered_features_whose_indices_fit_on_no_node_are_trained_as_plan_says() {

@@ -4,16 +4,12 @@
 //! refusal waits until every piece has been measured, and goes by all their summaries.
 
 use rotamax_base::ByteSize;
-use rotamax_ingest::SummarySketch;
+use rotamax_ingest::{SummarySketch, numbering_memory_bytes};
 use rotamax_wire::SUMMARY_FAN_IN;
 
 use crate::cluster::Cluster;
 
-/// Merging summaries and numbering the features hold the whole summary this many times, beside their
-/// stored inputs.
-const SUMMARY_COPIES: u64 = 4;
-/// What numbering the features takes for each label, and for the shards' histograms and indices.
-const LABEL_BYTES: u64 = 256;
+/// What numbering the features takes for the shards' histograms and indices.
 const SHARDS_BYTES: u64 = 8 << 20;
 
 /// A step that has had too little memory on every member.
@@ -50,8 +46,7 @@ impl TooLarge {
         let (labels, merged_bytes) = SummarySketch::merged(sketches.clone());
         let input_bytes: u64 = sketches.map(SummarySketch::summary_bytes).sum();
         let bytes = input_bytes.min(SUMMARY_FAN_IN as u64 * merged_bytes)
-            + SUMMARY_COPIES * merged_bytes
-            + LABEL_BYTES * labels
+            + numbering_memory_bytes(labels, merged_bytes)
             + SHARDS_BYTES;
         Self { bytes: self.bytes.max(bytes), ..self }
     }

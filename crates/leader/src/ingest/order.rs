@@ -6,13 +6,13 @@
 use std::ops::Range;
 
 use rotamax_base::Result;
+use rotamax_planner::STATS_MEMORY_FACTOR;
 use rotamax_wire::{
     Durability, Ingest, NodeName, NumberedData, Object, OrderClasses, ProfileClasses, Sources,
 };
 
 use super::{
     Context,
-    shuffle::STATS_MEMORY_FACTOR,
     steps::{Slot, part_bytes},
 };
 use crate::{

@@ -7,7 +7,9 @@ use rotamax_algorithm::Shape;
 use rotamax_base::{Error, Result};
 use rotamax_features::Pages;
 use rotamax_ingest::{Run, Scatterer};
-use rotamax_planner::SPREADS_OF_EXCESS;
+use rotamax_planner::{
+    SPREADS_OF_EXCESS, STATS_MEMORY_FACTOR, assembling_bytes, usual_section_bytes,
+};
 use rotamax_wire::{
     Assemble, Assembled, IngestPhase, NodeName, NumberedData, Object, Parsed, Scatter,
     ShuffleSizes, Sources,
@@ -27,9 +29,6 @@ use crate::{
     cluster::Cluster,
     repair::{DesiredObjects, DesiredReplicas},
 };
-
-/// Decoded, the statistics of the classes take up to this many times their stored size.
-pub(super) const STATS_MEMORY_FACTOR: u64 = 4;
 
 /// The objects that the shuffle makes.
 pub(super) struct Shuffled {
@@ -65,14 +64,13 @@ impl Shuffle {
     pub fn sizes(parsing: &Parsing, data: &NumberedData) -> ShuffleSizes {
         let NumberedData { shape, most_page_bytes, row_spread, .. } = *data;
         let chunk_bytes = parsing.chunks().map(|chunk| chunk.rows.bytes).max().unwrap_or(0);
-        let block_bytes = shape.data_bytes() / u64::from(shape.example_blocks) * 9 / 8;
+        let block_bytes = usual_section_bytes(shape);
         let usual_bytes = block_bytes.max(largest_page_bytes(data));
         let excess = Shape { rows: 0, nonzeros: SPREADS_OF_EXCESS * row_spread, ..shape };
         let most_block_bytes = (block_bytes + excess.data_bytes()).min(shape.data_bytes() * 9 / 8);
         let most_bytes =
             usual_bytes.max(most_block_bytes).max(most_page_bytes + page_table_bytes(data));
-        let to_assemble =
-            |section_bytes| STATS_MEMORY_FACTOR * data.stats.bytes + 3 * section_bytes;
+        let to_assemble = |section_bytes| assembling_bytes(data.stats.bytes, section_bytes);
         ShuffleSizes {
             scattering_bytes: Scatterer::memory_bytes(data.numbering.bytes, chunk_bytes),
             assembling_bytes: to_assemble(usual_bytes),

@@ -12,11 +12,11 @@ use rotamax_features::Pages;
 use rotamax_ingest::{
     PieceSize, SHORT_NAME_BYTES, Scatterer, SummarySketch, rank_bytes, term_list_bytes,
 };
-use rotamax_planner::SPREADS_OF_EXCESS;
+use rotamax_planner::{SPREADS_OF_EXCESS, STATS_MEMORY_FACTOR, assembling_bytes};
 use rotamax_sources::ReadOptions;
 use rotamax_wire::{Measured, ShuffleSizes};
 
-use super::{Context, advice::TooLarge, parsing::Parsing, shuffle::STATS_MEMORY_FACTOR};
+use super::{Context, advice::TooLarge, parsing::Parsing};
 use crate::cluster::Cluster;
 
 /// The most that a class takes in the statistics, and a bin or a rescaled column in the header.
@@ -129,7 +129,7 @@ impl Sizing {
         let section_bytes = (block_bytes.min(shape.data_bytes()) * 9 / 8)
             .max(most_page_bytes + PAGE_ENTRY_BYTES * u64::from(page_features));
         let decoded_stats_bytes = STATS_MEMORY_FACTOR * stats_bytes;
-        let assembling_bytes = decoded_stats_bytes + 3 * section_bytes;
+        let assembling_bytes = assembling_bytes(stats_bytes, section_bytes);
         let (profile_bytes, sample_bytes) = Sampler::most_profile_and_section_bytes(shape);
         let shuffle = ShuffleSizes {
             scattering_bytes: scattering(chunk_bytes).min(2 * scattering(row_bytes)),

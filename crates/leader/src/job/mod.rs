@@ -369,6 +369,9 @@ impl Job {
     fn step_memory(&self, layout: &Layout, measured: Measured) -> StepMemory {
         let steps =
             StepMemory::new(layout, measured).with_validation(layout, measured, &self.submission);
+        // Once the features are numbered, it is known that a node could do it.
+        let is_unread = self.shape().is_none();
+        let steps = if is_unread { steps.with_numbering(layout.shape, 0) } else { steps };
         match (&self.parent, &self.progress.model_columns) {
             (Some(parent), _) => steps.with_parent(layout.shape, measured, parent),
             (None, Some(_)) => steps.with_own_header(layout.shape, measured),

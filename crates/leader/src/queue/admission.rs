@@ -90,20 +90,11 @@ impl Judge {
         job: &Job,
         needs: &Needs,
     ) -> (Verdict, Option<u32>) {
-        let judge = |needs: Needs| {
-            let most_nodes = needs.most_nodes;
-            (self.verdict_for_needs(jobs, cluster, job, needs), most_nodes)
-        };
-        let is_refusal = |judged: &(Verdict, _)| matches!(judged.0, Verdict::Never(_));
-        let on_all = judge(needs.clone());
-        if !is_refusal(&on_all) || job.is_admitted() {
-            return on_all;
+        let judge = |needs: &Needs| self.verdict_for_needs(jobs, cluster, job, needs.clone());
+        match job.is_admitted() {
+            true => (judge(needs), needs.most_nodes),
+            false => needs.verdict_on_most_nodes(cluster.members.len(), judge),
         }
-        needs
-            .on_fewer_nodes(cluster.members.len())
-            .map(judge)
-            .find(|it| !is_refusal(it))
-            .unwrap_or(on_all)
     }
 
     /// Whether a job that was refused for the size of its data would be refused again now.

@@ -1,0 +1,56 @@
+//! The memory of ingest's steps, from the sizes of their inputs.
+//!
+//! The leader gives these sums what it has measured, and `rotamax plan` gives them what is usual.
+
+use rotamax_algorithm::{Sampler, Shape};
+use rotamax_ingest::numbering_memory_bytes;
+use rotamax_wire::{Measured, ShuffleSizes};
+
+/// Decoded, the statistics of the classes take up to this many times their stored size.
+pub const STATS_MEMORY_FACTOR: u64 = 4;
+
+/// What a label takes in a summary, beside its name.
+const SUMMARY_LABEL_BYTES: u64 = 40;
+/// What a class usually takes in the statistics. The catalogue's header has a copy of those.
+const STATS_CLASS_BYTES: u64 = 19;
+/// The length of a label, unless an earlier job has shown it. A number or a short code has about this.
+const USUAL_NAME_BYTES: u64 = 7;
+
+/// The usual size of the sections from which one example block is assembled.
+pub fn usual_section_bytes(shape: Shape) -> u64 {
+    shape.data_bytes() / u64::from(shape.example_blocks) * 9 / 8
+}
+
+/// The memory to assemble an example block or a page from sections of this size.
+pub fn assembling_bytes(stats_bytes: u64, section_bytes: u64) -> u64 {
+    STATS_MEMORY_FACTOR * stats_bytes + 3 * section_bytes
+}
+
+/// The memory to number the features of data whose labels have about this length.
+pub(crate) fn numbering_bytes(shape: Shape, name_bytes: u64) -> u64 {
+    let labels = u64::from(shape.classes);
+    numbering_memory_bytes(labels, labels * (SUMMARY_LABEL_BYTES + name_bytes))
+}
+
+/// The mean length of the labels, going by the size of the catalogue's header.
+pub(crate) fn name_bytes(shape: Shape, measured: Measured) -> u64 {
+    (measured.header_bytes / u64::from(shape.classes)).saturating_sub(2 * STATS_CLASS_BYTES)
+}
+
+/// Adds what admission will measure of data of this shape to the sizes that are `known`.
+pub(crate) fn with_usual_sizes(shape: Shape, known: Measured) -> Measured {
+    let (classes, mut measured) = (u64::from(shape.classes), known);
+    let stats_bytes = STATS_CLASS_BYTES * classes;
+    if known.header_bytes == 0 {
+        measured = known.with_catalogue(stats_bytes + USUAL_NAME_BYTES * classes, 0, stats_bytes);
+    }
+    let assembling_bytes = assembling_bytes(stats_bytes, usual_section_bytes(shape));
+    // Chunks are cut to suit the nodes, so scattering them never takes more than numbering does.
+    let shuffle = ShuffleSizes {
+        assembling_bytes,
+        most_assembling_bytes: assembling_bytes,
+        ordering_bytes: Sampler::most_order_memory_bytes(shape),
+        ..ShuffleSizes::default()
+    };
+    Measured { shuffle, ..measured }
+}
