@@ -145,14 +145,14 @@ fn example_block_count(rows: u64, nonzeros: u64) -> u32 {
     needed.clamp(at_least, MAX_EXAMPLE_BLOCKS) as u32
 }
 
-/// The key by which a row is sorted to shuffle the data. No two rows share a key. It does not
-/// depend on the job's seed, so one stored data set serves every job.
-pub fn shuffle_key(row_number: u64) -> u64 {
-    mix(row_number)
+/// The key by which a row is sorted to shuffle the data. The copies of one row have one
+/// `row_hash`, and are numbered from 0. The key does not depend on the job's seed, so one stored
+/// data set serves every job.
+pub fn shuffle_key(row_hash: u64, copy_number: u32) -> u64 {
+    mix(row_hash.wrapping_add(copy_number.into()))
 }
 
-/// The example block of the row with this [`shuffle_key`]. A higher key never has a lower block, so
-/// rows that are sorted by key are also grouped by example block.
+/// The example block of the row with this [`shuffle_key`]. It follows from the key's high bits.
 pub fn example_block_of(key: u64, example_blocks: u32) -> u32 {
     scale_hash(key, example_blocks.into()) as u32
 }

@@ -103,7 +103,7 @@ impl ExcessSearch {
         let mut common_terms = self.common_terms;
         for list in term_lists.iter().filter(|_| self.bounds.features.is_some()) {
             for bucket in 0..buckets {
-                for term in ListedTerm::all_in(section(list, bucket)?)? {
+                for term in ListedTerm::all_in(section(list, bucket)?)?.0 {
                     let before = || self.rows_by_term.get(&term.key()).copied().unwrap_or(0);
                     let rows = rows_by_term.entry(term.key()).or_insert_with(before);
                     let least_rows = self.options.least_rows(term.group() != NUMBERED);

@@ -5,10 +5,11 @@
 //! occur, and its rows hold those numbers. So a term is looked up in a hash table once for each row
 //! that has it, and all later work is done only once for each chunk that has it. The chunk's *term
 //! list* says how many of its rows have each term, and how large a numbered feature's values get.
+//! In each bucket, the terms are followed by entries for the rows themselves (see [`crate::copies`]).
 //! The bytes of a chunk are:
 //!
 //! ```text
-//! records | local numbers, in the order of the term list | where each name ends | names | footer
+//! records | hashed rows | local numbers, in the order of the term list | where each name ends | names | footer
 //! ```
 
 use bytemuck::{Pod, Zeroable, cast_slice};
@@ -16,7 +17,11 @@ use rotamax_base::Result;
 use rotamax_kernel::{mix, prefetch, scale_hash};
 use serde::{Deserialize, Serialize};
 
-use super::sections::SectionWriter;
+use crate::{
+    copies::{self, HashedRow, ListedRows, RowHashes},
+    rows_hash::RowHash,
+    sections::SectionWriter,
+};
 use rotamax_features::index_name;
 use rotamax_sources::{RawRow, record};
 
@@ -33,8 +38,15 @@ const LONG_NAME: u8 = 128;
 /// The memory that a term takes in addition to its name, when the hash table is at its emptiest.
 const TERM_BYTES: usize = 58;
 
-/// The footer has the number of terms and the length of their names, each as a `u32`.
-const FOOTER_BYTES: usize = 8;
+/// The memory that a row takes until its chunk is finished, in addition to its record.
+const ROW_BYTES: usize = 48;
+
+/// An entry of [`ListedRows`] has this bit and its number of rows in place of a local number.
+const IS_ROWS: u32 = 1 << 31;
+
+/// The footer has the numbers of rows, of entries in the term list and of terms, and the length of
+/// the terms' names, each as a `u32`.
+const FOOTER_BYTES: usize = 16;
 
 /// Some consecutive rows that have been parsed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -132,9 +144,12 @@ impl ListedTerm {
         }
     }
 
-    /// The entries of one section of a term list.
-    pub fn all_in(section: &[u8]) -> Result<&[Self]> {
-        bytemuck::try_cast_slice(section).map_err(|_| record::damaged())
+    /// The entries of one section of a term list: first the terms, and then the rows.
+    pub fn all_in(section: &[u8]) -> Result<(&[Self], &[ListedRows])> {
+        let entries = bytemuck::try_cast_slice(section).map_err(|_| record::damaged())?;
+        let (terms, rows) =
+            entries.split_at(entries.partition_point(|it: &ListedRows| !it.is_marked()));
+        Ok((cast_slice(terms), rows))
     }
 
     pub fn key(self) -> u64 {
@@ -244,15 +259,16 @@ impl Dictionary {
         }
     }
 
-    /// Returns the term list, and the local number of each of its entries. This destroys the hash
-    /// table, so call [`clear`](Self::clear) next.
-    fn list(&mut self, buckets: u32) -> (Vec<u8>, Vec<u32>) {
+    /// Returns the term list with the entries of `rows` in it, and the local number of each entry.
+    /// This destroys the hash table, so call [`clear`](Self::clear) next.
+    fn list(&mut self, rows: &[ListedRows], buckets: u32) -> (Vec<u8>, Vec<u32>) {
         let used = move_used_to_front(&mut self.slots);
         let mut lengths = vec![0; buckets as usize];
         used.iter().for_each(|slot| lengths[range_of(slot.key, buckets as usize)] += 1);
+        rows.iter().for_each(|entry| lengths[entry.bucket(buckets)] += 1);
 
-        let (terms, entry_bytes) = (self.name_ends.len(), size_of::<ListedTerm>());
-        let (mut list, mut next_free) = (SectionWriter::new(buckets, terms * entry_bytes), vec![]);
+        let (count, entry_bytes) = (self.name_ends.len() + rows.len(), size_of::<ListedTerm>());
+        let (mut list, mut next_free) = (SectionWriter::new(buckets, count * entry_bytes), vec![]);
         let mut entries_before = 0;
         for (bucket, length) in (0..).zip(lengths) {
             let bytes = list.section(bucket);
@@ -260,8 +276,8 @@ impl Dictionary {
             next_free.push(entries_before);
             entries_before += length;
         }
-        let (mut list, mut local_numbers) = (list.finish(), vec![0; terms]);
-        let index_bytes = list.len() - terms * entry_bytes;
+        let (mut list, mut local_numbers) = (list.finish(), vec![0; count]);
+        let index_bytes = list.len() - count * entry_bytes;
         let entries: &mut [ListedTerm] = bytemuck::cast_slice_mut(&mut list[index_bytes..]);
         for slot in used {
             let term = slot.local_number as usize;
@@ -270,6 +286,12 @@ impl Dictionary {
             let largest = self.largest.get(term).copied().unwrap_or_default();
             entries[*free] = ListedTerm::new(slot, self.name_ends[term] - name_start, largest);
             local_numbers[*free] = slot.local_number;
+            *free += 1;
+        }
+        for &entry in rows {
+            let free = &mut next_free[entry.bucket(buckets)];
+            entries[*free] = bytemuck::cast(entry);
+            local_numbers[*free] = IS_ROWS | u32::from(entry.copies);
             *free += 1;
         }
         (list, local_numbers)
@@ -300,7 +322,7 @@ fn move_used_to_front(slots: &mut [Slot]) -> &[Slot] {
 /// then [`finish`](Self::finish).
 #[derive(Default)]
 pub(crate) struct ChunkBuilder {
-    rows: u64,
+    rows: RowHashes,
     records: Vec<u8>,
     dictionary: Dictionary,
     /// Working memory for one row.
@@ -333,6 +355,7 @@ impl ChunkBuilder {
         // The old table is held while the new one is filled.
         let table_growth = if table > slots.len() { table + table / 2 - slots.len() } else { 0 };
         let growth = growth_bytes(&self.records, record_bytes)
+            + growth_bytes(&self.rows, 1)
             + growth_bytes(names, name_bytes)
             + growth_bytes(name_ends, terms)
             + growth_bytes(largest, numbered)
@@ -341,6 +364,7 @@ impl ChunkBuilder {
         if growth > 0 {
             ask(self.memory_bytes() + growth)?;
             self.records.reserve(record_bytes);
+            self.rows.reserve(1);
             self.dictionary.names.reserve(name_bytes);
             self.dictionary.name_ends.reserve(terms);
             self.dictionary.largest.reserve(numbered);
@@ -350,20 +374,22 @@ impl ChunkBuilder {
     }
 
     /// Adds a row. `label_key` is the hash of its label, as in [`rotamax_algorithm::ClassStats`].
-    pub fn add(&mut self, row: &RawRow, label_key: u64) {
+    pub fn add(&mut self, row: &RawRow, label_key: u64, hash: RowHash) {
         self.dictionary.add(row, &mut self.local_numbers);
         let tag = label_key.to_le_bytes();
         record::write(&mut self.records, &tag, row.weight, &self.local_numbers, &row.values);
         self.local_numbers.clear();
-        self.rows += 1;
+        copies::push(&mut self.rows, hash);
     }
 
     /// Whether the chunk has at least one row, and takes `max_bytes` of memory with its dictionary.
     /// One more row may still be added.
     pub fn is_full(&self, max_bytes: usize) -> bool {
         let Dictionary { name_ends, names, .. } = &self.dictionary;
-        let bytes = self.records.len() + names.len() + TERM_BYTES * name_ends.len();
-        self.rows + 1 >= MOST_ROWS || (self.rows > 0 && bytes >= max_bytes)
+        let rows = self.rows.len();
+        let bytes =
+            self.records.len() + ROW_BYTES * rows + names.len() + TERM_BYTES * name_ends.len();
+        rows as u64 + 1 >= MOST_ROWS || (rows > 0 && bytes >= max_bytes)
     }
 
     /// The approximate memory that the builder keeps between chunks.
@@ -371,24 +397,35 @@ impl ChunkBuilder {
         let Dictionary { slots, name_ends, names, largest } = &self.dictionary;
         let numbers = name_ends.capacity() + self.local_numbers.capacity();
         let bytes = self.records.capacity() + names.capacity() + largest.capacity();
-        bytes + 4 * numbers + size_of_val(&slots[..])
+        bytes + 4 * numbers + size_of_val(&slots[..]) + 16 * self.rows.capacity()
     }
 
     /// The approximate memory that the builder and its chunk take together, if it is finished now.
     pub fn finished_bytes(&self) -> usize {
         let Dictionary { name_ends, names, .. } = &self.dictionary;
         let term_bytes = size_of::<ListedTerm>() + 3 * size_of::<u32>();
-        self.memory_bytes() + self.records.len() + names.len() + term_bytes * name_ends.len()
+        let row_bytes = 2 * (size_of::<ListedRows>() + size_of::<HashedRow>() + size_of::<u32>());
+        let entry_bytes = term_bytes * name_ends.len() + row_bytes * self.rows.len();
+        self.memory_bytes() + self.records.len() + names.len() + entry_bytes
     }
 
     /// The chunk of the rows that were added since the last call, if there are any.
     pub fn finish(&mut self, buckets: u32) -> Option<Chunk> {
-        let rows = Some(std::mem::take(&mut self.rows)).filter(|&rows| rows > 0)?;
-        let (term_list, local_numbers) = self.dictionary.list(buckets);
+        let rows = Some(self.rows.len() as u64).filter(|&rows| rows > 0)?;
+        let (entries, hashed_rows) = copies::list(&mut self.rows);
+        let (term_list, local_numbers) = self.dictionary.list(&entries, buckets);
         let Dictionary { name_ends, names, .. } = &self.dictionary;
-        let footer = [name_ends.len() as u32, names.len() as u32];
-        let numbers = [cast_slice(&local_numbers), cast_slice(name_ends)];
-        let bytes = [&self.records, numbers[0], numbers[1], names, cast_slice(&footer)].concat();
+        let footer = [hashed_rows.len(), local_numbers.len(), name_ends.len(), names.len()]
+            .map(|it| it as u32);
+        let bytes = [
+            &self.records[..],
+            cast_slice(&hashed_rows),
+            cast_slice(&local_numbers),
+            cast_slice(name_ends),
+            names,
+            cast_slice(&footer),
+        ]
+        .concat();
         self.records.clear();
         self.dictionary.clear();
         Some(Chunk { rows, bytes, term_list })
@@ -402,9 +439,19 @@ fn growth_bytes<T>(items: &Vec<T>, more: usize) -> usize {
     if needed > capacity { size_of::<T>() * (needed.max(2 * capacity) - capacity) } else { 0 }
 }
 
+/// What an entry of a chunk's term list stands for.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Entry {
+    /// The term with this local number.
+    Term(usize),
+    /// This many equal rows, which are the next of the [`ChunkReader::hashed_rows`].
+    Rows(usize),
+}
+
 /// Reads a chunk's [`bytes`](Chunk::bytes).
 pub(crate) struct ChunkReader<'a> {
     records: &'a [u8],
+    hashed_rows: &'a [HashedRow],
     local_numbers: &'a [[u8; 4]],
     name_ends: &'a [[u8; 4]],
     names: &'a [u8],
@@ -416,11 +463,13 @@ impl<'a> ChunkReader<'a> {
             let start = bytes.len().checked_sub(length).ok_or_else(record::damaged)?;
             Ok(bytes.split_off(start..).expect("the start is within it"))
         };
-        let [terms, name_bytes]: [u32; 2] = bytemuck::pod_read_unaligned(take_last(FOOTER_BYTES)?);
+        let [rows, entries, terms, name_bytes]: [u32; 4] =
+            bytemuck::pod_read_unaligned(take_last(FOOTER_BYTES)?);
         let names = take_last(name_bytes as usize)?;
         let name_ends = take_last(4 * terms as usize)?.as_chunks().0;
-        let local_numbers = take_last(4 * terms as usize)?.as_chunks().0;
-        Ok(Self { records: bytes, local_numbers, name_ends, names })
+        let local_numbers = take_last(4 * entries as usize)?.as_chunks().0;
+        let hashed_rows = cast_slice(take_last(size_of::<HashedRow>() * rows as usize)?);
+        Ok(Self { records: bytes, hashed_rows, local_numbers, name_ends, names })
     }
 
     /// The rows, as records whose keys are local numbers and whose tag is the label's key.
@@ -428,9 +477,22 @@ impl<'a> ChunkReader<'a> {
         self.records
     }
 
-    /// The local number of each entry of the chunk's term list.
-    pub fn local_numbers(&self) -> impl ExactSizeIterator<Item = usize> + use<'a> {
-        self.local_numbers.iter().map(|&bytes| u32::from_le_bytes(bytes) as usize)
+    /// The rows' hashes, in the order of their entries in the term list.
+    pub fn hashed_rows(&self) -> &'a [HashedRow] {
+        self.hashed_rows
+    }
+
+    /// The number of distinct terms.
+    pub fn terms(&self) -> usize {
+        self.name_ends.len()
+    }
+
+    /// What each entry of the chunk's term list stands for.
+    pub fn entries(&self) -> impl ExactSizeIterator<Item = Entry> + use<'a> {
+        self.local_numbers.iter().map(|&bytes| match u32::from_le_bytes(bytes) {
+            term @ ..IS_ROWS => Entry::Term(term as usize),
+            rows => Entry::Rows((rows - IS_ROWS) as usize),
+        })
     }
 
     /// The name of the term with this local number.
@@ -459,12 +521,13 @@ mod tests {
             buckets in 1..20_u32,
         ) {
             let (mut builder, mut expected) = (ChunkBuilder::default(), BTreeMap::new());
-            builder.add(&RawRow::from_pairs("of an earlier chunk", [(7, 100.0)]).unwrap(), 0);
+            let add = |builder: &mut ChunkBuilder, row| builder.add(&row, 0, RowHash::of(&row));
+            add(&mut builder, RawRow::from_pairs("of an earlier chunk", [(7, 100.0)]).unwrap());
             builder.finish(buckets);
             for (keys, row) in rows.iter().map(BTreeSet::iter).zip(0..) {
                 let power = |key| 0.5_f32.powi((mix(key ^ row) % 40) as i32);
                 let pairs = keys.clone().map(|&key| (key, -1.5 * power(key)));
-                builder.add(&RawRow::from_pairs("a", pairs).unwrap(), 0);
+                add(&mut builder, RawRow::from_pairs("a", pairs).unwrap());
                 for &key in keys {
                     let (rows, largest) = expected.entry(key).or_insert((0, 0.0));
                     (*rows, *largest) = (*rows + 1, f64::max(*largest, power(key).into()));
@@ -472,9 +535,13 @@ mod tests {
             }
             let chunk = builder.finish(buckets).unwrap();
             let reader = ChunkReader::new(&chunk.bytes).unwrap();
-            let (mut local_numbers, mut listed) = (reader.local_numbers(), BTreeMap::new());
+            let mut local_numbers = reader.entries().filter_map(|entry| match entry {
+                Entry::Term(local_number) => Some(local_number),
+                Entry::Rows(_) => None,
+            });
+            let mut listed = BTreeMap::new();
             for bucket in 0..buckets {
-                for term in ListedTerm::all_in(section(&chunk.term_list, bucket).unwrap()).unwrap() {
+                for term in ListedTerm::all_in(section(&chunk.term_list, bucket).unwrap()).unwrap().0 {
                     prop_assert_eq!(range_of(term.key(), buckets as usize), bucket as usize);
                     let name = reader.name(local_numbers.next().unwrap()).unwrap();
                     let key_bytes = term.key().to_le_bytes();

@@ -8,7 +8,7 @@
 //! 1. A [`Parser`] turns a piece of a file into [`Chunk`]s of rows, each with a list of its own
 //!    terms, and a [`Summary`] of their labels. The summaries are merged, in any order.
 //! 2. The terms are divided into *shards* by their hashes, and [`count_terms`] counts the rows that
-//!    have each term of one shard.
+//!    have each term of one shard. It also numbers the copies of each row.
 //! 3. [`Counts`] numbers the features, from the summary and a histogram for each shard.
 //! 4. A [`Scatterer`] gives a chunk's rows those numbers and groups them by example block, in a
 //!    [`Run`].
@@ -17,8 +17,9 @@
 //!
 //! A run also has a sample of its rows, from which the order of the classes is made during step 5.
 //!
-//! The catalogue and the example blocks depend only on the rows and their order. They do not depend
-//! on the files' format, or on how the work was cut into pieces, chunks and shards. [`ingest()`]
+//! The catalogue and the example blocks depend only on which rows there are, and how often each
+//! occurs. They do not depend on the rows' order, on the files' format, or on how the work was cut
+//! into pieces, chunks and shards. [`ingest()`]
 //! runs the steps on one machine, and a cluster runs the same steps as tasks.
 
 #![warn(missing_docs)]
@@ -26,6 +27,7 @@
 mod bounds;
 mod chunk;
 mod columns;
+mod copies;
 mod dataset;
 mod estimate;
 mod label_checks;

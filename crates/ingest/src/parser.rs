@@ -7,6 +7,7 @@ use rotamax_base::{Error, ErrorKind, Result};
 use crate::{
     RowsHash, Summary,
     chunk::{Chunk, ChunkBuilder},
+    rows_hash::RowHash,
     size::{PieceSize, Survey},
     summary_builder::{SummaryBuilder, SummaryGrowth, SummaryStack},
 };
@@ -166,14 +167,15 @@ impl<'a> Parser<'a> {
         let earlier_bytes = 2 * self.earlier_summaries.memory_bytes();
 
         // A row is added only once the next has been read, when its terms' slots are in the cache.
-        let (mut previous_label, mut has_ended) = (None, false);
+        let (mut previous_keys, mut has_ended) = (None, false);
         while !self.chunk.is_full(max_bytes) {
             has_ended = !self.next_row()?;
             if has_ended {
                 break;
             }
             self.chunk.prefetch(&self.row);
-            self.rows_hash.add(&self.row);
+            let hash = RowHash::of(&self.row);
+            self.rows_hash.add(hash);
             // A number is shared between two bins.
             let numbers = self.row.text.as_ref().map_or(0, |terms| terms.numbers.len());
             self.most_nonzeros += (self.row.keys.len() + numbers) as u64;
@@ -182,21 +184,21 @@ impl<'a> Parser<'a> {
                 ask(limit, Holding::Summary, earlier_bytes + bytes)
             })?;
             let label_key = self.summary.add(&self.row, || self.reader.place());
-            if let Some(key) = previous_label.take() {
-                add_row(&mut self.chunk, &self.previous_row, key, limit)?;
+            if let Some(keys) = previous_keys.take() {
+                add_row(&mut self.chunk, &self.previous_row, keys, limit)?;
             }
             if self.row.keys.len() > MOST_TERMS_HELD_BACK
                 || self.row.memory_bytes() > MOST_BYTES_HELD_BACK
             {
-                add_row(&mut self.chunk, &self.row, label_key, limit)?;
+                add_row(&mut self.chunk, &self.row, (label_key, hash), limit)?;
             } else {
                 std::mem::swap(&mut self.row, &mut self.previous_row);
-                previous_label = Some(label_key);
+                previous_keys = Some((label_key, hash));
             }
         }
         let limit = self.reader.memory_limit();
-        if let Some(key) = previous_label {
-            add_row(&mut self.chunk, &self.previous_row, key, limit)?;
+        if let Some(keys) = previous_keys {
+            add_row(&mut self.chunk, &self.previous_row, keys, limit)?;
         }
         self.summary.add_lists(self.reader.lists());
         Ok(has_ended)
@@ -362,10 +364,10 @@ pub struct Forecast {
 fn add_row(
     chunk: &mut ChunkBuilder,
     row: &RawRow,
-    label_key: u64,
+    (label_key, hash): (u64, RowHash),
     limit: Option<&Arc<dyn MemoryLimit>>,
 ) -> Result<()> {
     chunk.make_room(row, |bytes| ask(limit, Holding::Chunk, bytes))?;
-    chunk.add(row, label_key);
+    chunk.add(row, label_key, hash);
     Ok(())
 }

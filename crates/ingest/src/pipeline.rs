@@ -169,7 +169,6 @@ struct ParsedPiece {
 
 /// A [`crate::Chunk`] that is in the spill store.
 struct StoredChunk {
-    rows: u64,
     bytes: Item,
     term_list: Item,
 }
@@ -289,7 +288,7 @@ impl<'a> Ingest<'a> {
                 ((input.open)(piece, read, Some(limit.clone()))?, vec![]);
             while let Some(chunk) = parser.next_chunk(self.chunk_bytes, buckets)? {
                 let (bytes, term_list) = (store.put(chunk.bytes)?, store.put(chunk.term_list)?);
-                chunks.push(StoredChunk { rows: chunk.rows, bytes, term_list });
+                chunks.push(StoredChunk { bytes, term_list });
             }
             let summary = parser.finish();
             let stored = (!self.options.bounds.is_empty()).then(|| store.put(summary.to_bytes()));
@@ -373,18 +372,14 @@ impl<'a> Ingest<'a> {
 
     /// Turns every chunk into a run.
     fn scatter(&self, parsed: Parsed, shards: Vec<Item>, numbering: Numbering) -> Result<Runs> {
-        let mut rows_before = 0;
         let chunks = parsed.pieces.into_iter().flat_map(|piece| piece.chunks);
-        let chunks = Vec::from_iter((0..).zip(chunks).map(|(number, chunk)| {
-            rows_before += chunk.rows;
-            (number, rows_before - chunk.rows, chunk.bytes)
-        }));
+        let chunks = Vec::from_iter((0..).zip(chunks).map(|(number, chunk)| (number, chunk.bytes)));
         let (scatterer, store) = (Scatterer::new(numbering), self.store());
-        let scatter = |(number, first_row, chunk): (u32, u64, Item)| {
+        let scatter = |(number, chunk): (u32, Item)| {
             let ranks = shards.iter().map(|shard| parsed.store.sections(shard, number..number + 1));
             let ranks: Vec<_> = ranks.collect::<Result<_>>()?;
             let ranks = Vec::from_iter(ranks.iter().map(|section| section.get(0)));
-            store.put(scatterer.scatter(&parsed.store.get_all(&chunk)?, first_row, &ranks)?.bytes)
+            store.put(scatterer.scatter(&parsed.store.get_all(&chunk)?, &ranks)?.bytes)
         };
         // One long row can make a chunk of any size.
         let largest = chunks.iter().map(|(.., chunk)| chunk.len() as u64).max().unwrap_or(0);

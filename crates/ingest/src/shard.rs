@@ -5,6 +5,8 @@
 //! with the rank of each term that the chunk listed, then one with a [`ShardSummary`], and lastly
 //! one with the index and the largest value of each of its numbered features, by rank.
 //!
+//! To an entry that stands for rows, the reply is the number of their copies that were listed before.
+//!
 //! The summary is a histogram, so it stays small however many terms there are. The summaries of
 //! all shards are enough to turn any shard's rank into a feature number: see [`crate::Numbering`].
 
@@ -38,6 +40,11 @@ impl Rank {
     /// The replies in one section of a shard's result.
     pub fn all_in(section: &[u8]) -> impl ExactSizeIterator<Item = Self> {
         section.as_chunks().0.iter().map(|&bytes| Self(u32::from_le_bytes(bytes)))
+    }
+
+    /// For an entry that stands for rows, the copy number of the first. See [`crate::copies`].
+    pub fn first_copy_number(self) -> u32 {
+        self.0
     }
 
     /// How many of the shard's terms come before this one, or `None` if it is too rare to keep.
@@ -123,7 +130,7 @@ pub fn term_list_bytes(listed_terms: u64) -> u64 {
 }
 
 /// Counts one shard's terms. `term_lists[chunk][bucket]` is a section of a chunk's term list, for
-/// every chunk in row order, and for the shard's buckets in order.
+/// every chunk in order, and for the shard's buckets in order.
 pub fn count_terms(term_lists: &[Vec<&[u8]>], options: &ReadOptions) -> Result<Vec<u8>> {
     let number_groups = Featuriser::new(options).number_groups();
     let is_kept = |total: &Total| {
@@ -138,10 +145,12 @@ pub fn count_terms(term_lists: &[Vec<&[u8]>], options: &ReadOptions) -> Result<V
 
     // One bucket is counted at a time, so that its table stays in the cache.
     let (mut places, mut totals) = (HashMap::default(), Vec::new());
+    let mut copies_so_far = HashMap::<_, u32>::default();
     for bucket in 0..term_lists.first().map_or(0, Vec::len) {
         let first_serial = summary.distinct_terms as u32;
         for (list, reply) in term_lists.iter().zip(&mut replies) {
-            for &term in ListedTerm::all_in(list[bucket])? {
+            let (terms, rows) = ListedTerm::all_in(list[bucket])?;
+            for &term in terms {
                 let (place, flag) = match places.entry(term.key()) {
                     Entry::Occupied(place) => (*place.get(), 0),
                     Entry::Vacant(place) => {
@@ -154,6 +163,12 @@ pub fn count_terms(term_lists: &[Vec<&[u8]>], options: &ReadOptions) -> Result<V
                 total.rows += term.rows();
                 total.largest = total.largest.max(term.largest());
                 reply.push((first_serial + place) | flag);
+            }
+            for entry in rows {
+                let copies = copies_so_far.entry(entry.identity()).or_default();
+                reply.push(*copies);
+                // Numbers that wrap are still the same ones in any order.
+                *copies = copies.wrapping_add(entry.copies.into());
             }
         }
         summary.distinct_terms += totals.len() as u64;
@@ -168,6 +183,7 @@ pub fn count_terms(term_lists: &[Vec<&[u8]>], options: &ReadOptions) -> Result<V
             kept.extend(is_kept(&total).then_some(total));
         }
         places.clear();
+        copies_so_far.clear();
     }
 
     let ranks = rank(&mut kept, &mut summary);
@@ -179,9 +195,15 @@ pub fn count_terms(term_lists: &[Vec<&[u8]>], options: &ReadOptions) -> Result<V
     let summary = postcard::to_stdvec(&summary).expect("a summary is plain data");
     let mut result =
         SectionWriter::new(replies.len() as u32 + 2, reply_bytes + summary.len() + indices.len());
-    for (chunk, reply) in (0..).zip(replies) {
-        let ranked = |it: u32| ranks[(it & !Rank::IS_FIRST) as usize] | (it & Rank::IS_FIRST);
-        let reply = Vec::from_iter(reply.into_iter().map(ranked));
+    for (chunk, (mut reply, list)) in (0..).zip(replies.into_iter().zip(term_lists)) {
+        let mut start = 0;
+        for section in list {
+            let (terms, rows) = ListedTerm::all_in(section)?;
+            for serial in &mut reply[start..start + terms.len()] {
+                *serial = ranks[(*serial & !Rank::IS_FIRST) as usize] | (*serial & Rank::IS_FIRST);
+            }
+            start += terms.len() + rows.len();
+        }
         result.section(chunk).extend_from_slice(bytemuck::cast_slice(&reply));
     }
     result.section(term_lists.len() as u32).extend(summary);

@@ -7,12 +7,16 @@
 use foldhash::HashMap;
 use rotamax_algorithm::{
     DataStats, ExampleBlock, ExampleBlockBuilder, Limit, Row, RowCoding, Sampler, Shape,
-    example_block_of, shuffle_key, varint,
+    example_block_of,
 };
 use rotamax_base::{Error, Result};
 
 use crate::{
-    Numbering, chunk::ChunkReader, numbering::Feature, rescaler::Rescaler, sections::SectionWriter,
+    Numbering,
+    chunk::{ChunkReader, Entry},
+    numbering::Feature,
+    rescaler::Rescaler,
+    sections::SectionWriter,
     shard::Rank,
 };
 use rotamax_features::{NumberedRow, Pages, take_name, write_name};
@@ -27,7 +31,7 @@ const AHEAD_ROWS: usize = 6;
 ///
 /// It has one section for each example block, then one for each page of the catalogue, and then one
 /// with a sample of the rows for each of the [`Sampler`]'s ranges of classes. Sections with the
-/// same number may be joined end to end, in any order. A row is its number in the data set, and
+/// same number may be joined end to end, in any order. A row is its [`place_in_block`], and
 /// then the form that it has in an example block.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Run {
@@ -49,12 +53,14 @@ impl Run {
 struct Destination {
     example_block: u32,
     class: u32,
-    number: u64,
+    shuffle_key: u64,
     start: usize,
 }
 
-/// The features that a chunk's terms have become.
-struct NumberedTerms {
+/// What the shards' replies say about a chunk.
+struct Replies {
+    /// The shuffle key of each row.
+    shuffle_keys: Vec<u64>,
     /// For each local number, the term's feature, or `None` if it was dropped.
     features: Vec<Option<Feature>>,
     /// For each page, the names that this chunk must supply, each after its feature's number.
@@ -88,12 +94,11 @@ impl Scatterer {
         6 * numbering_bytes + 6 * chunk_bytes
     }
 
-    /// Turns a chunk into a run. `first_row` is the number of rows of the data set that come before
-    /// the chunk. `ranks` has the chunk's section of each shard's result, in order.
-    pub fn scatter(&self, chunk: &[u8], first_row: u64, ranks: &[&[u8]]) -> Result<Run> {
+    /// Turns a chunk into a run. `ranks` has the chunk's section of each shard's result, in order.
+    pub fn scatter(&self, chunk: &[u8], ranks: &[&[u8]]) -> Result<Run> {
         let (chunk, shape) = (ChunkReader::new(chunk)?, self.numbering.stats().shape);
-        let NumberedTerms { features, names } = self.number_terms(&chunk, ranks)?;
-        let (records, rows) = (chunk.records(), self.place_rows(chunk.records(), first_row)?);
+        let Replies { shuffle_keys, features, names } = self.read_replies(&chunk, ranks)?;
+        let (records, rows) = (chunk.records(), self.place_rows(chunk.records(), shuffle_keys)?);
         let mut samples = vec![Vec::new(); self.sampler.ranges() as usize];
         let sections = Run::first_sample_section(shape) + self.sampler.ranges();
         // A run can be twice as large as the records, because a count that was stored once for a
@@ -101,7 +106,9 @@ impl Scatterer {
         let mut run = SectionWriter::new(sections, 2 * records.len());
 
         let (mut terms, mut counts, mut row) = (Vec::new(), Vec::new(), NumberedRow::default());
-        for (i, &Destination { example_block, class, number, start }) in rows.iter().enumerate() {
+        for (i, &Destination { example_block, class, shuffle_key, start }) in
+            rows.iter().enumerate()
+        {
             prefetch_row(rows.get(i + AHEAD_ROWS).map_or(&[], |ahead| &records[ahead.start..]));
             let record = Record::take(&mut &records[start..])?;
             record.unpack::<u32>(&mut terms, &mut counts);
@@ -116,9 +123,9 @@ impl Scatterer {
                 RowCoding::round(&mut row.values);
             }
             let section = run.section(example_block);
-            varint::write(section, number);
+            section.extend(place_in_block(shuffle_key, example_block).to_le_bytes());
             Row::write(section, class, record.weight, &row.features, &row.values);
-            if self.sampler.takes(number, class) {
+            if self.sampler.takes(shuffle_key, class) {
                 Limit::clamp(&self.numbering.stats().limits, &row.features, &mut row.values);
                 self.rescaler.apply(&mut row.features, &mut row.values);
                 self.sampler.add(class, &row.features, &row.values, &mut samples);
@@ -132,17 +139,31 @@ impl Scatterer {
         Ok(Run { rows: rows.len() as u64, bytes: run.finish() })
     }
 
-    /// Numbers the chunk's terms, given their `ranks` from each shard of the vocabulary.
-    fn number_terms(&self, chunk: &ChunkReader, ranks: &[&[u8]]) -> Result<NumberedTerms> {
-        let mut local_numbers = chunk.local_numbers();
+    /// Numbers the chunk's terms and the copies of its rows, given its `ranks` from each shard.
+    fn read_replies(&self, chunk: &ChunkReader, ranks: &[&[u8]]) -> Result<Replies> {
+        let (mut entries, mut rows) = (chunk.entries(), chunk.hashed_rows());
         let replies: usize = ranks.iter().map(|section| Rank::all_in(section).len()).sum();
-        if ranks.len() != self.numbering.shards() || replies != local_numbers.len() {
+        if ranks.len() != self.numbering.shards() || replies != entries.len() {
             return Err(foreign_rows());
         }
         let pages = Pages::new(self.numbering.stats().shape.features);
-        let (mut features, mut names) = (vec![None; replies], vec![vec![]; pages.count() as usize]);
+        let (mut features, mut names) =
+            (vec![None; chunk.terms()], vec![vec![]; pages.count() as usize]);
+        let mut shuffle_keys = vec![0; rows.len()];
         for (shard, section) in ranks.iter().enumerate() {
-            for (rank, term) in Rank::all_in(section).zip(&mut local_numbers) {
+            for (rank, entry) in Rank::all_in(section).zip(&mut entries) {
+                let term = match entry {
+                    Entry::Term(term) => term,
+                    Entry::Rows(count) => {
+                        for (row, copy) in
+                            rows.split_off(..count).ok_or_else(foreign_rows)?.iter().zip(0..)
+                        {
+                            *shuffle_keys.get_mut(row.position()).ok_or_else(foreign_rows)? =
+                                row.shuffle_key(rank.first_copy_number().wrapping_add(copy));
+                        }
+                        continue;
+                    }
+                };
                 let Some(mut feature) = rank.get().and_then(|it| self.numbering.feature(shard, it))
                 else {
                     continue;
@@ -160,23 +181,19 @@ impl Scatterer {
                 }
             }
         }
-        Ok(NumberedTerms { features, names })
+        Ok(Replies { shuffle_keys, features, names })
     }
 
     /// The chunk's rows, in the order of their example blocks.
-    fn place_rows(&self, records: &[u8], first_row: u64) -> Result<Vec<Destination>> {
+    fn place_rows(&self, records: &[u8], shuffle_keys: Vec<u64>) -> Result<Vec<Destination>> {
         let shape = self.numbering.stats().shape;
         let (mut rows, mut labels, mut rest) = (Vec::new(), Vec::new(), records);
-        while !rest.is_empty() {
-            let number = first_row + rows.len() as u64;
-            if number >= shape.rows {
-                return Err(foreign_rows());
-            }
-            let example_block = example_block_of(shuffle_key(number), shape.example_blocks);
+        for shuffle_key in shuffle_keys {
+            let example_block = example_block_of(shuffle_key, shape.example_blocks);
             rows.push(Destination {
                 example_block,
                 class: 0,
-                number,
+                shuffle_key,
                 start: records.len() - rest.len(),
             });
             prefetch_row(rest.get(AHEAD_BYTES..).unwrap_or_default());
@@ -191,6 +208,13 @@ impl Scatterer {
         rows.sort_unstable_by_key(|row| row.example_block);
         Ok(rows)
     }
+}
+
+/// The number by which a row is sorted within its example block. Its top byte is the same for the
+/// whole block, and shows if another block's section has strayed in. Rows that get the same number
+/// are sorted by their bytes.
+fn place_in_block(shuffle_key: u64, example_block: u32) -> u32 {
+    example_block << 24 | shuffle_key as u32 & 0xff_ffff
 }
 
 /// Makes one page of the catalogue from its section of every run, in any order.
@@ -216,8 +240,8 @@ pub fn assemble_page<'a>(
 
 /// Makes an example block from its section of every run, in any order.
 ///
-/// A section that is repeated, or that belongs to another block, is an error. A missing one cannot
-/// be seen from here: check that the blocks' rows add up to the catalogue's.
+/// A section that belongs to another block is an error. A missing or repeated one cannot be seen
+/// from here: check that the blocks' rows add up to the catalogue's.
 pub fn assemble<'a>(
     stats: &DataStats,
     sections: impl IntoIterator<Item = &'a [u8]>,
@@ -228,20 +252,18 @@ pub fn assemble<'a>(
         section.chunks(256).take(AHEAD_BYTES / 256).for_each(prefetch_row);
         while !section.is_empty() {
             prefetch_row(section.get(AHEAD_BYTES..).unwrap_or_default());
-            let number = varint::take(&mut section).ok_or_else(record::damaged)?;
-            let start = section;
+            let (place, start) = section.split_first_chunk().ok_or_else(record::damaged)?;
+            section = start;
             nonzeros += Row::take(&mut section).ok_or_else(record::damaged)?.count();
-            rows.push((shuffle_key(number), start));
-            stored_bytes += start.len() - section.len();
+            let bytes = &start[..start.len() - section.len()];
+            rows.push((u32::from_le_bytes(*place), bytes));
+            stored_bytes += bytes.len();
         }
     }
-    rows.sort_unstable_by_key(|&(key, _)| key);
-    let block_of = |&(key, _): &(u64, _)| example_block_of(key, shape.example_blocks);
+    rows.sort_unstable();
+    let block_of = |&(place, _): &(u32, _)| place >> 24;
     if rows.first().map(block_of) != rows.last().map(block_of) {
         return Err(Error::damaged("the sections belong to different example blocks"));
-    }
-    if rows.windows(2).any(|pair| pair[0].0 == pair[1].0) {
-        return Err(Error::damaged("the same row was sent to its example block twice"));
     }
 
     let mut block = ExampleBlockBuilder::new(shape.features);

@@ -10,7 +10,7 @@ use rotamax_sources::{Outline, RawRow, ReadOptions};
 /// A name of up to this length is allowed for in every feature, and so is not counted.
 pub const SHORT_NAME_BYTES: u64 = 32;
 /// The most that a chunk takes for a row, and for a non-zero whose term is new to it, without its name.
-const CHUNK_ROW_BYTES: u64 = 32;
+const CHUNK_ROW_BYTES: u64 = 48;
 const CHUNK_NONZERO_BYTES: u64 = 16;
 /// The shortest pair of LIBSVM, with the space before it.
 const LEAST_PAIR_BYTES: u64 = 4;
@@ -60,7 +60,8 @@ impl PieceSize {
         let bytes = CHUNK_ROW_BYTES + CHUNK_NONZERO_BYTES * nonzeros + name_bytes;
         self.rows += 1;
         self.nonzeros += nonzeros;
-        self.listed_terms += nonzeros;
+        // The row has an entry of its own.
+        self.listed_terms += nonzeros + 1;
         self.squared_lengths = self.squared_lengths.saturating_add(nonzeros.saturating_pow(2));
         self.chunk_bytes += bytes;
         self.row_bytes = self.row_bytes.max(bytes);

@@ -18,8 +18,10 @@ const DISK_SLACK: f64 = 1.05;
 
 /// The most that one section adds to its object's index.
 const INDEX_BYTES: u64 = 16;
-/// What ingest adds to each row while shuffling it, to record the row's number.
+/// What ingest adds to each row while shuffling it, to record its place in its block.
 const RUN_ROW_BYTES: u64 = 6;
+/// What a row takes in its chunk, in the term list and in the ranks, to have its copies counted.
+const COUNTED_ROW_BYTES: u64 = 33;
 
 /// The disk that one job, or several, may take.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -143,7 +145,8 @@ impl Needs {
         let scattering = ((scattering as f64 * DISK_SLACK) as u64).saturating_sub(unused);
         // `plan` has measured nothing, so it needs a figure for the ranks that is usually enough.
         let ranks = measured.rank_bytes.max(shape.data_bytes() / 8);
-        self.on_disk(runs).max(scattering) + self.on_disk(ranks)
+        let copies = if measured.chunks == 0 { shape.rows * COUNTED_ROW_BYTES } else { 0 };
+        self.on_disk(runs).max(scattering) + self.on_disk(ranks + copies)
     }
 
     /// The part of a node's disk that cannot hold its share of the copies. Every node keeps the

@@ -399,7 +399,7 @@ fn ingest(name: &str, text: &[u8], options: &ReadOptions) -> Result<Ingested> {
             .number_features()?
             .finish_with(|_| section(&shard, 2))?;
     let (stats, header_bytes) = (header.stats(), header.to_bytes().len() as u64);
-    let run = Scatterer::new(numbering).scatter(&chunk.bytes, 0, &[section(&shard, 0)?])?.bytes;
+    let run = Scatterer::new(numbering).scatter(&chunk.bytes, &[section(&shard, 0)?])?.bytes;
 
     let (blocks, first_sample) =
         (stats.shape.example_blocks, Run::first_sample_section(stats.shape));

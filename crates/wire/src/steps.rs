@@ -299,8 +299,6 @@ pub struct Scatter {
     pub chunks: Vec<Located>,
     /// How many chunks of the data set come before these.
     pub first_chunk: u32,
-    /// How many rows of the data set come before these.
-    pub first_row: u64,
     /// The objects that [`CountTerms`] has saved, in order.
     pub shards: Sources,
     /// The numbering of the features. See [`NumberedData::numbering`].

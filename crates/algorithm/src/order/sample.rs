@@ -187,12 +187,11 @@ impl Sampler {
         order_memory_bytes(entries, self.class_rows.len() as u64, self.features.into())
     }
 
-    /// Whether the row with this number, counted through the whole data set, is in the sample.
+    /// Whether the row with this [`crate::shuffle_key`] is in the sample.
     #[inline]
-    pub fn takes(&self, row_number: u64, class: u32) -> bool {
-        // The shuffle has used the first hash of the number.
-        let draw = mix(mix(row_number));
-        scale_hash(draw, self.class_rows[class as usize]) < self.rows_wanted
+    pub fn takes(&self, shuffle_key: u64, class: u32) -> bool {
+        // Without another hash, the sampled rows would all be in the first example blocks.
+        scale_hash(mix(shuffle_key), self.class_rows[class as usize]) < self.rows_wanted
     }
 
     /// Adds a row that is in the sample to `sections`, which has one *section* for each range.

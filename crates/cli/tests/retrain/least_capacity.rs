@@ -33,7 +33,7 @@ struct Draws(u64);
 impl Draws {
     fn pick<T: Copy>(&mut self, options: &[T]) -> T {
         self.0 += 1;
-        options[(rotamax_algorithm::shuffle_key(self.0) % options.len() as u64) as usize]
+        options[(rotamax_algorithm::shuffle_key(self.0, 0) % options.len() as u64) as usize]
     }
 }
 

@@ -61,6 +61,24 @@ fn split_laps_and_the_exact_recipe() {
 }
 
 #[test]
+fn the_same_rows_in_another_order_give_the_same_model_and_pass_its_audit() {
+    let cluster = Cluster::start(TINY, 3, "--memory 96MiB");
+    let text = fs::read_to_string(cluster.path("data/test.svm")).unwrap();
+    let mut lines = Vec::from_iter(text.split_inclusive('\n'));
+    lines.extend(vec![lines[0]; 700]);
+    fs::write(cluster.path("first.svm"), lines.concat()).unwrap();
+    lines.sort_unstable();
+    fs::create_dir(cluster.path("second")).unwrap();
+    for part in 0..4 {
+        let rows = String::from_iter(lines.iter().copied().skip(part).step_by(4));
+        fs::write(cluster.path(&format!("second/part-{part}.svm")), rows).unwrap();
+    }
+    let reference = cluster.reference("first.svm --epochs 3", "reference");
+    assert_eq!(cluster.json("submit second --epochs 3 --wait")["fingerprint"], reference);
+    cluster.text("audit reference second --blocks all");
+}
+
+#[test]
 fn more_nodes_than_blocks_and_three_copies() {
     let cluster = Cluster::start("--rows 20 --features 9 --classes 3", 5, "--memory 96MiB");
     let job = "data/train --epochs 4 --class-weight balanced";

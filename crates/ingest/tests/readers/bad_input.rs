@@ -225,7 +225,7 @@ fn bad_rows_in_memory_are_named_and_a_cut_file_of_them_is_refused() {
 }
 
 #[test]
-fn sections_that_are_repeated_or_mixed_up_are_refused() {
+fn sections_that_are_repeated_or_mixed_up_are_noticed() {
     let text = synthetic(100);
     let mut parser =
         Parser::from_reader(&Piece::whole("a", 0), &text[..], &ReadOptions::default()).unwrap();
@@ -233,16 +233,13 @@ fn sections_that_are_repeated_or_mixed_up_are_refused() {
     let steps = Steps::after_parsing(&chunks, parser.finish(), &ReadOptions::default()).unwrap();
     let scatterer = Scatterer::new(Numbering::from_bytes(&steps.numbering).unwrap());
     let ranks = sections_of(&steps.shards, 0).unwrap();
-    for (first_row, ranks) in [(1, &ranks[..]), (0, &ranks[1..])] {
-        let error = scatterer.scatter(&chunks[0].bytes, first_row, ranks).unwrap_err();
-        assert_eq!(error.kind, ErrorKind::Damaged);
-    }
+    let error = scatterer.scatter(&chunks[0].bytes, &ranks[1..]).unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Damaged);
     let [first, second] = [0, 1].map(|block| section(&steps.runs[0], block).unwrap());
-    assert!(assemble(steps.catalogue.stats(), [first]).is_ok());
-    for sections in [[first, first], [first, second]] {
-        assert_eq!(
-            assemble(steps.catalogue.stats(), sections).unwrap_err().kind,
-            ErrorKind::Damaged
-        );
-    }
+    let rows_of = |sections: &[&[u8]]| {
+        assemble(steps.catalogue.stats(), sections.to_vec()).map(|it| it.rows())
+    };
+    // The caller adds up the blocks' rows, which a repeated section changes.
+    assert_eq!(rows_of(&[first, first]).unwrap(), 2 * rows_of(&[first]).unwrap());
+    assert_eq!(rows_of(&[first, second]).unwrap_err().kind, ErrorKind::Damaged);
 }

@@ -102,15 +102,15 @@ proptest! {
         let _ = number(summary, vec![histograms[0], histograms[1], &histogram]);
         if let Ok(damaged) = Numbering::from_bytes(&edited(&numbering, &edits)) {
             let _ = assemble(damaged.stats(), [section(&runs[0], 0)?]);
-            let _ = Scatterer::new(damaged).scatter(&chunk.bytes, 0, &ranks);
+            let _ = Scatterer::new(damaged).scatter(&chunk.bytes, &ranks);
         }
         if let Ok(damaged) = Catalogue::from_bytes(&edited(&catalogue.to_bytes(), &edits)) {
             (0..damaged.shape().features).for_each(|feature| drop(damaged.feature_name(feature)));
             let _ = (damaged.encode(&RawRow::from_pairs("", [(1, 1.0)])?), damaged.encode_line("red cup"));
         }
         let (scatterer, shape) = (Scatterer::new(Numbering::from_bytes(&numbering)?), catalogue.shape());
-        let _ = scatterer.scatter(&edited(&chunk.bytes, &edits), 0, &ranks);
-        let _ = scatterer.scatter(&chunk.bytes, 0, &[ranks[0], ranks[1], &first_ranks]);
+        let _ = scatterer.scatter(&edited(&chunk.bytes, &edits), &ranks);
+        let _ = scatterer.scatter(&chunk.bytes, &[ranks[0], ranks[1], &first_ranks]);
         let _ = assemble(catalogue.stats(), [&edited(section(&runs[0], 0)?, &edits)[..]]);
         let _ = assemble_page(shape, 0, [&edited(section(&runs[0], shape.example_blocks)?, &edits)[..]]);
     }

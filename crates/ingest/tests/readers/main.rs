@@ -12,6 +12,7 @@ mod libsvm;
 mod on_nodes;
 mod parquet;
 mod parquet_values;
+mod row_order;
 mod same_data;
 mod tables;
 mod text;
@@ -140,11 +141,10 @@ impl Steps {
             counts.number_features()?.finish_with(indices_of)?;
         let (numbering, shape) = (numbering.to_bytes(), header.stats().shape);
         let scatterer = Scatterer::new(Numbering::from_bytes(&numbering)?);
-        let (mut runs, mut first_row) = (Vec::new(), 0);
+        let mut runs = Vec::new();
         for (number, chunk) in (0..).zip(chunks) {
-            let run = scatterer.scatter(&chunk.bytes, first_row, &sections_of(&shards, number)?);
+            let run = scatterer.scatter(&chunk.bytes, &sections_of(&shards, number)?);
             runs.insert(0, run.expect("parsed rows scatter").bytes);
-            first_row += chunk.rows;
         }
         let mut pages = Vec::new();
         for (page, number) in (0..).zip(shape.example_blocks..Run::first_sample_section(shape)) {

@@ -1,4 +1,4 @@
-//! A data set is its rows in order, and nothing else.
+//! A data set is which rows it has and how often each occurs, and nothing else.
 
 use std::collections::BTreeMap;
 
@@ -139,11 +139,6 @@ fn one_summary_of_two_pieces_is_their_summaries_merged() {
         merged.merge(summary(first));
         assert_eq!(summary(&[first, second].concat()), merged);
     }
-}
-
-#[test]
-fn the_order_of_rows_is_part_of_the_data() {
-    assert_ne!(load_bytes("a", "a 1:1\nb 2:1\n").hash(), load_bytes("a", "b 2:1\na 1:1\n").hash());
 }
 
 #[test]

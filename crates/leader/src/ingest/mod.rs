@@ -128,7 +128,7 @@ impl Ingest {
     }
 
     /// Identifies the rows and the names of their columns, once the features are numbered. It does not
-    /// depend on how the files were cut.
+    /// depend on the rows' order, or on how the files were cut.
     pub fn rows_digest(&self) -> Option<Digest> {
         let pipeline = self.pipeline()?;
         let (header, rows) = (pipeline.numbered()?.0.digest, pipeline.parsing.rows_hash()?);

@@ -275,7 +275,7 @@ impl Parsing {
     /// The hash of all the rows, once every piece has been parsed.
     pub fn rows_hash(&self) -> Option<RowsHash> {
         let mut hashes = self.pieces.iter().map(|state| state.rows_hash);
-        hashes.try_fold(RowsHash::default(), |all, piece| Some(all.followed_by(piece?)))
+        hashes.try_fold(RowsHash::default(), |all, piece| Some(all.and(piece?)))
     }
 
     /// The chunks in [`outputs`](Self::outputs).

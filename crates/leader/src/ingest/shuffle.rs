@@ -47,8 +47,8 @@ pub(super) struct Shuffle {
     backlog: Backlog,
     /// The count of lost copies when all the runs were last looked for.
     losses: u64,
-    /// The chunks and the rows before each piece, and then in all.
-    starts: Vec<(u32, u64)>,
+    /// The number of chunks before each piece, and then in all.
+    starts: Vec<u32>,
     runs: Exchange,
     /// The steps that are running, each with its sections of the runs.
     assembling: Vec<(Range<usize>, Slot<Assemble>)>,
@@ -141,7 +141,7 @@ impl Shuffle {
         if let Some((assembled, order)) = assembled.zip(self.ordering.order()) {
             if assembled.iter().map(|it| it.rows).sum::<u64>() != data.shape.rows {
                 return Err(Error::damaged(
-                    "the example blocks lack some of the rows that were read",
+                    "the example blocks do not have the number of rows that were read",
                 ));
             }
             let (example_blocks, pages) = assembled.split_at(data.shape.example_blocks as usize);
@@ -173,17 +173,16 @@ impl Shuffle {
     ) -> Result<bool> {
         let Self { scatters, scattering, backlog, starts, .. } = self;
         if starts.is_empty() {
-            starts.push((0, 0));
+            starts.push(0);
             for parsed in parsing.outputs() {
-                let (chunks, rows) = starts[starts.len() - 1];
-                starts.push((chunks + parsed.chunks.len() as u32, rows + parsed.rows));
+                starts.push(starts[starts.len() - 1] + parsed.chunks.len() as u32);
             }
         }
         // The ranks are asked for only if a run is missing.
         let mut shards = None;
         let standing = backlog.walk(cx, &parsing.lanes(), |cx, piece| {
             // An empty piece has no runs.
-            if scatters[piece].output().is_some() || starts[piece].0 == starts[piece + 1].0 {
+            if scatters[piece].output().is_some() || starts[piece] == starts[piece + 1] {
                 return Ok(Standing::Done);
             }
             if shards.is_none() {
@@ -214,10 +213,10 @@ impl Shuffle {
         let starts = &self.starts;
         let pieces = self.scatters.iter().zip(starts);
         let runs =
-            pieces.flat_map(|(slot, start)| (start.0..).zip(slot.output().into_iter().flatten()));
+            pieces.flat_map(|(slot, start)| (*start..).zip(slot.output().into_iter().flatten()));
         let readers = self.assembling.iter().flat_map(|(_, slot)| slot.task());
         self.runs.follow(cx.cluster, runs, readers.chain(self.ordering.readers()));
-        Ok(may_start && self.runs.seen() == starts[starts.len() - 1].0 as usize)
+        Ok(may_start && self.runs.seen() == starts[starts.len() - 1] as usize)
     }
 
     /// Starts steps for the sections that are neither assembled nor being assembled.
@@ -330,12 +329,12 @@ fn page_table_bytes(data: &NumberedData) -> u64 {
 }
 
 /// Starts scattering a piece's chunks on a node that has them, unless that node is suspected or
-/// too small. `start` is how many chunks and how many rows come before the piece.
+/// too small. `first_chunk` is how many chunks come before the piece.
 fn start_scatter(
     cx: &mut Context,
     slot: &mut Slot<Scatter>,
     parsed: &Parsed,
-    (first_chunk, first_row): (u32, u64),
+    first_chunk: u32,
     (data, shards): (&NumberedData, &Sources),
 ) {
     let Context { cluster, steps, .. } = cx;
@@ -361,7 +360,6 @@ fn start_scatter(
     let step = Scatter {
         chunks: parsed.chunks.iter().map(|chunk| cluster.locate(chunk.rows)).collect(),
         first_chunk,
-        first_row,
         shards: shards.clone(),
         numbering: cluster.locate(data.numbering),
         to: steps.scratch(cluster, &on.node),

@@ -7,24 +7,32 @@ use rotamax_sources::{Format, ReadOptions};
 
 use crate::rows::{Fixture, exact};
 
-/// Trains on 40 copies of `rows`. Returns the fingerprint and the digest of the only class block.
-fn trained(header: &str, rows: &str, read: ReadOptions) -> (Digest, Digest) {
-    let fixture = Fixture::of(&format!("{header}{}", rows.repeat(40)));
+/// Trains on `text`. Returns the fingerprint and the digest of the only class block.
+fn trained(text: &str, read: ReadOptions) -> (Digest, Digest) {
+    let fixture = Fixture::of(text);
     let report = fixture.train(&exact(2), &Options { read, ..fixture.saving("model") }).unwrap();
     let folder = Folder::open(&fixture.path("model")).unwrap();
     (report.fingerprint, folder.manifest().class_blocks[0].digest)
 }
 
+/// A row's contents decide its place in the shuffle, so only some of the `variants` of two rows put
+/// them in the same order as `first` has them. Those have its weights, and must not have its fingerprint.
+fn assert_told_apart(first: (Digest, Digest), variants: impl Iterator<Item = (Digest, Digest)>) {
+    let same_weights = Vec::from_iter(variants.filter(|other| other.1 == first.1));
+    assert!(!same_weights.is_empty(), "the weights must be the same, or this tests nothing");
+    assert!(same_weights.iter().all(|other| other.0 != first.0));
+}
+
 #[test]
 fn it_covers_the_labels_and_the_features() {
-    let numbered = |rows| trained("", rows, ReadOptions::default());
     // One feature is commoner than the other, so that their order does not depend on their indices.
-    let first = numbered("a 1:1\nb 1:1 2:1\n");
-    assert_eq!(first, numbered("a 1:1\nb 1:1 2:1\n"));
-    for other in [numbered("a 1:1\nc 1:1 2:1\n"), numbered("a 1:1\nb 1:1 3:1\n")] {
-        assert_eq!(first.1, other.1, "the weights must be the same, or this tests nothing");
-        assert_ne!(first.0, other.0);
-    }
+    let numbered = |label: char, index: u32| {
+        trained(&format!("a 1:1\n{label} 1:1 {index}:1\n"), ReadOptions::default())
+    };
+    let first = numbered('b', 2);
+    assert_eq!(first, numbered('b', 2));
+    assert_told_apart(first, ('c'..='z').map(|label| numbered(label, 2)));
+    assert_told_apart(first, (3..27).map(|index| numbered('b', index)));
 }
 
 #[test]
@@ -37,7 +45,7 @@ fn it_covers_how_a_row_is_read() {
             ngrams: Some(ngrams),
             ..ReadOptions::default()
         };
-        trained(&format!("{label},{text}\n"), "a,cup\nb,pot\n", read)
+        trained(&(format!("{label},{text}\n") + &"a,cup\nb,pot\n".repeat(40)), read)
     };
     let first = table("label", "title", 1);
     assert_eq!(first, table("category", "title", 1));

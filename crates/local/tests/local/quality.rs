@@ -51,7 +51,7 @@ fn sparse_rows_give_a_better_and_smaller_model_even_with_split_laps() {
 #[test]
 fn answers_given_over_nine_tenths_are_right_as_often_as_they_say() {
     // One label in forty is wrong, whatever the row. No temperature can express that.
-    let text = synth_text(270_000, 3000, 100);
+    let text = synth_text(290_000, 3000, 100);
     let relabel = |(row, line): (usize, &str)| match mix(row as u64) % 40 {
         0 => format!("{} {}", mix(!row as u64) % 100, line.split_once(' ').unwrap().1),
         _ => line.to_owned(),
@@ -59,27 +59,35 @@ fn answers_given_over_nine_tenths_are_right_as_often_as_they_say() {
     let lines = Vec::from_iter(text.lines().enumerate().map(relabel));
     let (train, test) = lines.split_at(260_000);
     let (train, test) = (Fixture::of(&train.join("\n")), Fixture::of(&test.join("\n")));
-    train.train(&Config::default(), &train.saving("model")).unwrap();
 
-    let model = LocalModel::open(&train.path("model"), None).unwrap();
-    let batches = Batches::open(&test.data, Format::Auto, model.catalogue()).unwrap();
-    let mut answers = Answers::new(&model, batches, 100);
+    // The seed chooses the held-out rows, and their luck moves one model's gap by about a point.
+    let models = [0, 1, 2, 3, 4].map(|seed| {
+        let name = format!("model-{seed}");
+        train.train(&Config { seed, ..Config::default() }, &train.saving(&name)).unwrap();
+        LocalModel::open(&train.path(&name), None).unwrap()
+    });
     let (mut rows, mut right, mut expected) = (0.0, 0.0, 0.0);
-    while let Some(answer) = answers.next_answer().unwrap() {
-        let best = answer.partial.best().iter();
-        let probabilities = Vec::from_iter(best.map(|&it| answer.partial.probability(it)));
-        assert!((probabilities.iter().sum::<f64>() - 1.0).abs() < 1e-5);
-        assert!(probabilities.is_sorted_by(|a, b| a >= b));
-        if probabilities[0] > 0.9 {
-            rows += 1.0;
-            right += f64::from(u8::from(answer.is_in_top(1)));
-            expected += probabilities[0];
+    for model in &models {
+        let batches = Batches::open(&test.data, Format::Auto, model.catalogue()).unwrap();
+        let mut answers = Answers::new(model, batches, 100);
+        while let Some(answer) = answers.next_answer().unwrap() {
+            let best = answer.partial.best().iter();
+            let probabilities = Vec::from_iter(best.map(|&it| answer.partial.probability(it)));
+            assert!((probabilities.iter().sum::<f64>() - 1.0).abs() < 1e-5);
+            assert!(probabilities.is_sorted_by(|a, b| a >= b));
+            if probabilities[0] > 0.9 {
+                rows += 1.0;
+                right += f64::from(u8::from(answer.is_in_top(1)));
+                expected += probabilities[0];
+            }
         }
     }
     let gap = (right - expected).abs() / rows;
-    assert!(rows > 2000.0 && gap < 0.01, "{right} of {rows} were right, not {expected}");
+    println!("GAP {right} {rows} {expected}");
+    assert!(rows > 30_000.0 && gap < 0.01, "{right} of {rows} were right, not {expected}");
 
     // Python's `predict_proba` takes the softmax of the logits.
+    let model = &models[0];
     let mut batches = Batches::open(&test.data, Format::Auto, model.catalogue()).unwrap();
     let queries = batches.next_batch(1 << 20, 1).unwrap().unwrap().queries;
     let mut logits = vec![0.0; 100 * queries.len()];

@@ -35,17 +35,15 @@ pub(super) async fn scatter(cx: &StepContext<'_>, step: &Scatter) -> Result<Vec<
     let bytes = cx.fetch(&step.numbering).await?;
     let scatterer =
         Arc::new(cx.compute(move || Numbering::from_bytes(&bytes).map(Scatterer::new)).await?);
-    let (mut first_row, mut runs) = (step.first_row, Vec::new());
+    let mut runs = Vec::new();
     for chunks in step.chunks.chunks(CHUNKS_ASKED_TOGETHER) {
         let first = step.first_chunk + runs.len() as u32;
         let ranks = cx.gather(&step.shards, first..first + chunks.len() as u32, |_| 0).await?;
         for (place, chunk) in chunks.iter().enumerate() {
             let rows = cx.ingester.peers.read_part(chunk, 0..chunk.object.bytes).await?;
             let (scatterer, ranks) = (scatterer.clone(), ranks.clone());
-            let scatter =
-                move || scatterer.scatter(&rows, first_row, &Vec::from_iter(ranks.sections(place)));
+            let scatter = move || scatterer.scatter(&rows, &Vec::from_iter(ranks.sections(place)));
             let run = cx.compute(scatter).await?;
-            first_row += run.rows;
             runs.push(cx.save(run.bytes, &step.to).await?);
         }
     }

@@ -1,0 +1,91 @@
+//! Gives each row a place in the shuffle that follows from what it holds, and not from where it was.
+//!
+//! A row's [`shuffle_key`] is made from its [`RowHash`] and its *copy number*: the rows that have
+//! one hash are numbered from 0. Those rows are equal, so it does not matter which gets which
+//! number. The data set therefore depends only on which rows there are and how often each occurs,
+//! and a million copies of one row are spread over the example blocks as any other rows are.
+//!
+//! Copies are counted in the exchange that counts terms. A chunk lists its rows' hashes, and the
+//! shard for each hash replies with how many copies the earlier chunks have. See journal/row-order.md.
+
+use bytemuck::{Pod, Zeroable};
+use rotamax_algorithm::shuffle_key;
+use rotamax_kernel::scale_hash;
+
+use crate::rows_hash::RowHash;
+
+/// An entry of a term list that stands for some equal rows. It has the size of a term's entry.
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C, packed)]
+pub(crate) struct ListedRows {
+    hash: u64,
+    /// [`Self::MARK`], and 30 more bits of the hash. With 64 bits alone, one data set in ten of two
+    /// billion rows would have two different rows that pass for copies.
+    marked_check: u32,
+    /// How many rows it stands for. A chunk that has more of them has several entries.
+    pub copies: u8,
+}
+
+impl ListedRows {
+    /// The top two bits of the word in which a term's entry has its group. No group has these.
+    const MARK: u32 = 0b10 << 30;
+    const CHECK_BITS: u32 = u32::MAX >> 2;
+
+    /// Whether an entry of a term list is one of these, and not a term's.
+    pub fn is_marked(self) -> bool {
+        self.marked_check & !Self::CHECK_BITS == Self::MARK
+    }
+
+    /// What all copies of the row have in common, and no other row has.
+    pub fn identity(self) -> (u64, u32) {
+        (self.hash, self.marked_check)
+    }
+
+    /// The bucket that lists it. A higher hash never has a lower bucket.
+    pub fn bucket(self, buckets: u32) -> usize {
+        scale_hash(self.hash, buckets.into()) as usize
+    }
+}
+
+/// A row that is listed in a chunk's term list. A chunk stores these in the order of that list.
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C, packed)]
+pub(crate) struct HashedRow {
+    hash: u64,
+    /// How many of the chunk's rows come before it.
+    position: u32,
+}
+
+impl HashedRow {
+    pub fn position(self) -> usize {
+        self.position as usize
+    }
+
+    pub fn shuffle_key(self, copy_number: u32) -> u64 {
+        shuffle_key(self.hash, copy_number)
+    }
+}
+
+/// The hashes of the rows of the chunk that is being built, each with its check and its position.
+pub(crate) type RowHashes = Vec<(u64, u32, u32)>;
+
+/// Notes the hash of the chunk's next row.
+#[inline]
+pub(crate) fn push(rows: &mut RowHashes, hash: RowHash) {
+    let (hash, check) = hash.halves();
+    rows.push((hash, ListedRows::MARK | check as u32 & ListedRows::CHECK_BITS, rows.len() as u32));
+}
+
+/// Takes all the rows, and returns their entries in the order of the buckets, and the rows in the
+/// order of those entries.
+pub(crate) fn list(rows: &mut RowHashes) -> (Vec<ListedRows>, Vec<HashedRow>) {
+    rows.sort_unstable();
+    let equal_rows = rows.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1));
+    let entry = |equal: &[(u64, u32, u32)]| {
+        let (hash, marked_check, _) = equal[0];
+        ListedRows { hash, marked_check, copies: equal.len() as u8 }
+    };
+    let mut entries = Vec::with_capacity(rows.len());
+    entries.extend(equal_rows.flat_map(|equal| equal.chunks(u8::MAX.into())).map(entry));
+    (entries, rows.drain(..).map(|(hash, _, position)| HashedRow { hash, position }).collect())
+}
