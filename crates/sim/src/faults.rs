@@ -338,7 +338,7 @@ impl Fault {
 /// Changes or removes the files that the nodes have read for the jobs whose data is stored.
 fn change_files(cluster: &Cluster) {
     for job in promises::job_ids() {
-        if cluster.change_files(job, pick(&[Files::Gone, Files::Relabelled, Files::Reordered])) {
+        if cluster.change_files(job, pick(&[Files::Gone, Files::Relabelled, Files::LabelsMoved])) {
             trace::count("files changed after they were read");
         }
     }

@@ -16,7 +16,9 @@ pub enum Files {
     Gone,
     /// The classes have other labels, in the same order. So only the catalogue comes out different.
     Relabelled,
-    /// The same rows are in another order. So the data has the same shape, and other example blocks.
+    /// Each row has the label of the next. So the data has the same shape, and other example blocks.
+    LabelsMoved,
+    /// The same rows are in another order, which is no change to the data.
     Reordered,
     /// Each row is there 400 times.
     Grown,
@@ -35,7 +37,12 @@ impl Files {
                 rows = rows.repeat(400);
             }
             let prefix = if self == Self::Relabelled { "9" } else { "" };
-            let rows = rows.iter().map(|row| format!("{prefix}{row}\n"));
+            let cut = |row: &str| row.find([' ', '\t', ',']).unwrap_or(row.len());
+            let labelled = rows.iter().cycle().skip(usize::from(self == Self::LabelsMoved));
+            let line = |(row, labelled): (&&str, &&str)| {
+                format!("{prefix}{}{}\n", &labelled[..cut(labelled)], &row[cut(row)..])
+            };
+            let rows = rows.iter().zip(labelled).map(line);
             let text = String::from_iter(header.iter().map(|it| format!("{it}\n")).chain(rows));
             match self {
                 Self::Gone => drop(fs::remove_file(folder.join(name))),

@@ -5,7 +5,7 @@ use rotamax_wire::{JobState, JobView, Object, Source, Timeouts};
 
 use crate::*;
 
-const CHANGES: [Files; 3] = [Files::Gone, Files::Relabelled, Files::Reordered];
+const CHANGES: [Files; 3] = [Files::Gone, Files::Relabelled, Files::LabelsMoved];
 
 /// Runs a test on a few seeds for each way in which files can change.
 fn for_each_change<F: Future<Output = ()> + 'static>(regression_test: fn(Files) -> F) {
@@ -174,7 +174,7 @@ fn an_admin_can_say_that_nodes_which_were_forgotten_are_gone_for_good() {
 fn changed_files_never_replace_a_catalogue_and_the_right_ones_bring_it_back() {
     for_each_change(|files| async move {
         let (cluster, job) = finished_shared_job(3).await;
-        // Reordered rows give the same catalogue, so that case needs an example block to be missed.
+        // Moved labels give the same catalogue, so that case needs an example block to be missed.
         let lost = [catalogue(job), class_block(job), example_block(job)];
         cluster.change_files(job, files);
         destroy(&cluster, &lost);
@@ -183,6 +183,16 @@ fn changed_files_never_replace_a_catalogue_and_the_right_ones_bring_it_back() {
         sleep(seconds(100)).await;
         query(&cluster, job).await.unwrap_err();
         cluster.change_files(job, Files::Unchanged);
+        assert_whole(&cluster, job).await;
+    });
+}
+
+#[test]
+fn files_whose_rows_have_only_changed_their_order_still_replace_what_is_lost() {
+    on_many_seeds(|| async {
+        let (cluster, job) = finished_shared_job(3).await;
+        cluster.change_files(job, Files::Reordered);
+        destroy(&cluster, &[catalogue(job), class_block(job), example_block(job)]);
         assert_whole(&cluster, job).await;
     });
 }
@@ -377,7 +387,7 @@ fn a_job_does_not_train_on_files_that_have_changed_since_it_was_admitted() {
         as_soon_as("it is admitted", is_admitted).await;
         cluster.nodes().into_iter().for_each(|node| cluster.crash(node));
         assert!(records(job).unwrap().data.is_none());
-        cluster.change_files_before_they_are_stored(job, Files::Reordered);
+        cluster.change_files_before_they_are_stored(job, Files::LabelsMoved);
         cluster.nodes().into_iter().for_each(|node| cluster.boot(node));
         cluster.finish_jobs().await;
     };
