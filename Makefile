@@ -8,8 +8,19 @@ unexport MAKEFLAGS
 # build, the tests, the wheel and the failpoints share one build of each crate.
 FEATURES := --features rotamax-python/extension
 
-.PHONY: build demo dist test lint build-tests install-package test-rust test-python test-faults soak build-tools tools
-.PHONY: build-failpoints test-promises test-known-issues check-promises
+# Suites run side by side only on a large machine, because those with clusters have time-outs.
+CORES := $(shell nproc)
+SUITES_AT_ONCE := $(shell [ $(CORES) -ge 16 ] && echo 5 || echo 1)
+PYTHON_WORKERS := $(shell echo $$(($(CORES) / 5)))
+
+# The names of the Rust test programs in the crates that match a pattern.
+tests_of = $(basename $(notdir $(wildcard crates/$(1)/tests/*.rs) $(subst /main.rs,,$(wildcard crates/$(1)/tests/*/main.rs))))
+COMMAND_TESTS := $(call tests_of,cli)
+LIBRARY_TESTS := $(filter-out $(COMMAND_TESTS),$(call tests_of,*))
+CARGO_TEST := cargo test --workspace $(FEATURES) --no-fail-fast
+
+.PHONY: build demo dist test test-quick lint build-tests install-package soak build-tools tools check-promises
+.PHONY: test-libraries test-commands test-python test-upgrades test-known-issues test-promises test-faults
 
 build: build-tools
 	cargo build --release
@@ -21,18 +32,27 @@ demo: build
 dist: build-tools
 	scripts/build-dist
 
-# No one build keeps many cores busy, so they run side by side. The tests then run one after
-# another, since those with clusters have time-outs and must have the machine to themselves.
+# No one build keeps many cores busy, so they run side by side. Packing the wheel replaces the debug
+# program, so `build-tests` puts it back. The fault tests come last, with the machine to themselves.
 test:
 	$(MAKE) --jobs=4 --output-sync build install-package lint
-	$(MAKE) --assume-old=install-package test-rust test-python test-known-issues test-promises test-faults
+	$(MAKE) build-tests
+	$(MAKE) $(SIDE_BY_SIDE) test-commands test-libraries test-python test-upgrades test-known-issues
+	$(MAKE) $(SIDE_BY_SIDE) test-faults test-promises
+
+SIDE_BY_SIDE = --jobs=$(SUITES_AT_ONCE) --output-sync --keep-going $(addprefix --assume-old=,build build-tests install-package tools)
+
+# For use while you work: every unit test, the readers, the stored formats, and the commands that need no cluster.
+test-quick: tools .venv/ready
+	$(CARGO_TEST) --lib $(addprefix --test ,readers model formats migration train scoring)
+	$(CARGO_TEST) --test local -- same_bits
 
 # Clippy has a folder of its own, or it would wait for the lock of the debug build.
 lint: tools .venv/ready
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets $(FEATURES) --target-dir target/clippy -- -D warnings
-	ruff format --check python scripts tests
-	ruff check python scripts tests
+	ruff format --check benches examples python scripts tests
+	ruff check benches examples python scripts tests
 	mypy
 	python scripts/check_imports.py
 	python scripts/check_docs.py
@@ -44,24 +64,30 @@ build-tests: tools
 install-package: build-tests .venv/ready
 	MATURIN_PEP517_ARGS="--profile dev" .venv/bin/pip install --quiet .
 
-# Some Rust tests check their answers against numpy and scikit-learn, found through PATH.
-test-rust: tools .venv/ready
-	cargo test --workspace $(FEATURES)
+# Some of these check their answers against numpy and scikit-learn, found through PATH. They keep
+# every core busy, so they give way to the tests that have time-outs.
+test-libraries: tools .venv/ready
+	nice $(CARGO_TEST) --lib --bins $(addprefix --test ,$(LIBRARY_TESTS))
+	nice $(CARGO_TEST) --doc
+
+# The real command, on real local clusters.
+test-commands: tools .venv/ready
+	$(CARGO_TEST) $(addprefix --test ,$(COMMAND_TESTS))
 
 test-python: install-package
 	.venv/bin/python -m mypy.stubtest rotamax._native --mypy-config-file pyproject.toml
-	.venv/bin/pytest
+	.venv/bin/pytest --numprocesses $(PYTHON_WORKERS) --dist loadfile
+
+# What earlier releases stored must open whole.
+test-upgrades: build install-package
+	.venv/bin/pytest --numprocesses 4 tests/upgrades
 
 # Each open bug must still show (docs/known-issues.md). The tests mostly wait, so several run at once.
 test-known-issues: build install-package
 	.venv/bin/pytest -rxfE --numprocesses 6 --dist worksteal tests/known_issues
 
-# Only a debug build has the failpoints.
-build-failpoints: build
-	cargo build --package rotamax --package rotamax-python --bin rotamax $(FEATURES)
-
-# Real processes under faults (docs/guarantees.md).
-test-faults: build-failpoints .venv/ready
+# Real processes under faults (docs/guarantees.md). Only the debug build has the failpoints.
+test-faults: build build-tests .venv/ready
 	cd tests && ../.venv/bin/python -m faults aimed
 
 # Several users' work under faults, checked against docs/promises.md.
@@ -69,7 +95,7 @@ test-promises: build .venv/ready
 	cd tests && ../.venv/bin/python -m faults promises short
 
 SEED := 1
-check-promises: build-failpoints .venv/ready
+check-promises: build build-tests .venv/ready
 	cd tests && ../.venv/bin/python -m faults promises --seed $(SEED) $(PROFILES)
 
 soak: build .venv/ready

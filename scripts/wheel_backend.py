@@ -7,6 +7,8 @@ that would take 10 MiB from every `--memory` budget.
 import json
 import os
 import subprocess
+from collections.abc import Mapping
+from typing import Any
 
 import maturin
 from maturin import (  # noqa: F401
@@ -19,12 +21,13 @@ from maturin import (  # noqa: F401
 )
 
 PROGRAM = "python/rotamax/rotamax"
+Settings = Mapping[str, Any] | None
 
 # `make tools` installs Rust there, and leaves the user's PATH alone.
 os.environ["PATH"] += os.pathsep + os.path.expanduser("~/.cargo/bin")
 
 
-def _build_program(settings):
+def _build_program(settings: Settings) -> None:
     arguments = maturin.get_maturin_pep517_args(settings)
     profile = arguments[arguments.index("--profile") + 1] if "--profile" in arguments else "release"
     cargo = ["cargo", "build", "--package=rotamax", "--bin=rotamax", f"--profile={profile}"]
@@ -35,11 +38,15 @@ def _build_program(settings):
     subprocess.check_call(["strip", "-S", "-o", PROGRAM, built])
 
 
-def build_wheel(wheel_directory, config_settings=None, metadata_directory=None):
+def build_wheel(
+    wheel_directory: str, config_settings: Settings = None, metadata_directory: str | None = None
+) -> str:
     _build_program(config_settings)
-    return maturin.build_wheel(wheel_directory, config_settings, metadata_directory)
+    return str(maturin.build_wheel(wheel_directory, config_settings, metadata_directory))
 
 
-def build_editable(wheel_directory, config_settings=None, metadata_directory=None):
+def build_editable(
+    wheel_directory: str, config_settings: Settings = None, metadata_directory: str | None = None
+) -> str:
     _build_program(config_settings)
-    return maturin.build_editable(wheel_directory, config_settings, metadata_directory)
+    return str(maturin.build_editable(wheel_directory, config_settings, metadata_directory))

@@ -217,7 +217,9 @@ def bad_day(cluster: LocalCluster) -> dict:
 
         def wait_for(outage: faults.Outage, what: str, nodes: list[str]) -> None:
             assert watch.until_share(outage.share), f"the job ended before the {what}"
-            if any(set(nodes) >= set(each["replicas"]) for each in watch.status().get("slices", [])):
+            if any(
+                set(nodes) >= set(each["replicas"]) for each in watch.status().get("slices", [])
+            ):
                 remarks.append(f"the {what} took every replica of a slice")
 
         wait_for(faults.LOSS, "loss", lost)

@@ -195,7 +195,11 @@ def plot(by_dataset: dict[str, list[Setting]], path: Path) -> None:
 def write(folder: Path) -> None:
     """The chart is of the first series in the results."""
     results = read_results(folder)
-    parts = ["# Every run against other learners", PREFACE, "![Time to accuracy](time-to-accuracy.svg)"]
+    parts = [
+        "# Every run against other learners",
+        PREFACE,
+        "![Time to accuracy](time-to-accuracy.svg)",
+    ]
     for at, series in enumerate(dict.fromkeys(run["series"] for run in results)):
         runs = [run for run in results if run["series"] == series]
         by_dataset = {name: settings for name in TITLES if (settings := settings_of(runs, name))}

@@ -16,8 +16,6 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 const TIMEOUT: Duration = Duration::from_secs(120);
-/// More clusters than this at once would starve a small machine's heartbeats.
-const CLUSTERS_AT_ONCE: usize = 4;
 
 /// A data set that trains almost at once.
 pub const TINY: &str = "--rows 3000 --features 500 --classes 100 --nnz 10 --parts 5";
@@ -78,6 +76,11 @@ impl Scratch {
     }
 }
 
+/// More clusters than this at once would starve the nodes' heartbeats.
+fn clusters_at_once() -> usize {
+    thread::available_parallelism().map_or(0, |cores| cores.get() / 3).max(4)
+}
+
 static CLUSTERS: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
 
 pub struct Cluster {
@@ -89,7 +92,7 @@ impl Cluster {
     /// Makes `data` with `synth`'s options, and starts a cluster with those of `cluster up`.
     pub fn start(synth: &str, nodes: usize, options: &str) -> Self {
         let (running, freed) = &CLUSTERS;
-        *freed.wait_while(running.lock().unwrap(), |n| *n >= CLUSTERS_AT_ONCE).unwrap() += 1;
+        *freed.wait_while(running.lock().unwrap(), |n| *n >= clusters_at_once()).unwrap() += 1;
         let cluster = Self { scratch: Scratch::new(), options: options.to_owned() };
         cluster.text(&format!("synth {synth} --out data"));
         cluster.up(nodes);
