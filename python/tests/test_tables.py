@@ -201,25 +201,31 @@ def test_sample_weight_leaves_a_column_of_that_name_alone():
     mass = np.random.default_rng(0).uniform(0, 4, 400)
     y, weights = mass.astype(int), np.arange(400) % 2 + 1
 
-    def answers(name):
+    def by_argument(table, weights, **options):
+        return rotamax.train(table, y, sample_weight=weights, **options)
+
+    def by_column(table, weights, **options):
+        column = {"w": np.ones(400) if weights is None else weights}
+        return rotamax.train(table | column, y, weight_column="w", **options)
+
+    def fingerprints(train):
         """Those of a weighted model, and of warm starts that begin or go on to read the column."""
-        table = {name: mass, "other": np.arange(400) % 7}
-        both = {"number_column": [name, "other"]}
-        first = rotamax.train(table, y, sample_weight=weights, **both)
-        unread = rotamax.train(table, y, sample_weight=weights, number_column="other")
-        absent = {"other": table["other"]}
-        without = rotamax.train(absent, y, sample_weight=weights, number_column="other")
+        table = {"sample_weight": mass, "other": np.arange(400) % 7}
+        both = {"number_column": ["sample_weight", "other"]}
+        first = train(table, weights, **both)
+        unread = train(table, weights, number_column="other")
+        without = train({"other": table["other"]}, weights, number_column="other")
         models = [
             first,
-            rotamax.train(table, y, warm_start=first),
-            rotamax.train(table, y, warm_start=first, sample_weight=weights),
-            rotamax.train(table, y, warm_start=unread),
-            rotamax.train(table, y, warm_start=without, **both),
-            rotamax.train(table, y, warm_start=without, sample_weight=weights, **both),
+            train(table, None, warm_start=first),
+            train(table, weights, warm_start=first),
+            train(table, None, warm_start=unread),
+            train(table, None, warm_start=without, **both),
+            train(table, weights, warm_start=without, **both),
         ]
-        return [model.predict(table).probabilities for model in models]
+        return [model.fingerprint for model in models]
 
-    np.testing.assert_allclose(answers("sample_weight"), answers("sample_mass"), atol=1e-4)
+    assert fingerprints(by_argument) == fingerprints(by_column)
 
 
 HASHES, IDS = [5, 2**63 + 1, 2**63 + 2], [5, 2**60 + 1, 2**60 + 2]

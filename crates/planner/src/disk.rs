@@ -144,9 +144,10 @@ impl Needs {
         let unused = if is_uploaded { self.on_disk(shape.data_bytes()) } else { 0 };
         let scattering = ((scattering as f64 * DISK_SLACK) as u64).saturating_sub(unused);
         // `plan` has measured nothing, so it needs a figure for the ranks that is usually enough.
-        let ranks = measured.rank_bytes.max(shape.data_bytes() / 8);
-        let copies = if measured.chunks == 0 { shape.rows * COUNTED_ROW_BYTES } else { 0 };
-        self.on_disk(runs).max(scattering) + self.on_disk(ranks + copies)
+        let ranks =
+            measured.rank_bytes.max(shape.data_bytes() / 8 + shape.rows * COUNTED_ROW_BYTES);
+
+        self.on_disk(runs).max(scattering) + self.on_disk(ranks)
     }
 
     /// The part of a node's disk that cannot hold its share of the copies. Every node keeps the

@@ -83,7 +83,6 @@ fn answers_given_over_nine_tenths_are_right_as_often_as_they_say() {
         }
     }
     let gap = (right - expected).abs() / rows;
-    println!("GAP {right} {rows} {expected}");
     assert!(rows > 30_000.0 && gap < 0.01, "{right} of {rows} were right, not {expected}");
 
     // Python's `predict_proba` takes the softmax of the logits.

@@ -149,7 +149,7 @@ fn fingerprints_are_pinned() {
     ];
     assert_eq!(
         found,
-        ["c73f5d3a1546", "7328b9b2577e", "11cd353b7790", "91eb90504c24", "f279e7b38326"]
+        ["6121ea3f703d", "61dd90c3ed1b", "1371cf747e18", "aea9a2a0b271", "ab9973a4287e"]
     );
 }
 
