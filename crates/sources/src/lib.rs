@@ -39,7 +39,7 @@ pub use read::{
 pub use row::{
     EncodedRow, FirstLine, LabelHash, RawRow, RowId, Terms, TextSize,
     cell::{
-        Cell, CellTypes, as_uncomposed, composed, is_number_label, period_text, standard_f32,
+        Cell, CellTypes, composed, is_composed, is_number_label, period_text, standard_f32,
         standard_label,
     },
     label_hash,

@@ -4,15 +4,22 @@
 //! an answer. That is why the fingerprint does not cover the recorded types.
 
 use rotamax_base::{Error, Result};
-use rotamax_sources::{CellTypes, ColumnKind, FeatureColumn, RawRow};
+use rotamax_sources::{CellTypes, ColumnKind, FeatureColumn, RawRow, Terms};
 
 use super::Catalogue;
 
 impl Catalogue {
     /// Refuses a row that has a cell of another type than its column had in training.
     pub(super) fn check_types(&self, row: &RawRow) -> Result<()> {
-        let types = row.text.iter().flat_map(|terms| &terms.types);
-        types.enumerate().try_for_each(|(input, &found)| self.check_input(input, found))
+        let Some(Terms { types, .. }) = &row.text else { return Ok(()) };
+        // Nearly every row has only types that training had. This fold compiles to vector code.
+        let trained = &self.header.column_types;
+        let is_usual =
+            |so_far, (found, &it): (&CellTypes, _)| so_far & found.without(it).is_empty();
+        if !trained.is_empty() && types.iter().zip(trained).fold(true, is_usual) {
+            return Ok(());
+        }
+        types.iter().enumerate().try_for_each(|(input, &found)| self.check_input(input, found))
     }
 
     /// Does that check for a whole column of a table, for a caller that knows its type.

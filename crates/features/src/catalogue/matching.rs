@@ -21,7 +21,7 @@ use super::{
     pages::{PageReader, index_named},
 };
 use crate::featuriser::cut_as_before;
-use rotamax_sources::{Names, as_uncomposed, composed};
+use rotamax_sources::{Names, composed};
 
 /// Stands for a feature of the parent model that the new data does not have.
 pub const NO_MATCH: u32 = u32::MAX;
@@ -83,10 +83,10 @@ fn shared_spelling<'a>(
     group: u16,
     name: &'a [u8],
 ) -> Cow<'a, [u8]> {
-    let Some(groups) = &own.contents.groups else { return name.into() };
+    let (Some(groups), false) = (&own.contents.groups, name.is_ascii()) else { return name.into() };
     let respelt = match (own.options.uncomposed_text, other.options.uncomposed_text) {
-        (true, false) => as_uncomposed(name).map(|it| composed(it).into_owned()),
-        (false, true) if groups.is_words(group) && !name.is_ascii() => Some(cut_as_before(name)),
+        (true, false) => str::from_utf8(name).ok().map(|it| composed(it).into_owned()),
+        (false, true) if groups.is_words(group) => Some(cut_as_before(name)),
         _ => None,
     };
     respelt.map_or(name.into(), |it| it.into_bytes().into())

@@ -37,7 +37,7 @@ pub(crate) use self::{
 };
 use rotamax_sources::{
     Cell, CellSink, CellTypes, CharNgrams, ColumnKind, FOUND_TERM_BYTES, FeatureColumn,
-    FeatureColumns, RawRow, ReadOptions, Terms, TextFeatures, TextSize, as_uncomposed, composed,
+    FeatureColumns, RawRow, ReadOptions, Terms, TextFeatures, TextSize, composed, is_composed,
 };
 
 /// The terms of a cell that is longer than this are counted before memory is reserved for them.
@@ -281,8 +281,6 @@ impl Featuriser {
         };
         if group == self.inputs[input].groups.start && !text.is_empty() {
             hash_cell(text);
-            let is_utf8 = text.is_ascii() || str::from_utf8(text).is_ok();
-            terms.inputs_not_utf8.extend((!is_utf8).then_some(input));
         }
         let (found, group) = (&mut self.found, group as u16);
         let mut emit = |all: &str, span: Range<usize>, value| {
@@ -350,31 +348,40 @@ impl CellSink for Featuriser {
     }
 
     /// Adds the features of one cell. `input` is the cell's place among the inputs.
-    fn add(&mut self, input: usize, mut cell: Cell, row: &mut RawRow) -> Result<()> {
+    fn add(&mut self, input: usize, cell: Cell, row: &mut RawRow) -> Result<()> {
+        let respelt;
+        let mut cell = cell;
         let Input { name, kind, .. } = &self.inputs[input];
+        let terms = row.text.as_mut().expect("the row was begun");
         if *kind == Kind::Number {
             cell = cell.numeric().map_err(|error| error.at(format_args!("column `{name}`")))?;
+            terms.types[input] = CellTypes::of(cell);
+        } else {
+            let parsed;
+            (parsed, terms.types[input]) = CellTypes::parse(cell);
+            if !self.untyped_cells {
+                cell = parsed;
+            }
         }
-        let terms = row.text.as_mut().expect("the row was begun");
-        terms.types[input] = CellTypes::of(cell);
         if let (Some(deferred), Cell::Text(text)) = (&mut row.deferred_texts, cell)
             && kind.is_text()
         {
             deferred.push((input, text.to_vec()));
             return Ok(());
         }
-        let respelt;
-        let cell = match cell {
-            Cell::Text(text) if !self.uncomposed_text => match as_uncomposed(text) {
-                Some(text) => {
+        if let Cell::Text(bytes) = cell
+            && !bytes.is_ascii()
+        {
+            match str::from_utf8(bytes) {
+                Err(_) => terms.inputs_not_utf8.push(input),
+                Ok(text) if self.uncomposed_text || is_composed(text) => {}
+                Ok(text) => {
                     row.term_memory.reserve(COMPOSING_GROWTH * text.len())?;
                     respelt = composed(text);
-                    Cell::Text(respelt.as_bytes())
+                    cell = Cell::Text(respelt.as_bytes());
                 }
-                None => cell,
-            },
-            _ => cell,
-        };
+            }
+        }
         for group in self.inputs[input].groups.clone() {
             if let Cell::Text(text) = cell {
                 let kind = self.groups[group].kind;

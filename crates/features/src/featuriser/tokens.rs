@@ -245,6 +245,7 @@ fn clean_words(rule: WordRule, text: &[u8], out: &mut String, starts: &mut Vec<u
         for letter in stretch.valid().chars() {
             match rule.role_of(letter) {
                 Role::Letter if letter.is_ascii() => out.push(letter.to_ascii_lowercase()),
+                Role::Letter if letter.is_lowercase() => out.push(letter),
                 Role::Letter => out.extend(letter.to_lowercase()),
                 Role::Mark if out.len() > start => out.push(letter),
                 Role::Mark | Role::Invisible => {}

@@ -22,7 +22,7 @@ pub(crate) use self::{period::Frequency, time::MICROSECONDS_IN_A_DAY};
 pub use self::{
     period::period_text,
     types::CellTypes,
-    unicode::{as_uncomposed, composed},
+    unicode::{composed, is_composed},
 };
 use crate::support::message::excerpt;
 

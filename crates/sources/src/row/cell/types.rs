@@ -54,7 +54,7 @@ impl CellTypes {
             Cell::LongPeriod(LongFrequency::Month, _) => Self::MONTH,
             Cell::LongPeriod(LongFrequency::Week(_), _) => Self::WEEK,
             Cell::StoredPeriod(frequency, _) => Self::of_stored_period(frequency),
-            Cell::Text(_) => Self::of_string(cell),
+            Cell::Text(_) => Self::parse(cell).1,
         }
     }
 
@@ -71,27 +71,36 @@ impl CellTypes {
             }
     }
 
-    fn of_string(cell: Cell) -> Self {
-        match cell.typed() {
+    /// Returns the cell with its type. A string is replaced by the value that it spells, so that nothing
+    /// has to parse it again.
+    #[inline]
+    pub fn parse(cell: Cell) -> (Cell, Self) {
+        let Cell::Text(_) = cell else { return (cell, Self::of(cell)) };
+        let typed = cell.typed();
+        let types = match typed {
             Cell::Text(text) if text.iter().all(u8::is_ascii_digit) => Self::NUMBER,
             Cell::Text(_) => Self::TEXT,
             Cell::Integer(_) => Self::NUMBER,
-            typed => Self::of(typed),
-        }
+            _ => Self::of(typed),
+        };
+        (typed, types)
     }
 
     /// Whether the set has no type.
+    #[inline]
     pub fn is_empty(self) -> bool {
         self.0 == 0
     }
 
     /// Whether the two sets have a type in common.
+    #[inline]
     pub fn meets(self, other: Self) -> bool {
         self.0 & other.0 != 0
     }
 
     /// The set without the types of `other`.
     #[must_use]
+    #[inline]
     pub fn without(self, other: Self) -> Self {
         Self(self.0 & !other.0)
     }

@@ -13,12 +13,8 @@ pub fn composed(text: &str) -> Cow<'_, str> {
     if text.is_ascii() { text.into() } else { NFC.normalize(text) }
 }
 
-/// Returns the bytes as text if [`composed`] would change them. It copies nothing, so a caller can
-/// reserve the memory first. Bytes that are not UTF-8 stay as they are.
-#[inline]
-pub fn as_uncomposed(bytes: &[u8]) -> Option<&str> {
-    if bytes.is_ascii() {
-        return None;
-    }
-    str::from_utf8(bytes).ok().filter(|text| !NFC.is_normalized(text))
+/// Whether [`composed`] would leave the text as it is. It copies nothing, so a caller can reserve the
+/// memory first.
+pub fn is_composed(text: &str) -> bool {
+    NFC.is_normalized(text)
 }
