@@ -144,7 +144,7 @@ def test_a_stored_frame_of_numbered_columns_gives_what_train_does_or_is_refused(
 
 def test_a_model_does_not_keep_how_its_table_was_read(tmp_path):
     rotamax.train(pd.DataFrame(X), Y, out=tmp_path / "model")
-    assert b"numbered_table" not in (tmp_path / "model" / "catalogue.bin").read_bytes()
+    assert b'"numbered_table":null' in (tmp_path / "model" / "catalogue.bin").read_bytes()
 
 
 def test_a_frame_that_was_put_in_its_parents_order_serves_only_that_parent(client):
