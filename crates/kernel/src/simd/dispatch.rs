@@ -1,14 +1,6 @@
 //! Chooses an instruction set at run time. The choice changes the speed, and never the results.
 
-use super::{Portable, Simd};
-
-/// A computation that is compiled once for each instruction set, and is run by
-/// [`Kernel::dispatch`]. `run` must be `#[inline(always)]`, or it is compiled without those
-/// instructions.
-pub(crate) trait Routine {
-    type Output;
-    fn run<S: Simd>(self) -> Self::Output;
-}
+use super::{Portable, Routine};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Instructions {

@@ -15,7 +15,14 @@ use std::array::from_fn;
 use bytemuck::{Pod, Zeroable};
 
 pub use self::dispatch::Kernel;
-pub(crate) use self::dispatch::Routine;
+
+/// A computation that is compiled once for each instruction set, and is run by
+/// [`Kernel::dispatch`]. `run` must be `#[inline(always)]`, or it is compiled without those
+/// instructions.
+pub(crate) trait Routine {
+    type Output;
+    fn run<S: Simd>(self) -> Self::Output;
+}
 
 /// The most classes that a class block can hold.
 pub const LANES: usize = 32;

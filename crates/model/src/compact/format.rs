@@ -242,3 +242,13 @@ pub(super) fn checksum(file: &[u8]) -> Digest {
     }
     hasher.finish()
 }
+
+/// Returns the running totals of `lengths`, starting from zero.
+pub(super) fn list_starts(lengths: &[u32]) -> Vec<usize> {
+    let mut end = 0;
+    let ends = lengths.iter().map(|&length| {
+        end += length as usize;
+        end
+    });
+    std::iter::once(0).chain(ends).collect()
+}

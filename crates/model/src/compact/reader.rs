@@ -13,7 +13,7 @@ use rotamax_base::{Buffer, Digest, Error, FormatVersion, Result};
 use rotamax_features::Catalogue;
 
 use super::{
-    format::{Description, Header, MAGIC, Sections, VERSION, Vocabulary, checksum},
+    format::{Description, Header, MAGIC, Sections, VERSION, Vocabulary, checksum, list_starts},
     scoring::Table,
     writer::replace,
 };
@@ -158,16 +158,6 @@ impl Scorer for CompactModel {
         let (checksum, bytes) = (self.checksum, self.bytes.len() as u64);
         Some(Compaction { checksum, bytes, source_weights, kept_weights, prune })
     }
-}
-
-/// Returns the running totals of `lengths`, starting from zero.
-pub(super) fn list_starts(lengths: &[u32]) -> Vec<usize> {
-    let mut end = 0;
-    let ends = lengths.iter().map(|&length| {
-        end += length as usize;
-        end
-    });
-    std::iter::once(0).chain(ends).collect()
 }
 
 /// Returns the position of each class, or `None` unless each class has exactly one.

@@ -282,7 +282,7 @@ impl Spool {
         (units, lengths): (&[f32], &[u32]),
         bytes: &mut [u8],
     ) -> Result<u64> {
-        let starts = super::reader::list_starts(lengths);
+        let starts = super::format::list_starts(lengths);
         let (mut lists, mut kept) = (vec![List::default(); lengths.len()], 0);
         let mut intercepts: Vec<f64> = self.intercepts.iter().map(|&it| it.into()).collect();
         self.each_weight(|feature, position, weight| {

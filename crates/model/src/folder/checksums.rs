@@ -1,9 +1,11 @@
 //! The file `checksums.b3`, which lists the hash of every other file in the form that `b3sum
 //! --check` reads.
 
-use std::{collections::BTreeMap, fmt};
+use std::{collections::BTreeMap, fmt, fs::File, io::Read, path::Path};
 
-use rotamax_base::Digest;
+use rotamax_base::{Digest, Hasher, Result};
+
+use super::at;
 
 #[derive(Debug, Default)]
 pub(super) struct Checksums(pub BTreeMap<String, Digest>);
@@ -23,4 +25,18 @@ impl fmt::Display for Checksums {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.iter().try_for_each(|(name, digest)| writeln!(f, "{digest}  {name}"))
     }
+}
+
+/// Passes a whole file through `each`, and returns its hash.
+pub(super) fn hash(
+    file: &mut File,
+    path: &Path,
+    mut each: impl FnMut(&[u8]) -> Result<()>,
+) -> Result<Digest> {
+    let (mut hasher, mut chunk) = (Hasher::default(), vec![0; 64 << 10]);
+    while let read @ 1.. = file.read(&mut chunk).map_err(at(path))? {
+        hasher.update(&chunk[..read]);
+        each(&chunk[..read])?;
+    }
+    Ok(hasher.finish())
 }

@@ -60,7 +60,7 @@ impl NormalizerReader {
     /// Opens a file that [`NormalizerWriter::create`] began, and checks that it has this hash.
     pub fn open(path: &Path, digest: Digest, shape: Shape) -> Result<Self> {
         let mut file = File::open(path).map_err(at(path))?;
-        if super::reader::hash(&mut file, path, |_| Ok(()))? != digest {
+        if super::checksums::hash(&mut file, path, |_| Ok(()))? != digest {
             return Err(Error::damaged("it does not match its hash").at(path.display()));
         }
         Self::new(path, file, shape)

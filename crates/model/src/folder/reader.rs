@@ -17,7 +17,7 @@ use rotamax_features::{Catalogue, CatalogueHeader, catalogue_digest};
 use super::{
     CATALOGUE, CHECKSUMS, DenseBlock, Durability, MANIFEST, Manifest, NORMALIZERS,
     NormalizerReader, PROGRESS, Parts, SCHEDULE, StoredBlock, at,
-    checksums::Checksums,
+    checksums::{Checksums, hash},
     copies::CatalogueCopy,
     dense_block_name,
     held_file::HeldFile,
@@ -384,20 +384,6 @@ impl Files {
         let replaced = Self::open(&self.path).ok()?.checksums.0 != self.checksums.0;
         replaced.then(|| Error::unavailable(problem).at(self.path.display()))
     }
-}
-
-/// Passes a whole file through `each`, and returns its hash.
-pub(super) fn hash(
-    file: &mut File,
-    path: &Path,
-    mut each: impl FnMut(&[u8]) -> Result<()>,
-) -> Result<Digest> {
-    let (mut hasher, mut chunk) = (Hasher::default(), vec![0; 64 << 10]);
-    while let read @ 1.. = file.read(&mut chunk).map_err(at(path))? {
-        hasher.update(&chunk[..read]);
-        each(&chunk[..read])?;
-    }
-    Ok(hasher.finish())
 }
 
 fn damaged(path: &Path, problem: &str) -> Error {

@@ -67,7 +67,8 @@ impl Reader {
     }
 
     fn read_pages(&self, offset: u64, into: &mut [u8]) -> Result<()> {
-        pages::read(&*self.opened, &self.file, offset, into)
+        let start = self.file.offset;
+        pages::read(&*self.opened, &(start..start + self.file.copy.object.bytes), offset, into)
     }
 }
 

@@ -2,10 +2,10 @@
 //! object's hash can only check the whole copy, while the checksums let any part be read and
 //! checked alone.
 
+use std::ops::Range;
+
 use rotamax_base::{Error, Result};
 use rotamax_runtime::OpenFile;
-
-use super::CopyFile;
 
 const PAGE_BYTES: u64 = 4096;
 const CHECKSUM_BYTES: u64 = 4;
@@ -25,14 +25,15 @@ pub(super) fn object_bytes(file_bytes: u64) -> u64 {
     file_bytes.saturating_sub(file_bytes.div_ceil(PAGE_BYTES + CHECKSUM_BYTES) * CHECKSUM_BYTES)
 }
 
-/// Fills `into` from `offset` of a copy's object, checking every page that it touches.
+/// Fills `into` from `offset` of the object that takes the range `object` of the file, checking
+/// every page that it touches.
 pub(super) fn read(
     file: &dyn OpenFile,
-    copy: &CopyFile,
+    object: &Range<u64>,
     offset: u64,
     into: &mut [u8],
 ) -> Result<()> {
-    let (object_bytes, end) = (copy.copy.object.bytes, offset + into.len() as u64);
+    let (object_bytes, end) = (object.end - object.start, offset + into.len() as u64);
     let mut page = [0; PAGE_BYTES as usize];
     let mut at = offset;
     while at < end {
@@ -40,11 +41,11 @@ pub(super) fn read(
         let whole_end = if end == object_bytes { end } else { end / PAGE_BYTES * PAGE_BYTES };
         let rest = &mut into[(at - offset) as usize..];
         if at == page_start && at < whole_end {
-            read_pages(file, copy, at, &mut rest[..(whole_end - at) as usize])?;
+            read_pages(file, object, at, &mut rest[..(whole_end - at) as usize])?;
             at = whole_end;
         } else {
             let page_end = object_bytes.min(page_start + PAGE_BYTES);
-            read_pages(file, copy, page_start, &mut page[..(page_end - page_start) as usize])?;
+            read_pages(file, object, page_start, &mut page[..(page_end - page_start) as usize])?;
             let wanted =
                 &page[(at - page_start) as usize..(end.min(page_end) - page_start) as usize];
             rest[..wanted.len()].copy_from_slice(wanted);
@@ -54,11 +55,15 @@ pub(super) fn read(
     Ok(())
 }
 
-fn read_pages(file: &dyn OpenFile, copy: &CopyFile, offset: u64, into: &mut [u8]) -> Result<()> {
+fn read_pages(
+    file: &dyn OpenFile,
+    object: &Range<u64>,
+    offset: u64,
+    into: &mut [u8],
+) -> Result<()> {
     let mut stored = vec![0; checksum_bytes(into.len() as u64)];
-    let checksums_start = copy.offset + copy.copy.object.bytes;
-    file.read_exact_at(copy.offset + offset, into)?;
-    file.read_exact_at(checksums_start + offset / PAGE_BYTES * CHECKSUM_BYTES, &mut stored)?;
+    file.read_exact_at(object.start + offset, into)?;
+    file.read_exact_at(object.end + offset / PAGE_BYTES * CHECKSUM_BYTES, &mut stored)?;
     if checksums(into).eq(stored) {
         Ok(())
     } else {

@@ -1,5 +1,12 @@
 //! Reads the integers that Parquet's footers and pages are made of.
 
+use rotamax_base::Error;
+
+/// The error for bytes that end too soon.
+pub fn cut_short() -> Error {
+    Error::bad_input("the Parquet data is cut short or damaged")
+}
+
 /// The bytes that are still to be read. Every method returns `None` if they end too soon.
 #[derive(Clone, Copy)]
 pub struct Cursor<'a>(pub &'a [u8]);

@@ -11,6 +11,7 @@ mod outline;
 mod pages;
 mod source;
 mod thrift;
+mod tracker;
 mod unpacking;
 
 use std::{cell, io, ops::Range, panic, sync::Once};
@@ -142,7 +143,7 @@ fn footer_bytes(source: &Source) -> Result<u64> {
     let tail = source.read(source.len().saturating_sub(TAIL_BYTES)..source.len())?;
     let length =
         tail.first_chunk().map(|&length| TAIL_BYTES + u64::from(u32::from_le_bytes(length)));
-    length.filter(|&bytes| bytes <= source.len()).ok_or_else(source::cut_short)
+    length.filter(|&bytes| bytes <= source.len()).ok_or_else(cursor::cut_short)
 }
 
 /// Returns the indices of the row groups that start in a range of bytes. If a file is cut into

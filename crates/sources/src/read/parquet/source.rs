@@ -14,9 +14,12 @@ use parquet::{
     errors::ParquetError,
     file::reader::{ChunkReader, Length},
 };
-use rotamax_base::{Error, Result};
+use rotamax_base::Result;
 
-use super::pages::{self, MemoryTracker};
+use super::{
+    cursor::cut_short,
+    tracker::{MemoryTracker, external},
+};
 use crate::{
     Holding, MemoryLimit, StoredBytes,
     read::{
@@ -169,10 +172,6 @@ impl Source {
     }
 }
 
-pub fn cut_short() -> Error {
-    Error::bad_input("the Parquet data is cut short or damaged")
-}
-
 /// Reads the headers that [`Source::excerpts`] wrote.
 fn find_excerpts(stored: &dyn StoredBytes) -> Result<Vec<Excerpt>> {
     let (mut excerpts, mut offset) = (Vec::new(), 0);
@@ -243,6 +242,6 @@ impl ChunkReader for Source {
         if range.end <= self.len {
             self.tracker.ask_for_more(length as u64)?;
         }
-        self.read(range).map_err(pages::external)
+        self.read(range).map_err(external)
     }
 }

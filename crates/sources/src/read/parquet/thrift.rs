@@ -7,7 +7,7 @@
 
 use rotamax_base::{Error, Result};
 
-use super::{cursor::Cursor, source::cut_short};
+use super::cursor::{Cursor, cut_short};
 
 /// A schema may nest this many groups. Spark's vectors take three.
 const DEEPEST_SCHEMA: usize = 64;
