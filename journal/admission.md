@@ -160,3 +160,10 @@ reader now asks the node's memory budget twice for a long row: before cutting it
 
 At first the refusal named the request that had failed, and the job was then refused again for the same row's next request, or for a longer row. The node now reads
 the piece once more without cutting its texts, and advises the bound for its longest row. A still longer row in another piece can need a second raise.
+
+## `plan` and the steps of ingest
+
+`plan` admitted a million classes on nodes of 384 MiB, and `submit` refused them, because only the nodes knew what numbering the features
+takes. It took 84.2 MiB for 200,000 classes and 421.0 MiB for a million, which is 441 bytes for each. That sum and the one for assembling
+are now in `planner/src/ingest.rs`, and `plan` gives them labels of 7 bytes, or the length that `--like` shows. Declared bounds are judged by
+the same sum with empty labels. We did not make admission apply the estimate, because it would refuse jobs that had just been numbered.

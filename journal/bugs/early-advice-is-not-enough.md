@@ -48,3 +48,6 @@ says "at least", and the known issue keeps its name. The refusals that come with
 the rows read so far, still give lower bounds and say so.
 
 **Found by:** one of those who made or attacked the fixes of the listed bugs. Which one was not recorded.
+
+**Closed.** No figure can cover rows that nobody has seen. That refusal now says that its memory is for reading the files, and that what
+training needs is unknown. On that memory the next refusal, if there is one, has advice that is enough.

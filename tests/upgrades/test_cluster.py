@@ -206,3 +206,14 @@ def test_the_releases_own_etcd_folders_start() -> None:
     jobs = json.loads(subprocess.check_output([*isolated, script, PROGRAM]))["jobs"]
     found = {job["name"]: job["fingerprint"] for job in jobs if job["name"] in ENDED}
     assert found == {name: JOBS[name]["fingerprint"] for name in ENDED}
+
+
+def test_a_key_of_the_release_gives_its_job_only_for_the_same_submission(
+    cluster: OldCluster,
+) -> None:
+    cluster.upgrade()
+    options = [*TABLE, "--validation", "data/test.csv", "--epochs", 3, "--name", "uploaded"]
+    options += ["--key", "week-1", "--cluster", "cluster/ada.toml"]
+    assert run("submit", "data/train.csv", *options)["job"] == JOBS["uploaded"]["job"]
+    other = attempt("submit", "data/later.csv", *options)
+    assert other.status == 2 and "other data" in other.error

@@ -180,7 +180,8 @@ pub(crate) struct Oracle {
 pub struct TinyJob {
     /// The plan that it was made from.
     pub plan: JobPlan,
-    pub(crate) submission: NewJob,
+    /// What a client submits for it.
+    pub submission: NewJob,
     /// The name and the contents of each input file.
     pub(crate) parts: Vec<(String, Vec<u8>)>,
     pub(crate) queries: Vec<Query>,

@@ -177,29 +177,39 @@ fn a_quota_refuses_a_job_and_old_jobs_expire_unless_they_are_kept() {
     eventually(|| if numbers().is_empty() { Ok(()) } else { Err("job 1 is there".to_owned()) });
 }
 
+/// Sends 400 KiB straight to a node as `user`, under this key, without asking the leader where to.
+fn upload_piece(cluster: &Cluster, user: &str, key: u64) -> rotamax_base::Result<()> {
+    let file = ConnectionFile::load(&cluster.path(&format!("{user}.toml"))).unwrap();
+    let piece = vec![7; 400 << 10];
+    let (object, pin) = (Object::of(&piece), Pin::Upload(key));
+    let request =
+        WriteObject { object, durability: Durability::Fsynced, pin, sender: Origin::Unstated };
+    Blocking::connect_with(&file)?.run(async {
+        let dialer =
+            Dialer::new(file.network()?, TokioRuntime::current(), PROTOCOL, Duration::from_secs(5));
+        let mut call = dialer.open_to_send(&file.nodes[key as usize % 2], request).await?;
+        call.sender.send_bytes(&piece).await?;
+        call.next_reply().await
+    })
+}
+
+#[test]
+fn an_upload_whose_client_has_gone_gives_its_quota_to_the_next() {
+    let cluster = Cluster::start(TINY, 2, "--memory 64MiB");
+    add_user(&cluster, "ann", "");
+    cluster.text("user quota ann 4100KiB");
+    for _ in 0..10 {
+        eventually(|| upload_piece(&cluster, "ann", 1).map_err(|error| error.message));
+    }
+    cluster.text("submit data/train --epochs 1 --wait --cluster ann.toml");
+}
+
 #[test]
 fn unfinished_uploads_count_against_the_quota_and_are_recorded() {
     let cluster = Cluster::start(TINY, 2, "--memory 64MiB");
     add_user(&cluster, "mallory", "");
     cluster.text("user quota mallory 1MiB");
-    let file = ConnectionFile::load(&cluster.path("mallory.toml")).unwrap();
-    let client = Blocking::connect_with(&file).unwrap();
-    let dial = async {
-        Ok(Dialer::new(file.network()?, TokioRuntime::current(), PROTOCOL, Duration::from_secs(5)))
-    };
-    let dialer = client.run(dial).unwrap();
-    // Upload straight to a node, under a new key each time, without asking the leader where to.
-    let piece = vec![7; 400 << 10];
-    let upload = |key: u64| {
-        let (object, pin) = (Object::of(&piece), Pin::Upload(key));
-        let request =
-            WriteObject { object, durability: Durability::Fsynced, pin, sender: Origin::Unstated };
-        client.run(async {
-            let mut call = dialer.open_to_send(&file.nodes[key as usize % 2], request).await?;
-            call.sender.send_bytes(&piece).await?;
-            call.next_reply().await
-        })
-    };
+    let upload = |key| upload_piece(&cluster, "mallory", key);
     for key in [1, 2] {
         eventually(|| upload(key).map_err(|error| error.message));
     }
@@ -207,8 +217,8 @@ fn unfinished_uploads_count_against_the_quota_and_are_recorded() {
     assert!(refusal.message.contains("over the quota of mallory"), "{refusal}");
     assert!(cluster.json("user quota mallory 1MiB")["used_bytes"].as_u64().unwrap() >= 800 << 10);
 
-    let abandon = Ask { client_request: AbandonUpload { upload: 1 }.into(), passed_on_for: None };
-    client.run(dialer.call(&file.nodes[0], abandon)).unwrap().response.unwrap();
+    let client = Blocking::connect(&cluster.path("mallory.toml")).unwrap();
+    client.run(client.ask(AbandonUpload { upload: 1 })).unwrap();
     eventually(|| upload(3).map_err(|error| error.message));
     assert!(events(&cluster).contains(&json!(["mallory", "abandon_upload", null])));
 }

@@ -1,5 +1,7 @@
 //! Objects that are out of reach or gone, while the files that they came from stay, change or go.
 
+use rotamax_base::ErrorKind;
+use rotamax_client::{Data, NewJob};
 use rotamax_sim::Files;
 use rotamax_wire::{JobState, JobView, Object, Source, Timeouts};
 
@@ -396,4 +398,31 @@ fn a_job_does_not_train_on_files_that_have_changed_since_it_was_admitted() {
         let violation = simulate(seed, regression_test()).violation.expect("it cannot finish");
         assert!(violation.contains("the files have changed since"), "{violation}");
     }
+}
+
+#[test]
+fn a_key_is_refused_for_changed_files_though_the_leader_dies_while_they_are_compared() {
+    for_each_change(|files| async move {
+        let cluster = Cluster::start(NodePlan::large(4)).await;
+        let prepared = JobPlan::default().prepare();
+        let data = Data::InPlace(cluster.share(&prepared));
+        let keyed = NewJob { key: Some(7), ..prepared.submission.clone() };
+        let submit = async || cluster.client.submit(&keyed, &data, &|_| {}).await.map(|it| it.job);
+        let job = submit().await.unwrap();
+        cluster.settle().await;
+        for files in [files, Files::Unchanged] {
+            cluster.change_files(job, files);
+            let leader = cluster.leader().await;
+            let crash = async {
+                sleep(Duration::from_millis(30)).await;
+                cluster.crash(leader);
+                cluster.boot(leader);
+            };
+            let repeated = futures::join!(submit(), crash).0.map_err(|error| error.kind);
+            let expected =
+                if files == Files::Unchanged { Ok(job) } else { Err(ErrorKind::BadInput) };
+            assert_eq!(repeated, expected);
+        }
+        cluster.settle().await;
+    });
 }
