@@ -7,7 +7,6 @@ from pathlib import Path
 
 import pytest
 
-from . import known_issue, symptom
 from .clusters import PATIENT, PROGRAM, eventually, synth
 
 HUNG_JOBS = range(1, 13)
@@ -54,18 +53,13 @@ def test_hung_files_leave_their_spare_memory_to_other_jobs(cluster_with_hung_job
     assert cluster.run("wait", 1)["fingerprint"] == healthy["fingerprint"]
 
 
-@known_issue("hung-files-hold-memory")
-def test_hung_files_hold_memory(cluster_with_hung_jobs, rows, folder):
-    cluster, _ = cluster_with_hung_jobs("128MiB")
+def test_hung_files_do_not_hold_the_rows_that_were_parsed(cluster_with_hung_jobs, folder):
+    cluster, same_rows = cluster_with_hung_jobs("128MiB")
     large = synth("other", rows=250_000, features=20_000, classes=60)
-    beside_them = cluster.attempt("submit", large, *SMALL_JOB, limit_seconds=30)
-    status = cluster.run("status", HUNG_JOBS.stop)
-    for job in HUNG_JOBS:
-        assert cluster.run("status", job)["state"] == "loading"
+    assert cluster.attempt("submit", large, *SMALL_JOB, limit_seconds=30).status == 0
+    assert all(cluster.run("status", job)["state"] == "loading" for job in HUNG_JOBS)
+    for job in HUNG_JOBS[1:]:
         cluster.run("cancel", job)
     (folder / "flag").unlink()
-    assert cluster.run("submit", large, *SMALL_JOB)["state"] == "done"
-    assert beside_them.status != 124 or "holds some while its files" in status["waiting_for"], (
-        status
-    )
-    symptom(beside_them.status == 124, "a job of high priority waited for the hung ones")
+    healthy = cluster.run("submit", same_rows, "--shared", "--epochs", 1, "--wait")
+    assert cluster.run("wait", 1)["fingerprint"] == healthy["fingerprint"]

@@ -36,6 +36,10 @@ impl Machine for ThisMachine {
         self.roots.check(path)
     }
 
+    fn may_files_hang(&self) -> bool {
+        true
+    }
+
     fn cores(&self) -> u32 {
         std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32)
     }

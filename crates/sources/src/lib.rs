@@ -30,6 +30,7 @@ pub use read::{
     piece::{Piece, number_lines},
     place::{LineCounts, Place},
     read_log::ReadLog,
+    reading_thread::ReadingThread,
     s3::is_address as is_s3_address,
     sniff::detect_plain,
     store::{CheckedPath, FileAccess, OpenFile, any_file, is_pipe},

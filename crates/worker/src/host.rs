@@ -32,6 +32,12 @@ pub trait Machine: Send + Sync + 'static {
     /// node's [`rotamax_sources::FileAccess`].
     fn readable(&self, path: &str) -> Result<CheckedPath>;
 
+    /// Whether the users' files are real ones, which may hang. Each step then reads them on a
+    /// [`rotamax_sources::ReadingThread`]. A simulated machine has no real threads.
+    fn may_files_hang(&self) -> bool {
+        false
+    }
+
     /// Returns how many cores the process may run on, which can be more than the node's threads.
     fn cores(&self) -> u32;
 

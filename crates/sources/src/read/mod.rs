@@ -24,6 +24,7 @@ pub(crate) mod piece;
 mod piece_bytes;
 pub(crate) mod place;
 pub(crate) mod read_log;
+pub(crate) mod reading_thread;
 mod roles;
 pub(crate) mod rows_file;
 pub(crate) mod s3;

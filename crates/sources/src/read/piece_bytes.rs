@@ -1,13 +1,16 @@
 //! Finds the bytes of a piece in its file.
 
-use std::io::{self, BufRead, BufReader, Read};
+use std::{
+    io::{self, BufRead, BufReader, Read},
+    sync::Arc,
+};
 
 use rotamax_base::Result;
 
 use super::{parquet, read_error, table};
 use crate::{
-    FileAccess, Format, OpenFile, Piece, any_file,
-    read::store::{self, Stream},
+    CheckedPath, FileAccess, Format, OpenFile, Piece, ReadingThread, any_file, is_s3_address,
+    read::store::{self, Handle, Stream},
 };
 
 impl Piece {
@@ -28,6 +31,24 @@ impl Piece {
     /// Opens the piece's file on a node, which need not be the one that listed it.
     pub fn open_file_through(&self, access: FileAccess) -> Result<OpenFile> {
         self.open_version(access, true)
+    }
+
+    /// Like [`open_file_through`](Self::open_file_through), but `thread` opens the file and makes
+    /// every later call about it. An object in S3 needs no thread, because its requests time out.
+    pub fn open_file_on(
+        &self,
+        thread: &Arc<ReadingThread>,
+        access: impl Fn(&str) -> Result<CheckedPath> + Send + Sync + 'static,
+    ) -> Result<OpenFile> {
+        if is_s3_address(&self.name) {
+            return self.open_file_through(&access);
+        }
+        let piece = self.clone();
+        let open = thread.run(move || piece.open_file_through(&access))??;
+        if let Handle::File(file) = &open.handle {
+            file.read_on(thread);
+        }
+        Ok(open)
     }
 
     fn open_version(&self, access: FileAccess, may_be_copy: bool) -> Result<OpenFile> {

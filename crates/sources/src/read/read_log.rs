@@ -10,12 +10,12 @@ use std::{
     fs::File,
     io,
     os::unix::fs::FileExt,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, OnceLock},
 };
 
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::version::settled_change_time;
+use super::{reading_thread::ReadingThread, version::settled_change_time};
 
 const BUFFER_BYTES: u64 = 128 << 10;
 
@@ -72,7 +72,11 @@ impl Span {
 
 /// An open regular file whose reads go into a [`ReadLog`].
 pub(super) struct LoggedFile {
-    file: File,
+    file: Arc<File>,
+    /// Its size when it was opened.
+    bytes: u64,
+    /// The thread that makes the reads, if the caller must not.
+    thread: OnceLock<Arc<ReadingThread>>,
     log: ReadLog,
     opened_at: Option<i64>,
     last_span: Mutex<OpenSpan>,
@@ -88,8 +92,25 @@ struct OpenSpan {
 
 impl LoggedFile {
     pub fn new(file: File, log: ReadLog) -> io::Result<Self> {
-        let opened_at = settled_change_time(&file.metadata()?);
-        Ok(Self { file, log, opened_at, last_span: Mutex::default() })
+        let metadata = file.metadata()?;
+        let (bytes, opened_at) = (metadata.len(), settled_change_time(&metadata));
+        let (thread, last_span) = Default::default();
+        Ok(Self { file: Arc::new(file), bytes, thread, log, opened_at, last_span })
+    }
+
+    /// The file's size when it was opened.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// Has `thread` make all reads from now on.
+    pub fn read_on(&self, thread: &Arc<ReadingThread>) {
+        self.thread.get_or_init(|| thread.clone());
+    }
+
+    /// The thread that [`read_on`](Self::read_on) has named.
+    pub fn thread(&self) -> Option<&Arc<ReadingThread>> {
+        self.thread.get()
     }
 
     /// The file itself, for whatever need not be logged.
@@ -126,7 +147,10 @@ impl LoggedFile {
 
 impl FileExt for LoggedFile {
     fn read_at(&self, out: &mut [u8], offset: u64) -> io::Result<usize> {
-        let count = self.file.read_at(out, offset)?;
+        let count = match self.thread() {
+            Some(thread) => thread.read_at(&self.file, out, offset)?,
+            None => self.file.read_at(out, offset)?,
+        };
         if self.log.0.is_some() {
             let mut span = self.last_span.lock().expect("no reader panicked");
             if span.end != offset {

@@ -197,20 +197,28 @@ impl OpenFile {
     /// Fails if the file has been written to since [`require`](Self::require). Call it after the
     /// last read. An object in S3 needs no such check, because every answer's ETag is checked.
     pub(super) fn check_unchanged(&self) -> Result<()> {
-        match (&self.handle, &self.version) {
+        self.on_its_thread(|open| match (&open.handle, &open.version) {
             (Handle::File(file), Some(version)) => {
-                self.clone().require(version, false)?;
+                open.clone().require(version, false)?;
                 if file.still_has_what_was_read()? { Ok(()) } else { Err(changed()) }
             }
             _ => Ok(()),
-        }
+        })
+    }
+
+    /// Runs `call` on the thread that reads the file, if it has one, because `call` too may hang.
+    fn on_its_thread<T: Send + 'static>(&self, call: fn(&Self) -> Result<T>) -> Result<T> {
+        let Handle::File(file) = &self.handle else { return call(self) };
+        let Some(thread) = file.thread() else { return call(self) };
+        let open = self.clone();
+        thread.run(move || call(&open))?
     }
 
     /// Whether the file may have been overwritten since it was listed, although it has the same
     /// version. Only a reader that has a [`ReadLog`] of all its pieces finds that out by itself.
     pub(super) fn was_touched(&self) -> bool {
         let Some(opened) = self.version else { return false };
-        let present = self.describe().ok().and_then(|(_, version)| version);
+        let present = self.on_its_thread(Self::describe).ok().and_then(|(_, version)| version);
         self.was_touched || present.is_none_or(|present| opened.was_touched_before(&present))
     }
 

@@ -24,6 +24,7 @@ use rotamax_algorithm::Schedule;
 use rotamax_base::{Buffer, Variant};
 use rotamax_ingest::{Summary, SummarySketch};
 use rotamax_runtime::Runtime;
+use rotamax_sources::ReadingThread;
 use rotamax_wire::{
     Destination, Failure, FencingToken, IngestStep, Located, Object, Sources, StepOutput,
     StoredSummary, Timeouts,
@@ -87,7 +88,9 @@ impl Ingester {
             self.source_threads.await_turn(path, &stalls).await?;
         }
         let permit = GrowingPermit::new(self.memory.permit(memory_bytes).await?);
-        let cx = &StepContext { ingester: self, token, permit, stalls };
+        let is_parsing_files = matches!(step, IngestStep::Parse(_)) && step.users_path().is_some();
+        let reading = (is_parsing_files && self.machine.may_files_hang()).then(Arc::default);
+        let cx = &StepContext { ingester: self, token, permit, stalls, reading };
         match &step {
             IngestStep::ListParts(it) => output_of(it, parse::list(cx, it)).await,
             IngestStep::Parse(it) => output_of(it, parse::parse(cx, it)).await,
@@ -124,6 +127,8 @@ struct StepContext<'a> {
     token: FencingToken,
     permit: Arc<GrowingPermit>,
     stalls: StallReports,
+    /// The thread through which the step's parser reads the user's files, if those may hang.
+    reading: Option<Arc<ReadingThread>>,
 }
 
 impl StepContext<'_> {
@@ -147,7 +152,11 @@ impl StepContext<'_> {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Failure> {
         let Some(path) = path else { return Ok(self.compute(work).await) };
-        let read = self.ingester.source_threads.read(path, &self.permit, &self.stalls, work).await;
+        let read = self
+            .ingester
+            .source_threads
+            .read(path, &self.permit, self.reading.as_ref(), &self.stalls, work)
+            .await;
         read.map_err(|error| self.permit.take_shortage().unwrap_or(error.into()))
     }
 

@@ -11,7 +11,7 @@ use rotamax_ingest::{
     Chunk, ExcessSearch, FeatureChoice, Parser, PieceSize, SHORT_NAME_BYTES, listed_terms,
 };
 use rotamax_runtime::check_message_size;
-use rotamax_sources::{Holding, Part, Piece, StoredBytes, list_parts_through};
+use rotamax_sources::{Holding, Part, Piece, ReadingThread, StoredBytes, list_parts_through};
 use rotamax_wire::{
     Durability, Failure, Keep, ListParts, Object, Parse, Parsed, PieceForecast, PieceLimits,
     StoredChunk, StoredCopy, StoredSummary,
@@ -53,6 +53,7 @@ struct Parsing {
     /// How many of the followers have been opened.
     opened: AtomicUsize,
     permit: Arc<GrowingPermit>,
+    reading: Option<Arc<ReadingThread>>,
 }
 
 /// Marks a missing file as the user's mistake, so that the leader does not try the step again.
@@ -97,6 +98,7 @@ pub(super) async fn parse(cx: &StepContext<'_>, step: &Parse) -> Result<Parsed, 
         followers,
         opened: AtomicUsize::new(0),
         permit: cx.permit.clone(),
+        reading: cx.reading.clone(),
     });
     let opening = work.clone();
     let open = move || opening.open().map_err(|error| opening.explain(error));
@@ -221,7 +223,12 @@ impl Parsing {
             self.permit.set(Need::Fixed, READER_BYTES)?;
             return Parser::within(self.permit.clone(), piece, upload, options);
         }
-        let file = piece.open_file_through(&|name| self.machine.readable(name));
+        let machine = self.machine.clone();
+        let access = move |name: &str| machine.readable(name);
+        let file = match &self.reading {
+            Some(thread) => piece.open_file_on(thread, access),
+            None => piece.open_file_through(&access),
+        };
         let file = file.map_err(unreadable)?;
         // Opening may hang, and until then nothing has been allocated.
         self.permit.set(Need::Fixed, READER_BYTES)?;

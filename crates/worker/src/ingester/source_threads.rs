@@ -9,6 +9,10 @@
 //! that it uses, and tells the leader, which gives the rest to other jobs. When the read returns, the
 //! step takes its memory back, or else fails and is run again. So that a slow file is still read to
 //! its end, its job's reads may from then on take twice as long before they count as stalled.
+//!
+//! A parser holds much memory, so it leaves its calls to a [`ReadingThread`]. If its step is released,
+//! or one call lasts a whole stall timeout, the parser is cancelled and only that thread is stuck. A
+//! step that was not released then waits for the call, and fails so that it is run again.
 
 use std::{
     collections::BTreeMap,
@@ -20,6 +24,7 @@ use std::{
 use rotamax_base::{Error, JobScope, Result};
 use rotamax_planner::side_bytes;
 use rotamax_runtime::{Runtime, STACK_BYTES};
+use rotamax_sources::ReadingThread;
 use rotamax_wire::{FencingToken, JobId, Report, Timeouts};
 
 use crate::{
@@ -65,12 +70,14 @@ struct Running<'a> {
     threads: &'a SourceThreads,
     path: Weak<str>,
     permit: &'a GrowingPermit,
+    reading: Option<&'a Arc<ReadingThread>>,
 }
 
 impl Drop for Running<'_> {
     fn drop(&mut self) {
         if self.path.strong_count() > 0 {
             self.permit.abandon();
+            self.reading.inspect(|thread| thread.cancel());
             self.threads.abandoned.lock().unwrap().push(self.path.clone());
         }
     }
@@ -120,23 +127,34 @@ impl SourceThreads {
         (abandoned.len() >= self.most_abandoned).then(|| format!("{} files", abandoned.len()))
     }
 
-    /// Runs work that reads what is at `path`. The thread keeps `permit` until it ends.
+    /// Runs work that reads what is at `path`, through `reading` if there is such a thread. Whichever
+    /// thread is stuck keeps `permit` until it ends.
     pub async fn read<T: Send + 'static>(
         &self,
         path: &str,
         permit: &Arc<GrowingPermit>,
+        reading: Option<&Arc<ReadingThread>>,
         stalls: &StallReports,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T> {
-        permit.set(Need::Thread, STACK_BYTES as u64)?;
-        let held = (Arc::<str>::from(path), permit.clone());
-        let _running = Running { threads: self, path: Arc::downgrade(&held.0), permit };
-        let mut reading = pin!(self.runtime.blocking_apart(move || (work(), held).0)?);
+        permit
+            .set(Need::Thread, STACK_BYTES as u64 + reading.map_or(0, |_| ReadingThread::BYTES))?;
+        let (held, thread) = ((Arc::<str>::from(path), permit.clone()), reading.cloned());
+        let running = Running { threads: self, path: Arc::downgrade(&held.0), permit, reading };
+        let mut working = pin!(self.runtime.blocking_apart(move || {
+            let output = work();
+            let Some(thread) = thread.filter(|it| it.is_cancelled()) else { return Some(output) };
+            drop(output);
+            held.1.keep_only_thread(ReadingThread::BYTES);
+            thread.keep_while_busy(held);
+            None
+        })?);
         let (given_bytes, timeout, mut held_bytes) = (permit.bytes(), self.stall_timeout(), None);
+        let mut last_call = None;
         let output = loop {
             tokio::select! {
                 biased;
-                output = &mut reading => break output,
+                output = &mut working => break output,
                 () = async { self.runtime.sleep(timeout).await } => permit.shrink_to_needs(),
             }
             // A read that is only slow goes on taking memory.
@@ -144,6 +162,21 @@ impl SourceThreads {
             if held_bytes.replace(bytes) != Some(bytes) {
                 stalls.stalled(bytes);
             }
+            let call = reading.and_then(|thread| thread.current_call());
+            if std::mem::replace(&mut last_call, call) == call && call.is_some() {
+                reading.inspect(|thread| thread.cancel());
+            }
+        };
+        // The work may have ended just before it was cancelled, but its parser can read no more.
+        let Some(output) = output.filter(|_| !reading.is_some_and(|it| it.is_cancelled())) else {
+            stalls.stalled(permit.bytes());
+            while running.path.strong_count() > 0 {
+                self.runtime.sleep(self.timeouts.heartbeat() / 8).await;
+            }
+            self.raise_stall_timeout(2 * timeout);
+            return Err(Error::unavailable(format!(
+                "{path} did not answer for a time, so its piece must be read again"
+            )));
         };
         if held_bytes.is_some() {
             self.raise_stall_timeout(2 * timeout);
@@ -204,7 +237,9 @@ mod tests {
                 let path = number.to_string();
                 assert_eq!(threads.obstacle(&path), None);
                 let permit = GrowingPermit::new(shared.memory.try_permit(150 << 20).unwrap());
-                assert!(threads.read(&path, &permit, &stalls, || ()).now_or_never().is_none());
+                assert!(
+                    threads.read(&path, &permit, None, &stalls, || ()).now_or_never().is_none()
+                );
                 assert_eq!(threads.obstacle(&path), Some(path));
             }
             assert!(threads.obstacle("another").is_some());
@@ -225,7 +260,7 @@ mod tests {
             let mut timeout = HEARTBEATS_TO_STALL * timeouts.heartbeat();
             for is_given_back in [true, false] {
                 let permit = GrowingPermit::new(shared.memory.try_permit(150 << 20).unwrap());
-                let mut read = pin!(threads.read("slow", &permit, &stalls, || 7));
+                let mut read = pin!(threads.read("slow", &permit, None, &stalls, || 7));
                 let mut poll_after = |time| {
                     runtime.advance(time);
                     runtime.end_due_sleeps();

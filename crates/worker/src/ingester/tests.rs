@@ -35,7 +35,7 @@ async fn gather(
     let permit = GrowingPermit::new(ingester.memory.permit(0).await?);
     let stalls = StallReports { token: token(1), reports: unread() };
     let (cx, sources) = (
-        StepContext { ingester, token: token(1), permit, stalls },
+        StepContext { ingester, token: token(1), permit, stalls, reading: None },
         Sources { nodes: nodes.into(), may_wait },
     );
     let gathered = cx.gather(&sources, 1..3, |_| 0).await?;

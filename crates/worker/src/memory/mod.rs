@@ -276,7 +276,7 @@ pub(crate) enum Need {
     Reader(Holding),
     /// What the step scores the rows with.
     Work,
-    /// The stack of a thread that was started for the step.
+    /// The threads that were started for the step: their stacks, and a reading thread's buffer.
     Thread,
 }
 
@@ -339,6 +339,13 @@ impl GrowingPermit {
     pub fn shrink_to_needs(&self) {
         let needs = &mut *self.0.lock().unwrap();
         needs.permit.shrink_to(needs.bytes.values().sum());
+    }
+
+    /// Gives back all but `thread_bytes`, once all that the step had but a stuck thread is gone.
+    pub fn keep_only_thread(&self, thread_bytes: u64) {
+        let needs = &mut *self.0.lock().unwrap();
+        needs.bytes = BTreeMap::from([(Need::Thread, thread_bytes)]);
+        needs.permit.shrink_to(thread_bytes);
     }
 
     /// Notes that only a thread which cannot be stopped has this permit from now on.

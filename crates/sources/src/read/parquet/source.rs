@@ -59,7 +59,7 @@ impl Source {
     pub fn open(file: &OpenFile, memory_limit: Option<Arc<dyn MemoryLimit>>) -> Result<Self> {
         match &file.handle {
             Handle::File(file) => {
-                Self::stored(Arc::new(LocalFile::new(file.clone())?), false, memory_limit)
+                Self::stored(Arc::new(LocalFile(file.clone())), false, memory_limit)
             }
             Handle::Object(object) => {
                 let storage = Storage::Object(object.clone(), Mutex::default());
@@ -95,7 +95,7 @@ impl Source {
             let mut file = tempfile::tempfile()?;
             io::copy(&mut stream, &mut file).map_err(read_error)?;
             let file = LoggedFile::new(file, ReadLog::default())?;
-            return Self::stored(Arc::new(LocalFile::new(file.into())?), excerpts, memory_limit);
+            return Self::stored(Arc::new(LocalFile(file.into())), excerpts, memory_limit);
         };
         let mut bytes = Vec::new();
         while bytes.len() == bytes.capacity() {
@@ -187,24 +187,15 @@ fn find_excerpts(stored: &dyn StoredBytes) -> Result<Vec<Excerpt>> {
     Ok(excerpts)
 }
 
-struct LocalFile {
-    file: Arc<LoggedFile>,
-    bytes: u64,
-}
-
-impl LocalFile {
-    fn new(file: Arc<LoggedFile>) -> Result<Self> {
-        Ok(Self { bytes: file.unlogged().metadata()?.len(), file })
-    }
-}
+struct LocalFile(Arc<LoggedFile>);
 
 impl StoredBytes for LocalFile {
     fn bytes(&self) -> u64 {
-        self.bytes
+        self.0.bytes()
     }
 
     fn read_at(&self, offset: u64, into: &mut [u8]) -> Result<()> {
-        Ok(self.file.read_exact_at(into, offset)?)
+        Ok(self.0.read_exact_at(into, offset)?)
     }
 }
 
