@@ -12,6 +12,7 @@ use super::{
     IsLabel, Purpose, fasttext,
     lines::{Lines, first_line_ends_in_return, mixed_line_ends, without_ending},
     no_such_column,
+    partition::{ColumnIn, Partition},
     roles::Roles,
     sniff::{Detected, HEAD_BYTES},
     table::{DecimalMark, Escape, Header, LONGEST_HEADER_BYTES, Layout, Quotes, separators_in},
@@ -240,10 +241,16 @@ impl Facts<'_> {
         found.filter(are_titles).map_or(0, |(at, _)| at)
     }
 
-    fn roles(&self, header: &Header) -> Result<Roles<usize>> {
+    fn roles(&self, header: &Header) -> Result<Roles<ColumnIn<usize>>> {
         let present = || header.names().map(String::from_utf8_lossy);
         let lacking = |name: &str, flag: &str| no_such_column(name, flag, present(), self.purpose);
-        Roles::find(self.options, self.purpose, |name| header.find(name), lacking)
+        let partition = Partition::of(&self.piece.name, self.options);
+        Roles::find(
+            self.options,
+            self.purpose,
+            |name| partition.locate(name, header.find(name)?),
+            lacking,
+        )
     }
 
     /// Takes the header from `lines`.

@@ -7,7 +7,8 @@ use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 
 use super::{
-    Decoder, LineProgress, Position, Purpose, ReadError, lines::Lines, no_such_column, roles::Roles,
+    Decoder, LineProgress, Position, Purpose, ReadError, lines::Lines, no_such_column,
+    partition::Partition, roles::Roles,
 };
 use crate::{
     CellSink, Holding, NewSink, Piece, RawRow, ReadOptions, RowId,
@@ -39,6 +40,7 @@ pub(super) struct JsonLines<'a> {
 struct Objects {
     roles: Roles<String>,
     wanted: Vec<String>,
+    partition: Partition,
     purpose: Purpose,
     sink: Box<dyn CellSink>,
 }
@@ -46,6 +48,7 @@ struct Objects {
 impl<'a> JsonLines<'a> {
     pub fn new(
         lines: Lines<'a>,
+        piece: &Piece,
         options: &ReadOptions,
         purpose: Purpose,
         new_sink: NewSink,
@@ -53,7 +56,11 @@ impl<'a> JsonLines<'a> {
         let by_name = |name: &str| Ok(Some(name.to_owned()));
         let roles = Roles::find(options, purpose, by_name, |_, _| unreachable!("all are found"))?;
         let wanted = options.wanted_columns().map(str::to_owned).collect();
-        Ok(Self { lines, objects: Objects { roles, wanted, purpose, sink: new_sink(options) } })
+        let partition = Partition::of(&piece.name, options);
+        Ok(Self {
+            lines,
+            objects: Objects { roles, wanted, partition, purpose, sink: new_sink(options) },
+        })
     }
 }
 
@@ -66,7 +73,10 @@ impl Objects {
         let get = |name: &str| -> Result<_> {
             let place = find_column(object.keys().map(String::as_bytes), name, &self.wanted)?;
             let value = place.and_then(|place| object.values().nth(place));
-            value.map(|value| Value::of(name, value)).transpose()
+            match value {
+                Some(value) => Value::of(name, value).map(Some),
+                None => Ok(self.partition.value(name)?.map(|value| Value::OfFolder(value.cell()))),
+            }
         };
         let require = |name: &str, flag| {
             get(name)?.ok_or_else(|| {
@@ -104,6 +114,7 @@ enum Value<'a> {
     Null,
     Integer(i128),
     Spelt(Cow<'a, str>),
+    OfFolder(Cell<'a>),
 }
 
 impl<'a> Value<'a> {
@@ -123,6 +134,7 @@ impl<'a> Value<'a> {
             Self::Null => Cell::Missing,
             Self::Integer(number) => Cell::Integer(*number),
             Self::Spelt(text) => Cell::Text(text.as_bytes()),
+            Self::OfFolder(cell) => *cell,
         }
     }
 }

@@ -20,6 +20,7 @@ mod lines;
 mod number;
 pub(crate) mod parquet;
 pub(crate) mod part;
+mod partition;
 pub(crate) mod piece;
 mod piece_bytes;
 pub(crate) mod place;
@@ -602,7 +603,7 @@ fn line_decoder<'a>(facts: &Facts, mut lines: Lines<'a>, new_sink: NewSink) -> R
         Dialect::Libsvm => Box::new(libsvm::Libsvm::new(lines, options)),
         Dialect::Fasttext => Box::new(fasttext::Fasttext::new(lines, options, new_sink)),
         Dialect::JsonLines => {
-            Box::new(json_lines::JsonLines::new(lines, options, purpose, new_sink)?)
+            Box::new(json_lines::JsonLines::new(lines, piece, options, purpose, new_sink)?)
         }
         Dialect::RawText(quotes) => {
             if piece.start() == 0 {

@@ -11,17 +11,22 @@ use crate::FeatureColumns;
 use crate::{
     ReadOptions, name_list,
     options::DEFAULT_TEXT_COLUMN,
-    read::{Purpose, column_names::find_column, no_such_column},
+    read::{
+        Purpose,
+        column_names::find_column,
+        no_such_column,
+        partition::{ColumnIn, Partition},
+    },
 };
 
 /// The columns that are read. `T` is a column's index in the schema, or its open reader. There are
 /// either `inputs` or lists of `indices` and `values`, but not both.
-pub struct Columns<T> {
-    pub label: Option<T>,
-    pub weight: Option<T>,
-    pub id: Option<T>,
+pub(super) struct Columns<T> {
+    pub label: Option<ColumnIn<T>>,
+    pub weight: Option<ColumnIn<T>>,
+    pub id: Option<ColumnIn<T>>,
     /// The featuriser's inputs, in its order.
-    pub inputs: Vec<T>,
+    pub inputs: Vec<ColumnIn<T>>,
     pub indices: Option<T>,
     pub values: Option<T>,
 }
@@ -62,6 +67,7 @@ impl Columns<usize> {
     /// Finds the columns that the options ask for, and checks their types.
     pub fn choose(
         schema: &SchemaDescriptor,
+        partition: &Partition,
         options: &ReadOptions,
         purpose: Purpose,
     ) -> Result<Self> {
@@ -74,9 +80,16 @@ impl Columns<usize> {
             Some(name) => require(role, name).map(Some),
             None => role.find(schema, usual),
         };
+        let find_scalar =
+            |role: &Role, name: &str| partition.locate(name, role.find(schema, &spelt(name)?)?);
+        let scalar = |role: &Role, name: &str| match (require(role, name), find_scalar(role, name))
+        {
+            (Err(_), Ok(Some(in_folder))) => Ok(in_folder),
+            (in_file, _) => in_file.map(ColumnIn::File),
+        };
         let label = match Role::scalar("--label-column") {
-            role if training => Some(require(&role, options.label_name())?),
-            role => role.find(schema, &spelt(options.label_name())?)?,
+            role if training => Some(scalar(&role, options.label_name())?),
+            role => find_scalar(&role, options.label_name())?,
         };
         let (indices, values) = match purpose {
             Purpose::Query { text: true, .. } => (None, None),
@@ -106,37 +119,46 @@ impl Columns<usize> {
         }
         let columns = FeatureColumns::of(options);
         let inputs = columns.all().iter().filter(|_| !has_lists);
-        let inputs = inputs.map(|it| require(&Role::scalar(it.kind.flag()), &it.name));
+        let inputs = inputs.map(|it| scalar(&Role::scalar(it.kind.flag()), &it.name));
         let inputs = inputs.collect::<Result<_>>()?;
         // In a table of products, a column that is called `weight` is not a sample weight.
-        let may_have_weights = has_lists || options.weight_column.is_some();
-        let weight = match purpose.reads_weights() && may_have_weights {
-            true => optional(&WEIGHT, &options.weight_column, "weight")?,
-            false => None,
+        let weight = match &options.weight_column {
+            _ if !purpose.reads_weights() => None,
+            Some(name) => Some(scalar(&WEIGHT, name)?),
+            None if has_lists => WEIGHT.find(schema, "weight")?.map(ColumnIn::File),
+            None => None,
         };
         let id = options.id_column.as_ref();
-        let id = id.map(|name| require(&Role::scalar("--id-column"), name));
+        let id = id.map(|name| scalar(&Role::scalar("--id-column"), name));
         Ok(Self { label, weight, id: id.transpose()?, inputs, indices, values })
     }
 
     pub fn open<T>(&self, open: impl Fn(usize) -> Result<T>) -> Result<Columns<T>> {
-        let inputs = self.inputs.iter().map(|&index| open(index)).collect::<Result<_>>()?;
-        let open = |index: Option<usize>| index.map(&open).transpose();
+        let scalar = |column: &ColumnIn<usize>| match column {
+            ColumnIn::File(index) => open(*index).map(ColumnIn::File),
+            ColumnIn::Folder(value) => Ok(ColumnIn::Folder(value.clone())),
+        };
         Ok(Columns {
-            label: open(self.label)?,
-            weight: open(self.weight)?,
-            id: open(self.id)?,
-            inputs,
-            indices: open(self.indices)?,
-            values: open(self.values)?,
+            inputs: self.inputs.iter().map(scalar).collect::<Result<_>>()?,
+            label: self.label.as_ref().map(scalar).transpose()?,
+            weight: self.weight.as_ref().map(scalar).transpose()?,
+            id: self.id.as_ref().map(scalar).transpose()?,
+            indices: self.indices.map(&open).transpose()?,
+            values: self.values.map(&open).transpose()?,
         })
     }
 }
 
 impl<T> Columns<T> {
+    /// The columns that are in the file.
     pub fn all_mut(&mut self) -> impl Iterator<Item = &mut T> {
         let Self { label, weight, id, inputs, indices, values } = self;
-        [label, weight, id, indices, values].into_iter().flatten().chain(inputs)
+        let scalars = [label, weight, id].into_iter().flatten().chain(inputs);
+        let in_file = scalars.filter_map(|column| match column {
+            ColumnIn::File(column) => Some(column),
+            ColumnIn::Folder(_) => None,
+        });
+        in_file.chain([indices, values].into_iter().flatten())
     }
 }
 

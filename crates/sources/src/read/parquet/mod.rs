@@ -30,8 +30,12 @@ use self::{
     column::Column,
     meaning::Meanings,
 };
-use super::{Decoder, Lists, Outline, Position, Purpose, ReadError, read_error, weight_of};
-use crate::{CellSink, FeatureColumns, NewSink};
+use super::{
+    Decoder, Lists, Outline, Position, Purpose, ReadError,
+    partition::{ColumnIn, Partition},
+    read_error, weight_of,
+};
+use crate::{CellSink, FeatureColumns, NewSink, RowId};
 use crate::{
     Format, Holding, OpenFile, Piece, RawRow, ReadOptions, read::store::Stream, row::cell::Cell,
 };
@@ -85,7 +89,8 @@ pub(super) fn decoder(
         let file = read_footer(&source)?;
         let metadata = file.metadata();
         let schema = metadata.file_metadata().schema_descr();
-        let chosen = Columns::choose(schema, options, purpose)?;
+        let chosen =
+            Columns::choose(schema, &Partition::of(&piece.name, options), options, purpose)?;
         let (start, end) = piece.range.unwrap_or((0, u64::MAX));
         let groups = groups_in(metadata.row_groups(), start..end);
         let row = metadata.row_groups()[..groups.start].iter().map(rows).sum();
@@ -94,8 +99,10 @@ pub(super) fn decoder(
             period_frequencies: arrow_schema::period_frequencies(metadata.file_metadata()),
             untyped_cells: options.untyped_cells,
         };
-        for (&index, input) in chosen.inputs.iter().zip(FeatureColumns::of(options).all()) {
-            meanings.check_input(&schema.column(index), input)?;
+        for (column, input) in chosen.inputs.iter().zip(FeatureColumns::of(options).all()) {
+            if let ColumnIn::File(index) = column {
+                meanings.check_input(&schema.column(*index), input)?;
+            }
         }
         Ok(Box::new(Parquet {
             meanings,
@@ -187,7 +194,10 @@ impl Decoder for Parquet {
             self.row += 1;
             let columns = self.columns.as_mut().expect("a group is open");
             if let Some(column) = &mut columns.id {
-                row.id = column.next_id()?;
+                row.id = match column {
+                    ColumnIn::File(column) => column.next_id()?,
+                    ColumnIn::Folder(value) => RowId::of(value.cell()),
+                };
             }
             let decoded = decode(columns, &mut *self.sink, row);
             if let Err(ReadError::BadRow(_)) = decoded {
@@ -215,6 +225,10 @@ impl Decoder for Parquet {
         true
     }
 
+    fn has_untyped_labels(&self) -> bool {
+        matches!(self.chosen.label, Some(ColumnIn::Folder(_)))
+    }
+
     fn lists(&self) -> Option<Lists> {
         let (indices, values) = (self.chosen.indices.is_some(), self.chosen.values.is_some());
         let shortest_dense_row = self.shortest_dense_row;
@@ -226,14 +240,20 @@ impl Decoder for Parquet {
     }
 
     fn outline(&self, note_label: &mut dyn FnMut(&str)) -> Result<Option<Outline>> {
-        let Some(label) = self.chosen.label.filter(|_| self.chosen.inputs.is_empty()) else {
+        let Some(label) = self.chosen.label.as_ref().filter(|_| self.chosen.inputs.is_empty())
+        else {
             return Ok(None);
         };
         guarded(|| {
             let (mut outline, mut text) = (Outline::default(), String::new());
             for group in &self.file.metadata().row_groups()[self.groups.clone()] {
                 outline::add_group(&mut outline, group, &self.chosen, &self.source)?;
-                let mut labels = Column::open(group, label, &self.source, &self.meanings)?;
+                let mut labels = match label {
+                    ColumnIn::File(index) => {
+                        ColumnIn::File(Column::open(group, *index, &self.source, &self.meanings)?)
+                    }
+                    ColumnIn::Folder(value) => ColumnIn::Folder(value.clone()),
+                };
                 for _ in 0..rows(group) {
                     text.clear();
                     // A bad row is counted too, which only raises the bounds.
@@ -244,6 +264,15 @@ impl Decoder for Parquet {
             }
             Ok(Some(outline))
         })
+    }
+}
+
+impl ColumnIn<Column> {
+    fn next_scalar(&mut self) -> Result<Cell<'_>, ReadError> {
+        match self {
+            Self::File(column) => column.next_scalar(),
+            Self::Folder(value) => Ok(value.cell()),
+        }
     }
 }
 

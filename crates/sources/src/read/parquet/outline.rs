@@ -23,14 +23,16 @@ const LARGEST_READ_PAGE_BYTES: u64 = 4 << 20;
 const PAGE_COPIES: u64 = 3;
 
 /// Adds the rows of one row group to `outline`.
-pub fn add_group(
+pub(super) fn add_group(
     outline: &mut Outline,
     group: &RowGroupMetaData,
     chosen: &Columns<usize>,
     source: &Source,
 ) -> Result<()> {
     let (mut nonzeros, mut decoder_bytes) = (0, 0_u64);
-    for index in [chosen.label, chosen.weight, chosen.id, chosen.indices, chosen.values] {
+    let scalars =
+        [&chosen.label, &chosen.weight, &chosen.id].map(|it| it.as_ref()?.in_file().copied());
+    for index in scalars.into_iter().chain([chosen.indices, chosen.values]) {
         let Some(chunk) = index.map(|index| group.column(index)) else { continue };
         let (row_levels, bytes) = measure(chunk, group.num_rows(), source).map_err(failure)?;
         outline.row_nonzeros = outline.row_nonzeros.max(row_levels);

@@ -22,6 +22,7 @@ use super::{
     Decoder, LineProgress, Position, Purpose, ReadError,
     evidence::{Clue, Clues},
     lines::Lines,
+    partition::ColumnIn,
     roles::Roles,
 };
 use crate::{CellSink, ColumnKind, NewSink, Piece, RawRow, ReadOptions, RowId, row::cell::Cell};
@@ -30,7 +31,7 @@ use crate::{CellSink, ColumnKind, NewSink, Piece, RawRow, ReadOptions, RowId, ro
 pub(super) struct Layout {
     pub header: Header,
     /// The numbers of the fields that are read.
-    pub roles: Roles<usize>,
+    pub roles: Roles<ColumnIn<usize>>,
     pub quotes: Quotes,
     pub decimal_mark: DecimalMark,
     /// Whether the Python package wrote it from a data frame, whose strings are never missing values.
@@ -88,29 +89,50 @@ impl<'a> Table<'a> {
     fn decode(&mut self, row: &mut RawRow) -> Result<()> {
         let (record, Layout { header, roles, decimal_mark, .. }) =
             (self.records.record(), &self.layout);
-        if let Some(field) = roles.id.filter(|&field| field < record.len()) {
-            row.id = RowId::of(Cell::Text(record.field(field)));
+        match &roles.id {
+            Some(ColumnIn::File(field)) if *field < record.len() => {
+                row.id = RowId::of(Cell::Text(record.field(*field)))
+            }
+            Some(ColumnIn::Folder(value)) => row.id = RowId::of(value.cell()),
+            _ => {}
         }
         self.records.check_field_count()?;
         if record.len() > 1 && record.fields().map(<[u8]>::trim_ascii).eq(header.names()) {
             return Err(repeated_header());
         }
-        if let Some(label) = roles.label.map(|field| record.field(field)) {
-            let label = if record.is_plain() { without_quotes(label) } else { label.into() };
-            Cell::Text(&label).write_label(&mut row.label)?;
+        match &roles.label {
+            Some(ColumnIn::File(field)) => {
+                let label = record.field(*field);
+                let label = if record.is_plain() { without_quotes(label) } else { label.into() };
+                Cell::Text(&label).write_label(&mut row.label)?;
+            }
+            Some(ColumnIn::Folder(value)) => value.cell().write_label(&mut row.label)?,
+            None => {}
         }
-        if let Some(field) = roles.weight {
-            let weight =
-                decimal_mark.standard(record.field(field), &mut self.number, &mut self.clues);
-            row.weight = super::weight_of(Cell::Text(weight?))?;
+        if let Some(column) = &roles.weight {
+            row.weight = super::weight_of(match column {
+                ColumnIn::File(field) => Cell::Text(decimal_mark.standard(
+                    record.field(*field),
+                    &mut self.number,
+                    &mut self.clues,
+                )?),
+                ColumnIn::Folder(value) => value.cell(),
+            })?;
         }
         self.sink.begin(row);
-        for (input, &(field, kind)) in roles.inputs.iter().enumerate() {
-            let mut cell = record.field(field);
-            if kind == ColumnKind::Number {
-                cell = decimal_mark.standard(cell, &mut self.number, &mut self.clues)?;
-            }
-            self.sink.add(input, Cell::Text(cell), row)?;
+        for (input, (column, kind)) in roles.inputs.iter().enumerate() {
+            let cell = match column {
+                ColumnIn::File(field) if *kind == ColumnKind::Number => {
+                    Cell::Text(decimal_mark.standard(
+                        record.field(*field),
+                        &mut self.number,
+                        &mut self.clues,
+                    )?)
+                }
+                ColumnIn::File(field) => Cell::Text(record.field(*field)),
+                ColumnIn::Folder(value) => value.cell(),
+            };
+            self.sink.add(input, cell, row)?;
         }
         self.sink.finish(row)
     }
