@@ -1,6 +1,6 @@
 # Files that hang keep their steps' memory from other jobs
 
-This is partly fixed. It is what was left of [a hung source file](hung-source-file-freezes-nodes.md).
+This is what was left of [a hung source file](hung-source-file-freezes-nodes.md).
 
 **Found by:** a tester of the fix for that bug.
 
@@ -35,6 +35,15 @@ that memory too, and a job is not started again while one of its steps is stalle
 In a trial on two nodes of 96 MiB, five jobs' files paused for 3.5 s every 2 MB, beside four other jobs. Nine steps were run
 again, every job gave the same model, and no node passed 62 MiB.
 
-**Left.** The rows that a stuck thread has parsed stay in memory, and enough such threads fill a small node. To free them,
-every read of every format would have to be handed to a further thread, which was not tried. `test_hung_files_hold_memory`
-shows this, and is expected to fail.
+**The parsed rows.** That left the rows that a stuck thread had parsed, and twelve hung jobs filled two nodes of 128 MiB. So a
+parser on a node no longer calls the file system. A `ReadingThread` does, with 384 KiB for its stack and one buffer, and the
+parser's wait for it can be cancelled. That happens when the step is released, or when one call has lasted a whole stall timeout.
+A step that was not released waits for the call, and then fails so that its piece is read again.
+
+Cancelling only when another job wants the memory would save that second reading. But the leader sends no task to a node that
+seems full, so the node would never learn of the want. The doubled timeout bounds the repeats for a file that is only slow.
+
+Each read now costs a copy and two switches of thread. One epoch on 181 MB of shared LIBSVM took two nodes 2.6, 3.2 and 3.1 s of
+processor time before, and 3.5, 3.5 and 2.2 s after, taking turns on a very busy machine. That is too noisy to show a cost of a
+few percent. Reading ahead into the buffer would hide the switches, and was not built. Objects in S3 have no such thread, because
+their requests time out. The test is `test_hung_files_do_not_hold_the_rows_that_were_parsed`.

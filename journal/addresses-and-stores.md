@@ -1,0 +1,36 @@
+# Addresses, tables with logs, and S3's refusals
+
+## An address is not a path
+
+`--out s3://bucket/model` reported success and wrote a local folder called `s3:`.
+
+A name is an address if its first part ends in a colon. Looking for `://` was the first idea, but Python's `Path` turns that into
+`:/`, and Databricks writes `dbfs:/`. A check in the guard on outputs would come only after training, and would miss models and
+clusters' folders. So the command checks every argument that is a path straight after parsing, unless it is listed as data. A
+new option is then safe by default.
+
+## Delta, Iceberg and Hudi
+
+Listings skip `_delta_log` and `.hoodie` as bookkeeping, so a table was read with its deleted rows. A folder is now refused if
+it, a folder under it or a real folder above it has a log. In S3 that costs three listings for each level above the folder.
+
+- A folder called `metadata` is common, so for Iceberg it must hold a version, a snapshot or a manifest.
+- Where permission to look above is lacking, the folder is read. To refuse would lock out every policy that allows one prefix.
+- A file that is named by itself is read, because that is how a user can pass the current files of a table.
+
+## S3
+
+- **A busy store.** The library's ten retries took 2 to 4 seconds. Raising them would also make a wrong endpoint hang for minutes.
+  So only 429 and the passing 5xx statuses get a second, slower round, of up to two minutes.
+- **Reasons.** An answer to `HEAD` has no body, so a refused `HEAD` is followed by a `GET` of one byte.
+- **Two slashes in a row.** The library fails a whole listing on such a key. Signing our own requests would have replaced most
+  of it. Instead, the keys of a page are escaped before it parses them, and a path is built part by part. `.` and `..` cannot
+  be sent in a URL, so such keys are refused by name.
+- **Profiles.** AWS's own configuration crate knows roles and single sign-on, but brings a second HTTP client and much else. Keys,
+  region, endpoint and certificates are read from the two files, and other kinds of credentials are refused with the command that
+  exports them. Without `AWS_PROFILE` the files are not read, so a machine that uses its instance role goes on doing so.
+
+## Partitions
+
+A column in a folder's name is used only if the file lacks it, so no data that could be read before has changed its features. Any
+folder on the path counts, not only those under the one that was named, so that one partition can be named by itself.

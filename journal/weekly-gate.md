@@ -1,0 +1,93 @@
+# The weekly gate: a tolerance, and no verdict without evidence
+
+## The luck of training
+
+**Problem.** `compare --fail-if-worse` failed a model if the interval of a change excluded zero. That interval covers the
+luck of the test rows only, and shrinks as they grow, so a large test set failed about half of the models that differed
+only in their seed. Log-loss failed most often: its paired interval is narrow beside what a seed does to it.
+
+**Measurements.** `benches/learner/gate.py --seeds 5`, with recipe 5. Half of each data set trains and half tests. A row
+gives the worst change among its pairs, in points for the shares. The last two columns count the pairs that the gate fails.
+
+WordNet, with its words and its gloss as two columns (94,000 rows):
+
+| New model | Top-1 | Macro recall | Log-loss | Churn | Fails at 0 | Fails at 0.5 |
+|---|---|---|---|---|---|---|
+| Another seed | -0.24 | -0.26 | +0.0185 | 12.4% | 9 of 20 | 0 of 20 |
+| 90% of the rows | -1.46 | -1.88 | +0.1216 | 19.6% | 5 of 5 | 5 of 5 |
+| 75% of the rows | -3.74 | -4.76 | +0.2856 | 28.3% | 5 of 5 | 5 of 5 |
+| 50% of the rows | -8.44 | -10.47 | +0.7372 | 39.5% | 5 of 5 | 5 of 5 |
+| 25% of the rows | -17.22 | -20.74 | +1.5093 | 54.5% | 5 of 5 | 5 of 5 |
+| Without `words` | -3.16 | -2.31 | +0.1834 | 38.5% | 5 of 5 | 5 of 5 |
+| Without `gloss` | -26.64 | -24.72 | +2.3843 | 63.6% | 5 of 5 | 5 of 5 |
+
+Place names (189,000 rows):
+
+| New model | Top-1 | Macro recall | Log-loss | Churn | Fails at 0 | Fails at 0.5 |
+|---|---|---|---|---|---|---|
+| Another seed | -0.09 | -0.11 | +0.0049 | 12.2% | 7 of 20 | 0 of 20 |
+| 90% of the rows | -1.66 | -1.93 | +0.1684 | 23.8% | 5 of 5 | 5 of 5 |
+| 75% of the rows | -4.62 | -5.40 | +0.4964 | 34.1% | 5 of 5 | 5 of 5 |
+| 50% of the rows | -10.73 | -11.81 | +1.1647 | 51.6% | 5 of 5 | 5 of 5 |
+| 25% of the rows | -19.36 | -20.57 | +1.9754 | 70.9% | 5 of 5 | 5 of 5 |
+
+Lines of Linux's source, a sample of the first two parts:
+
+| New model | Top-1 | Macro recall | Log-loss | Churn | Fails at 0 | Fails at 0.5 |
+|---|---|---|---|---|---|---|
+| Another seed | -0.04 | -0.09 | +0.0019 | 5.6% | 4 of 20 | 0 of 20 |
+| 90% of the rows | -0.63 | -1.25 | +0.0464 | 9.5% | 5 of 5 | 5 of 5 |
+| 75% of the rows | -1.64 | -3.29 | +0.1256 | 12.5% | 5 of 5 | 5 of 5 |
+| 50% of the rows | -4.19 | -7.62 | +0.3175 | 18.5% | 5 of 5 | 5 of 5 |
+| 25% of the rows | -9.12 | -15.15 | +0.7101 | 27.0% | 5 of 5 | 5 of 5 |
+
+`synth --listings`, 600,000 rows in 1,000 classes, with `--ngrams 2`. The brand adds nothing to the title here:
+
+| New model | Top-1 | Macro recall | Log-loss | Churn | Fails at 0 | Fails at 0.5 |
+|---|---|---|---|---|---|---|
+| Another seed | -0.02 | -0.53 | +0.0140 | 0.7% | 9 of 20 | 0 of 20 |
+| 90% of the rows | -0.09 | -0.66 | +0.0118 | 1.4% | 5 of 5 | 0 of 5 |
+| 75% of the rows | -0.11 | -1.04 | +0.0086 | 1.8% | 5 of 5 | 0 of 5 |
+| 50% of the rows | -0.36 | -5.36 | +0.0290 | 2.6% | 5 of 5 | 5 of 5 |
+| 25% of the rows | -0.60 | -11.88 | +0.0411 | 3.4% | 5 of 5 | 5 of 5 |
+| Without `title` | -58.69 | -73.13 | +2.7884 | 67.2% | 5 of 5 | 5 of 5 |
+| Without `brand` | +0.09 | +1.37 | -0.0003 | 1.5% | 0 of 5 | 0 of 5 |
+
+**Options.**
+
+- *Require the estimate to pass the tolerance, and the interval only to exclude zero.* It is keener on small test sets. But
+  one pair of seeds on the listings changed macro recall by −0.53 ± 0.32, which it would fail.
+- *Require the whole interval to pass the tolerance.* Chosen. With a tolerance of 0 it is the former gate.
+- *Estimate each model's noise by training it again.* Not tried: it doubles the cost of a retrain.
+
+**One unit.** The first idea was a point for 0.01 of log-loss, or 1% of the probability. But a seed moves log-loss by up to
+0.0185 and top-1 by only 0.24, so the default would have had to be 2 points. When real text loses rows or a column, a point
+of top-1 goes with 0.06 to 0.11 of log-loss, so a point is 0.08.
+
+**Cost.** A loss under half a point, plus the interval, passes. On the listings, which are easy, so does a quarter of the rows lost.
+
+**Churn.** A seed alone changes from 1 to 12% of the answers, so no default limit would suit, and `--max-churn` has none.
+
+## Rows that cannot show the old model
+
+**Problem.** A matrix has the new model's columns, so the old model was scored without those that the new one lacks. An
+[estimate of the usual turnover of words](bugs/compare-blinds-the-old-model.md) decided whether that mattered. It missed a few
+features that did, and refused a week that had only gained a footer. No statistic of the training rows says what a feature is
+worth on test rows that do not have it, so the estimate is deleted.
+
+**Choice.** With names, one lost feature is enough for `compare` to say that it cannot tell, and `--old-data` gives the old
+model its own rows. An error was considered in place of the report, but it would break every script that only prints the
+comparison of two fitted vectorisers. A script that looks only at `test.worse` must not pass either, so that then lists the
+metrics that may be worse.
+
+Without names, a file does not say how wide it is, and words do go out of use. A feature is lost only if the new model and
+all the test rows lack it, and it is a dense column or lies past their last index, as it does when any column is dropped
+from a matrix. That costs another reading of the test rows, but only if the old model has such a feature.
+
+## Rare labels
+
+A label none of whose rows had changed added nothing to the interval of macro recall. Pseudo-counts for every label would
+widen it far too much if there are thousands of small labels. So there are two in all, shared out in proportion to each
+label's `1 / rows²`. The unit tests find the truth in at least 94% of test sets with a rare label, and in 93 to 97% with
+even labels. An [earlier attempt](bugs/macro-recall-interval-is-wrong.md) also widened the gate's test, so that one rare
+label hid the collapse of another. The verdict therefore keeps the interval of the rows that changed.
