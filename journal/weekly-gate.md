@@ -53,6 +53,10 @@ Lines of Linux's source, a sample of the first two parts:
 | Without `title` | -58.69 | -73.13 | +2.7884 | 67.2% | 5 of 5 | 5 of 5 |
 | Without `brand` | +0.09 | +1.37 | -0.0003 | 1.5% | 0 of 5 | 0 of 5 |
 
+With recipe 6 and four seeds, WordNet and the place names gave the same verdicts: none of 24 pairs of seeds failed, and every
+model that lacked rows or a column did. But a seed moved the log-loss of the place names by 0.0278, of the 0.04 allowed. Measure
+again when the recipe changes.
+
 **Options.**
 
 - *Require the estimate to pass the tolerance, and the interval only to exclude zero.* It is keener on small test sets. But
