@@ -68,3 +68,7 @@ at 1.95. But that first epoch still took a second, and the loops got about half 
 Over 100 epochs, the start included, 100 loops made the job take 1.24 to 1.50 times as long on 30 seeds.
 `a_hundred_loops_of_status_do_not_double_the_time_of_a_job` checks that, and `a_burst_of_status_does_not_double_the_time_of_an_epoch`
 is expected to fail.
+
+Pacing was weighed again, and not built. The figures above allow about five handshakes at once. But an upload opens dozens of connections, and at
+a round trip of 0.1 s a fixed limit that low would hold some past the client's timeout of 2 s. So the limit must follow the handshakes' own delay,
+and the simulator's network and `transport/src/arrivals.rs` must share it.

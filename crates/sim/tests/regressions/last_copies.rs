@@ -1,6 +1,7 @@
 //! Uploaded data whose last copies are in the nodes' memory, or on nodes that are down.
 
 use rotamax_base::ErrorKind;
+use rotamax_sim::Values;
 use rotamax_wire::JobState;
 
 use crate::*;
@@ -15,9 +16,9 @@ fn holders(digest: Digest) -> Vec<usize> {
 
 /// Starts a long job of which every node holds all the data. Then the two nodes that store one
 /// example block come back with empty disks.
-async fn job_that_has_lost_a_block(nodes: Vec<NodePlan>) -> (Cluster, JobId) {
+async fn job_that_has_lost_a_block(nodes: Vec<NodePlan>, plan: JobPlan) -> (Cluster, JobId) {
     let replicas_per_slice = Some(nodes.len() as u32);
-    let plan = JobPlan { epochs: 150, replicas_per_slice, ..JobPlan::default() };
+    let plan = JobPlan { epochs: 150, replicas_per_slice, ..plan };
     let (cluster, job) = start_job(nodes, plan).await;
     as_soon_as("two epochs are committed", async || counter(job) >= 2).await;
     let block = example_block(job);
@@ -39,7 +40,8 @@ async fn job_that_has_lost_a_block(nodes: Vec<NodePlan>) -> (Cluster, JobId) {
 #[test]
 fn an_example_block_whose_disks_are_lost_is_saved_again_from_memory() {
     on_many_seeds(|| async {
-        let (cluster, job) = job_that_has_lost_a_block(NodePlan::large(5)).await;
+        let (cluster, job) =
+            job_that_has_lost_a_block(NodePlan::large(5), JobPlan::default()).await;
         let data = records(job).unwrap().data.unwrap();
         let is_saved = async || data.objects().all(|it| holders(it.digest).len() >= 2);
         eventually("every block has two copies", is_saved).await;
@@ -64,9 +66,13 @@ fn a_done_job_is_rebuilt_from_data_that_is_only_in_memory() {
 #[test]
 fn a_job_trains_on_from_nodes_that_had_no_memory_for_the_stored_bytes() {
     on_many_seeds(|| async {
-        let nodes = nodes_for_slices(5, &JobPlan::default(), 1);
-        let (cluster, job) = job_that_has_lost_a_block(nodes).await;
+        // Dense rows have no index, so they fill the memory that is set aside for them.
+        let plan = JobPlan { values: Values::Dense, rows: 400, ..JobPlan::default() };
+        let nodes = nodes_for_slices(5, &plan, 1);
+        let (cluster, job) = job_that_has_lost_a_block(nodes, plan).await;
         assert_finishes(&cluster, job).await;
+        let blocks = records(job).unwrap().data.unwrap().example_blocks;
+        assert!(blocks.iter().any(|it| holders(it.digest).is_empty()), "the nodes had the memory");
     });
 }
 
