@@ -236,8 +236,14 @@ fn a_spreadsheets_table_is_read_as_it_is_saved() {
     let clean = texts(&[["a", "red; cup"], ["b", "tëa\npot"], ["a", "lid"]]);
     let saved =
         "LABEL;mass, kg;Text\r\na;1;\"red; cup\"\r\n;;\r\nb;2;\"tëa\npot\"\r\na;3;lid\r\n; ;\r\n";
-    for above in ["", "\r\n", "Cups, spring;;\r\n;;\r\n", "Cups\r\nSaved:;today;\r\n", "sep=;\r\n"]
-    {
+    for above in [
+        "",
+        "\r\n",
+        "Cups, spring;;\r\n;;\r\n",
+        "Cups\r\nSaved:;today;\r\n",
+        "sep=;\r\n",
+        "Item;;Notes\r\n",
+    ] {
         for name in ["a.csv", "a.txt"] {
             let dialect = same(name, format!("{above}{saved}"), json!({}), &clean);
             assert_eq!(dialect, "table with semicolons");
@@ -270,8 +276,8 @@ fn numbers_may_have_decimal_commas_and_separators_between_thousands() {
         format!("label{separator}n\n{}", String::from_iter(rows))
     };
     let (commas, points) = (
-        ["24,5", "-1.250,75", "1,5E+03", "0,125", "7"],
-        ["24.5", "-1250.75", "1500", "0.125", "7"],
+        ["24,5", "-1.250,75", "1,5E+03", "1\u{a0}000,125", "7 000"],
+        ["24.5", "-1250.75", "1500", "1000.125", "7000"],
     );
     for separator in [";", ",", "\t"] {
         let dialect = same("a.csv", table(separator, &commas), keys(), &table(",", &points));

@@ -131,9 +131,9 @@ fn a_separator_after_fasttexts_label_is_not_taken_into_it() {
     let (folder, spaced) = (Folder::new(), "__label__mug red cup\n__label__pots,_pans red lid\n");
     let model = loaded("a.txt", spaced, json!({}));
     assert_eq!(labels_asked(&model, &folder.write("q", spaced)).unwrap(), ["mug", "pots,_pans"]);
-    for separator in [",", ";", ", "] {
+    for separator in [",", ";", ", ", "\u{a0}"] {
         let joined = format!("__label__mug{separator}red cup\n__label__lid{separator}blue lid\n");
-        refused_in_training("a.txt", &joined, json!({}), 1, "a comma or a semicolon joins");
+        refused_in_training("a.txt", &joined, json!({}), 1, "joins this row's label");
         refused_in_training(
             "a.txt",
             &format!("{spaced}{joined}"),

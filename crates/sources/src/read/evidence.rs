@@ -49,7 +49,7 @@ pub enum Clue {
     /// A number such as `1.250` was read with a decimal point.
     PointMayGroup,
 
-    /// A label of fastText has a comma or a semicolon in it.
+    /// A label of fastText has a comma, a semicolon or a no-break space in it.
     SeparatorInLabel,
     /// A text that is not on a first line is one word, as a column's name usually is.
     OneWordText,

@@ -105,15 +105,15 @@ pub(super) fn take_labels<'a>(
     Ok(found.unwrap_or_default())
 }
 
-/// What a label would be if a comma or a semicolon in it ended it, as `mug` does in `mug,red`.
+/// What a label would be if a comma, a semicolon or a no-break space in it ended it, as `mug` does in `mug,red`.
 pub fn before_separator(label: &str) -> Option<&str> {
-    Some(label.split_once([',', ';'])?.0)
+    Some(label.split_once(|it: char| it == ',' || it == ';' || it.is_whitespace())?.0)
 }
 
 /// The error for a label of fastText that [has a separator](before_separator) which seems to end it.
 pub fn joined_label() -> Error {
     Error::bad_input(
-        "a comma or a semicolon joins this row's label to a word, and only white space ends a label \
-         of fastText; put a space there, or pass --format fasttext if it is part of the label",
+        "a comma, a semicolon or a no-break space joins this row's label to a word; put a plain space \
+         there, or pass --format fasttext if it is part of the label",
     )
 }

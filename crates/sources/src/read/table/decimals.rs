@@ -28,12 +28,16 @@ impl DecimalMark {
         scratch: &'a mut Vec<u8>,
         clues: &mut Clues,
     ) -> Result<&'a [u8]> {
-        if !cell.contains(&b',') && self != Self::Comma {
+        // The no-break spaces end in these two bytes.
+        let is_special = |byte: &u8| matches!(byte, b',' | b' ' | 0xa0 | 0xaf);
+        if !cell.iter().any(is_special) && self != Self::Comma {
             let may_group = matches!(cell, [.., b'.', _, _, _]) && is_grouped(unsigned(cell), b'.');
             clues.add_if(may_group, Clue::PointMayGroup);
             return Ok(cell);
         }
-        let number = cell.trim_ascii();
+        let spaced =
+            String::from_utf8_lossy(cell.trim_ascii()).replace(['\u{a0}', '\u{202f}'], " ");
+        let number = spaced.as_bytes();
         let (with_comma, with_point) =
             (is_number(number, b',', b'.'), is_number(number, b'.', b','));
         let mark = match (with_comma, with_point, self) {
@@ -42,6 +46,11 @@ impl DecimalMark {
             (true, false, _) | (true, true, Self::Comma) => {
                 clues.add_if(number.contains(&b','), Clue::DecimalComma);
                 b','
+            }
+            // Spaces around a number do not settle what its point means.
+            (true, true, _) if !number.contains(&b',') => {
+                clues.add_if(number.contains(&b'.'), Clue::PointMayGroup);
+                b'.'
             }
             (true, true, Self::ProbablyComma) => {
                 clues.add(Clue::CommaMayGroup);
@@ -58,21 +67,22 @@ impl DecimalMark {
         scratch.clear();
         scratch.extend(number.iter().filter_map(|&byte| match byte {
             _ if byte == mark => Some(b'.'),
-            b'.' | b',' => None,
+            b'.' | b',' | b' ' => None,
             _ => Some(byte),
         }));
         Ok(scratch)
     }
 }
 
-/// Whether this is a number whose fraction, if any, follows `mark`, and whose thousands `between` may
-/// divide.
+/// Whether this is a number whose fraction, if any, follows `mark`, and whose thousands `between` or
+/// spaces may divide.
 fn is_number(text: &[u8], mark: u8, between: u8) -> bool {
     let mut parts = unsigned(text).splitn(2, |byte| byte.eq_ignore_ascii_case(&b'e'));
     let (mantissa, exponent) = (parts.next().unwrap_or_default(), parts.next());
     let mut parts = mantissa.splitn(2, |&byte| byte == mark);
     let (whole, fraction) = (parts.next().unwrap_or_default(), parts.next());
-    let is_whole_valid = is_digits(whole) || (exponent.is_none() && is_grouped(whole, between));
+    let is_whole_valid = is_digits(whole)
+        || (exponent.is_none() && (is_grouped(whole, between) || is_grouped(whole, b' ')));
     is_whole_valid && fraction.is_none_or(is_digits) && exponent.map(unsigned).is_none_or(is_digits)
 }
 

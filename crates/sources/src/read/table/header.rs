@@ -127,11 +127,12 @@ pub(in crate::read) fn separators_in(line: &[u8]) -> impl Iterator<Item = u8> {
     SEPARATORS.into_iter().filter(|separator| line.contains(separator))
 }
 
-/// Whether a first line could be a spreadsheet's title: it has one cell at most, or ends in empty ones.
+/// Whether a first line could be a spreadsheet's title: it has one cell at most, or has empty ones.
 pub(in crate::read) fn may_be_title(line: &[u8]) -> bool {
     let padding = line.iter().rev().take_while(|byte| SEPARATORS.contains(byte)).count();
     let cells = &line[..line.len() - padding];
-    padding > 1
+    let has_gap = line.windows(2).any(|pair| pair[0] == pair[1] && SEPARATORS.contains(&pair[0]));
+    has_gap
         || is_quoted(cells)
         || separators_in(cells).next().is_none()
         || line.starts_with(b"sep=")
