@@ -26,8 +26,10 @@ impl Summary {
     fn marked_label(&self, options: &ReadOptions) -> Option<(Error, &Place)> {
         if self.has_missing_labels(options) {
             let (label, mark) = self.marks.iter().min_by_key(|(_, mark)| &mark.place)?;
-            let reason =
-                format!("the row has no label, because `{label}` among numbers is a missing value");
+            let reason = format!(
+                "the row has no label, because `{label}` among numbers is a missing value, \
+                 unless you pass --missing-label ''"
+            );
             // If bad rows may be skipped, the data is read again without those.
             return (options.bad_row_limit() == 0).then(|| (one_too_many(&reason, 0), &mark.place));
         }

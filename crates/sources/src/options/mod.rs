@@ -427,8 +427,8 @@ impl ReadOptions {
     /// data, or to skip those whose label turns out to be missing.
     pub fn may_read_again(&self) -> bool {
         let may_choose = self.text_names().iter().any(|name| self.features_of(name).is_none());
-        !matches!(self.format, Format::Libsvm | Format::Rows)
-            && (may_choose || self.bad_row_limit() > 0)
+        let is_text = !matches!(self.format, Format::Libsvm | Format::Rows);
+        (is_text && may_choose) || (self.bad_row_limit() > 0 && self.missing_labels.is_empty())
     }
 
     /// Returns these options with the given text features, which must cover every text column.

@@ -31,7 +31,9 @@ impl DecimalMark {
         // The no-break spaces end in these two bytes.
         let is_special = |byte: &u8| matches!(byte, b',' | b' ' | 0xa0 | 0xaf);
         if !cell.iter().any(is_special) && self != Self::Comma {
-            let may_group = matches!(cell, [.., b'.', _, _, _]) && is_grouped(unsigned(cell), b'.');
+            let may_group = !clues.has(Clue::PointMayGroup)
+                && matches!(cell, [.., b'.', _, _, _])
+                && is_grouped(unsigned(cell), b'.');
             clues.add_if(may_group, Clue::PointMayGroup);
             return Ok(cell);
         }

@@ -48,6 +48,7 @@ pub(super) struct Table<'a> {
     /// The number of lines that the piece has and the file does not. A piece from the middle of a
     /// file starts with a copy of the header.
     added_lines: u64,
+    /// The clues of all the rows so far, so that none is looked for twice.
     clues: Clues,
     /// Working memory for a number that is rewritten.
     number: Vec<u8>,
@@ -158,7 +159,7 @@ impl Decoder for Table<'_> {
 
     fn take_clues(&mut self) -> Clues {
         self.clues.add_all(self.records.take_clues());
-        std::mem::take(&mut self.clues)
+        self.clues
     }
 
     fn is_table(&self) -> bool {

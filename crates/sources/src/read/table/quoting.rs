@@ -80,9 +80,18 @@ impl Reading {
     }
 
     /// Whether a program that writes this dialect could have written the bytes so far.
-    fn is_strict(&self) -> bool {
+    pub fn is_strict(&self) -> bool {
         let mixes_escapes = self.escape == Escape::Backslash && self.has_doubled_quote;
         !(self.has_misplaced_quote() || self.has_bare_quote || mixes_escapes)
+    }
+
+    /// What the quotes of a strict record show. `hides_separator` says that one is within them.
+    pub fn clues(&self, hides_separator: bool) -> Clues {
+        let (mut clues, has_escape) =
+            (Clues::default(), self.has_doubled_quote || self.has_escaping_backslash);
+        clues.add_if(hides_separator || has_escape, Clue::NeededQuotes);
+        clues.add_if(self.has_doubled_quote, Clue::DoubledQuote);
+        clues
     }
 
     /// How many bytes at the start of `bytes` are kept without changing the state.
@@ -310,9 +319,7 @@ impl Scan {
         self.usual = chosen;
         if chosen.is_strict() {
             let hides_separator = self.lines == 1 && self.plain_fields > chosen.fields;
-            let has_escape = chosen.has_doubled_quote || chosen.has_escaping_backslash;
-            self.clues.add_if(hides_separator || has_escape, Clue::NeededQuotes);
-            self.clues.add_if(chosen.has_doubled_quote, Clue::DoubledQuote);
+            self.clues.add_all(chosen.clues(hides_separator));
         }
         End::Closed(chosen.escape)
     }

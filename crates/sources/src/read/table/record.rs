@@ -51,18 +51,45 @@ impl Record {
         self.append(line);
     }
 
+    /// Starts again with this line, and splits it by RFC 4180 while it is being copied. The returned
+    /// reading says whether the result is valid.
+    pub(super) fn begin_split(&mut self, mut line: &[u8]) -> Reading {
+        let mut reading = Reading::new(self.separator, Escape::Doubled);
+        self.begin(&[]);
+        self.reserve(line.len());
+        loop {
+            let (ordinary, rest) = line.split_at(reading.ordinary_bytes(line));
+            self.text.extend_from_slice(ordinary);
+            let Some((&byte, rest)) = rest.split_first() else { break };
+            line = rest;
+            match reading.step(byte) {
+                Effect::Drop => continue,
+                Effect::EndField => self.ends.push(self.text.len()),
+                Effect::Keep | Effect::Replace => {}
+            }
+            self.text.push(byte);
+        }
+        self.ends.push(self.text.len());
+        self.is_plain = false;
+        reading
+    }
+
     pub(super) fn push_line(&mut self, line: &[u8]) {
         self.append(b"\n");
         self.append(line);
     }
 
     fn append(&mut self, bytes: &[u8]) {
-        let length = self.text.len() + bytes.len();
-        if length > self.text.capacity() {
-            // A long line is allowed memory for one copy, so the text must not double.
-            self.text.reserve_exact(bytes.len() + length / 16);
-        }
+        self.reserve(bytes.len());
         self.text.extend_from_slice(bytes);
+    }
+
+    /// A long line is allowed memory for one copy, so the text must not double.
+    fn reserve(&mut self, bytes: usize) {
+        let length = self.text.len() + bytes;
+        if length > self.text.capacity() {
+            self.text.reserve_exact(bytes + length / 16);
+        }
     }
 
     /// Drops every line but the first.

@@ -104,19 +104,37 @@ impl<'a> Records<'a> {
     pub fn next(&mut self, longest_line: usize) -> Result<bool, ReadError> {
         let Rules { separator, width, quotes, .. } = self.rules;
         self.further_bytes = 0;
-        loop {
+        let line = loop {
             self.first_line = self.lines.next_number();
             let mut reading = Reading::new(separator, Escape::Doubled);
             match self.lines.next_or_pass_over(longest_line, &mut |bytes| reading.feed(bytes)) {
                 Ok(Some([])) if !self.rules.keeps_blank_lines => {}
-                Ok(Some(line)) => break self.record.begin(line),
+                Ok(Some(line)) => break line,
                 Ok(None) => return Ok(false),
                 Err(error) => return Err(self.pass_over_record(error, reading, longest_line)),
             }
-        }
-        if memchr::memchr(b'"', self.record.text()).is_none() {
+        };
+        if memchr::memchr(b'"', line).is_none() {
+            self.record.begin(line);
             return self.split_plainly().map(|()| true);
         }
+        // Most quoted rows of a table are one flawless line, which needs no scan of its own.
+        if width != Width::RawText
+            && line.len() < UNCOUNTED_FIELDS
+            && memchr::memchr(b'\\', line).is_none()
+        {
+            let reading = self.record.begin_split(line);
+            if reading.is_strict()
+                && !reading.is_open()
+                && width == Width::Columns(self.record.len())
+            {
+                let hides_separator =
+                    memchr::memchr_iter(separator, line).count() >= self.record.len();
+                self.clues.add_all(reading.clues(hides_separator));
+                return Ok(true);
+            }
+        }
+        self.record.begin(line);
         let stated = if let Quotes::Written(escape) = quotes { Some(escape) } else { None };
         let mut scan = Scan::new(separator, stated, width);
         let end = scan.line(self.record.text());
