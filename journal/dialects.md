@@ -57,3 +57,15 @@ case. Now the extent of a record between tabs never depends on its width.
 - A header of raw text is trained on, with a warning, if other labels have one row too and other texts are one word. A valid
   file has the same bytes. The list of names used to catch `category<TAB>title` there.
 - A stray quote in a CSV file whose other values are properly quoted gives at most a warning. Only RFC 4180 explains that file.
+
+## Speed
+
+User CPU time of one epoch of `train`, with the development profile on a busy machine, as the median of five alternating
+runs: 600,000 rows of raw text took 1.11 s before and after. A table with two quoted columns took 1.16 s before, and 1.41 s
+while each row was scanned and then split. With one pass for a flawless line it took 1.17 s, against 1.12 s in that run.
+Single runs differed by up to 0.3 s.
+
+## Not done
+
+`ReadOptions` is still one structure. Its fields are named about 600 times in 104 files, and the protocol's encoding cannot
+flatten nested structures, so users' flat keys would need a second type.

@@ -213,21 +213,28 @@ class Model:
         return frame
 
     def evaluate(
-        self, data: Any, y: ArrayLike | None = None, *, label_separator: str | None = None
+        self,
+        data: Any,
+        y: ArrayLike | None = None,
+        *,
+        label_separator: str | None = None,
+        format: str = "auto",
     ) -> dict[str, Any]:
-        """Returns what `rotamax evaluate --json` prints. `data` and `y` are as for `train`.
+        """Returns what `rotamax evaluate --json` prints. Its arguments are as for `train`.
 
         With `label_separator`, labels are paths, and `levels` has the accuracy at each level.
         """
         with _inputs.test_files(data, y, self._reading) as files:
-            report = dict(json.loads(self._native.evaluate(files, False, label_separator)))
+            report = dict(json.loads(self._native.evaluate(files, False, label_separator, format)))
         _warn((column["warning"] for column in report["unseen"]), stacklevel=2)
         return report
 
-    def evaluate_per_class(self, data: Any, y: ArrayLike | None = None) -> list[dict[str, Any]]:
+    def evaluate_per_class(
+        self, data: Any, y: ArrayLike | None = None, *, format: str = "auto"
+    ) -> list[dict[str, Any]]:
         """Returns each label's figures, as `rotamax evaluate --per-class` gives them."""
         with _inputs.test_files(data, y, self._reading) as files:
-            return list(json.loads(self._native.evaluate(files, True, None))["classes"])
+            return list(json.loads(self._native.evaluate(files, True, None, format))["classes"])
 
     def explain(self, X: Any, features: int = 8) -> list[dict[str, Any]]:
         """Returns each row's best `label`, and the `explanation` that `predict --explain` gives."""
@@ -250,6 +257,7 @@ class Model:
         old_data: Any = None,
         tolerance: float | None = None,
         max_churn: float | None = None,
+        format: str = "auto",
     ) -> Comparison:
         """Reports whether `new` is the same model, why not, and how both do on labelled rows.
 
@@ -265,7 +273,9 @@ class Model:
         with _inputs.compared_files(data, old_data, y, self._reading, new._reading) as files:
             if not files[0] and any(it is not None for it in (old_data, *limits)):
                 raise BadInputError("old_data, tolerance and max_churn need test rows")
-            found, text, html, problems = self._native.compare(new._native, names, *files, limits)
+            found, text, html, problems = self._native.compare(
+                new._native, names, files, limits, format
+            )
         _warn(problems, stacklevel=2)
         return Comparison(found, text, html)
 

@@ -13,6 +13,7 @@ ROWS = "".join(f"c{row % 2},item {row % 9}\n" for row in range(200))
 STRAY = 'c0,"best cup\nlids,a width of 12"\n'
 
 
+@pytest.mark.filterwarnings("ignore:cannot tell which model is better")
 @pytest.mark.parametrize(
     ("name", "text", "line", "choice", "rows"),
     [
@@ -29,6 +30,9 @@ def test_each_command_asks_for_the_format(
     Path(name).write_text(text)
     assert run("train", name, "--format", choice, "--out", "model")["rows"] == rows
     assert run("evaluate", "model", name, "--format", choice)["rows"] == rows
+    model = rotamax.Model.load("model")
+    assert model.evaluate(name, format=choice)["rows"] == rows
+    assert model.compare(model, name, format=choice)["test"]["rows"] == rows
     for command in ["train", "--no-save"], ["evaluate", "model"], ["predict", "model"]:
         outcome = attempt(*command, name)
         error = " ".join(outcome.error.split())
@@ -51,6 +55,7 @@ def test_a_cluster_weighs_the_evidence_of_all_the_pieces(
     Path("valid.csv").write_text(f'label,text\n{ROWS}{STRAY}{filler}c1,"red\ncup"\n')
     options = ["--epochs", 1, "--ngrams", 1, "--wait"]
     job = cluster.run("submit", "valid.csv", "--validation", "valid.csv", *options)
+    assert job["dialect"] == "table with commas"
     assert job["validation"]["done"]["rows"] == 240_202
     for data in ["stray.csv"], ["--data-of", job["job"], "--validation", "stray.csv"]:
         outcome = cluster.attempt("submit", *data, *options)

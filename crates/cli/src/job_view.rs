@@ -117,6 +117,9 @@ impl fmt::Display for Status<'_> {
         if let Some(error) = &job.error {
             writeln!(f, "error        {error}")?;
         }
+        if let Some(dialect) = &job.dialect {
+            writeln!(f, "read as      {dialect}")?;
+        }
         if let Some(flags) = &job.chosen_features {
             writeln!(f, "features     {flags} (chosen from the data)")?;
         }

@@ -245,9 +245,10 @@ impl Model {
         data: Vec<PathBuf>,
         per_class: bool,
         label_separator: Option<&str>,
+        format: &str,
     ) -> PyResult<String> {
         Task::run(py, 0, None, |_| {
-            let rows = Batches::open(&data, Format::Auto, self.catalogue())?;
+            let rows = Batches::open(&data, format.parse::<Format>()?, self.catalogue())?;
             Ok(to_json(&Report::measure(self, rows, ReportOptions { per_class, label_separator })?))
         })
     }
@@ -274,13 +275,14 @@ impl Model {
         py: Python,
         new: &Self,
         names: (String, String),
-        data: Vec<PathBuf>,
-        old_data: Vec<PathBuf>,
+        files: (Vec<PathBuf>, Vec<PathBuf>),
         limits: (Option<f64>, Option<f64>),
+        format: &str,
     ) -> PyResult<(String, String, String, Vec<String>)> {
+        let (data, old_data) = files;
         Task::run(py, 0, None, |_| {
             let limits = Limits::new(limits.0, limits.1)?;
-            let options = CompareOptions { old_data, limits, ..Format::Auto.into() };
+            let options = CompareOptions { old_data, limits, ..format.parse::<Format>()?.into() };
             let found = compare((&names.0, self), (&names.1, new), &data, options)?;
             Ok((to_json(&found), found.to_string(), found.to_html(), found.warnings().collect()))
         })

@@ -421,6 +421,8 @@ pub struct JobView {
     pub warnings: Vec<String>,
     /// If features of text were chosen from its data, the flags that would give the same ones.
     pub chosen_features: Option<String>,
+    /// The dialects in which its files were read, once it has been admitted.
+    pub dialect: Option<String>,
     /// How many rows of its data could not be read, and were skipped.
     pub bad_rows: u64,
     /// The first hundred of the skipped rows. A list of jobs leaves them out.

@@ -308,6 +308,9 @@ pub struct Progress {
     /// See [`rotamax_ingest::ReadReport::chosen_features`].
     #[serde(default)]
     pub chosen_features: Option<String>,
+    /// See [`rotamax_ingest::ReadReport::dialect`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dialect: Option<String>,
     /// Whether some of the data is Parquet, whose numbered features have columns, unlike LIBSVM's.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_parquet: bool,

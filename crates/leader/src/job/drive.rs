@@ -132,6 +132,7 @@ impl Job {
         if let Some(report) = ingest.report().filter(|_| self.progress.shape.is_none()) {
             self.progress.warnings = report.warnings.iter().map(|it| printable(it)).collect();
             self.progress.chosen_features = report.chosen_features.as_deref().map(printable);
+            self.progress.dialect = report.dialect.as_deref().map(printable);
             self.progress.lists = report.lists;
             self.progress.has_no_tables = !report.has_tables;
             self.progress.has_parquet = ingest.has_parquet();

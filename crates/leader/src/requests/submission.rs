@@ -41,7 +41,7 @@ pub(super) fn check(
         (data, files) = (earlier.data().cloned(), earlier.files().cloned());
         let (stored, found) = (&earlier.submission().options, earlier.progress().clone());
         let Progress { bad_rows, warnings, chosen_features, lists, measured, .. } = found;
-        let Progress { has_parquet, has_no_tables, .. } = found;
+        let Progress { has_parquet, has_no_tables, dialect, .. } = found;
         let model_columns = submission
             .options
             .columns_on((stored, chosen_features.as_deref()), (!has_no_tables, has_parquet));
@@ -54,6 +54,7 @@ pub(super) fn check(
             bad_rows,
             warnings,
             chosen_features,
+            dialect,
             has_parquet,
             has_no_tables,
             model_columns,
