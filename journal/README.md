@@ -15,6 +15,8 @@ has been replaced, as it was at commit 655cc66 or before.
 | [screening.md](screening.md) | A class block scores only a sample of the rows, and keeps weights for only some features, so that time grows slowly with the number of classes. |
 | [recipe.md](recipe.md) | How the default margin, step size and penalties were chosen, and how much accuracy each of them gains. |
 | [recipe-5.md](recipe-5.md) | What tests against a known model found, how recipe 5 mends it, and what that changed on real text. |
+| [split-laps.md](split-laps.md) | How the parts of a split lap are combined, so that rare classes are learnt. |
+| [long-rows.md](long-rows.md) | Why `--exact` overshot on rows of uneven size, and the step that long rows get. |
 | [calibration.md](calibration.md) | Dividing the scores by a temperature leaves sure answers too sure, so the best class's odds are compressed too. |
 | [columns.md](columns.md) | A column that is much larger than the others is rescaled during training, and the model is converted back. |
 | [tile-speed.md](tile-speed.md) | To make training faster with many classes, rows are scored in batches, and early epochs score fewer of them. |
@@ -43,6 +45,10 @@ has been replaced, as it was at commit 655cc66 or before.
 | [first-tile.md](first-tile.md) | Training starts sooner because rows take fewer bytes, example blocks are stored where they will be used, and the classes are ordered earlier. |
 | [memory-reuse.md](memory-reuse.md) | A node keeps a bounded amount of freed memory for reuse, so that it pays for fewer page faults. |
 | [ingest.md](ingest.md) | Files become example blocks in a few pure steps, whose result does not depend on files, threads or memory. |
+| [row-order.md](row-order.md) | A row's place in the shuffle follows from what it holds, and from its number among its copies. |
+| [keys.md](keys.md) | What a repeated `--key` gets. |
+| [last-copies.md](last-copies.md) | Data is saved again from memory, `cluster forget` guards last copies, and recoveries skip job numbers. |
+| [upgrades.md](upgrades.md) | The winner of an election migrates the records, and what becomes of jobs of an earlier recipe. |
 | [uploads.md](uploads.md) | An upload is compressed and saved on two machines, and admission counts the disk that it takes. |
 | [protocol.md](protocol.md) | What the leader records in etcd, whose reports it believes, and what a failure costs. |
 | [records.md](records.md) | The jobs' records in etcd are bounded, because every new leader must read all of them. |
@@ -81,6 +87,10 @@ has been replaced, as it was at commit 655cc66 or before.
 | [explanations.md](explanations.md) | `--explain` measures a feature against the average class, and a table's column against its average value. |
 | [fingerprint.md](fingerprint.md) | The fingerprint covers the labels and the vocabulary as well as the weights. |
 | [cells.md](cells.md) | A value has one standard spelling, whatever format it comes in. |
+| [cell-types.md](cell-types.md) | A cell is read by its own type, a model's record of types can only refuse a query, and text has one Unicode spelling. |
+| [dialects.md](dialects.md) | A file's dialect is decided by exact tests, and so are the marks of missing labels. |
+| [addresses-and-stores.md](addresses-and-stores.md) | Addresses that are not paths, tables with logs, S3's refusals, and partitions. |
+| [weekly-gate.md](weekly-gate.md) | The gate's tolerance for the luck of training, and rows that cannot give a verdict. |
 | [bad-rows.md](bad-rows.md) | Every cluster skips the same unreadable rows, and reports their true lines. |
 | [reading.md](reading.md) | How fast text and decimal numbers are read, and how small a part of ingest that is. |
 | [second-paths.md](second-paths.md) | Which second paths in the kernel and the readers were merged, and what the others save. |
