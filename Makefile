@@ -90,7 +90,7 @@ test-known-issues: build install-package
 test-faults: build build-tests .venv/ready
 	cd tests && ../.venv/bin/python -m faults aimed
 
-# Several users' work under faults, checked against docs/promises.md.
+# Several users' work under faults, checked against tests/faults/PROMISES.md.
 test-promises: build .venv/ready
 	cd tests && ../.venv/bin/python -m faults promises short
 

@@ -699,7 +699,7 @@ Each of these ran once, and none failed. They ran at 5208154f, except for the tw
 | `make demo` and the README's commands, in a fresh clone | They gave the fingerprint and the figures that it shows |
 
 Both large jobs had the fingerprint of `train`, and no node used more than 57 MiB. The independent checker has no verdict on about 106 of the 168
-promises. [The promises](../docs/promises.md) name the tests of those.
+promises. [The promises](../tests/faults/PROMISES.md) name the tests of those.
 
 ### What all the fixes cost
 

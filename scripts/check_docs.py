@@ -13,7 +13,12 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 HISTORY = ("journal/", "CHANGELOG.md")
-ABOUT_THE_CODE = ("ARCHITECTURE.md", "CONTRIBUTING.md", "docs/guarantees.md", "docs/promises.md")
+ABOUT_THE_CODE = (
+    "ARCHITECTURE.md",
+    "CONTRIBUTING.md",
+    "docs/guarantees.md",
+    "tests/faults/PROMISES.md",
+)
 
 # A path in the repository is recognised by how it starts or ends. Others, such as `objects/`, are
 # made at run time.

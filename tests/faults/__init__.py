@@ -13,5 +13,5 @@ machines.
 `checks` compares a record with the promises. `failpoints` and `mutations` show that the checks can
 fail.
 
-`promises` uses all of these to check docs/promises.md, under the mixed load of several users.
+`promises` uses all of these to check PROMISES.md, under the mixed load of several users.
 """

@@ -25,7 +25,7 @@ _NAMES = [*PROFILES, *FAILPOINT_PROFILES]
 
 
 def add_commands(commands, path):
-    promises = commands.add_parser("promises", help="check docs/promises.md under mixed load")
+    promises = commands.add_parser("promises", help="check PROMISES.md under mixed load")
     promises.add_argument("names", nargs="*", help=f"default: {', '.join(_NAMES)}")
     promises.add_argument("--seed", type=int, default=1, help="decides the data and the choices")
     promises.add_argument("--passes", type=int, default=1, help="how often each fault is injected")
@@ -65,8 +65,8 @@ def _play(args: argparse.Namespace):
 
 
 def _promises_that_rest_on(check: str) -> list[str]:
-    """Returns the ids of the rows of docs/promises.md that name this check."""
-    page = (ROOT / "docs/promises.md").read_text()
+    """Returns the ids of the rows of PROMISES.md that name this check."""
+    page = (ROOT / "tests/faults/PROMISES.md").read_text()
     return re.findall(rf"^\| ([A-Z]{{2}}\d+) \|.*`{check}`", page, re.MULTILINE)
 
 
