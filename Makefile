@@ -86,7 +86,7 @@ test-upgrades: build install-package
 test-known-issues: build install-package
 	.venv/bin/pytest -rxfE --numprocesses 6 --dist worksteal tests/known_issues
 
-# Real processes under faults (docs/guarantees.md). Only the debug build has the failpoints.
+# Real processes under faults (tests/faults/README.md). Only the debug build has the failpoints.
 test-faults: build build-tests .venv/ready
 	cd tests && ../.venv/bin/python -m faults aimed
 

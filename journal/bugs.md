@@ -24,7 +24,7 @@ a given seed was not established.
 
 12 is a lesson about the checker. It went through tens of thousands of seeds without looking for one submission
 that makes two jobs, because that was on nobody's list. It was found by comparing the list with
-[guarantees.md](../docs/guarantees.md).
+[tests/faults](../tests/faults/README.md).
 
 ## A last sweep
 

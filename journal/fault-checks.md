@@ -1,7 +1,7 @@
 # Checking the promises on real processes
 
 The harness and checker in `tests/faults` were written from the promises and the user documents, without
-reading the protocol, worker, node, client or simulator. [docs/guarantees.md](../docs/guarantees.md) says
+reading the protocol, worker, node, client or simulator. [tests/faults/README.md](../tests/faults/README.md) says
 what they check. This is how they were designed, what they found, and where they were wrong.
 
 ## Choices

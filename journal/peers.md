@@ -2,7 +2,7 @@
 
 The target: reach the top-1 of one tuned napkinXC tree 10 times sooner than it does, with an aim of 30 times.
 **With fewer epochs the target is met on all three data sets. With no options it is met on one. The aim is met on none.**
-[All runs](../docs/peers/results.md), and [the rules](../benches/peers/README.md).
+[All runs](peers/results.md), and [the rules](../benches/peers/README.md).
 
 | | WordNet | Places | Catalogue |
 |---|---|---|---|

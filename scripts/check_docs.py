@@ -16,7 +16,7 @@ HISTORY = ("journal/", "CHANGELOG.md")
 ABOUT_THE_CODE = (
     "ARCHITECTURE.md",
     "CONTRIBUTING.md",
-    "docs/guarantees.md",
+    "tests/faults/README.md",
     "tests/faults/PROMISES.md",
 )
 

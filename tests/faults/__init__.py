@@ -1,6 +1,6 @@
 """Injects faults into real processes, records what happens, and checks the record.
 
-docs/guarantees.md lists what is checked. The modules are these:
+README.md lists what is checked. The modules are these:
 
 `cluster` and `hosts` make a cluster on one machine. `inject` has the faults, `triggers` has the
 events at which to inject them, and `scenarios` combines the two. `runner` runs scenarios side by
