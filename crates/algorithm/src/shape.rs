@@ -95,7 +95,7 @@ pub struct DataStats {
     /// catalogue leaves it out, and gives zero when it is read.
     pub long_norm: f64,
     /// The mean number of non-zeros in a row. Character n-grams are not counted, because they only
-    /// repeat what a text's words say.
+    /// repeat what a text's words say. Nor are the bins of number columns, which are all common.
     pub row_length: f64,
     /// Whether some features are the bins of a table's number column.
     pub has_bins: bool,

@@ -491,10 +491,10 @@ impl NumberedFeatures {
         let Rescaling { columns, norms, filled_nonzeros, muted, limits, unclamped_ratios, warning } =
             rescaling.unwrap_or_else(|| Rescaling {
                 columns: Vec::new(),
-                // The rows of text and of tables are scaled to much the same length.
+                // Most rows of text and of tables are scaled to much the same length.
                 norms: groups.as_ref().map_or(summary.row_norms(), |groups| {
                     let norm = groups.typical_norm().into();
-                    RowNorms { typical: norm, long: norm, mean: norm }
+                    RowNorms { typical: norm, long: groups.long_norm().into(), mean: norm }
                 }),
                 filled_nonzeros: 0,
                 muted: None,
@@ -503,8 +503,9 @@ impl NumberedFeatures {
                 warning: None,
             });
         let nonzeros = chosen.nonzeros.saturating_add(filled_nonzeros);
-        let is_characters = |group| groups.as_ref().is_some_and(|it| it.is_characters(group));
-        let counted = chosen.runs.iter().filter(|run| !is_characters(run.group));
+        let is_uncounted =
+            |group| groups.as_ref().is_some_and(|it| it.is_characters(group) || it.bins(group) > 0);
+        let counted = chosen.runs.iter().filter(|run| !is_uncounted(run.group));
         let stats = DataStats {
             shape: Shape::new(summary.rows(), nonzeros, chosen.features, classes.len() as u32),
             typical_norm: norms.typical,

@@ -26,7 +26,11 @@ const MOST_BINS: u64 = 32;
 /// The number of bins is doubled, up to this many, as long as the label explains at least
 /// [`LEAST_EXPLAINED_SHARE`] of their variance.
 pub const MOST_DOUBLED_BINS: usize = 256;
-const LEAST_EXPLAINED_SHARE: f64 = 0.5;
+pub(super) const LEAST_EXPLAINED_SHARE: f64 = 0.5;
+
+/// The rare values of a column that is mostly one value get a bin for at least this many rows. A rare
+/// class that they mark would otherwise have to be learnt from each of its rows separately.
+const LEAST_ROWS_IN_A_BIN: usize = 16;
 
 /// Counts how many rows have each value of one column. The result does not depend on the order of
 /// the rows, or on how they were divided among parsers.
@@ -70,13 +74,17 @@ impl Histogram {
         other.buckets.into_values().for_each(|bucket| self.add(bucket));
     }
 
+    fn rows(&self) -> f64 {
+        self.buckets.values().map(|bucket| u128::from(bucket.rows)).sum::<u128>() as f64
+    }
+
     /// The approximate share of the rows that have none of these values.
     fn share_without(&self, values: &[f32]) -> f64 {
         let is_among =
             |it: &Bucket| it.lowest == it.highest && values.contains(&number_of(it.lowest));
         let rows = |bucket: &Bucket| u128::from(bucket.rows);
         let others: u128 = self.buckets.values().filter(|it| !is_among(it)).map(rows).sum();
-        others as f64 / self.buckets.values().map(rows).sum::<u128>() as f64
+        others as f64 / self.rows()
     }
 
     /// The values of up to [`SAMPLE_VALUES`] rows, taken at equal steps through the sorted column.
@@ -228,8 +236,11 @@ impl ColumnSamples {
         let mut centres = quantiles(&self.of_rows.ascending_values(), bins);
         // A common value is several of the quantiles, but needs only one bin. The bins that this
         // frees go to the other values, as far as those have enough rows to learn them from.
-        let other_rows = rows_per_class as f64 * self.of_rows.share_without(&centres);
+        let other_share = self.of_rows.share_without(&centres);
+        let other_rows = rows_per_class as f64 * other_share;
         let more_bins = bins_for(other_rows as u64).min(bins - centres.len());
+        let most_bins = (self.of_rows.rows() * other_share) as usize / LEAST_ROWS_IN_A_BIN;
+        let more_bins = more_bins.min(most_bins.max(FEWEST_BINS as usize));
         let mut others = self.of_distinct_values.ascending_values();
         others.retain(|value| !centres.contains(value));
         centres.extend(quantiles(&others, more_bins));

@@ -157,6 +157,16 @@ impl FeatureGroups {
         self.typical_norm
     }
 
+    /// The squared length of a long row. It is far over the typical one if a number column has rare
+    /// values that say much, and the other columns say little.
+    pub fn long_norm(&self) -> f32 {
+        let groups = self.groups.iter().zip(self.scales.iter().zip(&self.damping));
+        let bins = groups.filter(|(group, _)| group.kind == Kind::Number);
+        let values =
+            bins.flat_map(|(_, (scale, damping))| damping.values().map(move |it| it * scale));
+        values.map(|value| value * value).fold(self.typical_norm, f32::max)
+    }
+
     /// Whether these are the groups that `featuriser` makes from a row.
     pub fn are_made_by(&self, featuriser: &Featuriser) -> bool {
         self.groups == featuriser.groups

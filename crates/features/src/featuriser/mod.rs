@@ -10,6 +10,7 @@ mod choice;
 mod class_sample;
 mod groups;
 mod key_sorter;
+mod overlap;
 mod scaling;
 mod text_cost;
 mod tokens;

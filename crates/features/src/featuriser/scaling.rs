@@ -4,7 +4,7 @@
 //! that say little about the label would take most of each step, and the model would use them to
 //! memorise its rows. So a group's squared length follows its *relevance*: how much more alike two
 //! rows are in that group if they have the same label. `journal/table-scaling.md` has the
-//! measurements.
+//! measurements. [`super::overlap`] then weighs the number columns together.
 //!
 //! Only exactly rounded arithmetic is used, in a fixed order.
 
@@ -15,6 +15,7 @@ use rotamax_kernel::ln;
 use super::{
     FeatureGroup, Kind, bins,
     class_sample::{ClassSample, SampledRow},
+    overlap::{self, NumberColumn, SampledText},
 };
 
 /// A text has its full length from this relevance on. Its terms are many and rare, so even a text
@@ -60,21 +61,46 @@ impl Scaling {
         }
         let is_one_text =
             groups.iter().all(|group| group.kind.is_text() && group.column.is_empty());
+        let has_numbers = groups.iter().any(|group| group.kind == Kind::Number);
+        let mut text = SampledText::new(sample.classes().map(Iterator::count).collect());
+        let mut numbers = Vec::new();
         let scaling_of = |(index, group): (usize, &FeatureGroup)| {
-            let rows = GroupRows::new(sample, index, &centres[index]);
+            let mut rows = GroupRows::new(sample, index, &centres[index]);
             let next_kind =
                 groups.get(index + 1).filter(|it| it.column == group.column).map(|it| it.kind);
-            match (group.kind, next_kind) {
-                (Kind::Category, _) => GroupScaling::of_values(&rows, FULL_CATEGORY),
-                (Kind::Number, _) => GroupScaling::of_values(&rows, FULL_BIN),
-                (Kind::Words(_), Some(Kind::Characters(_))) => {
-                    let words = rows.mean(|row| row.len().clamp(1, FULL_WORDS) as f64);
-                    GroupScaling::of_text(rows, words / FULL_WORDS as f64, is_one_text)
+            let full = match (group.kind, next_kind) {
+                (Kind::Category, _) => {
+                    return GroupScaling::of_values(&rows, &rows.evidence(), FULL_CATEGORY);
                 }
-                _ => GroupScaling::of_text(rows, 1.0, is_one_text),
+                (Kind::Number, _) => {
+                    let evidence = rows.evidence();
+                    let scaling = GroupScaling::of_values(&rows, &evidence, FULL_BIN);
+                    numbers.push(NumberColumn {
+                        squared_length: scaling.squared_length,
+                        is_decided_by_label: evidence.explained_share
+                            >= bins::LEAST_EXPLAINED_SHARE,
+                        places: rows.vectors().map(place_among_bins).collect(),
+                    });
+                    return scaling;
+                }
+                (Kind::Words(_), Some(Kind::Characters(_))) => {
+                    rows.mean(|row| row.len().clamp(1, FULL_WORDS) as f64) / FULL_WORDS as f64
+                }
+                _ => 1.0,
+            };
+            let scaling = GroupScaling::of_text(&mut rows, full, is_one_text);
+            if has_numbers {
+                text.add_group(rows.vectors(), scaling.scale, scaling.squared_length);
             }
+            scaling
         };
-        Self { groups: groups.iter().enumerate().map(scaling_of).collect() }
+        let mut scalings = Vec::from_iter(groups.iter().enumerate().map(scaling_of));
+        let of_numbers = scalings.iter_mut().zip(groups).filter(|(_, it)| it.kind == Kind::Number);
+        for ((scaling, _), share) in of_numbers.zip(overlap::kept_shares(&numbers, &text)) {
+            scaling.scale *= share.sqrt();
+            scaling.squared_length *= share;
+        }
+        Self { groups: scalings }
     }
 
     /// For each group, the factor on all of its features. It is empty if there is only one group.
@@ -119,7 +145,7 @@ struct GroupScaling {
 impl GroupScaling {
     /// Scales a group of text, whose squared length is `full` if it is relevant. A text that is the
     /// only column always counts as relevant.
-    fn of_text(mut rows: GroupRows, full: f64, is_only_column: bool) -> Self {
+    fn of_text(rows: &mut GroupRows, full: f64, is_only_column: bool) -> Self {
         rows.apply_tf_idf();
         let share = if is_only_column { 1.0 } else { rows.evidence().share(FULL_TEXT_RELEVANCE) };
         let squared_length = full * share * rows.mean(|row| dot(row, row));
@@ -134,8 +160,7 @@ impl GroupScaling {
     ///
     /// What nearly every row has says little more than the intercept does. A rare value is learnt
     /// from few rows, so it needs a larger step than a common value of the same column.
-    fn of_values(rows: &GroupRows, full: f64) -> Self {
-        let evidence = rows.evidence();
+    fn of_values(rows: &GroupRows, evidence: &Evidence, full: f64) -> Self {
         let value = |p: f64| (full * (1.0 - p).max(LEAST_RARITY) * evidence.share(p.sqrt())).sqrt();
         // A value that the sample missed counts as being in half of one of its rows.
         let least_share = 0.5 / rows.vectors().count() as f64;
@@ -267,6 +292,11 @@ impl GroupRows {
         let share_of = |most: f64| if excess > 0.0 { (excess / most).min(1.0) } else { 0.0 };
         Evidence { relevance: share_of(most_excess), explained_share: share_of(variance), variance }
     }
+}
+
+/// The number of the bin that a row's number is in, with a fraction if it is shared between two.
+fn place_among_bins(bins: &Vector) -> Option<f32> {
+    bins.iter().map(|(&bin, share)| bin as f64 * share).reduce(|a, b| a + b).map(|it| it as f32)
 }
 
 fn dot(a: &Vector, b: &Vector) -> f64 {

@@ -3,6 +3,7 @@
 
 mod changed_columns;
 mod rare_classes;
+mod redundant_columns;
 mod row_lengths;
 mod spikes;
 mod split_laps;
