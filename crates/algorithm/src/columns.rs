@@ -116,6 +116,23 @@ pub struct ColumnSummary {
     pub effect: f32,
 }
 
+/// How much a dense column varied in the rows that a model has learnt from, in the user's units. Its
+/// weights mean nothing for smaller changes of the column.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SeenSpread {
+    /// The feature's number.
+    pub feature: u32,
+    /// The median distance of its distinct values from their median. So a sentinel counts only once.
+    pub spread: f32,
+}
+
+impl SeenSpread {
+    /// Adds `new` spreads to `spreads`, in the place of any that their features have.
+    pub fn replace(spreads: &mut Vec<Self>, new: impl IntoIterator<Item = Self>) {
+        replace_by_feature(spreads, new, |it| it.feature);
+    }
+}
+
 /// What a warm start has in the place of its own data's columns and limits. Each list is in order.
 #[derive(Clone, Debug, Default)]
 pub struct InheritedColumns {
@@ -126,6 +143,8 @@ pub struct InheritedColumns {
     pub paces: Vec<Pace>,
     /// The limits of those columns, and of others whose weights are inherited.
     pub limits: Vec<Limit>,
+    /// The spreads of those columns, in the rows of the job and of its parents.
+    pub seen_spreads: Vec<SeenSpread>,
 }
 
 impl InheritedColumns {

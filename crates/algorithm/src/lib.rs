@@ -44,7 +44,8 @@ pub use block_members::ParentBlock;
 pub use block_stream::{BlockStream, STREAM_PIECE_BYTES};
 pub use class_block::{ClassBlock, FeatureWeights, fingerprint};
 pub use columns::{
-    Column, ColumnSummary, InheritedColumns, Limit, MutedColumns, Pace, nearest_power_of_two,
+    Column, ColumnSummary, InheritedColumns, Limit, MutedColumns, Pace, SeenSpread,
+    nearest_power_of_two,
 };
 pub use combine::Combiner;
 pub use config::{ClassWeight, Config, RECIPE, program_with_recipe};

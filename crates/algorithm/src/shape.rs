@@ -5,7 +5,7 @@ use rotamax_kernel::{mix, scale_hash};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Column, ColumnSummary, Limit, MutedColumns,
+    Column, ColumnSummary, Limit, MutedColumns, SeenSpread,
     example_block::{HEADER_BYTES, ROW_BYTES, feature_bytes},
 };
 
@@ -121,6 +121,8 @@ pub struct DataStats {
     /// The rows' mean `‖x‖²` divided by `typical_norm`, with the longest few left out. It is zero
     /// if it is unknown, as in a stored catalogue.
     pub mean_norm_ratio: f64,
+    /// The spread of each dense numbered column, in order. Release 0.3.0 recorded none.
+    pub seen_spreads: Vec<SeenSpread>,
 }
 
 impl DataStats {
@@ -129,10 +131,10 @@ impl DataStats {
         postcard::to_stdvec(self).expect("the statistics are plain data")
     }
 
-    /// Reads what [`Self::to_bytes`] wrote. The bytes of release 0.3.0 end before the last field, which
-    /// the zeros after them then give.
+    /// Reads what [`Self::to_bytes`] wrote. The bytes of release 0.3.0 end before the last two fields, so
+    /// zeros are added, which stand for an unknown ratio and an empty list.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        postcard::from_bytes(&[bytes, &0_f64.to_le_bytes()].concat()).map_err(Error::damaged)
+        postcard::from_bytes(&[bytes, &[0; size_of::<f64>() + 1]].concat()).map_err(Error::damaged)
     }
 }
 

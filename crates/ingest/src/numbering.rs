@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     Bounds, ReadReport, Summary,
-    columns::{ColumnSearch, KeptIndex, Rescaling},
+    columns::{ColumnFacts, ColumnSearch, KeptIndex, Rescaling},
 };
 use rotamax_features::{
     CatalogueHeader, Contents, FeatureGroups, FeatureRun, Featuriser, Pages, TermCounts,
@@ -487,7 +487,7 @@ impl NumberedFeatures {
         let classes = labels.iter().map(|(it, sum)| ClassStats::new(it, sum.rows, sum.weight()));
         let classes = Vec::from_iter(classes);
         check_label_keys(&classes)?;
-        let (rescaling, summaries) = search.finish();
+        let (rescaling, ColumnFacts { summaries, seen_spreads }) = search.finish();
         let Rescaling { columns, norms, filled_nonzeros, muted, limits, unclamped_ratios, warning } =
             rescaling.unwrap_or_else(|| Rescaling {
                 columns: Vec::new(),
@@ -520,6 +520,7 @@ impl NumberedFeatures {
             limits,
             unclamped_ratios,
             summaries,
+            seen_spreads,
             frequency_steps: frequency_steps(&chosen.runs),
         };
 

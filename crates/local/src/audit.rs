@@ -266,6 +266,11 @@ fn check_catalogue(folder: &Folder, data: &Dataset, inherited: &InheritedColumns
     if folder.catalogue().stats().limits != expected.stats().limits {
         return Err(failed("the limits of the model's columns are not those that the data gives"));
     }
+    if folder.catalogue().stats().seen_spreads != expected.stats().seen_spreads {
+        return Err(failed(
+            "the spreads that the model records for its columns are not the data's",
+        ));
+    }
     Ok(())
 }
 

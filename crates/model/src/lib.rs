@@ -11,7 +11,6 @@
 #![warn(missing_docs)]
 
 mod block_weights;
-mod column_range;
 mod compact;
 pub mod compare;
 mod coverage;

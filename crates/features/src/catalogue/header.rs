@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use rotamax_algorithm::{
     ClassStats, Column, ColumnSummary, DataStats, InheritedColumns, Limit, MAX_EXAMPLE_BLOCKS,
-    MutedColumns, Shape,
+    MutedColumns, SeenSpread, Shape,
 };
 use rotamax_base::{Digest, Error, Hasher};
 use rotamax_sources::{CellTypes, Names, ReadOptions};
@@ -93,6 +93,8 @@ struct StoredStats {
     frequency_steps: Vec<u32>,
     #[serde(skip)]
     mean_norm_ratio: f64,
+    #[serde(skip)]
+    seen_spreads: Vec<SeenSpread>,
 }
 
 /// Features with consecutive numbers that are in the same group and in equally many rows.
@@ -133,6 +135,8 @@ impl CatalogueHeader {
     pub fn inherit_columns(&mut self, inherited: &InheritedColumns) {
         Column::replace(&mut self.contents.stats.columns, inherited.columns.iter().copied());
         Limit::replace(&mut self.contents.stats.limits, inherited.limits.iter().copied());
+        let spreads = inherited.seen_spreads.iter().copied();
+        SeenSpread::replace(&mut self.contents.stats.seen_spreads, spreads);
     }
 
     /// Turns the header of another job's data set into that of a model which remembers these columns.
@@ -199,6 +203,7 @@ impl CatalogueHeader {
         let tables = size_of_val(&runs[..])
             + size_of_val(&stats.columns[..])
             + size_of_val(&stats.summaries[..])
+            + size_of_val(&stats.seen_spreads[..])
             + size_of_val(&stats.limits[..]);
         labels + tables + FEATURE_BYTES * stats.shape.features as usize
     }

@@ -441,6 +441,7 @@ mod tests {
             typical_norm: 1.0,
             long_norm: 1.0,
             mean_norm_ratio: 1.0,
+            seen_spreads: Vec::new(),
             muted: None,
             limits: Vec::new(),
             unclamped_ratios: Vec::new(),

@@ -174,6 +174,7 @@ fn convert(
         typical_norm,
         long_norm: 0.0,
         mean_norm_ratio: 0.0,
+        seen_spreads: Vec::new(),
         muted: None,
         limits: Vec::new(),
         unclamped_ratios: Vec::new(),

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use rotamax_algorithm::Limit;
+use rotamax_algorithm::{Limit, SeenSpread};
 use rotamax_base::{FormatVersion, Result};
 use rotamax_sources::{CellTypes, Names, ReadOptions};
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,7 @@ struct Stored<'a> {
     inherited: Cow<'a, Inherited>,
     contents: Cow<'a, Contents>,
     limits: Cow<'a, [Limit]>,
+    seen_spreads: Cow<'a, [SeenSpread]>,
     column_types: Cow<'a, [CellTypes]>,
 }
 
@@ -45,6 +46,7 @@ impl CatalogueHeader {
             inherited: Cow::Borrowed(&self.inherited),
             contents: Cow::Borrowed(&self.contents),
             limits: Cow::Borrowed(&self.stats().limits),
+            seen_spreads: Cow::Borrowed(&self.stats().seen_spreads),
             column_types: Cow::Borrowed(&self.column_types),
         };
         let start = [MARK, &[VERSION.number() as u8]].concat();
@@ -77,6 +79,7 @@ impl Stored<'_> {
         let options = serde_json::from_str(&self.options).ok()?;
         let mut contents = self.contents.into_owned();
         contents.stats.limits = self.limits.into_owned();
+        contents.stats.seen_spreads = self.seen_spreads.into_owned();
         Some(CatalogueHeader {
             options: ReadOptions { uncomposed_text: self.uncomposed_text, ..options },
             index_names: self.index_names.into_owned(),

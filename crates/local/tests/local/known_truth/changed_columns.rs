@@ -258,8 +258,15 @@ fn tiny_columns_that_the_parent_hardly_saw_are_learnt() {
 }
 
 #[test]
-fn many_tiny_columns_that_were_constant_for_the_parent_are_learnt() {
-    assert_tiny_columns_are_learnt(40, |_, _| 1e-3);
+fn tiny_columns_that_were_constant_for_the_parent_are_learnt() {
+    for tiny in [4, 40] {
+        assert_tiny_columns_are_learnt(tiny, |_, _| 1e-3);
+    }
+}
+
+#[test]
+fn tiny_columns_that_sentinels_hid_from_the_parent_are_learnt() {
+    assert_tiny_columns_are_learnt(4, |number, x| if number % 4 == 0 { -2.0 } else { x });
 }
 
 /// Unlike tiny columns, they have no effect together either.

@@ -1,18 +1,16 @@
-//! Makes a warm start's first weights from those of a parent model, matching classes by label and
-//! features by name.
+//! Judges how each numbered column has changed between a parent model's rows and its child's.
+//!
+//! A column that stays in the parent's range keeps the parent's scale. One that the parent never saw
+//! vary takes the child's. One that has moved or grown too far is learnt afresh.
 
 use rotamax_algorithm::{
-    Calibration, ClassBlock, Column, ColumnSummary, DataStats, InheritedColumns, LANES, Limit,
-    MutedColumns, Pace, ParentBlock, Schedule, Shape, nearest_power_of_two,
+    Column, ColumnSummary, DataStats, InheritedColumns, Limit, MutedColumns, Pace, Schedule,
+    SeenSpread, nearest_power_of_two,
 };
-use rotamax_base::{Error, Result};
-use rotamax_features::{Catalogue, CatalogueHeader, NO_MATCH};
+use rotamax_features::{CatalogueHeader, NO_MATCH};
 use rotamax_ingest::rows_per_sampled_row;
 
-use crate::{
-    Weights,
-    column_range::{ColumnRange, LEAST_FULL_SIZE},
-};
+use super::column_range::{ColumnRange, LEAST_FULL_SIZE};
 
 /// A child's limit is like its parent's unless it is this many times as wide.
 const LIKE_WIDTH: f32 = 8.0;
@@ -37,32 +35,23 @@ const MOST_NARROWING: f64 = 4.0;
 const USUAL_REACH: f64 = 4.0;
 /// Ingest sums up no column that has fewer values than this.
 const LEAST_SUMMED_UP_ROWS: u64 = 16;
-/// If more columns than this have become tiny at once, their parent has probably not seen their true size.
-/// They may have been constant in its rows, or have had sentinels.
+/// A parent records no spread for a sparse column, or if it is of release 0.3.0 or before. If more columns
+/// than this have become tiny at once, it has probably not seen their true size.
 const MOST_NARROW_COLUMNS: usize = 4;
 /// A job keeps its data's factor for a column unless another is this many times as large or as small.
 const LEAST_CHANGE_OF_FACTOR: f32 = 4.0;
 /// Nor does it change a factor by more than this, which keeps the ratio within an `f32`.
 const MOST_CHANGE_OF_FACTOR: f64 = (1_u64 << 60) as f64;
 
-/// The correspondence between a parent model's classes and features and those of the new job, its
-/// *child*. A warm start uses it in two steps:
-///
-/// 1. Describe each of the parent's blocks with [`Self::parent_block`], and give the list to
-///    [`Schedule::new`]. Add its [`Self::columns`] to the schedule, and to the model's catalogue.
-/// 2. For each of the child's blocks, [`Schedule::parent_block`] names the block to give to
-///    [`Self::inherit`]. If it names none, the classes are new: use [`Schedule::initial_block`].
+/// What the catalogues of a parent and of its child say about their columns.
 #[derive(Clone, Debug)]
-pub struct Inheritance {
-    /// For each of the parent's classes, the child's class with the same label.
-    child_classes: Vec<Option<u32>>,
-    /// For each of the parent's features, the child's feature or `NO_MATCH`.
-    child_features: Vec<u32>,
+pub(super) struct ColumnChanges {
     /// The limits of the parent model, and those of the child's data.
     parent_limits: Vec<Limit>,
     child_limits: Vec<Limit>,
     parent_columns: Vec<Column>,
     child_columns: Vec<Column>,
+    parent_spreads: Vec<SeenSpread>,
     /// The size of a usual value in the child's example blocks, and in the parent's.
     usual_value: f64,
     parent_usual_value: f64,
@@ -80,28 +69,16 @@ pub struct Inheritance {
     parent_measured_features: u32,
 }
 
-impl Inheritance {
-    /// Matches two catalogues. Fails if they have no label in common, or no feature.
-    pub fn new(child: &Catalogue, parent: &Catalogue) -> Result<Self> {
-        let classes = Self::of_classes(child.header(), parent.header())?;
-        Ok(classes.with_features(child.match_features(parent)?))
-    }
-
-    /// Matches only the classes, which is enough for [`Self::parent_block`].
-    pub fn of_classes(child: &CatalogueHeader, parent: &CatalogueHeader) -> Result<Self> {
-        let child_classes = child.match_classes(parent);
-        if child_classes.iter().all(Option::is_none) {
-            return Err(Error::bad_input("the parent model has none of the data's labels"));
-        }
+impl ColumnChanges {
+    pub fn new(child: &CatalogueHeader, parent: &CatalogueHeader) -> Self {
         let parent_full_features = parent.features_in(parent.stats().shape.rows);
         let least_rows = LEAST_LIMITED_ROWS * rows_per_sampled_row(parent.stats().shape);
         let parent_measured_features = parent.features_in(least_rows);
         let (stats, parent) = (child.stats(), parent.stats());
-        Ok(Self {
-            child_classes,
-            child_features: Vec::new(),
+        Self {
             parent_limits: parent.limits.clone(),
             parent_columns: parent.columns.clone(),
+            parent_spreads: parent.seen_spreads.clone(),
             child_columns: stats.columns.clone(),
             child_limits: stats.limits.clone(),
             usual_value: usual_value(stats),
@@ -113,55 +90,33 @@ impl Inheritance {
             summed_up_features: child.features_in(LEAST_SUMMED_UP_ROWS),
             parent_full_features,
             parent_measured_features,
-        })
-    }
-
-    /// Adds the result of a [`rotamax_features::FeatureMatcher`], which [`Self::inherit`] needs.
-    #[must_use]
-    pub fn with_features(self, child_features: Vec<u32>) -> Self {
-        Self { child_features, ..self }
-    }
-
-    /// Whether a column that both clamp has moved as a whole, as an unclamped one must to be left out.
-    fn has_clamped_column_moved(&self, parent_feature: u32, feature: u32) -> bool {
-        let limit = find(&self.child_limits, feature, |it| it.feature);
-        let column = find(&self.child_columns, feature, |it| it.feature);
-        if limit.is_none()
-            || column.is_none_or(|it| it.centre == 0.0)
-            || find(&self.parent_limits, parent_feature, |it| it.feature).is_none()
-        {
-            return false;
         }
-        let own = ColumnRange::of_model(column, limit, self.usual_value);
-        let old = self.parent_range(parent_feature);
-        let shift = (f64::from(own.centre()) - f64::from(old.centre())).abs();
-        shift > MOST_SHIFT * old.size() && MOST_NARROWING * own.size() >= old.size()
     }
 
-    /// Describes the parent's block that has these classes and is stored in this many bytes.
-    pub fn parent_block(
-        &self,
-        classes: &[u32],
-        bytes: u64,
-        calibration: Calibration,
-    ) -> ParentBlock {
-        let classes = classes.iter().filter_map(|&class| self.child_class(class));
-        ParentBlock { classes: classes.collect(), bytes, calibration }
+    /// The memory that its lists take.
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<Limit>() * (self.parent_limits.len() + self.child_limits.len())
+            + size_of::<Column>() * (self.parent_columns.len() + self.child_columns.len())
+            + size_of_val(&self.parent_spreads[..])
     }
 
-    /// Whether [`Self::columns`] may find any, for a child with these `stats`.
+    /// Whether [`Self::inherited`] may find any, for a child with these `stats`.
     pub fn may_give_columns(&self, stats: &DataStats) -> bool {
         !self.parent_limits.is_empty() || !stats.summaries.is_empty()
     }
 
-    /// The columns and the limits that the child takes from its parent, if its recipe has limits. The
-    /// schedule must not have them yet, and `stats` are those of its data.
-    pub fn columns(&self, schedule: &Schedule, stats: &DataStats) -> InheritedColumns {
+    /// See [`super::Inheritance::columns`]. `child_features` has the child's feature for each of the parent's.
+    pub fn inherited(
+        &self,
+        child_features: &[u32],
+        schedule: &Schedule,
+        stats: &DataStats,
+    ) -> InheritedColumns {
         let mut inherited = InheritedColumns::default();
         if !self.may_give_columns(stats) {
             return inherited;
         }
-        let shared = (0..).zip(&self.child_features).filter(|&(_, &feature)| feature != NO_MATCH);
+        let shared = (0..).zip(child_features).filter(|&(_, &feature)| feature != NO_MATCH);
         let is_wanted = |&(old, &feature): &(u32, &u32)| {
             find(&stats.summaries, feature, |it| it.feature).is_some()
                 || find(&self.parent_limits, old, |it| it.feature).is_some()
@@ -173,10 +128,13 @@ impl Inheritance {
         let is_newly_tiny = |pair| self.is_newly_tiny(pair, stats, shrinkage);
         let are_many = shared.iter().filter(|&&it| is_newly_tiny(it)).count() > MOST_NARROW_COLUMNS;
         for &(parent_feature, feature) in &shared {
-            // The parent's size is then only a guess, so the column is as the child's rows have it.
-            if (are_many || parent_feature >= self.parent_measured_features)
-                && is_newly_tiny((parent_feature, feature))
-            {
+            let seen =
+                find(&self.parent_spreads, parent_feature, |it| it.feature).map(|it| it.spread);
+            let has_no_scale = match seen {
+                Some(seen) => f64::from(seen) < LEAST_FULL_SIZE * self.parent_usual_value,
+                None => are_many || parent_feature >= self.parent_measured_features,
+            };
+            if has_no_scale && is_newly_tiny((parent_feature, feature)) {
                 continue;
             }
             let summary = find(&stats.summaries, feature, |it| it.feature);
@@ -185,6 +143,10 @@ impl Inheritance {
                     Some((column, pace, limit)) => {
                         inherited.columns.push(column);
                         inherited.paces.push(pace);
+                        let seen = seen.unwrap_or(self.parent_range(parent_feature).size() as f32);
+                        let own = find(&stats.seen_spreads, feature, |it| it.feature);
+                        let spread = own.map_or(seen, |own| own.spread.max(seen));
+                        inherited.seen_spreads.push(SeenSpread { feature, spread });
                         limit
                     }
                     None => self.limit_of_changed(schedule, parent_feature, feature),
@@ -215,8 +177,8 @@ impl Inheritance {
         if ratios.len() > 1 && largest > 0.0 { largest.min(1.0) } else { 1.0 }
     }
 
-    /// Whether the child has found a column tiny that the parent has neither scaled nor limited. The parent
-    /// has recorded no size for it, so it may have been tiny there too. A muted column does not count,
+    /// Whether the child has found a column tiny that the parent has neither scaled nor limited. This week
+    /// is narrow, or else the parent never saw the column vary. A muted column does not count,
     /// because the child has nothing to learn from it.
     fn is_newly_tiny(
         &self,
@@ -318,46 +280,9 @@ impl Inheritance {
         Some(Limit { feature, low, high })
     }
 
-    /// Makes the child's block at epoch 0. Features that the parent lacks start with no weights.
-    pub fn inherit(
-        &self,
-        schedule: &Schedule,
-        class_block: u32,
-        parent: &impl Weights,
-    ) -> Result<ClassBlock> {
-        let mismatch = || Error::damaged("a class block is not the parent model's");
-        let parent_lane = |&class: &u32| {
-            parent.classes().iter().position(|&old| self.child_class(old) == Some(class))
-        };
-        let lanes: Option<Vec<_>> =
-            schedule.classes_of(class_block).iter().map(parent_lane).collect();
-        let lanes = lanes.ok_or_else(mismatch)?;
-        if parent.features() as usize != self.child_features.len() {
-            return Err(mismatch());
-        }
-        let wanted = lanes.iter().fold(0_u64, |wanted, lane| wanted | 1 << lane);
-        let mut rows = Vec::new();
-        let mut intercepts = Vec::from_iter(lanes.iter().map(|&lane| parent.intercepts()[lane]));
-        parent.each_row(|row| {
-            let feature = self.child_features[row.feature as usize];
-            let stand_in = self.stand_in(schedule, row.feature, feature);
-            if (feature != NO_MATCH || stand_in.is_some()) && row.lanes & wanted != 0 {
-                let mut weights = [0.0; LANES];
-                weights.iter_mut().zip(&lanes).for_each(|(to, &from)| *to = row.weights[from]);
-                match stand_in {
-                    None => rows.push((feature, weights)),
-                    Some(value) => {
-                        intercepts.iter_mut().zip(weights).for_each(|(to, it)| *to += it * value);
-                    }
-                }
-            }
-        })?;
-        Ok(schedule.inherited_block(class_block, parent.calibration(), &intercepts, rows))
-    }
-
     /// If a feature's weights would wreck the child, or it lacks a column that the parent has centred,
     /// this returns the value at which they go into the intercepts instead.
-    fn stand_in(&self, schedule: &Schedule, parent_feature: u32, feature: u32) -> Option<f32> {
+    pub fn stand_in(&self, schedule: &Schedule, parent_feature: u32, feature: u32) -> Option<f32> {
         if schedule.has_inherited_column(feature) {
             return None;
         }
@@ -428,29 +353,20 @@ impl Inheritance {
             || (is_placed && shift > MOST_SHIFT * old_size)
     }
 
-    /// Returns the most memory that [`Self::inherit`] uses for a parent block with this many rows.
-    /// It counts the result, but not the parent block itself.
-    pub fn working_bytes(parent_rows: u32) -> u64 {
-        // A row of the result takes at most 73 bytes, and is copied once.
-        u64::from(parent_rows) * (size_of::<(u32, [f32; LANES])>() as u64 + 2 * 73) + 4096
-    }
-
-    /// Returns the memory that the correspondence takes.
-    pub fn memory_bytes(&self) -> usize {
-        size_of_val(&self.child_classes[..])
-            + size_of_val(&self.child_features[..])
-            + size_of::<Limit>() * (self.parent_limits.len() + self.child_limits.len())
-            + size_of::<Column>() * (self.parent_columns.len() + self.child_columns.len())
-    }
-
-    /// Returns a bound on [`Self::memory_bytes`] for a parent of this shape, before anything is
-    /// made.
-    pub fn most_memory_bytes(parent: Shape) -> u64 {
-        8 * u64::from(parent.classes) + 4 * u64::from(parent.features)
-    }
-
-    fn child_class(&self, parent_class: u32) -> Option<u32> {
-        self.child_classes.get(parent_class as usize).copied().flatten()
+    /// Whether a column that both clamp has moved as a whole, as an unclamped one must to be left out.
+    fn has_clamped_column_moved(&self, parent_feature: u32, feature: u32) -> bool {
+        let limit = find(&self.child_limits, feature, |it| it.feature);
+        let column = find(&self.child_columns, feature, |it| it.feature);
+        if limit.is_none()
+            || column.is_none_or(|it| it.centre == 0.0)
+            || find(&self.parent_limits, parent_feature, |it| it.feature).is_none()
+        {
+            return false;
+        }
+        let own = ColumnRange::of_model(column, limit, self.usual_value);
+        let old = self.parent_range(parent_feature);
+        let shift = (f64::from(own.centre()) - f64::from(old.centre())).abs();
+        shift > MOST_SHIFT * old.size() && MOST_NARROWING * own.size() >= old.size()
     }
 }
 

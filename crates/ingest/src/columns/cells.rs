@@ -3,7 +3,7 @@
 //! Such a row, perhaps written in other units, says nothing about which columns are large. It would
 //! make those that it happens to have look large, and they would be scaled down in every row.
 
-use super::sample::Sample;
+use crate::sample::Sample;
 
 /// A row is huge if all but this share of its values are over [`HUGE_RATIO`] times what is typical
 /// of their columns.

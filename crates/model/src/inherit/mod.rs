@@ -1,0 +1,137 @@
+//! Makes a warm start's first weights from those of a parent model, matching classes by label and
+//! features by name.
+
+mod changes;
+mod column_range;
+
+use rotamax_algorithm::{
+    Calibration, ClassBlock, DataStats, InheritedColumns, LANES, ParentBlock, Schedule, Shape,
+};
+use rotamax_base::{Error, Result};
+use rotamax_features::{Catalogue, CatalogueHeader, NO_MATCH};
+
+use self::changes::ColumnChanges;
+use crate::Weights;
+
+/// The correspondence between a parent model's classes and features and those of the new job, its
+/// *child*. A warm start uses it in two steps:
+///
+/// 1. Describe each of the parent's blocks with [`Self::parent_block`], and give the list to
+///    [`Schedule::new`]. Add its [`Self::columns`] to the schedule, and to the model's catalogue.
+/// 2. For each of the child's blocks, [`Schedule::parent_block`] names the block to give to
+///    [`Self::inherit`]. If it names none, the classes are new: use [`Schedule::initial_block`].
+#[derive(Clone, Debug)]
+pub struct Inheritance {
+    /// For each of the parent's classes, the child's class with the same label.
+    child_classes: Vec<Option<u32>>,
+    /// For each of the parent's features, the child's feature or `NO_MATCH`.
+    child_features: Vec<u32>,
+    columns: ColumnChanges,
+}
+
+impl Inheritance {
+    /// Matches two catalogues. Fails if they have no label in common, or no feature.
+    pub fn new(child: &Catalogue, parent: &Catalogue) -> Result<Self> {
+        let classes = Self::of_classes(child.header(), parent.header())?;
+        Ok(classes.with_features(child.match_features(parent)?))
+    }
+
+    /// Matches only the classes, which is enough for [`Self::parent_block`].
+    pub fn of_classes(child: &CatalogueHeader, parent: &CatalogueHeader) -> Result<Self> {
+        let child_classes = child.match_classes(parent);
+        if child_classes.iter().all(Option::is_none) {
+            return Err(Error::bad_input("the parent model has none of the data's labels"));
+        }
+        let columns = ColumnChanges::new(child, parent);
+        Ok(Self { child_classes, child_features: Vec::new(), columns })
+    }
+
+    /// Adds the result of a [`rotamax_features::FeatureMatcher`], which [`Self::inherit`] needs.
+    #[must_use]
+    pub fn with_features(self, child_features: Vec<u32>) -> Self {
+        Self { child_features, ..self }
+    }
+
+    /// Describes the parent's block that has these classes and is stored in this many bytes.
+    pub fn parent_block(
+        &self,
+        classes: &[u32],
+        bytes: u64,
+        calibration: Calibration,
+    ) -> ParentBlock {
+        let classes = classes.iter().filter_map(|&class| self.child_class(class));
+        ParentBlock { classes: classes.collect(), bytes, calibration }
+    }
+
+    /// Whether [`Self::columns`] may find any, for a child with these `stats`.
+    pub fn may_give_columns(&self, stats: &DataStats) -> bool {
+        self.columns.may_give_columns(stats)
+    }
+
+    /// The columns and the limits that the child takes from its parent, if its recipe has limits. The
+    /// schedule must not have them yet, and `stats` are those of its data.
+    pub fn columns(&self, schedule: &Schedule, stats: &DataStats) -> InheritedColumns {
+        self.columns.inherited(&self.child_features, schedule, stats)
+    }
+
+    /// Makes the child's block at epoch 0. Features that the parent lacks start with no weights.
+    pub fn inherit(
+        &self,
+        schedule: &Schedule,
+        class_block: u32,
+        parent: &impl Weights,
+    ) -> Result<ClassBlock> {
+        let mismatch = || Error::damaged("a class block is not the parent model's");
+        let parent_lane = |&class: &u32| {
+            parent.classes().iter().position(|&old| self.child_class(old) == Some(class))
+        };
+        let lanes: Option<Vec<_>> =
+            schedule.classes_of(class_block).iter().map(parent_lane).collect();
+        let lanes = lanes.ok_or_else(mismatch)?;
+        if parent.features() as usize != self.child_features.len() {
+            return Err(mismatch());
+        }
+        let wanted = lanes.iter().fold(0_u64, |wanted, lane| wanted | 1 << lane);
+        let mut rows = Vec::new();
+        let mut intercepts = Vec::from_iter(lanes.iter().map(|&lane| parent.intercepts()[lane]));
+        parent.each_row(|row| {
+            let feature = self.child_features[row.feature as usize];
+            let stand_in = self.columns.stand_in(schedule, row.feature, feature);
+            if (feature != NO_MATCH || stand_in.is_some()) && row.lanes & wanted != 0 {
+                let mut weights = [0.0; LANES];
+                weights.iter_mut().zip(&lanes).for_each(|(to, &from)| *to = row.weights[from]);
+                match stand_in {
+                    None => rows.push((feature, weights)),
+                    Some(value) => {
+                        intercepts.iter_mut().zip(weights).for_each(|(to, it)| *to += it * value);
+                    }
+                }
+            }
+        })?;
+        Ok(schedule.inherited_block(class_block, parent.calibration(), &intercepts, rows))
+    }
+
+    /// Returns the most memory that [`Self::inherit`] uses for a parent block with this many rows.
+    /// It counts the result, but not the parent block itself.
+    pub fn working_bytes(parent_rows: u32) -> u64 {
+        // A row of the result takes at most 73 bytes, and is copied once.
+        u64::from(parent_rows) * (size_of::<(u32, [f32; LANES])>() as u64 + 2 * 73) + 4096
+    }
+
+    /// Returns the memory that the correspondence takes.
+    pub fn memory_bytes(&self) -> usize {
+        size_of_val(&self.child_classes[..])
+            + size_of_val(&self.child_features[..])
+            + self.columns.memory_bytes()
+    }
+
+    /// Returns a bound on [`Self::memory_bytes`] for a parent of this shape, before anything is
+    /// made.
+    pub fn most_memory_bytes(parent: Shape) -> u64 {
+        8 * u64::from(parent.classes) + 4 * u64::from(parent.features)
+    }
+
+    fn child_class(&self, parent_class: u32) -> Option<u32> {
+        self.child_classes.get(parent_class as usize).copied().flatten()
+    }
+}
