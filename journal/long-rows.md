@@ -20,7 +20,8 @@ rows say the most about them.
 | The long rows' step from the start, where the mean row gives updates enough | 1.030 | 0.997 | 1.794 | 0.667 |
 | Three times that step | 1.037 | 1.036 | 1.872 | 0.644 |
 | Half of the fall's logarithm at the start, and a cap that falls from half its size | 1.038 | 1.025 | 1.816 | 0.625 |
-| **0.7 of it, and a cap that starts at a quarter** | 1.033 | 1.006 | 1.796 | 0.626 |
+| 0.7 of it, and a cap that starts at a quarter | 1.033 | 1.006 | 1.796 | 0.626 |
+| **The same with a cap that starts at a half, for dense data only** | 1.039 | 1.024 | 1.817 | 0.626 |
 
 So long rows follow the schedule of even ones, by way of the cap, while short rows keep a step at which they add little noise.
 The intercepts keep their first step, which gained about 0.5% on the rows 300 times as large.
@@ -28,4 +29,6 @@ The intercepts keep their first step, which gained about 0.5% on the rows 300 ti
 The mean `‖x‖²` first counted all but the longest half percent of the rows. One row in a hundred that was written in other units
 then set the step, and top-1 fell from about 60 to 49. So the longest 5% count only as much as the next.
 
-Text, tables and sparse rows with few updates for each weight never start low, and are not affected.
+The lower cap at first applied to sparse rows too. On word counts of which one row in ten is 100 times as long, top-1 on long rows
+fell from about 65 to 61. Most of such a row's length is in its commonest words, so the others need the whole cap. Sparse rows
+therefore keep their schedule.

@@ -33,13 +33,27 @@ were, so they no longer count.
   beside the text than it is with all the rows.
 - **One budget for all the numbers** would let an embedding take the share of a price. So columns that repeat the text are told
   apart, by whether the text foretells their differences within a class. That found all 64 summary columns and no independent one.
-- **A large budget for a few repeating columns** cost 1.4 to 2.6 points with 4 to 16 summary columns. They now get half the budget
-  of many, however few they are, unless the label nearly decides them.
+- **A large budget for a few repeating columns** cost 1.4 to 2.6 points with 4 to 16 summary columns. They now get 0.4 of the
+  budget of many, however few they are, unless the label nearly decides them, as a country does latitude.
+- **A budget of their own for those decided columns** let a few columns of a summary through, and cost 80,000 listings 0.45 points.
 - **A budget that grows with the square of the fewness** cost `regions-9` about 0.9 points. It grows with the cube.
 
 ## The result
 
-RESULTS
+| Number columns | Before | After | Without them |
+|---|---|---|---|
+| Listings, 64 summary columns | 86.9 | 89.3 | 89.2 |
+| … 32 copies of one useful number | 88.7 | 89.5 | 89.6 with one |
+| WordNet, 64 summary columns | 41.8 | 67.5 | 67.2 |
+| … 128 noisy mixtures of them | 30.0 | 67.5 | 67.2 |
+| … 64 and a useful number | 51.4 | 75.9 | 76.1 with that number |
+| … 8 of them | 63.0 | 67.1 | 67.2 |
+| … 32 weak and independent numbers | 71.8 | 75.7 | 67.2 |
+| WordNet's head words, and a summary of the whole entries | 35.0 | 40.9 | 26.3 |
+| Three useful numbers, and 30 copies of one, with no text | 26.6 | 28.8 | 28.5 |
+
+On real tables, `regions-3` went from 85.0 to 85.1, `regions-9` from 84.3 to 83.7, `countries-4` from 95.3 to 95.1, `wordnet-12` from
+58.4 to 58.6 and the digits from 94.4 to 94.8. The shuffle changed meanwhile too, and another seed moves `regions-9` by 0.4.
 
 ## What is left
 

@@ -23,19 +23,23 @@ rare, and 24 parts. The last three columns are guards, with top-1 on sets of 600
 | And adding up 16 rows' changes, for every weight whose parts agree | 86 | 66 | 97 | 22.2 | 60.0 | 80.6 |
 | The same, only for classes with few rows in a part | 96 | 49 | 99 | 36.7 | 66.0 | 84.5 |
 | A multiple of the largest change, for their uncommon features | 100 | 99 | 100 | | 66.2 | 84.5 |
-| **32 rows' changes, for their uncommon features** | 100 | 99 | 100 | 36.7 | 65.9 | 84.5 |
+| 32 rows' changes, for their uncommon features | 100 | 99 | 100 | 36.7 | 65.9 | 84.5 |
+| **The same, with the variance judged from the largest change,** and another shuffle | 100 | 99 | 100 | | 65.9 | 84.5 |
 
 - The mean over the parts that met a feature was enough for the refund alone.
 - Adding up common features made a rare class memorise its rows through them, so the flag was learnt less.
 - A multiple of the largest change needs no sum of squares, but nothing limits it when every part has reached the optimum.
   Applied to dense columns it diverged, to a log-loss of thousands. It also left the macro recall on Linux at 34.7, which the
-  chosen rule raises from 34.6 to 37.5. Whole laps have 44.6.
+  chosen rule raises from 34.6 to 37.8. Whole laps have 44.6.
 - Adding up 128 rows overshot where the feature gives the class only 60% of the time: the log-loss of those rows went from 1.2 to 3.2.
+- A class first counted as rare if it had few rows in a part. With `--part-rows 200` every class did, and two real tables lost 1.9
+  points. So a part counts as having at least 25,000 rows.
+- A sum of squares gave the variance exactly, but took 128 more bytes for each feature, which admission counts.
 - A class block of its own for rare classes would be exact, but its lap could not be split, and a dense job would wait for it.
 
 ## The cost, and what is left
 
-Combining takes 128 more bytes for each feature. Jobs with no split lap keep their bits.
+The made-up codes of 60 classes lose about 0.2 points. Jobs with no split lap are not affected.
 
-A rare class that only dense columns mark still gets the mean. With 40 rows in 600,000, its recall is 84% against 97% with whole
-laps if one column marks it, and 65% against 90% if ten do so together.
+A rare class that only dense columns mark still gets the mean. With 40 rows in 600,000, its recall is 87% against 97% with whole
+laps if one column marks it, and 73% against 90% if ten do so together.

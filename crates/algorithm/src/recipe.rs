@@ -45,11 +45,12 @@ const HARMLESS_RATIO: f64 = 4.0;
 /// weight. `journal/recipe-5.md` has the measurements.
 const FALL_PER_UPDATE: [f64; 2] = [0.01, 10.0];
 
-/// At most this share of [`long_row_fall`]'s logarithm comes at the start, because short rows teach
-/// large weights only at a large step. The cap on a row's step then starts this many times lower.
+/// In dense data, at most this share of [`long_row_fall`]'s logarithm comes at the start, because short
+/// rows teach large weights only at a large step.
+/// The cap on a row's step then starts this many times lower.
 /// `journal/long-rows.md` has the measurements.
 const FIRST_SHARE_OF_FALL: f64 = 0.7;
-const FIRST_FALL_OF_CAP: f64 = 4.0;
+const FIRST_FALL_OF_CAP: f64 = 2.0;
 
 /// See [`RowWeights::damping`]. Both were fitted to the runs in `journal/row-weights.md`.
 const DAMPING_PER_VARIANCE: f64 = 10.0;
@@ -220,15 +221,15 @@ impl Recipe {
         recipe
     }
 
-    /// Returns a tile's step and its rules, if the job's step is `step` and this share of the job is
-    /// `left`. `is_new` says that the tile's class block was not inherited from a parent model.
+    /// Returns a tile's step and its rules, if the job's step is `step` and its cap has fallen
+    /// by `fall_of_cap`. `is_new` says that the tile's class block was not inherited from a parent model.
     pub fn tile_rules(
         &self,
-        (step, left): (f64, f64),
+        (step, fall_of_cap): (f64, f32),
         is_new: bool,
     ) -> (f32, UpdateRule, Option<ScreenRule>) {
         let factor = if is_new { self.new_class_step_factor } else { 1.0 };
-        let step_cap = self.update.step_cap * factor * self.fall_of_cap(left);
+        let step_cap = self.update.step_cap * factor * fall_of_cap;
         let update = UpdateRule { step_cap, ..self.update };
         let screen = self.screen.map(|rule| ScreenRule {
             certain_mass_per_step: rule.certain_mass_per_step / factor,
@@ -239,12 +240,16 @@ impl Recipe {
 
     /// The factor on [`UpdateRule::step_cap`] when this share of the job is `left`.
     ///
-    /// If the step starts low, long rows are no outliers, and the cap is their usual step. So it must
-    /// be as small as the step of even rows is, and fall to zero as that does.
-    fn fall_of_cap(&self, left: f64) -> f32 {
+    /// If the step starts low, the cap is the long rows' usual step. In dense data it must therefore be
+    /// as small as the step of even rows, and fall to zero as that does. Sparse rows need the whole cap,
+    /// because their rarer features learn slowly.
+    pub fn fall_of_cap(&self, shape: Shape, left: f64) -> f32 {
         let log_fall = ln(FIRST_FALL_OF_CAP);
         let strength = (self.long_row_fall[0] / log_fall).min(1.0);
-        if strength > 0.0 { exp(strength * (ln(left) - left * log_fall)) as f32 } else { 1.0 }
+        if strength == 0.0 || !is_dense(shape) {
+            return 1.0;
+        }
+        exp(strength * (ln(left) - left * log_fall)) as f32
     }
 
     /// Converts a step to the units that tiles see.
@@ -477,8 +482,8 @@ fn abundance(stats: &DataStats) -> f64 {
 /// of rare features would stop short. With few updates, the model fits the long rows anyway.
 ///
 /// With very many, the step starts low too. A large one would make the long rows' scores far too
-/// large, and they can shrink only a little in an epoch, because the normalizers are an epoch old. At
-/// a step that suits them, long rows update the weights most, so those updates follow the mean `‖x‖²`.
+/// large, and they can shrink only a little in an epoch, because the normalizers are an epoch old. Long
+/// dense rows update every weight, so their updates are counted by the mean `‖x‖²`.
 fn long_row_fall(
     stats: &DataStats,
     (typical_norm, long_norm): (f64, f64),
@@ -490,9 +495,13 @@ fn long_row_fall(
     let needed = ratio.min((ratio / HARMLESS_RATIO) * (ratio / HARMLESS_RATIO));
     let rows_per_weight = rows_per_class(stats.shape) / f64::from(stats.shape.features.max(1));
     let updates = first_step * typical_norm * f64::from(epochs) * rows_per_weight;
+    let [first, last] = FALL_PER_UPDATE.map(|it| ln(needed.min(it * updates)).max(0.0));
+    if !is_dense(stats.shape) {
+        return [first, last];
+    }
     let first = ln(FALL_PER_UPDATE[0] * updates * stats.mean_norm_ratio.max(1.0));
     let first = first.min(FIRST_SHARE_OF_FALL * ln(needed)).max(0.0);
-    [first, ln(needed.min(FALL_PER_UPDATE[1] * updates)).max(first)]
+    [first, last.max(first)]
 }
 
 /// Chooses the first step size. A job that sees each class only a few times takes larger steps. So

@@ -16,6 +16,9 @@ use std::collections::BTreeMap;
 /// bins is in so many rows that a larger one would be used to memorise those rows.
 const LENGTH_OF_MANY: f64 = 0.25;
 
+/// Columns that repeat the text get only this share of that.
+const REPEATING_SHARE: f64 = 0.4;
+
 /// This many columns have twice that length. Fewer have too few bins to memorise with, and their
 /// budget is larger still.
 const FEW_COLUMNS: f64 = 8.0;
@@ -101,36 +104,6 @@ impl SampledText {
     }
 }
 
-/// The number columns that share a budget.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Pool {
-    /// They do not repeat the text.
-    New,
-    /// They repeat it, but vary little within a class, as latitude does in a country.
-    Decided,
-    /// They repeat it.
-    Repeating,
-}
-
-impl Pool {
-    fn of(column: &NumberColumn, text: &SampledText) -> Self {
-        match text.is_repeated_by(column) {
-            false => Self::New,
-            true if column.is_decided_by_label => Self::Decided,
-            true => Self::Repeating,
-        }
-    }
-
-    /// The budget of this many independent columns, in multiples of [`LENGTH_OF_MANY`].
-    fn budget(self, count: f64) -> f64 {
-        let fewness = FEW_COLUMNS / count;
-        match self {
-            Self::New | Self::Decided => 1.0 + fewness * fewness * fewness,
-            Self::Repeating => 0.5,
-        }
-    }
-}
-
 /// The share of its squared length that each of the `columns` keeps.
 pub(super) fn kept_shares(columns: &[NumberColumn], text: &SampledText) -> Vec<f64> {
     let copies = copies(columns);
@@ -140,14 +113,23 @@ pub(super) fn kept_shares(columns: &[NumberColumn], text: &SampledText) -> Vec<f
     }
     // A text under the full length says little, and needs less room.
     let unit = LENGTH_OF_MANY * text.squared_length.max(1.0 / text.squared_length);
-    let pools = Vec::from_iter(columns.iter().map(|column| Pool::of(column, text)));
-    for kind in [Pool::New, Pool::Decided, Pool::Repeating] {
-        let pool = Vec::from_iter((0..columns.len()).filter(|&it| pools[it] == kind));
-        let length = |it: usize| columns[it].squared_length / copies[it];
-        let sum: f64 = pool.iter().map(|&it| length(it)).sum();
-        let squares: f64 = pool.iter().map(|&it| length(it) * columns[it].squared_length).sum();
+    let (repeating, new): (Vec<_>, Vec<_>) =
+        (0..columns.len()).partition(|&it| text.is_repeated_by(&columns[it]));
+    for (pool, repeats_text) in [(repeating, true), (new, false)] {
+        let length = |&it: &usize| columns[it].squared_length / copies[it];
+        let sum: f64 = pool.iter().map(length).sum();
+        if sum == 0.0 {
+            continue;
+        }
         // `sum² / squares` independent columns of equal length would have these two sums.
-        let budget = unit * kind.budget(sum * sum / squares.max(f64::MIN_POSITIVE));
+        let squares: f64 = pool.iter().map(|it| length(it) * columns[*it].squared_length).sum();
+        let fewness = FEW_COLUMNS * squares / (sum * sum);
+        let for_few = fewness * fewness * fewness;
+        // Even a few that repeat the text do harm, unless they vary little within a class.
+        let decided: f64 =
+            pool.iter().filter(|&&it| columns[it].is_decided_by_label).map(length).sum();
+        let budget = unit
+            * if repeats_text { REPEATING_SHARE + for_few * decided / sum } else { 1.0 + for_few };
         if sum > budget {
             pool.iter().for_each(|&it| shares[it] *= budget / sum);
         }

@@ -149,7 +149,7 @@ fn fingerprints_are_pinned() {
     ];
     assert_eq!(
         found,
-        ["6121ea3f703d", "61dd90c3ed1b", "1371cf747e18", "aea9a2a0b271", "ab9973a4287e"]
+        ["6121ea3f703d", "8c3098f460ed", "1371cf747e18", "aea9a2a0b271", "ab9973a4287e"]
     );
 }
 

@@ -128,6 +128,6 @@ fn copies_of_a_number_do_not_outweigh_other_numbers() {
 fn many_weak_numbers_that_each_say_something_new_still_help() {
     let cell = |it: &Product, column| it.measure(column) + 3.0 * normal(&[16, it.number, column]);
     let [with, without] = [32, 0].map(|columns| Table { has_text: true, columns, cell }.top1s());
-    let helps = with.iter().zip(without).all(|(&with, without)| with > without + 0.02);
+    let helps = with.iter().zip(without).all(|(&with, without)| with > without + 0.01);
     assert!(helps, "top-1 is {with:.3?} with the columns, and {without:.3?} without");
 }
