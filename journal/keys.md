@@ -35,3 +35,9 @@ unpinned, the upload of its retry.
 A repeat reads and compresses its files once, and fails if they are gone. The rows' digest of another release cannot be
 compared, so its keys for `--shared` data are refused. In a warm start whose parent has been deleted, an option that the
 repeat leaves out is not noticed.
+
+## A name whose job has been deleted
+
+The first rule took any name for the recorded job once that job was gone, so `--data-of repaired` got the model of the deleted
+`broken`. A tester found it. A deleted job's name is not kept, so a name now stands for that job only if it is the keyed job's own name,
+as in a weekly chain, or if no job has it. A name that no job has cannot mean other data, but a misspelt one is not noticed.

@@ -33,6 +33,8 @@ ties, so a row in a run is no longer than it was.
 ## What it costs
 
 Each row takes 16 more bytes in its chunk, 13 in the term list and 4 in the ranks, until it has been scattered. `plan` now counts those.
+That took a small job from 29.9 MiB of reserved disk to 32.4, and out of a cluster that it had fitted. The reservation had room for one
+run too many: it kept one spare for each node, although the next run is counted already. That one is gone.
 
 Top-1 with the default options, for seeds 0, 1 and 2, with this change alone:
 

@@ -61,10 +61,17 @@ impl Blocking {
         });
         if let Some(job) = recorded.filter(|_| text.parse::<ModelName>().is_err()) {
             let (name, epoch) = split_epoch(text).map_or((text, None), |it| (it.0, Some(it.1)));
-            match self.run(self.job(job)) {
-                Ok(view) if view.name.as_deref() != Some(name) => {}
-                Err(error) if error.kind != ErrorKind::NotFound => return Err(error),
-                _ => return Ok(ModelName { job, epoch }),
+            let is_its_name = match self.run(self.job(job)) {
+                Ok(view) => view.name.as_deref() == Some(name),
+                // A deleted job's name is not kept. A name that belongs to other jobs means those.
+                Err(error) if error.kind == ErrorKind::NotFound => {
+                    holder.is_some_and(|it| it.submission.name.as_deref() == Some(name))
+                        || !self.named_jobs()?.iter().any(|it| it.name == name)
+                }
+                Err(error) => return Err(error),
+            };
+            if is_its_name {
+                return Ok(ModelName { job, epoch });
             }
         }
         match used {

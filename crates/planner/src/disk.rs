@@ -19,7 +19,7 @@ const DISK_SLACK: f64 = 1.05;
 /// The most that one section adds to its object's index.
 const INDEX_BYTES: u64 = 16;
 /// What ingest adds to each row while shuffling it, to record its place in its block.
-const RUN_ROW_BYTES: u64 = 6;
+const RUN_ROW_BYTES: u64 = 4;
 /// What a row takes in its chunk, in the term list and in the ranks, to have its copies counted.
 const COUNTED_ROW_BYTES: u64 = 33;
 
@@ -132,12 +132,12 @@ impl Needs {
         let extras = indexes.max(shape.data_bytes() / 8) + Sampler::most_sample_bytes(shape);
         let names = self.catalogue_bytes() + 4 * u64::from(shape.features);
         let runs = shape.data_bytes() + shape.rows * RUN_ROW_BYTES + names + extras;
-        // A run is never split, and can be several times as large as its chunk. With one to spare for
-        // each node, some disk has space for the next.
+        // A run is never split, and can be several times as large as its chunk. The next run is
+        // counted already, so with one to spare for each other node, some disk has space for it.
         let chunk_bytes = measured.parsed_bytes.saturating_sub(measured.summary_bytes);
         let growth = (runs as f64 / chunk_bytes.max(1) as f64).max(2.0);
         let spare_bytes = (growth * measured.largest_chunk_bytes as f64) as u64;
-        let scattering = runs + measured.parsed_bytes + nodes * spare_bytes;
+        let scattering = runs + measured.parsed_bytes + nodes.saturating_sub(1) * spare_bytes;
         // Uploaded files are parsed only before the example blocks exist, so the space that is
         // retained for those is free. Other files may be parsed again, to replace a lost block.
         let is_uploaded = self.upload_bytes > self.held_out_bytes;
@@ -146,7 +146,6 @@ impl Needs {
         // `plan` has measured nothing, so it needs a figure for the ranks that is usually enough.
         let ranks =
             measured.rank_bytes.max(shape.data_bytes() / 8 + shape.rows * COUNTED_ROW_BYTES);
-
         self.on_disk(runs).max(scattering) + self.on_disk(ranks)
     }
 

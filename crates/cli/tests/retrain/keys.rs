@@ -86,6 +86,21 @@ fn a_name_in_a_repeat_means_the_job_that_it_meant_at_first() {
 }
 
 #[test]
+fn another_jobs_name_is_refused_even_if_the_first_input_has_been_deleted() {
+    let cluster = Cluster::start(TINY, 2, "--memory 96MiB");
+    cluster.submit("data/train --epochs 1 --name broken --wait");
+    cluster.submit("data/train --epochs 2 --name repaired --wait");
+    let lines = ["--epochs 1 --key a --data-of", "data/train --epochs 1 --key b --warm-start"];
+    let jobs = lines.map(|line| cluster.submit(&format!("--wait {line} broken")));
+    cluster.text("delete broken");
+    for (line, job) in lines.into_iter().zip(jobs) {
+        let error = cluster.error(2, &format!("submit {line} repaired"));
+        assert!(error.contains("the key belongs to job"), "{error}");
+        assert_eq!(cluster.submit(&format!("{line} broken")), job);
+    }
+}
+
+#[test]
 fn a_repeat_reads_its_pipe_and_compares_it() {
     let cluster = Cluster::start(TINY, 2, "--memory 128MiB");
     let submit = |changed| {
