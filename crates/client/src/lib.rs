@@ -8,6 +8,7 @@
 
 mod blocking;
 mod client;
+mod drain;
 mod export;
 mod hedge;
 mod input;

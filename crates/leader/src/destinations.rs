@@ -50,7 +50,7 @@ pub(crate) fn has_ample_space(member: &Member, bytes: u64) -> bool {
 }
 
 /// Returns up to `count` nodes for an object of `bytes`, best first. Each is on a different machine,
-/// and none is on a machine in `taken_hosts`.
+/// and none is leaving or is on a machine in `taken_hosts`.
 ///
 /// It walks the hash ring from `near`. It prefers healthy nodes outside the zone of `near`, then
 /// healthy nodes in any zone, and then the emptiest ones. Those that lack the space come last, but are
@@ -93,10 +93,10 @@ pub(crate) fn candidates<'a>(
     chosen
 }
 
-/// The nodes that are up, emptiest first. But the quarantined ones come after the others, and those
+/// The nodes that are staying, emptiest first. But the quarantined ones come after the others, and those
 /// that lack `bytes`, or the memory to list more copies, come last of all.
 fn by_free_space(members: &Membership, bytes: u64) -> Vec<&Member> {
-    let mut nodes = Vec::from_iter(members.up());
+    let mut nodes = Vec::from_iter(members.staying());
     nodes.sort_by_key(|it| {
         let lacks_space = it.free_disk_bytes() <= bytes || it.spare_copies() == 0;
         (lacks_space, members.is_quarantined(it), Reverse(it.expected_free_bytes()))

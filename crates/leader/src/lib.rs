@@ -13,6 +13,7 @@
 //! | `tasks` | `Tasks` | The fencing tokens, and the memory that each node's tasks hold |
 //! | `write_log` | `WriteLog` | The writes that etcd has not confirmed, and the actions that wait for them |
 //! | `repair` | `Repair` | The copies that are waiting to be made, and those that are being verified |
+//! | `drains` | `Drains` | How far each node that is leaving has got |
 //! | `copy_limit` | `CopyLimit` | How many copies that no job needs may be listed |
 //! | `accounts` | `Accounts` | The users, the policy and the audit events |
 //! | `queue` | `JobQueue` | The jobs, each of which drives its own `ingest` and `training` |
@@ -31,6 +32,7 @@ mod cluster;
 mod committed_epochs;
 mod copy_limit;
 mod destinations;
+mod drains;
 mod events;
 mod ingest;
 mod job;
@@ -55,7 +57,7 @@ use std::{collections::BTreeMap, time::Duration};
 use rotamax_base::{Caller, Error, Result};
 use rotamax_planner::Metadata;
 use rotamax_wire::{
-    ClientRequest, Command, Defect, Hello, NodeName, Report, Term, Timeouts, Welcome,
+    ClientRequest, Command, Defect, Hello, Leaving, NodeName, Report, Term, Timeouts, Welcome,
     record::{ClusterRecord, Key, StoredRecord},
 };
 
@@ -63,6 +65,7 @@ use self::{
     accounts::Accounts,
     cluster::Cluster,
     copy_limit::CopyLimit,
+    drains::Drains,
     job::Job,
     own_memory::OwnMemory,
     queue::{JobQueue, MetadataTotals},
@@ -106,6 +109,7 @@ pub struct Leader {
     /// It takes the place of `repair` while this leader is overfull.
     sweep: Sweep,
     copy_limit: CopyLimit,
+    drains: Drains,
     /// The cluster's identity and the next job's number, as they are stored in etcd.
     record: ClusterRecord,
     memory: OwnMemory,
@@ -143,6 +147,7 @@ impl Leader {
             repair: Repair::default(),
             sweep: Sweep::default(),
             copy_limit: CopyLimit::default(),
+            drains: Drains::default(),
             record,
             memory,
             waiters,
@@ -194,9 +199,10 @@ impl Leader {
         self.cluster.members.overhead().leader_bytes
     }
 
-    /// Why this term should end now for the sake of memory, if it should.
+    /// Why this term should end now, if it should.
     pub fn resignation(&self) -> Option<Resignation> {
-        self.memory.resignation(self.cluster.now)
+        let to_leave = self.drains.is_time_to_resign().then_some(Resignation::ToLeave);
+        to_leave.or(self.memory.resignation(self.cluster.now))
     }
 
     /// Whether the nodes have had time to find this leader since its election. Until then, a node
@@ -308,9 +314,11 @@ impl Leader {
         self.cluster.members.find_slow_links();
         self.cluster.members.age_incoming_bytes();
         self.request_handler().expire_jobs();
-        let desired = self.jobs.review(&mut self.cluster);
+        let mut desired = self.jobs.review(&mut self.cluster);
+        self.drains.judge_requests(&mut self.cluster, &mut self.accounts, &mut desired);
         self.request_handler().end_unfinished_uploads();
         let objects = self.repair.reconcile(&mut self.cluster, desired);
+        self.drains.review(&mut self.cluster, &self.jobs, &self.repair);
         let is_full = self.memory.is_full(&self.cluster, totals);
         self.copy_limit.review(&mut self.cluster, objects, self.repair.copies_to_remove(), is_full);
         let least_interval = self.cluster.timeouts.heartbeat() / 2;
@@ -339,6 +347,10 @@ impl Leader {
                 let kept = || self.jobs.iter().flat_map(Job::kept_objects);
                 self.sweep.review(&mut self.cluster, kept);
                 self.jobs.find_stalled(&mut self.cluster);
+                self.drains.give_up_all(
+                    &mut self.cluster,
+                    "the leader has too little memory to list the copies",
+                );
             }
             self.next_review = self.cluster.now + self.cluster.timeouts.heartbeat() / 2;
         }
@@ -367,8 +379,17 @@ impl Leader {
     }
 
     fn request_handler(&mut self) -> RequestHandler<'_> {
-        let Self { cluster, jobs, accounts, repair, record, memory, reports, .. } = self;
-        RequestHandler { cluster, jobs, accounts, repair, record, memory, reports: *reports }
+        let Self { cluster, jobs, accounts, repair, drains, record, memory, reports, .. } = self;
+        RequestHandler {
+            cluster,
+            jobs,
+            accounts,
+            repair,
+            drains,
+            record,
+            memory,
+            reports: *reports,
+        }
     }
 
     fn take_request(&mut self, id: RequestId, caller: &Caller, request: ClientRequest) {
@@ -408,7 +429,7 @@ impl Leader {
 
     fn join(&mut self, session: SessionId, hello: Hello) -> Result<Welcome> {
         self.check_hello(&hello)?;
-        let Hello { spec, has_its_address, held, slice, epoch, crashed_by, .. } = hello;
+        let Hello { spec, has_its_address, held, slice, epoch, crashed_by, leaving, .. } = hello;
         let name = spec.peer.name.clone();
         let known = self.cluster.members.get(&name);
         let replaced = known.and_then(|member| Some((member.session?, member.spec.incarnation)));
@@ -438,6 +459,9 @@ impl Leader {
         if let Some((_, incarnation)) = replaced {
             cluster.members.note_replaced(&name, incarnation);
         }
+        if let Some(leaving) = leaving {
+            self.drains.begin(cluster, &name, leaving);
+        }
         self.accounts.send_users(&mut cluster.log, session);
         Ok(Welcome { cluster: self.record.id, term: cluster.term })
     }
@@ -447,6 +471,7 @@ impl Leader {
         if let Some(node) = cluster.members.leave(session) {
             tracing::warn!("{node} is down");
             cluster.tasks.end_session(session);
+            self.drains.end_session(&node);
             cluster.replicas.forget(&node);
             if self.memory.is_overfull() {
                 // Only a few of its copies were listed.
@@ -495,6 +520,7 @@ impl Leader {
             Report::Stalled(token, bytes) => cluster.tasks.note_stall(session, token, Some(bytes)),
             Report::Resumed(token) => cluster.tasks.note_stall(session, token, None),
             Report::Abandoned(bytes) => cluster.tasks.note_abandoned(session, bytes),
+            Report::Leaving => self.drains.begin(cluster, &node, Leaving::ForCertain),
             Report::Finished(token, result) => {
                 if let Err(failure) = &result {
                     self.jobs.fail_job_if_panicked(cluster, token, &node, failure);

@@ -36,6 +36,8 @@ pub enum Resignation {
     ToALargerNode,
     /// It must start to lead overfull, or can stop doing so. Either takes a new term.
     ToStartAgain,
+    /// Its node is leaving, and has handed on its copies.
+    ToLeave,
 }
 
 /// Call [`Self::set_bytes`] before the first event, and [`Self::review`] a few times a second.
@@ -215,7 +217,7 @@ impl OwnMemory {
         }
         let lack = self.lack(cluster, totals);
         let wanted_bytes = lack.unwrap_or(leading_bytes);
-        let mut sound = cluster.members.up().filter(|member| !member.is_suspected());
+        let mut sound = cluster.members.staying().filter(|member| !member.is_suspected());
         let resignation = if is_too_small && sound.any(|it| it.spec.memory_bytes >= wanted_bytes) {
             Some(Resignation::ToALargerNode)
         } else {

@@ -131,6 +131,7 @@ fn joining(session: u64) -> [Event; 3] {
         slice: None,
         epoch: None,
         crashed_by: None,
+        leaving: None,
     };
     let copy =
         StoredCopy { number: 0, object: object(), durability: Durability::Fsynced, pin: Pin::None };

@@ -13,6 +13,7 @@ mod etcd_space;
 pub mod local_cluster;
 mod lock;
 mod machine;
+mod notice;
 pub mod process;
 mod run;
 mod web;

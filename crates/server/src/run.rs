@@ -13,7 +13,7 @@ use crate::{
     Address, EtcdCluster, EtcdTls, FolderLock,
     disk::{Folder, check_format},
     machine::{DataRoots, ThisMachine},
-    process, usable_bytes, web,
+    notice, process, usable_bytes, web,
 };
 
 /// A node takes one client's connection for each so many bytes of its memory. The connection's
@@ -83,7 +83,8 @@ impl Settings {
     }
 }
 
-/// Runs a node in this process, and returns only if the node cannot start.
+/// Runs a node in this process, and returns only if the node cannot start. SIGTERM drains the node, and
+/// then ends the process.
 pub fn run(settings: Settings) -> Result<Infallible> {
     let _lock = FolderLock::acquire(&settings.folder)?;
     process::split_code(settings.memory_bytes);
@@ -105,6 +106,7 @@ async fn serve(mut settings: Settings) -> Result<Infallible> {
     let host = real_host(&settings, link, objects.clone())?;
     let node = Node::start(settings.spec(&host, &objects)?, settings.timeouts, host).await?;
     tracing::info!("{} is listening as {}", settings.name, settings.advertise);
+    notice::drain_on_sigterm(node.clone())?;
     tokio::spawn(process::trim_heap(settings.memory_bytes));
     if let Some(web) = web {
         tokio::spawn(web::serve(web, node.clone()));

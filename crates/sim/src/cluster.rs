@@ -1,7 +1,13 @@
 //! A cluster of production nodes in the simulated world, which a test can start, crash and pause.
 
-use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
+use std::{
+    cell::RefCell,
+    rc::Rc,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
+use futures::channel::oneshot;
 use rotamax_base::{FormatVersion, Result};
 use rotamax_client::Client;
 use rotamax_planner::slice_budget_bytes;
@@ -110,6 +116,8 @@ pub struct Cluster {
     plans: Rc<[NodePlan]>,
     timeouts: Timeouts,
     processes: Rc<RefCell<Vec<Option<Process>>>>,
+    /// The node that each process runs, once it has started.
+    started: Rc<RefCell<Vec<Weak<Node>>>>,
     /// The real folders that the nodes read jobs' files from.
     folders: Rc<RefCell<Vec<TempDir>>>,
     /// The production client. What it is told is not checked, so prefer the cluster's own methods.
@@ -130,8 +138,15 @@ impl Cluster {
         plans.iter().for_each(|plan| disk::install(plan.host));
         executor::set_tick(Duration::from_micros(25) * plans.len() as u32);
         let processes = Rc::new(RefCell::new(vec![None; plans.len()]));
-        let cluster =
-            Self { plans: plans.into(), timeouts, processes, folders: Rc::default(), client };
+        let started = Rc::new(RefCell::new(Vec::from_iter(plans.iter().map(|_| Weak::new()))));
+        let cluster = Self {
+            plans: plans.into(),
+            timeouts,
+            processes,
+            started,
+            folders: Rc::default(),
+            client,
+        };
         cluster.nodes().into_iter().for_each(|node| cluster.boot(node));
         let all_up = async || {
             let view = cluster.client.cluster().await;
@@ -226,7 +241,7 @@ impl Cluster {
             etcd: Arc::new(Session { node, process }),
             machine: Arc::new(Unmetered),
         };
-        let timeouts = self.timeouts;
+        let (timeouts, nodes) = (self.timeouts, self.started.clone());
         process.spawn(async move {
             // A node that cannot use its disk exits, and its launcher starts it again.
             let started = loop {
@@ -238,6 +253,7 @@ impl Cluster {
                 }
                 executor::sleep(Duration::from_secs(1)).await;
             };
+            nodes.borrow_mut()[node] = Arc::downgrade(&started);
             network::listen(node, process, started);
         });
     }
@@ -246,8 +262,33 @@ impl Cluster {
     /// they are.
     pub fn crash(&self, node: usize) {
         let process = self.processes.borrow_mut()[node].take();
+        self.started.borrow_mut()[node] = Weak::new();
         network::stop_listening(node);
         process.into_iter().for_each(Process::kill);
+    }
+
+    /// Does what SIGTERM does to a node, and kills it if it has not ended after `notice`. Returns
+    /// the outcome of its drain, if the node has ended by itself.
+    pub async fn give_notice(&self, node: usize, notice: Duration) -> Option<Result<()>> {
+        trace::note(format_args!("node{node} is given notice"));
+        let (process, started) = (self.process(node)?, self.started.borrow()[node].upgrade());
+        let (sender, outcome) = oneshot::channel();
+        process.spawn(async move {
+            if let Some(started) = started {
+                let _ = sender.send(started.drain().await);
+            }
+        });
+        let outcome = executor::within(notice, outcome).await.and_then(Result::ok);
+        if self.process(node) == Some(process) {
+            self.crash(node);
+        }
+        outcome
+    }
+
+    /// Does what `rotamax cluster drain` does.
+    pub async fn drain(&self, nodes: &[usize]) -> Result<()> {
+        let names = Vec::from_iter(nodes.iter().map(|node| format!("node{node}").into()));
+        self.client.drain(&names).await
     }
 
     /// Cuts a node's power. Its peers hear nothing more, and it is sure to keep only what it

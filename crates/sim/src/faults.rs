@@ -55,10 +55,12 @@ pub enum Fault {
     StaggeredStart,
     ChangedFiles,
     DamagedRecord,
+    Notice,
+    Drain,
 }
 
 /// Every fault, with the name under which a run counts it.
-pub const FAULTS: [(Fault, &str); 31] = [
+pub const FAULTS: [(Fault, &str); 33] = [
     (Fault::Crash, "fault: crash"),
     (Fault::PowerLoss, "fault: power loss"),
     (Fault::Blackout, "fault: power loss everywhere"),
@@ -90,6 +92,8 @@ pub const FAULTS: [(Fault, &str); 31] = [
     (Fault::StaggeredStart, "fault: staggered start"),
     (Fault::ChangedFiles, "fault: files change or go"),
     (Fault::DamagedRecord, "fault: damaged record of a job"),
+    (Fault::Notice, "fault: machines taken with notice"),
+    (Fault::Drain, "fault: nodes drained"),
 ];
 
 /// Waits for a random time or for a random trigger, and returns the node to inject a fault into.
@@ -241,6 +245,7 @@ impl Fault {
             Self::HoldersAway | Self::StaggeredStart => self.keep_holders_away(cluster).await,
             Self::ChangedFiles => change_files(cluster),
             Self::DamagedRecord => damage_a_record(healed).await,
+            Self::Notice | Self::Drain => self.take_away(cluster, node, healed).await,
         }
     }
 
@@ -260,6 +265,34 @@ impl Fault {
         }
         healed.await;
         cluster.boot(node);
+    }
+
+    /// Drains `node` and some others, and stops them. A node that was drained in time loses its disk.
+    /// The others keep theirs, or lose them as they would without notice.
+    async fn take_away(self, cluster: &Cluster, node: usize, healed: impl Future<Output = ()>) {
+        let share = pick(&[0.0, 0.3, 0.5, 1.0]);
+        let mut going = cluster.nodes();
+        going.retain(|&other| other == node || chance(share));
+        let notice = random::up_to_seconds(pick(&[1, 20]));
+        let stop = |node, is_drained| {
+            trace::count(if is_drained { "drains: finished" } else { "drains: unfinished" });
+            cluster.lose_power(node);
+            if is_drained || chance(0.1) {
+                disk::replace(node, Image::default());
+            }
+        };
+        if self == Self::Drain {
+            let is_drained = within(notice, cluster.drain(&going)).await == Some(Ok(()));
+            going.iter().for_each(|&node| stop(node, is_drained));
+        } else {
+            let give_notice = async |&node: &usize| {
+                sleep(random::up_to(notice / 20)).await;
+                stop(node, cluster.give_notice(node, notice).await == Some(Ok(())));
+            };
+            join_all(going.iter().map(give_notice)).await;
+        }
+        healed.await;
+        going.into_iter().for_each(|node| cluster.boot(node));
     }
 
     /// Stops every node that has a copy of a few of one job's objects, for up to three minutes. In a

@@ -33,6 +33,8 @@ fn the_first_seeds_keep_every_promise() {
         "recovered: rebuilds begun",
         "jobs: failed, data destroyed",
         "jobs: refused",
+        "drains: finished",
+        "drains: unfinished",
         "records damaged",
         "files changed after they were read",
         "jobs: warm starts",

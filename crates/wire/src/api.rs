@@ -11,9 +11,10 @@ use rotamax_ingest::LeastSize;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AdminChange, AuditEvent, CompareFiles, Comparison, Destination, GetJobByKey, IngestPhase,
-    JobId, KeyedJob, Located, NodeMetrics, NodeName, NodeSpec, NormalizerShard, OptionValue,
-    Policy, Priority, SliceView, Submission, Term, UserView, Validation, Workload,
+    AdminChange, AuditEvent, CompareFiles, Comparison, Destination, DrainNodes, DrainState,
+    GetJobByKey, IngestPhase, JobId, KeyedJob, Located, NodeMetrics, NodeName, NodeSpec,
+    NormalizerShard, OptionValue, Policy, Priority, SliceView, Submission, Term, UserView,
+    Validation, Workload,
 };
 
 /// The longest that the leader holds back the answer to [`WaitForJob`].
@@ -74,6 +75,7 @@ request_enum! {
         GetNextJob -> JobId,
         GetHistory -> JobView,
         CompareFiles -> Comparison,
+        DrainNodes -> bool,
     }
 }
 
@@ -566,4 +568,6 @@ pub struct NodeView {
     pub unreadable_copies: u64,
     /// The metrics of its latest heartbeat.
     pub metrics: NodeMetrics,
+    /// How far it has got, if it is leaving.
+    pub drain: Option<DrainState>,
 }

@@ -16,6 +16,7 @@
 
 mod api;
 mod block_run;
+mod drain;
 mod keys;
 pub mod limits;
 mod log_position;
@@ -37,6 +38,7 @@ pub mod versions;
 
 pub use api::*;
 pub use block_run::*;
+pub use drain::*;
 pub use keys::*;
 pub use log_position::*;
 pub use measurements::*;

@@ -8,8 +8,9 @@ use rotamax_sources::{BadRow, BadRows};
 use serde_json::Value;
 
 use crate::{
-    AdminChange, Ask, ChargeUpload, CheckSize, ClientRequest, ForgetNode, GetJobByKey, PlaceUpload,
-    ReadRanges, Request, ScoreWork, Source, Submission, SubmitJob, WriteBatch, WriteObject,
+    AdminChange, Ask, ChargeUpload, CheckSize, ClientRequest, DrainNodes, ForgetNode, GetJobByKey,
+    PlaceUpload, ReadRanges, Request, ScoreWork, Source, Submission, SubmitJob, WriteBatch,
+    WriteObject,
 };
 
 /// The most bytes in one message, other than the objects that follow it.
@@ -110,6 +111,9 @@ impl ClientRequest {
             Self::ForgetNode(ForgetNode { node, .. }) => {
                 check_text("the node's name", node, MAX_TEXT_CHARS)
             }
+            Self::DrainNodes(DrainNodes { nodes, .. }) => nodes
+                .iter()
+                .try_for_each(|(node, _)| check_text("the node's name", node, MAX_TEXT_CHARS)),
             Self::AdminChange(
                 AdminChange::AddUser { certificate: UserCertificate { name, .. }, .. }
                 | AdminChange::RevokeUser(name)

@@ -11,8 +11,8 @@ use rotamax_base::Digest;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockRun, DiskPositions, Failure, FencingToken, JobId, LogPosition, NodeName, NodeSpec,
-    Outcome, SourcesAt, StoredCopy, Task, Term, Users,
+    BlockRun, DiskPositions, Failure, FencingToken, JobId, Leaving, LogPosition, NodeName,
+    NodeSpec, Outcome, SourcesAt, StoredCopy, Task, Term, Users,
 };
 
 /// What a node tells the leader when it asks for a session.
@@ -40,6 +40,8 @@ pub struct Hello {
     pub epoch: Option<(JobId, u32, Duration)>,
     /// The job whose work crashed the node's previous process, if one did.
     pub crashed_by: Option<JobId>,
+    /// How firmly the node is leaving, if it is.
+    pub leaving: Option<Leaving>,
 }
 
 /// The leader's reply to a node that it has given a session.
@@ -81,6 +83,12 @@ pub enum Command {
     ReportDeferred(u32),
     /// It is sent in place of [`Self::Users`] while the policy gives everyone a quota.
     UsersWithDefaultQuota(Arc<Users>),
+    /// Remember whether this node is leaving, and tell the next leader.
+    SetLeaving(Option<Leaving>),
+    /// The nodes that stay have all that the cluster needs of this one, so it can be switched off.
+    Drained,
+    /// The drain of this node can get no further, for this reason.
+    CannotDrain(String),
 }
 
 /// A list of the copies on a node's disk is cut into reports of this many. The leader may have to
@@ -118,6 +126,8 @@ pub enum Report {
     /// Threads that are still reading files for steps that have been released now hold this many bytes
     /// of memory. It is zero when a session begins.
     Abandoned(u64),
+    /// The node has been given notice, and waits for [`Command::Drained`] or [`Command::CannotDrain`].
+    Leaving,
 }
 
 /// Why a copy has been set aside.

@@ -308,6 +308,8 @@ pub enum AuditAction {
     ForgetNode,
     /// Files were uploaded and never submitted, and have been removed.
     AbandonUpload,
+    /// A node was told to hand on its copies and its work.
+    DrainNode,
 }
 
 impl fmt::Display for AuditAction {

@@ -17,6 +17,7 @@ use rotamax_wire::{
 };
 
 use crate::{
+    departure::Departure,
     etcd::Revision,
     host::{Machine, Shared},
     leader_driver::LeaderDriver,
@@ -47,6 +48,7 @@ pub(crate) struct Follower {
     machine: Arc<dyn Machine>,
     memory: Arc<Memory>,
     counters: Arc<Counters>,
+    departure: Arc<Departure>,
     store: Arc<ObjectStore>,
     peers: Arc<PeerClient>,
     slices: Arc<SliceExecutor>,
@@ -107,6 +109,7 @@ impl Follower {
             machine: shared.machine.clone(),
             memory: shared.memory.clone(),
             counters: shared.counters.clone(),
+            departure: shared.departure.clone(),
             store: store.clone(),
             peers: peers.clone(),
             slices: slices.clone(),
@@ -472,6 +475,7 @@ impl Follower {
             slice: self.slices.last_slice(),
             epoch: self.slices.last_epoch(),
             crashed_by: self.machine.crashed_by(),
+            leaving: self.departure.leaving(),
         };
         let mut connection = self.peers.dialer().connect(&leader.address).await?;
         let welcome = connection.ask(Join { hello: Box::new(hello) }).await??;
@@ -488,6 +492,7 @@ impl Follower {
         self.peers.begin_session();
         let (reports, unsent) = Reports::channel();
         reports.send(Report::Clock(self.runtime.unix_time()));
+        self.departure.begin_session(&reports);
         self.store.report_to(reports.clone());
         self.state().leader_address = Some(leader.address.clone());
         let ended = tokio::select! {
@@ -497,6 +502,7 @@ impl Follower {
             ended = self.send_heartbeats(&reports) => ended,
             ended = self.watch_own_address() => ended,
         };
+        self.departure.end_session();
         let mut state = self.state();
         state.leader_address = None;
         state.users_unconfirmed_since.get_or_insert(self.runtime.now());
@@ -533,6 +539,11 @@ impl Follower {
                 Command::Remove(numbers) => self.store.remove(&numbers),
                 Command::Defer(numbers) => self.store.defer(numbers),
                 Command::ReportDeferred(count) => self.store.report_deferred(count),
+                Command::SetLeaving(leaving) => self.departure.set_leaving(leaving),
+                Command::Drained => self.departure.note_outcome(Ok(())),
+                Command::CannotDrain(why) => {
+                    self.departure.note_outcome(Err(Error::no_capacity(why)))
+                }
             }
         }
     }

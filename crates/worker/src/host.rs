@@ -7,7 +7,7 @@ use rotamax_runtime::{Disk, Etcd, Network, Runtime};
 use rotamax_sources::CheckedPath;
 use rotamax_wire::{JobId, NodeSpec, Timeouts};
 
-use crate::{memory::Memory, metrics::Counters};
+use crate::{departure::Departure, memory::Memory, metrics::Counters};
 
 /// A node's only access to the world. `rotamax-server` supplies real parts, and `rotamax-sim`
 /// supplies simulated ones.
@@ -62,6 +62,7 @@ pub(crate) struct Shared {
     pub machine: Arc<dyn Machine>,
     pub memory: Arc<Memory>,
     pub counters: Arc<Counters>,
+    pub departure: Arc<Departure>,
 }
 
 impl Shared {
@@ -74,6 +75,7 @@ impl Shared {
     ) -> Self {
         let memory = Arc::new(Memory::new(spec.memory_bytes));
         let counters = Arc::new(Counters::new(spec.peer.name.clone()));
-        Self { spec: Arc::new(spec), timeouts, runtime, machine, memory, counters }
+        let departure = Arc::new(Departure::new(runtime.clone(), timeouts));
+        Self { spec: Arc::new(spec), timeouts, runtime, machine, memory, counters, departure }
     }
 }

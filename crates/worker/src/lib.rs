@@ -21,6 +21,7 @@
 
 mod call;
 mod cores;
+mod departure;
 mod etcd;
 mod follower;
 mod host;

@@ -12,6 +12,7 @@ use tokio::sync::Notify;
 
 use crate::{
     call::{CallError, Served, reply_with, wait_for},
+    departure::Departure,
     follower::Follower,
     host::{Host, Shared},
     ingester::Ingester,
@@ -38,6 +39,7 @@ pub struct Node {
     timeouts: Timeouts,
     runtime: Arc<dyn Runtime>,
     memory: Arc<Memory>,
+    departure: Arc<Departure>,
     intake: Intake,
     uploads: Shares,
     downloads: Shares,
@@ -87,6 +89,7 @@ impl Node {
             timeouts,
             runtime,
             memory: shared.memory.clone(),
+            departure: shared.departure.clone(),
             intake: Intake::new(shared),
             uploads: Shares::new(&shared.runtime, TRANSFERS_PER_USER as u64, TRANSFERRING_USERS),
             downloads: Shares::new(&shared.runtime, TRANSFERS_PER_USER as u64, TRANSFERRING_USERS),
@@ -213,6 +216,17 @@ impl Node {
             self.runtime.sleep(self.timeouts.heartbeat()).await;
         }
         Error::bad_input("the caller's certificate is no longer valid")
+    }
+
+    /// Hands on this node's copies, its slices and its lead, and returns when the process should end.
+    /// It fails if the cluster may still need this node's disk, and waiting longer would not help.
+    pub async fn drain(&self) -> Result<()> {
+        let outcome = self.departure.drain().await;
+        // If the whole cluster is being stopped, the other nodes are waiting for this leader's word.
+        if self.leader.is_leading() {
+            self.runtime.sleep(2 * self.timeouts.heartbeat()).await;
+        }
+        outcome
     }
 
     /// Takes memory from the node's budget for as long as the result is kept, if it is free now.

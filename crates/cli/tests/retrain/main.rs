@@ -2,6 +2,7 @@
 
 mod advice;
 mod capacity;
+mod drains;
 mod early_refusal;
 mod faulty_jobs;
 mod guide;

@@ -51,6 +51,7 @@ fn only_the_owner_or_an_admin_changes_a_job_and_it_is_all_recorded() {
         "user add eve --admin --credentials cluster --out eve.toml",
         "policy --expire-after 1s",
         "cluster forget node-9",
+        "cluster drain node-0",
     ] {
         let error = cluster.error(1, &format!("{line} --cluster mallory.toml"));
         assert!(error.contains("mallory is not an admin"), "{line}: {error}");

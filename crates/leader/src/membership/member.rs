@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use rotamax_base::Digest;
-use rotamax_wire::{BlockRun, NodeMetrics, NodeName, NodeSpec, Object};
+use rotamax_wire::{BlockRun, Leaving, NodeMetrics, NodeName, NodeSpec, Object};
 
 use crate::{SessionId, throughput::MovingAverage};
 
@@ -22,6 +22,8 @@ pub(crate) struct Member {
     pub(super) replaced: Option<u64>,
     /// Whether the node is in a session and has reported every copy on its disk.
     pub up: bool,
+    /// How firmly the node is leaving, if it is in a session and is being drained.
+    pub leaving: Option<Leaving>,
     /// When the node's last session ended. It is meaningful only while the node is not up.
     pub down_since: Duration,
     /// The time since 1970 at which the leader's `now` was zero, by the clock of this node.
@@ -68,6 +70,7 @@ impl Member {
             session: None,
             replaced: None,
             up: false,
+            leaving: None,
             down_since: now,
             clock_origin: None,
             suspected_since: None,

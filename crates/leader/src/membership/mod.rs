@@ -8,6 +8,8 @@
 //!    failure timeout. It stays a member, and may join again.
 //! 4. It is **forgotten** when it has been down for a long time, or when an admin says so.
 //!
+//! A node that is up may be **leaving**. It can still be read from, but gets no slice and no new copy.
+//!
 //! Waiting for the failure timeout is slow, so the leader also avoids some nodes that are still up.
 //! A node is **suspected** when it has missed a few heartbeats. It is **quarantined** while it is
 //! suspected, and for a while after a failure has pointed to its disk or its link. Both only
@@ -27,7 +29,7 @@ use std::{
 use rotamax_base::{Digest, Error, ErrorKind, Result};
 use rotamax_planner::{ASSUMED_LEADER_CORES, Overhead, task_budget_bytes};
 use rotamax_wire::{
-    BlockRun, Command, Failure, NodeMetrics, NodeName, NodeSpec, Object, Peer, Timeouts,
+    BlockRun, Command, Failure, Leaving, NodeMetrics, NodeName, NodeSpec, Object, Peer, Timeouts,
     record::AbsentNode,
 };
 
@@ -70,6 +72,8 @@ pub(crate) struct Membership {
     sessions: BTreeMap<SessionId, NodeName>,
     /// The members that are up, ordered by the hashes of their names.
     hash_ring: Vec<NodeName>,
+    /// The members that are leaving.
+    leaving: BTreeSet<NodeName>,
     /// The nodes that their peers have been told to avoid, and have not yet been told are back.
     announced_suspects: BTreeSet<NodeName>,
     /// The nodes that are back, and whose peers are still to be told so.
@@ -110,6 +114,7 @@ impl Membership {
             namesakes: BTreeMap::new(),
             sessions: BTreeMap::new(),
             hash_ring: Vec::new(),
+            leaving: BTreeSet::new(),
             announced_suspects: BTreeSet::new(),
             unannounced_returns: Vec::new(),
             next_announcement_of_returns: now,
@@ -192,6 +197,17 @@ impl Membership {
         self.iter().filter(|member| member.up)
     }
 
+    /// The members that are up and are not leaving, in the order of their names.
+    pub fn staying(&self) -> impl Iterator<Item = &Member> + Clone {
+        self.up().filter(|member| member.leaving.is_none())
+    }
+
+    pub fn set_leaving(&mut self, node: &NodeName, leaving: Option<Leaving>) {
+        self.get_mut(node).leaving = leaving;
+        self.leaving.retain(|other| other != node);
+        self.leaving.extend(leaving.map(|_| node.clone()));
+    }
+
     pub fn up_count(&self) -> usize {
         self.hash_ring.len()
     }
@@ -200,9 +216,9 @@ impl Membership {
         self.get(node).is_some_and(|member| member.up)
     }
 
-    /// Whether every node that the cluster knows is up.
+    /// Whether every node that the cluster knows is up. One that is leaving is as good as down.
     pub fn are_all_up(&self) -> bool {
-        self.up_count() == self.len()
+        self.up_count() == self.len() && self.leaving.is_empty()
     }
 
     /// Names the members that are down, for the end of a sentence about a lack of nodes. It is empty
@@ -338,6 +354,7 @@ impl Membership {
     pub fn leave(&mut self, session: SessionId) -> Option<NodeName> {
         let node = self.sessions.remove(&session)?;
         self.hash_ring.retain(|other| *other != node);
+        self.leaving.remove(&node);
         for member in self.members.values_mut() {
             member.link_failures.remove(&node);
         }
@@ -490,7 +507,7 @@ impl Membership {
 
     /// Whether the member should get work only if no other node can do it.
     pub fn is_quarantined(&self, member: &Member) -> bool {
-        member.quarantined_until > self.now || member.is_suspected()
+        member.quarantined_until > self.now || member.is_suspected() || member.leaving.is_some()
     }
 
     /// Whether the member is quarantined, and one of its links has failed.
@@ -652,7 +669,7 @@ impl Membership {
     /// Whether objects can be saved with one copy more than `replicas`. A small cluster never does
     /// that, because each of its nodes already has a large share of the writes.
     pub fn can_spare_a_copy(&self, replicas: u8) -> bool {
-        let hosts = BTreeSet::from_iter(self.up().map(|member| &member.spec.host));
+        let hosts = BTreeSet::from_iter(self.staying().map(|member| &member.spec.host));
         hosts.len() >= 8 * usize::from(replicas) && self.has_disk_to_spare()
     }
 }

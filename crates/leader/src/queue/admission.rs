@@ -144,7 +144,8 @@ impl Judge {
         // Data that is stored already is judged as it would be if it were sent again.
         needs.footprint = needs.footprint.evened().unwrap_or(needs.footprint);
         let judge = |with_all: bool, needs: &Needs| {
-            let members = cluster.members.iter().filter(|member| member.up || with_all);
+            let members =
+                cluster.members.iter().filter(|it| with_all || (it.up && it.leaving.is_none()));
             let nodes = Vec::from_iter(members.map(|member| &member.spec));
             let ledger = self.ledgers[usize::from(with_all)]
                 .get_or_init(|| Ledger::new(jobs, cluster, &nodes));

@@ -13,7 +13,7 @@ use crate::{
 };
 
 pub(super) fn nodes_up(cluster: &Cluster) -> Vec<&NodeSpec> {
-    cluster.members.up().map(|member| &member.spec).collect()
+    cluster.members.staying().map(|member| &member.spec).collect()
 }
 
 /// What all the jobs take on some nodes. Adding that up visits every object, so one ledger serves

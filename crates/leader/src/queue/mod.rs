@@ -615,7 +615,7 @@ impl JobQueue {
         let held =
             |share: &Share| self.jobs[&share.job].training().map_or(0, |it| it.nodes().len());
         let wanted: usize = shares.iter().map(|share| share.nodes.max(held(share))).sum();
-        let others_are_short = wanted > cluster.members.up_count() || !starved.is_empty();
+        let others_are_short = wanted > cluster.members.staying().count() || !starved.is_empty();
         let is_at_rest = |job: &mut Job| {
             let (training, epochs) = job.training_mut()?;
             training.is_at_rest(cluster, epochs).then(|| training.job())
@@ -708,7 +708,7 @@ impl JobQueue {
     /// that gets none is told why.
     fn shares(&mut self, cluster: &Cluster) -> Vec<Share> {
         let mut memories: Vec<u64> =
-            cluster.members.up().map(|member| member.memory_bytes).collect();
+            cluster.members.staying().map(|member| member.memory_bytes).collect();
         memories.sort_unstable();
         let running = self.in_order(|job| job.training().is_some());
         let is_alone = running.len() == 1;
@@ -746,8 +746,11 @@ impl JobQueue {
     /// second has those that are to be used only as a last resort.
     fn free_nodes(&self, cluster: &Cluster, job: JobId) -> (Vec<NodeName>, Vec<NodeName>) {
         let busy: BTreeSet<&NodeName> = self.trainings().flat_map(Training::nodes).collect();
-        let free =
-            cluster.members.up().map(|member| member.name()).filter(|name| !busy.contains(name));
+        let free = cluster
+            .members
+            .staying()
+            .map(|member| member.name())
+            .filter(|name| !busy.contains(name));
         let free = free.filter(|node| !self.loans.excludes(&self.jobs, job, node));
         free.cloned().partition(|it| {
             !cluster.members.is_full_time_leader(it)

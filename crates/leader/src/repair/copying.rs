@@ -40,10 +40,16 @@ impl CopyQueues {
     ) -> usize {
         let mut plan = Plan { loads: cluster.replicas.transfers_by_receiver(), ..Plan::default() };
         plan.repair(cluster, short, failed);
+        plan.hand_on_temporary_files(cluster, objects);
         plan.relieve_crowded_disks(cluster, objects);
         let in_one_zone = plan.spread_over_zones(cluster, objects);
         *self = plan.queues;
         in_one_zone
+    }
+
+    /// The objects that are in some queue.
+    pub fn digests(&self) -> BTreeSet<Digest> {
+        self.0.values().flatten().map(|(object, _)| object.digest).collect()
     }
 
     /// Starts the next copies in place of those that have succeeded. One that has failed keeps its
@@ -56,7 +62,10 @@ impl CopyQueues {
 
     /// Starts as many of the queued copies as their nodes can take, unless they are no longer needed.
     pub fn start_next(&mut self, cluster: &mut Cluster) {
-        self.0.retain(|node, queue| !queue.is_empty() && cluster.members.is_up(node));
+        let stays = |node: &NodeName| {
+            cluster.members.get(node).is_some_and(|it| it.up && it.leaving.is_none())
+        };
+        self.0.retain(|node, queue| !queue.is_empty() && stays(node));
         if self.0.is_empty() {
             return;
         }
@@ -105,7 +114,8 @@ impl Plan {
         self.planned.insert(object.digest);
     }
 
-    /// Plans one more copy of each object that has been short of copies for long enough.
+    /// Plans one more copy of each object that has been short of copies for long enough, or has a
+    /// copy on a node that is leaving. Those that are saved on no staying node go first.
     fn repair(
         &mut self,
         cluster: &mut Cluster,
@@ -114,13 +124,17 @@ impl Plan {
     ) {
         cluster.replicas.set_short(short.iter().map(|(object, _)| object.digest));
         let repair_delay = cluster.timeouts.repair_delay();
-        short.sort_by_key(|(_, desired)| !desired.urgent);
+        short.sort_by_cached_key(|(object, desired)| {
+            (cluster.replicas.is_saved(object, 1) || !is_leaving(cluster, object), !desired.urgent)
+        });
         for (object, desired) in short {
             let short_for = cluster.replicas.short_for(&object).expect("it has just been listed");
             // Even an urgent repair waits for one review, since a copy's report may be on its way.
             let is_due =
                 if desired.urgent { !short_for.is_zero() } else { short_for >= repair_delay };
-            if !is_due || cluster.replicas.is_being_copied(&object) {
+            if !(is_due || is_leaving(cluster, &object))
+                || cluster.replicas.is_being_copied(&object)
+            {
                 continue;
             }
             let turn = cluster.next_hashed_turn();
@@ -129,6 +143,29 @@ impl Plan {
             let tries_any = failed.contains(&object.digest) && short_for > 2 * repair_delay;
             if let Some(receiver) = self.choose_receiver(cluster, object, turn, tries_any) {
                 self.add(receiver, object, desired.replicas);
+            }
+        }
+    }
+
+    /// Plans a copy of each object that needs no repair but is only on nodes that are leaving, such as
+    /// the output of an ingest step. Otherwise it would have to be made again.
+    fn hand_on_temporary_files(
+        &mut self,
+        cluster: &mut Cluster,
+        objects: &[(Object, DesiredReplicas)],
+    ) {
+        if !cluster.replicas.is_any_leaving() {
+            return;
+        }
+        for &(object, _) in objects.iter().filter(|(_, desired)| desired.replicas == 0) {
+            let replicas = &cluster.replicas;
+            if replicas.of(&object.digest).iter().all(|it| replicas.is_leaving(it))
+                && !replicas.is_being_copied(&object)
+            {
+                let turn = cluster.next_hashed_turn();
+                if let Some(receiver) = self.choose_receiver(cluster, object, turn, false) {
+                    self.add(receiver, object, 1);
+                }
             }
         }
     }
@@ -177,12 +214,13 @@ impl Plan {
     /// each review, because a few may be enough.
     fn relieve_crowded_disks(&mut self, cluster: &Cluster, objects: &[(Object, DesiredReplicas)]) {
         let Cluster { members, replicas, .. } = cluster;
-        if !members.up().any(|member| members.is_crowded(member)) {
+        let is_crowded = |it: &Member| it.leaving.is_none() && members.is_crowded(it);
+        if !members.up().any(is_crowded) {
             return;
         }
         let receivers = receivers_of_moves(cluster);
         for &(object, desired) in objects {
-            if replicas.storage_nodes(&object).any(|node| members.is_crowded(&members[node]))
+            if replicas.storage_nodes(&object).any(|node| is_crowded(&members[node]))
                 && self.can_move(cluster, object, desired)
                 && let Some(receiver) = receivers.iter().find(|it| {
                     self.load(it).0 < MAX_TRANSFERS_PER_NODE && self.can_take(cluster, it, object)
@@ -201,7 +239,7 @@ impl Plan {
         objects: &[(Object, DesiredReplicas)],
     ) -> usize {
         let Cluster { members, replicas, .. } = cluster;
-        let mut zones = members.up().map(|member| &member.spec.zone);
+        let mut zones = members.staying().map(|member| &member.spec.zone);
         if zones.next().is_none_or(|first| zones.all(|zone| zone == first)) {
             return 0;
         }
@@ -247,6 +285,11 @@ impl Plan {
             && self.can_list_more(member)
             && !cluster.replicas.saved_on(&object).contains(member.spec.host.as_str())
     }
+}
+
+/// Whether a node that is leaving has a copy of the object.
+fn is_leaving(Cluster { replicas, .. }: &Cluster, object: &Object) -> bool {
+    replicas.of(&object.digest).iter().any(|it| replicas.is_leaving(it))
 }
 
 /// The nodes that copies may be moved to, emptiest first.

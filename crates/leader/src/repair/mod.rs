@@ -4,26 +4,28 @@
 //! [`Repair::reconcile`] has more copies made where there are too few or they are badly placed
 //! (`copying`), and removes the copies that nothing wants or pins. A copy of an object that a job
 //! wants is removed only once the copies that stay have been read and found good (`verification`).
-//! `removals` sends the commands. A leader that has no memory to list all copies uses `sweep` instead.
+//! `removals` sends the commands, and `handover` measures what leaving nodes have yet to hand on. A leader
+//! that has no memory to list all copies uses `sweep` instead.
 
 mod copying;
+mod handover;
 mod removals;
 mod sweep;
 #[cfg(test)]
 mod tests;
 mod verification;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rotamax_base::Digest;
 use rotamax_wire::{Command, NodeName, Object, Pin, StoredCopy};
 
-pub(crate) use self::sweep::Sweep;
 use self::{copying::CopyQueues, removals::Removals, verification::Verifications};
+pub(crate) use self::{handover::Backlog, sweep::Sweep};
 use crate::{
     SessionId,
     cluster::Cluster,
-    replicas::{BadCopy, Replica, are_enough},
+    replicas::{BadCopy, Replica},
 };
 
 /// Which copies of one object a job wants.
@@ -77,6 +79,11 @@ impl DesiredObjects {
 
     /// Returns one entry for each object, in the order of their digests.
     fn merged(mut self) -> Vec<(Object, DesiredReplicas)> {
+        self.merge();
+        self.0
+    }
+
+    fn merge(&mut self) {
         self.0.sort_by_key(|(object, _)| object.digest);
         self.0.dedup_by(|(object, desired), (first, sum)| {
             let is_same = object.digest == first.digest;
@@ -88,7 +95,6 @@ impl DesiredObjects {
             }
             is_same
         });
-        self.0
     }
 }
 
@@ -104,6 +110,7 @@ pub(crate) struct Repair {
     objects_to_repair: Option<u64>,
     /// How many copies the last review found to be surplus, and could not remove yet.
     surplus_copies: usize,
+    backlogs: BTreeMap<NodeName, Backlog>,
 }
 
 impl Repair {
@@ -111,6 +118,11 @@ impl Repair {
     /// It is `None` if no review has counted them since the last loss.
     pub fn objects_to_repair(&self) -> Option<u64> {
         self.objects_to_repair
+    }
+
+    /// What each leaving node had yet to hand on at the last review, if anything.
+    pub fn backlogs(&self) -> &BTreeMap<NodeName, Backlog> {
+        &self.backlogs
     }
 
     /// How many copies the leader holds in memory only because their removal is not complete.
@@ -157,6 +169,10 @@ impl Repair {
         let in_one_zone = self.queues.plan(cluster, short, &failed, &desired);
         self.objects_to_repair = Some((short_count + in_one_zone) as u64);
         self.queues.start_next(cluster);
+        self.backlogs = match cluster.replicas.is_any_leaving() {
+            true => handover::backlogs(cluster, &desired, &self.queues.digests()),
+            false => BTreeMap::new(),
+        };
         self.removals.start(cluster, garbage);
         desired.len()
     }
@@ -217,7 +233,7 @@ fn compare(cluster: &Cluster, objects: &[(Object, DesiredReplicas)]) -> Differen
         let replicas = found.map_or(&[][..], |(_, replicas)| replicas);
         match desired.replicas {
             0 => {}
-            count if !are_enough(replicas, count) => {
+            count if !cluster.replicas.are_enough(replicas, count) => {
                 short.push((object, desired));
                 excess.extend(copies_in_the_way(cluster, object.digest, replicas));
             }
@@ -282,7 +298,9 @@ fn excess_of(
     }
     // Of several copies on one node, the newest stays. The object may have been made again because
     // its older copies were damaged.
-    let mut ranked = Vec::from_iter(copies.iter().rev());
+    // A leaving node keeps its copies, because they cost nothing and it may yet stay.
+    let mut ranked =
+        Vec::from_iter(copies.iter().rev().filter(|it| !cluster.replicas.is_leaving(it)));
     ranked.sort_by_cached_key(|it| copies.iter().position(|other| other.node == it.node));
     let is_replaced = |it: &Replica| {
         let later = copies.iter().skip_while(|other| !std::ptr::eq(*other, it)).skip(1);

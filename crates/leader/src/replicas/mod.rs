@@ -36,15 +36,6 @@ impl Replica {
     }
 }
 
-/// Whether these copies of one object are fsynced on at least `desired` different machines.
-pub(crate) fn are_enough(replicas: &[Replica], desired: u8) -> bool {
-    let is_first_on_its_host = |&(at, it): &(usize, &Replica)| {
-        it.is_fsynced() && !replicas[..at].iter().any(|old| old.is_fsynced() && old.host == it.host)
-    };
-    let hosts = replicas.iter().enumerate().filter(is_first_on_its_host).count();
-    hosts >= if Failpoint::OneCopy.is_on() { 1 } else { desired.into() }
-}
-
 /// The start of a hash, which takes little memory and seldom matches another object's.
 fn short(digest: &Digest) -> u32 {
     u32::from_le_bytes(*digest.0.first_chunk().expect("a hash has 32 bytes"))
@@ -70,6 +61,8 @@ pub(crate) struct Replicas {
     by_object: BTreeMap<Digest, Vec<Replica>>,
     /// The machine of each node that is up.
     hosts: BTreeMap<NodeName, Arc<str>>,
+    /// The nodes that are leaving. Their copies can be read, but do not count as saved.
+    leaving: BTreeSet<NodeName>,
     /// The copies of the nodes that have joined but are not up yet.
     held_back: BTreeMap<NodeName, Vec<StoredCopy>>,
     /// The tasks that are making new copies, by object and by receiving node.
@@ -91,6 +84,7 @@ impl Replicas {
             repair_delay,
             by_object: BTreeMap::new(),
             hosts: BTreeMap::new(),
+            leaving: BTreeSet::new(),
             held_back: BTreeMap::new(),
             transfers: BTreeMap::new(),
             short_since: BTreeMap::new(),
@@ -178,10 +172,19 @@ impl Replicas {
         self.insert(node, copies);
     }
 
+    /// Stops counting a node's copies as saved, or starts again.
+    pub fn set_leaving(&mut self, node: &NodeName, is_leaving: bool) {
+        match is_leaving {
+            true => self.leaving.insert(node.clone()),
+            false => self.leaving.remove(node),
+        };
+    }
+
     /// Forgets every copy of a node whose session has ended. It may come back with any disk.
     pub fn forget(&mut self, node: &NodeName) {
         self.losses += 1;
         self.note_departure(node);
+        self.leaving.remove(node);
         self.held_back.remove(node);
         self.set_aside.forget(node);
         self.deferred.forget(node);
@@ -282,15 +285,39 @@ impl Replicas {
         objects.into_iter().all(|object| self.has(object))
     }
 
-    /// The machines that have the object fsynced.
-    pub fn saved_on(&self, object: &Object) -> BTreeSet<&str> {
-        let fsynced = self.of(&object.digest).iter().filter(|it| it.is_fsynced());
-        fsynced.map(|replica| &*replica.host).collect()
+    /// Whether any node is leaving.
+    pub fn is_any_leaving(&self) -> bool {
+        !self.leaving.is_empty()
     }
 
-    /// Whether the object is fsynced on this many machines. A commit waits for this (promise 1).
+    /// Whether this copy is on a node that is leaving.
+    pub fn is_leaving(&self, replica: &Replica) -> bool {
+        self.leaving.contains(&replica.node)
+    }
+
+    fn counts_as_saved(&self, replica: &Replica) -> bool {
+        replica.is_fsynced() && !self.is_leaving(replica)
+    }
+
+    /// Whether these copies of one object are saved on at least `desired` different machines.
+    pub fn are_enough(&self, replicas: &[Replica], desired: u8) -> bool {
+        let saved = |before: usize| replicas[..before].iter().filter(|it| self.counts_as_saved(it));
+        let is_first_on_its_host = |&(at, it): &(usize, &Replica)| {
+            self.counts_as_saved(it) && !saved(at).any(|old| old.host == it.host)
+        };
+        let hosts = replicas.iter().enumerate().filter(is_first_on_its_host).count();
+        hosts >= if Failpoint::OneCopy.is_on() { 1 } else { desired.into() }
+    }
+
+    /// The machines that have the object fsynced, on a node that is not leaving.
+    pub fn saved_on(&self, object: &Object) -> BTreeSet<&str> {
+        let saved = self.of(&object.digest).iter().filter(|it| self.counts_as_saved(it));
+        saved.map(|replica| &*replica.host).collect()
+    }
+
+    /// Whether the object is [saved](Self::saved_on) on this many machines. A commit waits for this (promise 1).
     pub fn is_saved(&self, object: &Object, replicas: u8) -> bool {
-        are_enough(self.of(&object.digest), replicas)
+        self.are_enough(self.of(&object.digest), replicas)
     }
 
     /// A counter that rises whenever an object may have lost its last copy. While it stays the

@@ -26,6 +26,7 @@ use crate::{
     Action, RequestId,
     accounts::Accounts,
     cluster::{Cluster, MAX_ABSENT_NODES},
+    drains::Drains,
     job::Job,
     own_memory::OwnMemory,
     queue::JobQueue,
@@ -52,6 +53,7 @@ pub(crate) struct RequestHandler<'a> {
     pub jobs: &'a mut JobQueue,
     pub accounts: &'a mut Accounts,
     pub repair: &'a Repair,
+    pub drains: &'a mut Drains,
     pub record: &'a mut ClusterRecord,
     pub memory: &'a OwnMemory,
     /// How many reports the leader has received, which the cluster's status shows.
@@ -160,10 +162,19 @@ impl RequestHandler<'_> {
                 job.locate_normalizers(self.cluster, epoch)
             }),
             R::GetCluster(it) => it.answer(|_| {
-                let view = view::of_cluster(self.cluster, self.jobs, self.repair, self.reports);
+                let view = view::of_cluster(
+                    self.cluster,
+                    self.jobs,
+                    self.repair,
+                    self.drains,
+                    self.reports,
+                );
                 Ok(ClusterView { waiting_for: self.memory.awaited(self.cluster), ..view })
             }),
             R::ForgetNode(it) => it.answer(|it| self.forget_for_good(user, it)),
+            R::DrainNodes(it) => {
+                it.answer(|it| self.drains.answer(self.cluster, self.repair, user, it))
+            }
             R::AdminChange(it) => it.answer(|change| {
                 self.accounts.change(self.cluster, caller, change).map(|()| self.list_users(caller))
             }),

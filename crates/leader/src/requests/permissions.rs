@@ -38,6 +38,7 @@ pub(super) fn check(
         ClientRequest::Guarded(it) => return check(user, &it.change.clone().into(), jobs, members),
         ClientRequest::AdminChange(_) => Some("change users or the policy".to_owned()),
         ClientRequest::ForgetNode(_) => Some("forget a node".to_owned()),
+        ClientRequest::DrainNodes(_) => Some("drain a node".to_owned()),
         ClientRequest::PlaceUpload(_)
         | ClientRequest::ChargeUpload(_)
         | ClientRequest::AbandonUpload(_)

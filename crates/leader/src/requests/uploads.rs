@@ -46,7 +46,7 @@ pub(super) fn place(
             None if !cluster.members.are_all_up() => Err(Error::unavailable(format!(
                 "the upload needs {replicas} machines with free disk, and only {} of the {} nodes \
                  are up; start the others, or try again later",
-                cluster.members.up_count(),
+                cluster.members.staying().count(),
                 cluster.members.len()
             ))),
             None => {
@@ -72,8 +72,8 @@ fn room_for_uploads(cluster: &Cluster, replicas: u8) -> u64 {
     };
     let unfinished = cluster.replicas.copies().filter(is_unfinished);
     let unfinished_bytes: u64 = unfinished.map(|copy| copy.object.file_bytes()).sum();
-    let stored_bytes: u64 = cluster.members.up().map(|member| member.stored_bytes).sum();
-    let nodes = Vec::from_iter(cluster.members.up().map(|member| &member.spec));
+    let stored_bytes: u64 = cluster.members.staying().map(|member| member.stored_bytes).sum();
+    let nodes = Vec::from_iter(cluster.members.staying().map(|member| &member.spec));
     capacity_bytes(&nodes, replicas).saturating_sub(stored_bytes.saturating_sub(unfinished_bytes))
 }
 

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rotamax_wire::{ClusterView, NodeView};
 
-use crate::{cluster::Cluster, queue::JobQueue, repair::Repair};
+use crate::{cluster::Cluster, drains::Drains, queue::JobQueue, repair::Repair};
 
 /// Describes the nodes and the copies. `reports` is the number of reports that the leader has received.
 pub(super) fn of_cluster(
     cluster: &Cluster,
     jobs: &JobQueue,
     repair: &Repair,
+    drains: &Drains,
     reports: u64,
 ) -> ClusterView {
     let (mut job_of_node, mut stragglers) = (BTreeMap::new(), BTreeSet::new());
@@ -30,6 +31,7 @@ pub(super) fn of_cluster(
         stored_bytes: member.stored_bytes,
         unreadable_copies: unreadable.get(member.name()).copied().unwrap_or(0),
         metrics: member.metrics.map(|(metrics, _)| metrics).unwrap_or_default(),
+        drain: drains.state_of(member.name()),
     });
     ClusterView {
         leader: cluster.members.leader().clone(),

@@ -113,6 +113,17 @@ impl Training {
         cluster.members.set_slice(node, self.schedule, None);
     }
 
+    /// Gives up the nodes that are leaving. The nodes that take over can copy from their memory.
+    pub(super) fn give_up_leaving_nodes(&mut self, cluster: &Cluster) {
+        if !cluster.replicas.is_any_leaving() {
+            return;
+        }
+        let leaving = self.nodes().filter(|node| cluster.members[*node].leaving.is_some());
+        for node in Vec::from_iter(leaving.filter(|it| self.can_give_up(cluster, it)).cloned()) {
+            self.placement.remove(&node, "it is leaving");
+        }
+    }
+
     /// Whether [`Self::use_nodes`] could change anything.
     pub fn wants_a_change(&self, share: usize, others_are_short: bool) -> bool {
         let held = self.nodes().len();

@@ -299,6 +299,7 @@ impl Training {
     ) -> Result<()> {
         let mut faults = self.placement.poll(cluster, self.schedule);
         self.placement.remove_crowded_replicas(cluster);
+        self.give_up_leaving_nodes(cluster);
         self.placement.remove_suspected_replicas(cluster, |node, waited| {
             let mut drivers = self.forward.iter().chain(&self.replay).flat_map(|it| &it.driver);
             drivers.any(|driver| driver.is_worth_waiting_for(node, waited))
@@ -548,7 +549,7 @@ impl Training {
             return None;
         }
         let hosts: BTreeSet<&str> =
-            cluster.members.up().map(|member| member.spec.host.as_str()).collect();
+            cluster.members.staying().map(|member| member.spec.host.as_str()).collect();
         if hosts.len() < usize::from(committed_epochs.disk_replicas) {
             return Some(format!(
                 "more nodes: a commit needs copies on {} machines{}",

@@ -186,7 +186,7 @@ function epochTime({ epochs }) {
   ];
 }
 
-const condition = (node) => (!node?.up ? "down" : node.straggler ? "straggler" : "");
+const condition = (node) => (!node?.up ? "down" : (node.drain ?? (node.straggler ? "straggler" : "")));
 
 function slices(job, nodes) {
   if (!job.slices.length) return [span("quiet", "No node holds its data now.")];

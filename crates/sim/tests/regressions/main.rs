@@ -12,6 +12,7 @@ mod connections;
 mod crowds;
 mod damaged_inputs;
 mod damaged_records;
+mod drains;
 mod full_disks;
 mod last_copies;
 mod losses;

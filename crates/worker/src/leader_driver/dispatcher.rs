@@ -156,7 +156,12 @@ impl Dispatcher {
                 false
             }
             Action::ClientResponse(_, Err(error)) => error.kind != ErrorKind::Unavailable,
-            Action::ClientResponse(..) | Action::Command(_, Command::Remove(_)) => true,
+            Action::Command(session, Command::SetLeaving(leaving)) => {
+                self.replicator.set_leaving(*session, leaving.is_some());
+                false
+            }
+            Action::ClientResponse(..)
+            | Action::Command(_, Command::Remove(_) | Command::Drained) => true,
             _ => false,
         };
         if must_wait {

@@ -24,7 +24,8 @@ use rotamax_wire::{Peer, Timeouts, record::LeaderMemory};
 
 use self::{election::ElectionResult, session::LeaderHandle};
 use crate::{
-    etcd::Revision, host::Shared, memory::Memory, metrics::Counters, records::RecordReplica,
+    departure::Departure, etcd::Revision, host::Shared, memory::Memory, metrics::Counters,
+    records::RecordReplica,
 };
 
 /// A node that could not lead stays out of elections for this many failure timeouts, which is long
@@ -52,6 +53,7 @@ pub(crate) struct LeaderDriver {
     timeouts: Timeouts,
     runtime: Arc<dyn Runtime>,
     counters: Arc<Counters>,
+    departure: Arc<Departure>,
     etcd: Arc<dyn Etcd>,
     records: Arc<RecordReplica>,
     /// It is present while this node leads.
@@ -74,6 +76,7 @@ impl LeaderDriver {
             timeouts: shared.timeouts,
             runtime: shared.runtime.clone(),
             counters: shared.counters.clone(),
+            departure: shared.departure.clone(),
             etcd: etcd.clone(),
             records: records.clone(),
             handle: Mutex::default(),
@@ -161,8 +164,12 @@ impl LeaderDriver {
 
     /// Returns whether this node should stand for election. One that is too small to lead first
     /// gives the others time to win. It fails if it could not even hold the compressed records beside
-    /// the list of its own copies.
+    /// the list of its own copies. One that is leaving gives even a small node time to win.
     fn may_stand(&self, needed: LeaderMemory) -> Result<bool> {
+        let is_leaving = self.departure.leaving().is_some();
+        if is_leaving && !self.has_deferred_for(2 * self.timeouts.failure_timeout) {
+            return Ok(false);
+        }
         if needed.leading_bytes <= self.memory_bytes {
             return Ok(true);
         }

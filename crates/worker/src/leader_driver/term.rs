@@ -180,6 +180,7 @@ impl LeaderDriver {
                 self.abstain();
                 "the leader resigns in favour of a node with more memory for the jobs' records"
             }
+            Resignation::ToLeave => "the leader resigns, because its node is leaving",
             Resignation::ToStartAgain => {
                 "the leader starts a new term, because the jobs' records and lists of copies have \
                  outgrown its memory, or fit in it again"

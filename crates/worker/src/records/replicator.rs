@@ -77,6 +77,8 @@ pub(crate) struct Replicator {
     recent: VecDeque<(LogPosition, Vec<String>)>,
     candidates: BTreeMap<SessionId, Candidate>,
     chosen: Vec<SessionId>,
+    /// The nodes that are no candidates for as long as they are leaving.
+    leaving: BTreeMap<SessionId, Candidate>,
 }
 
 impl Replicator {
@@ -100,6 +102,7 @@ impl Replicator {
             recent: VecDeque::new(),
             candidates: BTreeMap::new(),
             chosen: Vec::new(),
+            leaving: BTreeMap::new(),
         }
     }
 
@@ -166,7 +169,21 @@ impl Replicator {
     /// Forgets a node whose session has ended.
     pub fn remove(&mut self, session: SessionId) {
         self.candidates.remove(&session);
+        self.leaving.remove(&session);
         self.chosen.retain(|&chosen| chosen != session);
+    }
+
+    /// Stops counting on a node that is leaving, so that another takes over its replica. It is a
+    /// candidate again if it stays after all.
+    pub fn set_leaving(&mut self, session: SessionId, is_leaving: bool) {
+        if is_leaving {
+            self.leaving.extend(self.candidates.remove_entry(&session));
+            self.chosen.retain(|&chosen| chosen != session);
+        } else if let Some(it) = self.leaving.remove(&session) {
+            // The result of an update that was under way has been ignored.
+            let candidate = Candidate { needs_all: true, is_sending: false, due_at: None, ..it };
+            self.candidates.insert(session, candidate);
+        }
     }
 
     /// Returns the updates to start now. Give each one's result to [`Self::finish`].

@@ -201,6 +201,7 @@ pub fn hello(name: &str) -> Box<Hello> {
         slice: None,
         epoch: None,
         crashed_by: None,
+        leaving: None,
     })
 }
 

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use rotamax_base::{Error, Result};
 use rotamax_client::Blocking;
 use rotamax_server::local_cluster::LocalCluster;
-use rotamax_wire::ForgetNode;
+use rotamax_wire::{ForgetNode, NodeName};
 use serde_json::json;
 
 use crate::Global;
@@ -39,6 +39,12 @@ enum Action {
     /// End every process of a cluster on this machine. Its jobs and models stay in the folder
     Down,
     Recover(recover::Args),
+    /// Have nodes hand on their copies and their work, and return when they can be switched off
+    Drain {
+        /// The nodes' names
+        #[arg(required = true, value_name = "NODE")]
+        nodes: Vec<String>,
+    },
     /// Declare that a node which is down will not come back, so that no job waits for it
     Forget {
         /// The node's name
@@ -58,6 +64,13 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         Action::Status => status::run(path, global),
         Action::Recover(args) => recover::run(args, path, global),
         Action::Down => down(path, global),
+        Action::Drain { nodes } => {
+            let cluster = Blocking::connect(path)?;
+            let names = Vec::from_iter(nodes.iter().map(|node| NodeName::from(node.as_str())));
+            cluster.run(cluster.drain(&names))?;
+            let text = |_: &_| format!("{} can be switched off", nodes.join(", "));
+            global.report(&json!({ "drained": nodes }), text)
+        }
         Action::Forget { node, force } => {
             let cluster = Blocking::connect(path)?.warning_through(crate::output::warn_of);
             cluster.run(cluster.ask(ForgetNode { node: node.as_str().into(), force }))?;

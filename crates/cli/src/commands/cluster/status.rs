@@ -8,7 +8,7 @@ use rotamax_client::Client;
 use rotamax_server::{Address, EtcdTls, local_cluster::LocalCluster, process};
 use rotamax_sources::compare_names;
 use rotamax_transport::{ConnectionFile, Role, TokioRuntime};
-use rotamax_wire::{ClusterView, GetCluster, JobId, NodeView};
+use rotamax_wire::{ClusterView, DrainState, GetCluster, JobId, NodeView};
 use serde::Serialize;
 
 use super::block_on;
@@ -42,8 +42,8 @@ struct Status {
 #[derive(Default, Serialize)]
 struct Node {
     name: String,
-    /// `up`, `down`, or `unreachable` for a process that is running but has no session with a
-    /// leader.
+    /// `up`, `draining`, `drained`, `down`, or `unreachable` for a process that is running but has no
+    /// session with a leader.
     state: &'static str,
     pid: Option<u32>,
     address: String,
@@ -133,7 +133,7 @@ impl Node {
     fn observe(&mut self, pid: Option<u32>) {
         self.state = match pid {
             None => "down",
-            Some(_) if pid == self.pid && self.state == "up" => "up",
+            Some(_) if pid == self.pid && self.state != "down" => self.state,
             Some(_) => "unreachable",
         };
         self.pid = pid;
@@ -168,10 +168,16 @@ impl From<ClusterView> for Status {
 
 impl From<NodeView> for Node {
     fn from(view: NodeView) -> Self {
-        let NodeView { spec, up, job, straggler, stored_bytes, unreadable_copies, metrics } = view;
+        let NodeView { spec, up, job, straggler, stored_bytes, unreadable_copies, metrics, drain } =
+            view;
         Self {
             name: spec.peer.name.to_string(),
-            state: if up { "up" } else { "down" },
+            state: match drain {
+                _ if !up => "down",
+                None => "up",
+                Some(DrainState::Draining) => "draining",
+                Some(DrainState::Drained) => "drained",
+            },
             pid: up.then_some(spec.pid),
             address: spec.peer.address.to_string(),
             host: spec.host,

@@ -1,0 +1,97 @@
+//! `cluster drain` and SIGTERM, after which nodes go with their disks.
+
+use std::{
+    fs,
+    time::{Duration, Instant},
+};
+
+use crate::harness::{Cluster, MEDIUM, TINY, eventually};
+
+fn states(cluster: &Cluster) -> Vec<String> {
+    Vec::from_iter(cluster.nodes().iter().map(|node| node["state"].as_str().unwrap().to_owned()))
+}
+
+fn await_end(cluster: &Cluster, node: usize) {
+    let command_line = format!("/proc/{}/cmdline", cluster.pid(node));
+    eventually(|| match fs::read(&command_line) {
+        Ok(words) if !words.is_empty() => Err(format!("node-{node} is running")),
+        _ => Ok(()),
+    });
+}
+
+fn remove_disk(cluster: &Cluster, node: usize) {
+    await_end(cluster, node);
+    fs::remove_dir_all(cluster.path(&format!("cluster/nodes/node-{node}"))).unwrap();
+}
+
+fn leader(cluster: &Cluster) -> usize {
+    let name = cluster.json("cluster status")["leader"].take();
+    name.as_str().unwrap().strip_prefix("node-").unwrap().parse().unwrap()
+}
+
+#[test]
+fn half_the_nodes_go_with_notice_and_every_job_keeps_its_bits() {
+    let cluster = Cluster::start(MEDIUM, 12, "--memory 128MiB");
+    cluster.text(&format!("synth {TINY} --out tiny"));
+    let (short, long) = ("tiny/train --epochs 2", "data/train --epochs 30");
+    let done = cluster.json(&format!("submit {short} --wait"))["job"].take();
+    let running = cluster.submit(long);
+    cluster.committed(running, 1);
+
+    let first = leader(&cluster);
+    let going = Vec::from_iter((first..first + 6).map(|node| node % 12));
+    going.iter().for_each(|&node| cluster.signal("TERM", node));
+    going.iter().for_each(|&node| remove_disk(&cluster, node));
+
+    let fingerprint = |job: &str, out: &str| {
+        cluster.json(&format!("train {job} --out {out}"))["fingerprint"].take()
+    };
+    assert_eq!(cluster.json(&format!("wait {running}"))["fingerprint"], fingerprint(long, "long"));
+    let exported = cluster.json(&format!("export {done} --out exported"));
+    assert_eq!(exported["fingerprint"], fingerprint(short, "short"));
+    let status = cluster.json("cluster status");
+    assert_eq!(status["objects_unavailable"], 0);
+}
+
+#[test]
+fn drain_returns_when_nodes_can_go_and_refuses_what_cannot_be_held() {
+    let cluster = Cluster::start(TINY, 4, "--memory 128MiB");
+    let job = cluster.json("submit data/train --epochs 2 --wait");
+    let error = cluster.error(3, "cluster drain node-0 node-1 node-2");
+    assert!(error.contains("copies on 2 machines"), "{error}");
+    assert!(cluster.error(2, "cluster drain node-0 node-9").contains("no node node-9"));
+    assert_eq!(states(&cluster), ["up"; 4]);
+
+    let going = [leader(&cluster), (leader(&cluster) + 1) % 4];
+    cluster.text(&format!("cluster drain node-{} node-{}", going[0], going[1]));
+    let expected = [0, 1, 2, 3].map(|node| if going.contains(&node) { "drained" } else { "up" });
+    assert_eq!(states(&cluster), expected);
+    assert!(!going.contains(&leader(&cluster)));
+    assert!(cluster.text("events").contains("drain_node"));
+    going.iter().for_each(|&node| cluster.signal("KILL", node));
+    going.iter().for_each(|&node| remove_disk(&cluster, node));
+    let exported = cluster.json(&format!("export {} --out exported", job["job"]));
+    assert_eq!(exported["fingerprint"], job["fingerprint"]);
+
+    cluster.up(4);
+    assert_eq!(states(&cluster), ["up"; 4]);
+    (0..4).for_each(|node| cluster.signal("TERM", node));
+    (0..4).for_each(|node| await_end(&cluster, node));
+}
+
+#[test]
+fn a_second_signal_ends_a_node_whose_drain_is_held_up() {
+    let cluster = Cluster::start(TINY, 3, "--memory 128MiB --set etcd-lease=60s");
+    let (paused, going) = (leader(&cluster), (leader(&cluster) + 1) % 3);
+    cluster.signal("STOP", paused);
+    cluster.signal("TERM", going);
+    let log = cluster.path(&format!("cluster/logs/node-{going}.log"));
+    eventually(|| {
+        let log = fs::read_to_string(&log).unwrap();
+        if log.contains("because of SIGTERM") { Ok(()) } else { Err(log) }
+    });
+    let second = Instant::now();
+    cluster.signal("TERM", going);
+    await_end(&cluster, going);
+    assert!(second.elapsed() < Duration::from_secs(30), "it has waited for its leader");
+}

@@ -1,0 +1,242 @@
+//! Nodes that are given notice, or are drained by an admin, and then go with their disks.
+
+use futures::future::join_all;
+use rotamax_base::{ErrorKind, Result};
+use rotamax_sim::{etcd, network};
+use rotamax_wire::{DrainState, RecoverOptions};
+
+use crate::*;
+
+const NOTICE: Duration = Duration::from_secs(20);
+
+fn long_job() -> JobPlan {
+    JobPlan { epochs: 40, data_seed: 7, ..JobPlan::default() }
+}
+
+fn take_away(cluster: &Cluster, node: usize) {
+    cluster.lose_power(node);
+    disk::replace(node, disk::Image::default());
+}
+
+/// Gives these nodes notice, and returns how each ended. They must all end in time.
+async fn give_notice(cluster: &Cluster, nodes: &[usize], time: Duration) -> Vec<Result<()>> {
+    let ends = join_all(nodes.iter().map(|&node| cluster.give_notice(node, time))).await;
+    Vec::from_iter(ends.into_iter().map(|end| end.expect("the node ends by itself")))
+}
+
+/// Each node's disk goes at the moment at which its process ends.
+async fn reclaim(cluster: &Cluster, nodes: &[usize]) {
+    let reclaim_one = async |&node: &usize| {
+        assert_eq!(give_notice(cluster, &[node], NOTICE).await, [Ok(())]);
+        take_away(cluster, node);
+    };
+    join_all(nodes.iter().map(reclaim_one)).await;
+}
+
+/// The leader and as many other nodes as make `count`.
+async fn leader_and_others(cluster: &Cluster, count: usize) -> Vec<usize> {
+    let leader = cluster.leader().await;
+    Vec::from_iter([leader].into_iter().chain(cluster.others(&[leader])).take(count))
+}
+
+/// The fewest good copies that any of the job's objects has on the nodes other than these.
+fn fewest_copies_outside(job: JobId, nodes: &[usize]) -> usize {
+    let outside = |digest| {
+        let copies = disk::saved_copies(digest).into_iter();
+        copies.filter(|it| it.is_good() && !nodes.contains(&it.node)).count()
+    };
+    records(job).unwrap().kept().iter().map(|it| outside(it.digest)).min().unwrap()
+}
+
+/// The nodes that store one of the job's example blocks.
+fn holders_of_a_block(job: JobId) -> Vec<usize> {
+    let digest = records(job).unwrap().data.unwrap().example_blocks[0].digest;
+    Vec::from_iter(disk::saved_copies(digest).iter().map(|it| it.node))
+}
+
+async fn drain_states(cluster: &Cluster) -> Vec<Option<DrainState>> {
+    Vec::from_iter(cluster.client.cluster().await.unwrap().nodes.iter().map(|it| it.drain))
+}
+
+async fn assert_survives(cluster: &Cluster, job: JobId) {
+    assert_finishes(cluster, job).await;
+    assert_eq!(query(cluster, job).await, Ok(counter(job)));
+}
+
+#[test]
+fn half_of_twelve_nodes_go_with_their_disks_and_every_job_survives() {
+    on_many_seeds(|| async {
+        let (cluster, done) = finished_job(12).await;
+        let running = cluster.submit(&long_job().prepare()).await.unwrap();
+        first_commit(running).await;
+        let mut going = holders_of_a_block(done);
+        going.extend(leader_and_others(&cluster, 12).await);
+        let mut seen = BTreeSet::new();
+        going.retain(|&node| seen.insert(node));
+        going.truncate(6);
+        reclaim(&cluster, &going).await;
+        assert_eq!(fewest_copies_outside(done, &going), 2);
+        assert_survives(&cluster, running).await;
+        assert_survives(&cluster, done).await;
+    });
+}
+
+#[test]
+fn a_job_that_is_reading_its_uploads_survives() {
+    on_many_seeds(|| async {
+        let (cluster, job) = start_job(NodePlan::large(8), JobPlan::default()).await;
+        assert!(records(job).unwrap().data.is_none());
+        let upload = records(job).unwrap().inputs()[0].digest;
+        let going = Vec::from_iter(disk::saved_copies(upload).iter().map(|it| it.node));
+        assert_eq!(going.len(), 2);
+        reclaim(&cluster, &going).await;
+        assert_survives(&cluster, job).await;
+    });
+}
+
+#[test]
+fn the_replicas_of_the_records_move_to_the_nodes_that_stay() {
+    on_many_seeds(|| async {
+        let (cluster, job) = finished_job(6).await;
+        // The checker follows the records' states only after a snapshot.
+        etcd::snapshot();
+        let has_replica = |&node: &usize| !disk::record_files(node).is_empty();
+        let going = Vec::from_iter(cluster.nodes().into_iter().filter(has_replica).take(4));
+        assert!(going.len() >= 3);
+        cluster.drain(&going).await.unwrap();
+        going.iter().for_each(|&node| take_away(&cluster, node));
+        etcd::erase();
+        sleep(seconds(20)).await;
+        let options = RecoverOptions { force: true, ..RecoverOptions::default() };
+        cluster.recover(options).await.unwrap();
+        sleep(seconds(20)).await;
+        assert_survives(&cluster, job).await;
+    });
+}
+
+#[test]
+fn a_drain_that_is_cut_short_has_saved_the_last_copies_first() {
+    on_many_seeds(|| async {
+        let plan = JobPlan { rows: 600, classes: 60, block_width: 1, ..JobPlan::default() };
+        let cluster = start_led_by(0, NodePlan::large(6)).await;
+        let job = cluster.submit(&plan.prepare()).await.unwrap();
+        cluster.settle().await;
+        let going = [2, 3, 4, 5];
+        assert_eq!(fewest_copies_outside(job, &going), 0);
+        let notices = join_all(going.map(|node| cluster.give_notice(node, NOTICE)));
+        let saved =
+            as_soon_as("no last copy is left", async || fewest_copies_outside(job, &going) > 0);
+        select(pin!(notices), pin!(saved)).await;
+        going.into_iter().for_each(|node| take_away(&cluster, node));
+        assert_eq!(fewest_copies_outside(job, &going), 1, "the second copies come later");
+        cluster.settle().await;
+        assert_survives(&cluster, job).await;
+    });
+}
+
+#[test]
+fn a_drain_outlasts_its_leader_and_its_client_but_not_its_process() {
+    on_many_seeds(|| async {
+        let cluster = start_led_by(0, NodePlan::large(5)).await;
+        let job = cluster.submit(&JobPlan::default().prepare()).await.unwrap();
+        cluster.settle().await;
+        let stored_on_4 = || disk::all_copies().iter().filter(|(node, _)| *node == 4).count();
+        {
+            let begun = as_soon_as("it begins", async || drain_states(&cluster).await[4].is_some());
+            select(pin!(cluster.drain(&[4])), pin!(begun)).await;
+        }
+        sleep(Duration::from_millis(50)).await;
+        cluster.crash(0);
+        let is_drained = async || drain_states(&cluster).await[4] == Some(DrainState::Drained);
+        eventually("the next leader finishes the drain", is_drained).await;
+        assert_ne!(cluster.leader().await, 4);
+        assert!(fewest_copies_outside(job, &[0, 4]) >= usize::from(stored_on_4() > 0));
+
+        let before = stored_on_4();
+        let next = cluster.submit(&long_job().prepare()).await.unwrap();
+        first_commit(next).await;
+        assert!(!replicas(next).contains(&4));
+        assert_finishes(&cluster, next).await;
+        assert!(stored_on_4() <= before);
+
+        cluster.crash(4);
+        [0, 4].into_iter().for_each(|node| cluster.boot(node));
+        cluster.settle().await;
+        assert_eq!(drain_states(&cluster).await, [None; 5]);
+    });
+}
+
+#[test]
+fn a_drain_is_refused_if_too_few_machines_would_be_left() {
+    on_many_seeds(|| async {
+        let (cluster, _) = finished_job(3).await;
+        let before = disk::all_copies();
+        for going in [&[0, 1][..], &[0, 1, 2]] {
+            assert_eq!(cluster.drain(going).await.unwrap_err().kind, ErrorKind::NoCapacity);
+        }
+        assert_eq!(drain_states(&cluster).await, [None; 3]);
+        assert_eq!(disk::all_copies(), before);
+    });
+}
+
+#[test]
+fn a_drain_is_refused_if_the_other_disks_are_too_small() {
+    on_many_seeds(|| async {
+        let mut nodes = NodePlan::large(5);
+        nodes[3..].iter_mut().for_each(|plan| plan.disk_bytes = 2000);
+        let (cluster, _) = start_job(nodes, JobPlan::default()).await;
+        cluster.settle().await;
+        let refusal = cluster.drain(&[0, 1]).await.unwrap_err();
+        assert_eq!(refusal.kind, ErrorKind::NoCapacity);
+        assert!(refusal.message.contains("have no room"), "{refusal}");
+        cluster.drain(&[0]).await.unwrap();
+    });
+}
+
+#[test]
+fn nodes_go_back_to_work_if_their_copies_cannot_be_written_elsewhere() {
+    on_many_seeds(|| async {
+        let (cluster, job) = finished_job(4).await;
+        let going = holders_of_a_block(job);
+        let rest = cluster.others(&going);
+        rest.iter().for_each(|&node| disk::fail_writes(node, Some(ErrorKind::Io)));
+        assert_eq!(cluster.drain(&going).await.unwrap_err().kind, ErrorKind::NoCapacity);
+        assert_eq!(drain_states(&cluster).await, [None; 4]);
+        assert_eq!(fewest_copies_outside(job, &[]), 2);
+        rest.iter().for_each(|&node| disk::fail_writes(node, None));
+        reclaim(&cluster, &going).await;
+        assert_survives(&cluster, job).await;
+    });
+}
+
+#[test]
+fn nodes_that_leave_one_machine_behind_give_it_their_last_copies() {
+    on_many_seeds(|| async {
+        let (cluster, job) = finished_job(3).await;
+        let going = holders_of_a_block(job);
+        assert!(give_notice(&cluster, &going, seconds(10)).await.iter().all(Result::is_err));
+        assert_eq!(fewest_copies_outside(job, &going), 1);
+    });
+}
+
+#[test]
+fn a_whole_cluster_that_is_given_notice_stops_at_once() {
+    on_many_seeds(|| async {
+        let (cluster, job) = start_job(NodePlan::large(6), long_job()).await;
+        first_commit(job).await;
+        let all = cluster.nodes();
+        futures::join!(give_notice(&cluster, &all, seconds(2)), etcd::outage(seconds(5)));
+        all.iter().for_each(|&node| cluster.boot(node));
+        assert_survives(&cluster, job).await;
+    });
+}
+
+#[test]
+fn a_node_that_has_no_leader_stops_soon() {
+    on_many_seeds(|| async {
+        let cluster = start_led_by(0, NodePlan::large(3)).await;
+        let _cut = network::cut(&[2], &[0, 1]);
+        let ends = give_notice(&cluster, &[2], seconds(10)).await;
+        assert_eq!(ends[0].as_ref().unwrap_err().kind, ErrorKind::Unavailable);
+    });
+}

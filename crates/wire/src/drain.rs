@@ -1,0 +1,38 @@
+//! Draining, by which a node hands on its copies and its work before it is switched off.
+//!
+//! No record in etcd says that a node is leaving. Its process remembers that, and tells each new
+//! leader. So a drain outlasts a leader, and ends with the process.
+
+use serde::{Deserialize, Serialize};
+
+use crate::NodeName;
+
+/// How firmly a node is leaving.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Leaving {
+    /// An admin has asked for it. The node goes back to work if its copies fit nowhere else.
+    IfPossible,
+    /// The node has been given notice, or has been drained, so it may be switched off at any time.
+    ForCertain,
+}
+
+/// How far a node that is leaving has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DrainState {
+    /// The nodes that stay still lack something that it has.
+    Draining,
+    /// It can be switched off.
+    Drained,
+}
+
+/// Drains some nodes. The reply says whether they can all be switched off, and the client repeats
+/// the request until they can. It fails if the other nodes cannot hold their copies.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DrainNodes {
+    /// A random number, which is the same in each repeat of the request.
+    pub nonce: u64,
+    /// Each node's name and [incarnation](crate::NodeSpec::incarnation), so that a late repeat does
+    /// not drain a node that has been started again.
+    pub nodes: Vec<(NodeName, u64)>,
+}

@@ -1,0 +1,112 @@
+//! Remembers whether this process is leaving the cluster, and waits for its drain to end.
+
+use std::{
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use rotamax_base::{Error, Result};
+use rotamax_runtime::Runtime;
+use rotamax_wire::{Leaving, Report, Timeouts};
+
+use crate::reports::Reports;
+
+/// This node's side of a drain. The follower tells it of sessions and of the leader's commands.
+pub(crate) struct Departure {
+    runtime: Arc<dyn Runtime>,
+    timeouts: Timeouts,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    leaving: Option<Leaving>,
+    /// Whether the process has been told to end.
+    has_notice: bool,
+    session: Session,
+    /// What the leader has said of the drain since the notice.
+    outcome: Option<Result<()>>,
+}
+
+#[derive(Default)]
+enum Session {
+    #[default]
+    NeverBegun,
+    Open(Reports),
+    EndedAt(Duration),
+}
+
+impl Departure {
+    pub fn new(runtime: Arc<dyn Runtime>, timeouts: Timeouts) -> Self {
+        Self { runtime, timeouts, state: Mutex::default() }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap()
+    }
+
+    /// How firmly this node is leaving, if it is.
+    pub fn leaving(&self) -> Option<Leaving> {
+        self.state().leaving
+    }
+
+    /// Takes the leader's word for whether this node is leaving, unless the node has been given notice.
+    pub fn set_leaving(&self, leaving: Option<Leaving>) {
+        let mut state = self.state();
+        if !state.has_notice {
+            state.leaving = leaving;
+        }
+    }
+
+    /// Notes the leader's word that this node is drained, or cannot be.
+    pub fn note_outcome(&self, outcome: Result<()>) {
+        let mut state = self.state();
+        // A drain that an admin asked for, and that has been called off, says nothing about this one.
+        if state.has_notice {
+            state.outcome = Some(outcome);
+        }
+    }
+
+    /// Notes a new session. The notice is repeated, because it may have come after the node's hello.
+    pub fn begin_session(&self, reports: &Reports) {
+        let mut state = self.state();
+        if state.has_notice {
+            reports.send(Report::Leaving);
+        }
+        state.session = Session::Open(reports.clone());
+    }
+
+    pub fn end_session(&self) {
+        self.state().session = Session::EndedAt(self.runtime.now());
+    }
+
+    /// Gives this node notice, and waits until it is drained. It fails once waiting is of no use: if
+    /// the leader says so, or if there has been no leader for longer than an election takes.
+    pub async fn drain(&self) -> Result<()> {
+        {
+            let mut state = self.state();
+            (state.has_notice, state.leaving) = (true, Some(Leaving::ForCertain));
+            if let Session::Open(reports) = &state.session {
+                reports.send(Report::Leaving);
+            }
+        }
+        loop {
+            if let Some(outcome) = self.outcome() {
+                return outcome;
+            }
+            self.runtime.sleep(self.timeouts.heartbeat() / 16).await;
+        }
+    }
+
+    fn outcome(&self) -> Option<Result<()>> {
+        let (state, election) =
+            (self.state(), self.timeouts.etcd_lease + self.timeouts.failure_timeout);
+        let is_leaderless = match state.session {
+            Session::NeverBegun => true,
+            Session::Open(_) => false,
+            Session::EndedAt(time) => self.runtime.now() >= time + election,
+        };
+        let no_leader = || is_leaderless.then(|| Err(Error::unavailable("it has no leader")));
+        state.outcome.clone().or_else(no_leader)
+    }
+}
