@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from . import _data, _display, _inputs, _native
-from ._addresses import local_path
+from ._addresses import model_place
 from ._data import StrPath
 from ._numbers import Features
 from ._progress import progress_bar
@@ -70,7 +70,7 @@ class Model:
         self,
         native: _native.Model,
         name: str,
-        folder: Path | None = None,
+        folder: Path | str | None = None,
         reopen: Callable[[], _native.Model] | None = None,
     ) -> None:
         self._opened = os.getpid(), native
@@ -99,12 +99,13 @@ class Model:
 
     @classmethod
     def load(cls, folder: StrPath, *, memory: int | str | None = None) -> "Model":
-        """Opens a model's folder, or a compact file.
+        """Opens a model's folder, or a compact file, at a path or an `s3://` address.
 
         `memory` is three quarters of the machine's free memory by default. Weights that do not fit
         in it are read from disk again for every call, and a `RuntimeWarning` says so.
         """
-        path = local_path(folder).absolute()
+        place = model_place(folder)
+        path = place if isinstance(place, str) else place.absolute()
         native = _native.Model(path, _size(memory))
         native.hold_weights()
         if streamed := native.streamed_bytes():
@@ -245,7 +246,7 @@ class Model:
 
     def compact(self, file: StrPath, *, prune: float | None = None) -> "Model":
         """Writes the small file for serving that `rotamax compact` writes, and opens it."""
-        self._native.compact(local_path(file), prune)
+        self._native.compact(model_place(file), prune)
         return Model.load(file)
 
     def compare(
@@ -285,7 +286,7 @@ class Model:
         The normalizers are most of a large model's folder, and only `rotamax audit` reads them.
         Without them the model still predicts, and can be the parent of a warm start.
         """
-        self._native.save(local_path(folder), normalizers)
+        self._native.save(model_place(folder), normalizers)
 
     def _best(
         self,
@@ -343,6 +344,8 @@ class Model:
     def __reduce__(self) -> tuple[Any, ...]:
         if self._folder is None:
             raise TypeError("a model on a cluster cannot be pickled; export it first")
+        if isinstance(self._folder, str):
+            return Model._temporary(self.save).__reduce__()
         paths = [self._folder, *sorted(self._folder.rglob("*"))]
         files = (path for path in paths if path.is_file())
         contents = {str(path.relative_to(self._folder)): path.read_bytes() for path in files}
@@ -386,7 +389,7 @@ def train(
         # With its fingerprint named, a folder that has been replaced since is an error.
         options = {"parent": warm_start.fingerprint} | options
 
-    def write(folder: Path) -> None:
+    def write(folder: Path | str) -> None:
         place = {
             "out": folder,
             "warm_start": warm_start and warm_start._folder,
@@ -401,7 +404,7 @@ def train(
 
     if out is None:
         return Model._temporary(write)
-    write(local_path(out))
+    write(model_place(out))
     return Model.load(out)
 
 

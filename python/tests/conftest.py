@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 import pytest
+from object_store import ObjectStore
 from sklearn.datasets import load_svmlight_files
 from threadpoolctl import threadpool_limits
 
@@ -63,6 +64,21 @@ def cluster(tmp_path_factory):
         yield folder
     finally:
         command("cluster", "down", "--cluster", folder)
+
+
+@pytest.fixture(scope="session")
+def store_server(tmp_path_factory):
+    server = ObjectStore(tmp_path_factory.mktemp("store"))
+    yield server
+    server.stop()
+
+
+@pytest.fixture
+def store(store_server, monkeypatch):
+    """An S3 server, to which this process and its children are led."""
+    for name, value in store_server.variables.items():
+        monkeypatch.setenv(name, value)
+    return store_server
 
 
 def eventually(look, seconds=120):

@@ -15,9 +15,9 @@ LINES = """\
 train rows.svm --out ADDRESS
 train rows.svm --out new --keep-epochs ADDRESS
 train rows.svm --out new --warm-start ADDRESS
-train rows.svm --out new --config ADDRESS
 tune rows.svm --out ADDRESS
 submit rows.svm --warm-start ADDRESS
+synth --rows 9 --features 99 --classes 2 --out ADDRESS
 export 1 --out ADDRESS
 compact model --out ADDRESS
 compact ADDRESS --out small
@@ -28,7 +28,10 @@ compare model ADDRESS
 compare model model --html ADDRESS
 audit ADDRESS rows.svm
 serve ADDRESS --listen 127.0.0.1:0
-synth --rows 9 --features 99 --classes 2 --out ADDRESS
+""".splitlines()
+LOCAL_LINES = """\
+train rows.svm --out new --config ADDRESS
+user add ann --credentials . --out ADDRESS
 cluster up --dir ADDRESS --nodes 1 --memory 128MiB
 user add ann --credentials ADDRESS --out ann
 jobs --cluster ADDRESS
@@ -48,8 +51,8 @@ def model(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Model:
 
 @pytest.mark.parametrize("address", ["s3://shop/week", "gs://shop/week", "dbfs:/week"])
 def test_every_command_refuses_an_address_in_place_of_a_path(model: Model, address: str) -> None:
-    data = [] if address.startswith("s3") else ["train ADDRESS --out new", "evaluate model ADDRESS"]
-    for line in LINES + data:
+    data = ["train ADDRESS --out new", "evaluate model ADDRESS"]
+    for line in LOCAL_LINES + ([] if address.startswith("s3") else LINES + data):
         words = [COMMAND, *line.replace("ADDRESS", address).split()]
         done = subprocess.run(words, capture_output=True, text=True, timeout=60)
         assert done.returncode == 2 and address in done.stderr and "address" in done.stderr, line
@@ -58,13 +61,10 @@ def test_every_command_refuses_an_address_in_place_of_a_path(model: Model, addre
 
 @pytest.mark.parametrize("address", ["s3://shop/week", "abfss://shop/week", Path("s3://shop/week")])
 def test_python_refuses_an_address_in_place_of_a_path(model: Model, address: str | Path) -> None:
-    calls = [model.save, model.compact, Model.load, Client]
-    calls += [
-        lambda it: rotamax.train("rows.svm", out=it),
-        lambda it: rotamax.train("rows.svm", config=it),
-    ]
+    calls = [Client, lambda it: rotamax.train("rows.svm", config=it)]
     if address != "s3://shop/week":
-        calls += [rotamax.train, model.evaluate]
+        calls += [rotamax.train, model.evaluate, model.save, model.compact, Model.load]
+        calls += [lambda it: rotamax.train("rows.svm", out=it)]
     for call in calls:
         with pytest.raises(BadInputError, match="address"):
             call(address)

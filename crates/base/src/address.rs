@@ -15,24 +15,28 @@ pub fn is_address(name: impl AsRef<Path>) -> bool {
     bytes.iter().position(|&byte| byte == b'/').is_some_and(|slash| bytes[..slash].ends_with(b":"))
 }
 
-/// Fails if an output, a model or any other file that is not data is named by an address.
+/// Returns `name` if it is an address in S3.
+pub fn in_s3(name: &Path) -> Option<&str> {
+    name.to_str().filter(|name| name.starts_with(S3))
+}
+
+/// Fails if a file that must be local, such as a job file or a credential, is named by an address.
 pub fn check_local(name: impl AsRef<Path>) -> Result<()> {
     refuse_address(
         name.as_ref(),
-        "this is an address, but only data can be read from one; use a local path, and copy from \
-         or to the store yourself",
+        "this is an address, but only data, models and results can be at one; use a local path",
     )
 }
 
-/// Fails if data is named by an address that cannot be read.
-pub fn check_data(name: impl AsRef<Path>) -> Result<()> {
+/// Fails if data, a model or a result is named by an address that is not in S3.
+pub fn check_supported(name: impl AsRef<Path>) -> Result<()> {
     let name = name.as_ref();
-    if name.as_os_str().as_encoded_bytes().starts_with(S3.as_bytes()) {
+    if in_s3(name).is_some() {
         return Ok(());
     }
     refuse_address(
         name,
-        "the only addresses that can be read start with exactly `s3://`; use one of those, or a \
+        "the only addresses that can be used start with exactly `s3://`; use one of those, or a \
          local path",
     )
 }
@@ -52,11 +56,11 @@ mod tests {
     #[test]
     fn any_scheme_makes_an_address() {
         for name in ["gs://b/k", "S3://b", "s3:/b/k", "s3a://b", "file:///tmp", "cache::s3://b"] {
-            assert!(check_local(name).is_err() && check_data(name).is_err(), "{name}");
+            assert!(check_local(name).is_err() && check_supported(name).is_err(), "{name}");
         }
-        assert!(check_local("s3://b/k").is_err() && check_data("s3://b/k").is_ok());
+        assert!(check_local("s3://b/k").is_err() && check_supported("s3://b/k").is_ok());
         for name in ["", "-", "model", "./s3:/b", "/s3://b", "runs/12:/x", "12:30/model", "a:b"] {
-            assert!(check_local(name).is_ok() && check_data(name).is_ok(), "{name}");
+            assert!(check_local(name).is_ok() && check_supported(name).is_ok(), "{name}");
         }
     }
 }

@@ -5,21 +5,34 @@ use std::{any::TypeId, path::PathBuf};
 use clap::{ArgMatches, Command};
 use rotamax_base::{Result, address};
 
-/// The arguments that name data, which may be in S3.
-const DATA: [&str; 4] = ["data", "old_data", "validation", "data_root"];
-/// The arguments that name a model. They are text and not paths, because they may also name a job.
-const MODELS: [&str; 5] = ["model", "old", "new", "warm_start", "like"];
+/// The arguments that name data, a model or a result, and so may be in S3.
+const MAY_BE_IN_S3: [&str; 11] = [
+    "data",
+    "old_data",
+    "validation",
+    "data_root",
+    "model",
+    "old",
+    "new",
+    "warm_start",
+    "out",
+    "keep_epochs",
+    "html",
+];
+/// The commands whose `--out` is a result. That of the others, such as a credential, must be local.
+const WITH_RESULTS: [&str; 6] = ["synth", "train", "tune", "export", "compact", "predict"];
 
-/// Checks the arguments of `command` and of its subcommand. Every path that is not [`DATA`] must be
-/// local, so a new option is checked without being listed here.
+/// Checks the arguments of `command` and of its subcommand. A path must be local unless it is
+/// listed above, so a new option is checked too.
 pub fn check(command: &Command, matches: &ArgMatches) -> Result<()> {
     for argument in command.get_arguments() {
         let id = argument.get_id().as_str();
         let is_path = argument.get_value_parser().type_id() == TypeId::of::<PathBuf>();
         let mut values = matches.get_raw(id).into_iter().flatten();
-        if DATA.contains(&id) {
-            values.try_for_each(address::check_data)?;
-        } else if is_path || MODELS.contains(&id) {
+        let is_local_output = id == "out" && !WITH_RESULTS.contains(&command.get_name());
+        if MAY_BE_IN_S3.contains(&id) && !is_local_output {
+            values.try_for_each(address::check_supported)?;
+        } else if is_path || id == "like" {
             values.try_for_each(address::check_local)?;
         }
     }

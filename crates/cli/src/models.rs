@@ -5,7 +5,7 @@ use std::{
     path::Path,
 };
 
-use rotamax_base::{ByteSize, Error, ErrorKind, Result};
+use rotamax_base::{ByteSize, Error, ErrorKind, Result, address::is_address};
 use rotamax_client::{Blocking, ModelName};
 use rotamax_features::QueryOptions;
 use rotamax_model::{CompactModel, LocalModel, Scorer, default_memory};
@@ -47,9 +47,10 @@ impl ScoreArgs {
         global: &Global,
         work: impl FnOnce([&dyn Scorer; N]) -> Result<T> + Send,
     ) -> Result<T> {
-        let is_folder =
-            |name: &&&str| !global.names_job(Path::new(name)) && !Path::new(name).is_file();
-        let folders = names.iter().filter(is_folder).count() as u64;
+        let mut folders = 0;
+        for path in names.map(Path::new) {
+            folders += u64::from(!global.names_job(path) && !CompactModel::is_at(path)?);
+        }
         if self.memory.is_some() && folders == 0 {
             return Err(Error::bad_input(
                 "--memory applies only to a model's folder, not to a compact file or a job",
@@ -80,7 +81,7 @@ pub fn open(
 ) -> Result<Box<dyn Scorer + Send + Sync>> {
     let path = Path::new(name);
     if !global.names_job(path) {
-        return Ok(match path.is_file() {
+        return Ok(match CompactModel::is_at(path)? {
             true => Box::new(CompactModel::load(path)?),
             false => Box::new(LocalModel::open(path, memory)?),
         });
@@ -106,6 +107,7 @@ impl Global {
     pub fn names_job(&self, model: &Path) -> bool {
         let is_number = model.to_str().is_some_and(|text| text.parse::<ModelName>().is_ok());
         match self.cluster {
+            _ if is_address(model) => false,
             Some(_) => {
                 is_number || !(model.exists() || model.is_absolute() || model.starts_with("."))
             }

@@ -12,9 +12,10 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use rotamax_base::{Error, Result, guard, text_table};
+use rotamax_base::{Error, Result, address::in_s3, guard, text_table};
 use rotamax_features::UnseenValues;
 use rotamax_model::{Scorer, files_of};
+use rotamax_sources::bucket::Key;
 use rotamax_transport::ConnectionFile;
 use serde::Serialize;
 
@@ -56,6 +57,9 @@ impl Global {
 /// Has `write` fill a new file, which then replaces the one that `path` is or links to. What cannot
 /// be replaced, such as a device, is written to directly. Call [`Global::check_output`] first.
 pub fn replace_file<T>(path: &Path, write: impl FnOnce(&File) -> Result<T>) -> Result<T> {
+    if let Some(address) = in_s3(path) {
+        return Key::new(address)?.replace(write);
+    }
     let target = guard::follow_links(path)?;
     let opened = match target.symlink_metadata() {
         // It is a file that the shell has opened, perhaps with `>>`.
@@ -65,6 +69,11 @@ pub fn replace_file<T>(path: &Path, write: impl FnOnce(&File) -> Result<T>) -> R
         _ => return guard::replace_file(&target, write),
     };
     write(&opened.map_err(|error| Error::from(error).at(path.display()))?)
+}
+
+/// Fails if `path` is in a store that [`replace_file`] could not write to.
+pub fn check_store(path: &Path) -> Result<()> {
+    in_s3(path).map_or(Ok(()), |address| Key::new(address)?.check_output())
 }
 
 /// Returns false if the file's folder cannot be written, or the file is mounted from elsewhere.

@@ -79,7 +79,7 @@ pub fn train(
         let rows = if let Source::Files(paths) = source { paths } else { &[] };
         guard::check_not_input(out, &files_of(&[rows, &options.validation].concat()))?;
     }
-    options.home().map_or(Ok(()), Checkpoint::check_place)?;
+    options.home().as_deref().map_or(Ok(()), Checkpoint::check_place)?;
     let budget = Budget::new(options.machine.memory_bytes)?;
     budget.check_bounds(&options.bounds, config)?;
     let parent = ClosedParent::check(options.warm_start.as_deref(), config.parent, &budget)?;
@@ -177,7 +177,7 @@ impl Rehearsal {
 /// room, and not `/tmp`, which may be in memory.
 fn scratch_folder(options: &Options) -> Result<PathBuf> {
     let Some(model) = options.home() else { return Ok(std::env::temp_dir()) };
-    let folder = model.parent().unwrap_or(model);
+    let folder = model.parent().unwrap_or(&model);
     fs::create_dir_all(folder).map_err(at(folder))?;
     Ok(folder.to_owned())
 }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use rotamax_algorithm::{Kernel, Layout};
-use rotamax_base::{Digest, Error, ErrorKind, Result};
+use rotamax_base::{Digest, Error, ErrorKind, Result, address::is_address};
 use rotamax_ingest::{Bounds, Step};
 use rotamax_model::{Metrics, ModelWriter};
 use rotamax_sources::ReadOptions;
@@ -63,6 +63,9 @@ impl Options {
     /// there, which is better found before training than after it.
     pub(crate) fn checked(&self) -> Result<Self> {
         self.out.as_deref().map_or(Ok(()), ModelWriter::check_destination)?;
+        if let Some(kept) = self.keep_epochs.as_ref().filter(|it| is_address(it)) {
+            ModelWriter::check_destination(&kept.join("epoch-1"))?;
+        }
         let resolve =
             |path: &Option<PathBuf>| path.as_deref().map(ModelWriter::resolve).transpose();
         let (out, keep_epochs) = (resolve(&self.out)?, resolve(&self.keep_epochs)?);
@@ -79,8 +82,8 @@ impl Options {
 
     /// Returns the folder that the checkpoint and the scratch files go beside, if any model is
     /// saved.
-    pub(crate) fn home(&self) -> Option<&Path> {
-        self.out.as_deref().or(self.keep_epochs.as_deref())
+    pub(crate) fn home(&self) -> Option<PathBuf> {
+        self.out.as_deref().or(self.keep_epochs.as_deref()).map(ModelWriter::local_stand_in)
     }
 }
 

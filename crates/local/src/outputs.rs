@@ -78,7 +78,7 @@ impl<'a> Outputs<'a> {
         };
         let (checkpoint, epochs) = match options.home() {
             Some(model) => {
-                let (checkpoint, epochs) = Checkpoint::open(model, schedule, identity, held_out)?;
+                let (checkpoint, epochs) = Checkpoint::open(&model, schedule, identity, held_out)?;
                 (Some(checkpoint), epochs)
             }
             None => (None, Vec::new()),

@@ -37,7 +37,7 @@ pub use explain::{Contribution, explain};
 pub use folder::{
     BlockEntry, CatalogueWriter, DenseBlock, Durability, Folder, Manifest, ModelWriter,
     NormalizerReader, NormalizerWriter, Parts, Provenance, SavedBlocks, StoredBlock,
-    UnloadedFolder,
+    UnloadedFolder, version_in_bucket,
 };
 pub use inherit::Inheritance;
 pub use local::{LocalModel, default_memory};

@@ -42,7 +42,7 @@ impl LocalModel {
     /// Opens a model's folder, but reads no weights yet. `memory` is the budget of the whole
     /// process. By default it is [`default_memory`], or the least that is enough if that is more.
     pub fn open(path: &Path, memory: Option<ByteSize>) -> Result<Self> {
-        let folder = Folder::open(path)?;
+        let folder = Folder::open_to_score(path)?;
         let (blocks, features) =
             (&folder.manifest().class_blocks, folder.manifest().shape.features);
         let catalogue = folder.catalogue();

@@ -30,10 +30,11 @@ fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add_class::<model::Model>()
 }
 
-/// Fails if `name` is an address, unless it names data in S3. Returns whether it does.
+/// Fails if `name` is an address, unless it `may_be_in_s3` and is. Returns whether it is.
 #[pyfunction]
-fn check_address(name: std::path::PathBuf, is_data: bool) -> PyResult<bool> {
-    let checked = if is_data { address::check_data(&name) } else { address::check_local(&name) };
+fn check_address(name: std::path::PathBuf, may_be_in_s3: bool) -> PyResult<bool> {
+    let checked =
+        if may_be_in_s3 { address::check_supported(&name) } else { address::check_local(&name) };
     checked.map(|()| address::is_address(&name)).map_err(exception)
 }
 

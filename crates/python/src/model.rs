@@ -64,7 +64,7 @@ type Predictions<'py, 'a> =
 impl Model {
     #[new]
     fn new(py: Python, path: PathBuf, memory: Option<String>) -> PyResult<Self> {
-        if !path.is_file() {
+        if !py.detach(|| CompactModel::is_at(&path)).map_err(exception)? {
             let model = py.detach(|| LocalModel::open(&path, parse_size(memory)?));
             return Ok(Self(Home::Folder(Box::new(model.map_err(exception)?))));
         }

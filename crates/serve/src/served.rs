@@ -17,11 +17,11 @@ use std::{
 };
 
 use rayon::prelude::*;
-use rotamax_base::{ByteSize, Error, ErrorKind, Result};
+use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Result, address::in_s3};
 use rotamax_features::UnseenValues;
 use rotamax_model::{
     Abstention, CompactModel, LocalModel, Prediction, Query, Scorer, Taxonomy, predict,
-    score_all_classes,
+    score_all_classes, version_in_bucket,
 };
 use rotamax_sources::{EncodedRow, ValueCounts};
 
@@ -30,6 +30,8 @@ use crate::{
 };
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
+/// A store charges for requests, so it is asked less often.
+const BUCKET_INTERVAL: Duration = Duration::from_secs(2);
 /// A failed reload is tried again after the first of these pauses, which doubles up to the second.
 const RETRY_PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(20)];
 /// The pause if the model itself seemed to be at fault, so that reading it again is unlikely to help.
@@ -88,7 +90,7 @@ pub(crate) struct Predictions<'a> {
 impl Model {
     fn open(source: &Source) -> Result<Self> {
         let scorer: SharedScorer = match source {
-            Source::Path(path) if path.is_file() => Box::new(CompactModel::load(path)?),
+            Source::Path(path) if CompactModel::is_at(path)? => Box::new(CompactModel::load(path)?),
             Source::Path(path) => Box::new(open_folder(path)?),
             Source::Other(open) => open()?,
         };
@@ -191,13 +193,20 @@ fn open_folder(path: &Path) -> Result<LocalModel> {
     }
 }
 
-/// The device, inode, size and change time of the model's path and of every file in it. It changes
-/// when a file is replaced or written to. A folder's own times are not enough, since they stay the
-/// same when its files are overwritten.
-type Stamp = BTreeSet<(u64, u64, u64, i64, i64)>;
+/// A value that changes when the model is replaced or written to.
+#[derive(Clone, PartialEq)]
+enum Stamp {
+    Local(FileStamps),
+    /// The model's version, unless the store could not give it.
+    InBucket(Option<Digest>),
+}
+
+/// The device, inode, size and change time of the model's path and of every file in it. A folder's
+/// own times are not enough, since they stay the same when its files are overwritten.
+type FileStamps = BTreeSet<(u64, u64, u64, i64, i64)>;
 
 /// Adds `path`, and what it holds down to `depth` levels below it.
-fn add_to_stamp(path: &Path, depth: u32, stamp: &mut Stamp) {
+fn add_to_stamp(path: &Path, depth: u32, stamp: &mut FileStamps) {
     let Ok(file) = fs::metadata(path) else { return };
     stamp.insert((file.dev(), file.ino(), file.len(), file.ctime(), file.ctime_nsec()));
     if file.is_dir() && depth > 0 {
@@ -244,11 +253,14 @@ pub(crate) struct Served {
 
 impl Source {
     fn stamp(&self) -> Stamp {
-        let mut stamp = Stamp::new();
+        let mut files = BTreeSet::new();
         if let Self::Path(path) = self {
-            add_to_stamp(path, FOLDER_DEPTH, &mut stamp);
+            match in_s3(path).map(version_in_bucket) {
+                Some(version) => return Stamp::InBucket(version.ok()),
+                None => add_to_stamp(path, FOLDER_DEPTH, &mut files),
+            }
         }
-        stamp
+        Stamp::Local(files)
     }
 }
 
@@ -332,9 +344,10 @@ impl Served {
     /// Reloads whenever the source has changed and then stayed the same for one interval, and
     /// some time after each failure.
     async fn reload_on_change(self: Arc<Self>) {
-        let mut seen = Stamp::new();
+        let mut seen = Stamp::Local(FileStamps::new());
         loop {
-            tokio::time::sleep(WATCH_INTERVAL).await;
+            let is_in_bucket = matches!(seen, Stamp::InBucket(_));
+            tokio::time::sleep(if is_in_bucket { BUCKET_INTERVAL } else { WATCH_INTERVAL }).await;
             let this = self.clone();
             let Ok(now) = tokio::task::spawn_blocking(move || this.source.stamp()).await else {
                 continue;
@@ -355,8 +368,8 @@ mod tests {
 
     #[test]
     fn a_failed_reload_is_tried_again_and_soon_unless_the_model_is_damaged() {
-        let (stamp, now) = (Stamp::from([(1, 2, 3, 4, 5)]), Instant::now());
-        let mut last = LastRead { stamp: Stamp::new(), failure: None };
+        let (stamp, now) = (Stamp::Local([(1, 2, 3, 4, 5)].into()), Instant::now());
+        let mut last = LastRead { stamp: Stamp::Local([].into()), failure: None };
         let mut seconds_after = |error: Option<Error>| {
             last.record(stamp.clone(), error.as_ref(), now);
             (0..1000).find(|&seconds| last.is_due(&stamp, now + Duration::from_secs(seconds)))

@@ -31,7 +31,7 @@ pub use read::{
     place::{LineCounts, Place},
     read_log::ReadLog,
     reading_thread::ReadingThread,
-    s3::is_address as is_s3_address,
+    s3::{Object as S3Object, bucket, is_address as is_s3_address},
     sniff::detect_plain,
     store::{CheckedPath, FileAccess, OpenFile, any_file, is_pipe},
     text::split_line,

@@ -106,27 +106,29 @@ impl Synth {
         folder.join(format!("test.{}", self.extension()))
     }
 
-    /// Writes `rows` to a file, which appears whole or not at all.
-    pub fn write_file(&self, rows: Range<u64>, path: &Path) -> Result<()> {
-        let write = |mut file: &fs::File| -> std::io::Result<()> {
-            let batch_rows = match &self.kind {
-                Kind::Numbered(numbered) => (100_000 / u64::from(numbered.nonzeros())).max(1),
-                Kind::Listings(_) => {
-                    file.write_all(listings::HEADER.as_bytes())?;
-                    10_000
-                }
-            };
-            let mut text = Vec::new();
-            for start in rows.clone().step_by(batch_rows as usize) {
-                text.clear();
-                self.write_rows(start..rows.end.min(start + batch_rows), &mut text);
-                file.write_all(&text)?;
+    /// Writes the contents of a file with these rows.
+    pub fn write_to(&self, rows: Range<u64>, mut file: &fs::File) -> std::io::Result<()> {
+        let batch_rows = match &self.kind {
+            Kind::Numbered(numbered) => (100_000 / u64::from(numbered.nonzeros())).max(1),
+            Kind::Listings(_) => {
+                file.write_all(listings::HEADER.as_bytes())?;
+                10_000
             }
-            Ok(())
         };
+        let mut text = Vec::new();
+        for start in rows.clone().step_by(batch_rows as usize) {
+            text.clear();
+            self.write_rows(start..rows.end.min(start + batch_rows), &mut text);
+            file.write_all(&text)?;
+        }
+        Ok(())
+    }
+
+    /// Writes `rows` to a local file, which appears whole or not at all.
+    pub fn write_file(&self, rows: Range<u64>, path: &Path) -> Result<()> {
         let at_path = |error| Error::from(error).at(path.display());
         rotamax_base::guard::create_folders(path.parent().unwrap_or(path)).map_err(at_path)?;
-        rotamax_base::guard::replace_file(path, |file| write(file).map_err(at_path))
+        rotamax_base::guard::replace_file(path, |file| self.write_to(rows, file).map_err(at_path))
     }
 
     /// Writes every part and the test file under `folder`, in parallel.

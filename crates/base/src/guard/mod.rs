@@ -13,6 +13,7 @@ mod tests;
 mod work_folder;
 
 use std::{
+    fmt::Display,
     fs::{self, Metadata},
     io,
     os::{fd::AsFd, unix::fs::MetadataExt},
@@ -23,7 +24,7 @@ pub use self::{
     file::{copy_access, create_folders, is_planted, replace_file, sync_folders_above},
     work_folder::WorkFolder,
 };
-use crate::{Error, Result};
+use crate::{Error, Result, address::in_s3};
 
 /// The kernel follows no more links than this either.
 const MOST_LINKS: usize = 40;
@@ -31,6 +32,10 @@ const MOST_LINKS: usize = 40;
 /// Fails if writing `output` would change one of `inputs`: if it is that file or folder under any
 /// name, or if either is inside the other. The input `-` is stdin.
 pub fn check_not_input(output: &Path, inputs: &[impl AsRef<Path>]) -> Result<()> {
+    if let Some(output) = in_s3(output) {
+        let mut inputs = inputs.iter().filter_map(|input| in_s3(input.as_ref()));
+        return inputs.try_for_each(|input| check_other_address(output, input));
+    }
     let target = follow_links(output)?;
     let (own, around) = (identity(fs::metadata(&target)), identities_around(&target));
     for input in inputs.iter().map(AsRef::as_ref) {
@@ -43,10 +48,25 @@ pub fn check_not_input(output: &Path, inputs: &[impl AsRef<Path>]) -> Result<()>
             _ => continue,
         };
         let input = if input == "-" { Path::new("the standard input") } else { input }.display();
-        let problem = format!("it {relation} {input}, which is being read; name another output");
-        return Err(Error::bad_input(problem).at(output.display()));
+        return Err(being_read(output.display(), relation, input));
     }
     Ok(())
+}
+
+fn check_other_address(output: &str, input: &str) -> Result<()> {
+    let [own, theirs] = [output, input].map(|it| format!("{}/", it.trim_end_matches('/')));
+    let relation = match (own.starts_with(&theirs), theirs.starts_with(&own)) {
+        (true, true) => "would replace the data in",
+        (true, false) => "is inside",
+        (false, true) => "holds",
+        (false, false) => return Ok(()),
+    };
+    Err(being_read(output, relation, input))
+}
+
+fn being_read(output: impl Display, relation: &str, input: impl Display) -> Error {
+    let problem = format!("it {relation} {input}, which is being read; name another output");
+    Error::bad_input(problem).at(output)
 }
 
 /// The device and the inode of a file or a folder. A pipe or a device has nothing to lose.

@@ -6,7 +6,9 @@ use std::{
 };
 
 use rotamax_base::{ByteSize, Digest, Result};
-use rotamax_model::{CompactSource, Compaction, DEFAULT_PRUNE, Scorer, UnloadedFolder, compact};
+use rotamax_model::{
+    CompactModel, CompactSource, Compaction, DEFAULT_PRUNE, Scorer, UnloadedFolder, compact,
+};
 use serde::Serialize;
 
 use crate::{Global, models};
@@ -53,7 +55,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         models::say_which_epoch(job, model.provenance().epoch, global);
         return write(&model);
     }
-    match path.is_dir().then(|| UnloadedFolder::open(path)).transpose()?.flatten() {
+    match (!CompactModel::is_at(path)?).then(|| UnloadedFolder::open(path)).transpose()?.flatten() {
         Some(folder) => write(&folder),
         None => write(&(&*models::open(&args.model, None, global)? as &dyn Scorer)),
     }

@@ -67,6 +67,7 @@ pub fn run(args: Args, global: &Global) -> Result<u8> {
     let comparison = args.scoring.with_models([&args.old, &args.new], global, |[old, new]| {
         if let Some(path) = &args.html {
             global.check_output(path, &[&args.data[..], &args.old_data].concat(), &[old, new])?;
+            output::check_store(path)?;
         }
         compare((&args.old, old), (&args.new, new), &args.data, options)
     })?;

@@ -2,7 +2,8 @@
 
 use std::path::{Path, PathBuf};
 
-use rotamax_base::{Error, Result};
+use rayon::prelude::*;
+use rotamax_base::{Error, Result, address::is_address};
 use rotamax_sources::list_parts;
 use rotamax_synth::{Spec, Synth};
 use serde::Serialize;
@@ -68,19 +69,26 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     };
     let parts = args.parts.unwrap_or(synth.default_parts());
     let test_rows = synth.test_rows().count() as u64;
+    let write = |rows, path: PathBuf| match is_address(&path) {
+        true => crate::output::replace_file(&path, |file| Ok(synth.write_to(rows, file)?)),
+        false => synth.write_file(rows, &path),
+    };
+    let write_part = |part| write(synth.part_rows(part, parts), synth.part_path(out, part));
+    let write_test = || write(synth.test_rows(), synth.test_path(out));
     let written = if args.test_only {
-        synth.write_file(synth.test_rows(), &synth.test_path(out))?;
+        write_test()?;
         Written { train_rows: 0, test_rows, parts }
     } else if let Some(part) = args.part {
         if part >= parts {
             return Err(Error::bad_input(format!("the parts are numbered 0 to {}", parts - 1)));
         }
         let rows = synth.part_rows(part, parts);
-        synth.write_file(rows.clone(), &synth.part_path(out, part))?;
+        write_part(part)?;
         Written { train_rows: rows.count() as u64, test_rows: 0, parts }
     } else {
         refuse_leftovers(&synth, out, parts)?;
-        synth.write_all(out, parts)?;
+        let write_nth = |nth| if nth == parts { write_test() } else { write_part(nth) };
+        (0..=parts).into_par_iter().try_for_each(write_nth)?;
         Written { train_rows: rows, test_rows, parts }
     };
     global.report(&written, |Written { train_rows, test_rows, .. }| {

@@ -9,8 +9,9 @@ use std::{
 
 use bytemuck::{cast_slice, pod_read_unaligned};
 use rayon::prelude::*;
-use rotamax_base::{Buffer, Digest, Error, FormatVersion, Result};
+use rotamax_base::{Buffer, Digest, Error, FormatVersion, Result, address::in_s3};
 use rotamax_features::Catalogue;
+use rotamax_sources::bucket::Key;
 
 use super::{
     format::{Description, Header, MAGIC, Sections, VERSION, Vocabulary, checksum, list_starts},
@@ -21,6 +22,11 @@ use crate::{BlockWeights, Compaction, Partial, Provenance, Query, Scorer};
 
 /// A task scores at least this many pairs of row and class, so that it is worth handing out.
 const SCORES_PER_TASK: usize = 200_000;
+
+fn fetch(address: &str) -> Result<File> {
+    let missing = || Error::bad_input("there is no such model").at(address);
+    Key::new(address)?.download()?.ok_or_else(missing)
+}
 
 /// A model in a compact file. It scores on the threads of the current rayon pool.
 pub struct CompactModel {
@@ -40,10 +46,20 @@ pub struct CompactModel {
 }
 
 impl CompactModel {
+    /// Returns whether a model at `path` would be a compact file, and not a folder.
+    pub fn is_at(path: &Path) -> Result<bool> {
+        match in_s3(path).map(Key::new) {
+            Some(Ok(key)) => Ok(key.file()?.is_some()),
+            Some(Err(_)) => Ok(false),
+            None => Ok(path.is_file()),
+        }
+    }
+
     /// Copies the file into memory, so that nothing that later happens to it can affect the model.
     pub fn load(path: &Path) -> Result<Self> {
+        let fetched = in_s3(path).map(fetch).transpose()?;
         let open = || {
-            let (mut file, mut start) = (File::open(path)?, Vec::new());
+            let (mut file, mut start) = (fetched.map_or_else(|| File::open(path), Ok)?, Vec::new());
             (&file).take(MAGIC.len() as u64).read_to_end(&mut start)?;
             if start != MAGIC {
                 return Err(Error::bad_input("it is neither a model's folder nor a compact model"));

@@ -13,8 +13,9 @@ use std::{
 
 use bytemuck::{Zeroable, bytes_of, cast_slice, cast_slice_mut};
 use memmap2::MmapOptions;
-use rotamax_base::{Error, Result, guard};
+use rotamax_base::{Error, Result, address::in_s3, guard};
 use rotamax_features::CatalogueHeader;
+use rotamax_sources::{S3Object, bucket::Key};
 
 use super::{
     CompactSource,
@@ -60,6 +61,14 @@ pub fn compact(source: &dyn CompactSource, prune: f64, out: &Path) -> Result<Com
 
 /// Has `write` fill a new file in the folder of `out`, and then durably gives it that name.
 pub(super) fn replace(out: &Path, write: impl FnOnce(&File, &Path) -> Result<()>) -> Result<()> {
+    if let Some(address) = in_s3(out) {
+        let key = Key::new(address)?;
+        let start = |it: S3Object| it.read(0..it.len().min(MAGIC.len() as u64));
+        if key.file()?.map(start).transpose()?.is_some_and(|start| start[..] != MAGIC[..]) {
+            return Err(not_compact().at(address));
+        }
+        return key.replace(|file| write(file, &std::env::temp_dir()));
+    }
     check_destination(out).map_err(|error| error.at(out.display()))?;
     let folder = out.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
     guard::replace_file(out, |file| write(file, folder))
@@ -75,7 +84,11 @@ fn check_destination(out: &Path) -> Result<()> {
     if !out.exists() || (out.is_file() && (start.is_empty() || start == MAGIC)) {
         return Ok(());
     }
-    Err(Error::bad_input("it exists and is not a compact model, so it will not be replaced"))
+    Err(not_compact())
+}
+
+fn not_compact() -> Error {
+    Error::bad_input("it exists and is not a compact model, so it will not be replaced")
 }
 
 /// A feature's list while it is being sized and filled.

@@ -3,7 +3,9 @@
 mod block;
 mod checksums;
 mod copies;
+mod files;
 mod held_file;
+mod in_bucket;
 mod manifest;
 mod normalizers;
 mod own_files;
@@ -15,6 +17,7 @@ mod writer;
 
 pub use self::{
     block::{DenseBlock, StoredBlock},
+    files::version_in_bucket,
     manifest::{BlockEntry, Manifest, Provenance},
     normalizers::{NormalizerReader, NormalizerWriter},
     reader::{Folder, SavedBlocks, UnloadedFolder},

@@ -1,12 +1,9 @@
 //! Reads a model's files. No byte is used before it has been checked against a hash.
 
 use std::{
-    collections::BTreeMap,
-    fs::{self, File},
-    io::{self, BufReader, Read, Seek, SeekFrom},
-    os::unix::fs::FileExt,
-    path::{Path, PathBuf},
-    sync::OnceLock,
+    fs::File,
+    io::{BufReader, Seek, SeekFrom},
+    path::Path,
 };
 
 use rayon::prelude::*;
@@ -15,12 +12,12 @@ use rotamax_base::{Buffer, Digest, Error, Hasher, Result};
 use rotamax_features::{Catalogue, CatalogueHeader, catalogue_digest};
 
 use super::{
-    CATALOGUE, CHECKSUMS, DenseBlock, Durability, MANIFEST, Manifest, NORMALIZERS,
-    NormalizerReader, PROGRESS, Parts, SCHEDULE, StoredBlock, at,
-    checksums::{Checksums, hash},
+    CATALOGUE, DenseBlock, Durability, MANIFEST, Manifest, NORMALIZERS, NormalizerReader, PROGRESS,
+    Parts, SCHEDULE, StoredBlock, at,
     copies::CatalogueCopy,
     dense_block_name,
-    held_file::HeldFile,
+    files::{Files, damaged, replaced},
+    in_bucket::MOST_ATTEMPTS,
     normalizers_name,
     staging::{Staging, resolve},
     weights_name,
@@ -47,12 +44,29 @@ impl Folder {
         Ok(Self { saved, catalogue })
     }
 
+    /// Like [`Self::open`], but the weights of a model in a bucket are fetched at once, so that it
+    /// goes on answering if it is replaced. If that happens meanwhile, the new model is opened.
+    pub fn open_to_score(path: &Path) -> Result<Self> {
+        if rotamax_base::address::in_s3(path).is_none() {
+            return Self::open(path);
+        }
+        let fetch = || {
+            let folder = Self::open(path)?;
+            let fetch = |number| folder.saved.files.read_weights(number, 0, &mut []).map(drop);
+            if !folder.manifest().is_dense() {
+                folder.weights_files().into_par_iter().try_for_each(fetch)?;
+            }
+            Ok(folder)
+        };
+        let mut attempts = (0..MOST_ATTEMPTS).map(|_| fetch());
+        let settled = attempts.find(|it| it.as_ref().err() != Some(&replaced(path)));
+        settled.unwrap_or_else(|| Err(replaced(path)))
+    }
+
     /// Returns about the most memory that [`Self::open`] takes for the model at `path`.
     pub fn opening_bytes(path: &Path) -> Result<u64> {
         let SavedBlocks { files, manifest } = SavedBlocks::open(path)?;
-        let path = files.path.join(CATALOGUE);
-        let stored_bytes = files.open_file(&path)?.metadata().map_err(at(&path))?.len();
-        Ok(Catalogue::reading_bytes(manifest.shape, stored_bytes))
+        Ok(Catalogue::reading_bytes(manifest.shape, files.bytes_of(CATALOGUE)?))
     }
 
     /// Returns the fingerprint of the model at `path`, without reading its catalogue.
@@ -83,11 +97,13 @@ impl Folder {
     /// Keeps the files of weights open, so that blocks can still be read once the folder has been
     /// replaced or deleted. A file that cannot be held is opened by its name each time.
     pub fn hold_weights(&self) {
-        let SavedBlocks { files, manifest } = &self.saved;
-        let mut numbers = Vec::from_iter(manifest.class_blocks.iter().map(|block| block.file));
+        self.saved.files.hold_weights(self.weights_files());
+    }
+
+    fn weights_files(&self) -> Vec<u32> {
+        let mut numbers = Vec::from_iter(self.manifest().class_blocks.iter().map(|it| it.file));
         numbers.dedup();
-        let hold = |number| Some((number, HeldFile::open(&files.path.join(weights_name(number)))?));
-        files.held_weights.get_or_init(|| numbers.into_iter().filter_map(hold).collect());
+        numbers
     }
 
     /// Reads the schedule that the model was trained with. For a model of another recipe, the error
@@ -171,7 +187,7 @@ impl Folder {
                 self.saved.files.stream(copy.name(), |_| Ok(()))?;
                 self.saved.files.checksums.0[copy.name()] == expected.finish()
             } else {
-                !path.exists()
+                !self.saved.files.has(copy.name())
             };
             let wrong = || damaged(&path, &format!("it does not say what {CATALOGUE} says"));
             is_right.then_some(()).ok_or_else(wrong)
@@ -182,7 +198,7 @@ impl Folder {
     pub fn copy_to(&self, destination: &Path, parts: Parts) -> Result<()> {
         // A whole copy may replace the model itself, since that changes nothing.
         let is_whole = parts == Parts::All || !self.has_normalizers();
-        if !(is_whole && self.path().canonicalize().ok() == Some(resolve(destination)?)) {
+        if !(is_whole && resolve(self.path()).ok() == Some(resolve(destination)?)) {
             rotamax_base::guard::check_not_input(destination, &[self.path()])?;
         }
         let staging = Staging::begin(destination, Durability::Synced)?;
@@ -307,93 +323,14 @@ impl SavedBlocks {
             return if matches { Ok(StoredBlock::Dense(block)) } else { Err(mismatch()) };
         }
         let mut bytes = Buffer::zeroed(entry.bytes as usize);
-        let read = match self.files.held_weights.get().and_then(|held| held.get(&entry.file)) {
-            Some(held) => held.file().read_exact_at(&mut bytes, entry.offset),
-            None => self.files.open_file(&path)?.read_exact_at(&mut bytes, entry.offset),
-        };
-        match read {
-            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => {
-                return Err(at(&path)(error));
-            }
-            Ok(()) if Digest::of(&bytes) == entry.digest => {}
-            _ => return Err(mismatch()),
+        let is_whole = self.files.read_weights(entry.file, entry.offset, &mut bytes)?;
+        if !is_whole || Digest::of(&bytes) != entry.digest {
+            return Err(mismatch());
         }
         let block = ClassBlock::from_buffer(bytes).map_err(at(&path))?;
         let belongs = block.features() == shape.features
             && block.classes().len() == entry.classes as usize
             && block.classes().iter().all(|&class| class < shape.classes);
         if belongs { Ok(StoredBlock::Sparse(block)) } else { Err(mismatch()) }
-    }
-}
-
-/// A folder whose files are checked against its list of checksums as they are read.
-#[derive(Debug)]
-struct Files {
-    path: PathBuf,
-    checksums: Checksums,
-    /// The files that [`Folder::hold_weights`] opened, by their numbers.
-    held_weights: OnceLock<BTreeMap<u32, HeldFile>>,
-}
-
-impl Files {
-    fn open(path: &Path) -> Result<Self> {
-        let list = path.join(CHECKSUMS);
-        if !list.exists() && !path.join(MANIFEST).exists() {
-            let problem =
-                if path.exists() { "it is not a model" } else { "there is no such model" };
-            return Err(Error::bad_input(problem).at(path.display()));
-        }
-        let checksums = Checksums::parse(&fs::read(&list).map_err(unreadable(&list))?);
-        let checksums = checksums.ok_or_else(|| damaged(&list, "it is not a list of checksums"))?;
-        Ok(Self { path: path.to_owned(), checksums, held_weights: OnceLock::new() })
-    }
-
-    fn parse<T>(&self, name: &str, parse: impl FnOnce(Buffer) -> Result<T>) -> Result<T> {
-        let path = self.path.join(name);
-        let mut file = self.open_file(&path)?;
-        let mut bytes = Buffer::zeroed(file.metadata().map_err(at(&path))?.len() as usize);
-        file.read_exact(&mut bytes).map_err(at(&path))?;
-        self.check(name, Digest::of(&bytes))?;
-        parse(bytes).map_err(at(&path))
-    }
-
-    /// Passes a file of any size through `each`, and returns the open file if it matches its
-    /// checksum.
-    fn stream(&self, name: &str, each: impl FnMut(&[u8]) -> Result<()>) -> Result<File> {
-        let path = self.path.join(name);
-        let mut file = self.open_file(&path)?;
-        self.check(name, hash(&mut file, &path, each)?).map(|()| file)
-    }
-
-    fn open_file(&self, path: &Path) -> Result<File> {
-        File::open(path).map_err(|error| self.if_replaced().unwrap_or(unreadable(path)(error)))
-    }
-
-    fn check(&self, name: &str, found: Digest) -> Result<()> {
-        if self.checksums.0.get(name) == Some(&found) {
-            return Ok(());
-        }
-        let mismatch = damaged(&self.path.join(name), &format!("it does not match {CHECKSUMS}"));
-        Err(self.if_replaced().unwrap_or(mismatch))
-    }
-
-    /// Returns an error if another model has replaced this one, since its files are then different
-    /// but not damaged.
-    fn if_replaced(&self) -> Option<Error> {
-        let problem = "the model was replaced while it was being read; open it and try again";
-        let replaced = Self::open(&self.path).ok()?.checksums.0 != self.checksums.0;
-        replaced.then(|| Error::unavailable(problem).at(self.path.display()))
-    }
-}
-
-fn damaged(path: &Path, problem: &str) -> Error {
-    Error::damaged(format!("{problem}, so the model is damaged; restore it or train it again"))
-        .at(path.display())
-}
-
-fn unreadable(path: &Path) -> impl Fn(io::Error) -> Error + '_ {
-    |error| match error.kind() {
-        io::ErrorKind::NotFound => damaged(path, "it is missing"),
-        _ => at(path)(error),
     }
 }

@@ -1,4 +1,5 @@
-//! Fills a new folder beside its destination, and then puts it in place atomically.
+//! Fills a new folder beside its destination, and then puts it in place atomically. A model for a
+//! bucket is filled in `$TMPDIR`, and then uploaded.
 
 use std::{
     fs::{self, File},
@@ -11,12 +12,15 @@ use std::{
 };
 
 use rotamax_base::{
-    Digest, Error, Hasher, Result,
+    Digest, Error, Hasher, Result, address,
     guard::{self, WorkFolder},
 };
 use rustix::fs::{AtFlags, CWD, RenameFlags, StatxAttributes, StatxFlags, renameat_with, statx};
 
-use super::{CHECKSUMS, NORMALIZERS, WEIGHTS, at, checksums::Checksums, own_files::own_files};
+use super::{
+    CHECKSUMS, NORMALIZERS, WEIGHTS, at, checksums::Checksums, in_bucket::InBucket,
+    own_files::own_files,
+};
 
 const PARTIAL: &str = "partial";
 const NEW: &str = "new";
@@ -31,13 +35,21 @@ pub enum Durability {
     Unsynced,
 }
 
+/// Where a [`Staging`] puts its folder.
+enum Place {
+    /// The user chose the destination, and so may keep other files there.
+    Users,
+    WorkFolder,
+    /// The destination is then only a name for errors of the local disk.
+    Bucket(InBucket),
+}
+
 /// A model's folder that is being written. Nothing appears at the destination until
 /// [`Self::commit`].
 pub(super) struct Staging {
     durability: Durability,
     destination: PathBuf,
-    /// Whether the user chose the destination, and so may keep other files there.
-    is_users: bool,
+    place: Place,
     /// The folder `.NAME.partial`, which holds the new model and briefly the old one.
     work: WorkFolder,
     checksums: Arc<Mutex<Checksums>>,
@@ -46,23 +58,37 @@ pub(super) struct Staging {
 
 impl Staging {
     pub fn begin(destination: &Path, durability: Durability) -> Result<Self> {
+        if let Some(bucket) = InBucket::at(destination) {
+            bucket.check_destination()?;
+            let (shown, work) = (local_stand_in(destination), WorkFolder::temporary()?);
+            return Self::in_folder(work, shown, Durability::Unsynced, Place::Bucket(bucket));
+        }
         let destination = resolve(destination)?;
         fs::create_dir_all(destination.parent().unwrap_or(&destination))
             .map_err(at(&destination))?;
         check_replaceable(&destination)?;
-        Self::new(destination, durability, true)
+        Self::new(destination, durability, Place::Users)
     }
 
     /// Like [`Self::begin`], for a destination in one of rotamax's own work folders. It takes the
     /// path as it is, and replaces whatever is there, however a power cut has left it.
     pub fn begin_in_work_folder(destination: PathBuf, durability: Durability) -> Result<Self> {
-        Self::new(destination, durability, false)
+        Self::new(destination, durability, Place::WorkFolder)
     }
 
-    fn new(destination: PathBuf, durability: Durability, is_users: bool) -> Result<Self> {
+    fn new(destination: PathBuf, durability: Durability, place: Place) -> Result<Self> {
         let work = WorkFolder::beside(&destination, PARTIAL, |name| [NEW, OLD].contains(&name))?;
+        Self::in_folder(work, destination, durability, place)
+    }
+
+    fn in_folder(
+        work: WorkFolder,
+        destination: PathBuf,
+        durability: Durability,
+        place: Place,
+    ) -> Result<Self> {
         let (checksums, scratch_files) = Default::default();
-        let staging = Self { durability, destination, is_users, work, checksums, scratch_files };
+        let staging = Self { durability, destination, place, work, checksums, scratch_files };
         staging.clear().map_err(staging.at(&staging.destination))?;
         Ok(staging)
     }
@@ -126,8 +152,14 @@ impl Staging {
     pub fn commit(self) -> Result<()> {
         let checksums = self.checksums.lock().expect("no writer panicked").to_string();
         self.write(CHECKSUMS, &[checksums.as_bytes()])?;
-        if self.is_users {
-            check_replaceable(&self.destination)?;
+        match &self.place {
+            Place::Users => check_replaceable(&self.destination)?,
+            Place::WorkFolder => {}
+            Place::Bucket(bucket) => {
+                let checksums = self.checksums.lock().expect("no writer panicked");
+                let files = Vec::from_iter(checksums.0.keys().map(String::as_str));
+                return bucket.publish(&self.work.path().join(NEW), &files);
+            }
         }
         self.copy_access().and_then(|()| self.swap_in()).map_err(self.at(&self.destination))
     }
@@ -189,9 +221,23 @@ impl Drop for Staging {
     }
 }
 
+/// Returns `destination` itself if it is local. For an address, returns a path in `$TMPDIR` that is
+/// the same in every run.
+pub(super) fn local_stand_in(destination: &Path) -> PathBuf {
+    let Some(address) = address::in_s3(destination) else { return destination.to_owned() };
+    // Two stores may have buckets of the same name.
+    let store = ["AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3", "AWS_PROFILE"];
+    let place = format!("{:?} {}", store.map(std::env::var_os), address.trim_end_matches('/'));
+    let name = Digest::of(place.as_bytes()).short();
+    std::env::temp_dir().join(format!("rotamax-s3-{name}"))
+}
+
 /// Follows links as far as the path exists, so that a link to a model stays a link and the model
 /// is replaced.
 pub(super) fn resolve(path: &Path) -> Result<PathBuf> {
+    if address::in_s3(path).is_some() {
+        return Ok(path.to_owned());
+    }
     guard::follow_links(path)?;
     let path = std::path::absolute(path).map_err(at(path))?;
     let resolved = path.ancestors().find_map(|existing| {
@@ -260,6 +306,9 @@ pub(super) fn check_replaceable(destination: &Path) -> Result<()> {
 
 /// Fails if a model could not be written to `destination`, as far as that can be known in advance.
 pub(super) fn check_destination(destination: &Path) -> Result<()> {
+    if let Some(bucket) = InBucket::at(destination) {
+        return bucket.check_destination();
+    }
     WorkFolder::check_beside(&resolve(destination)?, PARTIAL)?;
     check_replaceable(destination)
 }

@@ -17,7 +17,7 @@ use super::{
     json,
     manifest::FORMAT,
     normalizers_name,
-    staging::{Durability, NewFile, Staging, check_destination, resolve},
+    staging::{Durability, NewFile, Staging, check_destination, local_stand_in, resolve},
     weights_file::WeightsFile,
 };
 use crate::BlockSummary;
@@ -56,6 +56,11 @@ impl ModelWriter {
     /// Returns where a model for `destination` really goes: an absolute path, with links followed.
     pub fn resolve(destination: &Path) -> Result<PathBuf> {
         resolve(destination)
+    }
+
+    /// Returns the local path beside which work on a model for `destination` is kept.
+    pub fn local_stand_in(destination: &Path) -> PathBuf {
+        local_stand_in(destination)
     }
 
     /// Begins a model. `destination` must be missing, empty, or a model, which the commit replaces.
@@ -175,7 +180,9 @@ impl ModelWriter {
         sibling: Option<&Path>,
     ) -> Result<()> {
         let name = normalizers_name(epoch);
-        let twin = sibling.map(|folder| folder.join(&name));
+        let twin = sibling
+            .filter(|it| !rotamax_base::address::is_address(it))
+            .map(|folder| folder.join(&name));
         self.staging.link(&name, &Vec::from_iter(twin.into_iter().chain([file])), digest)
     }
 

@@ -54,7 +54,7 @@ pub enum Kind {
 
 /// Lists the file at `name`, or the files under it, in no particular order.
 pub fn list(name: &str, access: FileAccess) -> Result<Vec<Entry>> {
-    address::check_data(name)?;
+    address::check_supported(name)?;
     if name == STDIN {
         return access(name).map(|_| vec![Entry { name: name.to_owned(), kind: Kind::Pipe }]);
     }

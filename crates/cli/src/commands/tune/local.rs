@@ -42,7 +42,7 @@ pub fn run(sweep: &Sweep, machine: Machine) -> Result<Report> {
     let memory_bytes = machine.memory_bytes.unwrap_or_else(|| default_memory().0);
     let (parallel, machine) = share_machine(machine, sweep.parallel);
     // The trials' models go beside the best one, where there must be room for a model.
-    let out = ModelWriter::resolve(&sweep.out)?;
+    let out = ModelWriter::local_stand_in(&ModelWriter::resolve(&sweep.out)?);
     fs::create_dir_all(out.parent().unwrap_or(&out))?;
     let scratch = WorkFolder::beside(&out, "tune", |_| false)?;
     scratch.remove_all_but(|_| false)?;

@@ -83,7 +83,6 @@ impl Connections {
     }
 }
 
-/// Whether `name` is an `s3://` address, and not a local path.
 /// Splits an address into its bucket's name, that bucket's client, and the key or the prefix.
 pub(super) fn resolve(address: &str) -> Result<(&str, Arc<AmazonS3>, &str)> {
     let rest = &address[S3.len()..];

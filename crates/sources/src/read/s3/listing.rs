@@ -43,6 +43,13 @@ pub fn list(address: &str) -> Result<Vec<(String, Listed)>> {
     Ok(objects.into_iter().map(listed).collect())
 }
 
+/// Lists every key under `folder`, which ends in a slash, without that prefix.
+pub(super) fn every_key(folder: &str) -> Result<Vec<String>> {
+    let (name, client, prefix) = resolve(folder)?;
+    let objects = Bucket { address: format!("{S3}{name}/"), client }.all_under(prefix)?;
+    Ok(objects.iter().filter_map(|(key, _)| Some(key.strip_prefix(prefix)?.to_owned())).collect())
+}
+
 struct Bucket {
     /// It ends in a slash.
     address: String,

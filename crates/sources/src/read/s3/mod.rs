@@ -1,6 +1,7 @@
-//! Lists and reads files in S3, or in any store that speaks its protocol.
+//! Lists, reads and writes files in S3, or in any store that speaks its protocol.
 
 mod answers;
+pub mod bucket;
 mod client;
 mod listing;
 mod object;

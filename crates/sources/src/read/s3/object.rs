@@ -52,20 +52,25 @@ pub struct Object {
 }
 
 impl Object {
+    /// Asks for the version that is at `address` now.
     pub fn open(address: &str) -> Result<Self> {
         let (_, bucket, key) = resolve(address)?;
         let about = describe(&bucket, key).map_err(|failure| failure.error.at(address))?;
         Ok(Self { bucket, about })
     }
 
+    /// Returns its size in bytes.
+    #[allow(clippy::len_without_is_empty)]
     pub fn len(&self) -> u64 {
         self.about.size
     }
 
+    /// Returns what tells this version from others, if the store says.
     pub fn version(&self) -> Option<FileVersion> {
         version_of(&self.about)
     }
 
+    /// Reads a range of its bytes into memory.
     pub fn read(&self, range: Range<u64>) -> Result<Bytes> {
         let mut bytes = vec![0; (range.end - range.start) as usize];
         let mut download = Download::new(self.clone(), range, FULL_REQUEST_BYTES);
@@ -73,6 +78,7 @@ impl Object {
         Ok(bytes.into())
     }
 
+    /// Returns a stream of its bytes from `start` on.
     pub fn stream_from(self, start: u64) -> impl Read + Send {
         let end = self.len();
         Download::new(self, start..end, FIRST_REQUEST_BYTES)

@@ -1,0 +1,199 @@
+//! A model's folder in a bucket, where nothing can be renamed.
+//!
+//! The files go into a new subfolder, called a *generation*. Then one small object, the *pointer*,
+//! is replaced so that it names that generation, on the condition that it is still the pointer that
+//! the writer began with. A generation's number is one more than that pointer's. So once number `n`
+//! is current, no lower one can ever become current, and it is safe to remove them all, whether they
+//! were replaced or their writers were killed.
+//!
+//! A folder that another program has copied into the bucket has no pointer, and is read as it is.
+
+use std::{
+    fs::{self, File},
+    hash::{BuildHasher, RandomState},
+    path::{Path, PathBuf},
+};
+
+use rotamax_base::{Error, FormatVersion, Result};
+use rotamax_sources::bucket::{Key, SmallObject, names_under};
+use serde::{Deserialize, Serialize};
+
+use super::{CHECKSUMS, WEIGHTS, at, checksums::Checksums, is_model_file, json};
+
+const POINTER: &str = "current.json";
+const POINTER_VERSION: u32 = 1;
+/// How often a writer or a reader starts again because another writer has come between.
+pub(super) const MOST_ATTEMPTS: u32 = 8;
+
+#[derive(Serialize, Deserialize)]
+struct Pointer {
+    version: u32,
+    /// The current generation.
+    folder: String,
+    /// The stamp of the checksums of a copied folder that this model has replaced, and whose files
+    /// may not have been removed yet.
+    replaces: Option<String>,
+}
+
+impl Pointer {
+    fn parse(bytes: &[u8]) -> Result<Self> {
+        let pointer = serde_json::from_slice::<Self>(bytes).ok();
+        let pointer = pointer.filter(|it| number_of(&it.folder).is_some());
+        let pointer =
+            pointer.ok_or_else(|| Error::bad_input("it does not name a model's files"))?;
+        FormatVersion::new(POINTER, POINTER_VERSION).check(pointer.version).map(|()| pointer)
+    }
+}
+
+/// Returns the number of a generation, which is called `model-NUMBER-RANDOM`.
+fn number_of(generation: &str) -> Option<u64> {
+    let (number, random) = generation.strip_prefix("model-")?.split_once('-')?;
+    (random.len() == 16 && u64::from_str_radix(random, 16).is_ok()).then(|| number.parse().ok())?
+}
+
+/// Returns the number of the generation that a file with this name belongs to.
+fn generation_of(name: &str) -> Option<u64> {
+    name.split_once('/').filter(|(_, file)| is_model_file(file)).and_then(|it| number_of(it.0))
+}
+
+/// Returns the subfolder with the model's files, if `folder` was downloaded from a bucket.
+pub(super) fn downloaded_generation(folder: &Path) -> Option<PathBuf> {
+    Some(folder.join(Pointer::parse(&fs::read(folder.join(POINTER)).ok()?).ok()?.folder))
+}
+
+/// The address of a model's folder in a bucket, with a slash at its end.
+pub(super) struct InBucket(String);
+
+impl InBucket {
+    /// Returns `None` for a local path.
+    pub fn at(path: &Path) -> Option<Self> {
+        let address = rotamax_base::address::in_s3(path)?;
+        Some(Self(format!("{}/", address.strip_suffix('/').unwrap_or(address))))
+    }
+
+    fn key(&self, name: &str) -> Result<Key> {
+        Key::new(&format!("{}{name}", self.0))
+    }
+
+    fn pointer(&self) -> Result<Option<(Pointer, SmallObject)>> {
+        let Some(object) = self.key(POINTER)?.read_small()? else { return Ok(None) };
+        let pointer = Pointer::parse(&object.bytes);
+        Ok(Some((pointer.map_err(|it| it.at(format_args!("{}{POINTER}", self.0)))?, object)))
+    }
+
+    /// Returns the address of the current model's files, and its list of checksums.
+    pub fn current(&self) -> Result<(PathBuf, SmallObject)> {
+        let mut last_missing = None;
+        for _ in 0..MOST_ATTEMPTS {
+            // A copy is removed only once there is a pointer, so in this order one of them is found.
+            let copy = self.key(CHECKSUMS)?.read_small()?;
+            let generation = match (self.pointer()?, copy) {
+                (None, None) => return Err(Error::bad_input("there is no such model").at(&self.0)),
+                (None, Some(copy)) => return Ok((PathBuf::from(&self.0), copy)),
+                (Some((it, _)), Some(copy)) if it.replaces.as_ref() != Some(&copy.stamp) => {
+                    let problem = format!(
+                        "a model has been copied over the one that rotamax wrote here; remove \
+                         {POINTER} to use the copy, or {CHECKSUMS} to use the other"
+                    );
+                    return Err(Error::bad_input(problem).at(&self.0));
+                }
+                (Some((pointer, _)), _) => pointer.folder,
+            };
+            if let Some(list) = self.key(&format!("{generation}/{CHECKSUMS}"))?.read_small()? {
+                return Ok((Path::new(&self.0).join(generation), list));
+            }
+            if last_missing.replace(generation.clone()) == Some(generation) {
+                let problem = format!("the files that {POINTER} names are missing; restore them");
+                return Err(Error::damaged(problem).at(&self.0));
+            }
+        }
+        Err(self.contended())
+    }
+
+    fn contended(&self) -> Error {
+        Error::unavailable("other writers keep replacing this model; try again").at(&self.0)
+    }
+
+    /// Fails unless a model can be written here, and would replace nothing but a model.
+    pub fn check_destination(&self) -> Result<()> {
+        self.key(POINTER)?.check_writable()?;
+        self.own_names().map(drop)
+    }
+
+    /// Returns the names of the objects here and the stamp of a copied folder, if there is one.
+    /// Fails if any object is no part of a model.
+    fn own_names(&self) -> Result<(Vec<String>, Option<String>)> {
+        let refuse = |problem: &str| {
+            Error::bad_input(format!("{problem}; choose another folder")).at(&self.0)
+        };
+        // A whole bucket has no key of its own.
+        if let Ok(key) = Key::new(&self.0[..self.0.len() - 1])
+            && key.file()?.is_some()
+        {
+            return Err(refuse("it is not a folder"));
+        }
+        self.pointer()?;
+        let copy = self.key(CHECKSUMS)?.read_small()?;
+        let copied = copy.as_ref().and_then(|it| Checksums::parse(&it.bytes)).unwrap_or_default().0;
+        // A user's own list of checksums names other files, or no weights.
+        let is_a_model = copied.keys().all(|name| is_model_file(name))
+            && copied.keys().any(|name| name.starts_with(WEIGHTS));
+        let is_own = |name: &&String| {
+            let is_copied = is_a_model && (*name == CHECKSUMS || copied.contains_key(*name));
+            *name == POINTER || generation_of(name).is_some() || is_copied
+        };
+        let names = names_under(&self.0)?;
+        match names.iter().find(|name| !is_own(name)) {
+            Some(name) => Err(refuse(&format!("it holds `{name}`, which is no part of a model"))),
+            None => Ok((names, copy.map(|it| it.stamp))),
+        }
+    }
+
+    /// Makes these files of the local `folder` the current model.
+    pub fn publish(&self, folder: &Path, files: &[&str]) -> Result<()> {
+        for _ in 0..MOST_ATTEMPTS {
+            if self.try_to_publish(folder, files)? {
+                return Ok(());
+            }
+        }
+        Err(self.contended())
+    }
+
+    /// Returns false, and leaves nothing behind, if another writer has published meanwhile.
+    fn try_to_publish(&self, folder: &Path, files: &[&str]) -> Result<bool> {
+        let (old_names, replaces) = self.own_names()?;
+        let old = self.pointer()?;
+        let number = old.as_ref().and_then(|it| number_of(&it.0.folder)).map_or(1, |it| it + 1);
+        let random = RandomState::new().hash_one(std::process::id());
+        let generation = format!("model-{number}-{random:016x}");
+        let new_names = Vec::from_iter(files.iter().map(|file| format!("{generation}/{file}")));
+        let uploaded = files.iter().zip(&new_names).try_for_each(|(file, name)| {
+            let path = folder.join(file);
+            self.key(name)?.upload(&File::open(&path).map_err(at(&path))?)
+        });
+        uploaded.inspect_err(|_| self.remove(&new_names))?;
+
+        let current = || Ok::<_, Error>(self.pointer()?.map(|it| it.0.folder));
+        let pointer = Pointer { version: POINTER_VERSION, folder: generation.clone(), replaces };
+        // The first test is for stores that ignore the condition. After an error the pointer may
+        // have been written, so the files must stay.
+        let is_swapped = current()?.as_ref() == old.as_ref().map(|it| &it.0.folder)
+            && self.key(POINTER)?.swap(old.as_ref().map(|it| &it.1), json(&pointer))?;
+        if !is_swapped && current()? != Some(generation) {
+            self.remove(&new_names);
+            return Ok(false);
+        }
+        let is_replaced =
+            |name: &String| name != POINTER && generation_of(name).is_none_or(|it| it < number);
+        let mut replaced = Vec::from_iter(old_names.into_iter().filter(is_replaced));
+        // A copy's checksums go last, because they show whose its other files are.
+        replaced.sort_by_key(|name| name == CHECKSUMS);
+        self.remove(&replaced);
+        Ok(true)
+    }
+
+    /// Stops at the first failure, and leaves the rest to a later writer.
+    fn remove(&self, names: &[String]) {
+        let _ = names.iter().try_for_each(|name| self.key(name)?.remove());
+    }
+}

@@ -1,0 +1,259 @@
+//! Reads, writes and removes whole objects, such as outputs and the files of a model.
+
+use std::{
+    fs::File,
+    io::{self, Seek, Write},
+    ops::Range,
+    os::unix::fs::FileExt,
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use object_store::{
+    Error as StoreError, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion, aws::AmazonS3,
+    multipart::MultipartStore, path::Path,
+};
+use rotamax_base::{Error, Result};
+
+use super::{
+    Object,
+    answers::FAULTY_ANSWER,
+    client::{Cause, Failure, ask, path_of, resolve, wait_for},
+    listing::every_key,
+    object::describe,
+};
+
+/// A larger file is sent in parts of this size, or in [`MOST_PARTS`] larger ones.
+const PART_BYTES: u64 = 8 << 20;
+/// This is S3's own limit.
+const MOST_PARTS: u64 = 10_000;
+/// The parts that are on their way at one time take this much memory, unless a single one is larger.
+const SENDING_BYTES: u64 = 2 * PART_BYTES;
+const MOST_SMALL_BYTES: u64 = 16 << 20;
+
+/// The place of one object in a bucket. The object need not exist.
+pub struct Key {
+    address: String,
+    bucket: Arc<AmazonS3>,
+    path: Path,
+}
+
+/// An object that was read in one request, and so is of one version.
+pub struct SmallObject {
+    /// Its contents.
+    pub bytes: Bytes,
+    /// Differs whenever the object has been written again, even with the same contents.
+    pub stamp: String,
+    e_tag: Option<String>,
+}
+
+/// Returns the names of all the objects under `folder`, which ends in a slash, without that prefix.
+/// The empty objects that stand for folders are left out.
+pub fn names_under(folder: &str) -> Result<Vec<String>> {
+    let keys = every_key(folder).map_err(|error| error.at(folder))?;
+    Ok(keys.into_iter().filter(|name| !(name.is_empty() || name.ends_with('/'))).collect())
+}
+
+impl Key {
+    /// Makes no request. Fails if `address` can only name a folder.
+    pub fn new(address: &str) -> Result<Self> {
+        let (_, bucket, key) = resolve(address)?;
+        if key.is_empty() || key.ends_with('/') {
+            return Err(Error::bad_input("it names a folder, and not a file").at(address));
+        }
+        let path = path_of(key).map_err(|error| error.at(address))?;
+        Ok(Self { address: address.to_owned(), bucket, path })
+    }
+
+    fn explain(&self, failure: impl Into<Error>) -> Error {
+        failure.into().at(&self.address)
+    }
+
+    /// Returns the object, unless the key may just as well be a folder's. Stores answer about a
+    /// folder with an empty object, a blank or a refusal.
+    pub fn file(&self) -> Result<Option<Object>> {
+        let answer = ask(|| {
+            let (bucket, path) = (self.bucket.clone(), self.path.clone());
+            async move {
+                match bucket.head(&path).await {
+                    Err(blank) if blank.to_string().contains(FAULTY_ANSWER) => Ok(None),
+                    about => about.map(|it| Some(it).filter(|it| it.size > 0)),
+                }
+            }
+        });
+        match answer {
+            Ok(about) => Ok(about.map(|about| Object { bucket: self.bucket.clone(), about })),
+            Err(Failure { cause: Cause::Missing | Cause::Refused, .. }) => Ok(None),
+            Err(failure) => Err(self.explain(failure)),
+        }
+    }
+
+    /// Copies the object to a file in `$TMPDIR` that has no name. Returns `None` if it is missing.
+    pub fn download(&self) -> Result<Option<File>> {
+        let about = match describe(&self.bucket, self.path.as_ref()) {
+            Err(Failure { cause: Cause::Missing, .. }) => return Ok(None),
+            about => about.map_err(|failure| self.explain(failure))?,
+        };
+        let mut file = scratch_file()?;
+        let mut object = Object { bucket: self.bucket.clone(), about }.stream_from(0);
+        let mut writer = io::BufWriter::with_capacity(256 << 10, &file);
+        let copied = io::copy(&mut object, &mut writer).and_then(|_| writer.flush());
+        drop(writer);
+        copied.map_err(|error| self.explain(error.downcast().unwrap_or_else(in_scratch_folder)))?;
+        file.rewind()?;
+        Ok(Some(file))
+    }
+
+    /// Reads a small object, or returns `None` if it is missing.
+    pub fn read_small(&self) -> Result<Option<SmallObject>> {
+        let answer = ask(|| {
+            let (bucket, path) = (self.bucket.clone(), self.path.clone());
+            async move {
+                let answer = bucket.get(&path).await?;
+                let (about, fits) = (answer.meta.clone(), answer.meta.size <= MOST_SMALL_BYTES);
+                Ok((about, if fits { Some(answer.bytes().await?) } else { None }))
+            }
+        });
+        match answer {
+            Ok((about, Some(bytes))) => {
+                let stamp =
+                    format!("{} {}", about.e_tag.as_deref().unwrap_or(""), about.last_modified);
+                Ok(Some(SmallObject { bytes, stamp, e_tag: about.e_tag }))
+            }
+            Ok(_) => Err(self.explain(Error::bad_input("it is too large to be rotamax's own"))),
+            Err(Failure { cause: Cause::Missing, .. }) => Ok(None),
+            Err(failure) => Err(self.explain(failure)),
+        }
+    }
+
+    /// Writes a small object, but only in place of `old`, where `None` means that there is none.
+    /// Returns false if the store has something else, which may be these very bytes if the request
+    /// was repeated. A store without conditional writes always writes.
+    pub fn swap(&self, old: Option<&SmallObject>, bytes: Vec<u8>) -> Result<bool> {
+        let mode = match old.map(|old| old.e_tag.clone()) {
+            None => PutMode::Create,
+            Some(None) => PutMode::Overwrite,
+            Some(e_tag) => PutMode::Update(UpdateVersion { e_tag, version: None }),
+        };
+        let bytes = Bytes::from(bytes);
+        let swapped = ask(|| {
+            let (bucket, path) = (self.bucket.clone(), self.path.clone());
+            let (bytes, mode) = (bytes.clone(), mode.clone());
+            async move {
+                match bucket.put_opts(&path, bytes.clone().into(), mode.into()).await {
+                    Err(StoreError::Precondition { .. } | StoreError::AlreadyExists { .. }) => {
+                        Ok(false)
+                    }
+                    Err(StoreError::NotImplemented { .. }) => {
+                        bucket.put(&path, bytes.into()).await.map(|_| true)
+                    }
+                    put => put.map(|_| true),
+                }
+            }
+        });
+        swapped.map_err(|failure| self.explain(failure))
+    }
+
+    /// Fails if the object could not be written. It begins an upload and abandons it, which changes
+    /// no object.
+    pub fn check_writable(&self) -> Result<()> {
+        let upload = self.begin_upload().map_err(|error| error.at("it cannot be written"));
+        upload.map(|upload| self.abandon(upload)).map_err(|error| self.explain(error))
+    }
+
+    /// Makes `file` the object, which appears whole or not at all.
+    pub fn upload(&self, file: &File) -> Result<()> {
+        let bytes = file.metadata()?.len();
+        if bytes <= PART_BYTES {
+            let whole = read_part(file, 0..bytes)?;
+            let put = ask(|| {
+                let (bucket, path, whole) = (self.bucket.clone(), self.path.clone(), whole.clone());
+                async move { bucket.put(&path, whole.into()).await }
+            });
+            return put.map(drop).map_err(|failure| self.explain(failure));
+        }
+        let upload = self.begin_upload().map_err(|error| self.explain(error))?;
+        self.send_parts(&upload, file, bytes).map_err(|error| {
+            self.abandon(upload);
+            self.explain(error)
+        })
+    }
+
+    fn begin_upload(&self) -> Result<String> {
+        Ok(ask(|| {
+            let (bucket, path) = (self.bucket.clone(), self.path.clone());
+            async move { bucket.create_multipart(&path).await }
+        })?)
+    }
+
+    fn send_parts(&self, upload: &str, file: &File, bytes: u64) -> Result<()> {
+        let part_bytes = PART_BYTES.max(bytes.div_ceil(MOST_PARTS));
+        let starts = Vec::from_iter((0..bytes).step_by(part_bytes as usize));
+        let target = || (self.bucket.clone(), self.path.clone(), upload.to_owned());
+        let mut sent = Vec::new();
+        for starts in starts.chunks((SENDING_BYTES / part_bytes).max(1) as usize) {
+            let read = |&start: &u64| read_part(file, start..bytes.min(start + part_bytes));
+            let parts = starts.iter().map(read).collect::<Result<Vec<_>>>()?;
+            let send = |(number, part): (usize, Bytes)| {
+                let (bucket, path, upload) = target();
+                async move { bucket.put_part(&path, &upload, number, part.into()).await }
+            };
+            let first = sent.len();
+            sent.extend(ask(|| try_join_all((first..).zip(parts.clone()).map(send)))?);
+        }
+        ask(|| {
+            let ((bucket, path, upload), sent) = (target(), sent.clone());
+            async move { bucket.complete_multipart(&path, &upload, sent).await }
+        })?;
+        Ok(())
+    }
+
+    /// If this fails, the upload's parts stay until the bucket's own rules remove them.
+    fn abandon(&self, upload: String) {
+        let (bucket, path) = (self.bucket.clone(), self.path.clone());
+        let _ = wait_for(async move { bucket.abort_multipart(&path, &upload).await });
+    }
+
+    /// Removes the object, if it exists.
+    pub fn remove(&self) -> Result<()> {
+        let (bucket, path) = (self.bucket.clone(), self.path.clone());
+        match wait_for(async move { bucket.delete(&path).await }) {
+            Ok(()) | Err(Failure { cause: Cause::Missing, .. }) => Ok(()),
+            Err(failure) => Err(self.explain(failure)),
+        }
+    }
+
+    /// Fails if an output could not be written here, or would hide a folder.
+    pub fn check_output(&self) -> Result<()> {
+        self.check_writable()?;
+        // Credentials that may write one object need not be allowed to list.
+        match names_under(&format!("{}/", self.address)).unwrap_or_default().is_empty() {
+            true => Ok(()),
+            false => Err(self.explain(Error::bad_input("it is a folder; name another output"))),
+        }
+    }
+
+    /// Has `write` fill a file in `$TMPDIR`, which then becomes the object. The store is checked
+    /// first.
+    pub fn replace<T>(&self, write: impl FnOnce(&File) -> Result<T>) -> Result<T> {
+        self.check_output()?;
+        let file = scratch_file()?;
+        let result = write(&file)?;
+        self.upload(&file).map(|()| result)
+    }
+}
+
+fn read_part(file: &File, range: Range<u64>) -> Result<Bytes> {
+    let mut part = vec![0; (range.end - range.start) as usize];
+    file.read_exact_at(&mut part, range.start)?;
+    Ok(part.into())
+}
+
+fn scratch_file() -> Result<File> {
+    tempfile::tempfile().map_err(in_scratch_folder)
+}
+
+fn in_scratch_folder(error: io::Error) -> Error {
+    Error::from(error).at(format_args!("its copy in TMPDIR={}", std::env::temp_dir().display()))
+}
