@@ -11,7 +11,7 @@ retrain() {
     local week=$1 sums submitted job report threshold
 
     # 1. Train. By its key, a run that was interrupted finds its job again, and a repaired export does not.
-    sums=$(find -L "$week/train" -type f -exec cksum {} +) || return
+    sums=$(set -o pipefail; find -L "$week/train" -type f -exec cksum {} + | sort | sha256sum) || return
     submitted=$(rotamax submit "$week/train" --name listings --key "$sums" --wait --json \
         --label-column category --text-column title --category-column brand --number-column price) || return
     job=$(jq --exit-status .job <<<"$submitted") || return

@@ -78,8 +78,12 @@ impl Judge {
         let goes_on_waiting =
             job.is_deferred() && matches!(judgement, Judgement::Verdict(Verdict::Undecided(_), _));
         let quota_bytes = quota_bytes.filter(|_| !job.is_admitted() && !goes_on_waiting);
-        let over_quota = quota_bytes.and_then(|it| excess_of_quota(jobs, cluster, job, &needs, it));
-        Some(over_quota.map_or(judgement, |error| Judgement::Verdict(Verdict::Never(error), None)))
+        let is_refused = matches!(judgement, Judgement::Verdict(Verdict::Never(_), _));
+        match quota_bytes.and_then(|it| excess_of_quota(jobs, cluster, job, &needs, it)) {
+            Some(Verdict::Undecided(_)) if is_refused => Some(judgement),
+            Some(verdict) => Some(Judgement::Verdict(verdict, None)),
+            None => Some(judgement),
+        }
     }
 
     /// The verdict on a job with these needs. Rather than be refused, it is kept to fewer nodes.
@@ -226,26 +230,30 @@ fn verdict_on(
     }
 }
 
-/// Returns a refusal if the job would take its owner over their quota.
+/// Returns a verdict if the job would take its owner over their quota. It waits if only their
+/// unfinished uploads are in the way, because those of a client that has died soon lapse.
 fn excess_of_quota(
     jobs: &Jobs,
     cluster: &Cluster,
     job: &Job,
     needs: &Needs,
     quota: u64,
-) -> Option<Error> {
+) -> Option<Verdict> {
     let (owner, counted) = (&job.submission().user, &mut Counted::default());
     let used = capacity::bytes_of_user(jobs, cluster, owner, Some(job), counted);
-    let used = used.saturating_add(cluster.replicas.uploads().bytes_of(owner));
     let needs = Needs { taken_data_bytes: job.taken_data_bytes(counted), ..needs.clone() };
     let reservation = needs.reservation(&capacity::nodes_up(cluster));
     let need = reservation.retained_bytes + job.parent_bytes(counted);
-    (need.saturating_add(used) > quota).then(|| {
+    let Some(left) = quota.checked_sub(need.saturating_add(used)) else {
         let [need, used, quota] = [need, used, quota].map(ByteSize);
-        Error::over_quota(format!(
-            "the job is over the quota of {owner}: it needs {need} of disk, their other jobs and \
-             uploads take {used}, and the quota is {quota}. Delete some jobs, or ask an admin to \
-             raise it"
+        return Some(Verdict::Never(Error::over_quota(format!(
+            "the job is over the quota of {owner}: it needs {need} of disk, their other jobs take \
+             {used}, and the quota is {quota}. Delete some jobs, or ask an admin to raise it"
+        ))));
+    };
+    (cluster.replicas.uploads().bytes_of(owner) > left).then(|| {
+        Verdict::Undecided(format!(
+            "the unfinished uploads of {owner} to end, which fill their quota"
         ))
     })
 }

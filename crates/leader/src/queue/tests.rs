@@ -6,7 +6,7 @@ use rotamax_base::Variant;
 use rotamax_planner::slice_budget_bytes;
 use rotamax_sources::{Part, Piece};
 use rotamax_wire::{
-    Command, Hold, Ingest, IngestStep,
+    ChargeUpload, Command, Hold, Ingest, IngestStep,
     JobState::{self, Cancelled, Failed, Loading, Queued},
     ListParts, MakeSchedule, NodeSpec, Object, Priority, Scheduled, Source, StoredCopy, Task,
     record::ParentRecord,
@@ -140,6 +140,22 @@ fn a_quota_counts_the_reservations_of_its_own_user_only() {
     assert_eq!(bench.states(), [Loading, Failed, Loading]);
     let error = bench.queue.get(2).unwrap().view().error.unwrap();
     assert_eq!(error.kind, ErrorKind::OverQuota);
+}
+
+#[test]
+fn a_job_waits_for_the_quota_that_a_dead_clients_upload_holds() {
+    let mut bench = Bench::with_disk_for(3, 3);
+    let (now, uploads) = (bench.cluster.now, bench.cluster.replicas.uploads_mut());
+    uploads.renew(7, "ada", now).unwrap();
+    let piece = ChargeUpload { upload: 7, node: node(0), bytes: 1 << 40, begun_bytes: 0 };
+    uploads.charge(piece, "ada", 100, now).unwrap();
+    bench.quota_bytes = Some(1 << 40);
+    bench.submit("ada", Priority::default());
+    assert_eq!((bench.states(), bench.admitted()), (vec![Queued], vec![false]));
+
+    bench.cluster.replicas.uploads_mut().hand_over(7);
+    bench.submit("bo", Priority::default());
+    assert_eq!(bench.admitted(), [true, true]);
 }
 
 /// A job with little data and this many class blocks, which keeps this many epochs.
