@@ -31,7 +31,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     html: Option<PathBuf>,
     /// Exit with status 5 if top-1, macro recall or log-loss is worse by more than the tolerance,
-    /// and with status 2 if the rows cannot tell
+    /// or a large class is lost, and with status 2 if the rows cannot tell
     // It makes the comparison a gate that can stop a release. It is off because a report of a worse
     // model is not a failure of the command. Turn it on in a pipeline that deploys the new model.
     // journal/weekly-gate.md says which models it stops.

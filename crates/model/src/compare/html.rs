@@ -75,6 +75,9 @@ fn test_set(test: &TestSet) -> Markup {
             }
         }
         p { (test.churn()) }
+        @if let Some(collapse) = test.collapse() {
+            p { "The new model is worse: " (collapse) "." }
+        }
         p.quiet { (test.legend()) }
         h2 { "Precision against coverage " span.quiet { "if only the surest rows are answered" } }
         div.coverage {

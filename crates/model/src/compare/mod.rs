@@ -1,6 +1,7 @@
 //! Compares two models: whether they are the same, why not, and how they do on test rows.
 
 mod chance;
+mod collapse;
 mod estimate;
 mod gate;
 mod html;

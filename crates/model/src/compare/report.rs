@@ -127,12 +127,27 @@ impl TestSet {
 
     /// If the new model is worse, returns a sentence that says in what and by how much.
     pub fn why_worse(&self) -> Option<String> {
-        let reasons = Vec::from_iter(self.worse_metrics().map(|mut metric| {
+        let mut reasons = Vec::from_iter(self.worse_metrics().map(|mut metric| {
             metric.paired.change = metric.paired.seen_change;
             let [(old, _), (new, _), (change, interval)] = metric.cells();
             format!("{} went from {old} to {new}, a change of {change} {interval}", metric.name)
         }));
+        reasons.extend(self.collapse());
         (!reasons.is_empty()).then(|| format!("the new model is worse: {}", reasons.join("; ")))
+    }
+
+    /// If any class has collapsed, returns a clause that names the one which has lost most.
+    pub(super) fn collapse(&self) -> Option<String> {
+        let (ClassChange { label, rows, old_right, new_right, .. }, others) =
+            self.collapsed.split_first()?;
+        let others = match others.len() {
+            0 => String::new(),
+            count => format!(", and {count} more"),
+        };
+        Some(format!(
+            "it has lost the class `{label}` (from {old_right} to {new_right} right of {rows} \
+             rows){others}"
+        ))
     }
 
     /// If more answers have changed than the limit on churn allows, returns a sentence that says so.
@@ -263,6 +278,9 @@ impl fmt::Display for TestSet {
         writeln!(f)?;
         f.write_str(&text_table(["values never seen", "old", "new"], &[], self.unseen_cells()))?;
         writeln!(f, "\n{}", self.churn())?;
+        if let Some(collapse) = self.collapse() {
+            writeln!(f, "The new model is worse: {collapse}.")?;
+        }
         for (title, classes, mistake) in self.movers().into_iter().filter(|m| !m.1.is_empty()) {
             let rows = classes.iter().take(CLASSES_SHOWN).map(|class| {
                 [

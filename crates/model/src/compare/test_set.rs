@@ -8,6 +8,7 @@ use serde::Serialize;
 
 use super::{
     chance::ChanceTest,
+    collapse::{Fate, lost_classes},
     estimate::{Estimate, Outcomes, Paired, Pairs},
     gate::{FEWEST_ROWS_TO_PASS, Limits},
     lost_features::why_old_is_hidden,
@@ -41,8 +42,8 @@ pub struct TestSet {
     pub limits: Limits,
     /// Whether a gate passes the new model: nothing is worse, and the rows could have shown it.
     pub passes: bool,
-    /// Those of `top1`, `macro_recall`, `log_loss` and `churn` that are beyond their limits. If the
-    /// rows lack features of the old model and show none of that, the three that may be.
+    /// Those of `top1`, `macro_recall`, `log_loss`, `classes` and `churn` that are beyond their limits.
+    /// If the rows lack features of the old model and show none of that, the first three.
     pub worse: Vec<&'static str>,
     /// Why the rows could not show that the new model is worse, if they could not.
     pub cannot_tell: Option<String>,
@@ -66,6 +67,9 @@ pub struct TestSet {
     pub gained: Vec<ClassChange>,
     /// Every class with fewer right answers than before, the largest loss first.
     pub lost: Vec<ClassChange>,
+    /// Those of `lost` that are gone, or have lost nearly all their right answers, and are too large
+    /// for that to be luck.
+    pub collapsed: Vec<ClassChange>,
 }
 
 /// The same figures for each of the two models.
@@ -191,12 +195,16 @@ struct Counts<'a> {
     curves: [CoverageCurve; 2],
     chance: [ChanceTest; 2],
     by_label: BTreeMap<String, LabelCounts<'a>>,
+    /// For each class of the old model, how many of its wrong answers the new one has put right.
+    freed_rows: BTreeMap<u32, u64>,
 }
 
 #[derive(Default)]
 struct LabelCounts<'a> {
     rows: u64,
     both_right: u64,
+    old_class: Option<u32>,
+    is_in_new_model: bool,
     /// For the rows that only the new model gets right, how often the old one gave each label.
     fixed: BTreeMap<&'a str, u64>,
     /// For the rows that only the old model gets right, how often the new one gives each label.
@@ -229,9 +237,13 @@ impl<'a> Counts<'a> {
         self.changed += u64::from(old_label != new_label);
         let label = self.by_label.entry(new.label.clone()).or_default();
         label.rows += 1;
+        (label.old_class, label.is_in_new_model) = (old.class, new.class.is_some());
         match (old.is_in_top(1), new.is_in_top(1)) {
             (true, true) => label.both_right += 1,
-            (false, true) => *label.fixed.entry(old_label).or_default() += 1,
+            (false, true) => {
+                *label.fixed.entry(old_label).or_default() += 1;
+                *self.freed_rows.entry(old.partial.best()[0].class).or_default() += 1;
+            }
             (true, false) => *label.broken.entry(new_label).or_default() += 1,
             (false, false) => {}
         }
@@ -312,7 +324,10 @@ impl<'a> Counts<'a> {
         let classes: Vec<_> =
             self.by_label.iter().map(|(name, label)| label.change(name)).collect();
         let outcomes = Vec::from_iter(self.by_label.values().map(LabelCounts::outcomes));
-        let ranked = |sign: i64| {
+        let fates = Vec::from_iter(self.by_label.values().map(|it| it.fate(&self.freed_rows)));
+        let judged = classes.iter().zip(lost_classes(&fates, limits.margin(true)));
+        let collapsed = Vec::from_iter(judged.filter(|it| it.1).map(|it| it.0.clone()));
+        let ranked = |classes: &[ClassChange], sign: i64| {
             let mut moved: Vec<_> =
                 classes.iter().filter(|c| c.change() * sign > 0).cloned().collect();
             moved.sort_by_key(|class| (Reverse(class.change() * sign), class.rows));
@@ -329,8 +344,9 @@ impl<'a> Counts<'a> {
             changed: Estimate::share(self.changed, rows),
             fixed_rows: self.by_label.values().flat_map(|label| label.fixed.values()).sum(),
             broken_rows: self.by_label.values().flat_map(|label| label.broken.values()).sum(),
-            gained: ranked(1),
-            lost: ranked(-1),
+            gained: ranked(&classes, 1),
+            lost: ranked(&classes, -1),
+            collapsed: ranked(&collapsed, -1),
             limits,
             passes: false,
             worse: Vec::new(),
@@ -341,6 +357,7 @@ impl<'a> Counts<'a> {
             curves: self.curves,
         };
         test.worse = test.worse_metrics().map(|metric| metric.key).collect();
+        test.worse.extend(test.collapse().map(|_| "classes"));
         // However few the rows, a change for the worse that they show is real.
         if test.worse.is_empty() {
             evidence?;
@@ -359,6 +376,12 @@ impl LabelCounts<'_> {
     fn outcomes(&self) -> Outcomes {
         let [fixed, broken] = [&self.fixed, &self.broken].map(|by| by.values().sum());
         Outcomes { rows: self.rows, both_right: self.both_right, fixed, broken }
+    }
+
+    fn fate(&self, freed_rows: &BTreeMap<u32, u64>) -> Fate {
+        let freed_rows =
+            self.old_class.and_then(|class| freed_rows.get(&class)).map_or(0, |it| *it);
+        Fate { outcomes: self.outcomes(), is_gone: !self.is_in_new_model, freed_rows }
     }
 
     fn change(&self, label: &str) -> ClassChange {

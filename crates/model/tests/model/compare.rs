@@ -130,3 +130,30 @@ fn a_model_that_keeps_the_quotes_of_raw_text_can_be_compared_with_one_that_does_
     let comparison = compare(("old", &old), ("new", &new.model()), &data, Format::Auto).unwrap();
     assert_eq!(comparison.test.unwrap().rows, 3);
 }
+
+#[test]
+fn a_large_class_that_is_lost_fails_the_gate_although_no_mean_shows_it() {
+    let labels = Vec::from_iter((0..300).map(|class| format!("c{class}")));
+    // The first class has the first feature, and another that no test row has.
+    let model = |first: &str, spare: &str| {
+        let others = labels[1..].iter().map(String::as_str);
+        lookup(&Vec::from_iter([first].into_iter().chain(others).chain([spare])), Config::default())
+    };
+    let (old, gone, collapsed) = (model("c0", "c0"), model("c1", "c1"), model("c1", "c0"));
+    let test = |new: &Fixture, rows_of_others: usize, rows: &str| {
+        let others = (1..300).map(|class| format!("c{class} {class}:1\n").repeat(rows_of_others));
+        fs::write(old.path("test.svm"), String::from_iter(others) + rows).unwrap();
+        compared(&old, new, &[old.path("test.svm")]).test.unwrap()
+    };
+    let first = |rows: usize| "c0 0:1\n".repeat(rows);
+    for (new, rows) in [(&gone, 11), (&collapsed, 20)] {
+        let test = test(new, 20, &first(rows));
+        assert_eq!((test.passes, &test.worse[..]), (false, &["classes"][..]));
+        assert!(test.why_worse().unwrap().contains(&format!("`c0` (from {rows} to 0 right")));
+    }
+    assert!(test(&gone, 20, &first(5)).passes, "it was seldom right");
+    assert!(test(&gone, 150, &first(11)).passes, "it is tiny beside the others");
+    assert!(test(&collapsed, 20, &first(11)).passes, "one of 300 classes may be that unlucky");
+    let twins = first(20) + &"c1 0:1\n".repeat(16);
+    assert!(test(&collapsed, 20, &twins).passes, "two classes have the same rows");
+}
