@@ -18,7 +18,7 @@ use crate::Global;
 #[command(next_help_heading = "Scoring")]
 pub struct ScoreArgs {
     /// The data's format: auto, libsvm, csv, multiline-csv, spark-csv, decimal-comma-csv, tsv,
-    /// quoted-tsv, fasttext, jsonl or parquet
+    /// quoted-tsv, spark-tsv, decimal-point-csv, fasttext, jsonl or parquet
     #[arg(long, default_value = "auto")]
     pub format: Format,
     /// Tolerate up to N rows that cannot be read. `predict` gives each an empty answer, and other

@@ -7,7 +7,7 @@ use rotamax_sources::{CharNgrams, Format, ReadOptions, TextFeatures};
 #[command(next_help_heading = "Reading data (--config can hold these too)")]
 pub struct ReadArgs {
     /// The data's format: auto, libsvm, csv, multiline-csv, spark-csv, decimal-comma-csv, tsv,
-    /// quoted-tsv, fasttext, jsonl or parquet [default: auto]
+    /// quoted-tsv, spark-tsv, decimal-point-csv, fasttext, jsonl or parquet [default: auto]
     #[arg(long)]
     format: Option<Format>,
     /// In a table, the column to predict [default: label]

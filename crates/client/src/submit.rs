@@ -31,7 +31,7 @@ impl Client {
     pub async fn inherit_options(&self, job: &mut NewJob) -> Result<()> {
         if let Some(parent) = job.parent {
             job.options = match self.stored_model(parent).await {
-                Ok(model) => job.options.inheriting(model.header().options()),
+                Ok(model) => job.options.inheriting(&model.header().options_for_training()),
                 // A repeat does not need the parent, whose options the key's job has inherited.
                 Err(error) if error.kind == ErrorKind::NotFound => {
                     let holder = self.holder_of_key(&job.user, job.key).await?;
@@ -40,7 +40,8 @@ impl Client {
                 Err(error) => return Err(error),
             };
         } else if let Some(folder) = &job.parent_folder {
-            job.options = job.options.inheriting(folder.catalogue().options());
+            job.options =
+                job.options.inheriting(&folder.catalogue().header().options_for_training());
         }
         Ok(())
     }

@@ -33,7 +33,9 @@ impl Summary {
             // If bad rows may be skipped, the data is read again without those.
             return (options.bad_row_limit() == 0).then(|| (one_too_many(&reason, 0), &mark.place));
         }
-        let marks = self.marks.iter().filter(|_| options.missing_labels.is_empty());
+        let marks = self.marks.iter().filter(|(label, _)| {
+            options.missing_labels.is_empty() && options.is_unsettled_mark(label)
+        });
         let doubtful = marks.filter(|(label, mark)| !mark.has_nulls && !self.are_codes_like(label));
         let (label, mark) = doubtful.min_by_key(|(_, mark)| &mark.place)?;
         let problem = format!(

@@ -538,10 +538,11 @@ impl NumberedFeatures {
             groups: groups.clone(),
             runs: chosen.runs,
         };
+        let has_number_labels = counts.summary.has_number_labels(options);
         let mut options = options.for_model(counts.is_text());
         // See `CatalogueHeader::start_from`.
         (options.same_indices, options.matrix_width) = (false, 0);
-        options.nan_is_missing = counts.summary.has_number_labels();
+        options.nan_is_missing = has_number_labels;
         options.had_header =
             summary.has_tables && counts.is_text() && !options.has_feature_columns();
         options.had_values = summary.lists.is_some_and(|it| it.values);

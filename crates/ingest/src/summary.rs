@@ -13,8 +13,7 @@ use crate::{
 };
 use rotamax_features::{ClassSample, Featuriser, NumberSamples, TextSizes};
 use rotamax_sources::{
-    BadRowLog, CellTypes, Evidence, LineCounts, Lists, Names, ReadOptions, is_missing_mark,
-    is_number_label,
+    BadRowLog, CellTypes, Evidence, LineCounts, Lists, Names, ReadOptions, is_number_label,
 };
 
 /// Squared norms are counted in buckets: their f64 bits, rounded to 7 bits of mantissa.
@@ -170,14 +169,17 @@ impl Summary {
     }
 
     /// Whether the labels, apart from the marks of missing values, are all numbers.
-    pub(crate) fn has_number_labels(&self) -> bool {
-        let mut others = self.labels.keys().filter(|label| !is_missing_mark(label)).peekable();
+    pub(crate) fn has_number_labels(&self, options: &ReadOptions) -> bool {
+        let mut others =
+            self.labels.keys().filter(|label| !options.is_unsettled_mark(label)).peekable();
         others.peek().is_some() && others.all(is_number_label)
     }
 
     /// Whether some marks have been taken for classes, although among numbers they are missing values.
     pub(crate) fn has_missing_labels(&self, options: &ReadOptions) -> bool {
-        options.missing_labels.is_empty() && !self.marks.is_empty() && self.has_number_labels()
+        options.missing_labels.is_empty()
+            && !self.marks.is_empty()
+            && self.has_number_labels(options)
     }
 
     /// Forgets the suspect rows whose label has turned out to have other rows.

@@ -40,7 +40,9 @@ impl Summary {
     /// Fails if there are more bad rows than the options allow, or rows that only the whole data
     /// set shows to be bad. The summary must cover all of it.
     pub fn check_bad_rows(&self, options: &ReadOptions) -> Result<()> {
-        self.bad_rows.check(options.bad_row_limit(), &self.lines)?;
+        self.bad_rows
+            .check(options.bad_row_limit(), &self.lines)
+            .map_err(|it| self.evidence.explain(it))?;
         self.evidence.check(options, &self.lines)?;
         self.check_labels(options)
     }

@@ -121,7 +121,10 @@ impl ClosedModel {
         Ok(Self {
             fingerprint: provenance.fingerprint,
             parent: provenance.config.parent,
-            read: ReadOptions { format: options.format, ..folder.catalogue().options().clone() },
+            read: ReadOptions {
+                format: options.format,
+                ..folder.catalogue().header().options_for_training()
+            },
             checked_blocks,
         })
     }

@@ -44,7 +44,7 @@ impl<'a> ClosedParent<'a> {
         Ok(path.zip(open_parent(path, named)?).map(|(path, folder)| Self {
             path,
             fingerprint: folder.manifest().provenance.fingerprint,
-            options: folder.catalogue().options().clone(),
+            options: folder.catalogue().header().options_for_training(),
             opening_bytes,
         }))
     }
@@ -53,7 +53,7 @@ impl<'a> ClosedParent<'a> {
         self.fingerprint
     }
 
-    /// The options that its rows were read with.
+    /// The options that a warm start inherits.
     pub fn options(&self) -> &ReadOptions {
         &self.options
     }

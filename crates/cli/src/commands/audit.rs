@@ -40,7 +40,7 @@ pub struct Args {
     #[arg(long, visible_alias = "parent", value_name = "MODEL")]
     warm_start: Option<PathBuf>,
     /// The data's format: auto, libsvm, csv, multiline-csv, spark-csv, decimal-comma-csv, tsv,
-    /// quoted-tsv, fasttext, jsonl or parquet
+    /// quoted-tsv, spark-tsv, decimal-point-csv, fasttext, jsonl or parquet
     #[arg(long, default_value = "auto")]
     format: Format,
     #[command(flatten)]

@@ -3,7 +3,9 @@
 use std::cmp::Reverse;
 
 use foldhash::HashMap;
-use rotamax_sources::{Cell, CellTypes, LabelHash, label_hash, standard_label};
+use rotamax_sources::{
+    Cell, CellTypes, LabelHash, ReadOptions, is_missing_mark, label_hash, standard_label,
+};
 
 use super::{Catalogue, header::CatalogueHeader, old_versions::present_label};
 
@@ -24,6 +26,17 @@ impl Catalogue {
 }
 
 impl CatalogueHeader {
+    /// The options that a warm start inherits, and with which an audit reads. They say which marks of
+    /// missing values, such as `None`, are this model's classes.
+    pub fn options_for_training(&self) -> ReadOptions {
+        let mut options = self.options.clone();
+        if options.missing_labels.is_empty() {
+            options.mark_classes =
+                self.labels().iter().filter(|it| is_missing_mark(it)).cloned().collect();
+        }
+        options
+    }
+
     /// Builds the table that finds a class by the hash of its label. The class of an old model is also
     /// found by the present spelling of its label, unless that is another class's own.
     pub(super) fn class_by_label(&self) -> HashMap<LabelHash, u32> {

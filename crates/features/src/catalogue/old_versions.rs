@@ -16,7 +16,7 @@ use super::{
     pages::{index_name, write_name},
 };
 use crate::featuriser::{FeatureGroup, FeatureGroups};
-use rotamax_sources::{CharNgrams, Format, Names, ReadOptions, composed, standard_label};
+use rotamax_sources::{CharNgrams, Format, Names, ReadOptions, standard_label};
 
 /// The part that versions 1 and 2 share. `V` is the version's vocabulary.
 #[derive(Deserialize)]
@@ -230,8 +230,8 @@ pub(super) fn present_label<'a>(label: &'a str, options: &ReadOptions) -> Cow<'a
     if options.untyped_cells {
         let quoted = label.strip_prefix('"').and_then(|rest| rest.strip_suffix('"'));
         standard_label(&quoted.map_or(label.to_owned(), |it| it.replace("\"\"", "\""))).into()
-    } else if options.uncomposed_text {
-        composed(label)
+    } else if options.uncomposed_text && !label.is_ascii() {
+        standard_label(label).into()
     } else {
         label.into()
     }

@@ -180,7 +180,7 @@ fn labels_that_differ_only_in_capitals_stay_apart_and_are_named_in_one_warning()
         ("Straße", 20),
         ("STRASSE", 2),
         ("Oil lamps", 30),
-        ("Oil\u{a0}lamps", 1),
+        ("Oil  lamps", 1),
         ("Éclair", 15),
         ("éclair", 3),
     ];

@@ -116,13 +116,49 @@ b,"9\""
     let dialect = same("a.csv", format!("label,text\n{spark}"), json!({}), &clean);
     assert_eq!(dialect, "table with commas, backslashes before quotes");
     let tabs = spark.replace("\",\"", "\"\t\"").replace("b,", "b\t").replace(",c:", "\tc:");
-    same("a.tsv", &tabs, json!({}), &clean);
-    same("a.tsv", format!("label\ttext\n{tabs}"), json!({"text_column": "text"}), &clean);
+    needs_format("a.tsv", &tabs, json!({}), 1, "spark-tsv", &clean);
+    let table = format!("label\ttext\n{tabs}");
+    needs_format("a.tsv", &table, json!({"text_column": "text"}), 2, "spark-tsv", &clean);
     let unquoted = "label;text\n7\\\" lp;red\nb;a \\\"b\\\"\n";
     same("a.csv", unquoted, json!({}), &texts(&[["7\" lp", "red"], ["b", "a \"b\""]]));
 
     let paths = texts(&[["a", "c:\\x, y\\"], ["b", "\\\\host, \\\"hi\\\""]]);
     same("a.csv", &paths, json!({}), &paths);
+}
+
+#[test]
+fn between_tabs_backslashes_are_kept_unless_they_are_known_to_be_escapes() {
+    let code = r#""say \"hi\"""#;
+    let (lines, rows) = (format!("b\tred lid\na\t{code}\n"), [["b", "red lid"], ["a", code]]);
+    let with_plain = texts(&[rows[0], rows[1], ["b", "9\" cup"]]);
+    for (header, keys) in [("", json!({})), ("label\ttext\n", json!({"text_column": "text"}))] {
+        let (text, line) = (format!("{header}{lines}"), 2 + header.lines().count() as u64);
+        needs_format("a.tsv", &text, keys.clone(), line, "tsv", &texts(&rows));
+        let unescaped = texts(&[rows[0], ["a", "say \"hi\""]]);
+        needs_format("a.tsv", &text, keys.clone(), line, "spark-tsv", &unescaped);
+        same("a.tsv", format!("{text}b\t9\" cup\n"), keys, &with_plain);
+    }
+    same("a.tsv", &lines, json!({"char_ngrams": null, "ngrams": 2}), &texts(&rows));
+    assert_eq!(
+        rotamax_sources::split_line(&format!("a\t{code}"), false).unwrap().1,
+        code.as_bytes()
+    );
+}
+
+#[test]
+fn a_row_that_is_bad_because_a_backslash_was_not_taken_for_an_escape_names_the_format() {
+    let (folder, text) = (Folder::new(), "label,text\nb,lid\na,\"pipe 2\\\"\nof\nbrass\"\n");
+    let clean = texts(&[["b", "lid"], ["a", "pipe 2\"\nof\nbrass"]]);
+    same("a.csv", text, json!({"format": "spark-csv"}), &clean);
+    let model = load_with(folder.write("clean.csv", clean), &reading(json!({}))).unwrap();
+    let path = folder.write("a.csv", text);
+    for outcome in [
+        load_with(&path, &reading(json!({}))).map(drop),
+        load_with(&path, &reading(json!({"max_bad_rows": 1}))).map(drop),
+        answers(&model, &path, Format::Auto).map(drop),
+    ] {
+        assert!(folder.refusal(outcome).contains("--format spark-csv"));
+    }
 }
 
 #[test]
@@ -296,6 +332,22 @@ fn numbers_may_have_decimal_commas_and_separators_between_thousands() {
         format,
         &clean(&["2.5", "1250"]),
     );
+    let whole = table(";", &["950", "1.250", "23.000"]);
+    needs_format("a.csv", &whole, keys(), 3, format, &clean(&["950", "1250", "23000"]));
+    needs_format("a.csv", &whole, keys(), 3, "decimal-point-csv", &clean(&["950", "1.25", "23"]));
+    needs_format(
+        "a.csv",
+        &table(";", &["7", "1,250"]),
+        keys(),
+        3,
+        "decimal-point-csv",
+        &clean(&["7", "1250"]),
+    );
+    for point in ["2.5", "0.125", "1000.125"] {
+        same("a.csv", table(";", &["1.250", point]), keys(), &table(",", &["1.25", point]));
+        same("a.csv", table(";", &[point, "1.250"]), keys(), &table(",", &[point, "1.25"]));
+    }
+    same("a.csv", table(";", &["7", "1.250.000"]), keys(), &clean(&["7", "1250000"]));
     let folder = Folder::new();
     let doubtful = load_with(folder.write("a.csv", clean(&["7", "1,250"])), &reading(keys()));
     assert!(folder.refusal(doubtful).starts_with("a.csv:3: `1,250` has a decimal comma, or else"));

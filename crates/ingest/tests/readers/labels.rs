@@ -67,11 +67,23 @@ fn a_querys_first_line_is_a_header_if_it_names_the_models_column() {
         for doubtful in ["text\tsource", "aisle\twording", "Product ID\tProduct Name"] {
             let message = folder.refusal(count(doubtful, Format::Auto));
             assert!(message.starts_with("q.tsv") && message.contains("--format tsv"), "{message}");
-            assert!(asked(&model, &query(doubtful), Format::Auto).is_err(), "{doubtful}");
             assert_eq!(count(doubtful, Format::Tsv), Ok(2), "{doubtful}");
         }
         for rows in ["new\tred cup\na\tred\nnewer\tcup\n", "sku7\tcup\nsku8\tlid\nsku9\tcup\n"] {
             assert_eq!(answers(&model, &folder.write("q.tsv", rows), Format::Auto), Ok(3));
+        }
+        for dummy in ["?\tcup\n", "?\tcup\n?\tlid\n", "unknown\tcup\nunknown\tlid\n"] {
+            let count = answers(&model, &folder.write("q.tsv", dummy), Format::Auto);
+            assert_eq!(count, Ok(dummy.lines().count()), "{dummy}");
+        }
+        for (test_rows, is_read) in [
+            ("new\tdesk lamp\na\tred cup\n", true),
+            ("new\tlamp\na\tred\n", true),
+            ("aisle\twording\na\tred cup\n", false),
+            ("aisle\twording\tshop\na\tred\n", false),
+        ] {
+            let rows = asked(&model, &folder.write("q.tsv", test_rows), Format::Auto);
+            assert_eq!(rows.map(|it| it.len()).ok(), is_read.then_some(2), "{test_rows}");
         }
         let with_ids = folder.write("q.tsv", "sku\tname\n7\tcup\n");
         assert!(folder.refusal(answers(&model, &with_ids, Format::Auto)).contains("be a header"));
@@ -124,6 +136,36 @@ fn a_mark_among_words_needs_the_option_unless_all_are_codes_like_it() {
         assert_eq!(labels_asked(&codes, &folder.write("q.csv", text)).unwrap(), [other, mark]);
         assert!(codes.report().warnings[0].contains(&format!("`{mark}` became a class")));
     }
+}
+
+#[test]
+fn a_mark_that_a_model_has_as_a_class_needs_no_option() {
+    let folder = Folder::new();
+    let json =
+        "{\"label\": \"None\", \"text\": \"red\"}\n{\"label\": \"mild\", \"text\": \"cup\"}\n";
+    let parent = loaded("a.jsonl", json, json!({}));
+    let of_parent = parent.catalogue().header().options_for_training();
+    let same_rows = folder.write("a.csv", "label,text\nNone,red\nmild,cup\n");
+    assert_eq!(load_with(&same_rows, &of_parent).unwrap().hash(), parent.hash());
+    let for_child = ReadOptions::default().inheriting(&of_parent);
+    let child =
+        load_with(folder.write("a.csv", "label,text\nNone,red\n1,cup\n"), &for_child).unwrap();
+    assert_eq!(labels_asked(&child, &same_rows).unwrap()[0], "None");
+    let other_mark = folder.write("a.csv", "label,text\nNone,red\nNA,cup\n");
+    assert!(folder.refusal(load_with(other_mark, &for_child)).contains("--missing-label 'NA'"));
+}
+
+#[test]
+fn the_kind_of_a_space_makes_no_other_class() {
+    let table = |labels: [&str; 4]| {
+        format!("label,text\n{}", labels.map(|it| format!("{it},red\n")).concat())
+    };
+    let clean = loaded("a.csv", &table(["tea pot", "tea pot", "1", "lid"]), json!({}));
+    let pasted = table(["tea pot", "tea\u{a0}pot", "1.0\u{a0}", "\u{200b}lid\u{3000}"]);
+    let folder = Folder::new();
+    let path = folder.write("a.csv", pasted);
+    check(&path, &reading(json!({})), &clean);
+    assert_eq!(labels_asked(&clean, &path).unwrap(), ["tea pot", "tea pot", "1", "lid"]);
 }
 
 #[test]

@@ -34,12 +34,23 @@ pub enum Format {
     QuotedTsv,
     /// A JSON object on each line.
     Jsonl,
+    /// Like [`Self::QuotedTsv`], but a backslash escapes a quote.
+    SparkTsv,
+    /// Like [`Self::MultilineCsv`], and its numbers are written like `1,250.75`.
+    DecimalPointCsv,
 }
 
 impl Format {
     /// Whether it says that every file has a header and separators.
     pub fn is_table(self) -> bool {
-        matches!(self, Self::Csv | Self::MultilineCsv | Self::SparkCsv | Self::DecimalCommaCsv)
+        matches!(
+            self,
+            Self::Csv
+                | Self::MultilineCsv
+                | Self::SparkCsv
+                | Self::DecimalCommaCsv
+                | Self::DecimalPointCsv
+        )
     }
 }
 
@@ -50,7 +61,8 @@ impl FromStr for Format {
         serde_json::from_value(name.into()).map_err(|_| {
             Error::bad_input(format!(
                 "`{name}` is not a format; choose auto, libsvm, csv, multiline-csv, spark-csv, \
-                 decimal-comma-csv, tsv, quoted-tsv, fasttext, jsonl or parquet"
+                 decimal-comma-csv, decimal-point-csv, tsv, quoted-tsv, spark-tsv, fasttext, jsonl \
+                 or parquet"
             ))
         })
     }

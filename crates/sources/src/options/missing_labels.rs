@@ -1,6 +1,7 @@
 //! The labels that stand for a missing one.
 
 use super::ReadOptions;
+use crate::standard_label;
 
 /// What R, pandas, Python, SQL databases and spreadsheets write for a missing value.
 const MARKS: [&str; 10] =
@@ -12,9 +13,16 @@ pub fn is_missing_mark(label: &str) -> bool {
     MARKS.contains(&label) || label.strip_prefix('-').unwrap_or(label).eq_ignore_ascii_case("nan")
 }
 
+impl ReadOptions {
+    /// Whether this label is a [mark](is_missing_mark) that no model has shown to be a class.
+    pub fn is_unsettled_mark(&self, label: &str) -> bool {
+        is_missing_mark(label) && !self.mark_classes.iter().any(|it| it == label)
+    }
+}
+
 /// Which labels a reader drops, besides the empty one.
 pub enum MissingLabels {
-    /// The user has listed them.
+    /// The user has listed them. Each is here as it was given, and in its standard spelling.
     Stated(Vec<String>),
     /// Every [mark](is_missing_mark), because the other labels are numbers.
     Marks,
@@ -28,7 +36,9 @@ impl MissingLabels {
         match (&options.missing_labels[..], options.nan_is_missing) {
             ([], false) => Self::Undecided,
             ([], true) => Self::Marks,
-            (stated, _) => Self::Stated(stated.to_vec()),
+            (stated, _) => Self::Stated(
+                stated.iter().flat_map(|it| [it.clone(), standard_label(it)]).collect(),
+            ),
         }
     }
 

@@ -123,6 +123,9 @@ pub struct ReadOptions {
     /// Whether Python's `feature_names` replaced names that were numbers, and not the columns'
     /// positions. In a query, a number could then mean either, so it cannot stand for a name.
     pub had_numbered_columns: bool,
+    /// Marks such as `None` that are known to be classes, because a parent or an audited model has
+    /// them. No model keeps it.
+    pub mark_classes: Vec<String>,
     /// Whether the model's data was read by rotamax 0.3.0 or earlier, which kept each text's Unicode
     /// spelling, and ended a word at the marks of some scripts. Its queries are still read in that
     /// way. The catalogue's header stores it.
@@ -281,6 +284,7 @@ impl ReadOptions {
         }
         if self.missing_labels.is_empty() {
             options.missing_labels.clone_from(&parent.missing_labels);
+            options.mark_classes.clone_from(&parent.mark_classes);
         }
         options.label_column = options.label_column.or_else(|| parent.label_column.clone());
         options.weight_column = options.weight_column.or_else(|| parent.weight_column.clone());
@@ -326,6 +330,7 @@ impl ReadOptions {
             remembered: true,
             features_were_chosen: false,
             numbered_table: None,
+            mark_classes: Vec::new(),
             ..self.clone()
         };
         if is_text && self.column_flag().is_some() && !self.has_feature_columns() {
@@ -338,7 +343,7 @@ impl ReadOptions {
     /// its first line.
     pub(crate) fn may_read_as_table(&self, seen: Format) -> bool {
         match self.format {
-            Format::Auto | Format::Tsv | Format::QuotedTsv => {
+            Format::Auto | Format::Tsv | Format::QuotedTsv | Format::SparkTsv => {
                 seen == Format::Csv || self.names_a_table()
             }
             stated => stated.is_table(),
@@ -355,12 +360,15 @@ impl ReadOptions {
         let (data, has_columns, has_label_lists) = match format {
             Format::Auto | Format::Libsvm => ("LIBSVM", false, true),
             Format::Fasttext => ("fastText's format", false, true),
-            Format::Tsv | Format::QuotedTsv => ("tab-separated text", false, false),
+            Format::Tsv | Format::QuotedTsv | Format::SparkTsv => {
+                ("tab-separated text", false, false)
+            }
             Format::Rows => ("a matrix", false, false),
             Format::Csv
             | Format::MultilineCsv
             | Format::SparkCsv
             | Format::DecimalCommaCsv
+            | Format::DecimalPointCsv
             | Format::Jsonl => ("a table", true, false),
             Format::Parquet => ("Parquet", true, false),
         };

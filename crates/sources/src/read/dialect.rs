@@ -116,17 +116,20 @@ impl Facts<'_> {
                 true
             }
             (Format::Auto, Format::Jsonl) => return Ok(seen),
-            (Format::Tsv | Format::QuotedTsv, _) if !options.names_a_table() => {
+            (Format::Tsv | Format::QuotedTsv | Format::SparkTsv, _) if !options.names_a_table() => {
                 header.is_some_and(|it| it.separator() == b'\t' && it.makes_a_table())
             }
-            (Format::Auto | Format::Tsv | Format::QuotedTsv, _) => match (self.purpose, first_line)
-            {
-                (Purpose::Query { text: true, .. }, Some(line)) => self.starts_with_header(line)?,
-                (Purpose::Query { text: true, .. }, None) => false,
-                _ if options.names_a_table() || seen == Format::Csv => true,
-                _ if seen == Format::Auto => return Ok(Format::Libsvm),
-                _ => false,
-            },
+            (Format::Auto | Format::Tsv | Format::QuotedTsv | Format::SparkTsv, _) => {
+                match (self.purpose, first_line) {
+                    (Purpose::Query { text: true, .. }, Some(line)) => {
+                        self.starts_with_header(line)?
+                    }
+                    (Purpose::Query { text: true, .. }, None) => false,
+                    _ if options.names_a_table() || seen == Format::Csv => true,
+                    _ if seen == Format::Auto => return Ok(Format::Libsvm),
+                    _ => false,
+                }
+            }
             (stated, _) => return Ok(stated),
         };
         Ok(if is_table { Format::Csv } else { Format::Tsv })
@@ -261,6 +264,8 @@ impl Facts<'_> {
             quotes: self.quotes(header.separator()),
             decimal_mark: match (self.options.format, header.separator()) {
                 (Format::DecimalCommaCsv, _) if !self.is_frame() => DecimalMark::Comma,
+                (Format::DecimalPointCsv, _) => DecimalMark::Point,
+                (Format::SparkCsv, _) => DecimalMark::ProbablyPoint,
                 (_, b';') => DecimalMark::ProbablyComma,
                 _ => DecimalMark::ProbablyPoint,
             },
@@ -289,10 +294,11 @@ impl Facts<'_> {
     fn quotes(&self, separator: u8) -> Quotes {
         match self.options.format {
             _ if self.is_frame() => Quotes::Written(Escape::Doubled),
-            Format::SparkCsv => Quotes::Written(Escape::Backslash),
-            Format::MultilineCsv | Format::DecimalCommaCsv | Format::QuotedTsv => {
-                Quotes::Written(Escape::Doubled)
-            }
+            Format::SparkCsv | Format::SparkTsv => Quotes::Written(Escape::Backslash),
+            Format::MultilineCsv
+            | Format::DecimalCommaCsv
+            | Format::DecimalPointCsv
+            | Format::QuotedTsv => Quotes::Written(Escape::Doubled),
             Format::Tsv if separator == b'\t' => Quotes::WithinLines,
             _ => Quotes::Unstated,
         }

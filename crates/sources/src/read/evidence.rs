@@ -32,6 +32,10 @@ pub enum Clue {
     NeedlessQuotes,
     /// A text is not in quotes.
     UnquotedText,
+    /// Between tabs, a line that Spark could have written kept its quotes and backslashes.
+    KeptEscapes,
+    /// The same in raw text whose label has none, so that they change only runs of characters.
+    KeptEscapesInText,
 
     /// A record was read with backslashes as escapes.
     BackslashesEscape,
@@ -48,6 +52,10 @@ pub enum Clue {
     CommaMayGroup,
     /// A number such as `1.250` was read with a decimal point.
     PointMayGroup,
+    /// The same in a table with semicolons, which suggest decimal commas.
+    PointMayGroupBySemicolons,
+    /// In such a table, a number such as `24.5` can only have a decimal point.
+    DecimalPoint,
 
     /// A label of fastText has a comma, a semicolon or a no-break space in it.
     SeparatorInLabel,
@@ -55,6 +63,8 @@ pub enum Clue {
     OneWordText,
     /// In a query, a first line of labelled text has a label that the model lacks.
     UnknownFirstLabel,
+    /// The same, if the line is taken for a header only where its text of one word stands out.
+    UnknownFirstLabelOfWord,
     /// In a query, another line has such a label.
     UnknownLaterLabel,
     /// In a query, a line has one of the model's labels.
@@ -66,7 +76,7 @@ pub enum Clue {
 pub(crate) struct Clues(u32);
 
 impl Clues {
-    const ALL: [Clue; 20] = [
+    const ALL: [Clue; 25] = [
         Clue::RowsAsOneValue,
         Clue::ValueOfLines,
         Clue::NeededQuotes,
@@ -75,6 +85,8 @@ impl Clues {
         Clue::BareQuote,
         Clue::NeedlessQuotes,
         Clue::UnquotedText,
+        Clue::KeptEscapes,
+        Clue::KeptEscapesInText,
         Clue::BackslashesEscape,
         Clue::BackslashMayNotEscape,
         Clue::BackslashesMayEscape,
@@ -82,9 +94,12 @@ impl Clues {
         Clue::DecimalComma,
         Clue::CommaMayGroup,
         Clue::PointMayGroup,
+        Clue::PointMayGroupBySemicolons,
+        Clue::DecimalPoint,
         Clue::SeparatorInLabel,
         Clue::OneWordText,
         Clue::UnknownFirstLabel,
+        Clue::UnknownFirstLabelOfWord,
         Clue::UnknownLaterLabel,
         Clue::KnownLabel,
     ];
@@ -164,9 +179,10 @@ impl Evidence {
         let between_tabs = "pass --format tsv if each line is a row, or --format quoted-tsv if a \
                             CSV library has quoted the values";
         let backslashes = "pass --format spark-csv if a backslash escapes a quote, or --format \
-                           multiline-csv if it is an ordinary character";
-        let decimals = "pass --format decimal-comma-csv if commas mark the fractions, or save the \
-                        numbers without separators between thousands";
+                           multiline-csv if it is an ordinary character (with tabs, spark-tsv or \
+                           quoted-tsv)";
+        let decimals = "pass --format decimal-comma-csv if commas mark the fractions, or --format \
+                        decimal-point-csv if points do";
         Some(match clue {
             Clue::RowsAsOneValue if !has(Clue::ValueOfLines) && !has(Clue::NeededQuotes) => {
                 format!(
@@ -186,6 +202,12 @@ impl Evidence {
                  quoted-tsv to remove them, or --format tsv to keep them"
                     .to_owned()
             }
+            Clue::KeptEscapesInText if !options.has_char_ngrams() => return None,
+            Clue::KeptEscapes | Clue::KeptEscapesInText if !has(Clue::BareQuote) => {
+                "this row's quotes and backslashes may be Spark's, or part of its values; pass \
+                 --format spark-tsv to remove them, or --format tsv to keep them"
+                    .to_owned()
+            }
             Clue::BackslashesMayEscape if has(Clue::BackslashesEscape) => format!(
                 "this row's backslashes have two meanings, as other rows use them as escapes; \
                  {backslashes}"
@@ -201,13 +223,29 @@ impl Evidence {
                 "other numbers have decimal commas, so a point in this row may stand between \
                  thousands; {decimals}"
             ),
-            Clue::UnknownFirstLabel if has(Clue::KnownLabel) && !has(Clue::UnknownLaterLabel) => {
+            Clue::PointMayGroupBySemicolons if !has(Clue::DecimalPoint) => format!(
+                "a number in this row has a decimal point, or else one between thousands, as is \
+                 usual with semicolons; {decimals}"
+            ),
+            Clue::UnknownFirstLabelOfWord if has(Clue::OneWordText) => return None,
+            Clue::UnknownFirstLabel | Clue::UnknownFirstLabelOfWord
+                if has(Clue::KnownLabel) && !has(Clue::UnknownLaterLabel) =>
+            {
                 "the model has the label of every line but the first, so that may be a header; if \
                  it is, remove it, and if it is a row, pass --format tsv"
                     .to_owned()
             }
             _ => return None,
         })
+    }
+
+    /// Adds advice to the error of a bad row, if an earlier row may have been ended too soon.
+    pub fn explain(&self, mut error: Error) -> Error {
+        if self.has(Clue::BackslashesMayEscape) {
+            error.message +=
+                "; if a backslash escapes a quote in this file, pass --format spark-csv";
+        }
+        error
     }
 
     /// A warning of the only value of several lines, if those are whole rows. The file is valid only by

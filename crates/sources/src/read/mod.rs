@@ -364,10 +364,10 @@ impl<'a> PieceReader<'a> {
         self.note_all(self.last_clues);
         let is_row = is_row?;
         if is_row {
+            respell_label(&mut row.label, self.uncomposed_text);
             if self.missing_labels.contains(&row.label) {
                 row.label.clear();
             }
-            respell_label(&mut row.label, self.uncomposed_text);
             row.tidy().map_err(ReadError::BadRow)?;
         } else if let Some(change) = change_of(&self.file) {
             return Err(change.into());
@@ -407,7 +407,9 @@ impl<'a> PieceReader<'a> {
         match error {
             // `--max-bad-rows` does not apply to a matrix.
             ReadError::BadRow(error) if self.piece.format == Format::Rows => Err(error),
-            ReadError::BadRow(error) => log.add(self.place(), error, limit),
+            ReadError::BadRow(error) => {
+                log.add(self.place(), error, limit).map_err(|it| self.evidence.explain(it))
+            }
             ReadError::Fatal(error) => Err(error),
         }
         .map_err(|error| self.locate_error(error))

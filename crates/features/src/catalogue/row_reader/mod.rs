@@ -1,18 +1,19 @@
 //! Reads rows for a trained model, in the numbers of its catalogue.
 
+mod label_check;
 mod parallel;
 
 use std::{ops::Deref, path::Path, sync::Arc};
 
 use rotamax_base::{Error, Result};
 
+use self::label_check::{HeaderDoubt, check_label};
 use super::matching::Renumbering;
 use crate::Catalogue;
 use crate::Featuriser;
 use rotamax_sources::{
-    BadRowLog, Clue, EncodedRow, Evidence, FirstLine, Format, LineCounts, MOST_LISTED, MemoryLimit,
-    Origin, Piece, PieceReader, Purpose, RawRow, ReadError, ReadOptions, before_separator,
-    cut_pieces, excerpt, is_missing_mark, joined_label, list_parts,
+    BadRowLog, EncodedRow, Evidence, Format, LineCounts, MOST_LISTED, MemoryLimit, Origin, Piece,
+    PieceReader, Purpose, RawRow, ReadError, ReadOptions, cut_pieces, list_parts,
 };
 
 /// What a user may choose about how a model reads rows. The other options are the model's own.
@@ -48,6 +49,7 @@ pub struct RowReader<'a> {
     bad_rows: BadRowLog,
     /// What the files that have ended have shown of their dialect.
     evidence: Evidence,
+    header_doubt: HeaderDoubt,
     /// Whether there is no other data, so that the evidence is judged at the end.
     has_all_rows: bool,
     format_warning: Option<String>,
@@ -77,6 +79,7 @@ impl<'a> RowReader<'a> {
             needs_labels: false,
             bad_rows: BadRowLog::default(),
             evidence: Evidence::default(),
+            header_doubt: HeaderDoubt::default(),
             has_all_rows: true,
             format_warning: None,
             warns: true,
@@ -171,6 +174,7 @@ impl<'a> RowReader<'a> {
                     return Ok(true);
                 }
                 Ok(false) => {
+                    self.header_doubt.end_file()?;
                     self.current.iter_mut().for_each(|it| self.evidence.merge(it.take_evidence()));
                     let Some(piece) = self.waiting.next() else {
                         return self.check_evidence().map(|()| false);
@@ -210,7 +214,8 @@ impl<'a> RowReader<'a> {
         }
         let is_label = |label: &str| self.catalogue.class_of(label).is_some();
         if !self.only_held_out && reader.has_untyped_labels() && !row.label.is_empty() {
-            check_label(reader, row, &self.options, self.needs_labels, is_label)?;
+            let doubt = (!self.needs_labels).then_some(&mut self.header_doubt);
+            check_label(reader, row, &self.options, doubt, is_label)?;
         }
         // A line that starts with one of the model's labels and a tab is no header.
         let warning = reader.take_warning().filter(|_| !is_label(&row.label));
@@ -290,46 +295,4 @@ fn warn_once(first: &mut Option<String>, warning: Option<String>, warns: bool) {
         }
         *first = Some(warning);
     }
-}
-
-/// Holds a label of a text file against the model's classes, as training holds it against the other
-/// labels. It may be a mark for a missing value, be joined to a word, or be a header's first name.
-fn check_label(
-    reader: &mut PieceReader,
-    row: &mut RawRow,
-    options: &ReadOptions,
-    needs_labels: bool,
-    is_label: impl Fn(&str) -> bool,
-) -> Result<()> {
-    let is_mark = options.missing_labels.is_empty() && is_missing_mark(&row.label);
-    let may_be_joined = reader.has_given(Clue::SeparatorInLabel);
-    // Once a later line has an unknown label, those of the first lines show nothing.
-    let may_show_header = reader.may_have_header() && !reader.has_noted(Clue::UnknownLaterLabel);
-    if !(is_mark || may_be_joined || may_show_header) {
-        return Ok(());
-    }
-    if is_label(&row.label) {
-        reader.note(Clue::KnownLabel);
-        return Ok(());
-    }
-    if may_be_joined && before_separator(&row.label).is_some_and(&is_label) {
-        return Err(joined_label());
-    }
-    match row.first_line {
-        _ if is_mark => row.label.clear(),
-        // An answer to a header would make every other answer one line late. What stands before the
-        // tab in a row is a label, or else an identifier, which has digits.
-        Some(FirstLine::OneWord | FirstLine::OfTable)
-            if !needs_labels && !row.label.contains(|it: char| it.is_ascii_digit()) =>
-        {
-            return Err(Error::bad_input(format!(
-                "the model has no label {}, so this line may be a header; if it is, remove it, and \
-                 if it is a row, pass --format tsv",
-                excerpt(row.label.as_bytes())
-            )));
-        }
-        Some(_) => reader.note(Clue::UnknownFirstLabel),
-        None => reader.note(Clue::UnknownLaterLabel),
-    }
-    Ok(())
 }

@@ -12,6 +12,8 @@ use crate::{
 pub(in crate::read) enum DecimalMark {
     /// The user has said that commas mark the fractions.
     Comma,
+    /// The user has said that points do.
+    Point,
     /// The table has semicolons, as it would with decimal commas. The other numbers must confirm it.
     ProbablyComma,
     /// The table has another separator, so `1,250` is a bad cell.
@@ -30,11 +32,23 @@ impl DecimalMark {
     ) -> Result<&'a [u8]> {
         // The no-break spaces end in these two bytes.
         let is_special = |byte: &u8| matches!(byte, b',' | b' ' | 0xa0 | 0xaf);
-        if !cell.iter().any(is_special) && self != Self::Comma {
-            let may_group = !clues.has(Clue::PointMayGroup)
+        let is_plain = !cell.iter().any(is_special)
+            && match self {
+                Self::Comma => false,
+                Self::ProbablyComma => match cell.iter().filter(|&&byte| byte == b'.').count() {
+                    0 => true,
+                    1 => clues.has(Clue::DecimalPoint),
+                    _ => false,
+                },
+                Self::Point | Self::ProbablyPoint => true,
+            };
+        if is_plain {
+            if !clues.has(Clue::PointMayGroup)
                 && matches!(cell, [.., b'.', _, _, _])
-                && is_grouped(unsigned(cell), b'.');
-            clues.add_if(may_group, Clue::PointMayGroup);
+                && is_grouped(unsigned(cell), b'.')
+            {
+                clues.add_all(self.clues_of_doubtful_point());
+            }
             return Ok(cell);
         }
         let spaced =
@@ -43,15 +57,23 @@ impl DecimalMark {
         let (with_comma, with_point) =
             (is_number(number, b',', b'.'), is_number(number, b'.', b','));
         let mark = match (with_comma, with_point, self) {
-            (false, false, _) | (false, _, Self::Comma) => return Ok(cell),
-            (false, true, _) => b'.',
+            (false, false, _) | (false, _, Self::Comma) | (_, false, Self::Point) => {
+                return Ok(cell);
+            }
+            (false, true, _) | (_, true, Self::Point) => {
+                clues.add_if(self == Self::ProbablyComma, Clue::DecimalPoint);
+                b'.'
+            }
             (true, false, _) | (true, true, Self::Comma) => {
-                clues.add_if(number.contains(&b','), Clue::DecimalComma);
+                let has_grouping_point = self != Self::Comma && number.contains(&b'.');
+                clues.add_if(number.contains(&b',') || has_grouping_point, Clue::DecimalComma);
                 b','
             }
             // Spaces around a number do not settle what its point means.
             (true, true, _) if !number.contains(&b',') => {
-                clues.add_if(number.contains(&b'.'), Clue::PointMayGroup);
+                if number.contains(&b'.') {
+                    clues.add_all(self.clues_of_doubtful_point());
+                }
                 b'.'
             }
             (true, true, Self::ProbablyComma) => {
@@ -61,7 +83,7 @@ impl DecimalMark {
             (true, true, Self::ProbablyPoint) => {
                 return Err(Error::bad_input(format!(
                     "{} has a decimal comma, or else one between thousands; pass --format \
-                     decimal-comma-csv, or save the numbers without separators between thousands",
+                     decimal-comma-csv or --format decimal-point-csv",
                     excerpt(number)
                 )));
             }
@@ -73,6 +95,13 @@ impl DecimalMark {
             _ => Some(byte),
         }));
         Ok(scratch)
+    }
+
+    /// The clues of a number such as `1.250` that is read with a decimal point.
+    fn clues_of_doubtful_point(self) -> Clues {
+        let mut clues = Clues::of(Clue::PointMayGroup);
+        clues.add_if(self == Self::ProbablyComma, Clue::PointMayGroupBySemicolons);
+        clues
     }
 }
 

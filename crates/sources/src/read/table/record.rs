@@ -31,7 +31,8 @@ impl Record {
 
     /// Splits one line of raw text, which is not in a file, as it would be in one.
     pub fn of_raw_text(line: &[u8]) -> Self {
-        let (mut record, mut scan) = (Self::new(b'\t'), Scan::new(b'\t', None, Width::RawText));
+        let (mut record, mut scan) =
+            (Self::new(b'\t'), Scan::new(b'\t', Some(Escape::Doubled), Width::RawText));
         record.begin(line);
         match scan.line(line) {
             End::Closed(escape)

@@ -30,7 +30,7 @@ pub(in crate::read) enum Quotes {
     Unstated,
     /// A CSV library wrote them all, with this escape.
     Written(Escape),
-    /// Between tabs, each line is a row.
+    /// Between tabs, each line is a row, and a backslash is an ordinary character.
     WithinLines,
 }
 
@@ -135,7 +135,11 @@ impl<'a> Records<'a> {
             }
         }
         self.record.begin(line);
-        let stated = if let Quotes::Written(escape) = quotes { Some(escape) } else { None };
+        let stated = match quotes {
+            Quotes::Unstated => None,
+            Quotes::Written(escape) => Some(escape),
+            Quotes::WithinLines => Some(Escape::Doubled),
+        };
         let mut scan = Scan::new(separator, stated, width);
         let end = scan.line(self.record.text());
         match separator {
@@ -193,6 +197,15 @@ impl<'a> Records<'a> {
                     && self.record.has_quotes_of_its_text(scan) =>
             {
                 self.clues.add_if(is_unstated && scan.fields() == 2, Clue::NeedlessQuotes);
+            }
+            // Plain text often has strings of source code or JSON, such as `"a \"b\""`.
+            End::Closed(Escape::Backslash) if is_unstated && scan.is_each_line_a_row() => {
+                let is_in_text = width == Width::RawText && !self.record.text().starts_with(b"\"");
+                self.clues.add(if is_in_text {
+                    Clue::KeptEscapesInText
+                } else {
+                    Clue::KeptEscapes
+                });
             }
             End::Closed(escape) => return self.split(scan, escape),
             End::Open if quotes != Quotes::WithinLines && !is_doubtful => {

@@ -254,7 +254,13 @@ pub fn standard_label(label: &str) -> String {
 #[inline]
 pub(crate) fn respell_label(label: &mut String, uncomposed_text: bool) {
     label.truncate(without_idle_zeros(label).len());
-    if !uncomposed_text && let Cow::Owned(respelt) = composed(label) {
+    if uncomposed_text || label.is_ascii() {
+        return;
+    }
+    if let Some(plain) = unicode::with_plain_spaces(label) {
+        // What is left may spell a number.
+        *label = standard_label(&plain);
+    } else if let Cow::Owned(respelt) = composed(label) {
         *label = respelt;
     }
 }
