@@ -21,6 +21,8 @@ cluster's validation share it, so no cut can change it.
 | A quoted value between tabs with a line that is no row | One value | Another quote is such a one |
 | `1<TAB>"red"` | With its quotes | Every text is quoted, and runs of characters are features |
 | `\"` | An escape, if only that makes the record valid | Another record is valid both ways, and differs |
+| The same between tabs, within one line | Ordinary characters | No other quote is one that a CSV library cannot write |
+| `1.250` between semicolons | 1.25 | No other number can only have a decimal point |
 | `1,250` between semicolons | 1.25 | No other number can only have a decimal comma |
 
 ## Options that were not taken
@@ -41,13 +43,22 @@ These were weighed and not built, so they have no measurements.
 `NA` is R's missing value and Namibia's code, and `None` is Python's and a level of severity. Among numbers a mark has one
 meaning. Among words it has two, so a text file is refused until `--missing-label` chooses. A warning, which `nan` had, leaves a
 wrong model. ISO's codes are exempt, because `nan` among languages was documented, and so are formats that have nulls.
-The cost is that data with a true class `None` needs `--missing-label ''` once; warm starts inherit it.
+The cost is that data with a true class `None` needs `--missing-label ''` once; warm starts inherit it. A mark that
+a parent or an audited model has as a class needs no option. Only that mark is settled, so next week's `NA` is still refused.
 
 ## What went wrong on the way
 
 Between tabs the cutter does not know whether a file is a table, and so how many fields a record has. The reader at first
 used that count to give up on a quote, and the two then paired later quotes differently. A property test found it on its ninth
 case. Now the extent of a record between tabs never depends on its width.
+
+Between tabs, `\"` was at first an escape, as in CSV. But lines of source code are valid Spark records, so plain files changed
+their meaning in silence. Refusing those that also have a bare quote would have refused ordinary files. So the usual reading
+there is the plain one, and Spark's files need `--format spark-tsv`.
+
+A first line with an unknown label was at first refused in every query. Test rows often have a new class, and a header among them
+is one wrong row, so it must now also look unlike the other lines. For `predict` a header shifts every answer, so the refusal stays,
+unless another line has the same label.
 
 ## What is still a guess
 

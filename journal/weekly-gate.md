@@ -95,3 +95,16 @@ widen it far too much if there are thousands of small labels. So there are two i
 label's `1 / rows²`. The unit tests find the truth in at least 94% of test sets with a rare label, and in 93 to 97% with
 even labels. An [earlier attempt](bugs/macro-recall-interval-is-wrong.md) also widened the gate's test, so that one rare
 label hid the collapse of another. The verdict therefore keeps the interval of the rows that changed.
+
+## A lost class
+
+**Problem.** Of WordNet's 300 largest classes, the 10th, 15th, 20th or 31st could be left out of training, and the gate passed.
+One class is a third of a point of macro recall, and the log-loss leaves out its rows.
+
+**Choice.** Each class is judged too. If it is gone, ten right answers of the old model are enough. If it is still there, it
+must have lost three quarters of them, and a sign test must rule out the luck of the rows among all the classes judged. Rows
+that went back to another class count against the loss, because a seed decides between two classes with the same rows. A class
+with under a tenth of the mean label's test rows is exempt, or a large test set would fail every week for its long tail.
+
+**Measurements.** All four of those models now fail. With `gate.py --seeds 4 -- --ngrams 1`, none of 12 pairs of seeds fails on
+each of those 300 classes, all of WordNet, and the place names. The constants were chosen by reasoning, and not tuned.
