@@ -42,8 +42,9 @@ pub struct TestSet {
     pub limits: Limits,
     /// Whether a gate passes the new model: nothing is worse, and the rows could have shown it.
     pub passes: bool,
-    /// Those of `top1`, `macro_recall`, `log_loss`, `classes` and `churn` that are beyond their limits.
-    /// If the rows lack features of the old model and show none of that, the first three.
+    /// Those of `top1`, `macro_recall`, `log_loss` and `churn` that are beyond their limits, and
+    /// `collapsed` if only single classes are worse. If the rows lack features of the old model and
+    /// show none of that, the three metrics that may be.
     pub worse: Vec<&'static str>,
     /// Why the rows could not show that the new model is worse, if they could not.
     pub cannot_tell: Option<String>,
@@ -357,7 +358,9 @@ impl<'a> Counts<'a> {
             curves: self.curves,
         };
         test.worse = test.worse_metrics().map(|metric| metric.key).collect();
-        test.worse.extend(test.collapse().map(|_| "classes"));
+        if test.worse.is_empty() && !test.collapsed.is_empty() {
+            test.worse.push("collapsed");
+        }
         // However few the rows, a change for the worse that they show is real.
         if test.worse.is_empty() {
             evidence?;

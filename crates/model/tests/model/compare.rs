@@ -148,7 +148,7 @@ fn a_large_class_that_is_lost_fails_the_gate_although_no_mean_shows_it() {
     let first = |rows: usize| "c0 0:1\n".repeat(rows);
     for (new, rows) in [(&gone, 11), (&collapsed, 20)] {
         let test = test(new, 20, &first(rows));
-        assert_eq!((test.passes, &test.worse[..]), (false, &["classes"][..]));
+        assert_eq!((test.passes, &test.worse[..]), (false, &["collapsed"][..]));
         assert!(test.why_worse().unwrap().contains(&format!("`c0` (from {rows} to 0 right")));
     }
     assert!(test(&gone, 20, &first(5)).passes, "it was seldom right");
