@@ -16,7 +16,26 @@ it, a folder under it or a real folder above it has a log. In S3 that costs thre
 
 - A folder called `metadata` is common, so for Iceberg it must hold a version, a snapshot or a manifest.
 - Where permission to look above is lacking, the folder is read. To refuse would lock out every policy that allows one prefix.
-- A file that is named by itself is read, because that is how a user can pass the current files of a table.
+
+At first a file that was named by itself was read, because that is how a user passes the present files of a table. But the
+shell's `table/*.parquet` names the removed ones too, and gave a wrong model with status 0. The options were:
+
+| Option | Why not, or why |
+|---|---|
+| Refuse every named file in a table | It takes away the one way to train on a table without exporting it |
+| Use a Delta library | It brings Arrow's readers and their memory into every node, to answer one question about each file |
+| **Read the JSON commits, newest first** | The newest commit that mentions a file decides, so the older ones need not exist. Memory grows only with the files named |
+
+What those commits cannot show is refused: a file that only a checkpoint has, a gap or a damaged commit before the file is
+decided, a checkpoint or a staged commit that is newer than the last commit, and a file that the log gives by an absolute
+address. Iceberg's and Hudi's logs are not read, so their files are refused. All the paths of a command are checked together,
+so each folder and each log is looked at once. In S3 a named object now costs the same three listings for each level above it.
+Where listing is forbidden, the log's fixed names are asked for instead. The first version failed on a store that cannot list
+at all, for which naming each object is our own advice, so such a store is treated in the same way, after the usual retries.
+
+On tables that `deltalake` 1.8 wrote, with and without partitions, the present files gave the model of an export, and each removed
+file was refused. That held after an append, an update, a delete with a compaction, a restore, a checkpoint, and the loss of
+the older commits. Deletion vectors were tried only in logs that the tests write.
 
 ## S3
 

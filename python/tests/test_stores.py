@@ -131,7 +131,8 @@ def test_a_table_with_a_log_is_refused_from_above_and_from_inside(
     for read in lambda it: train(tmp_path / it), lambda it: store.train(f"s3://shop/{it}"):
         for folder in "", "lake", "lake/table", "lake/table/", "lake/table/data/day=1":
             assert_refused(read(folder), f"{kind} table")
-        assert rows_of(read("lake/plain")) == rows_of(read("lake/table/data/day=1/rows.svm")) == 20
+        assert_refused(read("lake/table/data/day=1/rows.svm"), f"{kind} table")
+        assert rows_of(read("lake/plain")) == rows_of(read("lake/plain/rows.svm")) == 20
     (tmp_path / "lake/plain/link").symlink_to("../table/data")
     assert_refused(train(tmp_path / "lake/plain"), f"{kind} table")
 
@@ -149,6 +150,63 @@ def test_the_nodes_refuse_a_folder_inside_a_table(cluster: Path, tmp_path: Path)
             stderr=subprocess.PIPE,
         )
     assert failure.value.returncode == 2 and b"Delta table" in failure.value.stderr
+
+
+def delta_table() -> dict[str, bytes]:
+    """Here `new` has replaced `old`, `thinned` has lost rows, and no commit has `stray`."""
+    old, new, thinned = ({"path": f"day=a%2520b/{it}.svm"} for it in ("old", "new", "thinned"))
+    commits = [
+        [{"add": old}, {"add": thinned}],
+        [{"add": new}, {"remove": old}],
+        [{"add": {**thinned, "deletionVector": {"cardinality": 1}}}, {"remove": thinned}],
+    ]
+    objects = {f"t/day=a%20b/{it}.svm": ROWS for it in ("old", "new", "thinned", "stray")}
+    for version, actions in enumerate(commits):
+        objects[f"t/_delta_log/{version:020}.json"] = "\n".join(map(json.dumps, actions)).encode()
+    return objects
+
+
+def test_a_named_file_of_a_delta_table_is_read_only_if_all_its_rows_are_present(
+    store: Store, cluster: Path, tmp_path: Path
+) -> None:
+    store.objects = delta_table()
+    write(tmp_path, store.objects)
+
+    def submit(name: str) -> subprocess.CompletedProcess[str]:
+        words = "submit", tmp_path / name, "--shared", "--wait", "--json", "--cluster", cluster
+        return subprocess.run([COMMAND, *words], capture_output=True, text=True)
+
+    for read in lambda it: train(tmp_path / it), lambda it: store.train(f"s3://shop/{it}"), submit:
+        assert read("t/day=a%20b/new.svm").returncode == 0
+        for name, cause in ("old", "removed"), ("thinned", "deletion vector"), ("stray", "no JSON"):
+            done = read(f"t/day=a%20b/{name}.svm")
+            assert_refused(done, "Delta table")
+            assert cause in done.stderr
+
+
+def test_links_and_other_commands_do_not_get_round_a_delta_log(tmp_path: Path) -> None:
+    write(tmp_path, delta_table())
+    old, new = (tmp_path / f"t/day=a%20b/{it}.svm" for it in ("old", "new"))
+    (tmp_path / "link.svm").symlink_to(old)
+    assert_refused(train(tmp_path / "link.svm"), "has removed")
+    for file in old, new:
+        file.symlink_to(file.rename(tmp_path / file.name))
+    assert_refused(train(old), "has removed")
+    command("train", new, "--out", tmp_path / "model")
+    for words in ["train", "--no-save"], ["evaluate", "../../model"], ["predict", "../../model"]:
+        words = [COMMAND, *words, new.name, old.name]
+        done = subprocess.run(words, capture_output=True, text=True, cwd=old.parent)
+        assert_refused(done, "old.svm is inside a Delta table")
+
+
+@pytest.mark.parametrize("answer", [(403, "AccessDenied"), (200, "NotImplemented")])
+def test_a_delta_log_that_cannot_be_listed_shows_no_file_to_be_present(
+    store: Store, answer: tuple[int, str]
+) -> None:
+    store.objects = delta_table() | {"rows.svm": ROWS}
+    store.refuse = lambda verb, key: answer if verb == "LIST" and "_delta_log" in key else None
+    assert_refused(store.train("s3://shop/t/day=a%20b/old.svm"), "Delta table")
+    assert rows_of(store.train("s3://shop/rows.svm")) == 20
 
 
 def test_a_store_that_asks_for_fewer_requests_is_waited_for(store: Store) -> None:

@@ -12,7 +12,7 @@ use std::{
 use rotamax_base::{Error, ErrorKind, Hasher, Result};
 use rotamax_model::{Folder, StoredBlock};
 use rotamax_runtime::PIECE_BYTES;
-use rotamax_sources::{Part, Piece, ReadOptions, cut_pieces, list_parts};
+use rotamax_sources::{Part, Piece, ReadOptions, cut_pieces, list_parts, list_parts_in_turn};
 use rotamax_wire::Object;
 
 /// The most bytes for the list of pieces, which must fit in a submission of at most 1 MiB.
@@ -88,8 +88,7 @@ impl Input {
     /// The pieces of the files that a job's model is to score, which can be read whatever options
     /// that model turns out to have. As in `evaluate`, the paths keep their order.
     pub fn list_held_out(paths: &[impl AsRef<Path>]) -> Result<Vec<Self>> {
-        let parts: Vec<_> = paths.iter().map(|path| list_parts(&[path])).collect::<Result<_>>()?;
-        Self::cut(parts.concat(), Part::read_by_any_model)
+        Self::cut(list_parts_in_turn(paths)?, Part::read_by_any_model)
     }
 
     fn cut(parts: Vec<Part>, adjust: impl Fn(Part) -> Part) -> Result<Vec<Self>> {

@@ -26,7 +26,9 @@ pub use read::{
     fasttext::{before_separator, joined_label},
     libsvm::read_line as read_libsvm_line,
     line_sizes::LineSizes,
-    part::{Cutting, Part, cut_pieces, list_parts, list_parts_through, share_format},
+    part::{
+        Cutting, Part, cut_pieces, list_parts, list_parts_in_turn, list_parts_through, share_format,
+    },
     piece::{Piece, number_lines},
     place::{LineCounts, Place},
     read_log::ReadLog,

@@ -46,6 +46,15 @@ impl Lakehouse {
         }
     }
 
+    /// Fixed names in the log, by which a table can be found where folders may not be listed.
+    pub fn marks(self) -> &'static [&'static str] {
+        match self {
+            Self::Delta => &["00000000000000000000.json", "_last_checkpoint"],
+            Self::Iceberg => &[],
+            Self::Hudi => &["hoodie.properties"],
+        }
+    }
+
     /// If the file at `path` is in a table's log, returns the format, and the start of `path` that is
     /// the table's folder. A table in a hidden folder under `listed`, whose files are not read, is ignored.
     pub fn with_file<'a>(path: &'a str, listed: &str) -> Option<(Self, &'a str)> {
@@ -73,8 +82,8 @@ impl Lakehouse {
             Self::Hudi => "a Hudi",
         };
         Error::bad_input(format!(
-            "{table} is {name} table, whose folders also keep its deleted and replaced rows, and rotamax \
-             cannot read its log; export the table to plain Parquet in another folder"
+            "{table} is {name} table, whose folders also keep its deleted and replaced rows, which rotamax \
+             would read too; export the table to plain Parquet in another folder"
         ))
     }
 }

@@ -10,7 +10,7 @@ use crate::{
     FileAccess, FileVersion, Format, Holding, MemoryLimit, OpenFile, Piece, ReadLog, ReadOptions,
     any_file, compare_names,
     read::{
-        read_error, s3,
+        named_files, read_error, s3,
         sniff::{self, Detected},
         store::{self, Entry, Kind},
     },
@@ -105,11 +105,30 @@ pub fn list_parts(paths: &[impl AsRef<Path>]) -> Result<Vec<Part>> {
 
 /// Like [`list_parts`], but looks at no file or folder that `access` refuses.
 pub fn list_parts_through(paths: &[impl AsRef<Path>], access: FileAccess) -> Result<Vec<Part>> {
-    let mut entries = Vec::new();
-    for path in paths {
-        let found = list_one(path.as_ref(), access)?;
-        entries.extend(found.into_iter().map(|entry| (absolute(&entry.name), entry)));
-    }
+    sorted_parts(list_each(paths, access)?.into_iter().flatten(), access)
+}
+
+/// Like [`list_parts`], but the paths keep their order, and each is a data set of its own.
+pub fn list_parts_in_turn(paths: &[impl AsRef<Path>]) -> Result<Vec<Part>> {
+    let lists = list_each(paths, &any_file)?.into_iter();
+    let parts = lists.map(|entries| sorted_parts(entries.into_iter(), &any_file));
+    Ok(parts.collect::<Result<Vec<_>>>()?.concat())
+}
+
+/// Lists the files at or under each path.
+fn list_each(paths: &[impl AsRef<Path>], access: FileAccess) -> Result<Vec<Vec<Entry>>> {
+    let lists = paths.iter().map(|path| list_one(path.as_ref(), access));
+    let lists = lists.collect::<Result<Vec<_>>>()?;
+    let named = paths.iter().zip(&lists).filter_map(|(path, entries)| match &entries[..] {
+        [Entry { kind: Kind::Pipe, .. }] => None,
+        [Entry { name, .. }] if path.as_ref() == Path::new(name) => Some(&**name),
+        _ => None,
+    });
+    named_files::check(named, access).map(|()| lists)
+}
+
+fn sorted_parts(entries: impl Iterator<Item = Entry>, access: FileAccess) -> Result<Vec<Part>> {
+    let mut entries = Vec::from_iter(entries.map(|entry| (absolute(&entry.name), entry)));
     // Two files have one full name if a path has `link/..` in it. Their real paths tell them apart.
     let real = |entry: &Entry| std::fs::canonicalize(&*access(&entry.name).ok()?).ok();
     let order = |a: &(String, Entry), b: &(String, Entry)| {

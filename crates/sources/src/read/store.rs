@@ -96,17 +96,24 @@ fn walk(name: &str, depth: usize, access: FileAccess, entries: &mut Vec<Entry>) 
     Ok(())
 }
 
-/// Fails if `folder` has the log of a table, as far as `access` lets that be seen.
-fn check_is_no_table(folder: &Path, access: FileAccess) -> Result<()> {
-    let has_log = |kind: &Lakehouse| {
-        let log = folder.join(kind.log_folder());
-        let entries = log.to_str().and_then(|log| fs::read_dir(&*access(log).ok()?).ok());
-        let mut names = entries.into_iter().flatten().flatten().map(|entry| entry.file_name());
-        names.any(|name| kind.is_in_log(&name.to_string_lossy()))
+/// Whether `folder` has the log of this kind of table, as far as `access` lets that be seen.
+pub(super) fn has_log(folder: &Path, kind: Lakehouse, access: FileAccess) -> bool {
+    let Some(log) = folder.join(kind.log_folder()).to_str().and_then(|log| access(log).ok()) else {
+        return false;
     };
+    match fs::read_dir(&*log) {
+        Ok(entries) => {
+            entries.flatten().any(|it| kind.is_in_log(&it.file_name().to_string_lossy()))
+        }
+        // Only Iceberg's folder has a name that other programs use too.
+        Err(_) => kind != Lakehouse::Iceberg && (*log).as_ref().is_dir(),
+    }
+}
+
+fn check_is_no_table(folder: &Path, access: FileAccess) -> Result<()> {
     Lakehouse::ALL
         .into_iter()
-        .find(has_log)
+        .find(|&kind| has_log(folder, kind, access))
         .map_or(Ok(()), |kind| Err(kind.refusal(folder.display())))
 }
 

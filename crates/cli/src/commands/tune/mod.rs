@@ -10,7 +10,7 @@ use std::{num::NonZero, path::PathBuf};
 
 use rotamax_base::{Error, Result};
 use rotamax_model::{ModelWriter, is_pipe};
-use rotamax_sources::{ReadOptions, list_parts};
+use rotamax_sources::{ReadOptions, list_parts, list_parts_in_turn};
 
 use self::{
     grid::{Axis, Grid, Trial},
@@ -143,7 +143,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         HeldOutSource::PartOf(args.data.clone(), read.format)
     } else {
         // A missing file should be found now, and not after the first model has been trained.
-        args.validation.iter().try_for_each(|path| list_parts(&[path]).map(drop))?;
+        list_parts_in_turn(&args.validation)?;
         HeldOutSource::Files(args.validation, read.format)
     };
     let grids = Grid::all((config, read), &in_file, &args.axes)?;

@@ -13,7 +13,7 @@ use crate::Catalogue;
 use crate::Featuriser;
 use rotamax_sources::{
     BadRowLog, EncodedRow, Evidence, Format, LineCounts, MOST_LISTED, MemoryLimit, Origin, Piece,
-    PieceReader, Purpose, RawRow, ReadError, ReadOptions, cut_pieces, list_parts,
+    PieceReader, Purpose, RawRow, ReadError, ReadOptions, cut_pieces, list_parts_in_turn,
 };
 
 /// What a user may choose about how a model reads rows. The other options are the model's own.
@@ -60,10 +60,7 @@ pub struct RowReader<'a> {
 impl<'a> RowReader<'a> {
     /// Lists the files at or under `paths`. Each is opened when its turn comes.
     pub fn open(paths: &[impl AsRef<Path>], catalogue: &'a Catalogue) -> Result<Self> {
-        let mut pieces = Vec::new();
-        for path in paths {
-            pieces.extend(cut_pieces(&list_parts(&[path])?, u64::MAX));
-        }
+        let pieces = cut_pieces(&list_parts_in_turn(paths)?, u64::MAX);
         Ok(Self { waiting: pieces.into_iter(), ..Self::without_rows(Arc::new(catalogue)) })
     }
 

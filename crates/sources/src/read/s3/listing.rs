@@ -28,6 +28,19 @@ pub struct Listed {
 /// An object, with its whole key.
 type Found = (String, ObjectMeta);
 
+/// Whether `folder`, which ends in a slash, has the log of this kind of table, as far as the
+/// credentials let that be seen.
+pub fn has_log(folder: &str, kind: Lakehouse) -> Result<bool> {
+    let (name, client, prefix) = resolve(folder)?;
+    let bucket = Bucket { address: format!("{S3}{name}/"), client };
+    let found = match bucket.has_log(prefix, kind) {
+        // An object that is named must be readable from a store that cannot list.
+        Err(Failure { cause: Cause::Faulty | Cause::Missing, .. }) => bucket.has_mark(prefix, kind),
+        found => found,
+    };
+    found.map_err(|failure| failure.error.at(folder))
+}
+
 /// Lists the object at `address`, or the objects under it as if it were a folder. It is a folder if it
 /// ends in a slash, or if it has no bytes of its own and there is something under it.
 pub fn list(address: &str) -> Result<Vec<(String, Listed)>> {
@@ -107,13 +120,38 @@ impl Bucket {
         let ends = [0].into_iter().chain(folder.match_indices('/').map(|(slash, _)| slash + 1));
         for above in ends.filter(|&end| end < folder.len()).map(|end| &folder[..end]) {
             for kind in Lakehouse::ALL {
-                match self.page(&format!("{above}{}/", kind.log_folder()), None) {
-                    Err(Failure { cause: Cause::Refused, .. }) => {}
-                    page => self.check_no_table_among(above, &page?.0)?,
+                if self.has_log(above, kind)? {
+                    return Err(kind.refusal(format_args!("{}{above}", self.address)));
                 }
             }
         }
         Ok(())
+    }
+
+    fn has_log(&self, folder: &str, kind: Lakehouse) -> Result<bool, Failure> {
+        let log = format!("{folder}{}/", kind.log_folder());
+        let objects = match self.page(&log, None) {
+            Err(Failure { cause: Cause::Refused, .. }) => return self.has_mark(folder, kind),
+            page => page?.0,
+        };
+        let mut names = objects.iter().filter_map(|(key, _)| key.strip_prefix(&log));
+        Ok(names.any(|name| kind.is_in_log(name)))
+    }
+
+    /// Looks for a table's log without listing anything.
+    fn has_mark(&self, folder: &str, kind: Lakehouse) -> Result<bool, Failure> {
+        let key = |name| format!("{folder}{}/{name}", kind.log_folder());
+        let exists = |name| match describe(&self.client, &key(name)) {
+            Err(Failure { cause: Cause::Missing | Cause::Refused, .. }) => Ok(false),
+            answer => answer.map(|_| true),
+        };
+        for &mark in kind.marks() {
+            if exists(mark)? {
+                // A server that answers for every key shows nothing by answering for this one.
+                return Ok(!exists("no-log-has-this-name")?);
+            }
+        }
+        Ok(false)
     }
 
     /// Lists a folder page by page, so that a faulty page can be asked for again.

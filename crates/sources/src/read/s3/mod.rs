@@ -12,7 +12,7 @@ mod tests;
 use rotamax_base::address::S3;
 
 pub use self::{
-    listing::{Listed, list},
+    listing::{Listed, has_log, list},
     object::Object,
 };
 
