@@ -26,6 +26,7 @@ from ._table import (
     Table,
     as_table,
     is_texts,
+    matched_names,
     with_periods_spelt,
 )
 from .errors import BadInputError
@@ -197,12 +198,15 @@ def _add_labels_and_weights(
     if sample_weight is not None and "weight_column" in options:
         raise BadInputError("give the weights as sample_weight or as weight_column, not both")
     label = options.get("label_column") or inherited.get("label_column") or "label"
+    features = [name for key in FEATURE_KEYS for name in _listed(options.get(key, []))]
+    weight = options.get("weight_column") or inherited.get("weight_column")
+    needed = [*(features or ["text"]), *([label] if y is None or not features else [])]
+    table.match_names([*needed, *([weight] if weight and sample_weight is None else [])])
     if y is None and label not in table.columns and "label_column" not in options:
         raise BadInputError(
             f"say which column holds the labels with label_column, or give them as y; the table "
             f"has {table.names()}"
         )
-    features = [name for key in FEATURE_KEYS for name in _listed(options.get(key, []))]
     if not features and set(table.columns) - {label} != {"text"}:
         raise BadInputError(
             "say which columns to learn from with text_column, category_column and number_column. "
@@ -217,7 +221,6 @@ def _add_labels_and_weights(
     options["label_column"] = label
     table.check_labels(label)
 
-    weight = options.get("weight_column") or inherited.get("weight_column")
     is_inherited = sample_weight is None and "weight_column" not in options
     if parent and is_inherited and weight and weight.rstrip("_") == _WEIGHT_COLUMN:
         # The parent was given `sample_weight`, and this job is not.
@@ -283,6 +286,7 @@ def test_files(
             it.options["label_column"] or "label" for it in (model, labelled_for or model)
         )
         if y is None:
+            table.match_names([given], model.columns)
             table.require([given])
         table.columns[label] = table.columns[given] if y is None else _data.checked_labels(y)
         table.check_labels(label)
@@ -353,7 +357,7 @@ def validation_files(
         model = Reading(options, [], features)
     else:
         table = as_table(data)
-        has_text = is_texts(data) or (table is not None and "text" in table.columns)
+        has_text = is_texts(data) or (table is not None and _has_text(table))
         model = Reading(options, columns or (["text"] if has_text else []))
     if parent and not model.columns and not model.features.names:
         names, own, width = parent.features.names, model.features, options["matrix_width"]
@@ -367,6 +371,10 @@ def validation_files(
         model = model._replace(features=own)
     with test_files(data, y, model) as files:
         yield files
+
+
+def _has_text(table: Table) -> bool:
+    return "text" in table.columns or any(matched_names([key], ["text"]) for key in table.columns)
 
 
 def _takes_names_as_own(training: Prepared, width: int) -> bool:
@@ -388,10 +396,12 @@ def _table_for(X: Any, model: Reading) -> Table:
                 f"{type(X).__name__}"
             )
         return Table({_only_text_column(model): X})
+    label, weight = model.options["label_column"] or "label", model.options["weight_column"]
+    others = [label, weight] if weight else [label]
+    table.match_names(model.columns, others)
     if isinstance(X, list | tuple) and any(name in table.columns for name in model.columns):
         # A key that a dictionary leaves out is a missing value, unless it seems to be misspelt.
-        known = {*model.columns, model.options["label_column"] or "label"}
-        if set(table.columns) - known - {model.options["weight_column"]}:
+        if set(table.columns) - {*model.columns, *others}:
             table.require(model.columns)
         return Table({name: [None] * len(X) for name in model.columns} | table.columns)
     table.spell_periods(model.check_periods)

@@ -46,6 +46,7 @@ class Table:
         self.records = records
         """The rows, if they were given as dictionaries. Each may leave out some keys."""
         self._schema = schema
+        self._given_names: dict[str, str] = {}
         self._is_unnamed = all(
             isinstance(name, numbers.Integral) and int(name) == position
             for position, name in enumerate(columns)
@@ -54,6 +55,27 @@ class Table:
     def feature_names(self) -> list[str] | None:
         """Returns the columns' names, unless they are the 0, 1, 2... that pandas gives a matrix."""
         return None if self._is_unnamed else list(self.columns)
+
+    def match_names(self, needed: Sequence[str], others: Sequence[str] = ()) -> None:
+        """Renames the columns that stand for these names, as `matched_names` finds them.
+
+        As in JSON Lines, each of a list of dictionaries is matched by its own keys.
+        """
+        wanted = {*needed, *others}
+        strays = (key for key in self.columns if key not in wanted)
+        if self.records is None:
+            found = matched_names(list(self.columns), needed, others)
+            self.columns = {found.get(key, key): column for key, column in self.columns.items()}
+            self._given_names |= {name: key for key, name in found.items()}
+        elif any(matched_names([key], needed, others) for key in strays):
+            layouts = {tuple(row) for row in self.records}
+            by_keys = {it: matched_names(list(map(str, it)), needed, others) for it in layouts}
+            renamings = (by_keys[tuple(row)] for row in self.records)
+            self.records = [
+                {found.get(str(key), key): value for key, value in row.items()}
+                for row, found in zip(self.records, renamings, strict=True)
+            ]
+            self.columns = {str(key): it for key, it in _columns_of(self.records).items()}
 
     def spell_periods(self, check: CheckPeriods | None = None) -> None:
         """Replaces the ordinals that Arrow and Polars have for pandas' periods by their texts."""
@@ -64,7 +86,7 @@ class Table:
             if (field.metadata or {}).get(b"ARROW:extension:name") == _PERIOD_TYPE.encode()
         }
         for name, column in self.columns.items():
-            if metadata := period_metadata(column) or noted.get(name):
+            if metadata := period_metadata(column) or noted.get(self._given_names.get(name, name)):
                 if check:
                     check(name, metadata)
                 self.columns[name] = period_texts(column, metadata)
@@ -149,14 +171,40 @@ def as_table(data: Any) -> Table | None:
     if isinstance(data, Mapping) and not hasattr(data, "tocsr"):
         return Table(data)
     if isinstance(data, list | tuple) and data and all(isinstance(row, Mapping) for row in data):
-        keys = dict.fromkeys(key for row in data for key in row)
-        return Table({key: [row.get(key) for row in data] for key in keys}, data)
+        return Table(_columns_of(data), data)
     if (names := frame_columns(data)) is None:
         return None
     if len(set(map(str, names))) < len(names):
         raise BadInputError("two of the table's columns have the same name")
     schema = getattr(data, "schema", None) if hasattr(type(data), "column_names") else None
     return Table({name: data[name] for name in names}, schema=schema)
+
+
+def _columns_of(records: Sequence[Mapping[Any, Any]]) -> dict[Any, list[Any]]:
+    keys = dict.fromkeys(key for row in records for key in row)
+    return {key: [row.get(key) for row in records] for key in keys}
+
+
+def matched_names(
+    keys: list[str], needed: Sequence[str], others: Sequence[str] = ()
+) -> dict[str, str]:
+    """Maps each key that is another spelling of a name, by the rule for files, to that name.
+
+    Two keys for one `needed` name are an error. The `others` are matched only if that is clear.
+    """
+    wanted, exact = [*needed, *others], set(keys)
+    found: dict[str, str] = {}
+    # A lone surrogate cannot be passed to the native module.
+    keys_in_utf8 = [key.encode(errors="replace").decode() for key in keys]
+    for name in (name for name in wanted if name not in exact):
+        try:
+            place = _native.find_column(keys_in_utf8, name, wanted)
+        except BadInputError:
+            if name in needed:
+                raise
+        else:
+            found |= {} if place is None else {keys[place]: name}
+    return found
 
 
 def period_metadata(column: Any) -> str | None:

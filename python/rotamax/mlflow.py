@@ -24,6 +24,7 @@ from ._addresses import local_path
 from ._data import StrPath
 from ._model import Model
 from ._native import __version__
+from ._table import FEATURE_KEYS, matched_names
 
 __all__ = ["log_model", "save_model"]
 
@@ -118,7 +119,10 @@ def _as_written(text: str, parsed: pd.DataFrame, options: Mapping[str, Any]) -> 
     rows = {"skip_blank_lines": parsed.shape[1] > 1}
     cells = pd.read_csv(io.StringIO(text), dtype=str, keep_default_na=False, **rows)
     numbers = set(options["number_column"]) - {*options["text_column"], *options["category_column"]}
-    if numbers := numbers & set(cells.columns):
+    spelt = matched_names(
+        list(cells.columns), [name for key in FEATURE_KEYS for name in options[key]]
+    )
+    if numbers := {key for key in cells.columns if spelt.get(key, key) in numbers}:
         cells[list(numbers)] = pd.read_csv(io.StringIO(text), **rows)[list(numbers)]
     return cells
 

@@ -26,6 +26,7 @@ fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(size_bytes, module)?)?;
     module.add_function(wrap_pyfunction!(standard_label, module)?)?;
     module.add_function(wrap_pyfunction!(period_text, module)?)?;
+    module.add_function(wrap_pyfunction!(find_column, module)?)?;
     module.add_class::<cluster::Cluster>()?;
     module.add_class::<model::Model>()
 }
@@ -51,6 +52,12 @@ fn standard_label(label: &str) -> String {
 #[pyfunction]
 fn period_text(metadata: &str, ordinal: i64) -> String {
     rotamax_sources::period_text(metadata, ordinal)
+}
+
+#[pyfunction]
+fn find_column(names: Vec<String>, name: &str, wanted: Vec<String>) -> PyResult<Option<usize>> {
+    rotamax_sources::find_column(names.iter().map(String::as_bytes), name, &wanted)
+        .map_err(exception)
 }
 
 /// Converts an error to the exception class for its kind, from `rotamax.errors`.

@@ -21,6 +21,7 @@ pub use read::{
     LONGEST_LINE_BYTES, Lists, Origin, Outline, PieceReader, Purpose,
     bad_rows::{BadRow, BadRowLog, BadRows, MOST_LISTED, ReadError, one_too_many},
     cell_sink::{CellSink, NewSink},
+    column_names::find_column,
     csr::CsrRows,
     evidence::{Clue, Evidence},
     fasttext::{before_separator, joined_label},

@@ -5,14 +5,17 @@ use rotamax_base::{Error, Result};
 use serde_json::{Map, Value};
 
 use super::Catalogue;
-use rotamax_sources::{Cell, CellSink, EncodedRow, RawRow, excerpt, read_libsvm_line, split_line};
+use rotamax_sources::{
+    Cell, CellSink, EncodedRow, RawRow, excerpt, find_column, read_libsvm_line, split_line,
+};
 
 impl Catalogue {
     /// Makes the features of one row. A JSON string is read by [`encode_line`](Self::encode_line).
     ///
     /// For a model of text or tables, an object maps the names of columns to their values. A column
     /// that is absent or null is missing, and other keys are ignored, as a table's other columns
-    /// are. But an object that lacks a column and has an unknown key is refused as misspelt.
+    /// are. Keys are matched as a file's columns are, by [`find_column`]. But an object that lacks a
+    /// column and has an unknown key is refused as misspelt.
     ///
     /// For a model of numbered features, an object maps indices or feature names to numbers. If any
     /// feature's name is itself a number, only names are accepted.
@@ -91,14 +94,17 @@ impl Catalogue {
 
     /// Makes a row from a JSON object that maps the names of columns to their values.
     fn table_row(&self, cells: &Map<String, Value>) -> Result<RawRow> {
-        let inputs = self.featuriser.inputs();
+        // Nearly all objects have the model's own spelling, and need no search.
+        let respelt =
+            self.check_spelling(cells).is_err().then(|| self.respelt(cells)).transpose()?;
+        let (cells, inputs) = (respelt.as_ref().unwrap_or(cells), self.featuriser.inputs());
         if !inputs.iter().any(|input| cells.contains_key(&input.name)) {
             return Err(Error::bad_input(format!(
                 "the row has none of the model's columns, which are {}",
                 self.featuriser.columns().name_list()
             )));
         }
-        self.check_spelling(cells)?;
+        respelt.iter().try_for_each(|cells| self.check_spelling(cells))?;
         let mut featuriser = self.featuriser.clone();
         let mut row = RawRow::default();
         featuriser.begin(&mut row);
@@ -113,6 +119,18 @@ impl Catalogue {
         featuriser.finish(&mut row)?;
         self.check_types(&row)?;
         Ok(row)
+    }
+
+    /// Returns the object with the model's spelling of each key that stands for one of its columns.
+    fn respelt(&self, cells: &Map<String, Value>) -> Result<Map<String, Value>> {
+        let wanted = Vec::from_iter(self.options().wanted_columns().map(str::to_owned));
+        let mut keys = Vec::from_iter(cells.keys());
+        for name in wanted.iter().filter(|&name| !cells.contains_key(name)) {
+            if let Some(place) = find_column(cells.keys().map(String::as_bytes), name, &wanted)? {
+                keys[place] = name;
+            }
+        }
+        Ok(keys.into_iter().cloned().zip(cells.values().cloned()).collect())
     }
 
     /// Refuses an object that lacks one of the model's columns and has an unknown key, because that

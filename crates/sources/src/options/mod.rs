@@ -507,7 +507,7 @@ impl ReadOptions {
     }
 
     /// The names of all the columns that may be looked for in a table. One may come twice.
-    pub(crate) fn wanted_columns(&self) -> impl Iterator<Item = &str> {
+    pub fn wanted_columns(&self) -> impl Iterator<Item = &str> {
         let text = (!self.has_feature_columns()).then_some(DEFAULT_TEXT_COLUMN);
         let others = [Some(self.label_name()), text, self.id_column.as_deref()];
         self.named_columns().map(|(_, name)| name).chain(others.into_iter().flatten())

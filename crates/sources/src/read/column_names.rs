@@ -8,7 +8,7 @@ use crate::row::cell::composed;
 ///
 /// A data frame may have both `a` and ` a`, or `a` and `A`, so the exact spelling comes first. Failing
 /// that, spaces around a name are ignored, and then its case and its Unicode spelling, if only one column can be meant.
-pub(crate) fn find_column<'a>(
+pub fn find_column<'a>(
     names: impl Iterator<Item = &'a [u8]> + Clone,
     name: &str,
     wanted: &[String],

@@ -6,7 +6,7 @@
 
 pub(crate) mod bad_rows;
 pub(crate) mod cell_sink;
-mod column_names;
+pub(crate) mod column_names;
 mod compression;
 pub(crate) mod csr;
 mod delta_log;
