@@ -72,3 +72,43 @@ is expected to fail.
 Pacing was weighed again, and not built. The figures above allow about five handshakes at once. But an upload opens dozens of connections, and at
 a round trip of 0.1 s a fixed limit that low would hold some past the client's timeout of 2 s. So the limit must follow the handshakes' own delay,
 and the simulator's network and `transport/src/arrivals.rs` must share it.
+
+**Pacing, tried in the simulator alone** (the branch `handshake-pacing`, e2f403c6). Each node made clients wait for their handshakes. The
+ratio is the slower of the two epochs over a usual one, on the test's 20 seeds, and must stay under 2. Without loops it was 0.90 to 1.33.
+
+| Rule | Ratio | Seeds that fail |
+|---|---|---|
+| None | 13.4 to 17.4 | 20 |
+| No rule, but no handshake takes any bytes | 0.82 to 1.43 | 0 |
+| No rule, but the clients' handshakes take no bytes | 3.5 to 5.1 | 20 |
+| Five at once | 8.2 to 10.2 | 20 |
+| One at once | 4.5 to 6.7 | 20 |
+| One at once, and then a pause of twice its time | 1.57 to 2.18 | 3 |
+| A: a pause of four times its time | 1.27 to 1.79 | 0 |
+| One every 20 ms | 2.9 to 3.4 | 20 |
+| One every 35 ms | 1.45 to 2.10 | 4 |
+| B: one every 50 ms | 1.32 to 1.83 | 0 |
+| C: like A, but the round trip is not counted | 1.19 to 1.91 | 0 |
+
+So handshakes are the whole cause, but two of our guesses were wrong. Five at once is far too many. And it is not only the clients':
+the nodes' own handshakes make the epoch four times as long, presumably as they open connections to pass the requests on.
+
+With the newest caller first, as in `arrivals.rs`, A and B still passed, and C failed one seed at 2.03. Then we timed what the three cost where
+links are **fast**. These are the times until the last of many commands that start at once has its answer, from two nodes, on five seeds:
+
+| Rule | 100 commands | 400 commands | 30 commands, with a round trip of about 0.1 s |
+|---|---|---|---|
+| None | 0.18 to 0.24 s | 1.0 to 1.2 s | 0.37 to 0.71 s |
+| A | 0.36 to 0.43 s | 1.5 to 1.6 s | 4.7 to 8.4 s |
+| B | 2.6 to 3.0 s | 10.7 to 11.0 s | 1.1 to 2.0 s |
+| C, if a client takes 1 ms for its part | 0.29 to 0.32 s | 1.2 s | 0.44 to 0.49 s |
+| C, if a busy client takes 20 ms | 5.2 to 6.0 s | 26 failed on the one seed that we ran to its end | 1.9 to 2.1 s |
+
+With the oldest caller first it was worse: under A, 18 to 20 of the 30 distant commands failed, and under B, 320 of the 400.
+
+None was kept. A takes distance for a slow link, and C takes a busy client for one, even though it was told the exact round trip. B fits
+only this test's rate, and slows every link. Each would trade one late epoch for commands that pass their call's timeout of 2 s.
+
+What is left to try is C with the link's own delay: the time until the caller's kernel has acknowledged the node's part, less the least round trip.
+That needs the kernel's figures for each socket, and a test on real shaped links, since the simulator has no acknowledgements. Passing requests on over
+a few shared connections would remove the nodes' own handshakes, but not the clients'.
