@@ -4,17 +4,20 @@ import fcntl
 import os
 import random
 import shutil
+import signal
 import socket
 import subprocess
 import sys
 import tempfile
 import threading
 import time
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 import ray
+from ray._private.state import state as ray_state
 from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 # Above the ports of Ray's workers, and below those that Linux gives to outgoing connections.
@@ -35,9 +38,13 @@ class Process:
     memory_bytes: int = 0
     simulated_host: bool = False
 
+    @property
+    def is_member(self) -> bool:
+        return self.arguments[0] == "etcd"
+
     def command_at(self, address: str) -> list[str]:
         here = endpoint(address, self.port)
-        if self.arguments[0] == "etcd":
+        if self.is_member:
             return [*self.arguments, "--advertise", here]
         # On another machine it gets another name, since the old process may only be cut off.
         name = f"{self.name}@{address}"
@@ -109,7 +116,10 @@ def _has_ended(run: Run) -> bool:
 
 
 class Keeper:
-    """Runs one process, and starts it again whenever it ends. Ray does the same for the keeper."""
+    """Runs one process, and starts it again whenever it ends. Ray does the same for the keeper.
+
+    If Ray gives notice that it will take the machine, a node is drained and stays down.
+    """
 
     def __init__(
         self, process: Process, root: str | None, run: Run, credentials: dict[str, bytes]
@@ -132,6 +142,22 @@ class Keeper:
         self._failure: str | None = None
         self._thread = threading.Thread(target=self._keep, daemon=True)
         self._thread.start()
+        if not process.is_member:
+            machine = ray.get_runtime_context().get_node_id()
+            threading.Thread(target=self._drain_on_notice, args=[machine], daemon=True).start()
+
+    def _drain_on_notice(self, machine: str) -> None:
+        while not self._stopping.wait(_CHECK_SECONDS):
+            # Ray has no public call for this. If its head is silent, the next check asks again.
+            with suppress(ray.exceptions.RayError):
+                if machine in ray_state.get_draining_nodes():
+                    self._end(signal.SIGTERM)
+
+    def _end(self, with_signal: int) -> None:
+        with self._lock:
+            self._stopping.set()
+            if self._child:
+                self._child.send_signal(with_signal)
 
     def _keep(self) -> None:
         shortest, longest = _RESTART_SECONDS
@@ -166,10 +192,7 @@ class Keeper:
 
     def stop(self) -> None:
         """Ends the process and deletes its folder."""
-        with self._lock:
-            self._stopping.set()
-            if self._child:
-                self._child.kill()
+        self._end(signal.SIGKILL)
         self._thread.join()
         shutil.rmtree(self._folder, ignore_errors=True)
         ray.kill(self._sweeper)

@@ -101,6 +101,27 @@ def test_a_raylet_dies_in_the_middle_of_a_job(raylets, catalogue, tmp_path, monk
     assert [path.name for path in tmp_path.iterdir()] == ["model"]
 
 
+def test_a_node_is_drained_when_ray_gives_its_machine_notice(raylets, catalogue, tmp_path):
+    # This machine has the highest address, so it gets no etcd member.
+    spot = raylets.add_node(node_ip_address="127.0.0.9", num_cpus=1, **SMALL)
+    try:
+        with rotamax.ray.start(memory="256MiB", folder=str(tmp_path)) as client:
+            job = client.wait(client.submit(catalogue.train, epochs=2), progress=False)
+            pid = nodes_up(client)["127.0.0.9"]
+            notice = ["--reason=DRAIN_NODE_REASON_PREEMPTION", "--reason-message=a test"]
+            notice += [f"--address={raylets.address}", f"--node-id={spot.node_id}"]
+            subprocess.run(
+                [Path(sys.executable).with_name("ray"), "drain-node", *notice], check=True
+            )
+            eventually(lambda: pid not in processes_under(tmp_path))
+            [log] = tmp_path.glob("*-node-*-127.0.0.9/log")
+            assert log.read_text().rstrip().endswith("this node is drained, and ends")
+            assert client.export(job, tmp_path / "model").fingerprint == job.fingerprint
+    finally:
+        raylets.remove_node(spot, allow_graceful=False)
+        eventually(lambda: all(it.id != spot.node_id for it in rotamax.ray._machines()))
+
+
 def test_a_node_that_cannot_start_says_why(raylets, tmp_path):
     with pytest.raises(errors.UnavailableError, match="--colour"):
         rotamax.ray.start(memory="256MiB", folder=str(tmp_path), node_options={"colour": "red"})
