@@ -160,6 +160,7 @@ class Host:
         self.command = []
         self._recorder = recorder
         self._process = None
+        self._has_notice = False
         self._lock = threading.RLock()
         spawn(self._supervise)
 
@@ -184,7 +185,7 @@ class Host:
         while True:
             time.sleep(1)
             with self._lock:
-                if self._process and self._process.poll() is not None:
+                if self._process and self._process.poll() is not None and not self._has_notice:
                     self._recorder.add("exit", host=self.name, status=self._process.returncode)
                     self.signal(signal.SIGKILL)
                     self._process = None
@@ -197,10 +198,23 @@ class Host:
         except ProcessLookupError:
             pass
 
+    def give_notice(self) -> None:
+        """Sends SIGTERM. The process may then end with status 0, and is not restarted."""
+        with self._lock:
+            self._has_notice = True
+            self.signal(signal.SIGTERM)
+
+    def has_ended(self) -> bool:
+        with self._lock:
+            return self._process is None or self._process.poll() is not None
+
     def kill(self):
         with self._lock:
             if self._process:
                 status, peak = self._process.poll(), self._peak_memory_bytes()
+                if self._has_notice and status == 0:
+                    status = None
+                self._has_notice = False
                 self.signal(signal.SIGKILL)
                 self._process.wait()
                 self._process = None

@@ -15,7 +15,7 @@ from ..clients import Job
 from ..cluster import SPECS, Cluster
 from ..disks import digest_of, is_durable
 from ..record import wait_for
-from . import access, capacity, raw_text, recovery, serving, slices, sources
+from . import access, capacity, drains, raw_text, recovery, serving, slices, sources
 from .common import expect_done, expect_repair, trained, victims
 
 SCENARIOS = {}
@@ -435,6 +435,7 @@ def _frozen_in_training(cluster: Cluster, spec, key: str, *options) -> Job:
     return job
 
 
+scenario(drains.machines_are_reclaimed)
 scenario(access.owners_and_revocation)
 scenario(serving.served_model_is_replaced)
 scenario(recovery.etcd_is_restored_from_a_snapshot)
