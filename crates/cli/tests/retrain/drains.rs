@@ -95,3 +95,24 @@ fn a_second_signal_ends_a_node_whose_drain_is_held_up() {
     await_end(&cluster, going);
     assert!(second.elapsed() < Duration::from_secs(30), "it has waited for its leader");
 }
+
+#[test]
+fn a_node_with_local_parts_stays_until_their_rows_are_stored() {
+    let cluster = Cluster::start(MEDIUM, 2, "--memory 128MiB");
+    let job = cluster.json("train data/train --epochs 1 --out model");
+    // Only the third node is started where the path shows it files. Its link keeps the job loading.
+    fs::create_dir(cluster.path("disk")).unwrap();
+    fs::rename(cluster.path("data/train"), cluster.path("disk/week")).unwrap();
+    let mut up = cluster.command("cluster up --nodes 3 --set node-2:link-rate=20Mbit");
+    assert!(up.current_dir(cluster.path("disk")).output().unwrap().status.success());
+    let number = cluster.submit("/proc/self/cwd/week --local-parts 4 --epochs 1");
+
+    cluster.text("cluster drain node-2");
+    cluster.signal("KILL", 2);
+    remove_disk(&cluster, 2);
+    fs::remove_dir_all(cluster.path("disk")).unwrap();
+    // The next leader knows nothing of what has been parsed.
+    cluster.signal("KILL", leader(&cluster));
+    cluster.up(3);
+    assert_eq!(cluster.json(&format!("wait {number}"))["fingerprint"], job["fingerprint"]);
+}
