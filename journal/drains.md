@@ -55,6 +55,14 @@ These disks are nearly empty, so the figures show the fixed cost: a few reviews 
 by the links. By arithmetic, 20 s at 300 MB/s move at most 6 GB from each node. That was not measured, and neither was
 what a drain costs the running job.
 
+The simulator gives notice to random nodes or drains them, and cuts many of those drains short. In seeds 0 to 11,999,
+1,016 nodes were drained and lost their disks, and 676 of them were checked for a last copy. No promise was broken.
+
+## On Ray
+
+Each node's keeper asks Ray once a second which machines are draining, and sends SIGTERM if its own is. It then leaves the
+node down. Ray has only a private call for that list.
+
 ## What is left
 
 - A leader that resigns takes the present epoch and any unfinished ingest with it, as in any election.

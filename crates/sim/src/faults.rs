@@ -12,7 +12,7 @@ use rotamax_wire::{Object, record::Key};
 use crate::{
     Cluster, Files, JobRecords, Trigger, promises,
     random::{self, below, chance, pick},
-    trace,
+    trace::{self, require},
     world::{
         disk::{self, Image, ReadFault},
         etcd,
@@ -277,9 +277,14 @@ impl Fault {
         let stop = |node, is_drained| {
             trace::count(if is_drained { "drains: finished" } else { "drains: unfinished" });
             cluster.lose_power(node);
-            if is_drained || chance(0.1) {
-                disk::replace(node, Image::default());
+            if is_drained {
+                check_nothing_is_only_on(node);
+            } else if chance(0.1) {
+                trace::count(UNDRAINED_DISK);
+            } else {
+                return;
             }
+            disk::replace(node, Image::default());
         };
         if self == Self::Drain {
             let is_drained = within(notice, cluster.drain(&going)).await == Some(Ok(()));
@@ -365,6 +370,30 @@ impl Fault {
         }
         let wipe = |node| Self::EmptyDisk.restart(cluster, node, sleep(random::up_to_seconds(8)));
         join_all(replicas.map(wipe)).await;
+    }
+}
+
+const UNDRAINED_DISK: &str = "drains: cut short, with the disk lost";
+
+/// Checks that a drained node has no last copy of anything that a job keeps. The leader may have
+/// counted on a copy that a fault has destroyed, so a run with such a fault is not checked.
+fn check_nothing_is_only_on(node: usize) {
+    use Fault::{EmptyDisk, FlippedBit, LostBlock, LostData, LostNormalizers, OldDisk};
+    let destroys = |fault| {
+        matches!(fault, EmptyDisk | OldDisk | FlippedBit | LostBlock | LostNormalizers | LostData)
+    };
+    let names = FAULTS.into_iter().filter(|&(fault, _)| destroys(fault)).map(|(_, name)| name);
+    if names.chain([UNDRAINED_DISK]).any(|name| trace::count_of(name) > 0) {
+        return;
+    }
+    trace::count("drains: checked for last copies");
+    let jobs = promises::job_ids().into_iter().filter_map(promises::records);
+    for Object { digest, .. } in jobs.flat_map(|records| records.kept()) {
+        let copies = disk::saved_copies(digest);
+        require!(
+            copies.is_empty() || copies.iter().any(|copy| copy.node != node),
+            "node{node} was drained with the last copy of {digest:?}"
+        );
     }
 }
 

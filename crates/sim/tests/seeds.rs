@@ -35,6 +35,7 @@ fn the_first_seeds_keep_every_promise() {
         "jobs: refused",
         "drains: finished",
         "drains: unfinished",
+        "drains: checked for last copies",
         "records damaged",
         "files changed after they were read",
         "jobs: warm starts",
