@@ -54,6 +54,8 @@ class Job:
     """How many rows were skipped under `max_bad_rows`."""
     first_bad_rows: list[dict[str, Any]] = field(repr=False)
     """The `file`, `line` and `reason` of the first hundred bad rows. `Client.jobs` omits them."""
+    archive_address: str | None = field(repr=False)
+    """Where `Model.load` finds its finished model without the cluster, once that is archived."""
 
     @classmethod
     def _of(cls, view: dict[str, Any]) -> "Job":
@@ -66,6 +68,7 @@ class Job:
             id=view["job"],
             error=error,
             kept=view["kept"],
+            archive_address=view["archive_address"],
             bad_rows=view["bad_rows"],
             first_bad_rows=view["first_bad_rows"],
             submitted_at=_time(view["submitted_at"]),
@@ -92,6 +95,7 @@ class Job:
             "Data": ", ".join(self.sources),
             "Validation": held_out,
             "Fingerprint": self.fingerprint,
+            "Archived at": self.archive_address,
         }
         last = self.epochs[-10:]
         rows = [(str(it["epoch"]), f"{it['loss']:.4f}", f"{it['seconds']:.1f}") for it in last]

@@ -159,6 +159,12 @@ impl fmt::Display for Status<'_> {
         if let Some(fingerprint) = job.fingerprint {
             writeln!(f, "fingerprint  {fingerprint}")?;
         }
+        if let Some(address) = &job.archive_address {
+            writeln!(f, "archived at  {address}")?;
+        }
+        if let Some(error) = job.archive_error.as_ref().filter(|_| !job.awaits_archive) {
+            writeln!(f, "archive      failed: {error}")?;
+        }
         match &job.validation {
             None => {}
             Some(Validation::Pending) => writeln!(f, "validation   follows the last epoch")?,

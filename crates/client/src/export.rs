@@ -24,12 +24,25 @@ impl StoredModel {
         parts: Parts,
         written: &(dyn Fn() + Sync),
     ) -> Result<Manifest> {
+        self.export_within(IN_FLIGHT_BYTES, out, parts, written).await
+    }
+
+    /// Like [`Self::export`], with this much memory for class blocks and as much for normalizers.
+    /// One block, and one shard of a few epochs, are fetched however large they are.
+    pub async fn export_within(
+        &self,
+        memory_bytes: u64,
+        out: &Path,
+        parts: Parts,
+        written: &(dyn Fn() + Sync),
+    ) -> Result<Manifest> {
         let view = self.read_pin.view();
         let writer = Arc::new(self.export_catalogue(out).await?);
         let blocks = (0..view.blocks.len()).map(|index| self.export_block(&writer, index));
-        let blocks = stream::iter(Vec::from_iter(blocks)).buffer_unordered(self.blocks_in_flight());
+        let blocks = stream::iter(Vec::from_iter(blocks))
+            .buffer_unordered(self.blocks_in_flight(memory_bytes));
         let epochs = (1..=view.epoch).filter(|_| parts == Parts::All);
-        let epochs = epochs.map(|epoch| self.export_normalizers(&writer, epoch));
+        let epochs = epochs.map(|epoch| self.export_normalizers(&writer, epoch, memory_bytes));
         let epochs = stream::iter(Vec::from_iter(epochs)).buffer_unordered(EPOCHS_IN_FLIGHT);
         let copied = stream::select(blocks, epochs).map_ok(|()| written()).try_collect().await;
         // After an error, other threads may still be writing blocks. The unfinished folder is
@@ -52,7 +65,8 @@ impl StoredModel {
         visit: &mut dyn FnMut(&BlockWeights) -> Result<()>,
     ) -> Result<()> {
         let indices = stream::iter(0..self.read_pin.view().blocks.len());
-        let mut blocks = indices.map(|index| self.block(index)).buffered(self.blocks_in_flight());
+        let mut blocks =
+            indices.map(|index| self.block(index)).buffered(self.blocks_in_flight(IN_FLIGHT_BYTES));
         while let Some(block) = blocks.try_next().await? {
             visit(&BlockWeights::of(&block)?)?;
         }
@@ -70,9 +84,9 @@ impl StoredModel {
         writer.finish(&view.config, &self.schedule, view.data_hash)
     }
 
-    fn blocks_in_flight(&self) -> usize {
+    fn blocks_in_flight(&self, memory_bytes: u64) -> usize {
         let largest = self.read_pin.view().blocks.iter().map(|block| block.object.bytes).max();
-        (IN_FLIGHT_BYTES / largest.unwrap_or(0).max(1)).clamp(1, MOST_IN_FLIGHT) as usize
+        (memory_bytes / largest.unwrap_or(0).max(1)).clamp(1, MOST_IN_FLIGHT) as usize
     }
 
     async fn block(&self, index: usize) -> Result<ClassBlock> {
@@ -89,9 +103,14 @@ impl StoredModel {
         Ok(block)
     }
 
-    async fn export_normalizers(&self, writer: &ModelWriter, epoch: u32) -> Result<()> {
+    async fn export_normalizers(
+        &self,
+        writer: &ModelWriter,
+        epoch: u32,
+        memory_bytes: u64,
+    ) -> Result<()> {
         let (mut file, memory) =
-            (writer.normalizers(epoch)?, IN_FLIGHT_BYTES / EPOCHS_IN_FLIGHT as u64);
+            (writer.normalizers(epoch)?, memory_bytes / EPOCHS_IN_FLIGHT as u64);
         read_normalizers(&self.read_pin, epoch, memory, |packed| file.push(packed)).await?;
         self.read_pin.client().runtime.blocking(move || file.finish()).await.map(drop)
     }

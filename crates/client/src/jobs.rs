@@ -19,8 +19,8 @@ const OUTAGE_NOTICE: Duration = Duration::from_secs(5);
 /// While a job runs, the caller of a wait gets a new view of it at most this often.
 const SHORTEST_WAIT: Duration = Duration::from_millis(100);
 
-/// Returns an error if the job has failed or was cancelled, or if its held-out rows could not be
-/// scored.
+/// Returns an error if the job has failed or was cancelled, if its held-out rows could not be
+/// scored, or if its model cannot be archived.
 pub fn outcome(job: &JobView) -> Result<()> {
     let name = format!("job {}", job.job);
     match (&job.error, job.state) {
@@ -30,7 +30,10 @@ pub fn outcome(job: &JobView) -> Result<()> {
             Some(Validation::Failed(error)) => {
                 Err(error.clone().at(format!("{name} is done, but could not be validated")))
             }
-            _ => Ok(()),
+            _ => match job.archive_error.as_ref().filter(|_| !job.awaits_archive) {
+                Some(error) => Err(error.clone().at(format!("{name} could not be archived"))),
+                None => Ok(()),
+            },
         },
     }
 }
@@ -116,7 +119,12 @@ impl Client {
         let (mut answered, mut within) = (started, Duration::ZERO);
         let is_last = |view: &JobView| {
             let is_validating = view.validation == Some(Validation::Pending);
-            until.holds(view.state, is_validating, view.admitted, view.committed_epoch)
+            until.holds(
+                view.state,
+                (is_validating, view.awaits_archive),
+                view.admitted,
+                view.committed_epoch,
+            )
         };
         loop {
             let request = WaitForJob { job, until, within };

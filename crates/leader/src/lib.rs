@@ -17,6 +17,7 @@
 //! | `copy_limit` | `CopyLimit` | How many copies that no job needs may be listed |
 //! | `accounts` | `Accounts` | The users, the policy and the audit events |
 //! | `queue` | `JobQueue` | The jobs, each of which drives its own `ingest` and `training` |
+//! | `archiver` | `Archiver` | The attempts to write finished models to the archive |
 //! | `own_memory` | `OwnMemory` | Whether this node has the memory to lead |
 //!
 //! The first four are bundled as a `Cluster`, which is what a job runs on. `requests` answers the
@@ -28,6 +29,7 @@
 #![warn(missing_docs)]
 
 mod accounts;
+mod archiver;
 mod cluster;
 mod committed_epochs;
 mod copy_limit;
@@ -63,6 +65,7 @@ use rotamax_wire::{
 
 use self::{
     accounts::Accounts,
+    archiver::Archiver,
     cluster::Cluster,
     copy_limit::CopyLimit,
     drains::Drains,
@@ -105,6 +108,7 @@ pub struct Leader {
     cluster: Cluster,
     jobs: JobQueue,
     accounts: Accounts,
+    archiver: Archiver,
     repair: Repair,
     /// It takes the place of `repair` while this leader is overfull.
     sweep: Sweep,
@@ -138,12 +142,16 @@ impl Leader {
     ) -> Result<Self> {
         let mut cluster = Cluster::new(name, term, timeouts, now);
         let records = records.into_iter().map(|(key, json)| (key, Box::new(json) as _)).collect();
-        let Restored { record, jobs, accounts, memory } = restore(&mut cluster, records, random)?;
+        let Restored { record, mut jobs, accounts, memory } =
+            restore(&mut cluster, records, random)?;
+        let mut archiver = Archiver::default();
+        archiver.follow_policy(accounts.policy().archive.as_deref(), &mut jobs);
         let waiters = Waiters::default();
         Ok(Self {
             cluster,
             jobs,
             accounts,
+            archiver,
             repair: Repair::default(),
             sweep: Sweep::default(),
             copy_limit: CopyLimit::default(),
@@ -255,6 +263,7 @@ impl Leader {
         let cluster = &mut self.cluster;
         cluster.set_time(now);
         cluster.members.settle_if_due();
+        self.archiver.follow_policy(self.accounts.policy().archive.as_deref(), &mut self.jobs);
         self.dirty |= cluster.members.find_suspected_nodes(&mut cluster.actions);
         if self.memory.is_overfull() {
             self.review_overfull();
@@ -293,7 +302,9 @@ impl Leader {
         if let Some(totals) = totals {
             self.memory.review(&mut self.cluster, totals);
         }
+        self.archiver.greet_jobs(&mut self.jobs);
         self.jobs.collect(&mut self.cluster);
+        self.archiver.advance(&mut self.cluster, &mut self.jobs);
         let quota_bytes = |user: &str| self.accounts.quota_bytes(user);
         self.dirty = self.jobs.admit(&mut self.cluster, review_is_due, quota_bytes);
         if self.jobs.take_need_of_spare_metadata() {

@@ -5,6 +5,7 @@
 #![warn(missing_docs)]
 
 mod address;
+mod archive_writer;
 mod crash;
 mod disk;
 mod etcd;
@@ -19,6 +20,7 @@ mod run;
 mod web;
 
 pub use address::{Address, refuse_open_address};
+pub use archive_writer::{ARCHIVE_COMMAND, ArchiveOrder};
 pub use disk::usable_bytes;
 pub use etcd::{EtcdCluster, EtcdTls, connect_to_member};
 use lock::FolderLock;

@@ -10,17 +10,18 @@ use std::{
     sync::Arc,
 };
 
+use futures::future::BoxFuture;
 use rotamax_base::{Error, Result};
 use rotamax_sources::{CheckedPath, any_file};
-use rotamax_transport::Link;
-use rotamax_wire::JobId;
+use rotamax_transport::{ConnectionFile, Link};
+use rotamax_wire::{Archive, JobId};
 use rotamax_worker::Machine;
 use rustix::{
     fs::{CWD, FileType, Mode, OFlags, fstat, openat, readlinkat},
     io::Errno,
 };
 
-use crate::{crash, process};
+use crate::{ArchiveOrder, crash, process};
 
 const S3: &str = "s3://";
 /// Linux follows as many in one path.
@@ -29,6 +30,8 @@ const MOST_LINKS: u32 = 40;
 pub struct ThisMachine {
     pub roots: DataRoots,
     pub link: Arc<Link>,
+    /// How a process that the node starts reaches the node.
+    pub connection: ConnectionFile,
 }
 
 impl Machine for ThisMachine {
@@ -38,6 +41,10 @@ impl Machine for ThisMachine {
 
     fn may_files_hang(&self) -> bool {
         true
+    }
+
+    fn archive(&self, task: Archive) -> BoxFuture<'static, Result<()>> {
+        Box::pin(ArchiveOrder { task, cluster: self.connection.clone() }.carry_out())
     }
 
     fn cores(&self) -> u32 {

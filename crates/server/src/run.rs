@@ -4,7 +4,8 @@ use std::{convert::Infallible, net::SocketAddr, path::PathBuf, sync::Arc};
 
 use rotamax_base::{Caller, Result};
 use rotamax_transport::{
-    BitRate, Credentials, Link, Listener, Role, ServerTls, Standing, TcpNetwork, TokioRuntime,
+    BitRate, ConnectionFile, Credentials, Link, Listener, Role, ServerTls, Standing, TcpNetwork,
+    TokioRuntime,
 };
 use rotamax_wire::{NodeSpec, Peer, Timeouts};
 use rotamax_worker::{Host, Node};
@@ -136,6 +137,13 @@ fn real_host(settings: &Settings, link: Arc<Link>, objects: Arc<Folder>) -> Resu
         disk: objects,
         records_disk: Arc::new(Folder::open(&settings.folder.join("records"))?),
         etcd: Arc::new(etcd),
-        machine: Arc::new(ThisMachine { roots: DataRoots::new(&settings.data_roots)?, link }),
+        machine: Arc::new(ThisMachine {
+            roots: DataRoots::new(&settings.data_roots)?,
+            link,
+            connection: ConnectionFile {
+                nodes: vec![settings.advertise.to_string()],
+                tls: identity,
+            },
+        }),
     })
 }

@@ -27,8 +27,10 @@ pub enum Until {
     Admitted,
     /// The job has committed an epoch, or has ended.
     Committed,
-    /// The job has failed, was cancelled, or is done and has had its held-out rows scored.
+    /// The job has failed, was cancelled, or is done, validated and archived.
     Ended,
+    /// The same, but its model need not be in the archive yet.
+    Validated,
 }
 
 impl Until {
@@ -36,13 +38,13 @@ impl Until {
     pub fn holds(
         self,
         state: JobState,
-        is_validating: bool,
+        (is_validating, awaits_archive): (bool, bool),
         is_admitted: bool,
         epochs: u32,
     ) -> bool {
         use JobState::{Cancelled, Damaged, Done, Failed};
         let has_ended = matches!(state, Done | Failed | Cancelled | Damaged);
-        (has_ended && !is_validating)
+        (has_ended && !is_validating && !(self == Self::Ended && awaits_archive))
             || (self == Self::Admitted && is_admitted)
             || (self == Self::Committed && epochs > 0)
     }
@@ -454,6 +456,13 @@ pub struct JobView {
     pub slices: Vec<SliceView>,
     /// The sizes of its data beside the shape, once it has been admitted. `plan --like` uses them.
     pub measured: Option<crate::Measured>,
+    /// Its finished model's folder or address in the archive, once the model is there.
+    pub archive_address: Option<String>,
+    /// Whether it is done, and its model is still to be archived. It is false if the last attempt
+    /// has failed and the job has an [`error`](Self::error), because that may never change.
+    pub awaits_archive: bool,
+    /// Why the last attempt to archive its model has failed, until one succeeds.
+    pub archive_error: Option<Error>,
 }
 
 /// What is recorded about one committed epoch.

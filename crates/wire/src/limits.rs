@@ -27,6 +27,9 @@ pub const MAX_JOB_NAME_CHARS: usize = 100;
 pub const MAX_USER_NAME_CHARS: usize = 64;
 /// The most characters in any other text, such as a path, a column's name or a label.
 const MAX_TEXT_CHARS: usize = 4096;
+/// The most characters in an archive's address. A key in S3 has 1,024 bytes, and must also name a
+/// model's file.
+const MAX_ARCHIVE_CHARS: usize = 500;
 /// The most bytes of an error message that are kept with a job.
 const MAX_ERROR_BYTES: usize = 1000;
 const MAX_BAD_ROW_FIELD_BYTES: usize = 300;
@@ -119,9 +122,26 @@ impl ClientRequest {
                 | AdminChange::RevokeUser(name)
                 | AdminChange::SetQuota(name, _),
             ) => UserCertificate::check_name(name),
+            Self::AdminChange(AdminChange::SetArchive(Some(address))) => check_archive(address),
             Self::Guarded(guarded) => Self::from(guarded.change.clone()).check(),
             // The others hold only numbers that are looked up.
             _ => Ok(()),
+        }
+    }
+}
+
+/// Fails unless every node would take `address` for the same archive.
+pub fn check_archive(address: &str) -> Result<()> {
+    check_text("the archive's address", address, MAX_ARCHIVE_CHARS)?;
+    let has_bucket = |rest: &str| !rest.is_empty() && !rest.starts_with('/');
+    match address
+        .strip_prefix(rotamax_base::address::S3)
+        .map_or(address.starts_with('/'), has_bucket)
+    {
+        true => Ok(()),
+        false => {
+            Err(Error::bad_input("an archive is an absolute path or s3://BUCKET/PREFIX")
+                .at(address))
         }
     }
 }

@@ -346,6 +346,9 @@ pub struct Progress {
     /// schedule.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub model_header: Option<crate::ModelHeader>,
+    /// Where its finished model has been archived.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archive_address: Option<String>,
 }
 
 impl Progress {

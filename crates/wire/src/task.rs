@@ -32,7 +32,21 @@ request_enum! {
         RemakeShard -> (),
         ListCopies -> Vec<StoredCopy>,
         SaveFromMemory -> bool,
+        Archive -> (),
     }
+}
+
+/// Write a job's finished model to the archive. Doing so again replaces it with the same bytes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Archive {
+    /// The job, whose last epoch is written.
+    pub job: JobId,
+    /// The fingerprint that its model must have.
+    pub fingerprint: Digest,
+    /// The archive's folder or address.
+    pub archive: String,
+    /// The model's own, which is inside that.
+    pub address: String,
 }
 
 /// Run one step of ingest.

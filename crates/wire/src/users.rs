@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt, str::FromStr};
 
 use rotamax_base::{ByteSize, Digest, Error, Result, UserCertificate};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer, ser::SerializeStruct};
 
 use crate::JobId;
 
@@ -158,7 +158,7 @@ pub struct UserView {
 }
 
 /// The rules that apply to every user.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 #[serde(default)]
 pub struct Policy {
     /// The quota of a user who has none of their own.
@@ -167,6 +167,25 @@ pub struct Policy {
     pub expire_after_seconds: Option<u64>,
     /// When that time begins.
     pub expiry_start: ExpiryStart,
+    /// The folder or `s3://` address to which every finished model is also written.
+    pub archive: Option<String>,
+}
+
+/// A record without an archive has no such key, so that a recovery, which writes the policy again,
+/// changes nothing but `expiry_start`. A message cannot leave out a field.
+impl Serialize for Policy {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { default_quota_bytes, expire_after_seconds, expiry_start, archive } = self;
+        let has_archive = archive.is_some() || !serializer.is_human_readable();
+        let mut fields = serializer.serialize_struct("Policy", 3 + usize::from(has_archive))?;
+        fields.serialize_field("default_quota_bytes", default_quota_bytes)?;
+        fields.serialize_field("expire_after_seconds", expire_after_seconds)?;
+        fields.serialize_field("expiry_start", expiry_start)?;
+        if has_archive {
+            fields.serialize_field("archive", archive)?;
+        }
+        fields.end()
+    }
 }
 
 /// The moment from which a job's age is counted for its expiry.
@@ -216,6 +235,8 @@ pub enum AdminChange {
     SetDefaultQuota(Option<u64>),
     /// Sets [`Policy::expire_after_seconds`].
     SetExpiry(Option<u64>),
+    /// Sets [`Policy::archive`].
+    SetArchive(Option<String>),
 }
 
 impl fmt::Display for AdminChange {
@@ -232,6 +253,8 @@ impl fmt::Display for AdminChange {
             Self::SetDefaultQuota(None) => write!(f, "no default quota"),
             Self::SetExpiry(Some(seconds)) => write!(f, "jobs expire after {seconds} s"),
             Self::SetExpiry(None) => write!(f, "jobs never expire"),
+            Self::SetArchive(Some(address)) => write!(f, "models are archived in {address}"),
+            Self::SetArchive(None) => write!(f, "no archive"),
         }
     }
 }

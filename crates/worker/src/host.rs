@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use rotamax_base::Result;
+use futures::future::BoxFuture;
+use rotamax_base::{Error, Result};
 use rotamax_runtime::{Disk, Etcd, Network, Runtime};
 use rotamax_sources::CheckedPath;
-use rotamax_wire::{JobId, NodeSpec, Timeouts};
+use rotamax_wire::{Archive, JobId, NodeSpec, Timeouts};
 
 use crate::{departure::Departure, memory::Memory, metrics::Counters};
 
@@ -36,6 +37,12 @@ pub trait Machine: Send + Sync + 'static {
     /// [`rotamax_sources::ReadingThread`]. A simulated machine has no real threads.
     fn may_files_hang(&self) -> bool {
         false
+    }
+
+    /// Writes a model to the archive. Dropping the future stops the work. A simulated machine has no
+    /// archive.
+    fn archive(&self, _task: Archive) -> BoxFuture<'static, Result<()>> {
+        Box::pin(async { Err(Error::unavailable("this machine can reach no archive")) })
     }
 
     /// Returns how many cores the process may run on, which can be more than the node's threads.

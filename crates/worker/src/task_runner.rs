@@ -11,7 +11,7 @@ use rotamax_runtime::{MAX_FRAME_BYTES, Runtime, Spawned, check_message_size};
 use rotamax_wire::{Failure, FencingToken, JobId, Object, Outcome, Report, Save, SourcesAt, Task};
 
 use crate::{
-    host::Shared,
+    host::{Machine, Shared},
     ingester::Ingester,
     peer_client::PeerClient,
     reports::Reports,
@@ -25,6 +25,7 @@ use crate::{
 /// Releasing a task drops its future, which both stops its work and frees whatever it holds.
 pub(crate) struct TaskRunner {
     runtime: Arc<dyn Runtime>,
+    machine: Arc<dyn Machine>,
     store: Arc<ObjectStore>,
     peers: Arc<PeerClient>,
     slices: Arc<SliceExecutor>,
@@ -42,6 +43,7 @@ impl TaskRunner {
     ) -> Arc<Self> {
         Arc::new(Self {
             runtime: shared.runtime.clone(),
+            machine: shared.machine.clone(),
             store: store.clone(),
             peers: peers.clone(),
             slices: slices.clone(),
@@ -140,6 +142,11 @@ impl TaskRunner {
             Task::RemakeShard(it) => {
                 let reply = replier(&it, token, reports);
                 reply(Box::pin(remake_shard(store, peers, token, it)).await?);
+            }
+            Task::Archive(it) => {
+                let reply = replier(&it, token, reports);
+                self.machine.archive(it).await?;
+                reply(());
             }
             Task::ListCopies(it) => replier(&it, token, reports)(store.copies_between(it.digests)),
             Task::VerifyCopies(it) => {

@@ -1,5 +1,6 @@
 //! The subcommands. Each has a module with its options (`Args`) and a function `run`.
 
+mod archive;
 mod audit;
 mod cancel;
 mod cluster;
@@ -61,6 +62,8 @@ pub enum Command {
     Etcd(etcd::Args),
     Credentials(credentials::Args),
     Completions(completions::Args),
+    #[command(name = rotamax_server::ARCHIVE_COMMAND, hide = true)]
+    WriteToArchive,
 }
 
 impl Command {
@@ -109,6 +112,7 @@ impl Command {
             Self::Etcd(args) => etcd::run(args, global),
             Self::Credentials(args) => credentials::run(args, global),
             Self::Completions(args) => completions::run(args, global),
+            Self::WriteToArchive => archive::write_for_node(),
         };
         done.map(|()| 0)
     }

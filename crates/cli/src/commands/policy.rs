@@ -5,9 +5,11 @@ use std::time::Duration;
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_wire::{AdminChange, ExpiryStart, Policy};
 
+use super::archive;
 use crate::{Global, output::utc_time};
 
-/// Show the default disk quota and the age at which jobs expire. An admin may change them
+/// Show the default disk quota, the age at which jobs expire, and the archive. An admin may change
+/// them
 #[derive(clap::Args)]
 pub struct Args {
     /// The disk quota of every user who has no quota of their own
@@ -17,14 +19,22 @@ pub struct Args {
     /// also applies to the jobs that there are now
     #[arg(long, value_name = "AGE|never", value_parser = expiry)]
     expire_after: Option<AdminChange>,
+    /// Also write every finished model to this s3:// address, or this folder that all nodes share.
+    /// This also applies to the jobs that there are now
+    #[arg(long, value_name = "ADDRESS|none", value_parser = archive::change)]
+    archive: Option<AdminChange>,
 }
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
     let cluster = global.connect()?.for_one_command();
-    for change in [args.default_quota, args.expire_after].into_iter().flatten() {
+    for change in [args.default_quota, args.archive, args.expire_after].into_iter().flatten() {
+        archive::make_folder(&change);
         cluster.run(cluster.change(change))?;
     }
-    global.report(&cluster.run(cluster.users())?.1, describe)
+    let policy = cluster.run(cluster.users())?.1;
+    let mut json = serde_json::json!(policy);
+    json["archive"] = policy.archive.clone().into();
+    global.report(&json, |_| describe(&policy))
 }
 
 fn describe(policy: &Policy) -> String {
@@ -37,9 +47,10 @@ fn describe(policy: &Policy) -> String {
         ExpiryStart::Recovery(at) => format!(", counted from the recovery at {}", utc_time(at)),
     };
     format!(
-        "default quota  {}\nexpire after   {}{start}",
+        "default quota  {}\nexpire after   {}{start}\narchive        {}",
         quota.as_deref().unwrap_or("none"),
-        age.map_or_else(|| "never".to_owned(), |age| age.to_string())
+        age.map_or_else(|| "never".to_owned(), |age| age.to_string()),
+        policy.archive.as_deref().unwrap_or("none")
     )
 }
 

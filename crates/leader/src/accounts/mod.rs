@@ -135,8 +135,8 @@ impl Accounts {
         dropped.map(|event| log.delete(Key::Event(event.number))).count() > 0
     }
 
-    pub fn policy(&self) -> Policy {
-        self.policy
+    pub fn policy(&self) -> &Policy {
+        &self.policy
     }
 
     /// Notes the time of a recovery, once a second clock can vouch for it.
@@ -144,7 +144,7 @@ impl Accounts {
         if self.policy.expiry_start == ExpiryStart::UndatedRecovery && cluster.has_second_clock() {
             let [_, latest] = cluster.unix_seconds_bounds();
             let expiry_start = ExpiryStart::Recovery(latest);
-            self.save_policy(cluster, Policy { expiry_start, ..self.policy });
+            self.save_policy(cluster, Policy { expiry_start, ..self.policy.clone() });
         }
     }
 
@@ -211,7 +211,7 @@ impl Accounts {
                 (AuditAction::SetQuota, self.save_user(cluster, user))
             }
             AdminChange::SetDefaultQuota(default_quota_bytes) => {
-                let policy = Policy { default_quota_bytes, ..self.policy };
+                let policy = Policy { default_quota_bytes, ..self.policy.clone() };
                 let changed = self.save_policy(cluster, policy);
                 for session in cluster.members.sessions().filter(|_| changed.is_some()) {
                     self.send_users(&mut cluster.log, session);
@@ -219,7 +219,11 @@ impl Accounts {
                 (AuditAction::SetPolicy, changed)
             }
             AdminChange::SetExpiry(expire_after_seconds) => {
-                let policy = Policy { expire_after_seconds, ..self.policy };
+                let policy = Policy { expire_after_seconds, ..self.policy.clone() };
+                (AuditAction::SetPolicy, self.save_policy(cluster, policy))
+            }
+            AdminChange::SetArchive(archive) => {
+                let policy = Policy { archive, ..self.policy.clone() };
                 (AuditAction::SetPolicy, self.save_policy(cluster, policy))
             }
         };
@@ -271,7 +275,7 @@ impl Accounts {
 
     /// Stores the policy. Returns the record's key if it has changed.
     fn save_policy(&mut self, cluster: &mut Cluster, policy: Policy) -> Option<Key> {
-        (std::mem::replace(&mut self.policy, policy) != policy).then(|| {
+        (std::mem::replace(&mut self.policy, policy.clone()) != policy).then(|| {
             cluster.log.put(Key::Policy, &policy);
             Key::Policy
         })

@@ -6,7 +6,9 @@
 //! and `loss` says how their absence affects the job meanwhile. `damage` sets aside a job whose records
 //! cannot be read. `readers` keeps old epochs for clients that are paused. `comparison` tells whether
 //! its files have changed. `other_recipe` sees to the jobs of an earlier release.
+//! `archiving` says where its model belongs in the archive, and whether it is there.
 
+mod archiving;
 mod comparison;
 mod damage;
 mod disk;
@@ -32,6 +34,7 @@ use rotamax_wire::{
 };
 
 use self::{
+    archiving::Archiving,
     comparison::Comparisons,
     damage::Damage,
     loss::{Attempts, Loss},
@@ -114,6 +117,7 @@ pub(crate) struct Job {
     damage: Option<Box<Damage>>,
     readers: Readers,
     comparisons: Comparisons,
+    archiving: Archiving,
     work: Work,
     loss: Loss,
     rescue: Rescue,
@@ -167,6 +171,7 @@ impl Job {
             damage: None,
             readers,
             comparisons: Comparisons::default(),
+            archiving: Archiving::default(),
             work: Work::default(),
             loss: Loss::None,
             rescue: Rescue::default(),

@@ -56,7 +56,12 @@ impl Job {
     /// Whether it has got as far as a client is waiting for.
     pub fn has_reached(&self, until: Until) -> bool {
         let committed_epoch = self.progress.committed_epoch;
-        until.holds(self.state(), self.awaits_validation(), self.is_admitted(), committed_epoch)
+        until.holds(
+            self.state(),
+            (self.awaits_validation(), self.awaits_archive()),
+            self.is_admitted(),
+            committed_epoch,
+        )
     }
 
     fn reason_for_waiting(&self) -> Option<String> {
@@ -166,7 +171,10 @@ impl Job {
             kept: self.progress.kept,
             admitted: self.is_admitted(),
             measured: self.is_admitted().then_some(self.progress.measured),
-            waiting_for: self.reason_for_waiting(),
+            waiting_for: self.reason_for_waiting().or_else(|| self.awaited_archive()),
+            archive_address: self.progress.archive_address.clone(),
+            awaits_archive: self.awaits_archive(),
+            archive_error: self.archive_error(),
             submitted_at: self.progress.submitted_at,
             ended_at: self.progress.ended_at,
             options: self.submission.chosen_options(),

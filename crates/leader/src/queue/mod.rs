@@ -104,6 +104,10 @@ impl JobQueue {
         self.jobs.values()
     }
 
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Job> {
+        self.jobs.values_mut()
+    }
+
     pub fn insert(&mut self, job: Job) {
         self.jobs.insert(job.id(), job);
     }

@@ -209,7 +209,7 @@ impl RequestHandler<'_> {
             let upload_bytes = self.cluster.replicas.uploads().bytes_of(user);
             self.jobs.bytes_of(self.cluster, user).saturating_add(upload_bytes)
         };
-        (self.accounts.list_users(caller, used_bytes), self.accounts.policy())
+        (self.accounts.list_users(caller, used_bytes), self.accounts.policy().clone())
     }
 
     /// Creates a job. If the request has arrived before, returns the job that it created then.
@@ -361,7 +361,8 @@ impl RequestHandler<'_> {
         }
     }
 
-    /// Deletes the jobs that ended longer ago than the policy allows, unless they are kept.
+    /// Deletes the jobs that ended longer ago than the policy allows, unless they are kept or are
+    /// still to be archived.
     pub fn expire_jobs(&mut self) {
         self.accounts.date_recovery(self.cluster);
         if self.accounts.policy().expire_after_seconds.is_none() {
@@ -370,7 +371,10 @@ impl RequestHandler<'_> {
         let (policy, [now, _]) = (self.accounts.policy(), self.cluster.unix_seconds_bounds());
         let expiry = |job: &Job| policy.expiry_of(job.progress().ended_at?);
         let is_old = |job: &Job| expiry(job).is_some_and(|at| now > at);
-        let expired = self.jobs.iter().filter(|job| is_old(job) && !job.progress().kept);
+        let expired = self
+            .jobs
+            .iter()
+            .filter(|job| is_old(job) && !job.progress().kept && !job.is_unarchived());
         for id in Vec::from_iter(expired.map(Job::id).take(MAX_EXPIRIES_PER_REVIEW)) {
             self.delete(id, None, AuditAction::Expire);
         }

@@ -233,6 +233,7 @@ impl Node {
                 unreachable!("nothing is lost here")
             }
             Task::VerifyCopies(_) => rotamax_wire::VerifyCopies::wrap(()),
+            Task::Archive(_) => rotamax_wire::Archive::wrap(()),
         };
         let steps = steps.list;
         let task = Running {

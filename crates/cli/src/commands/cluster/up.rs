@@ -7,11 +7,15 @@ use rotamax_base::{ByteSize, Error, ErrorKind, Result};
 use rotamax_client::Client;
 use rotamax_server::local_cluster::{LocalCluster, Settings};
 use rotamax_transport::{BitRate, ConnectionFile, Role, TokioRuntime};
+use rotamax_wire::AdminChange;
 use serde_json::json;
 use tokio::time::timeout;
 
 use super::block_on;
-use crate::{Cli, Global, commands::Command};
+use crate::{
+    Cli, Global,
+    commands::{Command, archive},
+};
 
 /// How long to wait for the leader. It is short, because `up` restarts processes only between
 /// requests.
@@ -42,13 +46,16 @@ pub struct Args {
     /// admins may name paths, and they may name any that you can read]
     #[arg(long, value_name = "PATH")]
     data_root: Vec<String>,
+    /// Also write every finished model to this folder or s3:// address, as `policy --archive` does
+    #[arg(long, value_name = "ADDRESS|none", value_parser = archive::change)]
+    archive: Option<AdminChange>,
     /// Give an option of `rotamax node` to all nodes (failure-timeout=5s) or to one
     /// (node-3:link-rate=200Mbit). An empty value removes the option. It may be repeated
     #[arg(long, value_name = "[NODE:]OPTION=VALUE")]
     set: Vec<String>,
 }
 
-pub fn run(args: Args, folder: &Path, global: &Global) -> Result<()> {
+pub fn run(mut args: Args, folder: &Path, global: &Global) -> Result<()> {
     let is_new = LocalCluster::open(folder)?.is_none();
     if is_new && (args.nodes.is_none() || args.memory.is_none()) {
         return Err(Error::bad_input("a new cluster needs --nodes and --memory"));
@@ -57,6 +64,7 @@ pub fn run(args: Args, folder: &Path, global: &Global) -> Result<()> {
     cluster.check_versions()?;
     block_on(cluster.check_records())?;
     cluster.grow(args.nodes.unwrap_or(0).into())?;
+    let archive = args.archive.take();
     args.apply(&mut cluster)?;
     check_nodes(&cluster)?;
     // The nodes' key is used, so that this works even if the first admin has been revoked.
@@ -75,7 +83,10 @@ pub fn run(args: Args, folder: &Path, global: &Global) -> Result<()> {
             }
             _ => Ok(Vec::new()),
         };
-        cluster.up(joined).await
+        cluster.up(joined).await?;
+        let Some(change) = archive else { return Ok(()) };
+        archive::make_folder(&change);
+        client.change(change).await.map(drop)
     })?;
     report(&cluster, global)
 }

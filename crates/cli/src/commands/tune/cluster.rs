@@ -126,7 +126,7 @@ impl Jobs<'_> {
             let last = NewJob { name: Some(self.name().into()), ..self.trial_job(&trials[best]) };
             let at = |error| in_final_training(error, &trials[best]);
             job = self.submit_files(last, &options_for_all_rows(&trials[best])).map_err(at)?;
-            outcome(&follow(&self.cluster, job, Until::Ended)?).map_err(at)?;
+            outcome(&follow(&self.cluster, job, Until::Validated)?).map_err(at)?;
         }
         self.disposable.remove(&job);
         let fingerprint =
@@ -199,7 +199,7 @@ impl Jobs<'_> {
                 submitted.push(self.submit(&job, &data)?);
             }
             let job = submitted[index];
-            outcome(&follow(&self.cluster, job, Until::Ended)?)
+            outcome(&follow(&self.cluster, job, Until::Validated)?)
                 .map_err(|e| e.at(trial.describe()))?;
             let model = self.cluster.open_model(ModelName { job, epoch: None })?;
             let (fingerprint, metrics) =

@@ -1,0 +1,120 @@
+//! What a job knows of its way into the archive. `crate::archiver` does the work.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use rotamax_base::{Digest, Error};
+use rotamax_wire::{Archive, JobState, limits::printable};
+
+use super::Job;
+use crate::cluster::Cluster;
+
+/// A name is cut to this many bytes, so that it fits in a file's name.
+const MOST_NAME_BYTES: usize = 100;
+/// The folder of the jobs that have no name. No name gives it, because of its `@`.
+const UNNAMED: &str = "@unnamed";
+const END_OF_YEAR_9999: u64 = 253_402_300_799;
+
+/// Only the address of a model that has been archived is recorded. A new leader starts the rest
+/// again.
+#[derive(Default)]
+pub(super) struct Archiving {
+    /// Whether the cluster has an archive.
+    is_wanted: bool,
+    last_error: Option<Error>,
+}
+
+impl Job {
+    /// Says whether the cluster has an archive. `is_another` if its address has just changed.
+    pub fn want_archive(&mut self, is_wanted: bool, is_another: bool) {
+        self.archiving.is_wanted = is_wanted;
+        self.archiving.last_error.take_if(|_| is_another);
+    }
+
+    /// Whether it has a finished model that belongs in the archive, and is not there yet.
+    pub fn is_unarchived(&self) -> bool {
+        self.archiving.is_wanted
+            && self.progress.archive_address.is_none()
+            && !self.is_damaged()
+            && self.state() == JobState::Done
+    }
+
+    /// See [`rotamax_wire::JobView::awaits_archive`].
+    pub(super) fn awaits_archive(&self) -> bool {
+        self.is_unarchived() && (self.archiving.last_error.is_none() || self.loss.error().is_none())
+    }
+
+    pub(super) fn archive_error(&self) -> Option<Error> {
+        self.archiving.last_error.clone()
+    }
+
+    /// Returns words that follow "waiting for", if its model is still to be archived.
+    pub(super) fn awaited_archive(&self) -> Option<String> {
+        self.awaits_archive().then(|| match &self.archiving.last_error {
+            None => "its model to be written to the archive".to_owned(),
+            Some(error) => format!("the archive, which cannot be written: {error}"),
+        })
+    }
+
+    /// Returns the task that writes its model to `ARCHIVE/NAME/TIME-USER-jobNUMBER-FINGERPRINT`.
+    /// Every leader chooses the same address, and no other model has it, even of another cluster.
+    pub fn archive_task(&self, archive: &str) -> Option<Archive> {
+        let fingerprint = self.committed_epochs.epochs.last()?.view.fingerprint;
+        let name = self.submission.name.as_deref().map_or(UNNAMED.to_owned(), file_name);
+        let submitted = self.progress.submitted_at.unwrap_or(0).min(END_OF_YEAR_9999);
+        let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(submitted));
+        let (time, user) =
+            (time.to_string().replace(['-', ':'], ""), file_name(&self.submission.user));
+        let (root, job) = (archive.trim_end_matches('/'), self.id);
+        let address = format!("{root}/{name}/{time}-{user}-job{job}-{}", fingerprint.short());
+        Some(Archive { job, fingerprint, archive: archive.to_owned(), address })
+    }
+
+    /// Records that its model is at `address`.
+    pub fn note_archived(&mut self, cluster: &mut Cluster, address: String) {
+        cluster.log.announce(format!("job {} is archived at {address}", self.id));
+        (self.progress.archive_address, self.archiving.last_error) = (Some(address), None);
+        self.save_progress(cluster);
+    }
+
+    /// Keeps the reason for its status. Only the first of a run of failures is logged.
+    pub fn note_archive_error(&mut self, error: &Error) {
+        let error = Error::new(error.kind, printable(&error.message));
+        if self.archiving.last_error.is_none() {
+            tracing::warn!(
+                "job {} could not be archived, and will be tried again: {error}",
+                self.id
+            );
+        }
+        self.archiving.last_error = Some(error);
+    }
+}
+
+/// Returns a name as one part of a path or a key. A name that has to be changed for that gets its
+/// hash after an `@`, so that two names never share a folder.
+fn file_name(name: &str) -> String {
+    let plain = |(at, it): (usize, char)| match it {
+        '-' | '_' | '.' if at > 0 => it,
+        _ if it.is_alphanumeric() => it,
+        _ => '_',
+    };
+    let mut part = String::from_iter(name.char_indices().map(plain));
+    part.truncate(part.floor_char_boundary(MOST_NAME_BYTES));
+    if part == name { part } else { format!("{part}@{}", Digest::of(name.as_bytes()).short()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_name_leaves_its_folder_or_shares_one() {
+        assert_eq!(file_name("weekly-v1.2_größe"), "weekly-v1.2_größe");
+        let (long, longer) = ("語".repeat(99), "語".repeat(100));
+        let names = ["..", "../up", "a/b", "a b", "a_b", "a:b", UNNAMED, &long, &longer];
+        let parts = std::collections::BTreeSet::from_iter(names.map(file_name));
+        assert_eq!(parts.len(), names.len());
+        for part in parts {
+            assert!(!part.contains('/') && !part.starts_with(['.', '@']) && part.len() < 128);
+        }
+    }
+}

@@ -1,0 +1,51 @@
+# The archive
+
+## The problem
+
+A model that is only on the nodes goes with its cluster, and on machines that can be taken back that may be any day.
+Someone had to remember to `export` it.
+
+## Who writes
+
+Only the chosen design was built.
+
+| Writer | Why not, or why |
+|---|---|
+| The client that waits | Nothing is archived if nobody waits. |
+| Each storage node uploads its own blocks | No gathering, but the result is not an ordinary model, and needs a commit among many nodes. |
+| A task inside a node | A thread that hangs on NFS cannot be stopped, and a lack of memory ends the node. A memory permit that is held while a store hangs would keep slices from loading, and training must go on. |
+| **A task whose node starts an ordinary `export` as a child process** | Chosen. Releasing the task kills it, and it ends by itself when its node's pipe closes. The simulator needs no real I/O. |
+
+The price is memory outside the node's budget. In one run each, the writer's peak was 24 MiB resident for a model of
+0.1 MB on nodes of 48 MiB, and 35 MiB for one of 13 MB. About 21 MiB of either was the program's code. It inherits the
+node's limit, and fetches 8 MiB of blocks at a time. A model of full size was not measured.
+
+## What is recorded
+
+Only the policy's address, and each job's address once its model is there. A job that is done and has no address is
+due, so a new leader needs nothing more, and setting an archive also saves the jobs that exist. The address follows from
+the job's records. A repeat therefore replaces a model by the same bytes, [atomically](models-in-buckets.md), and a stale
+writer needs no fencing.
+
+A node never makes the archive's folder. If a mount is missing, that would put the model on the node's own disk and call
+it safe. The nodes take turns after a failure, since only some may have the mount or the keys.
+
+The policy's record leaves out an archive that is not set. As a plain field it would have been added by a recovery, which
+promises to change nothing but the start of expiry.
+
+## The layout
+
+    ARCHIVE/NAME/20270108T124528Z-USER-job7-890bbec8a044/
+
+- The name comes first, so a new cluster can find a name's models with one listing. The time of submission sorts them.
+- Jobs' numbers start again in a new cluster. The time and the fingerprint keep their models apart.
+- An audit can find a parent from the fingerprint in a listing, without opening models.
+- There is no index to keep consistent. A year's 1,600 models would be two pages of a listing by folders.
+- A name that is not safe in a path is changed, and gets `@` and its hash. Jobs without a name go under `@unnamed`.
+
+## Not built
+
+The nodes' copies are not yet a cache: they stay until the job is deleted, and a job's model is read from the nodes even
+if it is archived. Nothing finds a model by name in the archive. A parent that was uploaded from a folder is not
+archived. `tune` does not wait for the archive, so only those of its trials are archived that last long enough. A job
+that is deleted while it is being written leaves unfinished files, which are no model, and which nothing removes.

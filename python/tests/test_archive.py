@@ -1,0 +1,146 @@
+"""A cluster's archive of finished models."""
+
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+from conftest import COMMAND, Catalogue, command, eventually, files
+from object_store import ObjectStore
+
+from rotamax import Client, Model
+
+JOB = "--epochs", 3, "-C", 5
+
+
+@pytest.fixture
+def up(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Callable[..., None]]:
+    """Starts a cluster that the test's commands use."""
+    monkeypatch.chdir(tmp_path)
+
+    def start(*options: object) -> None:
+        command("cluster", "up", "--dir", "cluster", "--nodes", 4, "--memory", "128MiB", *options)
+        monkeypatch.setenv("ROTAMAX_CLUSTER", str(tmp_path / "cluster"))
+
+    yield start
+    command("cluster", "down", "--cluster", tmp_path / "cluster")
+
+
+def status_once(job: int, holds: Callable[[dict[str, Any]], object]) -> dict[str, Any]:
+    return eventually(lambda: holds(status := command("status", job)) and status)
+
+
+def start_wait(job: int) -> subprocess.Popen[bytes]:
+    return subprocess.Popen([COMMAND, "wait", str(job)], stdout=subprocess.PIPE)
+
+
+def writers() -> dict[str, int]:
+    """The id of the archive's writer on each node that has one."""
+    found = {}
+    for node in command("cluster", "status")["nodes"]:
+        for children in Path(f"/proc/{node['pid']}/task").glob("*/children"):
+            found.update((node["name"], int(it)) for it in children.read_text().split())
+    return found
+
+
+def has_ended(process: int) -> bool:
+    try:
+        return not Path(f"/proc/{process}/cmdline").read_bytes()
+    except OSError:
+        return True
+
+
+def test_a_model_outlives_its_job_and_its_cluster(
+    up: Callable[..., None], catalogue: Catalogue, tmp_path: Path
+) -> None:
+    up("--archive", "archive")
+    assert command("policy")["archive"] == str(tmp_path / "archive")
+    job = command("submit", catalogue.train, *JOB, "--name", "weekly", "--wait")
+    model = Path(job["archive_address"])
+    assert model.parent == tmp_path / "archive/weekly"
+    assert files(model) == files(catalogue.model)
+    odd = Client("cluster").submit(catalogue.test, name="../odd name")
+    odd = Client("cluster").wait(odd.id)
+    assert Path(odd.archive_address).resolve().parent.parent == tmp_path / "archive"
+    command("delete", job["job"])
+    command("cluster", "down")
+    assert command("audit", model, catalogue.train)["passed"]
+    assert Model.load(odd.archive_address).fingerprint == odd.fingerprint
+
+
+def test_training_goes_on_and_nothing_expires_while_the_archive_is_away(
+    up: Callable[..., None], catalogue: Catalogue
+) -> None:
+    up()
+    earlier = command("submit", catalogue.train, *JOB, "--wait")
+    assert earlier["archive_address"] is None
+    Path("mount").touch()
+    command("policy", "--archive", "mount/archive", "--expire-after", "1s")
+    job = command("submit", catalogue.train, *JOB, "--seed", 1)["job"]
+    wait = start_wait(job)
+    status = status_once(job, lambda it: it["archive_error"])
+    assert (status["state"], status["archive_address"]) == ("done", None)
+    assert "archive" in status["waiting_for"] and "mount/archive" in status["waiting_for"]
+    Path("mount").unlink()
+    time.sleep(3)
+    assert not Path("mount").exists() and wait.poll() is None
+    assert command("evaluate", earlier["job"], catalogue.test)["rows"]
+    command("keep", job)
+    Path("mount/archive").mkdir(parents=True)
+    assert wait.wait(120) == 0
+    assert (
+        Model.load(command("status", job)["archive_address"]).fingerprint == status["fingerprint"]
+    )
+    eventually(lambda: len(Client("cluster").jobs()) == 1)
+    [model] = Path("mount/archive").glob("*/*-job1-*")
+    assert files(model) == files(catalogue.model)
+
+
+def test_a_wait_ends_when_the_archive_is_given_up(
+    up: Callable[..., None], catalogue: Catalogue
+) -> None:
+    up("--archive", "archive")
+    Path("archive").rmdir()
+    tuned = "--validation", catalogue.test, "--epochs", 1, "-C", 1, "--out", "tuned"
+    command("tune", catalogue.train, *tuned, timeout=120)
+    job = command("submit", catalogue.test)["job"]
+    wait = start_wait(job)
+    status_once(job, lambda it: it["archive_error"])
+    for bad in "gs://shop/archive", "s3://":
+        assert subprocess.run([COMMAND, "policy", "--archive", bad]).returncode == 2
+    assert command("policy", "--archive", "none")["archive"] is None
+    assert wait.wait(60) == 0
+
+
+def test_a_bucket_gets_the_model_although_the_writer_and_the_leader_are_lost(
+    store: ObjectStore, up: Callable[..., None], catalogue: Catalogue
+) -> None:
+    up("--archive", "s3://shop/archive/")
+    # A store that is paused keeps each writer in the middle of its work.
+    store.process.send_signal(signal.SIGSTOP)
+    try:
+        job = command("submit", catalogue.train, *JOB, "--replicas", 3)["job"]
+        wait = start_wait(job)
+        for victim in "writer", "leader":
+            node, writer = eventually(writers).popitem()
+            cluster = command("cluster", "status")
+            node = node if victim == "writer" else cluster["leader"]
+            os.kill(
+                next(it["pid"] for it in cluster["nodes"] if it["name"] == node), signal.SIGKILL
+            )
+            eventually(lambda writer=writer: has_ended(writer), seconds=25)
+        eventually(writers)
+        assert wait.poll() is None
+    finally:
+        store.process.send_signal(signal.SIGCONT)
+    assert wait.wait(120) == 0
+    address = command("status", job)["archive_address"]
+    command("delete", job)
+    command("cluster", "down")
+    Model.load(address).save("copy")
+    assert files(Path("copy")) == files(catalogue.model)
+    assert len({key.split("/")[2] for key in store.keys("archive/")}) == 1
