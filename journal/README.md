@@ -52,6 +52,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [keys.md](keys.md) | What a repeated `--key` gets. |
 | [last-copies.md](last-copies.md) | Data is saved again from memory, `cluster forget` guards last copies, and recoveries skip job numbers. |
 | [upgrades.md](upgrades.md) | The winner of an election migrates the records, and what becomes of jobs of an earlier recipe. |
+| [drains.md](drains.md) | Machines that give notice lose nothing, because a leaving node's copies stop counting as saved. |
 | [uploads.md](uploads.md) | An upload is compressed and saved on two machines, and admission counts the disk that it takes. |
 | [protocol.md](protocol.md) | What the leader records in etcd, whose reports it believes, and what a failure costs. |
 | [records.md](records.md) | The jobs' records in etcd are bounded, because every new leader must read all of them. |
@@ -94,6 +95,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [dialects.md](dialects.md) | A file's dialect is decided by exact tests, and so are the marks of missing labels. |
 | [addresses-and-stores.md](addresses-and-stores.md) | Addresses that are not paths, tables with logs, S3's refusals, and partitions. |
 | [weekly-gate.md](weekly-gate.md) | The gate's tolerance for the luck of training, and rows that cannot give a verdict. |
+| [models-in-buckets.md](models-in-buckets.md) | How a model is replaced atomically in a bucket. |
 | [bad-rows.md](bad-rows.md) | Every cluster skips the same unreadable rows, and reports their true lines. |
 | [reading.md](reading.md) | How fast text and decimal numbers are read, and how small a part of ingest that is. |
 | [second-paths.md](second-paths.md) | Which second paths in the kernel and the readers were merged, and what the others save. |

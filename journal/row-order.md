@@ -47,10 +47,19 @@ Renaming a class or a column now draws another shuffle, as another order did. Tw
 
 A test of the calibration failed with a gap of 1.8 points against a limit of 1. It had been one lucky draw: over eight orders of a like
 data set, the gap had a standard deviation of 0.50 before and 0.61 after, and means of −0.13 and −0.18. The test now pools five seeds and
-three times the rows, with the same limit. Its gap is 0.43.
+three times the rows, with the same limit on the mean, which was 0.43. A reviewer found that 11 of 32 seeds had failed the old test under 0.3.0,
+and that pooled gaps could cancel, so each model is also held to 2.5.
 
 The simulator used reordered rows as the change to a job's files that keeps their shape. It now moves each label to the next row, and
 another test shows that reordered files replace lost blocks.
+
+With all of release 0.4.0's fixes (1de04f23), timed in turns with 48848879 on a quiet machine of 32 cores, `--ngrams 2`. Processor seconds
+of three runs, and top-1 / macro recall / log-loss. The differences in time are within the spread of the runs:
+
+| | 48848879 | 1de04f23 |
+|---|---|---|
+| 10 million listings | 380, 368, 315: 89.79 / 88.62 / 0.601 | 365, 354, 366: 89.74 / 88.59 / 0.602 |
+| `kernel` | 1,906, 1,818, 1,656: 45.84 / 45.68 / 2.783 | 1,691, 1,567, 1,698: 45.80 / 45.61 / 2.786 |
 
 ## What is left
 

@@ -73,7 +73,7 @@ Pacing was weighed again, and not built. The figures above allow about five hand
 a round trip of 0.1 s a fixed limit that low would hold some past the client's timeout of 2 s. So the limit must follow the handshakes' own delay,
 and the simulator's network and `transport/src/arrivals.rs` must share it.
 
-**Pacing, tried in the simulator alone** (the branch `handshake-pacing`, e2f403c6). Each node made clients wait for their handshakes. The
+**Pacing, tried in the simulator alone** ([handshake-pacing.diff](handshake-pacing.diff)). Each node made clients wait for their handshakes. The
 ratio is the slower of the two epochs over a usual one, on the test's 20 seeds, and must stay under 2. Without loops it was 0.90 to 1.33.
 
 | Rule | Ratio | Seeds that fail |

@@ -11,6 +11,7 @@ __all__ = [
     "Cluster",
     "Model",
     "__version__",
+    "check_address",
     "find_column",
     "period_text",
     "read_job_file",

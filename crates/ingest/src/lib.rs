@@ -59,7 +59,7 @@ pub use pipeline::{IngestOptions, Spill, Step, ingest, ingest_rows};
 pub use rows_hash::RowsHash;
 pub use sample::rows_per_sampled_row;
 pub use shard::{count_terms, counting_memory_bytes, listed_terms, rank_bytes, term_list_bytes};
-pub use shuffle::{Run, Scatterer, assemble, assemble_page};
+pub use shuffle::{Run, Scatterer, assemble, assemble_page, check_row_count};
 pub use size::{PieceSize, SHORT_NAME_BYTES};
 pub use sketch::{SummarySketch, numbering_memory_bytes};
 pub use spill_store::SpillStore;

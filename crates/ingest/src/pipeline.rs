@@ -16,7 +16,8 @@ use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Result};
 
 use crate::{
     Bounds, Counts, ExcessSearch, FeatureChoice, Numbered, Numbering, Parser, ReadReport, Run,
-    Scatterer, Summary, assemble, assemble_page, bucket_count, count_terms, counting_memory_bytes,
+    Scatterer, Summary, assemble, assemble_page, bucket_count, check_row_count, count_terms,
+    counting_memory_bytes,
 };
 use crate::{
     dataset::{Block, Dataset, Location},
@@ -421,11 +422,7 @@ impl<'a> Ingest<'a> {
         };
         let (class_order, (catalogue_digest, catalogue), blocks) =
             (class_order?, catalogue?, blocks?);
-        if blocks.iter().map(|block| block.rows as u64).sum::<u64>() != shape.rows {
-            return Err(Error::damaged(
-                "the scratch files have fewer rows than were parsed; check their disk",
-            ));
-        }
+        check_row_count(shape, blocks.iter().map(|block| block.rows as u64))?;
         // Giving gigabytes back to the system is slow enough to share among the threads.
         runs.runs.into_par_iter().for_each(drop);
         let digests: Vec<_> = blocks.iter().map(|block| block.digest).collect();

@@ -241,7 +241,7 @@ pub fn assemble_page<'a>(
 /// Makes an example block from its section of every run, in any order.
 ///
 /// A section that belongs to another block is an error. A missing or repeated one cannot be seen
-/// from here: check that the blocks' rows add up to the catalogue's.
+/// from here: call [`check_row_count`] once all the blocks are made.
 pub fn assemble<'a>(
     stats: &DataStats,
     sections: impl IntoIterator<Item = &'a [u8]>,
@@ -285,6 +285,17 @@ pub fn assemble<'a>(
         block.push(row.class, row.weight, &features, &values);
     }
     Ok(block.finish())
+}
+
+/// Fails unless the example blocks, which have these numbers of rows, have as many as were read.
+pub fn check_row_count(shape: Shape, block_rows: impl Iterator<Item = u64>) -> Result<()> {
+    match block_rows.sum::<u64>() {
+        rows if rows == shape.rows => Ok(()),
+        rows => Err(Error::damaged(format!(
+            "the example blocks have {rows} rows, but {} were read; check the disks",
+            shape.rows
+        ))),
+    }
 }
 
 fn foreign_rows() -> Error {

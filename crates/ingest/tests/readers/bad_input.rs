@@ -2,8 +2,8 @@ use std::io::Write;
 
 use rotamax_base::ErrorKind;
 use rotamax_ingest::{
-    IngestOptions, Numbering, Parser, Scatterer, Spill, assemble, ingest, ingest_rows,
-    sections::section,
+    IngestOptions, Numbering, Parser, Scatterer, Spill, assemble, check_row_count, ingest,
+    ingest_rows, sections::section,
 };
 use rotamax_sources::{CsrRows, Format, Piece, ReadOptions};
 
@@ -225,7 +225,7 @@ fn bad_rows_in_memory_are_named_and_a_cut_file_of_them_is_refused() {
 }
 
 #[test]
-fn sections_that_are_repeated_or_mixed_up_are_noticed() {
+fn sections_that_are_repeated_missing_or_mixed_up_are_refused() {
     let text = synthetic(100);
     let mut parser =
         Parser::from_reader(&Piece::whole("a", 0), &text[..], &ReadOptions::default()).unwrap();
@@ -235,11 +235,18 @@ fn sections_that_are_repeated_or_mixed_up_are_noticed() {
     let ranks = sections_of(&steps.shards, 0).unwrap();
     let error = scatterer.scatter(&chunks[0].bytes, &ranks[1..]).unwrap_err();
     assert_eq!(error.kind, ErrorKind::Damaged);
-    let [first, second] = [0, 1].map(|block| section(&steps.runs[0], block).unwrap());
-    let rows_of = |sections: &[&[u8]]| {
-        assemble(steps.catalogue.stats(), sections.to_vec()).map(|it| it.rows())
+    let stats = steps.catalogue.stats();
+    let section_of = |block| section(&steps.runs[0], block).unwrap();
+    let with_first_block_of = |sections: &[&[u8]]| {
+        let mut rows = vec![assemble(stats, sections.to_vec())?.rows()];
+        for block in 1..stats.shape.example_blocks {
+            rows.push(assemble(stats, [section_of(block)])?.rows());
+        }
+        check_row_count(stats.shape, rows.into_iter().map(|rows| rows as u64))
     };
-    // The caller adds up the blocks' rows, which a repeated section changes.
-    assert_eq!(rows_of(&[first, first]).unwrap(), 2 * rows_of(&[first]).unwrap());
-    assert_eq!(rows_of(&[first, second]).unwrap_err().kind, ErrorKind::Damaged);
+    let [first, second] = [0, 1].map(section_of);
+    assert!(with_first_block_of(&[first]).is_ok());
+    for sections in [&[first, first][..], &[first, second], &[]] {
+        assert_eq!(with_first_block_of(sections).unwrap_err().kind, ErrorKind::Damaged);
+    }
 }

@@ -4,9 +4,9 @@
 use std::{collections::BTreeSet, ops::Range};
 
 use rotamax_algorithm::Shape;
-use rotamax_base::{Error, Result};
+use rotamax_base::Result;
 use rotamax_features::Pages;
-use rotamax_ingest::{Run, Scatterer};
+use rotamax_ingest::{Run, Scatterer, check_row_count};
 use rotamax_planner::{
     SPREADS_OF_EXCESS, STATS_MEMORY_FACTOR, assembling_bytes, usual_section_bytes,
 };
@@ -139,11 +139,7 @@ impl Shuffle {
         cx.ended.extend(assembled.is_some().then_some(IngestPhase::Assemble));
         cx.ended.extend(self.ordering.order().map(|_| IngestPhase::Order));
         if let Some((assembled, order)) = assembled.zip(self.ordering.order()) {
-            if assembled.iter().map(|it| it.rows).sum::<u64>() != data.shape.rows {
-                return Err(Error::damaged(
-                    "the example blocks do not have the number of rows that were read",
-                ));
-            }
+            check_row_count(data.shape, assembled.iter().map(|it| it.rows))?;
             let (example_blocks, pages) = assembled.split_at(data.shape.example_blocks as usize);
             let (example_blocks, pages) =
                 (example_blocks.to_vec(), pages.iter().map(|it| it.object).collect());

@@ -66,8 +66,8 @@ fn answers_given_over_nine_tenths_are_right_as_often_as_they_say() {
         train.train(&Config { seed, ..Config::default() }, &train.saving(&name)).unwrap();
         LocalModel::open(&train.path(&name), None).unwrap()
     });
-    let (mut rows, mut right, mut expected) = (0.0, 0.0, 0.0);
-    for model in &models {
+    let gaps = models.each_ref().map(|model| {
+        let (mut rows, mut right, mut expected) = (0.0, 0.0, 0.0);
         let batches = Batches::open(&test.data, Format::Auto, model.catalogue()).unwrap();
         let mut answers = Answers::new(model, batches, 100);
         while let Some(answer) = answers.next_answer().unwrap() {
@@ -81,9 +81,11 @@ fn answers_given_over_nine_tenths_are_right_as_often_as_they_say() {
                 expected += probabilities[0];
             }
         }
-    }
-    let gap = (right - expected).abs() / rows;
-    assert!(rows > 30_000.0 && gap < 0.01, "{right} of {rows} were right, not {expected}");
+        assert!(rows > 6000.0, "only {rows} answers were given over nine tenths");
+        (right - expected) / rows
+    });
+    let mean = gaps.iter().sum::<f64>() / gaps.len() as f64;
+    assert!(mean.abs() < 0.01 && gaps.iter().all(|gap| gap.abs() < 0.025), "{gaps:?}");
 
     // Python's `predict_proba` takes the softmax of the logits.
     let model = &models[0];
