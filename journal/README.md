@@ -53,6 +53,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [last-copies.md](last-copies.md) | Data is saved again from memory, `cluster forget` guards last copies, and recoveries skip job numbers. |
 | [upgrades.md](upgrades.md) | The winner of an election migrates the records, and what becomes of jobs of an earlier recipe. |
 | [drains.md](drains.md) | Machines that give notice lose nothing, because a leaving node's copies stop counting as saved. |
+| [archive.md](archive.md) | Who writes finished models to the archive, and its layout. |
 | [uploads.md](uploads.md) | An upload is compressed and saved on two machines, and admission counts the disk that it takes. |
 | [protocol.md](protocol.md) | What the leader records in etcd, whose reports it believes, and what a failure costs. |
 | [records.md](records.md) | The jobs' records in etcd are bounded, because every new leader must read all of them. |

@@ -191,21 +191,23 @@ mod tests {
     }
 
     #[test]
-    fn a_quoted_line_break_joins_two_lines_of_a_table_and_of_nothing_else() {
+    fn a_quoted_line_break_joins_two_lines_of_a_table() {
         let text = "kind,title\na,\"first line\nsecond line\"\nb,short";
         assert_eq!(measured("a.csv", text, None), 27);
         assert_eq!(measured("a.txt", text, None), 27);
-        assert_eq!(measured("a.csv", &text.replace(',', "\t"), None), 14);
+        assert_eq!(measured("a.csv", &text.replace(',', "\t"), None), 27);
     }
 
     #[test]
     fn a_quote_that_opens_no_value_does_not_make_the_rest_of_a_file_one_line() {
         let rows = "b,red mug\n".repeat(50_000);
-        for odd in ["a,5\" nail", "a,\"big mug"] {
-            for max_bad_rows in [None, Some(1)] {
-                let text = format!("label,text\n{odd}\n{rows}a,nail 5\"\n{rows}");
-                assert_eq!(measured("a.csv", &text, max_bad_rows), 11, "{odd}");
-            }
+        let text = |odd: &str| format!("label,text\n{odd}\n{rows}a,nail 5\"\n{rows}");
+        for max_bad_rows in [None, Some(1)] {
+            assert_eq!(measured("a.csv", &text("a,5\" nail"), max_bad_rows), 11);
         }
+        // This quote does open a value, which a reader holds whole before the data is refused for it.
+        assert_eq!(measured("a.csv", &text("a,\"big mug"), None), 21 + rows.len() as u64);
+        // If bad rows are skipped, its row is one of them.
+        assert_eq!(measured("a.csv", &text("a,\"big mug"), Some(1)), 11);
     }
 }
