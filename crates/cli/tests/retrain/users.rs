@@ -199,9 +199,11 @@ fn an_upload_whose_client_has_gone_gives_its_quota_to_the_next() {
     let cluster = Cluster::start(TINY, 2, "--memory 64MiB");
     add_user(&cluster, "ann", "");
     cluster.text("user quota ann 4100KiB");
-    for _ in 0..10 {
-        eventually(|| upload_piece(&cluster, "ann", 1).map_err(|error| error.message));
-    }
+    // A try that times out may have been charged, so the pieces are not counted.
+    eventually(|| match upload_piece(&cluster, "ann", 1) {
+        Err(error) if error.message.contains("over the quota of ann") => Ok(()),
+        other => Err(format!("the quota is not full yet: {other:?}")),
+    });
     cluster.text("submit data/train --epochs 1 --wait --cluster ann.toml");
 }
 
