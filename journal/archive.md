@@ -49,3 +49,9 @@ The nodes' copies are not yet a cache: they stay until the job is deleted, and a
 if it is archived. Nothing finds a model by name in the archive. A parent that was uploaded from a folder is not
 archived. `tune` does not wait for the archive, so only those of its trials are archived that last long enough. A job
 that is deleted while it is being written leaves unfinished files, which are no model, and which nothing removes.
+
+## What testers found
+
+- A job counted as archived if it had any address. So a new archive got none of the former one's models, which could then expire. It must now
+  have an address under the present archive.
+- A mount point with nothing mounted on it passed for the archive. The folder must now have a mark, which is made when the policy is set.

@@ -38,3 +38,8 @@ to delete, and would show in listings.
 - A checkpoint's folder in `$TMPDIR` was named by the address alone. Two runs of the tests, on two stores, locked each
   other out. The name now includes the endpoint.
 - A folder that is uploaded over a model with a pointer would have been ignored in silence. Such an address is refused.
+
+## What testers found
+
+A second `aws s3 sync` answered with the first model, because it skips an object of unchanged size, and the pointer always had 78 bytes. Each
+generation's pointer is now padded to another size. A download on top of a plain model was ignored, and is now refused, as is an output inside a generation.

@@ -43,3 +43,17 @@ The made-up codes of 60 classes lose about 0.2 points. Jobs with no split lap ar
 
 A rare class that only dense columns mark still gets the mean. With 40 rows in 600,000, its recall is 87% against 97% with whole
 laps if one column marks it, and 73% against 90% if ten do so together.
+
+## Parts that happen to have equally many rows
+
+A tester tried a category that marks about 60 of 150,000 rows, beside five number columns. That makes six parts. With so few, the rare rows
+are often dealt almost evenly, and the rule took the parts' agreement for a sign of many rows. But a class cannot have more rows behind a
+weight than it has, so the estimate is now capped at that. Recall of the rare class on five tables, with seeds 0, 1 and 2:
+
+| | Table 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Without the cap | 95, 81, 99 | 3, 73, 1 | 96, 48, 95 | 45, 66, 57 | 100, 97, 100 |
+| With it | 97, 88, 99 | 57, 73, 59 | 96, 90, 96 | 66, 71, 62 | 100, 100, 100 |
+| Whole laps, seed 0 | 66 | 73 | 74 | 72 | 96 |
+
+Top-1 on 600,000 lines of Linux went from 84.68 to 84.71 by top folder, and from 71.06 to 71.04 by the first two folders. WordNet's did not change.

@@ -72,6 +72,17 @@ def test_a_model_outlives_its_job_and_its_cluster(
     assert Model.load(odd.archive_address).fingerprint == odd.fingerprint
 
 
+def test_a_new_archive_gets_the_models_of_the_former_one(
+    up: Callable[..., None], catalogue: Catalogue, tmp_path: Path
+) -> None:
+    up("--archive", "archive-old")
+    job = command("submit", catalogue.train, *JOB, "--name", "weekly", "--wait")
+    command("policy", "--archive", "archive")
+    moved = Path(command("wait", job["job"])["archive_address"])
+    assert moved.parent == tmp_path / "archive/weekly"
+    assert files(moved) == files(Path(job["archive_address"])) == files(catalogue.model)
+
+
 def test_training_goes_on_and_nothing_expires_while_the_archive_is_away(
     up: Callable[..., None], catalogue: Catalogue
 ) -> None:
@@ -88,9 +99,13 @@ def test_training_goes_on_and_nothing_expires_while_the_archive_is_away(
     Path("mount").unlink()
     time.sleep(3)
     assert not Path("mount").exists() and wait.poll() is None
+    # An empty folder may be a mount point with nothing mounted on it.
+    Path("mount/archive").mkdir(parents=True)
+    time.sleep(8)
+    assert not any(Path("mount/archive").iterdir()) and wait.poll() is None
     assert command("evaluate", earlier["job"], catalogue.test)["rows"]
     command("keep", job)
-    Path("mount/archive").mkdir(parents=True)
+    Path("mount/archive/.rotamax-archive").touch()
     assert wait.wait(120) == 0
     assert (
         Model.load(command("status", job)["archive_address"]).fingerprint == status["fingerprint"]

@@ -72,6 +72,19 @@ def test_a_model_in_a_bucket_does_all_that_a_folder_does(
     assert Model.load(model).fingerprint == tuned["fingerprint"] != child
 
 
+def test_a_second_download_never_answers_with_the_first_model(
+    store: ObjectStore, catalogue: Catalogue
+) -> None:
+    sizes = set()
+    for seed in range(3):
+        command("train", catalogue.test, "--seed", seed, "--out", "s3://shop/synced")
+        sizes.add(len(store.get("synced/current.json")))
+    assert len(sizes) == 3, "`aws s3 sync` skips an object whose size is the same"
+    shutil.copytree(catalogue.model, "plain")
+    store.copy_out("synced", Path("plain"))
+    assert "downloaded from a bucket" in refusal("evaluate", "plain", catalogue.test)
+
+
 def test_a_cluster_exports_to_a_bucket_and_starts_from_one(
     store: ObjectStore, catalogue: Catalogue, cluster: Path
 ) -> None:
@@ -146,6 +159,8 @@ def test_an_output_replaces_no_input_and_no_foreign_object(
         assert "being read" in refusal("predict", model, rows, "--out", out)
     assert "being read" in refusal("predict", model, "s3://shop/own/data/", "--out", rows)
     assert "folder" in refusal("compare", model, model, "--html", "s3://shop/own/other")
+    [current] = generations(store, "own/model")
+    assert "inside" in refusal("train", catalogue.test, "--out", f"{model}/{current}")
     assert "no such model" in refusal("evaluate", "s3://shop/own/nothing", rows)
     assert {key: store.get(key) for key in store.keys("own/")} == before
 

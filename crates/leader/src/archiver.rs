@@ -46,14 +46,14 @@ impl Archiver {
     pub fn follow_policy(&mut self, archive: Option<&str>, jobs: &mut JobQueue) {
         if self.archive.as_deref() != archive {
             *self = Self { archive: archive.map(str::to_owned), attempts: BTreeMap::new() };
-            jobs.iter_mut().for_each(|job| job.want_archive(archive.is_some(), true));
+            jobs.iter_mut().for_each(|job| job.want_archive(archive));
         }
     }
 
     /// Tells the new jobs of the archive. Call it before they can commit an epoch.
     pub fn greet_jobs(&self, jobs: &mut JobQueue) {
         if self.archive.is_some() {
-            jobs.iter_mut().for_each(|job| job.want_archive(true, false));
+            jobs.iter_mut().for_each(|job| job.want_archive(self.archive.as_deref()));
         }
     }
 

@@ -1,6 +1,6 @@
 //! The `--archive` option, and the hidden command with which a node writes a model there.
 
-use std::{io, path::Path, process, thread};
+use std::{fs::File, io, path::Path, process, thread};
 
 use rotamax_base::{Error, Result, address, guard};
 use rotamax_client::{Blocking, ModelName};
@@ -12,6 +12,9 @@ use crate::output;
 
 /// The writer runs beside a node, so it fetches little at a time.
 const IN_FLIGHT_BYTES: u64 = 8 << 20;
+
+/// An archive's folder has this empty file, which a mount point lacks while nothing is mounted on it.
+const MARK: &str = ".rotamax-archive";
 
 /// Parses the value of `--archive`.
 pub fn change(text: &str) -> Result<AdminChange> {
@@ -28,10 +31,16 @@ pub fn change(text: &str) -> Result<AdminChange> {
 pub fn make_folder(change: &AdminChange) {
     if let AdminChange::SetArchive(Some(folder)) = change
         && !address::is_address(folder)
-        && let Err(error) = guard::create_folders(Path::new(folder))
+        && let Err(error) = make_marked_folder(Path::new(folder))
     {
         output::warn_of(&format!("{folder}: {error}; nothing is archived until the nodes have it"));
     }
+}
+
+fn make_marked_folder(folder: &Path) -> Result<()> {
+    guard::create_folders(folder)?;
+    File::create(folder.join(MARK))?;
+    Ok(File::open(folder)?.sync_all()?)
 }
 
 /// See [`rotamax_server::ARCHIVE_COMMAND`].
@@ -48,8 +57,10 @@ pub fn write_for_node() -> Result<()> {
 
 fn write(ArchiveOrder { task, cluster }: ArchiveOrder) -> Result<()> {
     // Making the folder here would hide a missing mount, and leave the model on this node's disk.
-    if !address::is_address(&task.archive) && !Path::new(&task.archive).is_dir() {
-        let problem = "this node has no such folder; make it, or mount it on every node";
+    if !address::is_address(&task.archive) && !Path::new(&task.archive).join(MARK).exists() {
+        let problem = format!(
+            "this node has no such folder with the file {MARK}; mount it on every node, or make both"
+        );
         return Err(Error::not_found(problem).at(&task.archive));
     }
     let cluster = Blocking::connect_with(&cluster)?;

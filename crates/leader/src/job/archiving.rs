@@ -18,22 +18,26 @@ const END_OF_YEAR_9999: u64 = 253_402_300_799;
 /// again.
 #[derive(Default)]
 pub(super) struct Archiving {
-    /// Whether the cluster has an archive.
-    is_wanted: bool,
+    /// The cluster's archive, if it has one, with a slash at its end.
+    root: Option<String>,
     last_error: Option<Error>,
 }
 
 impl Job {
-    /// Says whether the cluster has an archive. `is_another` if its address has just changed.
-    pub fn want_archive(&mut self, is_wanted: bool, is_another: bool) {
-        self.archiving.is_wanted = is_wanted;
-        self.archiving.last_error.take_if(|_| is_another);
+    /// Tells it the cluster's archive, if there is one.
+    pub fn want_archive(&mut self, archive: Option<&str>) {
+        let wanted = archive.map(|it| it.trim_end_matches('/'));
+        if self.archiving.root.as_deref().and_then(|it| it.strip_suffix('/')) != wanted {
+            self.archiving =
+                Archiving { root: wanted.map(|it| format!("{it}/")), last_error: None };
+        }
     }
 
-    /// Whether it has a finished model that belongs in the archive, and is not there yet.
+    /// Whether it has a finished model that belongs in the archive, and is not there yet. A copy in a
+    /// former archive does not count.
     pub fn is_unarchived(&self) -> bool {
-        self.archiving.is_wanted
-            && self.progress.archive_address.is_none()
+        let address = self.progress.archive_address.as_deref().unwrap_or_default();
+        self.archiving.root.as_ref().is_some_and(|root| !address.starts_with(root))
             && !self.is_damaged()
             && self.state() == JobState::Done
     }

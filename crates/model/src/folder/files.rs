@@ -163,13 +163,19 @@ pub(super) fn replaced(model: &Path) -> Error {
 
 /// Returns the folder that has a local model's files, and its list of checksums.
 fn read_local_list(path: &Path) -> Result<(PathBuf, Vec<u8>)> {
-    let folder = match path.join(CHECKSUMS).exists() || path.join(MANIFEST).exists() {
-        true => path.to_owned(),
-        false => downloaded_generation(path).ok_or_else(|| {
-            let problem =
-                if path.exists() { "it is not a model" } else { "there is no such model" };
-            Error::bad_input(problem).at(path.display())
-        })?,
+    let has_own_files = path.join(CHECKSUMS).exists() || path.join(MANIFEST).exists();
+    let refuse = |problem: &str| Err(Error::bad_input(problem).at(path.display()));
+    let folder = match (has_own_files, downloaded_generation(path)) {
+        (true, None) => path.to_owned(),
+        (false, Some(generation)) => generation,
+        (true, Some(_)) => {
+            return refuse(
+                "it holds both a model's own files and one that was downloaded from a bucket; \
+                 put each in a folder of its own",
+            );
+        }
+        (false, None) if path.exists() => return refuse("it is not a model"),
+        (false, None) => return refuse("there is no such model"),
     };
     let list = folder.join(CHECKSUMS);
     Ok((folder, fs::read(&list).map_err(unreadable(&list))?))

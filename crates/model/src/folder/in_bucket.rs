@@ -36,6 +36,14 @@ struct Pointer {
 }
 
 impl Pointer {
+    /// The stored form of the pointer to the generation with this number. `aws s3 sync` skips an
+    /// object whose size has not changed, so each generation's is padded to another size.
+    fn to_bytes(&self, number: u64) -> Vec<u8> {
+        let mut bytes = json(self);
+        bytes.resize(bytes.len().max(512 + (number % 2048) as usize), b' ');
+        bytes
+    }
+
     fn parse(bytes: &[u8]) -> Result<Self> {
         let pointer = serde_json::from_slice::<Self>(bytes).ok();
         let pointer = pointer.filter(|it| number_of(&it.folder).is_some());
@@ -126,6 +134,9 @@ impl InBucket {
         let refuse = |problem: &str| {
             Error::bad_input(format!("{problem}; choose another folder")).at(&self.0)
         };
+        if self.0.split('/').any(|folder| number_of(folder).is_some()) {
+            return Err(refuse("it is inside another model's folder"));
+        }
         // A whole bucket has no key of its own.
         if let Ok(key) = Key::new(&self.0[..self.0.len() - 1])
             && key.file()?.is_some()
@@ -178,7 +189,7 @@ impl InBucket {
         // The first test is for stores that ignore the condition. After an error the pointer may
         // have been written, so the files must stay.
         let is_swapped = current()?.as_ref() == old.as_ref().map(|it| &it.0.folder)
-            && self.key(POINTER)?.swap(old.as_ref().map(|it| &it.1), json(&pointer))?;
+            && self.key(POINTER)?.swap(old.as_ref().map(|it| &it.1), pointer.to_bytes(number))?;
         if !is_swapped && current()? != Some(generation) {
             self.remove(&new_names);
             return Ok(false);
