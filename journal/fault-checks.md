@@ -713,3 +713,20 @@ figures cannot be compared with the earlier ones. They are medians and ranges, i
 | The numbered data on four local nodes, each of 1 GiB and four threads | 4.75 (4.65 to 4.82) | 5.32 (5.28 to 5.58) |
 | All three, with the start of a new cluster | 14.1 (13.7 to 16.1) | 19.0 (18.7 to 19.3) |
 | Their processor time | 177.8 (176.1 to 180.3) | 191.3 (189.1 to 193.5) |
+
+## Release 0.4.0
+
+A tester who wrote none of the code recorded three users' commands under faults, and checked the record against the promises. Each run was made once, and all passed.
+
+| Commit | Seeds | Profiles | Jobs | Faults |
+|---|---|---|---|---|
+| bf7621a2 | 280100 to 280105 | Ordinary faults, four at once, long outages, lost copies, three copies, infinite figures | 1,639 | 132 |
+| 2e595869 | 280106 to 280108 | Many records, ordinary faults, nearly everything | 715 | 68 |
+| ec68821b | 280109 | Ordinary faults | 300 | 23 |
+
+By hand, these held on real processes: five upgrades from 0.3.0 with kills, late nodes and a lost etcd; 45 rounds of `cluster forget`; 30 rounds of
+drains on 12 nodes; and reordered rows on 2 to 9 nodes. Another tester found all 226 archived models whole after 36 kills and pauses. What they broke is in
+[keys.md](keys.md), [archive.md](archive.md), [models-in-buckets.md](models-in-buckets.md) and [split-laps.md](split-laps.md).
+
+The first tester also read every change to `tests/faults` and the simulator's tests, and found each as strict as before. Two other tests had become
+less strict, and were mended ([row-order.md](row-order.md)).

@@ -1,6 +1,7 @@
 """A cluster's archive of finished models."""
 
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -119,7 +120,7 @@ def test_a_wait_ends_when_the_archive_is_given_up(
     up: Callable[..., None], catalogue: Catalogue
 ) -> None:
     up("--archive", "archive")
-    Path("archive").rmdir()
+    shutil.rmtree("archive")
     tuned = "--validation", catalogue.test, "--epochs", 1, "-C", 1, "--out", "tuned"
     command("tune", catalogue.train, *tuned, timeout=120)
     job = command("submit", catalogue.test)["job"]

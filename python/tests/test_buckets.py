@@ -159,7 +159,7 @@ def test_an_output_replaces_no_input_and_no_foreign_object(
         assert "being read" in refusal("predict", model, rows, "--out", out)
     assert "being read" in refusal("predict", model, "s3://shop/own/data/", "--out", rows)
     assert "folder" in refusal("compare", model, model, "--html", "s3://shop/own/other")
-    [current] = generations(store, "own/model")
+    current = json.loads(store.get("own/model/current.json"))["folder"]
     assert "inside" in refusal("train", catalogue.test, "--out", f"{model}/{current}")
     assert "no such model" in refusal("evaluate", "s3://shop/own/nothing", rows)
     assert {key: store.get(key) for key in store.keys("own/")} == before
