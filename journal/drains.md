@@ -69,3 +69,8 @@ node down. Ray has only a private call for that list.
 - An upload that has not been submitted is not handed on. Its client sends those pieces again.
 - While any job has yet to store its local parts, no node is declared drained, even one that has none of them.
 - An etcd member is not moved.
+
+## A request that outlived its node
+
+One of 36,000 new simulator seeds (7000752) hung. A request had passed the check of its nodes' incarnations, and waited for the next review. Two of its
+nodes restarted before that, so their new processes were drained, and nobody switched them off. The review now checks the incarnations too.

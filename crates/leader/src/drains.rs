@@ -48,7 +48,8 @@ enum Outcome {
 /// An admin's request that the next review will accept or refuse.
 struct Proposal {
     user: String,
-    nodes: BTreeSet<NodeName>,
+    /// The nodes, each with the incarnation of the process that the admin meant.
+    nodes: BTreeMap<NodeName, u64>,
 }
 
 /// The drains that are under way. Call [`Self::judge_requests`] before each reconciliation of the
@@ -118,7 +119,7 @@ impl Drains {
         if let Some((_, refusal)) = self.refusals.iter().find(|(refused, _)| *refused == nonce) {
             return Err(refusal.clone());
         }
-        let (mut proposed, mut are_done) = (BTreeSet::new(), true);
+        let (mut proposed, mut are_done) = (BTreeMap::new(), true);
         for (node, incarnation) in nodes {
             let member = cluster.members.get(&node);
             if member.is_some_and(|it| it.spec.incarnation != incarnation) {
@@ -129,7 +130,7 @@ impl Drains {
             let Some(drain) = self.drains.get_mut(&node) else {
                 let has_session = member.is_some_and(|it| it.session.is_some());
                 are_done &= !has_session && can_do_without(cluster, repair, &node)?;
-                proposed.extend(has_session.then_some(node));
+                proposed.extend(has_session.then_some((node, incarnation)));
                 continue;
             };
             drain.request = Some(nonce);
@@ -148,11 +149,16 @@ impl Drains {
         accounts: &mut Accounts,
         desired: &mut DesiredObjects,
     ) {
-        for (nonce, Proposal { user, mut nodes }) in std::mem::take(&mut self.proposals) {
-            // The client asks again, so a request can wait for a node that is joining.
-            if !nodes.iter().all(|node| cluster.members.is_up(node)) {
+        for (nonce, Proposal { user, nodes }) in std::mem::take(&mut self.proposals) {
+            // The client asks again, so a request can wait for a node that is joining. It then
+            // hears if a node has been started again since it asked.
+            let is_ready = |(node, &incarnation)| {
+                cluster.members.is_up(node) && cluster.members[node].spec.incarnation == incarnation
+            };
+            if !nodes.iter().all(is_ready) {
                 continue;
             }
+            let mut nodes = BTreeSet::from_iter(nodes.into_keys());
             nodes.retain(|node| !self.drains.contains_key(node));
             if let Some(why) = desired.lack_of_room_without(cluster, &nodes) {
                 self.refuse(cluster, nonce, &why);

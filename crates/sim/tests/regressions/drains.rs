@@ -135,6 +135,22 @@ fn a_drain_that_is_cut_short_has_saved_the_last_copies_first() {
 }
 
 #[test]
+fn a_request_that_waits_for_the_next_review_does_not_drain_a_restarted_node() {
+    on_many_seeds(|| async {
+        let cluster = start_led_by(0, NodePlan::large(4)).await;
+        cluster.settle().await;
+        for pause_ms in [5, 10, 20, 40, 70, 110] {
+            let _ = select(pin!(cluster.drain(&[3])), pin!(sleep(Duration::from_millis(pause_ms))))
+                .await;
+            cluster.lose_power(3);
+            cluster.boot(3);
+            sleep(seconds(5) + Duration::from_millis(pause_ms)).await;
+            assert_eq!(drain_states(&cluster).await, [None; 4], "after {pause_ms} ms");
+        }
+    });
+}
+
+#[test]
 fn a_drain_outlasts_its_leader_and_its_client_but_not_its_process() {
     on_many_seeds(|| async {
         let cluster = start_led_by(0, NodePlan::large(5)).await;
