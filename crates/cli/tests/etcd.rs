@@ -298,6 +298,23 @@ async fn transactions_compare_and_only_members_may_make_them() {
     }
 }
 
+#[tokio::test]
+async fn a_transaction_that_only_compares_sees_what_another_member_has_just_confirmed() {
+    let members = Members::found().await;
+    let clients = [0, 1, 2].map(|member| members.client(member));
+    for round in 0..600 {
+        let key = format!("/{round}");
+        let write = Transaction { when: Vec::new(), then: vec![put(&key, None)] };
+        let revision = clients[round % 3].transact(write).await.unwrap().revision;
+        let compare = async |etcd: &EtcdCluster| {
+            let when = vec![Compare::CreatedAt { key: key.clone(), revision }];
+            etcd.transact(Transaction { when, then: Vec::new() }).await.unwrap().applied
+        };
+        let seen = tokio::join!(compare(&clients[0]), compare(&clients[1]), compare(&clients[2]));
+        assert_eq!(seen, (true, true, true), "in round {round}");
+    }
+}
+
 /// An election reads every record at once, and nothing can be deleted until it has been won.
 #[tokio::test]
 async fn the_records_of_many_large_jobs_can_be_read_back() {

@@ -274,7 +274,11 @@ impl Etcd for EtcdCluster {
             Operation::Read { prefix } => Some(prefix.clone()),
             _ => None,
         }));
-        let then: Vec<_> = transaction.then.into_iter().map(operation).collect();
+        let mut then: Vec<_> = transaction.then.into_iter().map(operation).collect();
+        if then.is_empty() {
+            // Without any operation, a member compares with its own copy, which may be behind.
+            then.push(TxnOp::get("/", Some(GetOptions::new().with_count_only())));
+        }
         let mut store = contact.client.kv_client().max_decoding_message_size(MAX_REPLY_BYTES);
         let reply = tokio::select! {
             biased;
