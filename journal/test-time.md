@@ -60,3 +60,18 @@ already there. The clone then took 12 GB.
 The weights are now sparse, and those of the old demo fell to 6 MiB, which fits any node. The demo now has a million
 rows and 150,000 classes: 246 MiB of data and 169 MiB of weights, on nodes of 128 MiB. Nodes of 64 MiB will not do,
 because putting 80,000 classes in order takes 59 MiB on one node. After the build it ran for 82 s, on a busy machine.
+
+## Release 0.4.0
+
+Release 0.3.0 took 27 minutes after its release build, most of it waiting, one suite after another. On 16 cores or more, the suites now run side by side,
+and the fault tests after them. The libraries' tests run under `nice`, so that they give way to those with time-outs. The command's tests may have one cluster for
+every three cores, and Python's have one worker for every five. No seed, workload or limit was changed for this.
+
+A fresh clone of 867f49d7 passed in **826 s** on 32 cores, with the release build, and with Debian's packages already there. Another run of the fault tests shared its
+first two minutes. It used 202 minutes of processor time. Two cores were not tried: they still run one suite at a time.
+
+| Builds and lint | Rust, Python, upgrades and known issues | Faults and promises |
+|---|---|---|
+| 260 s | 278 s | 288 s |
+
+The busier machine showed [a real bug](bugs/comparison-reads-a-stale-member.md) in one run of four.
