@@ -5,13 +5,15 @@
 //! coding: u8 | class: varint | non-zeros: varint | weight: f32, unless it is 1 | features | values
 //! ```
 //!
+//! A row that has a [`RowVector`] ends with that.
+//!
 //! Rows cross the network several times before the first tile, so their size matters. Each is
 //! stored in the smallest form that loses nothing: see [`RowCoding`].
 
 use bytemuck::{Pod, Zeroable};
 use rotamax_base::{Buffer, Error, FormatVersion, Result};
 
-use crate::{RowCoding, varint};
+use crate::{RowCoding, RowVector, varint};
 
 const MAGIC: [u8; 8] = *b"rmxrows3";
 /// The version of the format, which is also the last byte of `MAGIC`.
@@ -22,6 +24,8 @@ pub(crate) const HEADER_BYTES: usize = size_of::<Header>();
 pub(crate) const ROW_BYTES: usize = 18;
 /// This bit is set in a row's first byte if its weight is stored.
 const HAS_WEIGHT: u8 = 0x80;
+/// This bit is set in a row's first byte if it ends with a [`RowVector`].
+const HAS_VECTOR: u8 = 0x40;
 
 /// The most bytes that one feature number takes, in a data set with `features` features.
 pub(crate) fn feature_bytes(features: u32) -> usize {
@@ -112,6 +116,8 @@ pub struct Row<'a> {
     pub class: u32,
     /// The row's sample weight.
     pub weight: f32,
+    /// The row's vectors, unless all of them are missing.
+    pub vector: Option<RowVector<'a>>,
     count: usize,
     coding: RowCoding,
     bytes: &'a [u8],
@@ -120,7 +126,14 @@ pub struct Row<'a> {
 impl<'a> Row<'a> {
     /// Appends a row to `out`, in the form that [`Self::take`] reads.
     #[inline]
-    pub fn write(out: &mut Vec<u8>, class: u32, weight: f32, features: &[u32], values: &[f32]) {
+    pub fn write(
+        out: &mut Vec<u8>,
+        class: u32,
+        weight: f32,
+        features: &[u32],
+        values: &[f32],
+        vector: Option<RowVector>,
+    ) {
         let start = out.len();
         out.push(0);
         varint::write(out, class.into());
@@ -131,13 +144,17 @@ impl<'a> Row<'a> {
         }
         let coding = RowCoding::write(features, values, out);
         out[start] |= coding.to_byte();
+        if let Some(vector) = vector {
+            out[start] |= HAS_VECTOR;
+            vector.write(out);
+        }
     }
 
     /// Takes a row off the front of `body`, or returns `None` if no row starts there.
     #[inline]
     pub fn take(body: &mut &'a [u8]) -> Option<Self> {
         let flags = *body.split_off_first()?;
-        let coding = RowCoding::from_byte(flags & !HAS_WEIGHT)?;
+        let coding = RowCoding::from_byte(flags & !(HAS_WEIGHT | HAS_VECTOR))?;
         let class = u32::try_from(varint::take(body)?).ok()?;
         let count = u32::try_from(varint::take(body)?).ok()? as usize;
         let weight = match flags & HAS_WEIGHT {
@@ -145,7 +162,8 @@ impl<'a> Row<'a> {
             _ => bytemuck::pod_read_unaligned(body.split_off(..size_of::<f32>())?),
         };
         let bytes = body.split_off(..coding.stored_bytes(count))?;
-        Some(Self { class, weight, count, coding, bytes })
+        let vector = if flags & HAS_VECTOR == 0 { None } else { Some(RowVector::take(body)?) };
+        Some(Self { class, weight, vector, count, coding, bytes })
     }
 
     /// Whether a row of data with `feature_count` features may have this weight and these
@@ -197,11 +215,23 @@ impl ExampleBlockBuilder {
 
     /// Adds a row. Its numbers must be finite, and its weight not negative.
     pub fn push(&mut self, class: u32, weight: f32, features: &[u32], values: &[f32]) -> &mut Self {
+        self.push_with_vector(class, weight, features, values, None)
+    }
+
+    /// Like [`Self::push`], for a row that may have vectors.
+    pub fn push_with_vector(
+        &mut self,
+        class: u32,
+        weight: f32,
+        features: &[u32],
+        values: &[f32],
+        vector: Option<RowVector>,
+    ) -> &mut Self {
         let Header { features: feature_count, rows, nonzeros, .. } = &mut self.header;
         assert!(features.iter().fold(true, |sound, feature| sound & (feature < feature_count)));
         *rows = rows.checked_add(1).expect("an example block has under 2^32 rows");
         *nonzeros += values.len() as u64;
-        Row::write(&mut self.body, class, weight, features, values);
+        Row::write(&mut self.body, class, weight, features, values, vector);
         self
     }
 
@@ -230,12 +260,16 @@ mod tests {
         ];
         let mut builder = ExampleBlockBuilder::new(70_000);
         for (class, (features, values)) in (0..).zip(rows) {
-            builder.push(class, 2.0, features, values);
+            let steps = &mut Vec::new();
+            let vector = (class % 2 == 0).then(|| RowVector::round(1, &[-63.5, 0.3, 2.0], steps));
+            builder.push_with_vector(class, 2.0, features, values, vector);
         }
         let block = ExampleBlock::from_buffer(builder.finish().into_buffer()).unwrap();
         assert_eq!((block.rows(), block.nonzeros()), (5, 8));
         for (row, (features, values)) in block.iter().zip(rows) {
             assert!(row.nonzeros().eq(features.iter().copied().zip(values.iter().copied())));
+            let vector = row.vector.map(|vector| Vec::from_iter(vector.values()));
+            assert_eq!(vector, (row.class % 2 == 0).then(|| vec![-63.5, 0.5, 2.0]));
         }
         for bit in 0..8 * block.as_bytes().len() {
             let mut bytes = Buffer::copy_of(block.as_bytes());

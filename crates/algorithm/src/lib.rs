@@ -34,10 +34,12 @@ mod packing;
 mod recipe;
 mod reference;
 mod row_coding;
+mod row_vector;
 mod schedule;
 mod shape;
 mod shrinkage;
 pub mod varint;
+mod vector_basis;
 mod warm_start;
 
 pub use block_members::ParentBlock;
@@ -61,8 +63,10 @@ pub use rotamax_kernel::{
     Calibration, Examples, Kernel, LANES, Mass, Normalizer, Normalizers, PartialSum, Summing, Work,
 };
 pub use row_coding::{RowCoding, RowKey};
+pub use row_vector::RowVector;
 pub use schedule::{LossSum, Schedule};
 pub use shape::{ClassStats, DataStats, MAX_EXAMPLE_BLOCKS, Shape, example_block_of, shuffle_key};
+pub use vector_basis::VectorBasis;
 
 #[cfg(target_endian = "big")]
 compile_error!("blocks are stored as they lie in memory, which must be little-endian");

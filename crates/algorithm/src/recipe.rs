@@ -534,6 +534,7 @@ mod tests {
             long_norm: 1.0,
             mean_norm_ratio: 1.0,
             seen_spreads: Vec::new(),
+            vectors: Vec::new(),
             row_length: row_length as f64,
             has_bins: false,
             classes: Vec::new(),

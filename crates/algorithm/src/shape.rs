@@ -2,10 +2,10 @@
 
 use rotamax_base::{Digest, Error, Result};
 use rotamax_kernel::{mix, scale_hash};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    Column, ColumnSummary, Limit, MutedColumns, SeenSpread,
+    Column, ColumnSummary, Limit, MutedColumns, RowVector, SeenSpread, VectorBasis,
     example_block::{HEADER_BYTES, ROW_BYTES, feature_bytes},
 };
 
@@ -32,32 +32,83 @@ const MIN_BLOCK_ROWS: u64 = 8;
 
 /// The size of a data set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Shape {
     /// How many examples there are.
     pub rows: u64,
-    /// The non-zero values in all rows together.
+    /// The non-zero values in all rows together, without their vectors.
     pub nonzeros: u64,
-    /// How many distinct features there are.
+    /// How many distinct features there are, with the `vector_features`.
     pub features: u32,
     /// How many distinct labels there are.
     pub classes: u32,
     /// How many example blocks the rows are dealt into.
     pub example_blocks: u32,
+    /// How many features the vector columns have together. They are the last features.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub vector_features: u32,
+}
+
+fn is_zero(count: &u32) -> bool {
+    *count == 0
+}
+
+/// The binary form cannot leave a field out, and saved models' fingerprints cover it. So there
+/// `vector_features` is the upper half of the varint that holds `example_blocks`.
+impl Serialize for Shape {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() {
+            return Self::serialize(self, to);
+        }
+        let last = u64::from(self.vector_features) << 32 | u64::from(self.example_blocks);
+        (self.rows, self.nonzeros, self.features, self.classes, last).serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Shape {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        if from.is_human_readable() {
+            return Self::deserialize(from);
+        }
+        let (rows, nonzeros, features, classes, last) = <(_, _, _, _, u64)>::deserialize(from)?;
+        let (example_blocks, vector_features) = (last as u32, (last >> 32) as u32);
+        Ok(Self { rows, nonzeros, features, classes, example_blocks, vector_features })
+    }
 }
 
 impl Shape {
     /// Makes the shape of new data of this size, and chooses its number of example blocks.
     pub fn new(rows: u64, nonzeros: u64, features: u32, classes: u32) -> Self {
-        let example_blocks = example_block_count(rows, nonzeros);
-        Self { rows, nonzeros, features, classes, example_blocks }
+        let example_blocks = example_block_count(rows, nonzeros, 0);
+        Self { rows, nonzeros, features, classes, example_blocks, vector_features: 0 }
+    }
+
+    /// The shape of new data that also has vector columns, with this many features together.
+    #[must_use]
+    pub fn with_vectors(self, vector_features: u32) -> Self {
+        Self {
+            features: self.sparse_features().saturating_add(vector_features),
+            example_blocks: example_block_count(self.rows, self.nonzeros, vector_features),
+            vector_features,
+            ..self
+        }
+    }
+
+    /// How many features come before those of the vector columns.
+    pub fn sparse_features(&self) -> u32 {
+        self.features.saturating_sub(self.vector_features)
     }
 
     /// An upper bound on the stored size of all example blocks together. They take less where the
     /// values of a row are equal or are short decimals.
     pub fn data_bytes(&self) -> u64 {
         let nonzero_bytes = (feature_bytes(self.features) + size_of::<f32>()) as u64;
+        let vector_bytes = match self.vector_features {
+            0 => 0,
+            features => u64::from(features) + RowVector::HEADER_BYTES as u64,
+        };
         (u64::from(self.example_blocks) * HEADER_BYTES as u64)
-            .saturating_add(self.rows.saturating_mul(ROW_BYTES as u64))
+            .saturating_add(self.rows.saturating_mul(ROW_BYTES as u64 + vector_bytes))
             .saturating_add(self.nonzeros.saturating_mul(nonzero_bytes))
     }
 }
@@ -123,6 +174,9 @@ pub struct DataStats {
     pub mean_norm_ratio: f64,
     /// The spread of each dense numbered column, in order. Release 0.3.0 recorded none.
     pub seen_spreads: Vec<SeenSpread>,
+    /// The basis of each vector column, in the order of their names. No other field but `shape`
+    /// covers those columns.
+    pub vectors: Vec<VectorBasis>,
 }
 
 impl DataStats {
@@ -131,16 +185,28 @@ impl DataStats {
         postcard::to_stdvec(self).expect("the statistics are plain data")
     }
 
-    /// Reads what [`Self::to_bytes`] wrote. The bytes of release 0.3.0 end before the last two fields, so
-    /// zeros are added, which stand for an unknown ratio and an empty list.
+    /// Reads what [`Self::to_bytes`] wrote. The bytes of release 0.3.0 end before the last three fields,
+    /// and those of 0.4.0 before the last. So zeros are added, which stand for an unknown ratio and
+    /// for empty lists.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        postcard::from_bytes(&[bytes, &[0; size_of::<f64>() + 1]].concat()).map_err(Error::damaged)
+        postcard::from_bytes(&[bytes, &[0; size_of::<f64>() + 2]].concat()).map_err(Error::damaged)
+    }
+
+    /// Whether the `vectors` that were read from bytes are sound, and agree with the shape.
+    pub fn has_sound_vectors(&self) -> bool {
+        let features: u64 = self.vectors.iter().map(|it| u64::from(it.features())).sum();
+        self.vectors.iter().all(VectorBasis::is_sound)
+            && self.vectors.len() <= RowVector::MOST_COLUMNS
+            && features == u64::from(self.shape.vector_features)
+            && self.shape.vector_features <= self.shape.features
     }
 }
 
 /// How many example blocks new data of this size is dealt into. Stored data records its own number.
-fn example_block_count(rows: u64, nonzeros: u64) -> u32 {
-    let bytes = rows.saturating_mul(16).saturating_add(nonzeros.saturating_mul(8));
+fn example_block_count(rows: u64, nonzeros: u64, vector_features: u32) -> u32 {
+    let bytes = rows
+        .saturating_mul(16 + u64::from(vector_features))
+        .saturating_add(nonzeros.saturating_mul(8));
     let small = (rows / SMALL_BLOCK_ROWS).max(bytes / SMALL_BLOCK_BYTES);
     let at_least = small.clamp(FEWEST_BLOCKS, USUAL_BLOCKS).min(rows / MIN_BLOCK_ROWS).max(1);
     let needed = rows.div_ceil(MAX_MEAN_ROWS).max(bytes.div_ceil(MAX_MEAN_BYTES));

@@ -521,6 +521,7 @@ impl NumberedFeatures {
             unclamped_ratios,
             summaries,
             seen_spreads,
+            vectors: Vec::new(),
             frequency_steps: frequency_steps(&chosen.runs),
         };
 

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use rotamax_algorithm::{
     ClassStats, Column, ColumnSummary, DataStats, InheritedColumns, Limit, MAX_EXAMPLE_BLOCKS,
-    MutedColumns, SeenSpread, Shape,
+    MutedColumns, SeenSpread, Shape, VectorBasis,
 };
 use rotamax_base::{Digest, Error, Hasher};
 use rotamax_sources::{CellTypes, Names, ReadOptions};
@@ -95,6 +95,8 @@ struct StoredStats {
     mean_norm_ratio: f64,
     #[serde(skip)]
     seen_spreads: Vec<SeenSpread>,
+    #[serde(skip)]
+    vectors: Vec<VectorBasis>,
 }
 
 /// Features with consecutive numbers that are in the same group and in equally many rows.

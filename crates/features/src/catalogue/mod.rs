@@ -442,6 +442,7 @@ mod tests {
             long_norm: 1.0,
             mean_norm_ratio: 1.0,
             seen_spreads: Vec::new(),
+            vectors: Vec::new(),
             muted: None,
             limits: Vec::new(),
             unclamped_ratios: Vec::new(),

@@ -1,0 +1,115 @@
+//! The units in which a vector column's numbers are trained and scored.
+//!
+//! An embedding may have a large common mean, or dimensions of very different sizes. Rows are stored
+//! in a byte a number, and a compact model's weights in little more, so both would lose the small
+//! dimensions. Ingest and queries therefore centre and scale every dimension first:
+//!
+//! ```text
+//! value[d] = (raw[d] − centre[d]) · factor[d]
+//! ```
+//!
+//! Only exactly rounded arithmetic is used, in a fixed order. See journal/vector-columns.md.
+
+use serde::{Deserialize, Serialize};
+
+/// When a dimension is measured, this share of its values at each end count only as much as the next.
+const OUTLYING_SHARE: f64 = 0.01;
+
+/// No value is further from zero than this. A typical vector has length 1, so only a gross outlier
+/// is changed, which would otherwise overflow the sums of training.
+const LARGEST_VALUE: f32 = 64.0;
+
+/// The centre and the factor of each dimension of one vector column.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VectorBasis {
+    centres: Vec<f32>,
+    factors: Vec<f32>,
+}
+
+impl VectorBasis {
+    /// Fits the basis to sampled vectors of `length` finite numbers each, of which there must be at
+    /// least one. All dimensions get the same spread, and a typical vector gets length 1.
+    pub fn fit(length: usize, rows: &[f32]) -> Self {
+        let measure = |dimension: usize| {
+            let values = rows.iter().skip(dimension).step_by(length);
+            let mut values = Vec::from_iter(values.map(|&value| f64::from(value)));
+            values.sort_unstable_by(f64::total_cmp);
+            let outliers = (OUTLYING_SHARE * values.len() as f64) as usize;
+            match mean_and_spread(&values, outliers) {
+                // The dimension is mostly one value, and its others are all that it says.
+                (_, 0.0) => mean_and_spread(&values, 0),
+                usual => usual,
+            }
+        };
+        let (means, spreads): (Vec<f64>, Vec<f64>) = (0..length).map(measure).unzip();
+        // The sample says nothing of the size of a constant dimension's other values.
+        let widest = spreads.iter().copied().reduce(f64::max).filter(|&it| it > 0.0).unwrap_or(1.0);
+        let factor = |&spread: &f64| {
+            let spread = if spread > 0.0 { spread } else { widest };
+            (1.0 / (spread * (length as f64).sqrt())).min(f32::MAX.into()) as f32
+        };
+        Self {
+            centres: means.iter().map(|&mean| mean as f32).collect(),
+            factors: spreads.iter().map(factor).collect(),
+        }
+    }
+
+    /// How many numbers each of the column's vectors has.
+    pub fn length(&self) -> usize {
+        self.centres.len()
+    }
+
+    /// How many features the column has: one for each number, and then one that is 1 in every row
+    /// whose vector is not missing.
+    pub fn features(&self) -> u32 {
+        self.length() as u32 + 1
+    }
+
+    /// Turns one vector of finite numbers into the values of its features.
+    #[inline]
+    pub fn apply(&self, vector: &mut [f32]) {
+        assert_eq!(vector.len(), self.length());
+        for ((value, centre), factor) in vector.iter_mut().zip(&self.centres).zip(&self.factors) {
+            *value = ((*value - centre) * factor).clamp(-LARGEST_VALUE, LARGEST_VALUE);
+        }
+    }
+
+    /// Whether a basis that was read from bytes gives finite values.
+    pub fn is_sound(&self) -> bool {
+        self.centres.len() == self.factors.len()
+            && self.centres.iter().all(|centre| centre.is_finite())
+            && self.factors.iter().all(|&factor| factor.is_finite() && factor > 0.0)
+    }
+}
+
+/// The mean and the standard deviation, once the `outliers` lowest and highest values have been
+/// moved in to the next.
+fn mean_and_spread(ascending: &[f64], outliers: usize) -> (f64, f64) {
+    let (low, high) = (ascending[outliers], ascending[ascending.len() - 1 - outliers]);
+    let values = || ascending.iter().map(|value| value.clamp(low, high));
+    let mean = values().sum::<f64>() / ascending.len() as f64;
+    let squares: f64 = values().map(|value| (value - mean) * (value - mean)).sum();
+    (mean, (squares / ascending.len() as f64).sqrt())
+}
+
+#[cfg(test)]
+mod tests {
+    use rotamax_kernel::mix;
+
+    use super::*;
+
+    #[test]
+    fn no_mean_unit_or_outlier_hides_a_dimension() {
+        let noise = |seed: u64| (mix(seed) % 2001) as f32 / 1000.0 - 1.0;
+        let row = |i: u64| [1e4 + noise(4 * i), 1e-6 * noise(4 * i + 1), noise(4 * i + 2), 7.0];
+        let mut rows = Vec::from_iter((0..1000).map(row));
+        rows[0][2] = 1e30;
+        let basis = VectorBasis::fit(4, rows.as_flattened());
+        rows.iter_mut().for_each(|row| basis.apply(row));
+        assert!(basis.is_sound() && rows.as_flattened().iter().all(|it| it.abs() <= LARGEST_VALUE));
+        for dimension in 0..3 {
+            let square = rows[1..].iter().map(|row| row[dimension].powi(2)).sum::<f32>() / 999.0;
+            assert!((0.2..0.4).contains(&square), "{square}");
+        }
+    }
+}
