@@ -80,7 +80,7 @@ test-python: install-package
 
 # What earlier releases stored must open whole.
 test-upgrades: build install-package
-	.venv/bin/pytest --numprocesses 4 tests/upgrades
+	.venv/bin/pytest --numprocesses 6 tests/upgrades
 
 # Each open bug must still show (docs/known-issues.md). The tests mostly wait, so several run at once.
 test-known-issues: build install-package

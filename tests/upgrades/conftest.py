@@ -1,4 +1,4 @@
-"""The fixtures. Each test has a working folder with the release's rows and models in it."""
+"""Each test runs once for each release, in a working folder with that release's rows and models."""
 
 from contextlib import ExitStack
 from pathlib import Path
@@ -6,11 +6,12 @@ from pathlib import Path
 import pytest
 from known_issues.conftest import clean_up, folder  # noqa: F401
 
-from .release import OldCluster, unpack
+from .release import RECIPES, RELEASE, OldCluster, unpack
 
 
-@pytest.fixture(autouse=True)
-def models(folder: Path) -> None:  # noqa: F811
+@pytest.fixture(autouse=True, params=RECIPES)
+def models(folder: Path, request: pytest.FixtureRequest) -> None:  # noqa: F811
+    RELEASE.symlink_to(Path(__file__).with_name(request.param))
     unpack("models.tar.xz")
 
 

@@ -1,4 +1,4 @@
-"""Unpacks what release 0.3.0 stored, and compares answers with those that it recorded."""
+"""Unpacks what a release stored, and compares answers with those that it recorded."""
 
 import base64
 import json
@@ -18,11 +18,15 @@ from known_issues.clusters import (
     run,
 )
 
-RELEASE = Path(__file__).parent / "0.3.0"
+RECIPES = {"0.3.0": 5, "0.4.0": 6}
+# A link in the test's working folder to the folder of its release.
+RELEASE = Path("release")
 TABLE = ["--text-column", "title", "--category-column", "brand"]
 TABLE += ["--number-column", "price", "--number-column", "stock"]
-# The jobs that were submitted with `--shared` name files in this folder.
-SHARED = Path("/tmp/rotamax-0.3.0/data")
+
+
+def version() -> str:
+    return RELEASE.resolve().name
 
 
 def unpack(archive: str, *members: str) -> None:
@@ -62,6 +66,8 @@ class OldCluster(LocalCluster):
         self.nodes = [f"node-{number}" for number in range(3)]
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
         unpack("cluster.tar.xz", "--exclude=cluster/etcd")
+        # The jobs that were submitted with `--shared` name files in this folder.
+        self._shared = Path(f"/tmp/rotamax-{version()}/data")
         self._place_shared_files()
         self.settings = json.loads((self.folder / "cluster.json").read_text())
         del self.settings["every_node"]["link-rate"]
@@ -70,10 +76,12 @@ class OldCluster(LocalCluster):
 
     def _place_shared_files(self) -> None:
         # Tests that run side by side share these, so each is put there whole, and then left alone.
-        SHARED.mkdir(parents=True, exist_ok=True)
+        self._shared.mkdir(parents=True, exist_ok=True)
         for name in ["train.txt", "train.svm", "later.txt"]:
-            if not (SHARED / name).exists():
-                Path(shutil.copy(f"data/{name}", SHARED / Path.cwd().name)).rename(SHARED / name)
+            if not (self._shared / name).exists():
+                Path(shutil.copy(f"data/{name}", self._shared / Path.cwd().name)).rename(
+                    self._shared / name
+                )
 
     def _take_free_ports(self) -> None:
         """Has `cluster up` choose the ports for an empty cluster, which then gives them up."""
@@ -98,7 +106,7 @@ class OldCluster(LocalCluster):
         else:
             port = self.settings["nodes"][self.nodes.index(name)]["port"]
             words = ["node", "--dir", self.folder / "nodes" / name, "--listen", f"127.0.0.1:{port}"]
-            words += ["--name", name, "--host", f"simulated-{name}", "--data-root", SHARED]
+            words += ["--name", name, "--host", f"simulated-{name}", "--data-root", self._shared]
             words += ["--memory", "256MiB", "--disk", "1GiB", "--threads", 1]
         words += ["--credentials", self.folder / "credentials", "--etcd", ",".join(etcd)]
         with open(f"{name}.log", "a") as log:

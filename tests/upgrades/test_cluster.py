@@ -1,4 +1,4 @@
-"""The stopped cluster of release 0.3.0, started with the present build."""
+"""The stopped cluster of each release, started with the present build."""
 
 import json
 import re
@@ -10,19 +10,19 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from known_issues.clusters import PATIENT, PROGRAM, attempt, eventually, run
+from known_issues.clusters import PATIENT, PROGRAM, ROOT, attempt, eventually, run
 
 from .release import (
+    RECIPES,
     TABLE,
     OldCluster,
     check_answers,
     predictions,
     recorded,
     unpack,
+    version,
 )
 
-BEFORE = recorded("cluster.json")
-JOBS = {job["name"]: job for job in BEFORE["jobs"]["jobs"]}
 ENDED = {"uploaded": "csv", "shared": "txt", "reused": "csv", "warm": "csv"}
 ENDED |= {"adopted": "svm", "cancelled": "svm"}
 HALF_TRAINED = {"half": "csv", "half-shared": "svm", "half-warm": "csv"}
@@ -30,11 +30,15 @@ HALF_TRAINED = {"half": "csv", "half-shared": "svm", "half-warm": "csv"}
 UNREAD = {"ingesting": ["data/later.csv", *TABLE], "ingesting-shared": ["data/later.txt"]}
 
 
+def old_jobs() -> dict[str, Any]:
+    return {job["name"]: job for job in recorded("cluster.json")["jobs"]["jobs"]}
+
+
 def check_nothing_is_lost(cluster: OldCluster) -> None:
     """Fails unless the cluster has all that the release had shown to its clients."""
     jobs = {job["name"]: job for job in cluster.ask("jobs")["jobs"]}
-    assert jobs.keys() == JOBS.keys()
-    for name, job in JOBS.items():
+    assert jobs.keys() == old_jobs().keys()
+    for name, job in old_jobs().items():
         same = ["job", "user", "priority", "kept", "submitted_at", "sources", "planned_epochs"]
         if name in ENDED:
             same += ["state", "fingerprint", "committed_epoch", "ended_at", "shape", "validation"]
@@ -47,12 +51,13 @@ def check_nothing_is_lost(cluster: OldCluster) -> None:
     def lasting(user: dict[str, Any]) -> list[Any]:
         return [user[key] for key in ["name", "admin", "revoked", "quota_bytes", "expires_at"]]
 
+    before = recorded("cluster.json")
     users = cluster.run("user", "list")["users"]
-    assert list(map(lasting, users)) == list(map(lasting, BEFORE["user list"]["users"]))
+    assert list(map(lasting, users)) == list(map(lasting, before["user list"]["users"]))
     policy = cluster.run("policy")
     for key in ["default_quota_bytes", "expire_after_seconds"]:
-        assert policy[key] == BEFORE["policy"][key]
-    events = BEFORE["events"]["events"]
+        assert policy[key] == before["policy"][key]
+    events = before["events"]["events"]
     assert cluster.run("events")["events"][: len(events)] == events
 
 
@@ -64,12 +69,24 @@ def check_unstarted_jobs_finish(cluster: OldCluster) -> None:
     assert cluster.run("evaluate", "queued", "data/test.txt")["top5"] > 0.9
 
 
-def check_is_migrated(cluster: OldCluster) -> None:
+def present_version(name: str) -> int:
+    forms = (ROOT / "crates/wire/tests/formats").glob(f"{name}-*.txt")
+    return max(int(path.stem.rpartition("-")[2]) for path in forms)
+
+
+def records_are_migrated(cluster: OldCluster) -> bool:
     lineage = cluster.lineage()
-    assert lineage["version"] > 3 and "migrated_up_to" not in lineage
+    return lineage["version"] == present_version("records") and "migrated_up_to" not in lineage
+
+
+def check_is_migrated(cluster: OldCluster) -> None:
+    def marks(node: str) -> list[str]:
+        return [path.name for path in cluster.folder.glob(f"nodes/{node}/objects/format.*")]
+
+    assert records_are_migrated(cluster)
+    present = [f"format.{present_version('node-folder')}"]
     for node in cluster.nodes:
-        objects = cluster.folder / "nodes" / node / "objects"
-        eventually(f"{node} is migrated", lambda it=objects: not (it / "format.3").exists())
+        eventually(f"{node} is migrated", lambda it=node: marks(it) == present)
 
 
 def test_cluster_up_keeps_every_job_and_user(cluster: OldCluster) -> None:
@@ -97,14 +114,14 @@ def test_old_jobs_are_exported_and_serve_as_parents_and_as_data(cluster: OldClus
         check_answers(name, f"job-{name}", rows)
         before = recorded(f"job-{name}.evaluated")
         again = cluster.run("submit", "--data-of", name, "--epochs", 3, "--wait")
-        assert again["shape"] == JOBS[name]["shape"]
+        assert again["shape"] == old_jobs()[name]["shape"]
         assert cluster.run("evaluate", again["job"], rows)["top5"] >= before["top5"] - 0.1
 
         child = [f"data/later.{suffix}", "--epochs", 1, "--warm-start"]
         expected = run("train", *child, name, "--no-save")["fingerprint"]
-        for parent in [JOBS[name]["job"], f"./{name}"]:
+        for parent in [old_jobs()[name]["job"], f"./{name}"]:
             assert cluster.run("submit", *child, parent, "--wait")["fingerprint"] == expected
-    cluster.run("compact", JOBS["shared"]["job"], "--out", "shared.rmx")
+    cluster.run("compact", old_jobs()["shared"]["job"], "--out", "shared.rmx")
     check_answers("shared.rmx", "text.rmx", "data/test.txt")
 
 
@@ -112,7 +129,7 @@ def test_a_key_from_before_the_upgrade_gives_its_job(cluster: OldCluster) -> Non
     cluster.upgrade()
     same = ["data/train.csv", *TABLE, "--validation", "data/test.csv", "--epochs", 3]
     same += ["--name", "uploaded", "--key", "week-1", "--cluster", "cluster/ada.toml"]
-    assert run("submit", *same)["job"] == JOBS["uploaded"]["job"]
+    assert run("submit", *same)["job"] == old_jobs()["uploaded"]["job"]
 
 
 def test_a_half_trained_job_keeps_its_epoch_and_its_advice_works(cluster: OldCluster) -> None:
@@ -138,19 +155,25 @@ def test_audit_says_that_a_new_model_has_the_releases_data(cluster: OldCluster) 
     job = cluster.run("submit", "--data-of", "shared", "--epochs", 2, "--wait")["job"]
     cluster.run("export", job, "--out", "new")
     outcome = attempt("audit", "new", "data/train.txt")
-    assert outcome.status == 2 and "an earlier release" in outcome.error, outcome.error
+    if outcome.status == 0:
+        # The audit may pass only if this build stores the rows just as the release did.
+        fresh = run("train", "data/train.txt", "--epochs", 2, "--no-save")
+        assert fresh["fingerprint"] == cluster.ask("status", job)["fingerprint"]
+    else:
+        assert outcome.status == 2 and "an earlier release" in outcome.error, outcome.error
 
 
 def test_lost_class_blocks_are_not_computed_with_another_recipe(cluster: OldCluster) -> None:
     saved = json.loads((cluster.folder / "etcd.json").read_text())["values"]
-    block = json.loads(saved[f"rotamax/state/jobs/{JOBS['reused']['job']}/blocks/3/0"])[0]
+    block = json.loads(saved[f"rotamax/state/jobs/{old_jobs()['reused']['job']}/blocks/3/0"])[0]
     copies = list(cluster.folder.glob(f"nodes/*/objects/{block['object']['digest']}.*"))
     hidden = {copy: copy.read_bytes() for copy in copies}
     for copy in copies:
         copy.unlink()
     cluster.upgrade()
     error = eventually("the loss shows", lambda: cluster.ask("status", "reused")["error"])
-    assert "is gone" in error["message"] and "trained with recipe 5" in error["message"]
+    assert "is gone" in error["message"]
+    assert f"trained with recipe {RECIPES[version()]}" in error["message"]
     job = cluster.ask("status", "reused")
     assert (job["state"], job["slices"]) == ("done", [])
 
@@ -175,6 +198,8 @@ def test_nodes_that_are_killed_while_they_migrate_lose_nothing(cluster: OldClust
 
     cluster.fill_etcd()
     for attempts in range(8):
+        if records_are_migrated(cluster):
+            break
         for node in cluster.nodes:
             cluster.start(node)
         deadline = time.monotonic() + 300
@@ -185,8 +210,6 @@ def test_nodes_that_are_killed_while_they_migrate_lose_nothing(cluster: OldClust
         cluster.crash(*cluster.nodes)
         # A transaction that etcd has received may still be applied.
         time.sleep(0.5)
-        if (lineage := cluster.lineage())["version"] > 3 and "migrated_up_to" not in lineage:
-            break
     for node in cluster.nodes:
         cluster.start(node)
     check_nothing_is_lost(cluster)
@@ -205,7 +228,7 @@ def test_the_releases_own_etcd_folders_start() -> None:
         "$0" cluster down --dir cluster >&2"""
     jobs = json.loads(subprocess.check_output([*isolated, script, PROGRAM]))["jobs"]
     found = {job["name"]: job["fingerprint"] for job in jobs if job["name"] in ENDED}
-    assert found == {name: JOBS[name]["fingerprint"] for name in ENDED}
+    assert found == {name: old_jobs()[name]["fingerprint"] for name in ENDED}
 
 
 def test_a_key_of_the_release_gives_its_job_only_for_the_same_submission(
@@ -214,6 +237,6 @@ def test_a_key_of_the_release_gives_its_job_only_for_the_same_submission(
     cluster.upgrade()
     options = [*TABLE, "--validation", "data/test.csv", "--epochs", 3, "--name", "uploaded"]
     options += ["--key", "week-1", "--cluster", "cluster/ada.toml"]
-    assert run("submit", "data/train.csv", *options)["job"] == JOBS["uploaded"]["job"]
+    assert run("submit", "data/train.csv", *options)["job"] == old_jobs()["uploaded"]["job"]
     other = attempt("submit", "data/later.csv", *options)
     assert other.status == 2 and "other data" in other.error

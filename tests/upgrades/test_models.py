@@ -1,5 +1,6 @@
-"""The models, compact files and checkpoint of release 0.3.0."""
+"""The models, compact files and checkpoint of each release."""
 
+import json
 import shutil
 from pathlib import Path
 
@@ -13,6 +14,7 @@ from .release import (
     files_under,
     predictions,
     recorded,
+    version,
 )
 
 SUFFIXES = {"text": "txt", "csv": "csv", "parquet": "parquet", "warm": "csv"}
@@ -53,7 +55,7 @@ def test_a_compact_file_of_an_earlier_releases_model_answers_as_it_did() -> None
 
 def test_audit_names_the_release_that_can_check_the_model() -> None:
     outcome = attempt("audit", "models/text", "data/train.txt")
-    assert outcome.status == 2 and "release 0.3.0" in outcome.error, outcome.error
+    assert outcome.status == 2 and f"release {version()}" in outcome.error, outcome.error
 
 
 def test_a_checkpoint_is_kept_until_its_owner_gives_it_up() -> None:
@@ -61,7 +63,9 @@ def test_a_checkpoint_is_kept_until_its_owner_gives_it_up() -> None:
     command = ["train", "data/train.csv", *TABLE, "--epochs", 3, "--out", "interrupted/model"]
     outcome = attempt(*command)
     assert outcome.status == 2, outcome.error
-    for words in ["interrupted/.model.resume", "epoch 1", "release 0.3.0", "remove this folder"]:
+    (manifest,) = Path("interrupted").glob(".model.resume/*/checkpoint/manifest.json")
+    epoch = f"epoch {json.loads(manifest.read_text())['epoch']}"
+    for words in ["interrupted/.model.resume", epoch, f"release {version()}", "remove this folder"]:
         assert words in outcome.error
     assert files_under(Path("interrupted")) == before
     shutil.rmtree("interrupted/.model.resume")

@@ -8,6 +8,7 @@ import json
 import os
 from pathlib import Path
 
+import pytest
 from known_issues.clusters import run
 
 from .release import TABLE
@@ -24,6 +25,7 @@ JOBS = {
 }
 
 
+@pytest.mark.parametrize("models", ["0.3.0"], indirect=True)
 def test_each_job_gives_the_fingerprint_of_its_recipe() -> None:
     found = {
         name: run("train", *arguments, "--epochs", 2, "--out", name)["fingerprint"]

@@ -8,7 +8,7 @@ use rotamax_kernel::LANES;
 use serde::{Deserialize, Serialize};
 
 /// The version of the arithmetic. Any change to the bits of any model needs a new one.
-pub const RECIPE: u32 = 6;
+pub const RECIPE: u32 = 7;
 
 /// The recipe of release 0.3.0. Its schedules and orders of classes have the present form, so its
 /// jobs' models and data can still be read from a cluster's disks.
@@ -29,6 +29,7 @@ pub fn program_with_recipe(recipe: u32) -> &'static str {
         3 => "commit ef6f374 of rotamax",
         4 => "commit 6c4962e of rotamax",
         5 => "release 0.3.0 of rotamax",
+        6 => "release 0.4.0 of rotamax",
         _ => "a version of rotamax that has it",
     }
 }

@@ -70,7 +70,11 @@ fn find_losses(path: String, stored: &Value, kept: &Value, losses: &mut Vec<Stri
 /// serde ignores a key that it does not know, so a renamed field would silently get its default.
 #[test]
 fn the_present_types_keep_every_value_of_a_migrated_record() {
-    let Etcd { values } = etcd_of("0.3.0");
+    ["0.3.0", "0.4.0"].into_iter().for_each(check_records_of);
+}
+
+fn check_records_of(release: &str) {
+    let Etcd { values } = etcd_of(release);
     let lineage = RecordLineage::from_json(values["rotamax/history"].as_bytes()).unwrap();
     let mut losses = Vec::new();
     for (key, json) in &values {
