@@ -77,6 +77,11 @@ impl<'a, R: Variant> Responder<'a, R> {
         self.connection.reply(result.map(|reply| Some(R::wrap(reply)))).await
     }
 
+    /// Like [`Self::reply`], but the reply shares a write with whatever is sent next.
+    pub fn reply_with_next_write(&mut self, reply: R::Reply) -> Result<()> {
+        self.connection.sender.queue_reply(Some(R::wrap(reply)))
+    }
+
     /// Sends the reply as [`Connection::reply_in_turns`] does.
     pub async fn reply_in_turns<F: Future>(
         &mut self,

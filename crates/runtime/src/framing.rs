@@ -27,7 +27,9 @@ pub const MAX_FRAME_BYTES: usize = 8 << 20;
 pub const PIECE_BYTES: usize = 128 << 10;
 const CHECKSUM_BYTES: usize = 4;
 /// The most bytes that are given to a stream in one write.
-pub const WRITE_BYTES: usize = PIECE_BYTES + CHECKSUM_BYTES;
+pub const WRITE_BYTES: usize = QUEUED_BYTES + PIECE_BYTES + CHECKSUM_BYTES;
+/// The room in a write for the short replies that go before its bulk bytes.
+const QUEUED_BYTES: usize = 32;
 
 /// The least that a client and a node must move between them within a timeout. A client's link may be
 /// slow, and this is the most that TLS holds back before it hands any bytes over.
@@ -142,7 +144,7 @@ impl Timeout {
 /// The writing half of a [`Connection`]. After an I/O error the connection must be dropped.
 pub struct Sender {
     stream: WriteHalf<Stream>,
-    /// Holds the handshake until it is sent with the first message.
+    /// Holds the handshake, or some short replies, until they are sent with the next write.
     unsent: Vec<u8>,
     timeout: Timeout,
 }
@@ -151,6 +153,12 @@ impl Sender {
     /// Changes how long one piece may take to send.
     pub(crate) fn set_timeout(&mut self, limit: Duration) {
         self.timeout.limit = limit;
+    }
+
+    /// Has a short reply sent with the next write.
+    pub(crate) fn queue_reply<T: Serialize>(&mut self, reply: T) -> Result<()> {
+        self.unsent = append_frame(std::mem::take(&mut self.unsent), &Reply::Done(Ok(reply)))?;
+        Ok(())
     }
 
     /// Sends one message.
@@ -188,21 +196,27 @@ impl Sender {
             let mut bytes = 0;
             let fitting = unsent.iter().take_while(|piece| {
                 bytes += piece.len() + CHECKSUM_BYTES;
-                bytes <= WRITE_BYTES
+                bytes <= WRITE_BYTES - QUEUED_BYTES
             });
             let (some, later) = unsent.split_at(fitting.count());
-            self.timeout.allow(write_pieces(&mut self.stream, some)).await?;
+            let queued = std::mem::take(&mut self.unsent);
+            self.timeout.allow(write_pieces(&mut self.stream, &queued, some)).await?;
             unsent = later;
         }
         self.timeout.allow(self.stream.flush()).await
     }
 }
 
-/// Writes each piece and its checksum.
-async fn write_pieces(stream: &mut WriteHalf<Stream>, pieces: &[&[u8]]) -> std::io::Result<()> {
+/// Writes some frames, and then each piece and its checksum.
+async fn write_pieces(
+    stream: &mut WriteHalf<Stream>,
+    frames: &[u8],
+    pieces: &[&[u8]],
+) -> std::io::Result<()> {
     let checksums = Vec::from_iter(pieces.iter().map(|piece| crc32fast::hash(piece).to_le_bytes()));
     let parts = pieces.iter().zip(&checksums).flat_map(|(piece, checksum)| [piece, &checksum[..]]);
-    let mut unwritten = &mut Vec::from_iter(parts.map(IoSlice::new))[..];
+    let mut unwritten =
+        &mut Vec::from_iter([frames].into_iter().chain(parts).map(IoSlice::new))[..];
     while !unwritten.is_empty() {
         match stream.write_vectored(unwritten).await? {
             0 => return Err(std::io::ErrorKind::WriteZero.into()),

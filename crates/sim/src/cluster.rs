@@ -46,6 +46,8 @@ pub struct NodePlan {
     pub clock_rate: f64,
     /// The longest that one piece of arithmetic or disk work takes. Each takes a random time.
     pub longest_work: Duration,
+    /// Whether ingest's temporary objects may stay in its spare memory, out of reach of its disk's faults.
+    pub keeps_scratch_in_memory: bool,
 }
 
 impl NodePlan {
@@ -59,6 +61,7 @@ impl NodePlan {
             disk_bytes: 1 << 30,
             clock_rate: 1.0,
             longest_work: Duration::from_millis(20),
+            keeps_scratch_in_memory: false,
         };
         (0..count).map(node).collect()
     }
@@ -90,11 +93,17 @@ impl NodePlan {
 }
 
 /// A machine that lets nodes read every path, and measures neither its traffic nor its memory.
-struct Unmetered;
+struct Unmetered {
+    keeps_scratch_in_memory: bool,
+}
 
 impl Machine for Unmetered {
     fn readable(&self, path: &str) -> Result<rotamax_sources::CheckedPath> {
         rotamax_sources::any_file(path)
+    }
+
+    fn may_keep_scratch_in_memory(&self) -> bool {
+        self.keeps_scratch_in_memory
     }
 
     fn cores(&self) -> u32 {
@@ -231,7 +240,7 @@ impl Cluster {
         let plan = &self.plans[node];
         let process = Process::new(format!("node{node}"), plan.clock_rate, plan.longest_work);
         self.processes.borrow_mut()[node] = Some(process);
-        let spec = plan.spec(node);
+        let (spec, keeps_scratch_in_memory) = (plan.spec(node), plan.keeps_scratch_in_memory);
         let host = move || Host {
             runtime: Arc::new(process),
             network: Arc::new(Interface(node)),
@@ -239,7 +248,7 @@ impl Cluster {
             // The two kinds of file have different names, so one simulated folder holds both.
             records_disk: Arc::new(Folder(node)),
             etcd: Arc::new(Session { node, process }),
-            machine: Arc::new(Unmetered),
+            machine: Arc::new(Unmetered { keeps_scratch_in_memory }),
         };
         let (timeouts, nodes) = (self.timeouts, self.started.clone());
         process.spawn(async move {

@@ -39,6 +39,12 @@ pub trait Machine: Send + Sync + 'static {
         false
     }
 
+    /// Whether ingest's temporary objects may stay in spare memory. Only the simulator forbids that, on
+    /// the nodes whose disks' faults are to reach those objects.
+    fn may_keep_scratch_in_memory(&self) -> bool {
+        true
+    }
+
     /// Writes a model to the archive. Dropping the future stops the work. A simulated machine has no
     /// archive.
     fn archive(&self, _task: Archive) -> BoxFuture<'static, Result<()>> {

@@ -73,6 +73,9 @@ impl Node {
 
         let name = spec.peer.name.clone();
         let shared = &Shared::new(spec, timeouts, runtime.clone(), machine);
+        if shared.machine.may_keep_scratch_in_memory() {
+            shared.memory.set_spiller(Arc::downgrade(&store) as _);
+        }
         let peers = PeerClient::new(shared, network, &store);
         let queries = QueryServer::new(shared, &store);
         let slices = SliceExecutor::new(shared, &store, &peers);

@@ -97,6 +97,7 @@ pub fn draw_nodes(count: usize, hosts: usize) -> Vec<NodePlan> {
     let mut plans = NodePlan::large(count);
     for (index, plan) in plans.iter_mut().enumerate() {
         plan.host = index % hosts;
+        plan.keeps_scratch_in_memory = chance(0.5);
         plan.zone = plan.host.checked_rem(zones);
         plan.threads = if is_uneven { within(1..=4) } else { threads };
         plan.clock_rate = 1.0 + skew * (2.0 * random::fraction() - 1.0);

@@ -5,6 +5,7 @@
 //! parser owns all the rest, and its wait for the thread can be cancelled.
 
 use std::{
+    cell::RefCell,
     fs::File,
     io,
     os::unix::fs::FileExt,
@@ -18,6 +19,22 @@ const STACK_BYTES: usize = 128 << 10;
 const BUFFER_BYTES: usize = 256 << 10;
 
 type Call = Box<dyn FnOnce() + Send>;
+
+thread_local! {
+    /// See [`ReadingThread::watch`].
+    static WATCHER: RefCell<Option<Arc<Progress>>> = const { RefCell::new(None) };
+}
+
+/// Runs a wait for a store that needs no [`ReadingThread`], because its requests time out.
+pub(super) fn while_waiting<T>(wait: impl FnOnce() -> T) -> T {
+    let note = |is_waiting| {
+        WATCHER.with_borrow(|it| it.iter().for_each(|it| it.state().awaits_store = is_waiting))
+    };
+    note(true);
+    let output = wait();
+    note(false);
+    output
+}
 
 /// Makes one parser's calls to the file system, one at a time. The thread starts with the first
 /// call, and ends once this has been dropped and its last call has returned.
@@ -39,6 +56,8 @@ struct State {
     begun_calls: u64,
     ended_calls: u64,
     is_cancelled: bool,
+    /// See [`while_waiting`].
+    awaits_store: bool,
     /// See [`ReadingThread::keep_while_busy`].
     kept: Option<Box<dyn Send>>,
 }
@@ -70,6 +89,19 @@ impl ReadingThread {
     pub fn current_call(&self) -> Option<u64> {
         let state = self.progress.state();
         (state.begun_calls > state.ended_calls).then_some(state.begun_calls)
+    }
+
+    /// Runs a parser's work on the calling thread, so that [`Self::is_awaited`] sees its waits for S3.
+    pub fn watch<T>(&self, work: impl FnOnce() -> T) -> T {
+        let before = WATCHER.replace(Some(self.progress.clone()));
+        let output = work();
+        WATCHER.set(before);
+        output
+    }
+
+    /// Whether the parser is waiting for its file now, and not computing.
+    pub fn is_awaited(&self) -> bool {
+        self.current_call().is_some() || self.progress.state().awaits_store
     }
 
     /// Makes the call that is under way fail at once, and all later ones.

@@ -144,7 +144,8 @@ pub(super) async fn inherit(cx: &StepContext<'_>, step: &Inherit) -> Result<Vec<
                 cx.compute(move || inheritance.inherit(&schedule, index, &parent)).await?
             }
         };
-        saved.push(cx.save(block.into_buffer(), &step.to[saved.len() % step.to.len()]).await?);
+        saved
+            .push(cx.save_block(block.into_buffer(), &step.to[saved.len() % step.to.len()]).await?);
     }
     Ok(saved)
 }

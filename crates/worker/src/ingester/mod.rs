@@ -15,10 +15,7 @@ mod sources;
 mod tests;
 mod validate;
 
-use std::{
-    ops::{Deref, Range},
-    sync::Arc,
-};
+use std::{ops::Range, sync::Arc};
 
 use rotamax_algorithm::Schedule;
 use rotamax_base::{Buffer, Variant};
@@ -26,8 +23,8 @@ use rotamax_ingest::{Summary, SummarySketch};
 use rotamax_runtime::Runtime;
 use rotamax_sources::ReadingThread;
 use rotamax_wire::{
-    Destination, Failure, FencingToken, IngestStep, Located, Object, Sources, StepOutput,
-    StoredSummary, Timeouts,
+    Destination, Durability, Failure, FencingToken, IngestStep, Located, Object, Pin, Sources,
+    StepOutput, StoredSummary, Timeouts,
 };
 
 use self::{
@@ -39,7 +36,7 @@ use crate::{
     memory::{GrowingPermit, Memory, Need},
     peer_client::PeerClient,
     reports::Reports,
-    store::ObjectStore,
+    store::{ObjectStore, Unwritten},
 };
 
 /// Runs the steps of ingest. Between steps it remembers only which of their sources have moved,
@@ -187,12 +184,34 @@ impl StepContext<'_> {
         reader.gather(indexes).await.map(Arc::new)
     }
 
-    /// Saves an object that the step has made.
-    async fn save<B>(&self, bytes: B, to: &Destination) -> Result<Object, Failure>
-    where
-        B: Deref<Target = [u8]> + Send + Sync + 'static,
-    {
-        self.ingester.peers.save(Arc::new(bytes), to, self.token).await
+    /// Saves an object that the step has made. A scratch copy on this node stays in memory if it can.
+    async fn save(&self, mut bytes: Vec<u8>, to: &Destination) -> Result<Object, Failure> {
+        let Ingester { memory, store, peers, .. } = self.ingester;
+        let is_for_this_node = to.candidates.first().is_some_and(|it| peers.is_this_node(it));
+        let may_stay = is_for_this_node && to.durability == Durability::Scratch;
+        let permit = may_stay.then(|| memory.spillable_permit(bytes.len() as u64)).flatten();
+        let Some(_permit) = permit else {
+            return peers.save(Arc::new(bytes), to, self.token).await;
+        };
+        let hash = move || {
+            bytes.shrink_to_fit();
+            (Object::of(&bytes), Arc::new(Unwritten { bytes, _permit }))
+        };
+        let (object, bytes) = self.compute(hash).await;
+        if store.keep_in_memory(object, bytes.clone(), Pin::FencingToken(self.token)).is_err() {
+            return peers.save(bytes, to, self.token).await;
+        }
+        if to.copies > 1 {
+            let (candidates, copies) = (to.candidates[1..].to_vec(), to.copies - 1);
+            // As in any save, one copy is a success.
+            let _ = peers.save(bytes, &Destination { candidates, copies, ..*to }, self.token).await;
+        }
+        Ok(object)
+    }
+
+    /// Saves a block that the step has made.
+    async fn save_block(&self, block: Buffer, to: &Destination) -> Result<Object, Failure> {
+        self.ingester.peers.save(Arc::new(block), to, self.token).await
     }
 
     /// Cuts `bytes` into parts of these lengths, and saves each. They go to the candidates in turn.

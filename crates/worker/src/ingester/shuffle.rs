@@ -84,7 +84,7 @@ pub(super) async fn assemble(
                 .await?;
             let (rows, nonzeros) = (block.rows() as u64, block.nonzeros());
             Ok::<_, Failure>(Assembled {
-                object: cx.save(block.into_buffer(), to).await?,
+                object: cx.save_block(block.into_buffer(), to).await?,
                 rows,
                 nonzeros,
             })

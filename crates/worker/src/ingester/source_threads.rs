@@ -5,7 +5,7 @@
 //! thread is *abandoned*, and keeps only the memory that it really uses. A node allows a few of
 //! those, and then takes no more steps that read files.
 //!
-//! A step that is not released, but whose read takes long, is *stalled*. It too keeps only the memory
+//! A step that is not released, but mostly waits for its file, is *stalled*. It too keeps only the memory
 //! that it uses, and tells the leader, which gives the rest to other jobs. When the read returns, the
 //! step takes its memory back, or else fails and is run again. So that a slow file is still read to
 //! its end, its job's reads may from then on take twice as long before they count as stalled.
@@ -36,6 +36,8 @@ use crate::{
 const MOST_ABANDONED: u64 = 16;
 /// A read is stalled after this many heartbeats, unless its job is known to have slow files.
 const HEARTBEATS_TO_STALL: u32 = 2;
+/// A parser is looked at this often in that time, to tell whether it is waiting or computing.
+const LOOKS: u32 = 16;
 const MOST_SLOW_JOBS: usize = 256;
 
 /// Tells the leader when one step stalls, and when it goes on.
@@ -142,7 +144,10 @@ impl SourceThreads {
         let (held, thread) = ((Arc::<str>::from(path), permit.clone()), reading.cloned());
         let running = Running { threads: self, path: Arc::downgrade(&held.0), permit, reading };
         let mut working = pin!(self.runtime.blocking_apart(move || {
-            let output = work();
+            let output = match &thread {
+                Some(thread) => thread.watch(work),
+                None => work(),
+            };
             let Some(thread) = thread.filter(|it| it.is_cancelled()) else { return Some(output) };
             drop(output);
             held.1.keep_only_thread(ReadingThread::BYTES);
@@ -155,8 +160,13 @@ impl SourceThreads {
             tokio::select! {
                 biased;
                 output = &mut working => break output,
-                () = async { self.runtime.sleep(timeout).await } => permit.shrink_to_needs(),
+                has_waited = self.is_waiting_during(timeout, reading) => {
+                    if !has_waited && held_bytes.is_none() {
+                        continue;
+                    }
+                }
             }
+            permit.shrink_to_needs();
             // A read that is only slow goes on taking memory.
             let bytes = permit.bytes();
             if held_bytes.replace(bytes) != Some(bytes) {
@@ -184,6 +194,25 @@ impl SourceThreads {
             self.take_back(permit, given_bytes).await?;
         }
         Ok(output)
+    }
+
+    /// Sleeps for `time`, and returns whether the work has spent nearly all of it waiting for its file.
+    /// Work without a reading thread does nothing else.
+    async fn is_waiting_during(
+        &self,
+        time: Duration,
+        reading: Option<&Arc<ReadingThread>>,
+    ) -> bool {
+        let Some(reading) = reading else {
+            self.runtime.sleep(time).await;
+            return true;
+        };
+        let mut waits = 0;
+        for _ in 0..LOOKS {
+            self.runtime.sleep(time / LOOKS).await;
+            waits += u32::from(reading.is_awaited());
+        }
+        waits >= LOOKS * 3 / 4
     }
 
     /// The time after which a read for the current job is stalled.
@@ -247,6 +276,25 @@ mod tests {
             assert_eq!(shared.memory.abandoned_bytes(), stack_bytes);
             runtime.run_threads();
             assert_eq!((threads.obstacle("0"), shared.memory.abandoned_bytes()), (None, 0));
+        });
+    }
+
+    #[test]
+    fn a_parser_that_computes_for_long_is_not_stalled() {
+        World::run(async |world| {
+            let (runtime, timeouts) = (Arc::new(FakeRuntime::default()), Timeouts::default());
+            let shared = Shared::new(spec("a"), timeouts, runtime.clone(), world.clone());
+            let (threads, (reports, mut sent)) = (SourceThreads::new(&shared), Reports::channel());
+            let (stalls, reading) = (StallReports { token: token(1), reports }, Arc::default());
+            let permit = GrowingPermit::new(shared.memory.try_permit(150 << 20).unwrap());
+            let mut read = pin!(threads.read("large", &permit, Some(&reading), &stalls, || 7));
+            for _ in 0..10 * LOOKS {
+                assert_eq!(read.as_mut().now_or_never(), None);
+                runtime.advance(timeouts.heartbeat());
+                runtime.end_due_sleeps();
+            }
+            assert!(sent.try_next().is_none());
+            assert_eq!(permit.bytes(), 150 << 20);
         });
     }
 

@@ -78,6 +78,11 @@ impl BlockCache {
         self.originals.insert(digest, Arc::new(Original { bytes, _permit: permit }));
     }
 
+    /// Whether no slice is using any of the blocks.
+    pub fn is_idle(&self) -> bool {
+        self.blocks.values().all(is_idle)
+    }
+
     /// Evicts what is least likely to be missed, and returns whether there was anything to evict.
     /// The present job's blocks go last, because it can train on from those.
     pub fn evict_one(&mut self) -> bool {

@@ -4,7 +4,7 @@ mod block_cache;
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, OnceLock, Weak},
 };
 
 use rotamax_algorithm::Examples;
@@ -19,6 +19,15 @@ use tokio::sync::Notify;
 use self::block_cache::BlockCache;
 pub(crate) use self::block_cache::{CachedBlock, CachedBlockKey, Original};
 
+/// Holds memory that it can give back by writing to the disk.
+pub(crate) trait Spiller: Send + Sync {
+    /// Gives back one permit, and may block. Returns false if it has none.
+    fn spill_one(&self) -> bool;
+
+    /// Gives back permits on another thread, for as long as that `is_wanted`.
+    fn spill_while(self: Arc<Self>, is_wanted: Box<dyn Fn() -> bool + Send>);
+}
+
 /// Hands out memory permits within the node's budget. It also keeps the cached blocks, because it
 /// evicts those that no slice is using when a permit needs their memory.
 pub(crate) struct Memory {
@@ -26,6 +35,7 @@ pub(crate) struct Memory {
     used: Mutex<Used>,
     freed: Notify,
     cached_blocks: Mutex<BlockCache>,
+    spiller: OnceLock<Weak<dyn Spiller>>,
 }
 
 #[derive(Default)]
@@ -61,8 +71,40 @@ pub(crate) struct MemoryPermit {
 
 impl Memory {
     pub fn new(memory_bytes: u64) -> Self {
-        let (used, freed, cached_blocks) = Default::default();
-        Self { memory_bytes, used, freed, cached_blocks }
+        let (used, freed, cached_blocks, spiller) = Default::default();
+        Self { memory_bytes, used, freed, cached_blocks, spiller }
+    }
+
+    /// Names the holder of the [spillable permits](Self::spillable_permit). Until then none is given.
+    pub fn set_spiller(&self, spiller: Weak<dyn Spiller>) {
+        self.spiller.get_or_init(|| spiller);
+    }
+
+    fn spiller(&self) -> Option<Arc<dyn Spiller>> {
+        self.spiller.get()?.upgrade()
+    }
+
+    /// Takes memory that nothing else wants now. The permit must go to the [`Spiller`].
+    pub fn spillable_permit(self: &Arc<Self>, bytes: u64) -> Option<MemoryPermit> {
+        self.spiller().filter(|_| !self.is_wanted())?;
+        // The margin saves most tasks that start or grow from waiting for a spill.
+        let with_margin = bytes + task_budget_bytes(self.memory_bytes) / 8;
+        if self.is_crowded_by(with_margin) && self.cached_blocks.lock().unwrap().is_idle() {
+            self.evict_for(with_margin);
+        }
+        let has_room = !self.is_crowded_by(with_margin) && self.take(bytes, self.budget_bytes());
+        has_room.then(|| self.permit_for_taken(bytes))
+    }
+
+    /// Evicts cached blocks at once, and spills in the background, until `bytes` more do not crowd
+    /// the node.
+    fn make_room_for(self: &Arc<Self>, bytes: u64) {
+        if !self.evict_for(bytes)
+            && let Some(spiller) = self.spiller()
+        {
+            let memory = self.clone();
+            spiller.spill_while(Box::new(move || memory.is_crowded_by(bytes)));
+        }
     }
 
     /// The most that the permits may have, if metadata takes `overhead_bytes`. Some memory is always
@@ -79,25 +121,25 @@ impl Memory {
 
     /// Sets what the leader on this node takes from its tasks, and evicts cached blocks to make room.
     /// Returns whether the permits have left that room.
-    pub fn set_leader_bytes(&self, bytes: u64) -> bool {
+    pub fn set_leader_bytes(self: &Arc<Self>, bytes: u64) -> bool {
         if std::mem::replace(&mut self.used.lock().unwrap().leader_bytes, bytes) != bytes {
             job_memory::set_metadata_bytes(self.overhead_bytes());
             self.freed.notify_waiters();
         }
         if bytes > 0 {
-            self.evict_for(0);
+            self.make_room_for(0);
         }
         let budget_bytes = self.budget_bytes();
         self.used.lock().unwrap().permit_bytes <= budget_bytes
     }
 
     /// Sets how many copies this node has, and evicts cached blocks to make room for their list.
-    pub fn set_copies(&self, count: usize) {
+    pub fn set_copies(self: &Arc<Self>, count: usize) {
         let bytes = overhead_bytes(list_bytes(count));
         self.used.lock().unwrap().list_bytes = list_bytes(count);
         job_memory::set_metadata_bytes(self.overhead_bytes());
         if bytes > 0 {
-            self.evict_for(0);
+            self.make_room_for(0);
         }
     }
 
@@ -133,6 +175,12 @@ impl Memory {
             }
             if self.take(bytes, self.budget_bytes()) {
                 return Ok(self.permit_for_taken(bytes));
+            }
+            // The spilling ends with this wait, because the permit is then asked for again.
+            let waiting = Arc::new(());
+            if let Some(spiller) = self.spiller() {
+                let waiting = Arc::downgrade(&waiting);
+                spiller.spill_while(Box::new(move || waiting.strong_count() > 0));
             }
             freed.await;
         }
@@ -175,9 +223,10 @@ impl Memory {
         self.used.lock().unwrap().permit_bytes + bytes > comfortable
     }
 
-    /// Evicts from the cache until `bytes` more leave the node short of quite full.
-    fn evict_for(&self, bytes: u64) {
+    /// Evicts from the cache until `bytes` more leave the node short of quite full. Returns whether they do.
+    fn evict_for(&self, bytes: u64) -> bool {
         while self.is_crowded_by(bytes) && self.cached_blocks.lock().unwrap().evict_one() {}
+        !self.is_crowded_by(bytes)
     }
 
     /// Returns whether a step that needs this much can ever run on this node.
@@ -233,8 +282,11 @@ impl MemoryPermit {
     pub fn grow_to(&mut self, bytes: u64) -> Result<(), Failure> {
         if bytes > self.bytes {
             let budget_bytes = self.memory.budget_beside(self.memory.overhead_bytes());
-            if !self.memory.take(bytes - self.bytes, budget_bytes) {
-                return Err(self.memory.shortage(bytes));
+            while !self.memory.take(bytes - self.bytes, budget_bytes) {
+                let spiller = self.memory.spiller().filter(|_| bytes <= budget_bytes);
+                if !spiller.is_some_and(|it| it.spill_one()) {
+                    return Err(self.memory.shortage(bytes));
+                }
             }
             self.set_bytes(bytes);
         }

@@ -46,9 +46,9 @@ pub(crate) struct PeerClient {
 impl PeerClient {
     pub fn new(shared: &Shared, network: Arc<dyn Network>, store: &Arc<ObjectStore>) -> Arc<Self> {
         let Shared { spec, runtime, timeouts, counters, .. } = shared;
-        // In the shuffle, each of a node's tasks calls every peer. A handshake costs as much as
-        // moving a megabyte, so a node with memory to spare keeps more connections open.
-        let idle_connections = (spec.memory_bytes / (3 << 20)).clamp(32, 192) as usize;
+        // In the shuffle, each of a node's tasks calls the same hundred peers or so. A handshake
+        // costs as much as moving a megabyte, so the connections to all of them stay open.
+        let idle_connections = (spec.memory_bytes >> 20).clamp(32, 1024) as usize;
         Arc::new(Self {
             spec: spec.clone(),
             runtime: runtime.clone(),
@@ -105,7 +105,7 @@ impl PeerClient {
         self.suspected.guard(&peer.name, transfer)
     }
 
-    fn is_this_node(&self, peer: &Peer) -> bool {
+    pub fn is_this_node(&self, peer: &Peer) -> bool {
         peer.name == self.spec.peer.name
     }
 

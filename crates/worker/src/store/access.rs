@@ -1,25 +1,48 @@
 //! Reads one copy, or writes a file of new copies. Every call here may block.
 
-use std::{io, sync::Arc};
+use std::{io, ops::Deref, sync::Arc};
 
 use rotamax_base::{Digest, Error, Failpoint, Hasher, Result};
 use rotamax_runtime::{NewFile, OpenFile, PIECE_BYTES};
 use rotamax_wire::{Durability, Object, Pin, StoredCopy};
 
 use super::{CopyFile, ObjectStore, pages};
+use crate::memory::MemoryPermit;
 
 /// Reads one copy, and never returns a byte that fails its checksum. A copy that fails is
 /// set aside.
 pub(crate) struct Reader {
     store: Arc<ObjectStore>,
     file: CopyFile,
-    opened: Arc<dyn OpenFile>,
+    opened: Opened,
     position: u64,
+}
+
+/// The bytes of a copy that has no file yet.
+pub(crate) struct Unwritten {
+    pub bytes: Vec<u8>,
+    pub _permit: MemoryPermit,
+}
+
+impl Deref for Unwritten {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+enum Opened {
+    File(Arc<dyn OpenFile>),
+    InMemory(Arc<Unwritten>),
 }
 
 impl Reader {
     pub(super) fn open(store: &Arc<ObjectStore>, file: CopyFile) -> Result<Self> {
-        let opened = store.disk.open(&file.name())?;
+        let opened = match store.in_memory.get(&file) {
+            Some(bytes) => Opened::InMemory(bytes),
+            None => Opened::File(store.disk.open(&file.name())?),
+        };
         Ok(Self { store: store.clone(), file, opened, position: 0 })
     }
 
@@ -68,7 +91,15 @@ impl Reader {
 
     fn read_pages(&self, offset: u64, into: &mut [u8]) -> Result<()> {
         let start = self.file.offset;
-        pages::read(&*self.opened, &(start..start + self.file.copy.object.bytes), offset, into)
+        match &self.opened {
+            Opened::File(file) => {
+                pages::read(&**file, &(start..start + self.object().bytes), offset, into)
+            }
+            Opened::InMemory(bytes) => {
+                into.copy_from_slice(&bytes[offset as usize..][..into.len()]);
+                Ok(())
+            }
+        }
     }
 }
 
@@ -111,6 +142,11 @@ impl Reservation {
             self.files.push(CopyFile { copy, pack: None, offset: self.bytes() });
         }
         Ok(())
+    }
+
+    /// Returns the copies, whose disk stays set aside. The caller must list them.
+    pub fn into_files(mut self) -> Vec<CopyFile> {
+        std::mem::take(&mut self.files)
     }
 
     /// Gives `written` the name of each copy, and then tells the leader of them.

@@ -16,6 +16,7 @@ mod copy_list;
 mod format;
 mod group_commit;
 mod health;
+mod in_memory;
 mod inventory;
 mod pages;
 mod range_reader;
@@ -40,11 +41,13 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 pub use self::copy_file::CopyFile;
 pub use self::format::check_folder_format;
 pub(crate) use self::{
-    access::{Reader, Writer},
+    access::{Reader, Unwritten, Writer},
     group_commit::{Batch, split_objects},
     range_reader::Ranges,
 };
-use self::{group_commit::GroupCommit, inventory::Inventory, watchdog::Watchdog};
+use self::{
+    group_commit::GroupCommit, in_memory::InMemory, inventory::Inventory, watchdog::Watchdog,
+};
 use crate::reports::Reports;
 
 const CLUSTER_FILE_PREFIX: &str = "cluster.";
@@ -76,6 +79,7 @@ pub(crate) struct ObjectStore {
     disk: Arc<dyn Disk>,
     watchdog: Arc<Watchdog>,
     inventory: Mutex<Inventory>,
+    in_memory: InMemory,
     group_commit: GroupCommit,
     permits: [Semaphore; 4],
     cluster: Mutex<Option<u64>>,
@@ -127,6 +131,7 @@ impl ObjectStore {
                 runtime.random() >> 1,
                 found,
             )),
+            in_memory: InMemory::default(),
             group_commit: GroupCommit::new(runtime.clone()),
             permits: TRANSFERS_AT_ONCE.map(Semaphore::new),
             cluster: Mutex::new(cluster),
@@ -264,6 +269,9 @@ impl ObjectStore {
     /// Removes a copy's name from the disk. If that fails, the copy goes on counting against the
     /// budget.
     fn unlink(&self, file: &CopyFile) {
+        if self.remove_from_memory(file) {
+            return;
+        }
         match self.disk.remove(&file.name()) {
             Err(error) if !self.shows_file_is_gone(&error) => {
                 tracing::warn!("cannot remove a copy of {:?}: {error}", file.copy.object.digest);

@@ -34,6 +34,16 @@ impl RangeReader {
         self.bytes_left
     }
 
+    /// Whether the next `bytes` can be read without waiting for the disk.
+    pub fn has_in_memory(&self, mut bytes: u64) -> bool {
+        let is_needed = |(_, range): &&(Digest, Range<u64>)| {
+            let before = bytes;
+            bytes = bytes.saturating_sub(range.end - range.start);
+            before > 0
+        };
+        self.ranges.iter().take_while(is_needed).all(|it| self.store.is_in_memory(it.0))
+    }
+
     /// Fills `into` with the next bytes, and may block. `into` must not be longer than what is
     /// left.
     pub fn fill(&mut self, mut into: &mut [u8]) -> Result<()> {

@@ -295,3 +295,27 @@ fn a_file_system_without_packs_gets_a_file_for_each_object() {
     assert!(!bench.pack_holds(1, 2));
     assert_eq!(bench.restart().ids(), [1, 2]);
 }
+
+#[test]
+fn a_scratch_copy_stays_in_memory_until_a_task_wants_that() {
+    let (bench, memory) = (Bench::new(), Arc::new(crate::memory::Memory::new(256 << 20)));
+    memory.set_spiller(Arc::downgrade(&bench.store) as _);
+    let keep = |id| {
+        let bytes = Unwritten { bytes: content(id), _permit: memory.spillable_permit(40 << 20)? };
+        bench.store.keep_in_memory(Object::of(&bytes), Arc::new(bytes), Pin::None).ok()
+    };
+    assert_eq!([1, 2, 3, 4, 5].map(|id| keep(id).is_some()), [true, true, true, true, false]);
+    let written = || [1, 2, 3].map(|id| bench.disk.file(&bench.file(id).name()).is_ok());
+    assert_eq!(bench.write(&[5]), Err(ErrorKind::NoCapacity));
+    bench.remove(&[4]);
+    assert_eq!((bench.write(&[5]), written()), (Ok(()), [false; 3]));
+
+    let growing = memory.try_permit(130 << 20).unwrap();
+    assert_eq!(written(), [true, false, false]);
+    let mut waiting = pin!(memory.permit(80 << 20));
+    assert!(waiting.as_mut().now_or_never().is_none());
+    bench.runtime.run_threads();
+    assert!(waiting.now_or_never().is_some_and(|it| it.is_ok()));
+    assert_eq!((written(), bench.ids()), ([true; 3], vec![1, 2, 3, 5]));
+    drop(growing);
+}

@@ -11,7 +11,7 @@ use super::{
     Batch, ObjectStore, Traffic, Writer,
     range_reader::{RangeReader, Ranges},
 };
-use crate::call::{Served, reply_with, wait_for};
+use crate::call::{CallError, Served, reply_with, wait_for};
 
 impl ObjectStore {
     /// Reads these ranges of the objects on this disk, and returns their bytes end to end.
@@ -29,13 +29,20 @@ impl ObjectStore {
         traffic: Traffic,
     ) -> Served {
         let _permit = connection.keep_waiting(self.permit(traffic)).await?;
-        connection.reply(Ok(())).await?;
         let (mut reader, mut piece) = (RangeReader::new(self.clone(), ranges), Vec::new());
+        if reader.bytes_left() == 0 {
+            return Ok(connection.reply(Ok(())).await?);
+        }
+        connection.reply_with_next_write(())?;
         while reader.bytes_left() > 0 {
             piece.resize(reader.bytes_left().min(PIECE_BYTES as u64) as usize, 0);
+            let is_in_memory = reader.has_in_memory(piece.len() as u64);
             let read = move || reader.fill(&mut piece).map(|()| (reader, piece));
-            (reader, piece) = wait_for(&mut connection, self.runtime.blocking(read)).await?;
-            connection.reply(Ok(())).await?;
+            (reader, piece) = match is_in_memory {
+                true => read().map_err(CallError::Refused)?,
+                false => wait_for(&mut connection, self.runtime.blocking(read)).await?,
+            };
+            connection.reply_with_next_write(())?;
             connection.sender.send_bytes(&piece).await?;
         }
         Ok(())

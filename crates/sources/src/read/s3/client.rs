@@ -213,7 +213,7 @@ pub(super) fn wait_for<T: Send + 'static>(
     runtime.spawn(async move { sender.send(work.await).is_ok() });
     let stopped =
         |_| failure(Error::unavailable("the S3 client stopped before it answered a request"));
-    Ok(receiver.recv().map_err(stopped)??)
+    Ok(crate::read::reading_thread::while_waiting(|| receiver.recv()).map_err(stopped)??)
 }
 
 pub(super) fn changed() -> Error {
