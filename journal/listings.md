@@ -41,3 +41,24 @@ So they test ingest well, but `kernel` is the better test of training.
 
 The demo must have data and weights that fit on no node. With pairs of words the weights were only 106 MiB for 2.5 million rows, so it uses runs of three characters and 150,000 classes.
 Its first runs found a bug. Since cec4539, each large buffer had counted 2 MiB more than its lease against the limit on a node's memory, and five runs of six failed. f410e45 fixed that.
+
+## Whole listings
+
+`synth --listings --whole` adds a description and an embedding, wrong labels and near-duplicates. It takes about 400 bytes a row.
+
+The embedding must say something that the text does not. So a quarter of the products lose their class's qualifier, and draw their
+rare words as a random sibling would. Dropping only the qualifier would not do, because rare words belong to a stretch of the table,
+and would still give the class away. Four phrases in five of a description come from one stock, as sellers' boilerplate does.
+
+A near-duplicate takes the product of another row of its class, chosen by Zipf's law, with other misspellings, up to two more words,
+another price and a little noise in its embedding. Test rows are always new products, so that remembering duplicates earns nothing.
+
+With 400,000 rows in 2,000 classes, where the wrong labels cap top-1 at 90%:
+
+| Model | Top-1 |
+|---|---|
+| All the columns but the embedding, with release 0.4.0 | 70.8% |
+| The nearest class mean of the embedding, with spreads of 1.0 for the family and 0.45 for the class | 85.9% |
+| The same with 0.9 and 0.32, which we kept | 73.1% |
+
+The first spreads left the text almost nothing to add.

@@ -1,15 +1,17 @@
 //! Generates synthetic data sets of products, which a model can learn well but not perfectly.
 //!
-//! There are two kinds: rows of numbered features, and a table of raw listings. A row is a function
-//! of the sizes, the seed and its number alone, and uses only exactly rounded arithmetic, so any
-//! machine can make any part.
+//! There are three kinds: rows of numbered features, a table of raw listings, and one of whole
+//! listings. A row is a function of the sizes, the seed and its number alone, and uses only exactly
+//! rounded arithmetic, so any machine can make any part.
 
 #![warn(missing_docs)]
 
 mod listings;
 mod numbered;
+mod parquet_file;
 mod random;
 mod spelling;
+mod whole;
 
 use std::{
     fs,
@@ -21,7 +23,7 @@ use std::{
 use rayon::prelude::*;
 use rotamax_base::{Error, Result};
 
-use self::{listings::Listings, numbered::Numbered};
+use self::{listings::Listings, numbered::Numbered, whole::Whole};
 
 const ROWS_PER_PART: u64 = 100_000;
 const MOST_TEST_ROWS: u64 = 100_000;
@@ -55,6 +57,7 @@ pub struct Synth {
 enum Kind {
     Numbered(Numbered),
     Listings(Listings),
+    Whole(Whole),
 }
 
 impl Synth {
@@ -71,12 +74,12 @@ impl Synth {
 
     /// A CSV table of product listings, with the columns sku, title, brand, price and category.
     pub fn listings(rows: u64, classes: u32, seed: u64) -> Result<Self> {
-        if rows == 0 || !(2..=MOST_CATEGORIES).contains(&classes) {
-            return Err(Error::bad_input(format!(
-                "listings need at least one row, and from 2 to {MOST_CATEGORIES} classes"
-            )));
-        }
-        Ok(Self { rows, kind: Kind::Listings(Listings::new(rows, classes, seed)) })
+        Ok(Self { rows, kind: Kind::Listings(checked_listings(rows, classes, seed)?) })
+    }
+
+    /// A Parquet table of listings that also have a description and an embedding.
+    pub fn whole_listings(rows: u64, classes: u32, seed: u64) -> Result<Self> {
+        Ok(Self { rows, kind: Kind::Whole(Whole(checked_listings(rows, classes, seed)?)) })
     }
 
     /// How many files the training rows take, unless the caller chooses.
@@ -114,6 +117,7 @@ impl Synth {
                 file.write_all(listings::HEADER.as_bytes())?;
                 10_000
             }
+            Kind::Whole(whole) => return parquet_file::write(whole, rows, file),
         };
         let mut text = Vec::new();
         for start in rows.clone().step_by(batch_rows as usize) {
@@ -139,11 +143,12 @@ impl Synth {
         })
     }
 
-    /// Appends `rows` as text, without a header.
+    /// Appends `rows` as text, without a header. Whole listings have no such form, and panic.
     pub fn write_rows(&self, rows: Range<u64>, text: &mut Vec<u8>) {
         match &self.kind {
             Kind::Numbered(numbered) => numbered.write_rows(rows, text),
             Kind::Listings(listings) => listings.write_rows(rows, text),
+            Kind::Whole(_) => panic!("whole listings are written only as Parquet"),
         }
     }
 
@@ -151,8 +156,18 @@ impl Synth {
         match self.kind {
             Kind::Numbered(_) => "svm",
             Kind::Listings(_) => "csv",
+            Kind::Whole(_) => "parquet",
         }
     }
+}
+
+fn checked_listings(rows: u64, classes: u32, seed: u64) -> Result<Listings> {
+    if rows == 0 || !(2..=MOST_CATEGORIES).contains(&classes) {
+        return Err(Error::bad_input(format!(
+            "listings need at least one row, and from 2 to {MOST_CATEGORIES} classes"
+        )));
+    }
+    Ok(Listings::new(rows, classes, seed))
 }
 
 fn push_number(text: &mut Vec<u8>, number: u64) {

@@ -29,7 +29,7 @@ use super::{
 pub const HEADER: &str = "sku,title,brand,price,category\n";
 
 /// The number of classes in a family.
-const SIBLINGS: u64 = 8;
+pub const SIBLINGS: u64 = 8;
 /// The least share of the rows that the largest class has.
 const LARGEST_SHARE: f64 = 0.07;
 /// How many qualifiers there are for the classes to choose from.
@@ -40,6 +40,10 @@ const COMMON_WORDS: u64 = 4096;
 /// The scales of the two endless lists. They were fitted to the vocabulary of real titles.
 const PHRASE_SCALE: f64 = 5000.0;
 const WORD_SCALE: f64 = 1000.0;
+/// How many stock phrases there are, which descriptions of every category use.
+const STOCK_PHRASES: u64 = 1 << 18;
+/// The percentage of a description's phrases that are stock phrases.
+const STOCK_PERCENT: u64 = 80;
 /// How many ranks of each power of two can occur at one position. Fewer make a rank better
 /// evidence.
 const PHRASES_AT_A_POSITION: u64 = 64;
@@ -61,14 +65,31 @@ const MISSING_PERCENT: u64 = 3;
 const MISSPELT_ONE_IN: u64 = 200;
 
 /// One class, with what all its rows share.
-struct Category {
+pub struct Category {
     /// The class's rank by size. Ranks 0 to 7 are the first family, and so on.
-    rank: u64,
-    path: Vec<u8>,
+    pub rank: u64,
+    pub path: Vec<u8>,
     /// The positions of its rows, as fractions of 2^64.
     positions: Range<u64>,
-    /// The number of training rows in this category and all before it.
-    end_row: u64,
+    /// The numbers of its training rows.
+    pub rows: Range<u64>,
+}
+
+/// What a listing says about its product.
+#[derive(Default)]
+pub struct Product {
+    pub title: Vec<u8>,
+    /// It is empty if it is missing.
+    pub brand: Vec<u8>,
+    pub cents: Option<u64>,
+}
+
+impl Product {
+    /// Makes this another seller's listing of the same product, whose rare words are at `position`.
+    pub fn relist(&mut self, position: u64, seller: &mut Random) {
+        push_phrase(&mut self.title, 0..3, Random::new(seller.next()), position, seller);
+        self.cents = self.cents.map(|cents| cents * (85 + seller.below(31)) / 100);
+    }
 }
 
 /// Writes the rows of one table of listings.
@@ -95,40 +116,89 @@ impl Listings {
         for (index, (path, rank)) in paths.into_iter().enumerate() {
             let end = start.saturating_add((shares[rank as usize] * u64::MAX as f64) as u64);
             let end_row = each * (index as u64 + 1) + scale_hash(end, shared_rows);
-            categories.push(Category { rank, path, positions: start..end, end_row });
+            let rows = categories.last().map_or(0, |last: &Category| last.rows.end)..end_row;
+            categories.push(Category { rank, path, positions: start..end, rows });
             index_by_rank[rank as usize] = index;
             start = end;
         }
-        categories.last_mut().expect("there are classes").end_row = rows;
+        categories.last_mut().expect("there are classes").rows.end = rows;
         Self { seed: mix(seed), rows, categories, index_by_rank }
     }
 
-    /// Appends `rows` as CSV. A number past the last training row gives a row of a random category.
+    /// The seed from which all the table's draws come.
+    pub fn seed(&self) -> u64 {
+        self.seed
+    }
+
+    pub fn is_training_row(&self, row: u64) -> bool {
+        row < self.rows
+    }
+
+    /// The draws that make one row.
+    pub fn random_of_row(&self, row: u64) -> Random {
+        Random::new(mix(self.seed ^ row))
+    }
+
+    /// The category of a training row, or a random one for a number past the last of those.
+    pub fn category_of_row(&self, row: u64, random: &mut Random) -> &Category {
+        match self.is_training_row(row) {
+            true => &self.categories[self.categories.partition_point(|it| it.rows.end <= row)],
+            false => self.random_category(random),
+        }
+    }
+
+    /// The category of a random training row.
+    pub fn random_category(&self, random: &mut Random) -> &Category {
+        self.category_of_row(random.below(self.rows), random)
+    }
+
+    /// Appends `rows` as CSV.
     pub fn write_rows(&self, rows: Range<u64>, text: &mut Vec<u8>) {
+        let mut product = Product::default();
         for row in rows {
-            let mut random = Random::new(mix(self.seed ^ row));
-            let like = if row < self.rows { row } else { random.below(self.rows) };
-            let category = &self.categories[self.categories.partition_point(|c| c.end_row <= like)];
+            let mut random = self.random_of_row(row);
+            let category = self.category_of_row(row, &mut random);
             let described = match random.chance(MISFILED_PERCENT) {
                 true => self.random_sibling(category, &mut random),
                 false => category,
             };
-            push_sku(text, row, row < self.rows);
+            self.make_product(described, UNQUALIFIED_PERCENT, &mut random, &mut product);
+            push_sku(text, row, self.is_training_row(row));
+            for cell in [&product.title, &product.brand] {
+                text.push(b',');
+                text.extend_from_slice(cell);
+            }
             text.push(b',');
-            self.push_product(text, described, &mut random);
+            if let Some(cents) = product.cents {
+                push_number(text, cents / 100);
+                text.extend([b'.', b'0' + (cents / 10 % 10) as u8, b'0' + (cents % 10) as u8]);
+            }
             text.push(b',');
             text.extend_from_slice(&category.path);
             text.push(b'\n');
         }
     }
 
-    fn random_sibling<'a>(&'a self, category: &'a Category, random: &mut Random) -> &'a Category {
+    /// A class of the same family, which may be `category` itself.
+    pub fn random_sibling<'a>(
+        &'a self,
+        category: &'a Category,
+        random: &mut Random,
+    ) -> &'a Category {
         let rank = category.rank - category.rank % SIBLINGS + random.below(SIBLINGS);
         self.index_by_rank.get(rank as usize).map_or(category, |&index| &self.categories[index])
     }
 
-    /// Appends the title, the brand and the price of a product of `category`.
-    fn push_product(&self, text: &mut Vec<u8>, category: &Category, random: &mut Random) {
+    /// Makes a product of `category`. Returns the position around which its rare words occur.
+    pub fn make_product(
+        &self,
+        category: &Category,
+        unqualified_percent: u64,
+        random: &mut Random,
+        product: &mut Product,
+    ) -> u64 {
+        let text = &mut product.title;
+        text.clear();
         let Range { start, end } = category.positions;
         let position = start + random.below(end - start);
         let family = category.rank / SIBLINGS;
@@ -138,7 +208,7 @@ impl Listings {
         let (brand, _) = near(brand, name_position, BRANDS_AT_A_POSITION, &mut name);
         spelling::push_brand(text, brand);
         push_phrase(text, 1..4, name, name_position, random);
-        if !random.chance(UNQUALIFIED_PERCENT) {
+        if !random.chance(unqualified_percent) {
             push_typed(text, random, |text| {
                 spelling::push_qualifier(text, qualifier(category.rank))
             });
@@ -150,15 +220,37 @@ impl Listings {
             push_phrase(text, 1..2, Random::new(random.next()), position, random);
         }
 
-        text.push(b',');
+        product.brand.clear();
         if !random.chance(MISSING_PERCENT) {
-            spelling::push_brand(text, brand);
+            spelling::push_brand(&mut product.brand, brand);
         }
-        text.push(b',');
-        if !random.chance(MISSING_PERCENT) {
+        product.cents = (!random.chance(MISSING_PERCENT)).then(|| {
             let typical = 4 + zipf(mix(self.seed ^ family), 400, 2);
-            push_number(text, typical * (16 + zipf(random.next(), 48, 4)) / 32);
-            text.extend_from_slice([b".99", b".95", b".50", b".00"][random.below(4) as usize]);
+            let whole = typical * (16 + zipf(random.next(), 48, 4)) / 32;
+            100 * whole + [99, 95, 50, 0][random.below(4) as usize]
+        });
+        position
+    }
+
+    /// Appends one phrase to the description of the product that `product` draws.
+    pub fn push_description(
+        &self,
+        text: &mut Vec<u8>,
+        position: u64,
+        product: &mut Random,
+        typist: &mut Random,
+    ) {
+        let (phrase, home) = match product.chance(STOCK_PERCENT) {
+            true => {
+                let stock = mix(!self.seed ^ mix(zipf(product.next(), STOCK_PHRASES, 4)));
+                (Random::new(stock), mix(stock))
+            }
+            false => self.draw_phrase(1, position, product),
+        };
+        let is_first = text.is_empty();
+        push_phrase(text, 1..6, phrase, home, typist);
+        if is_first {
+            text.remove(0);
         }
     }
 
@@ -254,7 +346,7 @@ fn path(rank: u64) -> Vec<u8> {
 }
 
 /// Appends an identifier that no other row has, and that does not reveal the row's category.
-fn push_sku(text: &mut Vec<u8>, row: u64, is_training_row: bool) {
+pub fn push_sku(text: &mut Vec<u8>, row: u64, is_training_row: bool) {
     // Multiplying by an odd number permutes the numbers below 2^40.
     let scrambled = row.wrapping_mul(0x9e_3779_b97f);
     text.push(if is_training_row { b'A' } else { b'B' });

@@ -36,6 +36,13 @@ impl Random {
         self.below(100) < percent
     }
 
+    /// A number from a bell curve, with a mean of 0 and a standard deviation of 1.
+    pub fn bell(&mut self) -> f32 {
+        let bits = self.next();
+        let sum: u64 = (0..4).map(|quarter| bits >> (16 * quarter) & 0xffff).sum();
+        (sum as f32 - 131_070.0) / 37_837.0
+    }
+
     /// A rank with no upper bound, from a Lomax distribution whose median is 7 × `scale`.
     ///
     /// The number of distinct ranks in n draws grows as n to the power of 3/4.

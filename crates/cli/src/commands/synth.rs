@@ -12,7 +12,7 @@ use crate::Global;
 
 /// Generate an imaginary product catalogue to try rotamax on
 ///
-/// It writes DIR/train/part-*.svm and DIR/test.svm, or .csv files with --listings. The rows depend
+/// It writes DIR/train/part-*.svm and DIR/test.svm, or tables with --listings. The rows depend
 /// only on the sizes and the seed, so many machines can each make some of the parts.
 #[derive(clap::Args)]
 pub struct Args {
@@ -22,6 +22,12 @@ pub struct Args {
     // on to try text and tables. Its gain was not measured. See journal/listings.md.
     #[arg(long, conflicts_with_all = ["features", "nnz"])]
     listings: bool,
+    /// Write the listings as Parquet, with a description and an embedding of 64 numbers as well. A
+    /// tenth have wrong labels, and 30% are near-duplicates
+    // It lets a trial include vectors and long text. It is off because its rows are about four
+    // times as large. Turn it on to try --vector-column. See journal/listings.md.
+    #[arg(long, requires = "listings")]
+    whole: bool,
     /// The number of training rows. The test file has a tenth as many, and at most 100,000
     #[arg(long, value_name = "N")]
     rows: u64,
@@ -65,6 +71,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     let Args { rows, features, classes, nnz: nonzeros, seed, ref out, .. } = args;
     let synth = match features {
         Some(features) => Synth::new(Spec { rows, features, classes, nonzeros, seed })?,
+        None if args.whole => Synth::whole_listings(rows, classes, seed)?,
         None => Synth::listings(rows, classes, seed)?,
     };
     let parts = args.parts.unwrap_or(synth.default_parts());
