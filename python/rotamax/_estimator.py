@@ -57,7 +57,7 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         As in scikit-learn.
     block_width : int, default=None
         The number of classes in a class block. By default it follows from the data.
-    text_column, category_column, number_column : str or list of str, default=None
+    text_column, category_column, number_column, vector_column : str or list of str, default=None
         The columns of a table to make features from. Without them, `X` is a matrix of numbers or
         a list of strings.
     ngrams : int, default=None
@@ -115,6 +115,7 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         text_column: str | Sequence[str] | None = None,
         category_column: str | Sequence[str] | None = None,
         number_column: str | Sequence[str] | None = None,
+        vector_column: str | Sequence[str] | None = None,
         ngrams: int | None = None,
         char_ngrams: str | tuple[int, int] | None = None,
         min_count: int | None = None,
@@ -141,6 +142,7 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         self.text_column = text_column
         self.category_column = category_column
         self.number_column = number_column
+        self.vector_column = vector_column
         self.ngrams = ngrams
         self.char_ngrams = char_ngrams
         self.min_count = min_count

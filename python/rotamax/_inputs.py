@@ -213,6 +213,7 @@ def _add_labels_and_weights(
             f"For this table, perhaps: {table.suggestion(label) or table.names()}"
         )
     features = features or ["text"]
+    table.vector_names = _listed(options.get("vector_column", []))
     table.require(features)
     if y is not None:
         while label in features:
@@ -403,8 +404,10 @@ def _table_for(X: Any, model: Reading) -> Table:
         # A key that a dictionary leaves out is a missing value, unless it seems to be misspelt.
         if set(table.columns) - {*model.columns, *others}:
             table.require(model.columns)
-        return Table({name: [None] * len(X) for name in model.columns} | table.columns)
-    table.spell_periods(model.check_periods)
+        table = Table({name: [None] * len(X) for name in model.columns} | table.columns)
+    else:
+        table.spell_periods(model.check_periods)
+    table.vector_names = model.options["vector_column"]
     return table
 
 
@@ -435,7 +438,7 @@ def _default_text(model: Reading) -> list[str]:
 
 
 def _only_text_column(model: Reading) -> str:
-    if len(model.columns) > 1 or model.options["category_column"] or model.options["number_column"]:
+    if len(model.columns) > 1 or any(model.options[key] for key in FEATURE_KEYS[1:]):
         raise BadInputError(
             f"the model reads a table with the columns {model.columns}, not a list of strings"
         )

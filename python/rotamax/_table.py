@@ -20,7 +20,7 @@ from . import _native
 from ._missing import is_missing, listed, with_nulls_plain
 from .errors import BadInputError
 
-FEATURE_KEYS = "text_column", "category_column", "number_column"
+FEATURE_KEYS = "text_column", "category_column", "number_column", "vector_column"
 _ROWS_AT_ONCE = 65_536
 _MOST_NAMES_SHOWN = 30
 _FLOAT32_NAMES = "float32", "float", "float[pyarrow]"
@@ -45,6 +45,8 @@ class Table:
         self.columns = {str(name): column for name, column in columns.items()}
         self.records = records
         """The rows, if they were given as dictionaries. Each may leave out some keys."""
+        self.vector_names: Sequence[str] = ()
+        """The columns that hold vectors. Each may be a list of lists, or a matrix."""
         self._schema = schema
         self._given_names: dict[str, str] = {}
         self._is_unnamed = all(
@@ -100,7 +102,7 @@ class Table:
             column = self.columns[name]
             if isinstance(column, str) or not hasattr(column, "__len__"):
                 raise BadInputError(f"column {name!r} must be a list, with a value for each row")
-            if getattr(column, "ndim", 1) != 1:
+            if getattr(column, "ndim", 1) not in (1, 1 + (name in self.vector_names)):
                 raise BadInputError(f"column {name!r} must have one value for each row")
             lengths[name] = len(column)
         if len(set(lengths.values())) > 1:
@@ -140,6 +142,8 @@ class Table:
             sample = self.sample(name)
             if all(isinstance(value, numbers.Number | timedelta) for value in sample):
                 names["number_column"].append(name)
+            elif all(isinstance(value, list | tuple | np.ndarray) for value in sample):
+                names["vector_column"].append(name)
             elif 2 * sum(isinstance(it, str) and " " in it for it in sample) > len(sample):
                 names["text_column"].append(name)
             elif len(set(map(str, sample))) < len(sample):
@@ -149,8 +153,9 @@ class Table:
     def rows(self, names: Sequence[str]) -> Iterator[tuple[str, ...]]:
         """Yields these columns as text, row by row. A missing value is an empty string."""
         self.require(names)
+        spellers = [(it, _vector_texts if it in self.vector_names else _texts) for it in names]
         for start in range(0, len(self.columns[names[0]]), _ROWS_AT_ONCE):
-            parts = (_texts(name, self.columns[name], start) for name in names)
+            parts = (spell(name, self.columns[name], start) for name, spell in spellers)
             yield from zip(*parts, strict=True)
 
     def write_csv(self, names: Sequence[str], path: Path) -> None:
@@ -285,11 +290,42 @@ def _texts(name: str, column: Any, start: int) -> list[str]:
             texts.append(value if value.isprintable() else value.translate(_ON_ONE_LINE))
         elif isinstance(value, list | tuple | Mapping | np.ndarray):
             raise BadInputError(
-                f"column {name!r} holds lists; a value must be a string or a number"
+                f"column {name!r} holds lists; a value must be a string or a number, unless the "
+                "column is a vector_column"
             )
         else:
             texts.append("" if is_missing(value) else _spelling(value))
     return texts
+
+
+def _vector_texts(name: str, column: Any, start: int) -> list[str]:
+    part = getattr(column, "iloc", column)[start : start + _ROWS_AT_ONCE]
+    texts = []
+    for row, value in enumerate(part, start):
+        if hasattr(value, "as_py"):
+            # A list of Arrow has its numbers as an array, which is converted without a copy.
+            value = value.values if hasattr(value.type, "value_field") else value.as_py()
+        if isinstance(value, str):
+            texts.append(value.translate(_ON_ONE_LINE))
+        elif not hasattr(value, "__len__") or getattr(value, "ndim", 1) == 0:
+            texts.append("" if is_missing(value) else _spelling(value))
+        else:
+            texts.append(_native.vector_text(_floats(name, row, value).tobytes()))
+    return texts
+
+
+def _floats(name: str, row: int, vector: Any) -> np.ndarray[Any, Any]:
+    """Converts a list, an array or one of Spark's vectors. A null in it becomes NaN."""
+    problem = f"row {row}: column {name!r} must hold a flat list of numbers"
+    plain = vector.toArray() if hasattr(vector, "toArray") else with_nulls_plain(vector)
+    try:
+        with np.errstate(over="ignore"):
+            floats = np.asarray(plain).astype(np.float32, copy=False)
+    except (TypeError, ValueError) as error:
+        raise BadInputError(problem) from error
+    if floats.ndim != 1:
+        raise BadInputError(problem)
+    return floats
 
 
 def _decoded(name: str, value: bytes) -> str:

@@ -26,6 +26,9 @@ pub struct ReadArgs {
     /// In a table, a column of numbers, in any unit. Repeat it for more
     #[arg(long, value_name = "NAME")]
     number_column: Vec<String>,
+    /// In a table, a column of lists of numbers of one length, such as embeddings. Repeat it for more
+    #[arg(long, value_name = "NAME")]
+    vector_column: Vec<String>,
     /// In a table, the column with each row's sample weight
     #[arg(long, value_name = "NAME")]
     weight_column: Option<String>,
@@ -96,6 +99,7 @@ impl ReadArgs {
             text_columns: columns(&self.text_column, file.text_columns),
             category_columns: columns(&self.category_column, file.category_columns),
             number_columns: columns(&self.number_column, file.number_columns),
+            vector_columns: columns(&self.vector_column, file.vector_columns),
             indices_column: self.indices_column.clone().or(file.indices_column),
             values_column: self.values_column.clone().or(file.values_column),
             same_indices: self.same_indices || file.same_indices,

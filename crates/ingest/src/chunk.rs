@@ -21,6 +21,7 @@ use crate::{
     copies::{self, HashedRow, ListedRows, RowHashes},
     rows_hash::RowHash,
     sections::SectionWriter,
+    vectors,
 };
 use rotamax_features::index_name;
 use rotamax_sources::{RawRow, record};
@@ -346,7 +347,11 @@ impl ChunkBuilder {
         let Dictionary { slots, name_ends, names, largest } = &self.dictionary;
         let terms = row.keys.len();
         let numbered = if row.text.is_none() { terms } else { 0 };
-        let record_bytes = record::HEADER_BYTES + size_of::<u64>() + 8 * terms + 8;
+        let record_bytes = record::HEADER_BYTES
+            + size_of::<u64>()
+            + 8 * terms
+            + 8
+            + vectors::most_stored_bytes(&row.vectors);
         let name_bytes = match &row.text {
             Some(text) => text.places.iter().map(|(_, span)| span.len()).sum(),
             None => size_of::<u64>() * terms,
@@ -378,6 +383,7 @@ impl ChunkBuilder {
         self.dictionary.add(row, &mut self.local_numbers);
         let tag = label_key.to_le_bytes();
         record::write(&mut self.records, &tag, row.weight, &self.local_numbers, &row.values);
+        vectors::write(&row.vectors, &mut self.records);
         self.local_numbers.clear();
         copies::push(&mut self.rows, hash);
     }

@@ -47,6 +47,7 @@ mod spill_store;
 mod summary;
 mod summary_builder;
 mod suspects;
+mod vectors;
 mod warnings;
 
 pub use bounds::{Bounds, ExcessSearch};

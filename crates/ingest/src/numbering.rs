@@ -7,7 +7,7 @@
 
 use std::{cmp::Reverse, ops::Range};
 
-use rotamax_algorithm::{ClassStats, DataStats, Limit, Shape};
+use rotamax_algorithm::{ClassStats, DataStats, Limit, Shape, VectorBasis};
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +19,7 @@ use super::{
 use crate::{
     Bounds, ReadReport, Summary,
     columns::{ColumnFacts, ColumnSearch, KeptIndex, Rescaling},
+    vectors::VectorSummary,
 };
 use rotamax_features::{
     CatalogueHeader, Contents, FeatureGroups, FeatureRun, Featuriser, Pages, TermCounts,
@@ -81,6 +82,7 @@ impl Numbering {
             it.groups.as_ref().is_none_or(FeatureGroups::is_sound)
                 && it.stats.columns.iter().all(|column| column.is_sound(it.stats.shape.features))
                 && Limit::are_sound(&it.stats.limits, it.stats.shape.features)
+                && it.stats.has_sound_vectors()
                 && it.stats.classes.len() == it.stats.shape.classes as usize
                 && it.shards.iter().flatten().all(|ranks| {
                     let end = ranks.first.number.checked_add(ranks.count);
@@ -246,6 +248,7 @@ impl Counts {
     /// Chooses the features and numbers them. It fails if nothing could be learnt from the data.
     pub fn number_features(self) -> Result<NumberedFeatures> {
         self.summary.check_bad_rows(&self.options)?;
+        self.summary.check_vector_lengths(&self.options)?;
         self.check_trainable()?;
         let Self { summary, options, .. } = &self;
         let rows_per_class = summary.rows() / summary.labels.len() as u64;
@@ -324,6 +327,18 @@ impl Counts {
         Ok(chosen)
     }
 
+    /// The features of each vector column.
+    fn vector_runs(&self) -> Vec<FeatureRun> {
+        let featuriser = Featuriser::new(&self.options);
+        let columns = featuriser.vector_inputs().iter().zip(&self.summary.vectors);
+        Vec::from_iter(columns.map(|(input, column)| FeatureRun {
+            features: column.length() + 1,
+            group: input.groups.start as u16,
+            rows: column.rows(),
+            factor: 1.0,
+        }))
+    }
+
     fn distinct_terms(&self) -> u64 {
         self.shards.iter().map(|shard| shard.distinct_terms).fold(0, u64::saturating_add)
     }
@@ -348,6 +363,7 @@ impl Counts {
                 *unseen = unseen.saturating_sub(run.rows.saturating_mul(run.features.into()));
             }
         }
+        counts.occurrences.extend(self.vector_runs().iter().map(|run| (run.group, (run.rows, 0))));
         counts
     }
 
@@ -393,10 +409,12 @@ impl Counts {
     }
 
     fn check_no_column_is_empty(&self) -> Result<()> {
+        let featuriser = Featuriser::new(&self.options);
+        let vector_runs = self.vector_runs();
         let is_filled = |group: usize| {
             self.shards.iter().any(|shard| shard.occurrences.contains_key(&(group as u16)))
+                || vector_runs.iter().any(|run| usize::from(run.group) == group && run.rows > 0)
         };
-        let featuriser = Featuriser::new(&self.options);
         let has_columns = self.options.has_feature_columns() || self.summary.has_tables;
         match featuriser.inputs().iter().find(|input| !input.groups.clone().any(is_filled)) {
             Some(empty) if self.is_text() => Err(Error::bad_input(match has_columns {
@@ -506,8 +524,13 @@ impl NumberedFeatures {
         let is_uncounted =
             |group| groups.as_ref().is_some_and(|it| it.is_characters(group) || it.bins(group) > 0);
         let counted = chosen.runs.iter().filter(|run| !is_uncounted(run.group));
+        let vectors: Option<Vec<_>> = summary.vectors.iter().map(VectorSummary::basis).collect();
+        let vectors = vectors
+            .filter(|bases| bases.iter().all(VectorBasis::is_sound))
+            .ok_or_else(|| Error::damaged("the sample of the vectors is damaged"))?;
         let stats = DataStats {
-            shape: Shape::new(summary.rows(), nonzeros, chosen.features, classes.len() as u32),
+            shape: Shape::new(summary.rows(), nonzeros, chosen.features, classes.len() as u32)
+                .with_vectors(summary.vector_features()),
             typical_norm: norms.typical,
             long_norm: norms.long,
             mean_norm_ratio: norms.mean / norms.typical,
@@ -521,12 +544,17 @@ impl NumberedFeatures {
             unclamped_ratios,
             summaries,
             seen_spreads,
-            vectors: Vec::new(),
+            vectors,
             frequency_steps: frequency_steps(&chosen.runs),
         };
 
+        // The name of each of a vector's features is empty, and takes a byte.
+        let vector_bytes = u64::from(stats.shape.vector_features);
+        chosen.runs.extend(counts.vector_runs());
+        (chosen.features, chosen.page_bytes) =
+            (stats.shape.features, chosen.page_bytes + vector_bytes);
         let (most_page_bytes, row_spread) =
-            (chosen.most_page_bytes(), summary.squared_lengths.isqrt());
+            (chosen.most_page_bytes() + vector_bytes, summary.squared_lengths.isqrt());
         let terms_per_kib = rotamax_features::ReadingNeeds::terms_per_kib(options);
         let mut report = summary.report(options);
         report.chosen_features = options.features_were_chosen.then(|| options.text_feature_flags());
@@ -543,6 +571,7 @@ impl NumberedFeatures {
         let mut options = options.for_model(counts.is_text());
         // See `CatalogueHeader::start_from`.
         (options.same_indices, options.matrix_width) = (false, 0);
+        options.vector_lengths = summary.vectors.iter().map(VectorSummary::length).collect();
         options.nan_is_missing = has_number_labels;
         options.had_header =
             summary.has_tables && counts.is_text() && !options.has_feature_columns();

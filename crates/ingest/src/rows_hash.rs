@@ -13,6 +13,7 @@ pub(crate) struct RowHash(u128);
 impl RowHash {
     pub fn of(row: &RawRow) -> Self {
         let seed = xxh3_64_with_seed(row.label.as_bytes(), row.weight.to_bits().into());
+        let seed = row.vectors.hash_with(seed);
         Self(xxh3_128(cast_slice(&row.keys)) ^ xxh3_128_with_seed(cast_slice(&row.values), seed))
     }
 

@@ -6,7 +6,7 @@
 
 use foldhash::HashMap;
 use rotamax_algorithm::{
-    DataStats, ExampleBlock, ExampleBlockBuilder, Limit, Row, RowCoding, Sampler, Shape,
+    DataStats, ExampleBlock, ExampleBlockBuilder, Limit, Row, RowCoding, RowVector, Sampler, Shape,
     example_block_of,
 };
 use rotamax_base::{Error, Result};
@@ -18,6 +18,7 @@ use crate::{
     rescaler::Rescaler,
     sections::SectionWriter,
     shard::Rank,
+    vectors::StoredVectors,
 };
 use rotamax_features::{NumberedRow, Pages, take_name, write_name};
 use rotamax_sources::{Record, record};
@@ -106,11 +107,18 @@ impl Scatterer {
         let mut run = SectionWriter::new(sections, 2 * records.len());
 
         let (mut terms, mut counts, mut row) = (Vec::new(), Vec::new(), NumberedRow::default());
+        let (bases, mut vector, mut steps) =
+            (&self.numbering.stats().vectors, Vec::new(), Vec::new());
         for (i, &Destination { example_block, class, shuffle_key, start }) in
             rows.iter().enumerate()
         {
             prefetch_row(rows.get(i + AHEAD_ROWS).map_or(&[], |ahead| &records[ahead.start..]));
-            let record = Record::take(&mut &records[start..])?;
+            let mut rest = &records[start..];
+            let record = Record::take(&mut rest)?;
+            let stored = StoredVectors::take(&mut rest, bases)?;
+            stored.apply(bases, &mut vector);
+            let rounded = (stored.present != 0)
+                .then(|| RowVector::round(stored.present, &vector, &mut steps));
             record.unpack::<u32>(&mut terms, &mut counts);
             row.clear();
             for (&term, &count) in terms.iter().zip(&counts) {
@@ -124,7 +132,7 @@ impl Scatterer {
             }
             let section = run.section(example_block);
             section.extend(place_in_block(shuffle_key, example_block).to_le_bytes());
-            Row::write(section, class, record.weight, &row.features, &row.values, None);
+            Row::write(section, class, record.weight, &row.features, &row.values, rounded);
             if self.sampler.takes(shuffle_key, class) {
                 Limit::clamp(&self.numbering.stats().limits, &row.features, &mut row.values);
                 self.rescaler.apply(&mut row.features, &mut row.values);
@@ -198,6 +206,7 @@ impl Scatterer {
             });
             prefetch_row(rest.get(AHEAD_BYTES..).unwrap_or_default());
             let tag = Record::take(&mut rest)?.tag.try_into().map_err(|_| record::damaged())?;
+            StoredVectors::take(&mut rest, &self.numbering.stats().vectors)?;
             labels.push(u64::from_le_bytes(tag));
         }
         // The labels are looked up in a loop of their own, so that the cache misses of a large
@@ -282,7 +291,7 @@ pub fn assemble<'a>(
             return Err(foreign_rows());
         }
         rescaler.apply(&mut features, &mut values);
-        block.push(row.class, row.weight, &features, &values);
+        block.push_with_vector(row.class, row.weight, &features, &values, row.vector);
     }
     Ok(block.finish())
 }

@@ -30,6 +30,8 @@ pub struct PieceSize {
     pub most_terms: u64,
     /// The features that its number columns become.
     pub bins: u64,
+    /// The features that its vector columns become.
+    pub vector_features: u32,
     /// The size of its names in the catalogue's header.
     pub name_bytes: u64,
     /// The size of its terms' names that are longer than [`SHORT_NAME_BYTES`].
@@ -50,6 +52,7 @@ impl PieceSize {
             squared_lengths: summary.squared_lengths,
             most_terms: most_terms(options, summary.text_rows > 0, summary.highest_index),
             bins: summary.most_bins(),
+            vector_features: summary.vector_features(),
             name_bytes: summary.classes_and_name_bytes().1,
             sketch: SummarySketch::of(summary),
             ..self
@@ -121,7 +124,9 @@ impl<'a> Survey<'a> {
         }
         let highest_index = row.keys.last().copied().unwrap_or(0);
         self.allow_terms(row.is_text(), highest_index);
-        self.size.add_row(nonzeros, name_bytes);
+        let vector_features = (row.vectors.numbers().len() + row.vectors.iter().len()) as u32;
+        self.size.vector_features = self.size.vector_features.max(vector_features);
+        self.size.add_row(nonzeros, name_bytes + 4 * u64::from(vector_features));
         self.note_label(&row.label);
     }
 

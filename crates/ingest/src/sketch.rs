@@ -56,7 +56,9 @@ impl SummarySketch {
         summary.labels.keys().for_each(|label| sketch.note_label(label));
         let Summary { labels, numbers, by_class, .. } = summary;
         let other_bytes = summary.memory_bytes() - labels.memory_bytes();
-        let growth = numbers.full_bytes().saturating_sub(numbers.memory_bytes())
+        let (vector_bytes, full_vector_bytes) = summary.vector_sample_bytes();
+        let growth = full_vector_bytes.saturating_sub(vector_bytes)
+            + numbers.full_bytes().saturating_sub(numbers.memory_bytes())
             + by_class.full_bytes().saturating_sub(by_class.memory_bytes());
         Self {
             labels: labels.len() as u64,

@@ -10,10 +10,12 @@ use crate::{
     labels::Labels,
     sample::Sample,
     suspects::{Mark, Suspect},
+    vectors::VectorSummary,
 };
 use rotamax_features::{ClassSample, Featuriser, NumberSamples, TextSizes};
 use rotamax_sources::{
     BadRowLog, CellTypes, Evidence, LineCounts, Lists, Names, ReadOptions, is_number_label,
+    one_too_many, other_vector_length,
 };
 
 /// Squared norms are counted in buckets: their f64 bits, rounded to 7 bits of mantissa.
@@ -61,6 +63,8 @@ pub struct Summary {
     /// A sample of the rows of unit length that [may have a tiny column](may_have_tiny_column).
     pub(crate) unit_sample: Sample,
     pub(crate) numbers: NumberSamples,
+    /// What the rows have in each vector column.
+    pub(crate) vectors: Vec<VectorSummary>,
     pub(crate) text_sizes: TextSizes,
     /// The types of the cells in each column that features are made from.
     pub(crate) column_types: Vec<CellTypes>,
@@ -121,6 +125,8 @@ impl Summary {
         self.sample.merge(other.sample);
         self.unit_sample.merge(other.unit_sample);
         self.numbers.merge(other.numbers);
+        self.vectors.resize(self.vectors.len().max(other.vectors.len()), VectorSummary::default());
+        self.vectors.iter_mut().zip(other.vectors).for_each(|(ours, theirs)| ours.merge(theirs));
         self.text_sizes.merge(other.text_sizes);
         CellTypes::merge_columns(&mut self.column_types, &other.column_types);
         self.by_class.merge(other.by_class);
@@ -149,13 +155,17 @@ impl Summary {
 
     /// Chooses the features of the text columns for which `options` leaves them open. The summary
     /// must cover all the rows, and they must have been read with `options`. The rows are also read
-    /// again if some of them have turned out to lack a label, and may be skipped.
+    /// again if some of them have turned out to be bad, and may be skipped.
     pub fn choose_features(&self, options: &ReadOptions) -> FeatureChoice {
         if options.bad_row_limit() > 0 && self.has_missing_labels(options) {
             return FeatureChoice::ReadAgain(ReadOptions {
                 nan_is_missing: true,
                 ..options.clone()
             });
+        }
+        if options.bad_row_limit() > 0 && self.check_vector_lengths(options).is_err() {
+            let vector_lengths = self.vectors.iter().map(VectorSummary::length).collect();
+            return FeatureChoice::ReadAgain(ReadOptions { vector_lengths, ..options.clone() });
         }
         let is_text = self.text_rows > 0 && self.numeric_rows == 0;
         let chosen = self.text_sizes.choose(options, self.rows(), self.labels.len() as u64);
@@ -166,6 +176,30 @@ impl Summary {
             }
             Some(chosen) => FeatureChoice::ReadAgain(chosen),
         }
+    }
+
+    /// Names the first row whose vector does not have its column's length, if there is one.
+    pub(crate) fn check_vector_lengths(&self, options: &ReadOptions) -> Result<()> {
+        let featuriser = Featuriser::new(options);
+        let columns = featuriser.vector_inputs().iter().zip(&self.vectors);
+        let odd = columns.filter_map(|(input, it)| {
+            Some((it.first_of_other_length()?, &input.name, it.length()))
+        });
+        let Some(((place, found), name, usual)) = odd.min() else { return Ok(()) };
+        let reason =
+            other_vector_length(found as usize, usual as usize).at(format_args!("column `{name}`"));
+        Err(one_too_many(&reason.message, 0).at(self.lines.locate(place)))
+    }
+
+    /// How many features the vector columns have together.
+    pub(crate) fn vector_features(&self) -> u32 {
+        self.vectors.iter().map(|column| column.length() + 1).sum()
+    }
+
+    /// The memory that the vector columns' samples take, now and once they are full.
+    pub(crate) fn vector_sample_bytes(&self) -> (usize, usize) {
+        let sum = |bytes: fn(&VectorSummary) -> usize| self.vectors.iter().map(bytes).sum();
+        (sum(VectorSummary::memory_bytes), sum(VectorSummary::full_bytes))
     }
 
     /// Whether the labels, apart from the marks of missing values, are all numbers.
@@ -214,6 +248,7 @@ impl Summary {
             + self.unit_sample.memory_bytes()
             + self.numbers.memory_bytes()
             + self.by_class.memory_bytes()
+            + self.vector_sample_bytes().0
     }
 
     /// The squared norms of the rows of numbered features, to within 0.4%.

@@ -10,6 +10,7 @@ use crate::{
     labels::LabelTotal,
     summary::{is_unit_length, may_have_tiny_column, norm_bucket},
     suspects::{Mark, Suspect},
+    vectors::VectorSummary,
 };
 use rotamax_features::{ClassSample, NumberSamples};
 use rotamax_sources::{
@@ -55,7 +56,10 @@ impl SummaryBuilder {
             Some(it) => NumberSamples::most_growth_bytes(it) + ClassSample::most_growth_bytes(it),
             None => NONZERO_BYTES * row.keys.len(),
         };
-        let growth = NEW_LABEL_BYTES + 2 * row.label.len() + sampled_bytes;
+        let growth = NEW_LABEL_BYTES
+            + 2 * row.label.len()
+            + sampled_bytes
+            + VectorSummary::most_growth_bytes(&row.vectors);
         if growth > self.room_bytes {
             self.room_bytes = growth.max(LEAST_ROOM_BYTES);
             ask(2 * (self.memory_bytes() + self.room_bytes))?;
@@ -74,13 +78,14 @@ impl SummaryBuilder {
             (label_bytes, usize::MAX),
             (numbers.memory_bytes(), numbers.full_bytes()),
             (by_class.memory_bytes(), by_class.full_bytes()),
+            self.summary.vector_sample_bytes(),
         ];
         let parts = parts.map(|(bytes, most_bytes)| (bytes as u64, most_bytes as u64));
         SummaryGrowth { rows, bytes: self.memory_bytes() as u64, parts }
     }
 
     /// Counts a row, and returns its label's [`ClassStats::label_key`]. `place` gives the row's
-    /// file and line, and is called only for a suspect row.
+    /// file and line, and is called only for a few rows.
     pub fn add(&mut self, row: &RawRow, place: impl Fn() -> Place) -> u64 {
         let (total, key) = self.labels.entry(label_hash(row.label.as_bytes())).or_default();
         if total.rows == 0 {
@@ -107,6 +112,13 @@ impl SummaryBuilder {
             self.summary.text_sizes.add_row(terms);
             CellTypes::merge_columns(&mut self.summary.column_types, &terms.types);
             self.summary.by_class.offer(row);
+            self.summary.vectors.resize_with(row.vectors.iter().len(), VectorSummary::default);
+            for (column, (vector, hash)) in self.summary.vectors.iter_mut().zip(row.vectors.iter())
+            {
+                if !vector.is_empty() {
+                    column.add(vector, hash, &place);
+                }
+            }
         } else {
             self.add_numbers(row, key);
         }
@@ -204,7 +216,7 @@ pub(crate) struct SummaryGrowth {
     rows: u64,
     bytes: u64,
     /// The size of each part that grows with the rows, and the size at which it stops.
-    parts: [(u64, u64); 3],
+    parts: [(u64, u64); 4],
 }
 
 impl SummaryGrowth {

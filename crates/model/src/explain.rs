@@ -5,8 +5,8 @@
 //!
 //! - Adding the same amount to every class's score changes no probability. So a term is centred: its
 //!   mean over the classes is taken away.
-//! - What every row has works as a second intercept. So a category or a number is compared with its
-//!   column's average cell, and a word with its absence.
+//! - What every row has works as a second intercept. So a category, a number or a vector is compared
+//!   with its column's average cell, and a word with its absence.
 //!
 //! What is left is the centred score of a small made-up row, a *probe*, less that of an empty row. Any
 //! [`Scorer`] can answer that, wherever its weights are.
@@ -67,12 +67,18 @@ pub fn explain(
         terms.retain(|&(_, term)| term.abs() >= SMALLEST_CONTRIBUTION);
         terms.sort_by(|a, b| b.1.abs().total_cmp(&a.1.abs()));
         let named = terms.into_iter().take(most).map(|(feature, contribution)| Contribution {
-            feature: catalogue.feature_name(feature),
+            feature: vector_column(catalogue, feature)
+                .map_or_else(|| catalogue.feature_name(feature), str::to_owned),
             contribution,
         });
         named.collect()
     });
     Ok(explained.collect())
+}
+
+/// The name of the vector column that the feature belongs to, if it belongs to one.
+fn vector_column(catalogue: &Catalogue, feature: u32) -> Option<&str> {
+    catalogue.vector_columns().find(|(_, features)| features.contains(&feature)).map(|it| it.0)
 }
 
 /// Features and their values.
@@ -106,17 +112,22 @@ impl<'a> UsualValues<'a> {
     }
 
     /// Cuts a row into the parts that are explained. Each is one feature, except that the two bins
-    /// of a number go together, with the nearer one first.
+    /// of a number go together, with the nearer one first, and so do all the features of a vector.
     fn reasons(&self, query: &Query) -> Vec<Nonzeros> {
         let (mut reasons, mut cells) = (Vec::new(), BTreeMap::<usize, Nonzeros>::new());
+        let mut vectors = BTreeMap::<&str, Nonzeros>::new();
         for &(feature, value) in &query.nonzeros {
+            if let Some(column) = vector_column(self.catalogue, feature) {
+                vectors.entry(column).or_default().push((feature, value));
+                continue;
+            }
             match self.catalogue.single_valued_column(feature) {
                 Some(column) => cells.entry(column).or_default().push((feature, value)),
                 None => reasons.push(vec![(feature, value)]),
             }
         }
         cells.values_mut().for_each(|cell| cell.sort_by(|a, b| b.1.total_cmp(&a.1)));
-        reasons.extend(cells.into_values());
+        reasons.extend(cells.into_values().chain(vectors.into_values()));
         reasons
     }
 
@@ -124,6 +135,10 @@ impl<'a> UsualValues<'a> {
     /// values.
     fn probe(&self, reason: &[(u32, f32)]) -> Nonzeros {
         let (feature, value) = reason[0];
+        if vector_column(self.catalogue, feature).is_some() {
+            // Its numbers are centred already. Its last feature only says that it is there.
+            return reason[..reason.len() - 1].to_vec();
+        }
         let column = self.catalogue.single_valued_column(feature);
         let Some(average) = column.and_then(|column| self.average_cells.get(&column)) else {
             return vec![(feature, value - self.centres.get(&feature).unwrap_or(&0.0))];
@@ -139,6 +154,7 @@ impl<'a> UsualValues<'a> {
     }
 
     fn longest_probe(&self) -> usize {
-        2 + self.average_cells.values().map(Vec::len).max().unwrap_or(0)
+        let vectors = self.catalogue.vector_columns().map(|(_, features)| features.len());
+        2 + self.average_cells.values().map(Vec::len).chain(vectors).max().unwrap_or(0)
     }
 }

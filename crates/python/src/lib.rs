@@ -26,6 +26,7 @@ fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(size_bytes, module)?)?;
     module.add_function(wrap_pyfunction!(standard_label, module)?)?;
     module.add_function(wrap_pyfunction!(period_text, module)?)?;
+    module.add_function(wrap_pyfunction!(vector_text, module)?)?;
     module.add_function(wrap_pyfunction!(find_column, module)?)?;
     module.add_class::<cluster::Cluster>()?;
     module.add_class::<model::Model>()
@@ -52,6 +53,14 @@ fn standard_label(label: &str) -> String {
 #[pyfunction]
 fn period_text(metadata: &str, ordinal: i64) -> String {
     rotamax_sources::period_text(metadata, ordinal)
+}
+
+/// Spells the bytes of 32-bit floats as a JSON array. One that is not finite keeps its name, so that
+/// the reader can say what is wrong with its row.
+#[pyfunction]
+fn vector_text(floats: &[u8]) -> String {
+    let numbers = Vec::from_iter(floats.as_chunks().0.iter().map(|&it| f32::from_ne_bytes(it)));
+    if numbers.iter().all(|it| it.is_finite()) { to_json(&numbers) } else { format!("{numbers:?}") }
 }
 
 #[pyfunction]

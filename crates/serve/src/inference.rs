@@ -128,7 +128,13 @@ fn inputs_of(catalogue: &Catalogue) -> Vec<Value> {
     }
     let is_number = |name| catalogue.options().number_columns.iter().any(|column| column == name);
     let columns = BTreeSet::from_iter(catalogue.input_columns()).into_iter();
-    columns.map(|name| input(name, if is_number(name) { "FP64" } else { "BYTES" })).collect()
+    let describe = |name| match catalogue.vector_columns().find(|(column, _)| *column == name) {
+        Some((_, features)) => {
+            json!({ "name": name, "datatype": "FP32", "shape": [-1, features.len() - 1] })
+        }
+        None => input(name, if is_number(name) { "FP64" } else { "BYTES" }),
+    };
+    columns.map(describe).collect()
 }
 
 impl<'a> Request<'a> {
@@ -146,12 +152,14 @@ impl<'a> Request<'a> {
         for (place, input) in request.inputs.iter().enumerate() {
             let is_matrix = request.is_whole_rows() && input.datatype != Datatype::Bytes;
             let fits = match input.shape[..] {
-                [_, columns] if is_matrix => (1..=MOST_COLUMNS).contains(&columns),
+                [_, columns] if input.datatype != Datatype::Bytes => {
+                    (1..=MOST_COLUMNS).contains(&columns)
+                }
                 [_] | [_, 1] => !is_matrix,
                 _ => false,
             };
             let problem = if !fits {
-                "has the wrong shape: give [ROWS] or [ROWS, 1], or [ROWS, FEATURES] for a matrix"
+                "has the wrong shape: give [ROWS] or [ROWS, 1], or [ROWS, FEATURES] for a matrix or a vector"
             } else if input.shape.first().copied() != rows {
                 "has a different number of rows from the first"
             } else if request.inputs[..place].iter().any(|other| other.name == input.name) {
@@ -293,6 +301,23 @@ impl<'a> Request<'a> {
         }
         let (mut object, mut text_bytes) = (Map::new(), 0);
         for (input, tensor) in self.inputs.iter().zip(tensors) {
+            let is_vector = catalogue.vector_columns().any(|(name, _)| name == input.name);
+            match input.shape[..] {
+                [_, length] if is_vector && input.datatype != Datatype::Bytes => {
+                    text_bytes += length * size_of::<Value>();
+                    check_row_bytes(text_bytes)?;
+                    let numbers = (0..length).map(|place| tensor.get(row * length + place));
+                    object.insert(input.name.clone(), numbers.collect::<Result<_>>()?);
+                    continue;
+                }
+                [_, length] if length > 1 => {
+                    return Err(Error::bad_input(format!(
+                        "the input `{}` has the wrong shape: give [ROWS] or [ROWS, 1]",
+                        input.name
+                    )));
+                }
+                _ => {}
+            }
             let value = if catalogue.is_text() {
                 tensor.cell(row, input.datatype)
             } else {

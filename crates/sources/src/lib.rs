@@ -51,6 +51,7 @@ pub use row::{
     record::{self, Record},
     term_memory::{DISTINCT_TERM_BYTES, FOUND_TERM_BYTES, NONZERO_BYTES},
     value_counts::{ColumnCounts, ValueCounts},
+    vectors::{LONGEST_VECTOR, Vectors, other_vector_length, parse_vector},
 };
 pub use support::{
     file_name::compare_names,

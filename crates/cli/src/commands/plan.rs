@@ -175,13 +175,14 @@ impl Args {
         const USUAL_ROW_NONZEROS: u64 = 40;
         let earlier = earlier.unwrap_or(Shape::new(1, USUAL_ROW_NONZEROS, 0, 0));
         let (rows, features) =
-            (self.rows.unwrap_or(earlier.rows), self.features.unwrap_or(earlier.features));
+            (self.rows.unwrap_or(earlier.rows), self.features.unwrap_or(earlier.sparse_features()));
         let row_nonzeros = self.nnz.unwrap_or(earlier.nonzeros as f64 / earlier.rows as f64);
         if !(0.0..=features.into()).contains(&row_nonzeros) {
             return Err(Error::bad_input("--nnz must be from 0 to the number of features"));
         }
         let nonzeros = (rows as f64 * row_nonzeros).round() as u64;
-        Ok(Shape::new(rows, nonzeros, features, self.classes.unwrap_or(earlier.classes)))
+        Ok(Shape::new(rows, nonzeros, features, self.classes.unwrap_or(earlier.classes))
+            .with_vectors(earlier.vector_features))
     }
 }
 

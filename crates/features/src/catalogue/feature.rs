@@ -13,7 +13,7 @@ pub struct Feature<'a> {
     pub(super) header: &'a CatalogueHeader,
     /// The number of its run.
     pub(super) run: usize,
-    /// Its place in that run, which matters only for the bin of a number column.
+    /// Its place in that run, which matters only for a number column or a vector.
     pub(super) offset: u32,
     /// Its name as the page has it.
     pub(super) stored: &'a [u8],
@@ -31,6 +31,12 @@ impl Feature<'_> {
         let group = contents.runs[self.run].group;
         match &contents.groups {
             Some(groups) if groups.bins(group) > 0 => groups.bin_name(group, self.offset),
+            Some(groups) if groups.is_vector(group) => {
+                let is_last = self.offset + 1 == contents.runs[self.run].features;
+                let which =
+                    if is_last { " is present".into() } else { format!("[{}]", self.offset) };
+                groups.term_name(group, &which)
+            }
             Some(groups) => groups.term_name(group, &String::from_utf8_lossy(self.stored)),
             None => match index_named(self.stored) {
                 index if index < index_names.len() as u64 => index_names.get(index as usize).into(),

@@ -149,7 +149,8 @@ impl CatalogueHeader {
 
     /// How many features are in at least this many rows. They have the lowest numbers.
     pub fn features_in(&self, rows: u64) -> u32 {
-        self.contents.runs.iter().take_while(|run| run.rows >= rows).map(|run| run.features).sum()
+        let common = self.contents.runs.iter().take_while(|run| run.rows >= rows);
+        common.map(|run| run.features).sum::<u32>().min(self.stats().shape.sparse_features())
     }
 
     /// The names of its indices, or else those of its parent's columns.
@@ -206,13 +207,18 @@ impl CatalogueHeader {
             + size_of_val(&stats.columns[..])
             + size_of_val(&stats.summaries[..])
             + size_of_val(&stats.seen_spreads[..])
-            + size_of_val(&stats.limits[..]);
+            + size_of_val(&stats.limits[..])
+            + 2 * size_of::<f32>() * stats.shape.vector_features as usize;
         labels + tables + FEATURE_BYTES * stats.shape.features as usize
     }
 
     /// The header's part of [`crate::Catalogue::digest`].
     pub fn digest(&self) -> Digest {
-        Digest::of(&postcard::to_stdvec(&self.contents).expect("a header is plain data"))
+        let mut bytes = postcard::to_stdvec(&self.contents).expect("a header is plain data");
+        if let bases @ [_, ..] = &self.stats().vectors[..] {
+            bytes = postcard::to_extend(bases, bytes).expect("bases are plain data");
+        }
+        Digest::of(&bytes)
     }
 
     /// The header's part of [`crate::Catalogue::prediction_digest`].
@@ -256,6 +262,7 @@ impl CatalogueHeader {
             && (1..=MAX_EXAMPLE_BLOCKS).contains(&shape.example_blocks.into())
             && groups.as_ref().is_none_or(FeatureGroups::is_sound)
             && runs.iter().all(run_is_sound)
+            && self.has_sound_vectors()
             && runs.iter().map(|run| u64::from(run.features)).sum::<u64>()
                 == u64::from(shape.features)
             && self.options.validate().is_ok()

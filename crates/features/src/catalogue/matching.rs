@@ -17,7 +17,7 @@ use rotamax_base::{Error, Result};
 
 use super::{
     Catalogue, CatalogueHeader,
-    header::{Inherited, damaged},
+    header::{FeatureRun, Inherited, damaged},
     pages::{PageReader, index_named},
 };
 use crate::featuriser::cut_as_before;
@@ -160,9 +160,16 @@ impl<H: Borrow<CatalogueHeader>> FeatureMatcher<H> {
         let groups = child.contents.groups.as_ref().zip(parent.contents.groups.as_ref());
         let child_groups =
             groups.map(|(new, old)| new.matches_for(&child.options, (old, &parent.options)));
-        let counterpart = |old_group: u16, offset: u32, name: &[u8]| match groups {
+        let counterpart = |old_run: &FeatureRun, offset: u32, name: &[u8]| match groups {
             Some((new, old)) => {
+                let old_group = old_run.group;
                 let group = child_groups.as_ref()?[usize::from(old_group)]?;
+                if old.is_vector(old_group) {
+                    // A vector of another length comes from another embedding model.
+                    let run = child.contents.runs.iter().rfind(|run| run.group == group)?;
+                    return feature_of(new.bin_key(group, offset))
+                        .filter(|_| run.features == old_run.features);
+                }
                 if old.bins(old_group) == 0 {
                     return feature_of(new.term_key(group, name));
                 }
@@ -179,8 +186,8 @@ impl<H: Borrow<CatalogueHeader>> FeatureMatcher<H> {
             }
         };
         self.parent_pages.read(parent, page, |run, offset, name| {
-            let group = parent.contents.runs[run].group;
-            let found = counterpart(group, offset, &shared_spelling(parent, child, group, name));
+            let run = &parent.contents.runs[run];
+            let found = counterpart(run, offset, &shared_spelling(parent, child, run.group, name));
             self.matches.push(found.unwrap_or(NO_MATCH));
         })
     }

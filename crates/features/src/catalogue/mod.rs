@@ -15,6 +15,7 @@ pub(crate) mod row_reader;
 mod stored;
 mod stream;
 mod unseen;
+mod vectors;
 
 use std::{
     borrow::Cow,
@@ -294,10 +295,10 @@ impl Catalogue {
         take_name(&mut stored).expect("it was read when the catalogue was made")
     }
 
-    /// Which of its number column's bins the feature is, if it is one.
+    /// The feature's place among its number column's bins or its vector's numbers, if it is one.
     fn bin_of(&self, feature: u32) -> Option<u32> {
         let (earlier, run) = (&self.run_of[..feature as usize], self.run_of[feature as usize]);
-        let is_bin = self.groups()?.bins(self.run(feature).group) > 0;
+        let is_bin = self.groups()?.is_by_place(self.run(feature).group);
         is_bin.then(|| earlier.iter().rev().take_while(|&&other| other == run).count() as u32)
     }
 
@@ -356,7 +357,9 @@ impl Catalogue {
             return Err(Error::bad_input(format!("the model reads {model}, but was given {row}")));
         }
         let find = |key| self.feature_of(key).map(|feature| (feature, self.run(feature)));
-        let NumberedRow { features, values, .. } = self.number(&row.keys, &row.values, find);
+        let NumberedRow { mut features, mut values, .. } =
+            self.number(&row.keys, &row.values, find);
+        self.add_vectors(&row.vectors, &mut features, &mut values);
         let (class, counts) = (self.class_of(&row.label), self.count_values(row));
         Ok(EncodedRow { class, features, values, counts })
     }

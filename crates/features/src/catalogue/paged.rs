@@ -14,7 +14,7 @@ use crate::Featuriser;
 use crate::{RowReader, featuriser::NumberedRow};
 use rotamax_sources::{
     EncodedRow, Evidence, Format, Holding, LineCounts, MemoryLimit, Origin, Piece, PieceReader,
-    Purpose, RawRow, ReadOptions, StoredBytes,
+    Purpose, RawRow, ReadOptions, StoredBytes, Vectors,
 };
 
 /// The memory for each non-zero of a batch: its key and its value.
@@ -47,8 +47,8 @@ pub struct PagedEncoder {
 /// The rows that are waiting for their features, and how far the pages have been searched for them.
 #[derive(Default)]
 struct Batch {
-    /// For each row, its label, its class and raw values, and its keys.
-    rows: Vec<(String, EncodedRow, Vec<u64>)>,
+    /// For each row, its label, its class and raw values, its keys and its vectors.
+    rows: Vec<(String, EncodedRow, Vec<u64>, Vectors)>,
     row_bytes: usize,
     /// For each key of the rows, its feature and the number of that feature's run.
     features: HashMap<u64, (u32, u32)>,
@@ -123,8 +123,9 @@ impl PagedEncoder {
         answer_bytes: usize,
     ) -> Result<bool> {
         let batch = &mut self.batch;
-        let size =
-            |label: &str, keys: &[u64]| answer_bytes + label.len() + NONZERO_BYTES * keys.len();
+        let size = |label: &str, keys: &[u64], vectors: &Vectors| {
+            answer_bytes + label.len() + NONZERO_BYTES * (keys.len() + vectors.numbers().len())
+        };
         let keep = |raw: &RawRow, row: EncodedRow| {
             let row = EncodedRow {
                 class: row.class,
@@ -132,7 +133,10 @@ impl PagedEncoder {
 
                 ..EncodedRow::default()
             };
-            ((raw.label.clone(), row, raw.keys.clone()), size(&raw.label, &raw.keys))
+            (
+                (raw.label.clone(), row, raw.keys.clone(), raw.vectors.clone()),
+                size(&raw.label, &raw.keys, &raw.vectors),
+            )
         };
         while let room @ 1.. =
             bytes.saturating_sub(batch.row_bytes + KEY_BYTES * batch.features.len())
@@ -143,8 +147,8 @@ impl PagedEncoder {
                 self.evidence.merge(reader.take_evidence());
                 return Ok(false);
             }
-            for (label, _, keys) in &batch.rows[first..] {
-                batch.row_bytes += size(label, keys);
+            for (label, _, keys, vectors) in &batch.rows[first..] {
+                batch.row_bytes += size(label, keys, vectors);
                 batch.features.extend(keys.iter().map(|&key| (key, (NOT_FOUND, 0))));
             }
         }
@@ -182,12 +186,14 @@ impl PagedEncoder {
     pub fn take_rows(&mut self) -> impl Iterator<Item = (String, EncodedRow)> {
         let Batch { rows, features, .. } = mem::take(&mut self.batch);
         let (catalogue, runs) = (&self.catalogue, &self.catalogue.header().contents.runs);
-        rows.into_iter().map(move |(label, row, keys)| {
+        rows.into_iter().map(move |(label, row, keys, vectors)| {
             let find = |key| {
                 let (feature, run) = features[&key];
                 (feature != NOT_FOUND).then(|| (feature, &runs[run as usize]))
             };
-            let NumberedRow { features, values, .. } = catalogue.number(&keys, &row.values, find);
+            let NumberedRow { mut features, mut values, .. } =
+                catalogue.number(&keys, &row.values, find);
+            catalogue.add_vectors(&vectors, &mut features, &mut values);
             (label, EncodedRow { features, values, ..row })
         })
     }

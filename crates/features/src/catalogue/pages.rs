@@ -14,7 +14,7 @@ const MOST_PAGES: u32 = 256;
 /// How the features of a catalogue are cut into pages.
 ///
 /// A page is the names of its features, in order, each after its length. A term's name is its text,
-/// a numbered feature's is the bytes of its index, and a bin's is empty.
+/// a numbered feature's is the bytes of its index, and a bin's or a vector's is empty.
 #[derive(Clone, Copy, Debug)]
 pub struct Pages {
     features: u32,
@@ -78,7 +78,7 @@ impl CatalogueHeader {
     pub(super) fn key_of(&self, run: usize, offset: u32, name: &[u8]) -> u64 {
         let group = self.contents.runs[run].group;
         match &self.contents.groups {
-            Some(groups) if groups.bins(group) > 0 => groups.bin_key(group, offset),
+            Some(groups) if groups.is_by_place(group) => groups.bin_key(group, offset),
             Some(groups) => groups.term_key(group, name),
             None => index_named(name),
         }

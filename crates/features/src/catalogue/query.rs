@@ -6,7 +6,8 @@ use serde_json::{Map, Value};
 
 use super::Catalogue;
 use rotamax_sources::{
-    Cell, CellSink, EncodedRow, RawRow, excerpt, find_column, read_libsvm_line, split_line,
+    Cell, CellSink, ColumnKind, EncodedRow, RawRow, excerpt, find_column, read_libsvm_line,
+    split_line,
 };
 
 impl Catalogue {
@@ -58,7 +59,8 @@ impl Catalogue {
     /// many words.
     pub fn single_valued_column(&self, feature: u32) -> Option<usize> {
         let group = self.run(feature).group;
-        (!self.groups()?.is_text(group)).then_some(group.into())
+        let groups = self.groups()?;
+        (!groups.is_text(group) && !groups.is_vector(group)).then_some(group.into())
     }
 
     /// Makes the features of one row of a dense matrix. A value's place is its feature's index.
@@ -109,6 +111,20 @@ impl Catalogue {
         let mut row = RawRow::default();
         featuriser.begin(&mut row);
         for (index, input) in inputs.iter().enumerate() {
+            if let Some(Value::Array(items)) = cells.get(&input.name)
+                && self.featuriser.columns().all()[index].kind == ColumnKind::Vector
+            {
+                let vector: Option<Vec<_>> =
+                    items.iter().map(|it| Some(it.as_f64()? as f32)).collect();
+                let vector = vector.ok_or_else(|| {
+                    Error::bad_input(format!(
+                        "column `{}`: a vector must hold only numbers",
+                        input.name
+                    ))
+                })?;
+                featuriser.add_vector(index, &vector, &mut row)?;
+                continue;
+            }
             let cell = cells.get(&input.name).map_or(Some(Cell::Missing), cell_of);
             let cell = cell.ok_or_else(|| {
                 let name = &input.name;

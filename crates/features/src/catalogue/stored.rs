@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use rotamax_algorithm::{Limit, SeenSpread};
+use rotamax_algorithm::{Limit, SeenSpread, VectorBasis};
 use rotamax_base::{FormatVersion, Result};
 use rotamax_sources::{CellTypes, Names, ReadOptions};
 use serde::{Deserialize, Serialize};
@@ -14,9 +14,10 @@ use super::{
 
 /// The stored form starts with this, and then with one byte for its version.
 const MARK: &[u8] = b"rotamax catalogue ";
-const VERSION: FormatVersion = FormatVersion::new("the catalogue of labels and features", 4);
+const VERSION: FormatVersion = FormatVersion::new("the catalogue of labels and features", 5);
 
-/// What follows the version. A new field needs a value in [`old_versions`] too.
+/// What follows the version. The bases of the vector columns come after it, except in version 4. A
+/// new field needs a value in [`old_versions`] too.
 #[derive(Serialize, Deserialize)]
 struct Stored<'a> {
     /// The [`ReadOptions`] as JSON, so that a model stays readable when an option is added.
@@ -50,7 +51,8 @@ impl CatalogueHeader {
             column_types: Cow::Borrowed(&self.column_types),
         };
         let start = [MARK, &[VERSION.number() as u8]].concat();
-        postcard::to_extend(&stored, start).expect("a header is plain data")
+        postcard::to_extend(&(stored, &self.stats().vectors), start)
+            .expect("a header is plain data")
     }
 
     /// Reads a header that was stored without its pages, by this release or by 0.3.0.
@@ -68,16 +70,21 @@ impl CatalogueHeader {
         if version == 3 {
             return Ok(old_versions::take_version_3(bytes));
         }
-        VERSION.check(version.into())?;
-        let taken = postcard::take_from_bytes::<Stored>(bytes).ok();
-        Ok(taken.and_then(|(stored, rest)| Some((stored.into_header()?, rest))))
+        let taken = if version == 4 {
+            postcard::take_from_bytes(bytes).map(|(stored, rest)| ((stored, Vec::new()), rest))
+        } else {
+            VERSION.check(version.into())?;
+            postcard::take_from_bytes::<(Stored, _)>(bytes)
+        };
+        Ok(taken.ok().and_then(|((stored, bases), rest)| Some((stored.into_header(bases)?, rest))))
     }
 }
 
 impl Stored<'_> {
-    fn into_header(self) -> Option<CatalogueHeader> {
+    fn into_header(self, bases: Vec<VectorBasis>) -> Option<CatalogueHeader> {
         let options = serde_json::from_str(&self.options).ok()?;
         let mut contents = self.contents.into_owned();
+        contents.stats.vectors = bases;
         contents.stats.limits = self.limits.into_owned();
         contents.stats.seen_spreads = self.seen_spreads.into_owned();
         Some(CatalogueHeader {

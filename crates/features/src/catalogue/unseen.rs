@@ -61,6 +61,10 @@ impl Catalogue {
             by_column[column].unseen +=
                 u64::from(is_unknown(key) || groups.is_outside_bins(group, value));
         }
+        let first_vector = inputs.len() - self.featuriser.vector_inputs().len();
+        for (counts, (vector, _)) in by_column[first_vector..].iter_mut().zip(row.vectors.iter()) {
+            counts.values = (!vector.is_empty()).into();
+        }
         ValueCounts { rows: 1, by_column }
     }
 
@@ -80,7 +84,7 @@ impl Catalogue {
             let in_training = term_counts.occurrences.range(groups).map(|(_, counts)| counts);
             let (all, unknown) = in_training.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
             // Catalogues before version 3 have no counts.
-            let expected = (term_counts.distinct > 0)
+            let expected = (!term_counts.occurrences.is_empty())
                 .then(|| unknown as f64 / all.max(1) as f64 + outside_bins);
             let per_row = all as f64 / self.shape().rows as f64;
             let mut found = UnseenValues {

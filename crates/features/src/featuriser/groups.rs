@@ -18,7 +18,7 @@ pub struct FeatureGroups {
     /// For each group, the centres of its bins, or nothing if it is not a number column. The bins
     /// have consecutive feature numbers, and a row's key for the column is that of the first bin.
     centres: Vec<Vec<f32>>,
-    /// For each group, the factor from [`Scaling::scales`]. It is empty if there is only one group,
+    /// For each group of terms, the factor from [`Scaling::scales`]. It is empty if there is only one,
     /// and in models from before groups had scales.
     scales: Vec<f32>,
     /// For each group, the factors from [`Scaling::damping`]. It is empty whenever `scales` is.
@@ -39,7 +39,7 @@ impl FeatureGroups {
             numbers.centres(group, rows_per_class, |it| explained_share(by_class, group, it))
         };
         let centres = Vec::from_iter((0..groups.len()).map(centres_of));
-        let scaling = Scaling::new(by_class, &groups, &centres);
+        let scaling = Scaling::new(by_class, with_terms(&groups), &centres);
         let (scales, damping) = (scaling.scales(), scaling.damping());
         Self { groups, centres, scales, damping, typical_norm: scaling.typical_norm() }
     }
@@ -67,7 +67,7 @@ impl FeatureGroups {
     pub fn is_sound(&self) -> bool {
         !self.groups.is_empty()
             && self.centres.len() == self.groups.len()
-            && [0, self.groups.len()].contains(&self.scales.len())
+            && [0, with_terms(&self.groups).len()].contains(&self.scales.len())
     }
 
     /// Whether the group's terms are word or character n-grams.
@@ -83,6 +83,17 @@ impl FeatureGroups {
     /// Whether the group's terms are character n-grams.
     pub fn is_characters(&self, group: u16) -> bool {
         matches!(self.groups[usize::from(group)].kind, Kind::Characters(_))
+    }
+
+    /// Whether the group is a vector column.
+    pub fn is_vector(&self, group: u16) -> bool {
+        self.groups[usize::from(group)].kind == Kind::Vector
+    }
+
+    /// Whether the group's features have no names, and are told apart by their places in it. That
+    /// holds for a number column's bins, and for a vector's numbers.
+    pub fn is_by_place(&self, group: u16) -> bool {
+        self.bins(group) > 0 || self.is_vector(group)
     }
 
     /// Whether any number column has two bins or more.
@@ -117,7 +128,7 @@ impl FeatureGroups {
         self.groups[usize::from(group)].key(term)
     }
 
-    /// The key of one of a number column's bins.
+    /// The key of one of a number column's bins, or of one of a vector column's features.
     pub fn bin_key(&self, group: u16, bin: u32) -> u64 {
         let term = if bin == 0 { String::new() } else { bin.to_string() };
         self.term_key(group, term.as_bytes())
@@ -186,7 +197,9 @@ impl FeatureGroups {
     /// two bins. Then each group's scale applies.
     pub fn weigh(&self, row: &mut NumberedRow) {
         let NumberedRow { features, values, groups, lengths } = row;
-        if self.scaled_with(self.groups.len() - 1) == 0 && self.groups[0].kind.is_text() {
+        if self.groups[0].kind.is_text()
+            && self.scaled_with(with_terms(&self.groups).len() - 1) == 0
+        {
             let length = values.iter().map(|value| value * value).sum::<f32>().sqrt();
             return values.iter_mut().for_each(|value| *value /= length);
         }
@@ -225,6 +238,7 @@ impl FeatureGroups {
             Kind::Characters(_) => format!("{column}{colon}[{term}]"),
             Kind::Category => format!("{column} = {term}"),
             Kind::Number => format!("{column} near {term}"),
+            Kind::Vector => format!("{column}{term}"),
         }
     }
 
@@ -265,6 +279,12 @@ impl FeatureGroups {
         let is_mutual = bins::nearest(old_centres, *new_centres.get(new_bin)?) == old_bin;
         is_mutual.then_some(new_bin as u32)
     }
+}
+
+/// The groups that are not vector columns.
+fn with_terms(groups: &[FeatureGroup]) -> &[FeatureGroup] {
+    let vectors = groups.iter().rev().take_while(|group| group.kind == Kind::Vector).count();
+    &groups[..groups.len() - vectors]
 }
 
 /// A row whose terms are being turned into features. It can be cleared and reused for the next row.

@@ -39,6 +39,7 @@ pub(crate) use self::{
 use rotamax_sources::{
     Cell, CellSink, CellTypes, CharNgrams, ColumnKind, FOUND_TERM_BYTES, FeatureColumn,
     FeatureColumns, RawRow, ReadOptions, Terms, TextFeatures, TextSize, composed, is_composed,
+    parse_vector,
 };
 
 /// The terms of a cell that is longer than this are counted before memory is reserved for them.
@@ -64,6 +65,9 @@ pub enum Kind {
     Category,
     /// A few bins, between which each number is shared. See [`bins`].
     Number,
+    /// One feature for each number of a vector, and one for its presence. These are not terms, and
+    /// their groups come last.
+    Vector,
 }
 
 impl Kind {
@@ -80,6 +84,7 @@ impl Kind {
             Self::Characters(_) => 1,
             Self::Category => 2,
             Self::Number => 3,
+            Self::Vector => 4,
         }
     }
 
@@ -90,6 +95,7 @@ impl Kind {
             Self::Words(longest) => bytes.div_ceil(2) * u64::from(longest),
             Self::Characters(lengths) => (bytes + 1) * lengths.lengths().count() as u64,
             Self::Category | Self::Number => 1,
+            Self::Vector => 0,
         }
     }
 
@@ -98,7 +104,7 @@ impl Kind {
         match self {
             Self::Words(longest) => CuttingSize::of_words(text, longest as usize, rule),
             Self::Characters(lengths) => CuttingSize::of_characters(text, lengths),
-            Self::Category | Self::Number => CuttingSize::of_whole(text),
+            Self::Category | Self::Number | Self::Vector => CuttingSize::of_whole(text),
         }
     }
 
@@ -174,7 +180,7 @@ pub struct Featuriser {
     columns: FeatureColumns,
     inputs: Vec<Input>,
     groups: Vec<FeatureGroup>,
-    /// Each group's [`FeatureGroup::seed`].
+    /// The [`FeatureGroup::seed`] of each group that has terms.
     seeds: Vec<u64>,
     found: Found,
     sorter: KeySorter,
@@ -183,6 +189,10 @@ pub struct Featuriser {
     untyped_cells: bool,
     /// See [`ReadOptions::uncomposed_text`].
     uncomposed_text: bool,
+    /// See [`ReadOptions::vector_lengths`].
+    vector_lengths: Vec<u32>,
+    /// Working memory for a vector that is given as text.
+    parsed_vector: Vec<f32>,
 }
 
 impl Featuriser {
@@ -198,6 +208,7 @@ impl Featuriser {
                 }
                 ColumnKind::Category => vec![Kind::Category],
                 ColumnKind::Number => vec![Kind::Number],
+                ColumnKind::Vector => vec![Kind::Vector],
             };
             let is_only_text = *kind == ColumnKind::Text && text_count == 1;
             let column = if is_only_text { String::new() } else { name.clone() };
@@ -209,7 +220,8 @@ impl Featuriser {
             inputs.push(Input { name: name.clone(), kind, groups: first..groups.len() });
         }
         let ReadOptions { untyped_cells, uncomposed_text, .. } = *options;
-        let seeds = groups.iter().map(FeatureGroup::seed).collect();
+        let seeds =
+            groups.iter().filter(|it| it.kind != Kind::Vector).map(FeatureGroup::seed).collect();
         let (found, sorter) = Default::default();
         let tokeniser =
             Tokeniser::new(if uncomposed_text { WordRule::Old } else { WordRule::Present });
@@ -223,6 +235,8 @@ impl Featuriser {
             tokeniser,
             untyped_cells,
             uncomposed_text,
+            vector_lengths: options.vector_lengths.clone(),
+            parsed_vector: Vec::new(),
         }
     }
 
@@ -316,8 +330,24 @@ impl Featuriser {
                 }
                 None => {}
             },
+            Kind::Vector => unreachable!("a vector has no terms"),
         }
         Ok(())
+    }
+
+    /// Adds a vector that is given as a JSON array.
+    fn add_spelt_vector(&mut self, input: usize, cell: Cell, row: &mut RawRow) -> Result<()> {
+        let mut vector = std::mem::take(&mut self.parsed_vector);
+        parse_vector(cell.spelling(&mut String::new()), &mut vector)
+            .map_err(|error| error.at(format_args!("column `{}`", self.inputs[input].name)))?;
+        let added = self.add_vector(input, &vector, row);
+        self.parsed_vector = vector;
+        added
+    }
+
+    /// The inputs that are vector columns.
+    pub fn vector_inputs(&self) -> &[Input] {
+        &self.inputs[self.inputs.len() - (self.groups.len() - self.seeds.len())..]
     }
 
     /// Adds the texts that were deferred to a finished row. The row is then the same as if they
@@ -344,12 +374,16 @@ impl CellSink for Featuriser {
         terms.inputs_not_utf8.clear();
         terms.types.resize(self.inputs.len(), CellTypes::default());
         terms.text_sizes.clear();
-        terms.groups = self.groups.len();
+        terms.groups = self.seeds.len();
         self.found.clear();
+        row.vectors.clear();
     }
 
     /// Adds the features of one cell. `input` is the cell's place among the inputs.
     fn add(&mut self, input: usize, cell: Cell, row: &mut RawRow) -> Result<()> {
+        if self.inputs[input].kind == Kind::Vector {
+            return self.add_spelt_vector(input, cell, row);
+        }
         let respelt;
         let mut cell = cell;
         let Input { name, kind, .. } = &self.inputs[input];
@@ -400,6 +434,12 @@ impl CellSink for Featuriser {
                 .map_err(|error| error.at(format_args!("column `{}`", self.inputs[input].name)))?;
         }
         Ok(())
+    }
+
+    fn add_vector(&mut self, input: usize, vector: &[f32], row: &mut RawRow) -> Result<()> {
+        let Input { name, groups, .. } = &self.inputs[input];
+        let length = self.vector_lengths.get(groups.start - self.seeds.len()).copied();
+        row.vectors.push(vector, length).map_err(|error| error.at(format_args!("column `{name}`")))
     }
 
     /// Writes the row's keys in ascending order, each with its count or its number.

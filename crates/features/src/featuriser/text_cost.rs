@@ -65,7 +65,7 @@ fn cost_of(kind: Kind, text: &[u8]) -> u64 {
     match kind {
         Kind::Words(longest) => drop(tokeniser.words(text, longest as usize, out, count)),
         Kind::Characters(lengths) => tokeniser.characters(text, lengths, out, count),
-        Kind::Category | Kind::Number => unreachable!("only texts are deferred"),
+        Kind::Category | Kind::Number | Kind::Vector => unreachable!("only texts are deferred"),
     }
     let size = kind.cutting_size(text, WordRule::Present);
     let distinct = if keys.len() < MOST_COUNTED_TERMS { keys.len() } else { size.terms };

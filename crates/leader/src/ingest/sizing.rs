@@ -105,8 +105,10 @@ impl Sizing {
         let [features, classes] = [(terms + bins).max(1), labels.clamp(2, rows)]
             .map(|count| u32::try_from(count).unwrap_or(u32::MAX));
         let shape = Shape::new(rows, sum(|it| it.nonzeros).max(1), features, classes);
+        let vector_features = max(|it| it.vector_features.into());
+        let shape = shape.with_vectors(vector_features as u32);
 
-        let stats_bytes = ENTRY_BYTES * u64::from(classes);
+        let stats_bytes = ENTRY_BYTES * (u64::from(classes) + vector_features);
         let name_bytes = sum(|it| it.name_bytes).min(summary_bytes);
         let header_bytes = FIXED_HEADER_BYTES + stats_bytes + name_bytes + ENTRY_BYTES * bins;
         let (chunk_bytes, row_bytes) = (sum(|it| it.chunk_bytes), max(|it| it.row_bytes));

@@ -14,6 +14,8 @@ pub enum ColumnKind {
     Category,
     /// Each cell is a number.
     Number,
+    /// Each cell is a list of numbers, and all the lists have one length.
+    Vector,
 }
 
 impl ColumnKind {
@@ -23,6 +25,7 @@ impl ColumnKind {
             Self::Text => "--text-column",
             Self::Category => "--category-column",
             Self::Number => "--number-column",
+            Self::Vector => "--vector-column",
         }
     }
 }
@@ -36,7 +39,7 @@ pub struct FeatureColumn {
     pub kind: ColumnKind,
 }
 
-/// The text columns, then the category columns, then the number columns, each sorted by name. So
+/// The text, category, number and vector columns, in that order, each kind sorted by name. So
 /// the order in which the options list them makes no difference. A column that is used in two ways
 /// is listed twice.
 #[derive(Clone, Debug)]
@@ -50,6 +53,7 @@ impl FeatureColumns {
             (options.text_names(), ColumnKind::Text),
             (options.category_columns.clone(), ColumnKind::Category),
             (options.number_columns.clone(), ColumnKind::Number),
+            (options.vector_columns.clone(), ColumnKind::Vector),
         ] {
             names.sort_unstable();
             columns.extend(names.into_iter().map(|name| FeatureColumn { name, kind }));

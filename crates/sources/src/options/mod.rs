@@ -8,6 +8,7 @@ mod text_features;
 
 use std::collections::BTreeMap;
 
+use rotamax_algorithm::RowVector;
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -78,6 +79,12 @@ pub struct ReadOptions {
     /// The columns of a table that hold numbers.
     #[serde(rename = "number_column", deserialize_with = "one_or_many")]
     pub number_columns: Vec<String>,
+    /// The columns of a table that hold lists of numbers of one length, such as embeddings.
+    #[serde(rename = "vector_column", deserialize_with = "one_or_many")]
+    pub vector_columns: Vec<String>,
+    /// The length of each vector column, in the order of their names. It is empty until the data
+    /// has been read once, and a vector of any length is then taken.
+    pub vector_lengths: Vec<u32>,
     /// The Parquet column that holds a list of feature indices. By default it is `indices`.
     pub indices_column: Option<String>,
     /// The Parquet column that holds a list of feature values. By default it is `values`.
@@ -177,7 +184,7 @@ fn one_or_many<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<String>, D::Err
 
 impl ReadOptions {
     /// The keys that a user may write in a job file or give to Python.
-    pub const KEYS: [&str; 17] = [
+    pub const KEYS: [&str; 18] = [
         "format",
         "ngrams",
         "char_ngrams",
@@ -192,6 +199,7 @@ impl ReadOptions {
         "text_column",
         "category_column",
         "number_column",
+        "vector_column",
         "indices_column",
         "values_column",
         "same_indices",
@@ -220,6 +228,12 @@ impl ReadOptions {
             ));
         }
         self.validate_column_names()?;
+        if self.vector_columns.len().max(self.vector_lengths.len()) > RowVector::MOST_COLUMNS {
+            return refuse(format!(
+                "at most {} vector columns can be named",
+                RowVector::MOST_COLUMNS
+            ));
+        }
         if let Some(name) = self.text_features.keys().find(|&it| !self.text_names().contains(it)) {
             return refuse(format!("--text-features names `{name}`, which is not a --text-column"));
         }
@@ -229,7 +243,8 @@ impl ReadOptions {
         if let Some(flag) = self.list_flag() {
             return refuse(format!(
                 "{flag} is for a Parquet column of lists, and cannot be used with text, category \
-                 or number columns; for a column of single numbers, use --number-column"
+                 or number columns; for a column of single numbers, use --number-column, and for \
+                 an embedding, --vector-column"
             ));
         }
         if let Some(flag) = self.text_flag().filter(|_| self.text_columns.is_empty()) {
@@ -237,10 +252,12 @@ impl ReadOptions {
         }
         let only_numbers = self.text_columns.is_empty() && self.category_columns.is_empty();
         if only_numbers && self.min_count.is_some() {
-            return refuse("--min-count does not apply to number columns".into());
+            return refuse("--min-count does not apply to number columns or vector columns".into());
         }
         if only_numbers && self.max_features.is_some() {
-            return refuse("--max-features does not apply to number columns".into());
+            return refuse(
+                "--max-features does not apply to number columns or vector columns".into(),
+            );
         }
         Ok(())
     }
@@ -278,6 +295,7 @@ impl ReadOptions {
             options.text_columns.clone_from(&parent.text_columns);
             options.category_columns.clone_from(&parent.category_columns);
             options.number_columns.clone_from(&parent.number_columns);
+            options.vector_columns.clone_from(&parent.vector_columns);
             options.indices_column.clone_from(&parent.indices_column);
             options.values_column.clone_from(&parent.values_column);
             (options.had_values, options.indexed_width) = (parent.had_values, parent.indexed_width);
@@ -390,9 +408,9 @@ impl ReadOptions {
         }
     }
 
-    /// Whether any text, category or number column is named.
+    /// Whether any text, category, number or vector column is named.
     pub fn has_feature_columns(&self) -> bool {
-        [&self.text_columns, &self.category_columns, &self.number_columns]
+        [&self.text_columns, &self.category_columns, &self.number_columns, &self.vector_columns]
             .iter()
             .any(|names| !names.is_empty())
     }
@@ -432,11 +450,12 @@ impl ReadOptions {
     }
 
     /// Whether the rows may have to be read a second time: with features that are chosen from the
-    /// data, or to skip those whose label turns out to be missing.
+    /// data, or to skip those whose label turns out to be missing, or whose vector has an unusual length.
     pub fn may_read_again(&self) -> bool {
         let may_choose = self.text_names().iter().any(|name| self.features_of(name).is_none());
         let is_text = !matches!(self.format, Format::Libsvm | Format::Rows);
-        (is_text && may_choose) || (self.bad_row_limit() > 0 && self.missing_labels.is_empty())
+        let may_turn_out_bad = self.missing_labels.is_empty() || !self.vector_columns.is_empty();
+        (is_text && may_choose) || (self.bad_row_limit() > 0 && may_turn_out_bad)
     }
 
     /// Returns these options with the given text features, which must cover every text column.
@@ -526,6 +545,7 @@ impl ReadOptions {
             ("--text-column", &self.text_columns[..]),
             ("--category-column", &self.category_columns[..]),
             ("--number-column", &self.number_columns[..]),
+            ("--vector-column", &self.vector_columns[..]),
             ("--weight-column", self.weight_column.as_slice()),
             ("--indices-column", self.indices_column.as_slice()),
             ("--values-column", self.values_column.as_slice()),

@@ -88,6 +88,7 @@ impl ReadOptions {
         self.text_names() == [DEFAULT_TEXT_COLUMN]
             && self.category_columns.is_empty()
             && self.number_columns.is_empty()
+            && self.vector_columns.is_empty()
     }
 
     /// Whether data that was read with these options, and then with the features `chosen`, was text.
@@ -170,6 +171,7 @@ impl ReadOptions {
             ("--text-column", differ(&self.text_names(), &stored.text_names())),
             ("--category-column", differ(&self.category_columns, &stored.category_columns)),
             ("--number-column", differ(&self.number_columns, &stored.number_columns)),
+            ("--vector-column", differ(&self.vector_columns, &stored.vector_columns)),
             ("--indices-column", is_other(&self.indices_column, &stored.indices_column, "indices")),
             ("--values-column", is_other(&self.values_column, &stored.values_column, "values")),
         ])

@@ -17,6 +17,9 @@ pub trait CellSink: Send {
     /// Takes one cell. `input` is its column's place among the [`crate::FeatureColumns`].
     fn add(&mut self, input: usize, cell: Cell, row: &mut RawRow) -> Result<()>;
 
+    /// Like [`add`](Self::add), for a vector column's list of numbers. An empty one is missing.
+    fn add_vector(&mut self, input: usize, vector: &[f32], row: &mut RawRow) -> Result<()>;
+
     /// Completes the row's keys and values.
     fn finish(&mut self, row: &mut RawRow) -> Result<()>;
 

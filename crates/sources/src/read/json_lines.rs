@@ -11,7 +11,7 @@ use super::{
     partition::Partition, roles::Roles,
 };
 use crate::{
-    CellSink, Holding, NewSink, Piece, RawRow, ReadOptions, RowId,
+    CellSink, ColumnKind, Holding, NewSink, Piece, RawRow, ReadOptions, RowId,
     read::column_names::find_column,
     row::{cell::Cell, memory_limit::ask},
 };
@@ -70,10 +70,19 @@ impl Objects {
             serde_json::from_slice(line).map_err(|error| {
                 Error::bad_input(format!("expected one JSON object on each line ({error})"))
             })?;
+        let is_vector = |name: &str| {
+            self.roles
+                .inputs
+                .iter()
+                .any(|(input, kind)| input == name && *kind == ColumnKind::Vector)
+        };
         let get = |name: &str| -> Result<_> {
             let place = find_column(object.keys().map(String::as_bytes), name, &self.wanted)?;
             let value = place.and_then(|place| object.values().nth(place));
             match value {
+                Some(value) if value.get().starts_with('[') && is_vector(name) => {
+                    Ok(Some(Value::Spelt(value.get().into())))
+                }
                 Some(value) => Value::of(name, value).map(Some),
                 None => Ok(self.partition.value(name)?.map(|value| Value::OfFolder(value.cell()))),
             }

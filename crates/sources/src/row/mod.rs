@@ -6,6 +6,7 @@ pub(crate) mod memory_limit;
 pub mod record;
 pub(crate) mod term_memory;
 pub(crate) mod value_counts;
+pub(crate) mod vectors;
 
 use std::{borrow::Cow, ops::Range};
 
@@ -17,6 +18,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use self::{
     cell::{Cell, CellTypes},
     term_memory::{NONZERO_BYTES, TermMemory},
+    vectors::Vectors,
 };
 use crate::{Holding, ValueCounts};
 
@@ -39,6 +41,8 @@ pub struct RawRow {
     pub values: Vec<f32>,
     /// The text of the terms, if the row was made from text or from a table.
     pub text: Option<Terms>,
+    /// The cells of a table's vector columns.
+    pub vectors: Vectors,
     /// It is set if the row is the first line of raw text whose format was not stated, and so may be a
     /// header.
     pub first_line: Option<FirstLine>,
@@ -215,7 +219,7 @@ impl RawRow {
         // is of the cells. It leaves out the label, or the model could be trained on a held-out
         // text that also occurs with another label.
         let hash = || match &self.text {
-            Some(terms) => xxh3_64(&terms.cells_hash.to_le_bytes()),
+            Some(terms) => xxh3_64(&self.vectors.hash_with(terms.cells_hash).to_le_bytes()),
             None => self.features_hash(0),
         };
         let is_chosen = |one_in: u32| hash().is_multiple_of(one_in.into());
@@ -231,6 +235,7 @@ impl RawRow {
         self.deferred_texts.iter_mut().for_each(Vec::clear);
         self.keys.clear();
         self.values.clear();
+        self.vectors.clear();
     }
 
     /// Makes room for `count` keys and values in all, once the memory limit has granted it.
@@ -245,7 +250,10 @@ impl RawRow {
     /// The approximate memory of the row's buffers, which keep the size of its longest row.
     pub fn memory_bytes(&self) -> usize {
         let text_bytes = self.text.as_ref().map_or(0, |terms| terms.text.capacity());
-        self.label.capacity() + NONZERO_BYTES * self.keys.capacity() + text_bytes
+        size_of_val(self.vectors.numbers())
+            + self.label.capacity()
+            + NONZERO_BYTES * self.keys.capacity()
+            + text_bytes
     }
 
     /// Marks the row as bad, and drops everything that was read of it except its id.

@@ -96,6 +96,7 @@ impl Turns<'_, '_> {
             let row = &mut self.reader.row;
             let texts = row.deferred_texts.iter().flatten().map(|(_, text)| text.len());
             bytes += row.label.len() + size_of_val(&*row.keys) + texts.sum::<usize>();
+            bytes += size_of_val(row.vectors.numbers());
             mem::swap(row, &mut rows[count]);
             count += 1;
         }

@@ -6,8 +6,11 @@ use parquet::{
 };
 use rotamax_base::{Error, Result};
 
-use super::column::Kind::{self, Boolean, Float, Integer, Text};
-use crate::FeatureColumns;
+use super::{
+    column::Kind::{self, Boolean, Float, Integer, Text},
+    vector::VectorColumn,
+};
+use crate::{ColumnKind, FeatureColumn, FeatureColumns};
 use crate::{
     ReadOptions, name_list,
     options::DEFAULT_TEXT_COLUMN,
@@ -26,9 +29,15 @@ pub(super) struct Columns<T> {
     pub weight: Option<ColumnIn<T>>,
     pub id: Option<ColumnIn<T>>,
     /// The featuriser's inputs, in its order.
-    pub inputs: Vec<ColumnIn<T>>,
+    pub inputs: Vec<Input<T>>,
     pub indices: Option<T>,
     pub values: Option<T>,
+}
+
+/// Where a row has one of the featuriser's inputs.
+pub(super) enum Input<T> {
+    Scalar(ColumnIn<T>),
+    Vector(Box<VectorColumn<T>>),
 }
 
 /// The usual names of the two lists, both as columns and as the fields of a vector.
@@ -56,6 +65,10 @@ const VALUES: Role = Role {
     kinds: &[Float, Integer],
     description: "a list of numbers",
 };
+const VECTOR: Role = Role { flag: "--vector-column", ..VALUES };
+const VECTOR_SIZE: Role =
+    Role { is_list: false, kinds: &[Integer], description: "an integer", ..VECTOR };
+const VECTOR_TEXT: Role = Role { is_list: false, kinds: &[Text], ..VECTOR };
 const WEIGHT: Role = Role {
     flag: "--weight-column",
     is_list: false,
@@ -119,7 +132,22 @@ impl Columns<usize> {
         }
         let columns = FeatureColumns::of(options);
         let inputs = columns.all().iter().filter(|_| !has_lists);
-        let inputs = inputs.map(|it| scalar(&Role::scalar(it.kind.flag()), &it.name));
+        let inputs = inputs.map(|FeatureColumn { name, kind }| {
+            if *kind != ColumnKind::Vector {
+                return scalar(&Role::scalar(kind.flag()), name).map(Input::Scalar);
+            }
+            let spelling = spelt(name)?;
+            let field = |role, field| require(role, &format!("{spelling}.{field}"));
+            let (values, sparse) = if is_vector(schema, &spelling) {
+                let sparse = [field(&VECTOR_SIZE, "size")?, field(&INDICES, "indices")?];
+                (field(&VECTOR, "values")?, Some(sparse))
+            } else if let Ok(json) = require(&VECTOR_TEXT, name) {
+                return Ok(Input::Scalar(ColumnIn::File(json)));
+            } else {
+                (require(&VECTOR, name)?, None)
+            };
+            Ok(Input::Vector(Box::new(VectorColumn { name: name.clone(), values, sparse })))
+        });
         let inputs = inputs.collect::<Result<_>>()?;
         // In a table of products, a column that is called `weight` is not a sample weight.
         let weight = match &options.weight_column {
@@ -138,8 +166,12 @@ impl Columns<usize> {
             ColumnIn::File(index) => open(*index).map(ColumnIn::File),
             ColumnIn::Folder(value) => Ok(ColumnIn::Folder(value.clone())),
         };
+        let input = |input: &Input<usize>| match input {
+            Input::Scalar(column) => scalar(column).map(Input::Scalar),
+            Input::Vector(column) => Ok(Input::Vector(Box::new(column.open(&open)?))),
+        };
         Ok(Columns {
-            inputs: self.inputs.iter().map(scalar).collect::<Result<_>>()?,
+            inputs: self.inputs.iter().map(input).collect::<Result<_>>()?,
             label: self.label.as_ref().map(scalar).transpose()?,
             weight: self.weight.as_ref().map(scalar).transpose()?,
             id: self.id.as_ref().map(scalar).transpose()?,
@@ -153,12 +185,19 @@ impl<T> Columns<T> {
     /// The columns that are in the file.
     pub fn all_mut(&mut self) -> impl Iterator<Item = &mut T> {
         let Self { label, weight, id, inputs, indices, values } = self;
-        let scalars = [label, weight, id].into_iter().flatten().chain(inputs);
-        let in_file = scalars.filter_map(|column| match column {
+        let (mut scalars, mut vectors) =
+            (Vec::from_iter([label, weight, id].into_iter().flatten()), Vec::new());
+        for input in inputs {
+            match input {
+                Input::Scalar(column) => scalars.push(column),
+                Input::Vector(column) => vectors.extend(column.all_mut()),
+            }
+        }
+        let in_file = scalars.into_iter().filter_map(|column| match column {
             ColumnIn::File(column) => Some(column),
             ColumnIn::Folder(_) => None,
         });
-        in_file.chain([indices, values].into_iter().flatten())
+        in_file.chain(vectors).chain([indices, values].into_iter().flatten())
     }
 }
 
@@ -172,7 +211,7 @@ impl Role {
         if Field::named(schema, name).is_none() && is_vector(schema, name) {
             return Err(Error::bad_input(format!(
                 "the column `{name}` holds Spark's vectors, so it cannot be a {}; name it with \
-                 --values-column",
+                 --values-column or --vector-column",
                 self.flag
             )));
         }

@@ -26,7 +26,10 @@ use super::{
 use crate::{
     RowId,
     read::bad_rows::ReadError,
-    row::cell::{Cell, Frequency},
+    row::{
+        cell::{Cell, Frequency},
+        vectors::check_vector_length,
+    },
 };
 
 /// Long rows are read fewer at a time, so that a batch stays small.
@@ -173,6 +176,30 @@ impl Column {
     pub fn next_row(
         &mut self,
     ) -> Result<Option<impl ExactSizeIterator<Item = Cell<'_>>>, ReadError> {
+        let (places, column) = (self.next_places()?, &*self);
+        Ok(places.map(|places| places.map(|at| column.value(at))))
+    }
+
+    /// Overwrites `vector` with the next row's list of numbers, which is empty if the row is null.
+    #[inline]
+    pub fn next_vector(&mut self, vector: &mut Vec<f32>) -> Result<(), ReadError> {
+        let places = self.next_places()?.unwrap_or_default();
+        check_vector_length(places.len()).map_err(ReadError::BadRow)?;
+        vector.clear();
+        let number = |at| self.value(at).number().ok().flatten().unwrap_or(f32::NAN);
+        match &self.batch {
+            AnyBatch::Float(batch) => vector.extend_from_slice(&batch.values[places]),
+            AnyBatch::Double(batch) => {
+                vector.extend(batch.values[places].iter().map(|&it| it as f32))
+            }
+            _ => vector.extend(places.map(number)),
+        }
+        Ok(())
+    }
+
+    /// Returns where the next row's values are in the batch, or `None` if the row is null.
+    #[inline]
+    fn next_places(&mut self) -> Result<Option<Range<usize>>, ReadError> {
         if self.levels.is_empty() {
             self.refill()?;
         }
@@ -197,8 +224,7 @@ impl Column {
             _ => self.levels.start - start,
         };
         self.next_value += values;
-        let column = &*self;
-        Ok(Some((self.next_value - values..self.next_value).map(|at| column.value(at))))
+        Ok(Some(self.next_value - values..self.next_value))
     }
 
     /// The next row's value.

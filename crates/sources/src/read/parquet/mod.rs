@@ -13,6 +13,7 @@ mod source;
 mod thrift;
 mod tracker;
 mod unpacking;
+mod vector;
 
 use std::{cell, io, ops::Range, panic, sync::Once};
 
@@ -26,7 +27,7 @@ use parquet::{
 use rotamax_base::{Error, Result};
 
 use self::{
-    choice::{Columns, lacks_list},
+    choice::{Columns, Input, lacks_list},
     column::Column,
     meaning::Meanings,
 };
@@ -52,6 +53,8 @@ struct Parquet {
     file: SerializedFileReader<Source>,
     chosen: Columns<usize>,
     sink: Box<dyn CellSink>,
+    /// Working memory for one vector.
+    vector: Vec<f32>,
     meanings: Meanings,
     purpose: Purpose,
     /// See [`ReadOptions::indexed_width`]. It is 0 if the file has a column of indices.
@@ -100,7 +103,7 @@ pub(super) fn decoder(
             untyped_cells: options.untyped_cells,
         };
         for (column, input) in chosen.inputs.iter().zip(FeatureColumns::of(options).all()) {
-            if let ColumnIn::File(index) = column {
+            if let Input::Scalar(ColumnIn::File(index)) = column {
                 meanings.check_input(&schema.column(*index), input)?;
             }
         }
@@ -113,6 +116,7 @@ pub(super) fn decoder(
             file,
             chosen,
             sink: new_sink(options),
+            vector: Vec::new(),
             groups,
             columns: None,
             row,
@@ -199,7 +203,7 @@ impl Decoder for Parquet {
                     ColumnIn::Folder(value) => RowId::of(value.cell()),
                 };
             }
-            let decoded = decode(columns, &mut *self.sink, row);
+            let decoded = decode(columns, &mut *self.sink, &mut self.vector, row);
             if let Err(ReadError::BadRow(_)) = decoded {
                 // Some columns have not given their value for this row yet.
                 let rows = self.row - self.group_start;
@@ -280,6 +284,7 @@ impl ColumnIn<Column> {
 fn decode(
     columns: &mut Columns<Column>,
     sink: &mut dyn CellSink,
+    vector: &mut Vec<f32>,
     row: &mut RawRow,
 ) -> Result<(), ReadError> {
     if let Some(column) = &mut columns.label {
@@ -296,7 +301,14 @@ fn decode(
     }
     sink.begin(row);
     for (input, column) in columns.inputs.iter_mut().enumerate() {
-        sink.add(input, column.next_scalar()?, row).map_err(ReadError::BadRow)?;
+        let added = match column {
+            Input::Scalar(column) => sink.add(input, column.next_scalar()?, row),
+            Input::Vector(column) => {
+                column.next_vector(vector)?;
+                sink.add_vector(input, vector, row)
+            }
+        };
+        added.map_err(ReadError::BadRow)?;
     }
     Ok(sink.finish(row)?)
 }
