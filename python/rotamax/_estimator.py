@@ -48,8 +48,9 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
     C : float, default=None
         The inverse strength of the penalty. By default it is 60, or 30 with `exact`, divided by a
         typical row's squared length, so that the units of the features do not matter.
-    epochs : int, default=10
-        The number of passes over the data. Small data sets need many more.
+    epochs : int, default=None
+        The number of passes over the data. By default it is up to 10, and fewer for large data.
+        Tiny data sets need many more.
     step : float, default=None
         The step size at the start, for a row of typical length. By default it follows from the
         data and the number of epochs, as in `rotamax train`.
@@ -108,7 +109,7 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         # earlier recipe). Turn it on when you need that very objective.
         exact: bool = False,
         C: float | None = None,
-        epochs: int = 10,
+        epochs: int | None = None,
         step: float | None = None,
         class_weight: Literal["balanced"] | Mapping[Any, float] | None = None,
         block_width: int | None = None,

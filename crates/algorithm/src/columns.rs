@@ -14,8 +14,6 @@ use std::f64::consts::SQRT_2;
 use rotamax_kernel::{WeightTable, exp, mix};
 use serde::{Deserialize, Serialize};
 
-use crate::Config;
-
 /// A column of the data, which is to say a feature, that example blocks hold centred and rescaled.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Column {
@@ -218,6 +216,15 @@ pub(crate) struct Units {
     pub adjustments: Vec<Adjustment>,
 }
 
+/// What [`Units`] needs to know of a job's options.
+pub(crate) struct UnitOptions {
+    /// See [`Units::penalises_small_columns`].
+    pub penalises_small_columns: bool,
+    pub is_warm_start: bool,
+    /// See [`crate::Config::has_limits`].
+    pub has_limits: bool,
+}
+
 impl Units {
     /// Chooses the units for rows whose typical `‖x‖²` is `norm`.
     ///
@@ -227,14 +234,13 @@ impl Units {
     /// column that was scaled up may need a smaller one. `muted` has the [`MutedColumns::ratios`]
     /// that apply to the job, and `unclamped` the [`crate::DataStats::unclamped_ratios`].
     pub fn new(
-        config: &Config,
+        UnitOptions { penalises_small_columns, is_warm_start, has_limits }: UnitOptions,
         (columns, unclamped): (&[Column], &[(u32, f32)]),
         muted: &[(u32, f32)],
         norm: f64,
         (wanted_step, largest_step): (f64, f64),
     ) -> Self {
-        let penalises_small_columns = config.exact || config.c.is_some();
-        let least_ratio = if config.parent.is_some() { LEAST_INHERITED_RATIO } else { 0.0 };
+        let least_ratio = if is_warm_start { LEAST_INHERITED_RATIO } else { 0.0 };
         let is_plain = (1.0 / LARGEST_PLAIN_NORM..=LARGEST_PLAIN_NORM).contains(&norm);
         let scale = if is_plain { 1.0 } else { power_of_two_below(1.0 / norm.sqrt()) };
         let step = wanted_step.min(largest_step);
@@ -247,7 +253,7 @@ impl Units {
                 let place = ratios.binary_search_by_key(&column.feature, |&(feature, _)| feature);
                 place.map_or(1.0, |place| ratios[place].1)
             };
-            let unclamped_ratio = if config.has_limits() { 1.0 } else { ratio_in(unclamped) };
+            let unclamped_ratio = if has_limits { 1.0 } else { ratio_in(unclamped) };
             let ratio = ratio_in(muted).max(least_ratio).min(unclamped_ratio);
             let factor = (f64::from(column.factor * ratio) * boost).min(most) as f32;
             Column { factor, ..*column }

@@ -7,6 +7,8 @@ use rotamax_base::{Digest, Error, FormatVersion, Result};
 use rotamax_kernel::LANES;
 use serde::{Deserialize, Serialize};
 
+use crate::Shape;
+
 /// The version of the arithmetic. Any change to the bits of any model needs a new one.
 pub const RECIPE: u32 = 7;
 
@@ -34,6 +36,9 @@ pub fn program_with_recipe(recipe: u32) -> &'static str {
     }
 }
 
+/// No job is given more epochs than this, unless its options ask for them.
+const MOST_DEFAULT_EPOCHS: u32 = 10;
+
 /// How much each class counts in the loss.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -49,8 +54,9 @@ pub enum ClassWeight {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
-    /// How many passes to make over the data.
-    pub epochs: u32,
+    /// How many passes to make over the data. By default larger data gets fewer. A saved model's
+    /// options always have the number.
+    pub epochs: Option<u32>,
     /// Random seed. The same data, options and seed always give the same model.
     pub seed: u64,
     /// Score every class for every row, keep every weight, and minimise scikit-learn's objective.
@@ -90,7 +96,7 @@ pub struct Config {
 impl Default for Config {
     fn default() -> Self {
         Self {
-            epochs: 10,
+            epochs: None,
             seed: 0,
             exact: false,
             c: None,
@@ -106,10 +112,26 @@ impl Default for Config {
 }
 
 impl Config {
-    /// The number of the job's last epoch. A warm start has one epoch more than `epochs`, because
-    /// its first epoch only measures the normalizers.
+    /// The `epochs` that were given, or else the default for data of this shape.
+    pub fn epochs_for(&self, _shape: Shape) -> u32 {
+        self.epochs.unwrap_or(MOST_DEFAULT_EPOCHS)
+    }
+
+    /// These options, with [`Self::epochs_for`] written into them. They give the same model.
+    #[must_use]
+    pub fn with_epochs_for(&self, shape: Shape) -> Self {
+        Self { epochs: Some(self.epochs_for(shape)), ..self.clone() }
+    }
+
+    /// The number of the job's last epoch, or the highest that it can be if `epochs` is still open.
     pub fn last_epoch(&self) -> u32 {
-        self.epochs + u32::from(self.parent.is_some())
+        self.last_epoch_with(self.epochs)
+    }
+
+    /// What [`Self::last_epoch`] would be with these `epochs`. A warm start has one epoch more than
+    /// they say, because its first epoch only measures the normalizers.
+    pub fn last_epoch_with(&self, epochs: Option<u32>) -> u32 {
+        epochs.unwrap_or(MOST_DEFAULT_EPOCHS) + u32::from(self.parent.is_some())
     }
 
     /// Whether the job applies its data's [`crate::Limit`]s. The exact recipe's model is scikit-learn's,
@@ -132,10 +154,12 @@ impl Config {
                 program_with_recipe(recipe)
             ),
         )?;
-        check(
-            (1..=1_000_000).contains(&epochs),
-            format!("epochs is {epochs}; it must be from 1 to 1000000"),
-        )?;
+        if let Some(epochs) = epochs {
+            check(
+                (1..=1_000_000).contains(&epochs),
+                format!("epochs is {epochs}; it must be from 1 to 1000000"),
+            )?;
+        }
         if let Some(c) = c {
             check(c > 0.0 && c.is_finite(), format!("C is {c}; it must be positive and finite"))?;
         }

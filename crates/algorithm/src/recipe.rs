@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Config, DataStats, Layout, ParentBlock, Shape,
-    columns::{LEAST_TYPICAL_VALUE, Units},
+    columns::{LEAST_TYPICAL_VALUE, UnitOptions, Units},
     layout::is_dense,
 };
 
@@ -155,11 +155,16 @@ impl Recipe {
         let step = step_from(config.parent.is_some());
         let steps = ((step / norm).max(f64::MIN_POSITIVE), MAX_LAP_DECAY * c * weights.mean);
         let first_step = steps.0.min(steps.1);
+        let options = UnitOptions {
+            penalises_small_columns: config.exact || config.c.is_some(),
+            is_warm_start: config.parent.is_some(),
+            has_limits: config.has_limits(),
+        };
         let units =
-            Units::new(config, (&stats.columns, &stats.unclamped_ratios), muted, norm, steps);
+            Units::new(options, (&stats.columns, &stats.unclamped_ratios), muted, norm, steps);
         // The intercepts bear no penalty, so their step is given back with that of the columns.
         let (scale, boost) = (units.scale, units.largest_boost());
-        let long_row_fall = long_row_fall(stats, norms, config.epochs, first_step, step);
+        let long_row_fall = long_row_fall(stats, norms, config.epochs_for(shape), first_step, step);
         // The intercepts count the same in a long row and in a short one, so they keep their first step.
         let intercept_share = if config.exact { 0.05 } else { 0.1 } * exp(long_row_fall[0]);
         let nonzeros = (shape.nonzeros as f64 / shape.rows as f64).max(1.0);
@@ -177,7 +182,7 @@ impl Recipe {
                 (step_from(false) / step) as f32
             },
             damping: if config.exact {
-                weights.damping(shape, norm, c, first_step * f64::from(config.epochs))
+                weights.damping(shape, norm, c, first_step * f64::from(config.epochs_for(shape)))
             } else {
                 1.0
             },
@@ -197,7 +202,7 @@ impl Recipe {
             screen: None,
             hinted_features: 0,
             normalizer_memory: 0.0,
-            unit: largest_change / (8.0 * f64::from(config.epochs.clamp(10, 64))),
+            unit: largest_change / (8.0 * f64::from(config.epochs_for(shape).clamp(10, 64))),
             drop_below: 0.0,
             common_feature_penalty: 0.0,
             exempt_feature_rows: u64::MAX,
@@ -282,12 +287,12 @@ impl Recipe {
         // The parent may have learnt from any of the rows, so a warm start cannot hold some out.
         let usual = Calibration {
             // A job of one epoch has had no time to become overconfident.
-            temperature: if config.epochs == 1 { 1.0 } else { USUAL_TEMPERATURE },
+            temperature: if config.epochs_for(shape) == 1 { 1.0 } else { USUAL_TEMPERATURE },
             odds_compression: (USUAL_ODDS_COMPRESSION * competition(shape)) as f32,
         };
         self.calibration = parent.map_or(usual, |block| block.calibration);
         if parent.is_none() {
-            self.hold_out = HoldOut::new(shape.rows, config.epochs);
+            self.hold_out = HoldOut::new(shape.rows, config.epochs_for(shape));
         }
     }
 
@@ -324,7 +329,8 @@ impl Recipe {
         let common = self.frequency_steps.get(least_rows.ilog2() as usize).copied();
         self.hinted_features = common.unwrap_or(u32::MAX).min(layout.most_hinted_features());
         // A longer job takes smaller steps, so it has finer weights and keeps smaller ones.
-        let scale = (USUAL_EPOCHS / f64::from(config.epochs)).min(1.0) / norm.sqrt();
+        let scale =
+            (USUAL_EPOCHS / f64::from(config.epochs_for(layout.shape))).min(1.0) / norm.sqrt();
         self.unit = (UNIT * scale).min(largest_change / 8.0);
         self.drop_below = (DROP_BELOW * scale).min(2.0 * largest_change);
         self.update.least_first_change =
@@ -507,7 +513,8 @@ fn long_row_fall(
 /// Chooses the first step size. A job that sees each class only a few times takes larger steps. So
 /// does a short job, unless it has a parent to start from.
 fn default_step(config: &Config, stats: &DataStats, layout: &Layout, has_parent: bool) -> f64 {
-    let (rows_per_class, epochs) = (rows_per_class(layout.shape), f64::from(config.epochs));
+    let (rows_per_class, epochs) =
+        (rows_per_class(layout.shape), f64::from(config.epochs_for(layout.shape)));
     let most_speedup = if has_parent { 1.0 } else { 4.0 };
     if config.exact {
         return EXACT_STEP

@@ -15,7 +15,7 @@ pub struct JobArgs {
     /// override the file
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
-    /// The number of passes over the data [default: 10]
+    /// The number of passes over the data [default: up to 10, and fewer for large data]
     #[arg(long, value_name = "N")]
     epochs: Option<u32>,
     /// The seed of every random choice in training [default: 0]
@@ -65,7 +65,7 @@ impl JobArgs {
         let weights = weights.chain(self.label_weight.iter().cloned());
         file.label_weights = weights.map(|(label, it)| (standard_label(&label), it)).collect();
         let config = Config {
-            epochs: self.epochs.unwrap_or(file.epochs),
+            epochs: self.epochs.or(file.epochs),
             seed: self.seed.unwrap_or(file.seed),
             exact: self.exact.unwrap_or(file.exact),
             c: self.c.or(file.c),

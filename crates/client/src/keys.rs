@@ -185,7 +185,12 @@ fn other_setting(job: &NewJob, then: &Submission) -> Option<String> {
     ];
     let flag = flags.into_iter().find(|(_, differs)| *differs).map(|(flag, _)| flag.to_owned());
     // The recipe is the release's, so an upgrade changes it for the very same command.
-    flag.or_else(|| other_key(&job.config, &then.config, &["parent", "recipe"]))
+    let mut ignored = vec!["parent", "recipe"];
+    // Releases up to 0.4.0 recorded 10 epochs for a command that named none.
+    if (job.config.epochs, then.config.epochs) == (None, Some(10)) {
+        ignored.push("epochs");
+    }
+    flag.or_else(|| other_key(&job.config, &then.config, &ignored))
         .or_else(|| other_key(&job.bounds, &then.bounds, &[]))
 }
 

@@ -51,7 +51,7 @@ pub fn submission() -> Submission {
         nonce: 0,
         user: "ann".into(),
         name: None,
-        config: Config { epochs: 2, ..Config::default() },
+        config: Config { epochs: Some(2), ..Config::default() },
         source: Source::SameAs(0),
         options: Default::default(),
         bounds: Default::default(),

@@ -37,7 +37,7 @@ fn submission(epochs: u32) -> Submission {
         nonce: 0,
         user: "ada".into(),
         name: None,
-        config: Config { epochs, block_width: Some(2), ..Config::default() },
+        config: Config { epochs: Some(epochs), block_width: Some(2), ..Config::default() },
         source: Source::Shared(vec!["/data".into()]),
         options: Default::default(),
         bounds: Default::default(),

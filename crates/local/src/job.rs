@@ -95,6 +95,7 @@ pub fn train(
         let (data, parent) =
             source.ingest((read, parent.as_ref()), options.bounds, &budget, &scratch, progress)?;
         let ingest_seconds = started.elapsed().as_secs_f64();
+        let config = config.with_epochs_for(data.catalogue().stats().shape);
         let parent = parent.map(|folder| Parent::new(folder, &data, &budget)).transpose()?;
         let (schedule, columns) = make_schedule(&config, &data, parent.as_ref())?;
         let schedule = Arc::new(schedule);

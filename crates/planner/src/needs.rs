@@ -54,7 +54,7 @@ impl Needs {
         Self {
             steps: StepMemory::new(&layout, measured).with_numbering(shape, name_bytes),
             footprint: Footprint::estimated(Arc::new(layout)),
-            epochs: config.last_epoch(),
+            epochs: config.with_epochs_for(shape).last_epoch(),
             replicas: 2,
             keep_epochs: false,
             max_model_bytes: None,

@@ -213,8 +213,12 @@ impl JobPlan {
     pub(crate) fn train(self, name: String, parent: Option<&TinyJob>) -> Result<TinyJob> {
         let Self { seed, epochs, block_width, replicas_per_slice, replicas, keep_epochs, .. } =
             self;
-        let mut config =
-            Config { seed, epochs, block_width: Some(block_width), ..Config::default() };
+        let mut config = Config {
+            seed,
+            epochs: Some(epochs),
+            block_width: Some(block_width),
+            ..Config::default()
+        };
         (config.exact, config.part_rows) = (self.exact, self.part_rows.filter(|_| !self.exact));
         config.parent = parent.and_then(|parent| Some(parent.oracles.last()?.fingerprint));
         let parts = self.write_parts();

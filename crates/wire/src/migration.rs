@@ -16,7 +16,8 @@ use crate::versions::RECORDS;
 type Step = fn(&[&str], &mut Value);
 
 /// The step from each version that this build reads, oldest first.
-const STEPS: [Step; (RECORDS.number() - RECORDS.oldest()) as usize] = [from_version_3];
+const STEPS: [Step; (RECORDS.number() - RECORDS.oldest()) as usize] =
+    [from_version_3, from_version_4];
 
 /// Returns the record in the version after `version`, or `None` if it stays as it is. A record that
 /// is not JSON stays too, and the leader reports it.
@@ -36,3 +37,6 @@ fn from_version_3(key: &[&str], record: &mut Value) {
         options.remove("trusted_lines");
     }
 }
+
+/// Converts a record of release 0.4.0. Version 5 has only added fields that may be absent.
+fn from_version_4(_key: &[&str], _record: &mut Value) {}

@@ -81,10 +81,13 @@ impl Job {
             _ => None,
         });
         let committed_epoch = epochs.max().unwrap_or(0);
+        let chosen_epochs = progress.as_ref().and_then(|it| it.chosen_epochs);
+        let last_epoch =
+            |it: &Submission| it.config.last_epoch_with(it.config.epochs.or(chosen_epochs));
         let state = match (&progress, &submission) {
             (Some(Progress { failure: Some(_), .. }), _) => JobState::Failed,
             (Some(Progress { cancelled: true, .. }), _) => JobState::Cancelled,
-            (_, Some(it)) if committed_epoch == it.config.last_epoch() => JobState::Done,
+            (_, Some(it)) if committed_epoch == last_epoch(it) => JobState::Done,
             _ => JobState::Damaged,
         };
         let Progress { kept, submitted_at, .. } = progress.unwrap_or_default();

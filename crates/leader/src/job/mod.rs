@@ -24,7 +24,7 @@ mod view;
 
 use std::{cell::OnceCell, sync::Arc, time::Duration};
 
-use rotamax_algorithm::{Layout, Shape};
+use rotamax_algorithm::{Config, Layout, Shape};
 use rotamax_base::{Digest, Error, ErrorKind, RELEASE, Result};
 use rotamax_planner::{Footprint, Metadata, Needs, StepMemory};
 use rotamax_wire::{
@@ -245,9 +245,20 @@ impl Job {
             .map_or_else(|| format!("owned by {user}"), |it| format!("{it}, owned by {user}"))
     }
 
-    /// How many epochs it will have committed when it is done.
+    /// How many epochs it will have committed when it is done. Until it is admitted, this may be
+    /// only an upper bound.
     pub fn planned_epochs(&self) -> u32 {
-        self.submission.config.last_epoch()
+        self.submission.config.last_epoch_with(self.epochs())
+    }
+
+    /// The epochs that were asked for, or that were chosen at its admission.
+    fn epochs(&self) -> Option<u32> {
+        self.submission.config.epochs.or(self.progress.chosen_epochs)
+    }
+
+    /// Its options, with any epochs that were chosen at its admission.
+    fn config(&self) -> Config {
+        Config { epochs: self.epochs(), ..self.submission.config.clone() }
     }
 
     /// Whether it has epochs still to train, and has neither failed nor been cancelled.
@@ -341,7 +352,7 @@ impl Job {
             parent_header_bytes: parent_header.map_or(0, |header| header.bytes)
                 + self.model_columns_bytes(),
             footprint,
-            epochs: self.planned_epochs(),
+            epochs: config.last_epoch_with(self.epochs().or(Some(config.epochs_for(shape)))),
             replicas,
             keep_epochs,
             max_model_bytes: self.submission.max_model_bytes,
@@ -528,6 +539,9 @@ impl Job {
     pub fn admit(&mut self, cluster: &mut Cluster, waiting_for: Option<String>) {
         let was_admitted = self.is_admitted();
         (self.progress.shape, self.progress.measured) = (self.shape(), self.measured());
+        let config = &self.submission.config;
+        self.progress.chosen_epochs =
+            self.shape().filter(|_| config.epochs.is_none()).map(|shape| config.epochs_for(shape));
         self.progress.started = waiting_for.is_none();
         if !was_admitted {
             self.progress.admitted_memory_bytes = cluster.members.largest_memory_bytes();

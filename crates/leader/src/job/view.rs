@@ -234,7 +234,7 @@ impl Job {
     /// This keeps promise 4, because it reads only `committed_epochs`, to which only a commit adds.
     pub fn read_model(&mut self, cluster: &mut Cluster, epoch: Option<u32>) -> Result<ModelView> {
         self.check_undamaged()?;
-        let (id, committed_epochs) = (self.id, &mut self.committed_epochs);
+        let (id, config, committed_epochs) = (self.id, self.config(), &mut self.committed_epochs);
         let epoch = epoch.unwrap_or(committed_epochs.last_epoch());
         let (Some(committed), Some(data), Some(schedule)) =
             (committed_epochs.epoch(epoch), &self.data, &self.schedule)
@@ -257,7 +257,7 @@ impl Job {
             job: id,
             epoch,
             fingerprint: committed.view.fingerprint,
-            config: self.submission.config.clone(),
+            config,
             shape: data.shape,
             data_hash: data.hash,
             catalogue: cluster.locate_all(&self.progress.catalogue(data)),

@@ -117,7 +117,7 @@ fn a_deferred_job_does_not_hold_up_the_jobs_behind_it() {
     (0..2).for_each(|_| bench.submit("ada", Priority::default()));
     // This job keeps every epoch, so it does not fit beside the second job's reservation.
     let mut large = records("ada", Priority::High, 0);
-    (large.submission.keep_epochs, large.submission.config.epochs) = (true, 3);
+    (large.submission.keep_epochs, large.submission.config.epochs) = (true, Some(3));
     bench.queue.insert(Job::submitted(3, large, &bench.cluster));
     bench.cancel(1);
     assert_eq!(bench.states(), [Cancelled, Loading, Queued]);
@@ -163,7 +163,7 @@ fn wide_job(class_blocks: u32, epochs: u32) -> JobRecords {
     let mut records = records("ada", Priority::default(), 0);
     records.data = Some(data(Shape::new(8000, 80_000, 2000, class_blocks)));
     let Submission { config, keep_epochs, .. } = &mut records.submission;
-    (config.block_width, config.epochs, *keep_epochs) = (Some(1), epochs, epochs > 1);
+    (config.block_width, config.epochs, *keep_epochs) = (Some(1), Some(epochs), epochs > 1);
     records
 }
 
@@ -496,7 +496,7 @@ fn a_job_of_very_many_epochs_is_kept_to_the_nodes_whose_records_fit() {
     let most_nodes = |memory: u64, epochs| {
         let mut records = records("ada", Priority::default(), 0);
         records.data = Some(data(Shape::new(6000, 72_000, 900, 70)));
-        records.submission.config.epochs = epochs;
+        records.submission.config.epochs = Some(epochs);
         let mut bench = Bench::with_memories(&[memory; 3]);
         let job = bench.add(records).unwrap();
         let most_nodes = bench.queue.jobs[&1].progress().most_nodes;

@@ -116,7 +116,7 @@ impl Training {
     ) -> Self {
         Self {
             job,
-            config: submission.config.clone(),
+            config: submission.config.with_epochs_for(data.shape),
             data,
             schedule,
             costs: LapCosts::estimated(footprint.layout()),

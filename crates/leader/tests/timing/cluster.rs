@@ -145,7 +145,7 @@ pub fn time(job: &Job, machines: &[Machine], timed_faults: &[TimedFault]) -> Tim
             let held = BTreeSet::from_iter(held).len() as u32;
             cluster.timing.has_dropped_data |= held < job.layout.shape.example_blocks;
         }
-        if cluster.timing.epochs.len() == job.config.epochs as usize {
+        if cluster.timing.epochs.len() == job.config.last_epoch() as usize {
             break;
         }
     }

@@ -67,7 +67,7 @@ impl Job {
     /// The rows of the class blocks follow Zipf's law with this `exponent`. A lap's time is up to
     /// a third away from what its rows suggest.
     fn new(shape: Shape, epochs: u32, exponent: f64, core_seconds: f64, model_bytes: f64) -> Self {
-        let config = Config { epochs, ..Config::default() };
+        let config = Config { epochs: Some(epochs), ..Config::default() };
         let mut layout = serde_json::to_value(Layout::estimate(&config, shape)).unwrap();
         let sizes = layout["blocks"].as_array_mut().unwrap();
         let count = sizes.len();

@@ -70,13 +70,14 @@ impl Trial {
     }
 
     fn every(self, epochs: f64, fault: Fault) -> Self {
-        let count = (f64::from(self.job.config.epochs) / epochs) as u32;
+        let count = (f64::from(self.job.config.last_epoch()) / epochs) as u32;
         (0..count).fold(self, |it, turn| it.timed_fault((f64::from(turn) + 0.5) * epochs, 1, fault))
     }
 
     /// The bad day of `benches/cluster`. A small cluster gets a third of it.
     fn bad_day(self) -> Self {
-        let (epochs, is_small) = (f64::from(self.job.config.epochs), self.machines.len() < 16);
+        let (epochs, is_small) =
+            (f64::from(self.job.config.last_epoch()), self.machines.len() < 16);
         let (day, several) = if is_small { (self, 1) } else { (self.slow_node(), 3) };
         (day.slow_node().slow_link())
             .timed_fault(0.15 * epochs, 1, Fault::Killed(FOR_EVER))
@@ -168,9 +169,10 @@ fn against_one_machine_and_the_plan(job: &Job, count: usize, threads: u32) -> (f
     let (memory_bytes, throughput) = (machines[0].memory_bytes, Throughput::assumed(threads));
     let nodes =
         vec![Candidate { memory_bytes, threads, throughput, straggler: false, held: None }; count];
-    let problem = Problem::new(&footprint, 2, job.config.epochs, None).with_workload(last.work);
+    let problem =
+        Problem::new(&footprint, 2, job.config.last_epoch(), None).with_workload(last.work);
     let planned = problem.place(&nodes).unwrap().epoch_seconds;
-    let alone = f64::from(job.config.epochs) * job.epoch_seconds() / f64::from(threads);
+    let alone = f64::from(job.config.last_epoch()) * job.epoch_seconds() / f64::from(threads);
     println!(
         "{count} x {threads}: {:.1} s against {alone:.1} alone, on {:?} slices and nodes; epochs of \
          {:.2} s, and {planned:.2} planned",

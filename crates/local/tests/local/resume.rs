@@ -30,7 +30,7 @@ fn finish(fixture: &Fixture, config: &Config) -> u32 {
     fixture.train(config, &fixture.saving("unbroken")).unwrap();
     assert_eq!(contents(&fixture.path("model")), contents(&fixture.path("unbroken")));
     assert_eq!(fixture.entries(), ["model", "rows.svm", "unbroken"]);
-    assert_eq!(report.epochs.len(), config.epochs as usize);
+    assert_eq!(report.epochs.len(), config.last_epoch() as usize);
     report.resumed_epoch
 }
 

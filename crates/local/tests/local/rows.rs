@@ -27,11 +27,11 @@ pub fn synth_text(rows: u64, features: u32, classes: u32) -> String {
 }
 
 pub fn epochs(epochs: u32) -> Config {
-    Config { epochs, ..Config::default() }
+    Config { epochs: Some(epochs), ..Config::default() }
 }
 
 pub fn exact(epochs: u32) -> Config {
-    Config { epochs, exact: true, ..Config::default() }
+    Config { epochs: Some(epochs), exact: true, ..Config::default() }
 }
 
 impl Fixture {

@@ -106,7 +106,7 @@ fn awkward_config() -> impl Strategy<Value = Config> {
         |(epochs, seed, c, step, balanced, first_weight, log_width, (exact, part_rows))| Config {
             exact,
             part_rows,
-            epochs,
+            epochs: Some(epochs),
             seed,
             c,
             step,
@@ -128,7 +128,7 @@ proptest! {
 
     #[test]
     fn awkward_laps_can_be_interrupted(text in awkward_text(), config in awkward_config()) {
-        assert_interruptions_change_nothing(&Fixture::of(&text), &Config { epochs: 3, ..config });
+        assert_interruptions_change_nothing(&Fixture::of(&text), &Config { epochs: Some(3), ..config });
     }
 }
 

@@ -94,7 +94,8 @@ fn differences(old: &dyn Scorer, new: &dyn Scorer) -> Vec<Difference> {
         .collect();
     // Jobs of different lengths end at different epochs, which needs no second mention.
     let [old_left, new_left] = [old, new].map(|model| {
-        i64::from(model.provenance().config.epochs) - i64::from(model.provenance().epoch)
+        let provenance = model.provenance();
+        provenance.config.epochs.map(|epochs| i64::from(epochs) - i64::from(provenance.epoch))
     });
     found.retain(|difference| difference.input != Input::Epoch || old_left != new_left);
     found.sort_by_key(|difference| difference.input);

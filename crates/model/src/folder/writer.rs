@@ -116,7 +116,7 @@ impl ModelWriter {
         Self {
             files: (0..count.div_ceil(blocks_per_file)).map(file).collect(),
             staging,
-            config: config.clone(),
+            config: config.with_epochs_for(schedule.layout().shape),
             data_hash,
             catalogue_digest,
             shape: layout.shape,

@@ -29,7 +29,7 @@ impl Fixture {
         let name = if text.starts_with("label\ttext\n") { "rows.tsv" } else { "rows.svm" };
         fs::write(scratch.path().join(name), text).unwrap();
         let data = ingest(&[scratch.path().join(name)], &IngestOptions::default()).unwrap();
-        let (catalogue, config) = (data.catalogue(), Config { epochs: EPOCHS, ..config });
+        let (catalogue, config) = (data.catalogue(), Config { epochs: Some(EPOCHS), ..config });
         let schedule = schedule(&config, &data, &[]);
         let blocks = (0..schedule.layout().class_blocks()).map(|index| {
             let labels =

@@ -237,7 +237,7 @@ pub fn tiny_job() -> (Arc<Schedule>, ExampleBlock) {
         columns: Vec::new(),
         frequency_steps: vec![4, 4, 4],
     };
-    let config = Config { epochs: 1, block_width: Some(2), ..Config::default() };
+    let config = Config { epochs: Some(1), block_width: Some(2), ..Config::default() };
     let block = builder.finish();
     let order = ClassOrder::of_blocks(&stats, [&block]).unwrap();
     (Arc::new(Schedule::new(&config, &stats, &order, &[]).unwrap()), block)

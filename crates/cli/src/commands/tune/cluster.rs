@@ -177,7 +177,7 @@ impl Jobs<'_> {
         let first_job = match is_trial {
             true => first_trial.clone(),
             false => first_trial
-                .with_config(|it| (it.label_weights, it.epochs) = (Default::default(), 1)),
+                .with_config(|it| (it.label_weights, it.epochs) = (Default::default(), Some(1))),
         };
         let first = self.submit_files(self.trial_job(&first_job), first_trial.read())?;
         // A job that has a model has stored its data and its catalogue.
