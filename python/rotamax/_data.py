@@ -10,12 +10,14 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 from scipy import sparse
 
+from . import _native
 from ._missing import is_missing, is_sequence, listed, with_nulls_plain
 from ._table import label_of
 from .errors import BadInputError
 
 StrPath = str | os.PathLike[str]
 Paths = StrPath | Sequence[StrPath]
+LabelMap = StrPath | Mapping[Any, Any]
 
 
 class Matrix(NamedTuple):
@@ -110,9 +112,28 @@ def paths(data: Paths) -> list[str]:
     return [os.fspath(path) for path in ([data] if isinstance(data, str | os.PathLike) else data)]
 
 
+def label_pairs(label_map: LabelMap | None) -> dict[str, str] | None:
+    """The new name of each old label, from a dictionary or from the path of a CSV file."""
+    if label_map is None:
+        return None
+    if isinstance(label_map, str | os.PathLike):
+        return dict(json.loads(_native.read_label_map(os.fspath(label_map))))
+    if not isinstance(label_map, Mapping):
+        raise BadInputError("label_map must be a dictionary, or the path of a CSV file")
+    if any(is_missing(label) for pair in label_map.items() for label in pair):
+        raise BadInputError("label_map has a missing label; give each old label a new name")
+    pairs: dict[str, str] = {}
+    for old, new in label_map.items():
+        if pairs.setdefault(label_of(old), label_of(new)) != label_of(new):
+            raise BadInputError(f"label_map gives `{label_of(old)}` two new names")
+    return pairs
+
+
 def options_json(options: Mapping[str, Any]) -> str:
     """Writes a job's options as JSON. `class_weight` may be a dictionary, as in scikit-learn."""
     options = {key: value for key, value in options.items() if value is not None}
+    if "label_map" in options:
+        options["label_map"] = label_pairs(options["label_map"])
     if isinstance(weights := options.get("label_weights"), Mapping):
         options["label_weights"] = {label_of(label): w for label, w in weights.items()}
     # The labels' weights are further factors on those of the classes.

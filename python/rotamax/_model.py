@@ -219,23 +219,31 @@ class Model:
         y: ArrayLike | None = None,
         *,
         label_separator: str | None = None,
+        label_map: _data.LabelMap | None = None,
         format: str = "auto",
     ) -> dict[str, Any]:
         """Returns what `rotamax evaluate --json` prints. Its arguments are as for `train`.
 
         With `label_separator`, labels are paths, and `levels` has the accuracy at each level.
         """
+        reading = format, _data.label_pairs(label_map)
         with _inputs.test_files(data, y, self._reading) as files:
-            report = dict(json.loads(self._native.evaluate(files, False, label_separator, format)))
+            report = dict(json.loads(self._native.evaluate(files, False, label_separator, reading)))
         _warn((column["warning"] for column in report["unseen"]), stacklevel=2)
         return report
 
     def evaluate_per_class(
-        self, data: Any, y: ArrayLike | None = None, *, format: str = "auto"
+        self,
+        data: Any,
+        y: ArrayLike | None = None,
+        *,
+        label_map: _data.LabelMap | None = None,
+        format: str = "auto",
     ) -> list[dict[str, Any]]:
         """Returns each label's figures, as `rotamax evaluate --per-class` gives them."""
+        reading = format, _data.label_pairs(label_map)
         with _inputs.test_files(data, y, self._reading) as files:
-            return list(json.loads(self._native.evaluate(files, True, None, format))["classes"])
+            return list(json.loads(self._native.evaluate(files, True, None, reading))["classes"])
 
     def explain(self, X: Any, features: int = 8) -> list[dict[str, Any]]:
         """Returns each row's best `label`, and the `explanation` that `predict --explain` gives."""
@@ -256,6 +264,7 @@ class Model:
         y: ArrayLike | None = None,
         *,
         old_data: Any = None,
+        label_map: _data.LabelMap | None = None,
         tolerance: float | None = None,
         max_churn: float | None = None,
         format: str = "auto",
@@ -275,7 +284,7 @@ class Model:
             if not files[0] and any(it is not None for it in (old_data, *limits)):
                 raise BadInputError("old_data, tolerance and max_churn need test rows")
             found, text, html, problems = self._native.compare(
-                new._native, names, files, limits, format
+                new._native, names, files, limits, (format, _data.label_pairs(label_map))
             )
         _warn(problems, stacklevel=2)
         return Comparison(found, text, html)

@@ -1,7 +1,9 @@
 //! The options of every command that reads training data.
 
+use std::path::PathBuf;
+
 use rotamax_base::{Error, Result};
-use rotamax_sources::{CharNgrams, Format, ReadOptions, TextFeatures};
+use rotamax_sources::{CharNgrams, Format, ReadOptions, TextFeatures, read_label_map};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Reading data (--config can hold these too)")]
@@ -63,6 +65,10 @@ pub struct ReadArgs {
     /// In Parquet, a column of lists of feature values [default: values]
     #[arg(long, value_name = "NAME")]
     values_column: Option<String>,
+    /// A CSV file of old,new: labels that were renamed or merged. It applies to the rows, and to the
+    /// --warm-start model
+    #[arg(long, value_name = "FILE")]
+    label_map: Option<PathBuf>,
     /// Match features with the --warm-start model's by index, even if they seem to be renumbered
     // Off by default. `ReadOptions::same_indices` says what it gains, why it is off and when to
     // turn it on, from journal/tables.md.
@@ -96,6 +102,7 @@ impl ReadArgs {
             label_column: self.label_column.clone().or(file.label_column),
             weight_column: self.weight_column.clone().or(file.weight_column),
             missing_labels: columns(&self.missing_label, file.missing_labels),
+            label_map: self.label_map.as_deref().map_or(Ok(file.label_map), read_label_map)?,
             text_columns: columns(&self.text_column, file.text_columns),
             category_columns: columns(&self.category_column, file.category_columns),
             number_columns: columns(&self.number_column, file.number_columns),

@@ -51,6 +51,8 @@ pub(crate) struct Identity {
     /// For a warm start whose columns have names, a hash that covers them, and `same_indices`. They
     /// decide which of the parent's weights it takes, but the data's hash does not cover them.
     pub names: Option<(Digest, bool)>,
+    /// The hash of the label map, which decides whose weights a merged class starts from.
+    pub label_map: Option<Digest>,
     pub keep_epochs: Option<String>,
     /// Whether the job runs the reference, which must never resume from the trainer's weights.
     pub reference: bool,

@@ -73,6 +73,7 @@ impl<'a> Outputs<'a> {
             names: (config.parent.is_some() && catalogue.has_index_names()).then(|| {
                 (catalogue.header().prediction_digest(), catalogue.options().same_indices)
             }),
+            label_map: catalogue.options().label_map.digest(),
             keep_epochs,
             reference: options.reference,
         };

@@ -105,8 +105,8 @@ pub struct ReportOptions<'a> {
     pub label_separator: Option<&'a str>,
 }
 
-/// For each true label, how many of its rows were given each class.
-type ConfusionMatrix = BTreeMap<String, BTreeMap<u32, u64>>;
+/// For each true label, how many of its rows were given each label.
+type ConfusionMatrix<'a> = BTreeMap<String, BTreeMap<&'a str, u64>>;
 
 /// Measures a model on files of labelled rows. [`Report::measure`] gives more figures.
 pub fn evaluate(model: &dyn Scorer, data: &[impl AsRef<Path>], format: Format) -> Result<Metrics> {
@@ -117,7 +117,8 @@ pub fn evaluate(model: &dyn Scorer, data: &[impl AsRef<Path>], format: Format) -
 impl Report {
     /// Scores `rows`, which must all have labels.
     pub fn measure(model: &dyn Scorer, rows: Batches, options: ReportOptions) -> Result<Self> {
-        let labels = model.catalogue().labels();
+        let renamed = model.catalogue().labels().iter().map(|it| rows.label_map().apply(it));
+        let labels = &Vec::from_iter(renamed.map(str::to_owned));
         let taxonomy = options.label_separator.map(|it| Taxonomy::new(it, labels)).transpose()?;
         let mut answers = Answers::new(model, rows.labelled(), EVALUATED_TOP);
         let (mut evaluation, mut curve) = (Evaluation::default(), CoverageCurve::default());
@@ -126,12 +127,12 @@ impl Report {
             curve.add(answer.best_probability(), answer.is_in_top(1));
             if options.per_class || taxonomy.is_some() {
                 let given = confusions.entry(answer.label.clone()).or_default();
-                *given.entry(answer.partial.best()[0].class).or_default() += 1;
+                *given.entry(&labels[answer.partial.best()[0].class as usize]).or_default() += 1;
             }
             evaluation.add(answer);
         }
         let cells = confusions.iter().flat_map(|(truth, given)| {
-            given.iter().map(move |(&class, &rows)| (&**truth, &*labels[class as usize], rows))
+            given.iter().map(move |(&label, &rows)| (&**truth, label, rows))
         });
         let metrics = evaluation.finish(model.penalty() * model.squared_norm()? / 2.0)?;
         Ok(Self {
@@ -141,26 +142,29 @@ impl Report {
             coverage: curve.at_usual_precisions(),
             unseen: answers.unseen_values(),
             levels: taxonomy.map(|it| it.accuracy_by_level(cells)).unwrap_or_default(),
-            classes: if options.per_class { class_metrics(model, confusions) } else { Vec::new() },
+            classes: if options.per_class { class_metrics(model, &confusions) } else { Vec::new() },
         })
     }
 }
 
 /// Returns the figures of each label in the data. Those with most mistakes come first.
-fn class_metrics(model: &dyn Scorer, confusions: ConfusionMatrix) -> Vec<ClassMetrics> {
-    let labels = model.catalogue().labels();
-    let mut predicted = vec![0; labels.len()];
-    for (&class, rows) in confusions.values().flatten() {
-        predicted[class as usize] += rows;
+fn class_metrics(model: &dyn Scorer, confusions: &ConfusionMatrix) -> Vec<ClassMetrics> {
+    let mut predicted = BTreeMap::<&str, u64>::new();
+    for (&label, rows) in confusions.values().flatten() {
+        *predicted.entry(label).or_default() += rows;
     }
-    let describe = |(label, mut answers): (String, BTreeMap<u32, u64>)| {
-        let (rows, class) = (answers.values().sum::<u64>(), model.catalogue().class_of(&label));
-        let right = class.and_then(|class| answers.remove(&class)).unwrap_or(0);
-        let predicted = class.map_or(0, |class| predicted[class as usize]);
+    let describe = |(label, answers): (&String, &BTreeMap<&str, u64>)| {
+        // A model of an earlier release may spell the label in another way.
+        let class = model.catalogue().class_of(label);
+        let own = class.map_or(label, |it| &model.catalogue().labels()[it as usize]).as_str();
+        let (label, mut answers) = (label.clone(), answers.clone());
+        let rows = answers.values().sum::<u64>();
+        let right = answers.remove(own).unwrap_or(0);
+        let predicted = predicted.get(own).copied().unwrap_or(0);
         let mut wrong = Vec::from_iter(answers);
         wrong.sort_by_key(|&(_, rows)| Reverse(rows));
         let wrong = wrong.into_iter().take(CONFUSIONS_KEPT);
-        let confusion = |(class, rows)| Confusion { label: labels[class as usize].clone(), rows };
+        let confusion = |(label, rows): (&str, u64)| Confusion { label: label.to_owned(), rows };
         let metrics = ClassMetrics {
             label,
             rows,
@@ -171,7 +175,7 @@ fn class_metrics(model: &dyn Scorer, confusions: ConfusionMatrix) -> Vec<ClassMe
         };
         (rows - right, metrics)
     };
-    let mut classes: Vec<_> = confusions.into_iter().map(describe).collect();
+    let mut classes: Vec<_> = confusions.iter().map(describe).collect();
     classes.sort_by_key(|&(mistakes, _)| Reverse(mistakes));
     classes.into_iter().map(|(_, class)| class).collect()
 }
@@ -198,7 +202,7 @@ impl Evaluation {
     pub fn add(&mut self, answer: Answer) {
         self.rows += 1;
         self.in_top5 += u64::from(answer.is_in_top(5));
-        if let Some(loss) = answer.partial.loss() {
+        if let Some(loss) = answer.loss() {
             self.known_rows += 1;
             self.loss += loss;
         }

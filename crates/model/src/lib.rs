@@ -20,6 +20,7 @@ mod folder;
 mod inherit;
 mod local;
 mod predict;
+mod renaming;
 mod scorer;
 mod scoring;
 mod taxonomy;

@@ -5,10 +5,13 @@ use std::path::{Path, PathBuf};
 
 use rotamax_base::{Digest, Error, Result};
 use rotamax_features::{Catalogue, QueryOptions, RowReader, UnseenValues};
-use rotamax_sources::{EncodedRow, RawRow, RowId, ValueCounts};
+use rotamax_sources::{EncodedRow, LabelMap, RawRow, RowId, ValueCounts};
 use serde::Serialize;
 
-use crate::{BlockWeights, Partial, Provenance, Query, Scored};
+use crate::{
+    BlockWeights, Partial, Provenance, Query, Scored,
+    renaming::{RenamedClasses, joint_loss},
+};
 
 /// One epoch of one model: a folder or a compact file on this machine, or a job on a cluster.
 pub trait Scorer {
@@ -159,6 +162,17 @@ impl<'a> Batches<'a> {
         Self { reader: self.reader.labelled() }
     }
 
+    /// See [`RowReader::with_label_map`].
+    #[must_use]
+    pub fn with_label_map(self, map: Option<LabelMap>) -> Self {
+        Self { reader: self.reader.with_label_map(map) }
+    }
+
+    /// Returns the map by which the rows' labels are renamed.
+    pub fn label_map(&self) -> &LabelMap {
+        self.reader.label_map()
+    }
+
     /// Returns how many rows so far could not be read.
     pub fn bad_rows(&self) -> u64 {
         self.reader.bad_rows()
@@ -194,9 +208,26 @@ pub struct Answer {
     pub has_features: bool,
     /// The scores, which cover every class.
     pub partial: Partial,
+    /// The other classes that a label map has merged into the label, each with its loss.
+    merged: Vec<(u32, f64)>,
 }
 
 impl Answer {
+    /// Makes the answer to a row with this label and class.
+    pub fn new(label: String, class: Option<u32>, has_features: bool, partial: Partial) -> Self {
+        Self { label, class, has_features, partial, merged: Vec::new() }
+    }
+
+    /// Returns `−ln p` of the row's label, if the model has it.
+    pub fn loss(&self) -> Option<f64> {
+        joint_loss(self.partial.loss().into_iter().chain(self.merged.iter().map(|it| it.1)))
+    }
+
+    /// Returns whether this class has the row's label.
+    pub fn is_right(&self, class: u32) -> bool {
+        self.class == Some(class) || self.merged.iter().any(|it| it.0 == class)
+    }
+
     /// Returns the probability of the best class.
     pub fn best_probability(&self) -> f64 {
         self.partial.probability(self.partial.best()[0])
@@ -204,24 +235,7 @@ impl Answer {
 
     /// Returns whether the row's true class is among the `top` best.
     pub fn is_in_top(&self, top: usize) -> bool {
-        self.partial.best().iter().take(top).any(|best| Some(best.class) == self.class)
-    }
-}
-
-impl Batch {
-    /// Pairs each row with its complete answer.
-    fn answered(
-        self,
-        partials: Vec<Partial>,
-        catalogue: &Catalogue,
-    ) -> impl Iterator<Item = Answer> {
-        let rows = self.labels.into_iter().zip(self.queries).zip(partials);
-        rows.map(|((label, query), partial)| Answer {
-            label,
-            class: query.class,
-            has_features: !catalogue.is_blank(&query.nonzeros),
-            partial,
-        })
+        self.partial.best().iter().take(top).any(|best| self.is_right(best.class))
     }
 }
 
@@ -229,6 +243,7 @@ impl Batch {
 pub struct Answers<'a> {
     model: &'a dyn Scorer,
     batches: Batches<'a>,
+    renamed: RenamedClasses,
     top: u32,
     ready: Box<dyn Iterator<Item = (u64, Answer)> + 'a>,
     scored_rows: u64,
@@ -241,6 +256,7 @@ impl<'a> Answers<'a> {
         let top = top.min(model.catalogue().shape().classes);
         Self {
             model,
+            renamed: RenamedClasses::new(model.catalogue(), batches.label_map()),
             batches,
             top,
             ready: Box::new(std::iter::empty()),
@@ -279,13 +295,37 @@ impl<'a> Answers<'a> {
         let Some(mut batch) = self.batches.next_batch(self.model.batch_bytes(), self.top)? else {
             return Ok(None);
         };
-        let partials = score_all_classes(self.model, &batch.queries, self.top)?;
         self.counts.add(&batch.counts);
         let numbers = (self.scored_rows..).zip(std::mem::take(&mut batch.bad_rows_before));
-        self.scored_rows += partials.len() as u64;
+        self.scored_rows += batch.queries.len() as u64;
         let numbers = numbers.map(|(good, bad)| good + bad);
-        self.ready = Box::new(numbers.zip(batch.answered(partials, self.model.catalogue())));
+        self.ready = Box::new(numbers.zip(self.answer(batch)?));
         Ok(self.ready.next())
+    }
+
+    fn answer(&self, Batch { labels, mut queries, .. }: Batch) -> Result<Vec<Answer>> {
+        let classes = Vec::from_iter(labels.iter().map(|label| self.renamed.of(label)));
+        for (query, classes) in queries.iter_mut().zip(&classes) {
+            query.class = classes.first().copied().or(query.class);
+        }
+        let partials = score_all_classes(self.model, &queries, self.top)?;
+        let rows = labels.into_iter().zip(&queries).zip(partials);
+        let mut answers = Vec::from_iter(rows.map(|((label, query), partial)| {
+            let has_features = !self.model.catalogue().is_blank(&query.nonzeros);
+            Answer::new(label, query.class, has_features, partial)
+        }));
+        // A query gives the loss of one class, so a row is scored again for each merged class.
+        for nth in 1..classes.iter().map(|it| it.len()).max().unwrap_or(0) {
+            let rows = Vec::from_iter((0..queries.len()).filter(|&row| nth < classes[row].len()));
+            let again =
+                |&row: &usize| Query { class: Some(classes[row][nth]), ..queries[row].clone() };
+            let partials =
+                score_all_classes(self.model, &Vec::from_iter(rows.iter().map(again)), 1)?;
+            for (row, partial) in rows.into_iter().zip(partials) {
+                answers[row].merged.extend(partial.loss().map(|loss| (classes[row][nth], loss)));
+            }
+        }
+        Ok(answers)
     }
 }
 

@@ -95,7 +95,7 @@ impl LabelledRows {
         for (row, partial) in (first..).zip(partials) {
             let (label, class) = (self.labels[row].clone(), self.queries[row].class);
             let has_features = !self.queries[row].nonzeros.is_empty();
-            evaluation.add(Answer { label, class, has_features, partial });
+            evaluation.add(Answer::new(label, class, has_features, partial));
         }
     }
 }

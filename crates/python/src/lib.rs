@@ -12,6 +12,8 @@ mod model;
 mod task;
 mod train;
 
+use std::path::PathBuf;
+
 use pyo3::prelude::*;
 use rotamax_base::{ByteSize, Error, Result, address};
 use serde::{Serialize, de::DeserializeOwned};
@@ -28,6 +30,7 @@ fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(period_text, module)?)?;
     module.add_function(wrap_pyfunction!(vector_text, module)?)?;
     module.add_function(wrap_pyfunction!(find_column, module)?)?;
+    module.add_function(wrap_pyfunction!(read_label_map, module)?)?;
     module.add_class::<cluster::Cluster>()?;
     module.add_class::<model::Model>()
 }
@@ -61,6 +64,12 @@ fn period_text(metadata: &str, ordinal: i64) -> String {
 fn vector_text(floats: &[u8]) -> String {
     let numbers = Vec::from_iter(floats.as_chunks().0.iter().map(|&it| f32::from_ne_bytes(it)));
     if numbers.iter().all(|it| it.is_finite()) { to_json(&numbers) } else { format!("{numbers:?}") }
+}
+
+/// Returns the pairs of a label map's file, as a JSON object.
+#[pyfunction]
+fn read_label_map(py: Python, path: PathBuf) -> PyResult<String> {
+    py.detach(|| rotamax_sources::read_label_map(&path)).map(|it| to_json(&it)).map_err(exception)
 }
 
 #[pyfunction]

@@ -14,7 +14,7 @@ use rotamax_model::{
     compare::{CompareOptions, Limits, compare},
     explain, predict, row_bytes,
 };
-use rotamax_sources::{CsrRows, EncodedRow, Format, RawRow, ValueCounts};
+use rotamax_sources::{CsrRows, EncodedRow, Format, LabelMap, RawRow, ValueCounts};
 use serde_json::json;
 
 use crate::{
@@ -59,6 +59,9 @@ type Array<'py, T> = Bound<'py, PyArray1<T>>;
 type BadRows = Vec<(usize, String)>;
 type Predictions<'py, 'a> =
     (Array<'py, u32>, Array<'py, f64>, Vec<Option<&'a str>>, String, BadRows);
+
+/// The new name of each old label.
+type LabelPairs = std::collections::BTreeMap<String, String>;
 
 #[pymethods]
 impl Model {
@@ -245,10 +248,12 @@ impl Model {
         data: Vec<PathBuf>,
         per_class: bool,
         label_separator: Option<&str>,
-        format: &str,
+        reading: (String, Option<LabelPairs>),
     ) -> PyResult<String> {
+        let (format, pairs) = reading;
         Task::run(py, 0, None, |_| {
             let rows = Batches::open(&data, format.parse::<Format>()?, self.catalogue())?;
+            let rows = rows.with_label_map(pairs.map(LabelMap::new).transpose()?);
             Ok(to_json(&Report::measure(self, rows, ReportOptions { per_class, label_separator })?))
         })
     }
@@ -277,12 +282,14 @@ impl Model {
         names: (String, String),
         files: (Vec<PathBuf>, Vec<PathBuf>),
         limits: (Option<f64>, Option<f64>),
-        format: &str,
+        reading: (String, Option<LabelPairs>),
     ) -> PyResult<(String, String, String, Vec<String>)> {
-        let (data, old_data) = files;
+        let ((data, old_data), (format, pairs)) = (files, reading);
         Task::run(py, 0, None, |_| {
             let limits = Limits::new(limits.0, limits.1)?;
-            let options = CompareOptions { old_data, limits, ..format.parse::<Format>()?.into() };
+            let label_map = pairs.map(LabelMap::new).transpose()?;
+            let options =
+                CompareOptions { old_data, label_map, limits, ..format.parse::<Format>()?.into() };
             let found = compare((&names.0, self), (&names.1, new), &data, options)?;
             Ok((to_json(&found), found.to_string(), found.to_html(), found.warnings().collect()))
         })

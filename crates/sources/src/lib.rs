@@ -14,8 +14,8 @@ mod row;
 mod support;
 
 pub use options::{
-    CharNgrams, ColumnKind, FeatureColumn, FeatureColumns, Format, MissingLabels, ModelColumns,
-    NumberedTable, ParentOptions, ReadOptions, TextFeatures, is_missing_mark,
+    CharNgrams, ColumnKind, FeatureColumn, FeatureColumns, Format, LabelMap, MissingLabels,
+    ModelColumns, NumberedTable, ParentOptions, ReadOptions, TextFeatures, is_missing_mark,
 };
 pub use read::{
     LONGEST_LINE_BYTES, Lists, Origin, Outline, PieceReader, Purpose,
@@ -25,6 +25,7 @@ pub use read::{
     csr::CsrRows,
     evidence::{Clue, Evidence},
     fasttext::{before_separator, joined_label},
+    label_map_file::read_label_map,
     libsvm::read_line as read_libsvm_line,
     line_sizes::LineSizes,
     part::{

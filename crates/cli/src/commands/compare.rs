@@ -4,7 +4,7 @@ use std::{io::Write, path::PathBuf};
 
 use rotamax_base::{Error, Result};
 use rotamax_model::compare::{CompareOptions, Comparison, Limits, compare};
-use rotamax_sources::Format;
+use rotamax_sources::{Format, read_label_map};
 
 use crate::{Global, models::ScoreArgs, output};
 
@@ -47,6 +47,10 @@ pub struct Args {
     // where changed answers have a cost.
     #[arg(long, value_name = "SHARE", requires = "data", allow_negative_numbers = true)]
     max_churn: Option<f64>,
+    /// A CSV file of old,new: labels that were renamed or merged. It applies to the rows and to both models
+    /// [default: the one that NEW was trained with]
+    #[arg(long, value_name = "FILE")]
+    label_map: Option<PathBuf>,
     #[command(flatten)]
     scoring: ScoreArgs,
 }
@@ -62,11 +66,16 @@ pub fn run(args: Args, global: &Global) -> Result<u8> {
     let options = CompareOptions {
         reading: args.scoring.reading(),
         old_data: args.old_data.clone(),
+        label_map: args.label_map.as_deref().map(read_label_map).transpose()?,
         limits: Limits::new(args.tolerance, args.max_churn)?,
     };
     let comparison = args.scoring.with_models([&args.old, &args.new], global, |[old, new]| {
         if let Some(path) = &args.html {
-            global.check_output(path, &[&args.data[..], &args.old_data].concat(), &[old, new])?;
+            global.check_output(
+                path,
+                &[&args.data[..], &args.old_data, args.label_map.as_slice()].concat(),
+                &[old, new],
+            )?;
             output::check_store(path)?;
         }
         compare((&args.old, old), (&args.new, new), &args.data, options)

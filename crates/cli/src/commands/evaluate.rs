@@ -7,6 +7,7 @@ use rotamax_base::Result;
 use rotamax_model::{
     Batches, ClassMetrics, Coverage, LevelAccuracy, Metrics, Report, ReportOptions,
 };
+use rotamax_sources::read_label_map;
 
 use crate::{Global, models::ScoreArgs, output};
 
@@ -36,6 +37,10 @@ pub struct Args {
     /// accuracy at each level is then given too
     #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
     label_separator: Option<String>,
+    /// A CSV file of old,new: labels that were renamed or merged. It applies to the rows and to the model
+    /// [default: the one that the model was trained with]
+    #[arg(long, value_name = "FILE")]
+    label_map: Option<PathBuf>,
     #[command(flatten)]
     scoring: ScoreArgs,
 }
@@ -45,9 +50,10 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         per_class: args.per_class,
         label_separator: args.label_separator.as_deref(),
     };
+    let label_map = args.label_map.as_deref().map(read_label_map).transpose()?;
     let report = args.scoring.with_models([&args.model], global, |[model]| {
         let rows = Batches::open(&args.data, args.scoring.reading(), model.catalogue())?;
-        Report::measure(model, rows, options)
+        Report::measure(model, rows.with_label_map(label_map), options)
     })?;
     global.report(&report, |report| fmt::from_fn(|f| write_report(f, report)).to_string())?;
     output::warn(report.unseen.iter().flat_map(|column| &column.warning));

@@ -43,13 +43,17 @@ impl CatalogueHeader {
         self.respelt_labels().chain(self.own_labels()).collect()
     }
 
-    /// For each of `parent`'s classes, the class here that has the same label. If several classes of
-    /// either model have spellings of one label, the one with the most rows is the match.
+    /// For each of `parent`'s classes, the class here that has the same label, or the new name that
+    /// this job's label map gives it. If several classes of either model have one label or spellings
+    /// of it, the one with the most rows is the match.
     pub fn match_classes(&self, parent: &Self) -> Vec<Option<u32>> {
         let spelling = |it: &Self| (it.options.untyped_cells, it.options.uncomposed_text);
         let is_respelt = spelling(self) != spelling(parent);
         let mut parent_classes = HashMap::default();
-        for (label, class) in parent.labels_to_match(is_respelt) {
+        let renamed = parent.labels().iter().zip(0..).filter_map(|(label, class)| {
+            Some((label_hash(self.options.label_map.new_name(label)?.as_bytes()), class))
+        });
+        for (label, class) in parent.labels_to_match(is_respelt).chain(renamed) {
             let found = parent_classes.entry(label).or_insert(class);
             *found = parent.larger_class(*found, class);
         }

@@ -2,10 +2,11 @@
 
 use rotamax_base::Hasher;
 use rotamax_features::Catalogue;
+use rotamax_sources::LabelMap;
 use serde::Serialize;
 use serde_json::Value;
 
-use crate::{Provenance, Scorer};
+use crate::{Provenance, Scorer, renaming::RenamedClasses};
 
 /// What two models are, and how their inputs differ. It needs no test rows.
 #[derive(Clone, Debug, Serialize)]
@@ -66,7 +67,7 @@ pub struct Difference {
 }
 
 impl Identity {
-    pub(super) fn of(old: (&str, &dyn Scorer), new: (&str, &dyn Scorer)) -> Self {
+    pub(super) fn of(old: (&str, &dyn Scorer), new: (&str, &dyn Scorer), map: &LabelMap) -> Self {
         let side = |(name, model): (&str, &dyn Scorer)| Side {
             name: name.to_owned(),
             provenance: model.provenance().clone(),
@@ -80,8 +81,8 @@ impl Identity {
             old: side(old),
             new: side(new),
             differences: differences(old.1, new.1),
-            classes_added: only_in(after, before),
-            classes_gone: only_in(before, after),
+            classes_added: only_in(after, before, map),
+            classes_gone: only_in(before, after, map),
         }
     }
 }
@@ -118,6 +119,7 @@ fn inputs(model: &dyn Scorer) -> Vec<(Input, String, Value)> {
         (Input::Configuration, "min_count", options.min_count.into()),
         (Input::Configuration, "max_features", options.max_features.into()),
         (Input::Configuration, "same_indices", options.same_indices.into()),
+        (Input::Configuration, "label_map", options.label_map.digest().map(|it| it.short()).into()),
         (Input::Epoch, "epoch", (*epoch).into()),
         (Input::Compaction, "compact, with prune", model.compaction().map(|it| it.prune).into()),
     ];
@@ -144,6 +146,8 @@ fn names_of(catalogue: &Catalogue) -> Option<String> {
     (count > 0).then(|| format!("{count} with hash {}", hasher.finish().short()))
 }
 
-fn only_in(catalogue: &Catalogue, other: &Catalogue) -> Vec<String> {
-    catalogue.labels().iter().filter(|label| other.class_of(label).is_none()).cloned().collect()
+fn only_in(catalogue: &Catalogue, other: &Catalogue, map: &LabelMap) -> Vec<String> {
+    let renamed = RenamedClasses::new(other, map);
+    let is_absent = |label: &str| other.class_of(label).is_none() && renamed.of(label).is_empty();
+    catalogue.labels().iter().filter(|label| is_absent(map.apply(label))).cloned().collect()
 }

@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 
 use rotamax_base::Result;
 use rotamax_features::QueryOptions;
+use rotamax_sources::LabelMap;
 use serde::Serialize;
 
 pub use self::{
@@ -42,13 +43,21 @@ pub struct CompareOptions {
     /// The same rows with the old model's own columns or indices. If there are none, both models
     /// read the same files.
     pub old_data: Vec<PathBuf>,
+    /// The new names of labels, which apply to the rows and to both models. By default they are
+    /// those that the new model was trained with.
+    pub label_map: Option<LabelMap>,
     /// How far the models may differ.
     pub limits: Limits,
 }
 
 impl<T: Into<QueryOptions>> From<T> for CompareOptions {
     fn from(reading: T) -> Self {
-        Self { reading: reading.into(), old_data: Vec::new(), limits: Limits::default() }
+        Self {
+            reading: reading.into(),
+            old_data: Vec::new(),
+            label_map: None,
+            limits: Limits::default(),
+        }
     }
 }
 
@@ -61,8 +70,9 @@ pub fn compare(
     options: impl Into<CompareOptions>,
 ) -> Result<Comparison> {
     let data = Vec::from_iter(data.iter().map(|path| path.as_ref().to_owned()));
-    let CompareOptions { reading, old_data, limits } = options.into();
-    let measure = || TestSet::measure(old.1, new.1, &data, &old_data, reading, limits);
+    let CompareOptions { reading, old_data, label_map, limits } = options.into();
+    let map = label_map.as_ref().unwrap_or(&new.1.catalogue().options().label_map);
+    let measure = || TestSet::measure(old.1, new.1, &data, &old_data, reading, map, limits);
     let test = (!data.is_empty()).then(measure);
-    Ok(Comparison { identity: Identity::of(old, new), test: test.transpose()? })
+    Ok(Comparison { identity: Identity::of(old, new, map), test: test.transpose()? })
 }

@@ -4,6 +4,7 @@ use std::{cmp::Reverse, collections::BTreeMap, path::PathBuf};
 
 use rotamax_base::{Error, Result};
 use rotamax_features::{QueryOptions, RowReader, UnseenValues};
+use rotamax_sources::LabelMap;
 use serde::Serialize;
 
 use super::{
@@ -113,6 +114,7 @@ impl TestSet {
         data: &[PathBuf],
         old_data: &[PathBuf],
         mut options: QueryOptions,
+        label_map: &LabelMap,
         limits: Limits,
     ) -> Result<Self> {
         if data.iter().chain(old_data).any(is_pipe) {
@@ -124,8 +126,9 @@ impl TestSet {
         options.max_bad_rows = options.max_bad_rows.or(new.catalogue().options().max_bad_rows);
         let most_bad_rows = *options.max_bad_rows.get_or_insert(0);
         let rows = |model, data: &[PathBuf]| {
-            RowReader::open(data, Scorer::catalogue(model))
-                .map(|it| it.with_options(options).labelled())
+            RowReader::open(data, Scorer::catalogue(model)).map(|it| {
+                it.with_options(options).with_label_map(Some(label_map.clone())).labelled()
+            })
         };
         let shared_rows = || rows(old, data)?.without_warnings().numbered_for(new.catalogue());
         let (old_rows, why_hidden) = match old_data {
@@ -154,7 +157,7 @@ impl TestSet {
                     if !old.catalogue().is_same_label(&a.label, new.catalogue(), &b.label) {
                         return Err(disagree());
                     }
-                    counts.add([(old, a), (new, b)]);
+                    counts.add([(old, a), (new, b)], label_map);
                     paired += 1;
                     old_next = old_answers.next_numbered()?;
                     new_next = new_answers.next_numbered()?;
@@ -213,9 +216,9 @@ struct LabelCounts<'a> {
 }
 
 impl<'a> Counts<'a> {
-    fn add(&mut self, answers: [(&'a dyn Scorer, &Answer); 2]) {
+    fn add(&mut self, answers: [(&'a dyn Scorer, &Answer); 2], label_map: &'a LabelMap) {
         let [old_label, new_label] = answers.map(|(model, answer)| {
-            model.catalogue().labels()[answer.partial.best()[0].class as usize].as_str()
+            label_map.apply(&model.catalogue().labels()[answer.partial.best()[0].class as usize])
         });
         for (curve, (_, answer)) in self.curves.iter_mut().zip(answers) {
             curve.add(answer.best_probability(), answer.is_in_top(1));
@@ -225,7 +228,7 @@ impl<'a> Counts<'a> {
         self.chance[1].add(new);
         self.top1.add(old.is_in_top(1), new.is_in_top(1));
         self.top5.add(old.is_in_top(5), new.is_in_top(5));
-        match (old.partial.loss(), new.partial.loss()) {
+        match (old.loss(), new.loss()) {
             (Some(old), Some(new)) => self.loss.add(old, new),
             (None, None) => {
                 self.unknown_rows += 1;

@@ -2,6 +2,7 @@
 
 mod feature_columns;
 mod format;
+mod label_map;
 mod missing_labels;
 mod stored_data;
 mod text_features;
@@ -18,6 +19,7 @@ use self::text_features::LONGEST_WORD_NGRAM;
 pub use self::text_features::{CharNgrams, TextFeatures};
 pub use self::{
     format::Format,
+    label_map::LabelMap,
     missing_labels::{MissingLabels, is_missing_mark},
 };
 
@@ -68,6 +70,8 @@ pub struct ReadOptions {
     /// is a class. See [`MissingLabels`].
     #[serde(rename = "missing_label", deserialize_with = "one_or_many")]
     pub missing_labels: Vec<String>,
+    /// The new names of labels, which apply to the rows and to a warm start's parent.
+    pub label_map: LabelMap,
     /// The column of a table that holds the sample weight.
     pub weight_column: Option<String>,
     /// The columns of a table that hold text.
@@ -184,7 +188,7 @@ fn one_or_many<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<String>, D::Err
 
 impl ReadOptions {
     /// The keys that a user may write in a job file or give to Python.
-    pub const KEYS: [&str; 18] = [
+    pub const KEYS: [&str; 19] = [
         "format",
         "ngrams",
         "char_ngrams",
@@ -195,6 +199,7 @@ impl ReadOptions {
         "first_label",
         "label_column",
         "missing_label",
+        "label_map",
         "weight_column",
         "text_column",
         "category_column",

@@ -141,6 +141,7 @@ impl ReadOptions {
                 "--missing-label",
                 !self.missing_labels.is_empty() && self.missing_labels != stored.missing_labels,
             ),
+            ("--label-map", !self.label_map.is_empty() && self.label_map != stored.label_map),
             ("--first-label", self.first_label && !stored.first_label),
             ("--same-indices", self.same_indices && !stored.same_indices && is_text),
         ];

@@ -14,6 +14,7 @@ mod dialect;
 pub(crate) mod evidence;
 pub(crate) mod fasttext;
 mod json_lines;
+pub(crate) mod label_map_file;
 mod lakehouse;
 pub(crate) mod libsvm;
 pub(crate) mod line_sizes;
@@ -51,7 +52,8 @@ use self::{
     store::{OpenFile, Stream},
 };
 use crate::{
-    CsrRows, Format, MemoryLimit, MissingLabels, NewSink, Piece, RawRow, ReadOptions, StoredBytes,
+    CsrRows, Format, LabelMap, MemoryLimit, MissingLabels, NewSink, Piece, RawRow, ReadOptions,
+    StoredBytes,
     row::{
         cell::{Cell, respell_label},
         memory_limit::InOrder,
@@ -239,6 +241,7 @@ pub struct PieceReader<'a> {
     /// A copy of [`ReadOptions::uncomposed_text`].
     uncomposed_text: bool,
     missing_labels: MissingLabels,
+    label_map: LabelMap,
     memory_limit: Option<Arc<dyn MemoryLimit>>,
     decoder: Box<dyn Decoder + 'a>,
     /// See [`Self::dialect`] and [`Self::take_warning`].
@@ -318,6 +321,7 @@ impl<'a> PieceReader<'a> {
             longest_line,
             uncomposed_text: options.uncomposed_text,
             missing_labels: MissingLabels::of(options),
+            label_map: options.label_map.clone(),
             memory_limit: None,
             decoder,
             dialect,
@@ -369,6 +373,8 @@ impl<'a> PieceReader<'a> {
             respell_label(&mut row.label, self.uncomposed_text);
             if self.missing_labels.contains(&row.label) {
                 row.label.clear();
+            } else if let Some(new) = self.label_map.new_name(&row.label) {
+                new.clone_into(&mut row.label);
             }
             row.tidy().map_err(ReadError::BadRow)?;
         } else if let Some(change) = change_of(&self.file) {

@@ -12,8 +12,9 @@ use super::matching::Renumbering;
 use crate::Catalogue;
 use crate::Featuriser;
 use rotamax_sources::{
-    BadRowLog, EncodedRow, Evidence, Format, LineCounts, MOST_LISTED, MemoryLimit, Origin, Piece,
-    PieceReader, Purpose, RawRow, ReadError, ReadOptions, cut_pieces, list_parts_in_turn,
+    BadRowLog, EncodedRow, Evidence, Format, LabelMap, LineCounts, MOST_LISTED, MemoryLimit,
+    Origin, Piece, PieceReader, Purpose, RawRow, ReadError, ReadOptions, cut_pieces,
+    list_parts_in_turn,
 };
 
 /// What a user may choose about how a model reads rows. The other options are the model's own.
@@ -55,6 +56,11 @@ pub struct RowReader<'a> {
     format_warning: Option<String>,
     warns: bool,
     memory_limit: Option<Arc<dyn MemoryLimit>>,
+}
+
+/// Whether a label is the model's, or is one that the label map has.
+fn is_known(label: &str, catalogue: &Catalogue, options: &ReadOptions) -> bool {
+    catalogue.class_of(label).is_some() || options.label_map.mentions(label)
 }
 
 impl<'a> RowReader<'a> {
@@ -110,6 +116,18 @@ impl<'a> RowReader<'a> {
         self.options.format = format;
         self.options.max_bad_rows = max_bad_rows.or(self.options.max_bad_rows);
         self
+    }
+
+    /// Renames the rows' labels by this map, if there is one, instead of by the model's own.
+    #[must_use]
+    pub fn with_label_map(mut self, map: Option<LabelMap>) -> Self {
+        self.options.label_map = map.unwrap_or(self.options.label_map);
+        self
+    }
+
+    /// The map by which the rows' labels are renamed.
+    pub fn label_map(&self) -> &LabelMap {
+        &self.options.label_map
     }
 
     /// Starts the count of bad rows at `count`, which other readers of the same data have met.
@@ -183,7 +201,7 @@ impl<'a> RowReader<'a> {
                         Origin::Path,
                         &self.options,
                         purpose,
-                        &|label| self.catalogue.class_of(label).is_some(),
+                        &|label| is_known(label, &self.catalogue, &self.options),
                         Featuriser::sink,
                         self.memory_limit.clone(),
                     )?;
@@ -209,7 +227,7 @@ impl<'a> RowReader<'a> {
         if !reader.next_row(row)? {
             return Ok(false);
         }
-        let is_label = |label: &str| self.catalogue.class_of(label).is_some();
+        let is_label = |label: &str| is_known(label, &self.catalogue, &self.options);
         if !self.only_held_out && reader.has_untyped_labels() && !row.label.is_empty() {
             let doubt = (!self.needs_labels).then_some(&mut self.header_doubt);
             check_label(reader, row, &self.options, doubt, is_label)?;

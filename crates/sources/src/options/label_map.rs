@@ -1,0 +1,100 @@
+//! The labels that have been renamed or merged.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use rotamax_base::{Digest, Error, Result};
+use serde::{Deserialize, Serialize, Serializer};
+
+use crate::standard_label;
+
+/// Gives old labels their new names. Several may get one name, which merges their classes.
+///
+/// No new name is also an old one. So the map can be applied to any rows and any model, whether
+/// they have the old labels, the new ones or some of each.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "BTreeMap<String, String>")]
+pub struct LabelMap(Arc<Renames>);
+
+#[derive(Debug, Default, PartialEq, Eq)]
+struct Renames {
+    new_by_old: BTreeMap<String, String>,
+    new_names: BTreeSet<String>,
+}
+
+impl LabelMap {
+    /// Makes a map from pairs of an old label and its new name. A pair may say that a label stays.
+    pub fn new(pairs: impl IntoIterator<Item = (String, String)>) -> Result<Self> {
+        let mut new_by_old = BTreeMap::new();
+        for (old, new) in pairs {
+            let (old, new) = (standard_label(&old), standard_label(&new));
+            if old.is_empty() || new.is_empty() {
+                return Err(Error::bad_input(format!(
+                    "the label map pairs `{old}{new}` with an empty label; give each old label a new name"
+                )));
+            }
+            if let Some(other) = new_by_old.insert(old.clone(), new.clone()).filter(|it| *it != new)
+            {
+                return Err(Error::bad_input(format!(
+                    "the label map gives `{old}` two new names, `{other}` and `{new}`; a map cannot \
+                     split a class, so keep the name that most of its rows now have"
+                )));
+            }
+        }
+        let renamed_again = |new| new_by_old.get(new).filter(|&next| next != new);
+        for (old, new) in &new_by_old {
+            if let Some(next) = renamed_again(new) {
+                return Err(Error::bad_input(format!(
+                    "the label map renames `{old}` to `{new}`, and `{new}` to `{next}`, so `{new}` \
+                     has two meanings; map each label straight to a name that is not renamed"
+                )));
+            }
+        }
+        new_by_old.retain(|old, new| old != new);
+        let new_names = new_by_old.values().cloned().collect();
+        Ok(Self(Arc::new(Renames { new_by_old, new_names })))
+    }
+
+    /// Whether it renames nothing.
+    pub fn is_empty(&self) -> bool {
+        self.0.new_by_old.is_empty()
+    }
+
+    /// The new name of a label, if it has one.
+    #[inline]
+    pub fn new_name(&self, label: &str) -> Option<&str> {
+        self.0.new_by_old.get(label).map(String::as_str)
+    }
+
+    /// The name that a label has now, which may be its own.
+    pub fn apply<'a>(&'a self, label: &'a str) -> &'a str {
+        self.new_name(label).unwrap_or(label)
+    }
+
+    /// Whether the label is an old name or a new one.
+    pub fn mentions(&self, label: &str) -> bool {
+        self.0.new_by_old.contains_key(label) || self.0.new_names.contains(label)
+    }
+
+    /// A hash of the pairs, if there are any.
+    pub fn digest(&self) -> Option<Digest> {
+        let json = || serde_json::to_vec(self).expect("labels are plain data");
+        (!self.is_empty()).then(|| Digest::of(&json()))
+    }
+}
+
+impl TryFrom<BTreeMap<String, String>> for LabelMap {
+    type Error = Error;
+
+    fn try_from(pairs: BTreeMap<String, String>) -> Result<Self> {
+        Self::new(pairs)
+    }
+}
+
+impl Serialize for LabelMap {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        self.0.new_by_old.serialize(to)
+    }
+}

@@ -1,0 +1,36 @@
+//! Reads the file of `--label-map`.
+
+use std::path::Path;
+
+use encoding_rs_io::DecodeReaderBytes;
+use rotamax_base::{Error, Result, address};
+
+use super::store::{OpenFile, any_file, name_of};
+use crate::LabelMap;
+
+/// Reads a CSV file whose rows have an old label and its new name. It may have the header `old,new`.
+pub fn read_label_map(path: &Path) -> Result<LabelMap> {
+    let name = name_of(path)?;
+    address::check_supported(&name)?;
+    let text = DecodeReaderBytes::new(OpenFile::open(&name, &any_file)?.stream_from(0));
+    let mut reader = csv::ReaderBuilder::new();
+    reader.has_headers(false).flexible(true).trim(csv::Trim::All);
+    let mut pairs = Vec::new();
+    for record in reader.from_reader(text).records() {
+        let record = record.map_err(|error| Error::bad_input(error).at(&name))?;
+        let is = |cell: &str, word| cell.eq_ignore_ascii_case(word);
+        match Vec::from_iter(&record)[..] {
+            ref cells if cells.iter().all(|cell| cell.is_empty()) => {}
+            [old, new] if is(old, "old") && is(new, "new") && pairs.is_empty() => {}
+            [old, new] if !(is(old, "new") && is(new, "old")) => {
+                pairs.push((old.into(), new.into()))
+            }
+            _ => {
+                let line = record.position().map_or(1, csv::Position::line);
+                let problem = "a label map needs the two columns old,new with a comma between them";
+                return Err(Error::bad_input(problem).at(format_args!("{name}:{line}")));
+            }
+        }
+    }
+    LabelMap::new(pairs).map_err(|error| error.at(&name))
+}

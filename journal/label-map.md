@@ -1,0 +1,29 @@
+# Renamed and merged labels
+
+Models were matched by label. After a change of the taxonomy, whichever model had other names than the test rows lost every
+row of those classes, so the gate's verdict depended on the week that the test rows came from. A warm start forgot the classes.
+
+## Where the map applies
+
+| Option | Why not, or why |
+|---|---|
+| To the old model only, or the parent only | The user must know which rows have which names, and a table in mid-migration has both |
+| To the rows only | The old model's answers stay wrong |
+| **To every label, in rows and models alike** | One rule, and `train` with a map gives the bits of `train` on renamed rows |
+
+The last needs a map that can be applied twice without harm. So no new name may also be an old one. `a,b` with `b,c` could be
+two weeks' renames, or a shift in one week, and a row that says `b` cannot tell us which. Such a map is refused.
+
+## Merged classes
+
+A model's answer is its best class, renamed. Adding the merged probabilities first would sometimes give a better answer, but
+not one that `predict` gives, and the thresholds of `coverage` would no longer be those of `--min-probability`. The log-loss does
+add them, or a merge would count against the old model. A scorer returns one true class's score for a query, so a row is scored
+again for each further class of its label. That keeps merges out of the scorers and out of the cluster's messages.
+
+A warm start takes the weights of a merged class's largest member. A sum of exponentials is not linear in the features, so no
+weights are exact, and the members may lie in different class blocks. We did not measure a mean of the members against this.
+
+## Limit
+
+The map travels among the reading options, so it is in the submission's record, which may have 1 MiB. Labels that stay take no room.

@@ -1,0 +1,113 @@
+"""Classes that were renamed or merged, in training, warm starts, `evaluate` and `compare`."""
+
+import random
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+import pytest
+from conftest import command
+
+import rotamax
+from rotamax.errors import BadInputError
+
+MAP = {"k0": "Mugs, tall", "k1": "k2", "k3": "tableware", "k4": "tableware"}
+
+
+def table(rows: int, seed: int) -> pd.DataFrame:
+    draw = random.Random(seed)
+    kinds = [int(12 * draw.random() ** 1.5) for _ in range(rows)]
+    texts = [" ".join(f"w{2 * kind + draw.randrange(5)}" for _ in range(3)) for kind in kinds]
+    return pd.DataFrame({"label": [f"k{kind}" for kind in kinds], "text": texts})
+
+
+def renamed(rows: pd.DataFrame) -> pd.DataFrame:
+    return rows.replace({"label": MAP})
+
+
+TRAIN, TEST = table(3000, 0), table(1500, 1)
+
+
+@pytest.fixture(scope="module")
+def old() -> rotamax.Model:
+    return rotamax.train(TRAIN)
+
+
+@pytest.fixture
+def files(tmp_path: Path, monkeypatch: pytest.MonkeyPatch, old: rotamax.Model) -> None:
+    monkeypatch.chdir(tmp_path)
+    TRAIN.to_csv("train.csv", index=False)
+    TEST.to_csv("test.csv", index=False)
+    pd.DataFrame(MAP.items(), columns=["old", "new"]).to_csv("map.csv", index=False)
+    old.save("old")
+
+
+def test_rows_with_old_labels_give_the_model_of_renamed_rows() -> None:
+    mixed = pd.concat([TRAIN[:1000], renamed(TRAIN[1000:])])
+    expected = rotamax.train(renamed(TRAIN))
+    assert rotamax.train(mixed, label_map=MAP).fingerprint == expected.fingerprint
+    matrix = np.random.default_rng(0).random((3000, 4))
+    expected = rotamax.train(matrix, renamed(TRAIN).label)
+    assert rotamax.train(matrix, TRAIN.label, label_map=MAP).fingerprint == expected.fingerprint
+
+
+def test_evaluate_renames_the_answers_and_adds_merged_probabilities(old: rotamax.Model) -> None:
+    labels, probabilities = old.predict(TEST, top=12)
+    is_true = pd.DataFrame(labels).replace(MAP).to_numpy() == renamed(TEST)[["label"]].to_numpy()
+    for rows in TEST, renamed(TEST):
+        report = old.evaluate(rows, label_map=MAP)
+        assert report["top1"] == is_true[:, 0].mean()
+        assert report["top5"] == is_true[:, :5].any(axis=1).mean()
+        losses = -np.log((probabilities * is_true).sum(axis=1))
+        assert report["log_loss"] == pytest.approx(losses.mean(), rel=1e-4)
+    classes = old.evaluate_per_class(TEST, label_map=MAP)
+    assert {it["label"] for it in classes} == set(renamed(TEST).label)
+    assert sum(it["predicted"] for it in classes) == len(TEST)
+    assert sum(it["recall"] * it["rows"] for it in classes) == pytest.approx(is_true[:, 0].sum())
+
+
+def test_compare_gives_one_verdict_for_old_and_new_test_labels(old: rotamax.Model) -> None:
+    new = rotamax.train(renamed(TRAIN))
+    found, other = (old.compare(new, rows, label_map=MAP) for rows in (TEST, renamed(TEST)))
+    assert found["test"] == other["test"] and found["test"]["passes"]
+    assert abs(found["test"]["top1"]["change"]["value"]) < 0.02
+    assert found["test"]["changed"]["value"] < 0.1
+    assert found["classes_added"] == found["classes_gone"] == []
+    assert old.compare(rotamax.train(TRAIN, label_map=MAP), TEST)["test"] == found["test"]
+
+
+def test_a_warm_start_inherits_renamed_classes(files: None, cluster: Path) -> None:
+    # The step is too small to learn anything, so all that the child knows is inherited.
+    job = ["train.csv", "--warm-start", "./old", "--epochs", 1, "--step", 1e-6]
+    job += ["--label-map", "map.csv"]
+    fingerprint = command("train", *job, "--out", "new")["fingerprint"]
+    classes = command("evaluate", "new", "test.csv", "--per-class")["classes"]
+    recalls = {it["label"]: it["recall"] for it in classes}
+    assert recalls["Mugs, tall"] > 0.8 and recalls["tableware"] > 0.4
+    assert command("submit", *job, "--wait", "--cluster", cluster)["fingerprint"] == fingerprint
+    assert command("audit", "new", "train.csv", "--warm-start", "old")["passed"]
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])
+def test_a_map_is_read_as_a_spreadsheet_saves_it(files: None, encoding: str) -> None:
+    expected = command("evaluate", "old", "test.csv", "--label-map", "map.csv")
+    text = 'k0,"Mugs, tall"\r\nk1, k2\r\nk2,k2\r\nk3,tableware\r\nk4,tableware\r\nk1,k2\r\n,\r\n'
+    Path("saved.csv").write_bytes(text.encode(encoding))
+    assert command("evaluate", "old", "test.csv", "--label-map", "saved.csv") == expected
+
+
+@pytest.mark.parametrize(
+    ("text", "cause"),
+    [
+        ("a,b\na,c\n", "`a` two new names"),
+        ("a,a\na,c\n", "`a` two new names"),
+        ("a,b\nb,c\n", "`b` has two meanings"),
+        ("a,\n", "empty label"),
+        ("a,b\nc;d\n", "map.csv:2: .* a comma"),
+        ("new,old\nb,a\n", "old,new"),
+    ],
+)
+def test_an_unclear_map_is_refused(files: None, old: rotamax.Model, text: str, cause: str) -> None:
+    Path("map.csv").write_text(text)
+    with pytest.raises(BadInputError, match=cause):
+        old.evaluate(TEST, label_map="map.csv")
