@@ -25,6 +25,7 @@ use rotamax_model::NormalizerReader;
 use crate::{
     Event, Progress,
     budget::Plan,
+    indexed_blocks::IndexedBlocks,
     store::{Slot, Store},
     table::Table,
 };
@@ -51,6 +52,8 @@ pub(crate) struct Engine<'a> {
     partial_sums: Table<PartialSum>,
     /// The number of the slice that is in memory, and its example blocks.
     loaded: Option<(usize, Vec<Examples>)>,
+    /// The example blocks that have been indexed, if several slices take turns in memory.
+    indexed: Option<IndexedBlocks>,
     /// A lap runner and a list for its mass, for each worker thread.
     runners: Vec<Mutex<(LapRunner, MassList)>>,
     /// A lock for each split lap that the plan lets be combined at the same time.
@@ -94,6 +97,8 @@ impl<'a> Engine<'a> {
             normalizers: Table::new(data, spill())?,
             partial_sums: Table::new(data, spill())?,
             loaded: None,
+            indexed: (plan.slices.len() > 1)
+                .then(|| IndexedBlocks::new(schedule.layout().shape.example_blocks, scratch)),
             runners: (0..plan.workers).map(runner).map(Mutex::new).collect(),
             combiner_permits: (0..plan.combiners).map(|_| Mutex::default()).collect(),
             plan,
@@ -222,7 +227,10 @@ impl<'a> Engine<'a> {
         // There is room for only one slice, so the old one must go first.
         self.loaded = None;
         let indexes = Vec::from_iter(self.plan.slices[slice].clone());
-        let index = |&index: &u32| self.schedule.index(index, &*self.data.block(index)?);
+        let index = |&index: &u32| {
+            let make = || self.schedule.index(index, &*self.data.block(index)?);
+            self.indexed.as_ref().map_or_else(make, |indexed| indexed.read_or_make(index, make))
+        };
         self.loaded = Some((slice, map(self.plan.workers, &indexes, index)?));
         Ok(())
     }

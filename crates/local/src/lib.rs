@@ -10,6 +10,7 @@ mod audit;
 mod budget;
 mod checkpoint;
 mod engine;
+mod indexed_blocks;
 mod job;
 mod options;
 mod outputs;
