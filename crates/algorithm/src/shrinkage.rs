@@ -42,11 +42,19 @@ impl Shrinkage {
         while self.ranges.pop_if(|&mut (end, _)| end <= feature).is_some() {}
         let Some(&(_, factor)) = self.ranges.last() else { return *row };
         let factor = ONE as i32 - ((ONE - f64::from(factor)) * share) as i32;
-        let dither = (mix(self.key ^ u64::from(feature)) >> 49) as i32;
-        let mut shrunken = *row;
-        for weight in &mut shrunken.0 {
-            *weight = ((i32::from(*weight) * factor + dither) >> 15) as i16;
-        }
-        shrunken
+        let dither = (mix(self.key ^ u64::from(feature)) >> 49) as i16;
+        // Products of 16-bit numbers compile to vector code on any processor.
+        let Ok(factor) = i16::try_from(factor) else { return *row };
+        scaled(row, factor, dither)
     }
+}
+
+/// Once this is inlined, the compiler no longer sees that the factor has 16 bits.
+#[inline(never)]
+fn scaled(row: &WeightRow, factor: i16, dither: i16) -> WeightRow {
+    let mut shrunken = *row;
+    for weight in &mut shrunken.0 {
+        *weight = ((i32::from(*weight) * i32::from(factor) + i32::from(dither)) >> 15) as i16;
+    }
+    shrunken
 }

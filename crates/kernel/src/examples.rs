@@ -184,15 +184,43 @@ pub(crate) struct RowHead {
     /// Where the row's non-zeros start. They end where the next row's start.
     start: u32,
     pub target: Target,
-    /// The row's stored values are multiples of this.
-    pub value_unit: f32,
-    /// `‖x‖²`.
-    pub squared_norm: f32,
+    value_unit: HalfFloat,
+    squared_norm: HalfFloat,
 }
 
-/// The number of arrays in an [`Examples`]: the five of [`Rows`], and three for each inverted
+impl RowHead {
+    /// The row's stored values are multiples of this.
+    #[inline(always)]
+    pub fn value_unit(&self) -> f32 {
+        self.value_unit.value()
+    }
+
+    /// `‖x‖²`, rounded up by less than 1%.
+    #[inline(always)]
+    pub fn squared_norm(&self) -> f32 {
+        self.squared_norm.value()
+    }
+}
+
+/// The upper half of an `f32` that is not negative.
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
+#[repr(C)]
+struct HalfFloat(u16);
+
+impl HalfFloat {
+    fn at_least(value: f32) -> Self {
+        Self(value.to_bits().div_ceil(1 << 16) as u16)
+    }
+
+    #[inline(always)]
+    fn value(self) -> f32 {
+        f32::from_bits(u32::from(self.0) << 16)
+    }
+}
+
+/// The number of arrays in an [`Examples`]: the five of [`Rows`], and two for each inverted
 /// index.
-const ARRAYS: usize = 11;
+const ARRAYS: usize = 9;
 
 /// The start of the buffer of an [`Examples`].
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
@@ -297,8 +325,7 @@ impl Examples {
         let Header { feature_bits, typical_value, .. } = *self.header();
         let index = |first: usize| InvertedIndex {
             directory: self.array(first),
-            starts: self.array(first + 1),
-            lists: self.array(first + 2),
+            lists: self.array(first + 1),
         };
         Rows {
             format: if feature_bits == 0 {
@@ -310,9 +337,9 @@ impl Examples {
             heads: self.array(0),
             rows_by_block: self.array(1),
             block_starts: self.array(2),
-            indexes: [index(3), index(6)],
-            words: self.array(9),
-            relative_sizes: self.array(10),
+            indexes: [index(3), index(5)],
+            words: self.array(7),
+            relative_sizes: self.array(8),
         }
     }
 
@@ -435,8 +462,8 @@ impl ExamplesBuilder {
         // The bits of finite magnitudes are in the same order as the magnitudes.
         let largest = values.iter().map(|value| value.abs().to_bits()).max().unwrap_or(0);
         let steps = ((1 << (self.format.value_bits() - 1)) - 1) as f32;
-        let value_unit = (f32::from_bits(largest) / steps).max(1e-36);
-        let per_unit = 1.0 / value_unit;
+        let value_unit = HalfFloat::at_least((f32::from_bits(largest) / steps).max(1e-36));
+        let per_unit = 1.0 / value_unit.value();
         // After this addition, the low bits hold the nearest integer.
         let rounded =
             |value: &f32| (value * per_unit + ROUNDER).to_bits().wrapping_sub(ROUNDER.to_bits());
@@ -453,6 +480,7 @@ impl ExamplesBuilder {
         self.nonzeros += features.len();
         self.has_negative_values |= values.iter().fold(false, |any, &value| any | (value < 0.0));
         self.sizes.push((squared_norm / values.len().max(1) as f32).sqrt().clamp(1e-30, 1e30));
+        let squared_norm = HalfFloat::at_least(squared_norm);
         self.heads.push(RowHead { start, target, value_unit, squared_norm });
     }
 
@@ -466,7 +494,7 @@ impl ExamplesBuilder {
         let relative_size =
             |size: &f32| (32.0 * size / typical_value + 0.5).clamp(1.0, 255.0) as u8;
         let relative_sizes = Vec::from_iter(self.sizes.iter().map(relative_size));
-        let [positive, negative] =
+        let [mut positive, mut negative] =
             [(1.0, true), (-1.0, self.has_negative_values)].map(|(sign, occurs)| {
                 let entries = OfOneSign { rows: &self, sign, features: hinted_features };
                 if hinted_features > 0 && occurs {
@@ -475,6 +503,7 @@ impl ExamplesBuilder {
                     IndexArrays::default()
                 }
             });
+        IndexArrays::keep_within_bound([&mut positive, &mut negative], self.nonzeros as u64);
         let feature_bits = match self.format {
             NonzeroFormat::Packed { feature_bits } => feature_bits,
             NonzeroFormat::Wide => 0,
@@ -488,10 +517,8 @@ impl ExamplesBuilder {
                 cast_slice(&rows_by_block),
                 cast_slice(&block_starts),
                 cast_slice(&positive.directory),
-                cast_slice(&positive.starts),
                 cast_slice(&positive.lists),
                 cast_slice(&negative.directory),
-                cast_slice(&negative.starts),
                 cast_slice(&negative.lists),
                 // The buffer's end does not fill a huge page, so it has the bytes that are read
                 // least.
@@ -550,7 +577,7 @@ impl Entries for OfOneSign<'_> {
         let (mut batch, mut count) = ([Entry::default(); 2 * BATCH_ENTRIES], 0);
         let ExamplesBuilder { format, heads, words, sizes, .. } = self.rows;
         for (row, size) in sizes.iter().enumerate() {
-            let factor = self.sign * heads[row].value_unit / size;
+            let factor = self.sign * heads[row].value_unit() / size;
             let nonzeros = Nonzeros::of_row(*format, heads, words, row);
             for start in (0..nonzeros.len()).step_by(BATCH_ENTRIES) {
                 // The processor could not predict a branch on whether an entry is wanted.

@@ -1,5 +1,7 @@
 //! An inverted index of an example block: for each feature, the rows that have it.
 
+use std::hint::select_unpredictable;
+
 use bytemuck::{Pod, Zeroable};
 
 use crate::prefetch;
@@ -13,13 +15,30 @@ pub(crate) const BATCH_ENTRIES: usize = 256;
 /// A list is read this many rows at a time, so the last read may run on into the next list.
 pub(crate) const LIST_CHUNK: usize = 4;
 
-/// Says which of 32 consecutive features have a list, and how many earlier features have one.
+/// A list's header has this many bits for where the list ends, and its typical value above them.
+const END_BITS: u32 = 10;
+
+/// A typical value is stored as the bits of an `f32` from this one up, less [`LEAST_VALUE_CODE`].
+/// That gives eight steps in each doubling, from 1/32 to 8.
+const VALUE_SHIFT: u32 = 20;
+const LEAST_VALUE_CODE: u32 = (1.0_f32 / 32.0).to_bits() >> VALUE_SHIFT;
+
+/// The indexes of an example block may take this many bytes, and so many more for each non-zero.
+/// Text usually takes a little less. The rarest features of a block that needs more give no hints.
+const ALLOWED_BYTES: u64 = 256 << 10;
+const ALLOWED_BYTES_PER_NONZERO: u64 = 3;
+
+/// Says which of a *group* of 32 consecutive features have a list, and where those lists are.
 #[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct DirectoryEntry {
     present: u32,
-    lists_before: u32,
+    /// The group's place in [`InvertedIndex::lists`], and the flag [`LONG_GROUP`].
+    start: u32,
 }
+
+/// Marks a group that has too many rows for [`END_BITS`].
+const LONG_GROUP: u32 = 1 << 31;
 
 /// For each feature, a list of the rows that have it. An example block has one index for its
 /// positive values, and one for its negative values.
@@ -28,11 +47,10 @@ pub(crate) struct DirectoryEntry {
 /// value of the row. For tf-idf, the product of the two is close to the real value.
 #[derive(Clone, Copy)]
 pub(crate) struct InvertedIndex<'a> {
-    /// Finds the number of a feature's list. It has one entry for every 32 features.
+    /// An entry for each group, and then an empty one that stands for all later groups.
     pub directory: &'a [DirectoryEntry],
-    /// Where each list starts in `lists`, and then where the last one ends.
-    pub starts: &'a [u32],
-    /// Each list is its typical value (the upper half of an `f32`) followed by its rows.
+    /// Each group has a header for each of its lists, and then the lists' rows. In a long group, each
+    /// header is followed by the upper bits of its list's end. Most groups fit in a cache line.
     pub lists: &'a [u16],
 }
 
@@ -40,7 +58,6 @@ pub(crate) struct InvertedIndex<'a> {
 #[derive(Default)]
 pub(crate) struct IndexArrays {
     pub directory: Vec<DirectoryEntry>,
-    pub starts: Vec<u32>,
     pub lists: Vec<u16>,
 }
 
@@ -55,7 +72,7 @@ pub(crate) struct Entry {
 
 /// A source of entries that can be read more than once, in the same order each time.
 pub(crate) trait Entries {
-    /// An upper bound on the number of entries.
+    /// The number of the example block's non-zeros, which is at least that of the entries.
     fn count(&self) -> usize;
     /// Calls `visit` with the entries, in batches of fewer than twice [`BATCH_ENTRIES`].
     fn for_each_batch(&self, visit: impl FnMut(&[Entry]));
@@ -76,51 +93,115 @@ impl IndexArrays {
                 }
             });
         }
+        // Until the groups are laid out, `start` is the number of a group's first list.
         let mut lists = 0;
         for entry in &mut directory {
-            entry.lists_before = lists;
+            entry.start = lists;
             lists += entry.present.count_ones();
         }
-        let arrays = match lists as usize == directory.len() * 32 {
-            true => Self::with_lists(lists, entries, |feature| feature as usize),
-            false => Self::with_lists(lists, entries, |feature| find(&directory, feature).0),
-        };
-        Self { directory, ..arrays }
+        match lists as usize == directory.len() * 32 {
+            true => Self::with_lists(&directory, lists, entries, |feature| feature as usize),
+            false => Self::with_lists(&directory, lists, entries, |feature| {
+                let entry = directory[feature as usize / 32];
+                (entry.start + entry.lists_before(feature)) as usize
+            }),
+        }
     }
 
-    /// Builds `count` lists by a counting sort. `list_of` gives the number of a feature's list.
+    /// Builds the `count` lists of these `groups` by a counting sort. `list_of` gives the number of a
+    /// feature's list.
     #[inline(always)]
-    fn with_lists(count: u32, entries: &impl Entries, list_of: impl Fn(u32) -> usize) -> Self {
+    fn with_lists(
+        groups: &[DirectoryEntry],
+        count: u32,
+        entries: &impl Entries,
+        list_of: impl Fn(u32) -> usize,
+    ) -> Self {
         let mut totals = vec![(0_u32, 0.0_f32); count as usize];
         for_each_with_slot(entries, &list_of, &mut totals, |(count, sum), entry| {
             (*count, *sum) = (*count + 1, *sum + entry.relative_value);
         });
-        let length =
-            totals.iter().map(|&(count, _)| count as usize + 1).sum::<usize>() + LIST_CHUNK;
-        let (mut starts, mut lists) = (Vec::with_capacity(totals.len() + 1), vec![0; length]);
-        // While the rows are filled in, `starts[n + 1]` is the next free place in list n.
-        let mut start = 0;
-        starts.push(0);
-        for (count, sum) in totals {
-            lists[start as usize] = ((sum / count.max(1) as f32).to_bits() >> 16) as u16;
-            starts.push(start + 1);
-            start += count + 1;
+        let rows: usize = totals.iter().map(|&(count, _)| count as usize).sum();
+        let mut index = Self {
+            directory: Vec::with_capacity(groups.len() + 1),
+            lists: vec![0; totals.len() + rows + rows / 32 + LIST_CHUNK],
+        };
+        let (mut free_places, mut start) = (Vec::with_capacity(totals.len()), 0);
+        for &DirectoryEntry { present, .. } in groups {
+            let lists = &totals[free_places.len()..][..present.count_ones() as usize];
+            start = index.push_group(DirectoryEntry { present, start }, lists, &mut free_places);
         }
-        for_each_with_slot(entries, &list_of, &mut starts[1..], |free, entry| {
-            lists[*free as usize] = entry.row;
+        index.directory.push(DirectoryEntry { present: 0, start });
+        for_each_with_slot(entries, &list_of, &mut free_places, |free, entry| {
+            index.lists[*free as usize] = entry.row;
             *free += 1;
         });
-        Self { directory: Vec::new(), starts, lists }
+        index.lists.truncate(start as usize + LIST_CHUNK);
+        index
+    }
+
+    /// Writes the headers of a group, given each list's number of rows and the sum of its values. Appends
+    /// the place of each list's first row to `firsts`, and returns where the group ends.
+    #[inline(always)]
+    fn push_group(
+        &mut self,
+        group: DirectoryEntry,
+        lists: &[(u32, f32)],
+        firsts: &mut Vec<u32>,
+    ) -> u32 {
+        let is_long = lists.iter().map(|&(rows, _)| rows).sum::<u32>() >> END_BITS > 0;
+        let (first, mut end) = (group.start + ((lists.len() as u32) << u32::from(is_long)), 0);
+        for (header, &(rows, sum)) in
+            (group.start as usize..).step_by(1 + usize::from(is_long)).zip(lists)
+        {
+            firsts.push(first + end);
+            end += rows;
+            let code =
+                ((sum / rows.max(1) as f32).to_bits() + (1 << (VALUE_SHIFT - 1))) >> VALUE_SHIFT;
+            let code = code.saturating_sub(LEAST_VALUE_CODE).min(0xffff >> END_BITS);
+            self.lists[header] = ((code << END_BITS) + end % (1 << END_BITS)) as u16;
+            if is_long {
+                self.lists[header + 1] = (end >> END_BITS) as u16;
+            }
+        }
+        let flag = if is_long { LONG_GROUP } else { 0 };
+        self.directory.push(DirectoryEntry { start: group.start | flag, ..group });
+        first + end
+    }
+
+    /// Drops the same last groups from the indexes of both signs, until they take no more than an
+    /// example block with this many non-zeros is allowed.
+    pub fn keep_within_bound(mut indexes: [&mut Self; 2], nonzeros: u64) {
+        let most = indexes.iter().map(|it| it.directory.len()).max().unwrap_or(0);
+        let fits = |&groups: &usize| {
+            let bytes = |(groups, end)| groups * size_of::<DirectoryEntry>() + 2 * end;
+            let both: usize =
+                indexes.iter().filter_map(|it| it.first_groups(groups)).map(bytes).sum();
+            both as u64 <= ALLOWED_BYTES + ALLOWED_BYTES_PER_NONZERO * nonzeros
+        };
+        let kept = (0..most).rev().find(fits).unwrap_or(0);
+        for index in &mut indexes {
+            if let Some((groups, end)) = index.first_groups(kept) {
+                index.directory.truncate(groups + 1);
+                index.directory[groups].present = 0;
+                index.lists.truncate(end + LIST_CHUNK);
+            }
+        }
+    }
+
+    /// How many of the first `groups` groups there are, and where they end, unless the index is empty.
+    fn first_groups(&self, groups: usize) -> Option<(usize, usize)> {
+        let groups = groups.min(self.directory.len().checked_sub(1)?);
+        Some((groups, (self.directory[groups].start & !LONG_GROUP) as usize))
     }
 
     /// The most memory that the indexes of both signs take together.
     pub fn max_bytes(features: u32, nonzeros: u64) -> u64 {
         let features = u64::from(features).next_multiple_of(32);
-        features / 2
-            + 8
-            + 4 * LIST_CHUNK as u64
-            + (nonzeros + 64).min(2 * features) * 6
-            + nonzeros * 2
+        let whole =
+            features / 2 + 2 * ((nonzeros + 64).min(2 * features) + nonzeros + nonzeros / 32);
+        let ends = 2 * (size_of::<DirectoryEntry>() + 2 * LIST_CHUNK) as u64;
+        ends + whole.min(ALLOWED_BYTES + ALLOWED_BYTES_PER_NONZERO * nonzeros)
     }
 }
 
@@ -146,64 +227,137 @@ fn for_each_with_slot<T>(
     );
 }
 
-/// The number of the feature's list, and whether it has one at all.
-#[inline(always)]
-fn find(directory: &[DirectoryEntry], feature: u32) -> (usize, bool) {
-    let DirectoryEntry { present, lists_before } = directory[feature as usize / 32];
-    let earlier = present & ((1 << (feature % 32)) - 1);
-    ((lists_before + earlier.count_ones()) as usize, present >> (feature % 32) & 1 == 1)
+impl DirectoryEntry {
+    /// Where the header of the group's list with this number is.
+    #[inline(always)]
+    fn header(self, number: u32) -> u32 {
+        (self.start & !LONG_GROUP) + (number << (self.start / LONG_GROUP))
+    }
+
+    /// How many of the group's earlier features have a list.
+    #[inline(always)]
+    fn lists_before(self, feature: u32) -> u32 {
+        (self.present & ((1 << (feature % 32)) - 1)).count_ones()
+    }
 }
 
-impl<'a> InvertedIndex<'a> {
+/// One feature's list.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct List {
+    /// Where its rows start in [`InvertedIndex::lists`].
+    pub start: u32,
+    pub rows: u32,
+    pub relative_value: f32,
+}
+
+impl InvertedIndex<'_> {
     pub fn is_empty(&self) -> bool {
-        self.lists.is_empty()
+        self.directory.is_empty()
     }
 
-    /// The number of the feature's list, and whether it has one at all.
     #[inline(always)]
-    pub fn find(&self, feature: u32) -> (usize, bool) {
-        if self.is_full() { (feature as usize, true) } else { find(self.directory, feature) }
+    fn group_of(&self, feature: u32) -> DirectoryEntry {
+        self.directory[(feature as usize / 32).min(self.directory.len() - 1)]
     }
 
-    /// Prefetches what [`Self::find`] or, in a full index, [`Self::locate`] reads first.
+    /// Prefetches what [`Self::has_list`] reads.
     #[inline(always)]
     pub fn prefetch_feature(&self, feature: u32) {
-        match self.is_full() {
-            true => self.prefetch_start(feature as usize),
-            false => prefetch(self.directory.as_ptr().wrapping_add(feature as usize / 32), 1),
+        prefetch(self.directory.as_ptr().wrapping_add(feature as usize / 32), 1);
+    }
+
+    /// Whether the feature has a list. If so, what [`Self::list`] reads is prefetched.
+    #[inline(always)]
+    pub fn has_list(&self, feature: u32) -> bool {
+        let group = self.group_of(feature);
+        let exists = group.present >> (feature % 32) & 1 == 1;
+        let header = group.header(group.lists_before(feature));
+        prefetch(
+            self.lists.as_ptr().wrapping_add(select_unpredictable(exists, header, 0) as usize),
+            1,
+        );
+        exists
+    }
+
+    /// The list of a feature that has one.
+    #[inline(always)]
+    pub fn list(&self, feature: u32) -> List {
+        let group = self.group_of(feature);
+        let number = group.lists_before(feature);
+        let read = |number: u32| {
+            let &[header, upper] =
+                self.lists[group.header(number) as usize..].first_chunk().expect("it is padded");
+            let upper = u32::from(upper) * (group.start / LONG_GROUP);
+            (
+                u32::from(header) >> END_BITS,
+                (upper << END_BITS) + u32::from(header) % (1 << END_BITS),
+            )
+        };
+        let ((code, end), (_, before)) = (read(number), read(number.saturating_sub(1)));
+        let start = select_unpredictable(number > 0, before, 0);
+        List {
+            start: group.header(group.present.count_ones()) + start,
+            rows: end - start,
+            relative_value: f32::from_bits((code + LEAST_VALUE_CODE) << VALUE_SHIFT),
         }
     }
 
-    /// Whether the index has a list for every feature, in which case lookups skip the directory.
+    /// Prefetches up to two cache lines from the start of a list's rows.
     #[inline(always)]
-    fn is_full(&self) -> bool {
-        self.starts.len() > self.directory.len() * 32
-    }
-
-    #[inline(always)]
-    pub fn prefetch_start(&self, list: usize) {
-        prefetch(self.starts.as_ptr().wrapping_add(list), 1);
-    }
-
-    /// Where a list starts and ends in [`Self::lists`].
-    #[inline(always)]
-    pub fn locate(&self, list: usize) -> [u32; 2] {
-        [self.starts[list], self.starts[list + 1]]
-    }
-
-    /// Prefetches up to two cache lines from the start of a list.
-    #[inline(always)]
-    pub fn prefetch_list(&self, start: u32, end: u32) {
-        for place in [start, (end + LIST_CHUNK as u32 - 2).min(start + 32)] {
+    pub fn prefetch_rows(&self, list: List) {
+        for place in [list.start, list.start + list.rows.clamp(LIST_CHUNK as u32, 33) - 1] {
             prefetch(self.lists.as_ptr().wrapping_add(place as usize), 1);
         }
     }
+}
 
-    /// Returns the typical relative value of the list at `start`, and a slice that begins with its
-    /// rows and runs on to the end of the last list.
-    #[inline(always)]
-    pub fn list_at(&self, start: u32) -> (f32, &'a [u16]) {
-        let list = &self.lists[start as usize..];
-        (f32::from_bits(u32::from(list[0]) << 16), &list[1..])
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    impl Entries for Vec<Entry> {
+        fn count(&self) -> usize {
+            self.len()
+        }
+
+        fn for_each_batch(&self, visit: impl FnMut(&[Entry])) {
+            self.chunks(BATCH_ENTRIES).for_each(visit);
+        }
+    }
+
+    fn rows_with(arrays: &IndexArrays, feature: u32) -> &[u16] {
+        let index = InvertedIndex { directory: &arrays.directory, lists: &arrays.lists };
+        let list = if index.has_list(feature) { index.list(feature) } else { List::default() };
+        assert!(list.rows == 0 || list.relative_value == 0.75);
+        &arrays.lists[list.start as usize..][..list.rows as usize]
+    }
+
+    #[test]
+    fn each_feature_has_its_rows_in_long_groups_and_in_short_ones() {
+        for features in [100, 20_000] {
+            let entries = Vec::from_iter((0..5000).map(|row| {
+                let draw = crate::mix(row.into());
+                let feature = (draw as u32 % features) >> (draw >> 60);
+                Entry { row, feature, relative_value: 0.76 }
+            }));
+            let index = IndexArrays::new(features, &entries);
+            for feature in 0..features {
+                let wanted = entries.iter().filter(|it| it.feature == feature).map(|it| &it.row);
+                assert!(wanted.eq(rows_with(&index, feature)), "feature {feature}");
+            }
+        }
+    }
+
+    #[test]
+    fn indexes_that_would_pass_their_bound_lose_their_rarest_features() {
+        let entry = |n: u32| Entry { row: n as u16, feature: 7 * n, relative_value: 0.75 };
+        let entries = Vec::from_iter((0..200_000).map(entry));
+        let mut both = [(); 2].map(|()| IndexArrays::new(1_400_000, &entries));
+        IndexArrays::keep_within_bound(both.each_mut(), 400_000);
+        let bytes = 2 * (size_of_val(&*both[0].directory) + size_of_val(&*both[0].lists)) as u64;
+        let bound = IndexArrays::max_bytes(1_400_000, 400_000);
+        assert!((bound - 100..=bound).contains(&bytes), "{bytes} against {bound}");
+        assert_eq!(rows_with(&both[1], 7 * 60_000), [60_000]);
+        assert_eq!(rows_with(&both[1], 7 * 199_999), []);
     }
 }

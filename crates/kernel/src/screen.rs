@@ -24,7 +24,7 @@ use crate::{
     LANES, MAX_ROWS, Normalizers, WeightTable, Work,
     elementary::fast_ln,
     examples::Rows,
-    index::LIST_CHUNK,
+    index::{InvertedIndex, LIST_CHUNK, List},
     nonzero_lanes,
     normalizers::{Keys, LEVEL_ORIGIN, LEVEL_STEPS},
     prefetch,
@@ -57,8 +57,8 @@ const LARGE_RELATIVE_VALUE: f32 = 1.25;
 /// this many.
 const LARGEST_CERTAIN_BOOST: f32 = 32.0;
 
-/// The rows of a list are prefetched this many lists ahead.
-const LISTS_AHEAD: usize = 6;
+/// Lists are found, and their rows prefetched, this many at a time.
+const LISTS_AT_ONCE: usize = 128;
 /// The keys of a run of rows are prefetched this many runs ahead.
 const KEYS_AHEAD: usize = 48;
 
@@ -188,17 +188,6 @@ pub(crate) struct Choice {
     pub bucket: u8,
 }
 
-/// A list in the inverted index, on its way to being added to the hints.
-#[derive(Clone, Copy, Default)]
-struct List {
-    /// The passes of [`Screen::add_hints`] refine this from the list's feature, to the list's
-    /// number, and then to the offset at which the list starts.
-    place: u32,
-    end: u32,
-    /// The class block's largest weight for the list's feature.
-    peak: i16,
-}
-
 /// A *run* is 32 consecutive rows, and a *section* is 32 consecutive runs.
 const RUNS: usize = MAX_ROWS / LANES;
 const SECTIONS: usize = RUNS / LANES;
@@ -213,6 +202,38 @@ struct Hints {
 }
 
 impl Hints {
+    /// Adds the terms of the features in these `slots`, given each slot's feature and its peak. A peak of
+    /// 1 and a typical value give `typical_term`. Returns how many terms were over the `threshold`.
+    #[inline(always)]
+    fn add_lists(
+        &mut self,
+        index: InvertedIndex,
+        slots: &[u16],
+        (features, peaks): (&[u32], &[i16]),
+        typical_term: f32,
+        threshold: f32,
+    ) -> u64 {
+        let (mut lists, mut count) = ([(List::default(), 0); LISTS_AT_ONCE], 0);
+        for slot in slots.iter().map(|&slot| usize::from(slot)) {
+            let list = index.list(features[slot]);
+            let term = f32::from(peaks[slot]) * typical_term * list.relative_value;
+            // Small terms mostly come from different classes, and large ones from the class
+            // that the row resembles. So large terms count for more than their size.
+            let counted = term * 1.3 * term / (term + 0.3);
+            lists[count] = (list, Vector::min(counted * HINT_STEPS, 1023.0) as u16);
+            count += usize::from(term > threshold);
+        }
+        for &(list, _) in &lists[..count] {
+            index.prefetch_rows(list);
+        }
+        let mut terms = 0;
+        for &(list, steps) in &lists[..count] {
+            self.add(&index.lists[list.start as usize..], list.rows as usize, steps);
+            terms += u64::from(list.rows);
+        }
+        terms
+    }
+
     /// Adds `steps` to the first `count` of `rows`. Most lists are short, and take no branch that
     /// depends on their length, because the rest of their chunk gets zero added.
     #[inline(always)]
@@ -272,7 +293,6 @@ pub(crate) struct Screen {
     runs: Vec<u16>,
     /// Working memory for a list of rows or of slots, with the same room.
     positions: Vec<u16>,
-    lists: Vec<List>,
 }
 
 impl Default for Screen {
@@ -283,7 +303,6 @@ impl Default for Screen {
             limits: [[0; LANES]; SECTIONS],
             runs: vec![0; RUNS + LANES],
             positions: vec![0; MAX_ROWS + LANES],
-            lists: Vec::new(),
         }
     }
 }
@@ -308,47 +327,28 @@ impl Screen {
             if index.is_empty() {
                 continue;
             }
-            self.lists.clear();
             let features = weights.slots().feature_by_slot().chunks(MAX_ROWS);
             for (peaks, features) in weights.peaks(sign).chunks(MAX_ROWS / LANES).zip(features) {
-                let mut count = 0;
+                let (mut count, mut found) = (0, 0);
                 for (chunk, peaks) in peaks.iter().enumerate() {
                     let strong = S::lanes_above(peaks, least_peak);
                     count += list_set_bits::<S>(strong, chunk, &mut self.positions[count..]);
                 }
-                self.lists.extend(self.positions[..count].iter().map(|&slot| {
-                    let place = features[usize::from(slot)];
-                    index.prefetch_feature(place);
-                    List { place, end: 0, peak: peaks.as_flattened()[usize::from(slot)] }
-                }));
-            }
-            work.lists += self.lists.len() as u64;
-            let (lists, mut found) = (&mut self.lists[..], 0);
-            for i in 0..lists.len() {
-                let (list, exists) = index.find(lists[i].place);
-                index.prefetch_start(select_unpredictable(exists, list, 0));
-                lists[found] = List { place: list as u32, ..lists[i] };
-                found += usize::from(exists);
-            }
-            for list in &mut lists[..found] {
-                [list.place, list.end] = index.locate(list.place as usize);
-                index.prefetch_list(list.place, list.end);
-            }
-            let lists = &lists[..found];
-            for (i, &List { place, end, peak }) in lists.iter().enumerate() {
-                // With many lists, the first have left the nearest cache again by now.
-                if let Some(later) = lists.get(i + LISTS_AHEAD) {
-                    index.prefetch_list(later.place, later.end);
+                work.lists += count as u64;
+                let slots = &mut self.positions[..count];
+                for &slot in &*slots {
+                    index.prefetch_feature(features[usize::from(slot)]);
                 }
-                let (relative_value, rows) = index.list_at(place);
-                let term = f32::from(peak) * typical_term * relative_value;
-                let count = select_unpredictable(term > state.threshold, end - place - 1, 0);
-                // Small terms mostly come from different classes, and large ones from the class
-                // that the row resembles. So large terms count for more than their size.
-                let term = term * 1.3 * term / (term + 0.3);
-                let steps = Vector::min(term * HINT_STEPS, 1023.0) as u16;
-                self.hints.add(rows, count as usize, steps);
-                work.list_entries += u64::from(count);
+                for i in 0..count {
+                    let slot = slots[i];
+                    slots[found] = slot;
+                    found += usize::from(index.has_list(features[usize::from(slot)]));
+                }
+                for slots in slots[..found].chunks(LISTS_AT_ONCE) {
+                    let by_slot = (features, peaks.as_flattened());
+                    work.list_entries +=
+                        self.hints.add_lists(index, slots, by_slot, typical_term, state.threshold);
+                }
             }
         }
     }
@@ -388,7 +388,7 @@ impl Screen {
         let (keys, mut count) = (&normalizers.keys[..], 0);
         let highest = highest_by_run.as_chunks().0.iter().zip(&*normalizers.highest_keys);
         for (section, (hints, keys)) in highest.enumerate() {
-            let limits = draw_limits(&mut draw, &probabilities, level_of_bucket_zero);
+            let limits = draw_limits::<S>(&mut draw, &probabilities, level_of_bucket_zero);
             let mut excess = levels(hints, keys);
             excess
                 .iter_mut()
@@ -427,7 +427,7 @@ impl Screen {
 /// Makes the next 32 draws. Returns for each the level that a row must exceed to be in a bucket
 /// whose probability is above the draw.
 #[inline(always)]
-fn draw_limits(
+fn draw_limits<S: Simd>(
     draw: &mut u32,
     probabilities: &[i16; BUCKETS],
     level_of_bucket_zero: i16,
@@ -441,12 +441,7 @@ fn draw_limits(
         *uniform = ((draw >> 17) - u32::from((draw << 15) < draw)) as i16;
     }
     *draw = draw_after(LANES);
-    let mut missed_buckets = [0; LANES];
-    for &probability in probabilities {
-        for lane in 0..LANES {
-            missed_buckets[lane] += i16::from(probability <= uniforms[lane]);
-        }
-    }
+    let missed_buckets = S::count_up_to(probabilities, &uniforms);
     let mut limits = [0; LANES];
     for (limit, missed) in limits.iter_mut().zip(missed_buckets) {
         *limit = level_of_bucket_zero + missed * LEVEL_STEPS as i16 - 1;

@@ -2,11 +2,22 @@
 //!
 //! A row's place is its *slot*. Slot 0 is a row of zeros that stands for every absent feature.
 
+use std::hint::select_unpredictable;
+
 use bytemuck::{Pod, Zeroable, must_cast_ref};
 
-use crate::{prefetch, set_bits, simd::Simd};
+use crate::{
+    LANES, prefetch, set_bits,
+    simd::{Simd, list_set_bits},
+};
 
-/// A new hash table has one bucket for about this many features.
+/// Features are numbered from the commonest. The first this many are not hashed.
+const COMMON_FEATURES: u32 = 1 << 15;
+
+/// Features are looked up this many at a time.
+const FEATURES_AT_ONCE: usize = 16 * LANES;
+
+/// A bucket has room for this many features.
 const BUCKET_ENTRIES: usize = 7;
 
 /// A new hash table has a bucket for about this many features. It is rebuilt when the mean reaches
@@ -40,53 +51,18 @@ impl Bucket {
     }
 }
 
-/// The feature's slot, or 0 if it has none.
-#[inline(always)]
-fn find<S: Simd>(buckets: &[Bucket], feature: u32) -> u32 {
-    let mut place = home(buckets, feature);
-    let mut slot = buckets[place].find::<S>(feature);
-    while slot == OVERFLOWED {
-        std::hint::cold_path();
-        place = if place + 1 == buckets.len() { 0 } else { place + 1 };
-        slot = buckets[place].find::<S>(feature);
-    }
-    slot
-}
-
-/// The first bucket in which to look for a feature (Fibonacci hashing).
-#[inline(always)]
-fn home(buckets: &[Bucket], feature: u32) -> usize {
-    ((u64::from(feature.wrapping_mul(0x9e37_79b9)) * buckets.len() as u64) >> 32) as usize
-}
-
-/// Inserts `features` into the hash table, with consecutive slots from `first_slot` on.
-#[inline(always)]
-fn insert_all(buckets: &mut [Bucket], features: &[u32], first_slot: u32) {
-    for (slot, &feature) in (first_slot..).zip(features) {
-        let mut place = home(buckets, feature);
-        loop {
-            let bucket = &mut buckets[place];
-            let entry = bucket.used as usize;
-            if entry < BUCKET_ENTRIES {
-                (bucket.features[entry], bucket.slots[entry]) = (feature, slot);
-                bucket.used += 1;
-                break;
-            }
-            bucket.slots[BUCKET_ENTRIES] = OVERFLOWED;
-            place = (place + 1) % buckets.len();
-        }
-    }
-}
-
 /// The slots of a table that has rows only for the features that its class block uses.
 ///
-/// It is a hash table whose size follows the block's, so that it stays in the cache however many
-/// features the data has. A lookup nearly always reads one cache line and takes no branch, whether
-/// the feature is there or not, which a general hash table does not offer.
+/// Most of a row's features are common ones, and most of the others are not in the block. One read
+/// of `words` settles both cases. The rest go to a hash table whose size follows the block's, where
+/// a lookup nearly always reads one cache line and takes no branch.
 ///
 /// Features get slots in the order in which they are added. That depends on where a lap was last
 /// interrupted, so no result may depend on it.
 pub(crate) struct SparseSlots {
+    /// The slot of each of the [`COMMON_FEATURES`]. Then each bucket has two words of a filter, in
+    /// which every hashed feature has set one bit.
+    words: Vec<u32>,
     buckets: Vec<Bucket>,
     feature_by_slot: Vec<u32>,
 }
@@ -94,8 +70,10 @@ pub(crate) struct SparseSlots {
 impl SparseSlots {
     /// An empty table, in which at most `capacity` features will get a slot.
     pub fn new(capacity: u32) -> Self {
+        let buckets = Self::buckets_for(capacity as usize);
         let mut slots = Self {
-            buckets: Vec::with_capacity(Self::buckets_for(capacity as usize)),
+            words: Vec::with_capacity(Self::words_for(buckets)),
+            buckets: Vec::with_capacity(buckets),
             feature_by_slot: Vec::with_capacity(capacity as usize + 1),
         };
         slots.clear(0);
@@ -104,8 +82,119 @@ impl SparseSlots {
 
     /// The most memory that [`Self::new`] and [`Self::in_order`] can come to use.
     pub fn memory_bytes(capacity: u32) -> u64 {
-        (Self::buckets_for(capacity as usize) * size_of::<Bucket>()) as u64
+        let buckets = Self::buckets_for(capacity as usize);
+        (buckets * size_of::<Bucket>() + 4 * Self::words_for(buckets)) as u64
             + 16 * u64::from(capacity)
+    }
+
+    /// The number of a hashed feature's word in the filter, and its bit there (Fibonacci hashing).
+    #[inline(always)]
+    fn place_in_filter(&self, feature: u32) -> (u32, u32) {
+        let words = 2 * self.buckets.len() as u32;
+        let scaled = u64::from(feature.wrapping_mul(0x9e37_79b9)) * u64::from(words);
+        ((scaled >> 32) as u32, 1 << (feature % 32))
+    }
+
+    /// The first bucket in which to look for a hashed feature.
+    #[inline(always)]
+    fn home(&self, feature: u32) -> usize {
+        self.place_in_filter(feature).0 as usize / 2
+    }
+
+    /// The feature's slot, or 0 if it has none.
+    #[inline(always)]
+    fn find<S: Simd>(&self, feature: u32) -> u32 {
+        let ((word, bit), is_common) = (self.place_in_filter(feature), feature < COMMON_FEATURES);
+        let word =
+            self.words[select_unpredictable(is_common, feature, COMMON_FEATURES + word) as usize];
+        match word & select_unpredictable(is_common, 0, bit) {
+            0 => select_unpredictable(is_common, word, 0),
+            _ => self.find_hashed::<S>(feature),
+        }
+    }
+
+    #[inline(always)]
+    fn find_hashed<S: Simd>(&self, feature: u32) -> u32 {
+        let mut place = self.home(feature);
+        let mut slot = self.buckets[place].find::<S>(feature);
+        while slot == OVERFLOWED {
+            std::hint::cold_path();
+            place = if place + 1 == self.buckets.len() { 0 } else { place + 1 };
+            slot = self.buckets[place].find::<S>(feature);
+        }
+        slot
+    }
+
+    /// Implements [`Slots::find_all`]. Each loop over the lanes compiles to vector code.
+    #[inline(always)]
+    fn find_all<S: Simd>(&self, features: &[u32], slots: &mut [u32]) {
+        let mut unsettled = [0; FEATURES_AT_ONCE];
+        for (features, slots) in
+            features.chunks(FEATURES_AT_ONCE).zip(slots.chunks_mut(FEATURES_AT_ONCE))
+        {
+            let mut count = 0;
+            let vectors =
+                features.as_chunks::<LANES>().0.iter().zip(slots.as_chunks_mut::<LANES>().0);
+            for (number, (&features, slots)) in vectors.enumerate() {
+                let (mut places, mut may_be_hashed) = ([0; LANES], [0; LANES]);
+                for lane in 0..LANES {
+                    let in_filter =
+                        COMMON_FEATURES.wrapping_add(self.place_in_filter(features[lane]).0);
+                    places[lane] =
+                        if features[lane] < COMMON_FEATURES { features[lane] } else { in_filter };
+                }
+                let words = S::gather(&self.words, &places);
+                for lane in 0..LANES {
+                    let is_common = features[lane] < COMMON_FEATURES;
+                    let is_set = words[lane] & self.place_in_filter(features[lane]).1 != 0;
+                    may_be_hashed[lane] = i16::from(is_set & !is_common);
+                    slots[lane] = if is_common { words[lane] } else { 0 };
+                }
+                count += list_set_bits::<S>(
+                    S::lanes_above(&may_be_hashed, 0),
+                    number,
+                    &mut unsettled[count..],
+                );
+            }
+            for &place in &unsettled[..count] {
+                prefetch(
+                    self.buckets.as_ptr().wrapping_add(self.home(features[usize::from(place)])),
+                    1,
+                );
+            }
+            for &place in &unsettled[..count] {
+                slots[usize::from(place)] = self.find_hashed::<S>(features[usize::from(place)]);
+            }
+        }
+    }
+
+    /// Makes the features that have the slots from `first_slot` on findable.
+    #[inline(always)]
+    fn insert_from(&mut self, first_slot: usize) {
+        for slot in first_slot..self.len() {
+            let (feature, slot) = (self.feature_by_slot[slot], slot as u32);
+            if feature < COMMON_FEATURES {
+                self.words[feature as usize] = slot;
+                continue;
+            }
+            let ((word, bit), mut place) = (self.place_in_filter(feature), self.home(feature));
+            self.words[(COMMON_FEATURES + word) as usize] |= bit;
+            loop {
+                let bucket = &mut self.buckets[place];
+                let entry = bucket.used as usize;
+                if entry < BUCKET_ENTRIES {
+                    (bucket.features[entry], bucket.slots[entry]) = (feature, slot);
+                    bucket.used += 1;
+                    break;
+                }
+                bucket.slots[BUCKET_ENTRIES] = OVERFLOWED;
+                place = (place + 1) % self.buckets.len();
+            }
+        }
+    }
+
+    fn words_for(buckets: usize) -> usize {
+        COMMON_FEATURES as usize + 2 * buckets
     }
 
     fn buckets_for(features: usize) -> usize {
@@ -123,7 +212,9 @@ impl SparseSlots {
     fn rebuild(&mut self, expected: usize) {
         self.buckets.clear();
         self.buckets.resize(Self::buckets_for(expected), Bucket::zeroed());
-        insert_all(&mut self.buckets, &self.feature_by_slot[1..], 1);
+        self.words.clear();
+        self.words.resize(Self::words_for(self.buckets.len()), 0);
+        self.insert_from(1);
     }
 
     /// How many slots are in use, slot 0 included.
@@ -145,18 +236,18 @@ impl SparseSlots {
         if self.len() > MOST_LOAD * self.buckets.len() {
             self.rebuild(self.len() - 1);
         } else {
-            insert_all(&mut self.buckets, features, first_slot as u32);
+            self.insert_from(first_slot);
         }
     }
 
-    /// The slots in use, in the order of their features.
-    pub fn in_order(&self) -> Vec<u32> {
+    /// The slots in use, in the order of their features. Those that are not `wanted` may be left out.
+    pub fn in_order(&self, wanted: impl Fn(usize) -> bool) -> Vec<u32> {
         // The features that the lap started with are already in order, so only the others are
         // sorted.
         let features = &self.feature_by_slot;
         let sorted = 1 + features.windows(2).take_while(|pair| pair[0] <= pair[1]).count();
         let key = |slot: usize| u64::from(features[slot]) << 32 | slot as u64;
-        let mut later = Vec::from_iter((sorted..self.len()).map(key));
+        let mut later = Vec::from_iter((sorted..self.len()).filter(|&slot| wanted(slot)).map(key));
         later.sort_unstable();
         let (mut slots, mut next) = (Vec::with_capacity(self.len()), 1);
         for later in later {
@@ -231,24 +322,19 @@ impl Slots {
     #[inline(always)]
     pub fn find<S: Simd>(&self, feature: u32) -> u32 {
         match self {
-            Self::Sparse(slots) => find::<S>(&slots.buckets, feature),
+            Self::Sparse(slots) => slots.find::<S>(feature),
             Self::Full(_) => feature + 1,
         }
     }
 
-    /// Writes each feature's slot to the start of `slots`.
+    /// Writes each feature's slot to the start of `slots`. The features must fill whole vectors.
     #[inline(always)]
     pub fn find_all<S: Simd>(&self, features: &[u32], slots: &mut [u32]) {
-        let pairs = slots.iter_mut().zip(features);
-        let Self::Sparse(SparseSlots { buckets, .. }) = self else {
-            return pairs.for_each(|(slot, feature)| *slot = feature + 1);
-        };
-        let buckets = &buckets[..];
-        for &feature in features {
-            prefetch(buckets.as_ptr().wrapping_add(home(buckets, feature)), 1);
-        }
-        for (slot, &feature) in pairs {
-            *slot = find::<S>(buckets, feature);
+        match self {
+            Self::Sparse(table) => table.find_all::<S>(features, slots),
+            Self::Full(_) => {
+                slots.iter_mut().zip(features).for_each(|(slot, feature)| *slot = feature + 1)
+            }
         }
     }
 
@@ -286,17 +372,17 @@ mod tests {
             features.extend((seed..seed + 4000).map(|n| crate::mix(n) as u32));
             slots.clear(expected);
             for some in features.chunks(3) {
-                assert!(some.iter().all(|&feature| find::<Portable>(&slots.buckets, feature) == 0));
+                assert!(some.iter().all(|&feature| slots.find::<Portable>(feature) == 0));
                 slots.add_all(some);
             }
             assert!(slots.buckets.iter().any(|bucket| bucket.slots.contains(&OVERFLOWED)));
-            assert!(
-                features
-                    .iter()
-                    .map(|&feature| find::<Portable>(&slots.buckets, feature))
-                    .eq(1..=4005)
-            );
-            let in_order = slots.in_order().into_iter().map(|slot| features[slot as usize - 1]);
+            assert!(features.iter().map(|&feature| slots.find::<Portable>(feature)).eq(1..=4005));
+            let queries = Vec::from_iter(features[..3200].iter().flat_map(|&it| [it, it / 2]));
+            let mut found = vec![0; queries.len()];
+            slots.find_all::<Portable>(&queries, &mut found);
+            assert!(queries.iter().map(|&it| slots.find::<Portable>(it)).eq(found));
+            let in_order =
+                slots.in_order(|_| true).into_iter().map(|slot| features[slot as usize - 1]);
             let in_order = Vec::from_iter(in_order);
             features.sort_unstable();
             assert_eq!(in_order, features);

@@ -213,7 +213,7 @@ mod tests {
                 for restorer in Kernel::available() {
                     let mut copy = empty();
                     assert!(restore_snapshot(restorer, &bytes, rows, FEATURES, &mut copy));
-                    assert!(copy.iter().eq(table.iter()));
+                    assert!(copy.iter(0).eq(table.iter(0)));
                 }
             }
         }

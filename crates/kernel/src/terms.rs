@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use crate::{
-    WeightRow, WeightTable,
+    LANES, WeightRow, WeightTable,
     examples::{Nonzeros, UNPACKED_AT_ONCE, VALUE_BITS},
     set_bits,
     simd::{GROUP, Groups, Simd, prefetch_rows},
@@ -66,79 +66,67 @@ impl Terms {
     /// Finds the slots of the rows that were pushed, and prefetches the first weights.
     #[inline(always)]
     pub fn look_up<S: Simd>(&mut self, weights: &WeightTable) {
-        weights.slots().find_all::<S>(&self.features[..self.count], &mut self.slots);
+        self.features[self.count..][..LANES].fill(0);
+        weights
+            .slots()
+            .find_all::<S>(&self.features[..self.count.next_multiple_of(LANES)], &mut self.slots);
         self.known_slots = weights.slots().len();
         prefetch_rows(weights.rows(), &self.slots[..self.count.min(WEIGHTS_AHEAD)]);
     }
 
-    /// Returns a mask with a bit for each of the first 64 `terms` that has no slot.
+    /// Returns a mask with a bit for each of the first 32 `terms` whose feature, slot and value pass
+    /// the `test`.
     #[inline(always)]
-    fn absent<S: Simd>(&self, terms: Range<usize>) -> u64 {
-        let mut absent = 0;
-        let slots: &[u32; 64] = self.slots[terms.start..].first_chunk().expect("there is room");
-        for (i, eight) in slots.as_chunks().0.iter().enumerate() {
-            absent |= u64::from(S::lanes_equal(eight, 0)) << (8 * i);
+    fn select<S: Simd>(&self, terms: Range<usize>, test: impl Fn(u32, u32, i16) -> bool) -> u32 {
+        let some = terms.start..terms.start + LANES;
+        let (features, slots, values) =
+            (&self.features[some.clone()], &self.slots[some.clone()], &self.values[some]);
+        let mut passes = [0; LANES];
+        for lane in 0..LANES {
+            passes[lane] = i16::from(test(features[lane], slots[lane], values[lane]));
         }
-        absent & u64::MAX >> (64 - terms.len().min(64))
+        S::lanes_above(&passes, 0) & u32::MAX >> (LANES - terms.len().min(LANES))
     }
 
-    /// Adds to `weights` each feature of these terms that it lacks, if `admits` accepts the feature
-    /// and its value. Returns whether any was added.
+    /// Adds to `weights` each feature of these terms that it lacks, unless the feature's number or its
+    /// value's magnitude is under the least that is given.
     #[inline(always)]
     pub fn add_features<S: Simd>(
-        &self,
-        terms: Range<usize>,
-        weights: &mut WeightTable,
-        admits: impl Fn(u32, f32) -> bool,
-    ) -> bool {
-        let before = weights.features();
-        for start in terms.clone().step_by(64) {
-            // The processor could not predict a branch for each feature, so they are marked first.
-            let mut wanted = self.absent::<S>(start..terms.end);
-            for i in set_bits(wanted) {
-                wanted ^=
-                    u64::from(!admits(self.features[start + i], self.values[start + i].into()))
-                        << i;
-            }
-            for i in set_bits(wanted) {
-                weights.slot_or_new::<S>(self.features[start + i]);
-            }
-        }
-        weights.features() > before
-    }
-
-    /// Overwrites `present` with those of these terms whose feature has a slot now.
-    #[inline(always)]
-    pub fn copy_present<S: Simd>(
         &mut self,
         terms: Range<usize>,
-        table: &Slots,
-        present: &mut Self,
+        weights: &mut WeightTable,
+        least_feature: u32,
+        least_value: f32,
     ) {
+        let least_value = least_value.ceil() as u16;
+        for start in terms.clone().step_by(LANES) {
+            let wanted = self.select::<S>(
+                start..terms.end,
+                #[inline(always)]
+                |feature, slot, value| {
+                    (slot == 0) & (feature >= least_feature) & (value.unsigned_abs() >= least_value)
+                },
+            );
+            for i in set_bits(wanted) {
+                self.slots[start + i] = weights.slot_or_new::<S>(self.features[start + i]);
+            }
+        }
+    }
+
+    /// Brings the slots of these terms up to date, if features have been added since [`Self::look_up`].
+    #[inline(always)]
+    pub fn look_up_again<S: Simd>(&mut self, terms: Range<usize>, table: &Slots) {
         if table.len() > self.known_slots {
-            for start in terms.clone().step_by(64) {
-                for i in set_bits(self.absent::<S>(start..terms.end)) {
+            for start in terms.clone().step_by(LANES) {
+                for i in set_bits(self.select::<S>(
+                    start..terms.end,
+                    #[inline(always)]
+                    |_, slot, _| slot == 0,
+                )) {
                     self.slots[start + i] = table.find::<S>(self.features[start + i]);
                 }
             }
         }
-        present.make_room(terms.len());
-        let (slots, values) = (&self.slots[terms.clone()], &self.values[terms]);
-        let (kept_slots, kept_values) = (&mut present.slots[..], &mut present.values[..]);
-        let mut count = 0;
-        if let Slots::Full(_) = table {
-            count = slots.len();
-            kept_slots[..count].copy_from_slice(slots);
-            kept_values[..count].copy_from_slice(values);
-        } else {
-            for (&slot, &value) in slots.iter().zip(values) {
-                (kept_slots[count], kept_values[count]) = (slot, value);
-                count += usize::from(slot != 0);
-            }
-        }
-        kept_slots[count..][..GROUP].fill(0);
-        kept_values[count..][..GROUP].fill(0);
-        present.count = count;
     }
 
     /// Returns `W·x` for the row that has these terms, in the units of the weights and of the row's
@@ -163,20 +151,41 @@ impl Terms {
         }
     }
 
-    /// Performs `W += change · x`, rounded at random, for terms that came from
-    /// [`Self::copy_present`]. See [`Simd::add_rounded_to`] for `gate`.
+    /// Performs `W += change · x`, rounded at random, for those of these terms that have a slot.
+    /// See [`Simd::add_rounded_to`] for `gate`.
     ///
     /// All classes share one random draw, so classes with equal changes keep equal weights. That
     /// makes the stored block smaller.
     #[inline(always)]
-    pub fn add_to<S: Simd>(&self, weights: &mut WeightTable, change: S, gate: i16, mut draw: u32) {
+    pub fn add_to<S: Simd>(
+        &self,
+        terms: Range<usize>,
+        weights: &mut WeightTable,
+        change: S,
+        gate: i16,
+        mut draw: u32,
+    ) {
+        const GOLDEN_RATIO: u32 = 0x9e37_79b9;
         let (rows, changed) = weights.rows_and_changed_mut();
-        for (&slot, &x) in self.slots[..self.count].iter().zip(&self.values) {
-            draw = draw.wrapping_add(0x9e37_79b9);
-            let dither = draw as i32 as f32 * (0.999 / (1_u64 << 32) as f32);
-            let change = change.mul_add(S::splat(x.into()), S::splat(dither));
-            change.add_rounded_to(&mut rows[slot as usize], gate);
-            changed[slot as usize / 64] |= 1 << (slot % 64);
+        for start in terms.clone().step_by(LANES) {
+            let (slots, values) = (&self.slots[start..][..LANES], &self.values[start..][..LANES]);
+            let (mut factors, mut dithers) = ([0.0; LANES], [0.0; LANES]);
+            for lane in 0..LANES {
+                let draw = draw.wrapping_add(GOLDEN_RATIO.wrapping_mul(lane as u32));
+                dithers[lane] = draw as i32 as f32 * (0.999 / (1_u64 << 32) as f32);
+                factors[lane] = values[lane].into();
+            }
+            draw = draw.wrapping_add(GOLDEN_RATIO.wrapping_mul(LANES as u32));
+            for i in set_bits(self.select::<S>(
+                start..terms.end,
+                #[inline(always)]
+                |_, slot, _| slot != 0,
+            )) {
+                let (i, slot) = (i % LANES, slots[i % LANES] as usize);
+                let change = change.mul_add(S::splat(factors[i]), S::splat(dithers[i]));
+                change.add_rounded_to(&mut rows[slot], gate);
+                changed[slot / 64] |= 1 << (slot % 64);
+            }
         }
     }
 }

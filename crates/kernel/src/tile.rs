@@ -88,8 +88,6 @@ pub struct Scratch {
     chosen: Vec<Choice>,
     /// The terms of the current batch of rows.
     batch: Terms,
-    /// The terms of the row that is being trained, without the features that have no weights.
-    present: Terms,
 }
 
 impl Scratch {
@@ -294,7 +292,7 @@ impl Tile<'_> {
                 rows.prefetch_nonzeros(row + count);
             }
             let dot: S = self.scratch.batch.dot(weights, starts[place]..starts[place + 1]);
-            let unit = unit * rows.head(row).value_unit;
+            let unit = unit * rows.head(row).value_unit();
             let scores = dot.mul_add(S::splat(unit), intercepts);
             let masses = scores.add(S::splat(-self.normalizers.values[row].log_total())).exp();
             scored[place] = Scored {
@@ -395,10 +393,9 @@ impl Tile<'_> {
         let (head, normalizer) = (*rows.head(row), self.normalizers.values[row]);
         let (target, log_total) = (head.target, normalizer.log_total());
         let (draw, dither) = self.draws(row);
-        let Scratch { batch, present, .. } = self.scratch;
-        batch.copy_present::<S>(terms.clone(), self.weights.slots(), present);
-        let dot: S = present.dot(self.weights.rows(), 0..present.len());
-        let unit = self.weights.unit as f32 * head.value_unit;
+        self.scratch.batch.look_up_again::<S>(terms.clone(), self.weights.slots());
+        let dot: S = self.scratch.batch.dot(self.weights.rows(), terms.clone());
+        let unit = self.weights.unit as f32 * head.value_unit();
         let mut scores = dot.mul_add(S::splat(unit), S::from_array(self.intercepts));
 
         let is_own = target.class_block() == self.classes.index;
@@ -458,9 +455,10 @@ impl Tile<'_> {
             if is_own { rule.sample_own_rows_below } else { rule.sample_other_rows_below };
         let size = largest * target.weight;
         if size > draw * sample_below && self.step > 0.0 {
-            let step = (rule.step_cap / head.squared_norm).min(self.step * target.weight.min(1.0));
+            let step =
+                (rule.step_cap / head.squared_norm()).min(self.step * target.weight.min(1.0));
             if target.weight > 1.0 {
-                let reach = step * (head.squared_norm + rule.intercept_share);
+                let reach = step * (head.squared_norm() + rule.intercept_share);
                 gradient = loss.gradient_of_copies(target.weight, reach);
             }
             self.update(rows, (row, terms), gradient, step * (sample_below / size).max(1.0));
@@ -483,31 +481,25 @@ impl Tile<'_> {
             gradient.mul_add(intercept_change, S::from_array(self.intercepts)).to_array();
 
         let shared = share_with_neighbours(gradient, self.classes.count, rule);
-        let factor = -step * head.value_unit;
+        let factor = -step * head.value_unit();
         let key = mix(!self.key.wrapping_add(row as u64));
-        let Scratch { batch, present, .. } = self.scratch;
+        let batch = &mut self.scratch.batch;
         // Only rows of the block's own classes add features to it.
-        if present.len() < terms.len() && head.target.class_block() == self.classes.index {
+        if self.screen_rule.is_some() && head.target.class_block() == self.classes.index {
             let lane = head.target.lane();
             let least_value = rule.least_first_change / (shared.to_array()[lane] * factor).abs();
-            let least_probability = self.classes.admission[lane];
-            let admits = |feature: u32, value: f32| {
-                // A common feature in a large class is probably there by chance. If it is not, it
-                // will soon come again.
-                let draw = uniform_pair(key ^ u64::from(feature)).0;
-                // The draw is under 2^−halvings.
-                let halvings = (126 - (draw.to_bits() >> 23)) as usize % 32;
-                let is_drawn =
-                    (draw < least_probability) | (feature >= rule.admission_steps[halvings]);
-                (value.abs() >= least_value) & is_drawn
-            };
-            if batch.add_features::<S>(terms.clone(), self.weights, admits) {
-                batch.copy_present::<S>(terms, self.weights.slots(), present);
-            }
+            // A common feature in a large class is probably there by chance. If it is not, it
+            // will soon come again.
+            let draw = uniform_pair(key).0;
+            // The draw is under 2^−halvings.
+            let halvings = (126 - (draw.to_bits() >> 23)) as usize % 32;
+            let admits_all = draw < self.classes.admission[lane];
+            let least_feature = if admits_all { 0 } else { rule.admission_steps[halvings] };
+            batch.add_features::<S>(terms.clone(), self.weights, least_feature, least_value);
         }
         let unit = self.weights.unit as f32;
         let gate = (rule.least_first_change / unit - 0.5) as i16;
-        present.add_to(self.weights, shared.mul(S::splat(factor / unit)), gate, key as u32);
+        batch.add_to(terms, self.weights, shared.mul(S::splat(factor / unit)), gate, key as u32);
     }
 }
 

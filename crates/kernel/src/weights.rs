@@ -144,11 +144,11 @@ impl WeightTable {
         (slot != 0).then(|| self.row_in_slot_mut(slot))
     }
 
-    /// Each feature with its row, in feature order. A full table leaves out rows that were never
-    /// written.
-    pub fn iter(&self) -> impl Iterator<Item = (u32, &WeightRow)> {
+    /// Each feature with its row, in feature order. A row may be left out if it was never
+    /// written, or if none of its weights has a magnitude of `least`.
+    pub fn iter(&self, least: i16) -> impl Iterator<Item = (u32, &WeightRow)> {
         let slots = match &self.slots {
-            Slots::Sparse(slots) => slots.in_order(),
+            Slots::Sparse(slots) => slots.in_order(|slot| self.rows()[slot].magnitude() >= least),
             Slots::Full(slots) => slots.in_order(&self.changed),
         };
         let rows = self.rows();
@@ -159,15 +159,15 @@ impl WeightTable {
     /// The table must be sparse.
     pub fn remove_weakest_rows(&mut self, count: usize) {
         let Slots::Sparse(slots) = &self.slots else { panic!("a full table keeps every row") };
-        let magnitude = |row: &WeightRow| row.peaks().into_iter().max().unwrap_or(0);
-        let mut magnitudes = Vec::from_iter(self.rows()[1..slots.len()].iter().map(magnitude));
+        let mut magnitudes =
+            Vec::from_iter(self.rows()[1..slots.len()].iter().map(WeightRow::magnitude));
         let (_, &mut last_to_go, _) = magnitudes.select_nth_unstable(count.max(1) - 1);
         let features = slots.feature_by_slot().to_vec();
         self.clear(features.len() - 1);
         // No row gets a later slot than it had, so none is overwritten before it is read.
         for (slot, feature) in features.into_iter().enumerate().skip(1) {
             let row = self.rows()[slot];
-            if magnitude(&row) > last_to_go {
+            if row.magnitude() > last_to_go {
                 self.insert_all(&[feature], &[row]);
             }
         }

@@ -55,6 +55,13 @@ impl WeightRow {
         self.0.iter().fold([0, 0], |[up, down], &x| [x.max(up), x.saturating_neg().max(down)])
     }
 
+    /// The largest magnitude of any weight.
+    #[inline(always)]
+    pub fn magnitude(&self) -> i16 {
+        let [up, down] = self.peaks();
+        up.max(down)
+    }
+
     /// A mask of the lanes that differ from the lane before, or from zero for the first lane. Each
     /// of them starts a *run* of equal weights.
     #[inline(always)]
@@ -146,6 +153,28 @@ pub(crate) trait Simd: Vector {
     #[inline(always)]
     fn lanes_equal(values: &[u32; 8], wanted: u32) -> u32 {
         (0..8).fold(0, |mask, lane| mask | u32::from(values[lane] == wanted) << lane)
+    }
+
+    /// The entry of `table` at each of `places`, which must all be within it.
+    #[inline(always)]
+    fn gather(table: &[u32], places: &[u32; LANES]) -> [u32; LANES] {
+        let mut found = [0; LANES];
+        for lane in 0..LANES {
+            found[lane] = table[places[lane] as usize];
+        }
+        found
+    }
+
+    /// For each of `limits`, how many of the `ascending` numbers are no greater.
+    #[inline(always)]
+    fn count_up_to(ascending: &[i16; LANES], limits: &[i16; LANES]) -> [i16; LANES] {
+        let mut counts = [0; LANES];
+        for &number in ascending {
+            for lane in 0..LANES {
+                counts[lane] += i16::from(number <= limits[lane]);
+            }
+        }
+        counts
     }
 
     /// Writes `first + lane` for each lane in `mask` to the start of `list`, and may overwrite the

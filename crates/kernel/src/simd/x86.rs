@@ -266,6 +266,26 @@ impl Simd for [Avx512; 2] {
         fn lanes_equal(values: &[u32; 8], wanted: u32) -> u32 {
             _mm256_cmpeq_epi32_mask(must_cast(*values), _mm256_set1_epi32(wanted as i32)).into()
         }
+        fn gather(table: &[u32], places: &[u32; LANES]) -> [u32; LANES] {
+            // Clamping the places keeps every read within the table.
+            assert!((1..=i32::MAX as usize).contains(&table.len()));
+            let ([low, high], last): ([__m512i; 2], _) = (must_cast(*places), _mm512_set1_epi32(table.len() as i32 - 1));
+            must_cast([
+                _mm512_i32gather_epi32::<4>(_mm512_min_epu32(low, last), table.as_ptr().cast()),
+                _mm512_i32gather_epi32::<4>(_mm512_min_epu32(high, last), table.as_ptr().cast()),
+            ])
+        }
+        fn count_up_to(ascending: &[i16; LANES], limits: &[i16; LANES]) -> [i16; LANES] {
+            // A binary search in each lane.
+            let mut counts = _mm512_setzero_si512();
+            for step in [16, 8, 4, 2, 1, 1] {
+                let places = _mm512_add_epi16(counts, _mm512_set1_epi16(step - 1));
+                let probes = _mm512_permutexvar_epi16(places, must_cast(*ascending));
+                let passed = _mm512_cmple_epi16_mask(probes, must_cast(*limits));
+                counts = _mm512_mask_add_epi16(counts, passed, counts, _mm512_set1_epi16(step));
+            }
+            must_cast(counts)
+        }
         fn list_lanes(mask: u32, first: u16, list: &mut [u16; LANES]) {
             let lanes: [u16; LANES] = std::array::from_fn(|lane| lane as u16);
             let lanes = _mm512_add_epi16(must_cast(lanes), _mm512_set1_epi16(first as i16));

@@ -149,7 +149,7 @@ fn fingerprints_are_pinned() {
     ];
     assert_eq!(
         found,
-        ["6121ea3f703d", "8c3098f460ed", "1371cf747e18", "aea9a2a0b271", "ab9973a4287e"]
+        ["5ba81587d3b0", "a0d32e25e884", "b1f198fb8b44", "d2e18b2bd715", "f8d144b2caea"]
     );
 }
 
