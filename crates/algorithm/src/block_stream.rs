@@ -53,7 +53,7 @@ impl<R: FnMut(u64, &mut [u8]) -> Result<()>> BlockStream<R> {
         Ok(Self { source, front: ClassBlock::from_buffer(front)? })
     }
 
-    /// The block without its rows of weights.
+    /// The block without its rows of sparse weights.
     pub fn front(&self) -> &ClassBlock {
         &self.front
     }
@@ -71,7 +71,7 @@ impl<R: FnMut(u64, &mut [u8]) -> Result<()>> BlockStream<R> {
             let is_last = self.source.unread.is_empty();
             let spare = if is_last { 0 } else { max_row_bytes(LANES) as usize };
             let mut reader =
-                RowReader::resume(&self.source.held, next_feature, self.front.features());
+                RowReader::resume(&self.source.held, next_feature, self.front.sparse_features());
             while reader.bytes_left() > spare {
                 if wanted(reader.peek()?) {
                     rows.visit_next(&mut reader, &mut visit)?;
@@ -80,6 +80,10 @@ impl<R: FnMut(u64, &mut [u8]) -> Result<()>> BlockStream<R> {
                 }
             }
             if is_last {
+                for row in self.front.vector_rows().filter(|row| wanted(row.feature)) {
+                    rows.check(row.multiples)?;
+                    visit(row);
+                }
                 return Ok(self.front);
             }
             next_feature = reader.next_feature();

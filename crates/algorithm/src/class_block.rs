@@ -5,6 +5,9 @@
 //! header | the rescaled columns that the block has weights for | rows of weights (see `encoding`)
 //! ```
 //!
+//! A block that has weights for vector columns is of version 4, and has them after its header (see
+//! `vector_section`). Any other is of version 3.
+//!
 //! A block that was closed with tiles left to run has a snapshot of its weights in place of the
 //! rows (see [`rotamax_kernel::save_snapshot`]). Only a [`crate::LapRunner`] can read that.
 
@@ -14,11 +17,12 @@ use rotamax_kernel::{
     Calibration, HeldOutSums, LANES, ScreenState, WeightRow, nonzero_lanes, set_bits,
 };
 
-use crate::encoding::RowReader;
+use crate::{encoding::RowReader, vector_section::VectorSection};
 
 const MAGIC: [u8; 8] = *b"rmxclas3";
-/// The version of the format, which is also the last byte of `MAGIC`.
-const VERSION: FormatVersion = FormatVersion::new("the class block format", 3);
+const MAGIC_WITH_VECTORS: [u8; 8] = *b"rmxclas4";
+/// The latest version of the format. A block's own is the last byte of its magic.
+const VERSION: FormatVersion = FormatVersion::new("the class block format", 4);
 
 pub(crate) const HEADER_BYTES: usize = size_of::<Header>();
 
@@ -67,6 +71,10 @@ impl Header {
         Self { magic: MAGIC, ..Self::zeroed() }
     }
 
+    pub fn is_finished(&self) -> bool {
+        self.part == FINISHED
+    }
+
     pub fn calibration(&self) -> Calibration {
         Calibration { temperature: self.temperature, odds_compression: self.odds_compression }
     }
@@ -93,6 +101,8 @@ pub(crate) struct ScaledColumn {
 #[derive(Clone, Debug)]
 pub struct ClassBlock {
     bytes: Buffer,
+    /// Where the rescaled columns start, which is after the weights for vector columns.
+    columns_start: usize,
 }
 
 /// One feature's weights in one class block.
@@ -116,34 +126,55 @@ impl FeatureWeights<'_> {
 }
 
 impl ClassBlock {
-    pub(crate) fn assemble(mut header: Header, columns: &[ScaledColumn], rows: &[u8]) -> Self {
+    pub(crate) fn assemble(
+        mut header: Header,
+        vectors: &[u8],
+        columns: &[ScaledColumn],
+        rows: &[u8],
+    ) -> Self {
         header.columns = columns.len() as u32;
-        let mut bytes = Buffer::zeroed(HEADER_BYTES + size_of_val(columns) + rows.len());
+        header.magic = if vectors.is_empty() { MAGIC } else { MAGIC_WITH_VECTORS };
+        let columns_start = HEADER_BYTES + vectors.len();
+        let mut bytes = Buffer::zeroed(columns_start + size_of_val(columns) + rows.len());
         let mut start = 0;
-        for section in [bytes_of(&header), cast_slice(columns), rows] {
+        for section in [bytes_of(&header), vectors, cast_slice(columns), rows] {
             bytes[start..][..section.len()].copy_from_slice(section);
             start += section.len();
         }
-        Self { bytes }
+        Self { bytes, columns_start }
     }
 
     /// Takes the bytes of a stored block, and checks its header. The rows of weights are checked
     /// whenever they are read.
     pub fn from_buffer(bytes: Buffer) -> Result<Self> {
-        Self::front_bytes(&bytes, bytes.len() as u64)?;
-        Ok(Self { bytes })
+        let front_bytes = Self::front_bytes(&bytes, bytes.len() as u64)?;
+        let header: &Header = bytemuck::from_bytes(&bytes[..HEADER_BYTES]);
+        let columns_start = front_bytes - header.columns as usize * size_of::<ScaledColumn>();
+        Ok(Self { bytes, columns_start })
     }
 
     /// Checks the header in `bytes`, which are the start of a block of `block_bytes`. Returns the
-    /// size of the header and the columns together.
+    /// size of all that comes before the rows of sparse weights.
     pub(crate) fn front_bytes(bytes: &[u8], block_bytes: u64) -> Result<usize> {
         let damaged = || Error::damaged("these bytes are not a class block");
-        VERSION.check_magic(&MAGIC[..7], bytes.get(..MAGIC.len()).ok_or_else(damaged)?)?;
+        if !bytes.starts_with(&MAGIC) {
+            VERSION.check_magic(&MAGIC[..7], bytes.get(..MAGIC.len()).ok_or_else(damaged)?)?;
+        }
         let header: Header =
             bytemuck::pod_read_unaligned(bytes.get(..HEADER_BYTES).ok_or_else(damaged)?);
-        let front_bytes = HEADER_BYTES + header.columns as usize * size_of::<ScaledColumn>();
-        let is_sound = header.magic == MAGIC
-            && (1..=LANES).contains(&(header.class_count as usize))
+        let vector_bytes = match header.magic {
+            MAGIC => Some(0),
+            MAGIC_WITH_VECTORS => VectorSection::measure(
+                &bytes[HEADER_BYTES..],
+                header.features,
+                header.is_finished(),
+            ),
+            _ => None,
+        };
+        let front_bytes = HEADER_BYTES
+            + vector_bytes.ok_or_else(damaged)?
+            + header.columns as usize * size_of::<ScaledColumn>();
+        let is_sound = (1..=LANES).contains(&(header.class_count as usize))
             && header.unit.is_normal()
             && header.temperature.is_normal()
             && (0.0..f32::INFINITY).contains(&header.odds_compression)
@@ -173,7 +204,7 @@ impl ClassBlock {
 
     /// Whether the block's lap is over, so that it can be part of a model.
     pub fn is_finished(&self) -> bool {
-        self.header().part == FINISHED
+        self.header().is_finished()
     }
 
     /// The numbers of the block's classes. Similar classes share a block, so they are in no order.
@@ -199,7 +230,32 @@ impl ClassBlock {
 
     /// How many features have weights in this block.
     pub fn features_used(&self) -> u32 {
-        self.header().rows
+        self.header().rows.saturating_add(self.vector_section().map_or(0, VectorSection::features))
+    }
+
+    /// The weights of every feature of the vector columns, in rising order, if the block is finished.
+    /// The features of the numbers share one unit, and the presence features another. There are none
+    /// with the exact recipe, which stores them as it does any other feature's.
+    pub fn vector_rows(&self) -> impl Iterator<Item = FeatureWeights<'_>> {
+        let section = self.vector_section().filter(|_| self.is_finished());
+        let rows =
+            (self.sparse_features()..).zip(section.into_iter().flat_map(VectorSection::rows));
+        rows.map(|(feature, (unit, multiples))| FeatureWeights { feature, multiples, unit })
+    }
+
+    /// The factor by which [`Self::vector_rows`] differ from training's weights, if there are any. It
+    /// is to them what the inverse of the temperature is to the other weights.
+    pub fn vector_weight(&self) -> Option<f32> {
+        self.vector_section().map(VectorSection::weight)
+    }
+
+    pub(crate) fn vector_section(&self) -> Option<VectorSection<'_>> {
+        VectorSection::new(&self.bytes[HEADER_BYTES..self.columns_start])
+    }
+
+    /// How many features come before those of [`Self::vector_rows`].
+    pub(crate) fn sparse_features(&self) -> u32 {
+        self.features() - self.vector_section().map_or(0, VectorSection::features)
     }
 
     /// Calls `visit` for each feature that has weights here, in rising order.
@@ -209,7 +265,7 @@ impl ClassBlock {
         while reader.bytes_left() > 0 {
             rows.visit_next(&mut reader, &mut visit)?;
         }
-        Ok(())
+        self.vector_rows().try_for_each(|row| rows.check(row.multiples).map(|()| visit(row)))
     }
 
     pub(crate) fn row_visitor(&self) -> RowVisitor<'_> {
@@ -226,17 +282,17 @@ impl ClassBlock {
     }
 
     pub(crate) fn row_reader(&self) -> RowReader<'_> {
-        RowReader::new(self.body(), self.features())
+        RowReader::new(self.body(), self.sparse_features())
     }
 
     /// The rows of weights, or their snapshot.
     pub(crate) fn body(&self) -> &[u8] {
-        &self.bytes[HEADER_BYTES + size_of_val(self.columns())..]
+        &self.bytes[self.columns_start + size_of_val(self.columns())..]
     }
 
     fn columns(&self) -> &[ScaledColumn] {
         let bytes = self.header().columns as usize * size_of::<ScaledColumn>();
-        cast_slice(&self.bytes[HEADER_BYTES..][..bytes])
+        cast_slice(&self.bytes[self.columns_start..][..bytes])
     }
 }
 
@@ -250,6 +306,17 @@ pub(crate) struct RowVisitor<'a> {
 }
 
 impl RowVisitor<'_> {
+    /// Fails if a row has a weight in a lane that has no class.
+    #[inline(always)]
+    pub fn check(&self, row: &[i16; LANES]) -> Result<()> {
+        if nonzero_lanes(row) & !self.used_lanes != 0 {
+            return Err(Error::damaged(
+                "a class block is damaged: it has a weight in a lane that has no class",
+            ));
+        }
+        Ok(())
+    }
+
     /// Reads the next row from `reader`, checks it, and passes it to `visit`.
     #[inline(always)]
     pub fn visit_next(
@@ -258,11 +325,7 @@ impl RowVisitor<'_> {
         visit: &mut impl FnMut(FeatureWeights),
     ) -> Result<()> {
         let Some(feature) = reader.next(&mut self.row)? else { return Ok(()) };
-        if nonzero_lanes(&self.row.0) & !self.used_lanes != 0 {
-            return Err(Error::damaged(
-                "a class block is damaged: it has a weight in a lane that has no class",
-            ));
-        }
+        self.check(&self.row.0)?;
         let mut unit = self.unit;
         while let Some(column) = self.columns.first().filter(|column| column.feature <= feature) {
             if column.feature == feature {

@@ -7,14 +7,16 @@
 use std::iter::{repeat, repeat_n};
 
 use rotamax_kernel::{
-    Examples, LANES, NonzeroFormat, Scratch, WeightTable, max_snapshot_bytes, mix,
+    Blend, Examples, LANES, NonzeroFormat, Scratch, VectorRowsBuilder, VectorScratch,
+    VectorWeights, WeightTable, Whitener, max_snapshot_bytes, mix,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Config, Shape, changes,
+    ClassOrder, Config, Shape, changes,
     class_block::{HEADER_BYTES, ScaledColumn},
     encoding::max_row_bytes,
+    vector_section::VectorSection,
 };
 
 /// A block may use this many features, or its share of [`FEATURES_OF_ALL_BLOCKS`] if that is more.
@@ -38,6 +40,11 @@ const PARTS_OF_ALL_ROWS: u64 = 100;
 /// Parts with few rows lose accuracy, and parts with very many take too long.
 const ROWS_IN_A_PART: std::ops::RangeInclusive<u64> = 25_000..=500_000;
 const MAX_PARTS: u64 = 64;
+
+/// The [`Blend`] is fitted on about this many of the held-out rows, but on at most one row in this
+/// many of an example block.
+const BLEND_ROWS: u64 = 3072;
+const ROWS_PER_BLEND_ROW: u64 = 6;
 
 /// A job's class blocks and laps.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,12 +108,14 @@ impl Layout {
         blocks: &[BlockContents],
     ) -> Self {
         let block_width = block_width(config, shape);
+        let sparse = sparse_shape(config.exact, shape);
+        let vector_bytes = vector_bytes(shape.features - sparse.features);
         let (features, row_bytes) =
-            (u64::from(shape.features), max_row_bytes(block_width as usize));
+            (u64::from(sparse.features), max_row_bytes(block_width as usize));
         let most_features =
             FEATURES_OF_ONE_BLOCK.max(FEATURES_OF_ALL_BLOCKS / sharing_blocks.max(1) as u64);
         let rows_in_a_part = rows_in_a_part(config, shape);
-        let screened = !config.exact && !is_dense(shape);
+        let screened = !config.exact && !is_dense(sparse);
         let block = |contents: &BlockContents| {
             let (mut parts, mut max_features) = (1, features);
             let mut weight_bytes = features * row_bytes;
@@ -128,7 +137,10 @@ impl Layout {
                 own_rows: contents.rows,
                 parts: parts as u32,
                 max_features: max_features as u32,
-                max_stored_bytes: HEADER_BYTES as u64 + column_bytes + weight_bytes,
+                max_stored_bytes: HEADER_BYTES as u64
+                    + vector_bytes(parts == 1)
+                    + column_bytes
+                    + weight_bytes,
             }
         };
         Self {
@@ -201,6 +213,41 @@ impl Layout {
         blocks.min(shape.classes.into()).max(1) as u32
     }
 
+    /// The shape of the data as the sparse tiles see it.
+    pub(crate) fn sparse_shape(&self) -> Shape {
+        sparse_shape(self.exact, self.shape)
+    }
+
+    /// How many features are trained by the tiles for vectors.
+    pub fn vector_features(&self) -> u32 {
+        if self.exact { 0 } else { self.shape.vector_features }
+    }
+
+    /// Whether the job trains vectors and other columns apart, and then blends their scores.
+    pub(crate) fn blends(&self) -> bool {
+        self.vector_features() > 0 && self.shape.nonzeros > 0
+    }
+
+    /// How many normalizers, and how many partial sums, an example block of this many rows has. See
+    /// [`Examples::rows`].
+    pub fn normalizers(&self, rows: u64) -> u64 {
+        let of_the_blend = self.blend_rows(rows) * Blend::NORMALIZERS_OF_A_ROW as u64;
+        if self.blends() { 2 * rows + of_the_blend } else { rows }
+    }
+
+    /// An upper bound on the [`Self::normalizers`] of all example blocks together.
+    pub fn all_normalizers(&self) -> u64 {
+        let (rows, blocks) = (self.shape.rows, u64::from(self.shape.example_blocks.max(1)));
+        let of_a_block = self.normalizers(rows.div_ceil(blocks) + ROWS_PER_BLEND_ROW);
+        if self.blends() { blocks.saturating_mul(of_a_block) } else { rows }
+    }
+
+    /// The most rows of an example block of this size on which the blend is fitted.
+    pub(crate) fn blend_rows(&self, rows: u64) -> u64 {
+        let share = BLEND_ROWS.div_ceil(self.shape.example_blocks.max(1).into());
+        if self.blends() { share.min(rows.div_ceil(ROWS_PER_BLEND_ROW)) } else { 0 }
+    }
+
     /// How many class blocks there are.
     pub fn class_blocks(&self) -> u32 {
         self.blocks.len() as u32
@@ -242,7 +289,8 @@ impl Layout {
     pub fn max_transfer_bytes(&self, class_block: u32) -> u64 {
         let block = self.block(class_block);
         let rows = max_snapshot_bytes(block.max_features.into(), self.block_width as usize);
-        block.max_stored_bytes.max(HEADER_BYTES as u64 + rows)
+        let vectors = vector_bytes(self.vector_features())(false);
+        block.max_stored_bytes.max(HEADER_BYTES as u64 + vectors + rows)
     }
 
     /// The most memory that a [`crate::LapRunner`] takes, without the blocks that it reads and
@@ -252,18 +300,40 @@ impl Layout {
         WeightTable::memory_bytes(self.max_features())
             + Scratch::MEMORY_BYTES
             + encoded.unwrap_or(0)
+            + self.vector_state_bytes()
+    }
+
+    /// The most bytes that the job's schedule has for vectors. Its lists of near classes are the
+    /// order's, in a shorter form.
+    pub fn vector_recipe_bytes(&self) -> u64 {
+        let whitener = Whitener::memory_bytes(self.shape.vector_features);
+        if self.exact { 0 } else { (whitener + ClassOrder::most_vector_bytes(self.shape)) / 2 }
+    }
+
+    /// The most memory that a runner or a combiner takes for vectors: a few copies of the weights, the
+    /// lists of rows, and that of the near classes.
+    fn vector_state_bytes(&self) -> u64 {
+        let lists = VectorScratch::MEMORY_BYTES + 8 * u64::from(self.shape.classes);
+        let features = self.vector_features();
+        if features == 0 { 0 } else { 4 * VectorWeights::memory_bytes(features) + lists }
     }
 
     /// The most memory that a [`crate::Combiner`] takes, with one part and its result.
     pub fn combine_bytes(&self, class_block: u32) -> u64 {
         let block = self.block(class_block);
-        u64::from(block.max_features) * changes::BYTES_PER_FEATURE + 3 * block.max_stored_bytes
+        u64::from(block.max_features) * changes::BYTES_PER_FEATURE
+            + 3 * block.max_stored_bytes
+            + self.vector_state_bytes()
     }
 
     /// The most memory that the [`crate::Examples`] of one example block of this size take.
     pub fn examples_bytes(&self, rows: u64, nonzeros: u64) -> u64 {
         let counts = (self.most_hinted_features(), self.class_blocks());
-        Examples::max_bytes(self.nonzero_format, counts, (rows, nonzeros))
+        let (nonzeros, vectors) = match self.vector_features() {
+            0 => (nonzeros + rows * u64::from(self.shape.vector_features), 0),
+            features => (nonzeros, VectorRowsBuilder::max_bytes(features - 1, counts.1, rows)),
+        };
+        Examples::max_bytes(self.nonzero_format, counts, (rows, nonzeros)) + vectors
     }
 
     /// Hints use at most this many features, the commonest. So an example block's index has a size
@@ -281,6 +351,25 @@ impl Layout {
     pub(crate) fn nonzero_format(&self) -> NonzeroFormat {
         self.nonzero_format
     }
+}
+
+/// The shape of data as the sparse tiles see it. The exact recipe has one objective for all columns,
+/// so its sparse tiles train the vectors too.
+fn sparse_shape(exact: bool, shape: Shape) -> Shape {
+    let of_vectors = shape.rows.saturating_mul(shape.vector_features.into());
+    match exact {
+        true => Shape {
+            nonzeros: shape.nonzeros.saturating_add(of_vectors),
+            vector_features: 0,
+            ..shape
+        },
+        false => Shape { features: shape.sparse_features(), vector_features: 0, ..shape },
+    }
+}
+
+/// The bytes that a class block has for this many features of vectors, given whether it is finished.
+fn vector_bytes(features: u32) -> impl Fn(bool) -> u64 {
+    move |is_finished| if features == 0 { 0 } else { VectorSection::bytes(features, is_finished) }
 }
 
 /// A parent's block that is wider than this job's blocks is cut into at most this many.

@@ -40,6 +40,9 @@ mod shape;
 mod shrinkage;
 pub mod varint;
 mod vector_basis;
+mod vector_lap;
+mod vector_recipe;
+mod vector_section;
 mod warm_start;
 
 pub use block_members::ParentBlock;

@@ -74,6 +74,13 @@ impl VectorBasis {
         }
     }
 
+    /// Returns the slope and the offset that turn a dimension's value in the `other` basis into its
+    /// value in this one, or `None` if there is no such dimension.
+    pub fn in_terms_of(&self, other: &Self, dimension: usize) -> Option<(f32, f32)> {
+        let (ours, theirs) = (self.factors.get(dimension)?, other.factors.get(dimension)?);
+        Some((ours / theirs, (other.centres[dimension] - self.centres[dimension]) * ours))
+    }
+
     /// Whether a basis that was read from bytes gives finite values.
     pub fn is_sound(&self) -> bool {
         self.centres.len() == self.factors.len()

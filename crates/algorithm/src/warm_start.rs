@@ -2,7 +2,7 @@
 
 use rotamax_kernel::{Calibration, LANES, WeightRow};
 
-use crate::{ClassBlock, Column, Schedule};
+use crate::{ClassBlock, Column, Schedule, vector_lap::VectorState};
 
 /// An inherited block's unit is chosen so that its largest weight is at most this multiple of it.
 const LARGEST_INHERITED_WEIGHT: f64 = 16_000.0;
@@ -34,11 +34,11 @@ impl Schedule {
     ///
     /// `intercepts` and each of `rows` have the parent model's numbers for [`Self::classes_of`],
     /// lane by lane. `rows` has this job's feature numbers, in any order. `calibration` is the
-    /// parent's.
+    /// parent's, and so is `vector_weight`: see [`ClassBlock::vector_weight`].
     pub fn inherited_block(
         &self,
         class_block: u32,
-        calibration: Calibration,
+        (calibration, vector_weight): (Calibration, Option<f32>),
         intercepts: &[f32],
         mut rows: Vec<(u32, [f32; LANES])>,
     ) -> ClassBlock {
@@ -46,6 +46,10 @@ impl Schedule {
         let classes = header.class_count as usize;
         assert_eq!(intercepts.len(), classes);
         rows.sort_unstable_by_key(|&(feature, _)| feature);
+        let sparse_features = self.layout().sparse_shape().features;
+        let of_vectors = rows.split_off(rows.partition_point(|row| row.0 < sparse_features));
+        let vectors = VectorState::inherited(self, &header, vector_weight, &of_vectors);
+        let vectors = vectors.map_or(Vec::new(), |mut it| it.write(self, &mut header));
 
         // Go from the model's units to training's.
         header.intercepts[..classes].copy_from_slice(intercepts);
@@ -70,7 +74,7 @@ impl Schedule {
         header.unit = header.unit.max(f64::from(largest) * temperature / LARGEST_INHERITED_WEIGHT);
         let factor = temperature / header.unit;
         let least = self.least_kept_weight(header.unit);
-        let block = self.finish_block(header, least, &mut Vec::new(), |out| {
+        let block = self.finish_block((header, &vectors), least, &mut Vec::new(), |out| {
             for (feature, weights) in &rows {
                 let mut row = WeightRow::default();
                 for (multiple, &weight) in row.0.iter_mut().zip(&weights[..classes]) {

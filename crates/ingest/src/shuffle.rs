@@ -133,6 +133,7 @@ impl Scatterer {
             let section = run.section(example_block);
             section.extend(place_in_block(shuffle_key, example_block).to_le_bytes());
             Row::write(section, class, record.weight, &row.features, &row.values, rounded);
+            self.sampler.offer_vector(shuffle_key, class, rounded, &mut samples);
             if self.sampler.takes(shuffle_key, class) {
                 Limit::clamp(&self.numbering.stats().limits, &row.features, &mut row.values);
                 self.rescaler.apply(&mut row.features, &mut row.values);

@@ -9,6 +9,7 @@ use crate::{
     index::{BATCH_ENTRIES, Entries, Entry, IndexArrays, InvertedIndex},
     prefetch,
     simd::{ROUNDER, Routine, Simd},
+    vector_rows::{VECTOR_ARRAYS, VectorRows, VectorRowsBuilder},
 };
 
 /// In training, a value is a signed integer of at most this many bits, times a unit that each row
@@ -218,9 +219,9 @@ impl HalfFloat {
     }
 }
 
-/// The number of arrays in an [`Examples`]: the five of [`Rows`], and two for each inverted
-/// index.
-const ARRAYS: usize = 9;
+/// The number of arrays in an [`Examples`]: the five of [`Rows`], two for each inverted index,
+/// and then those of the vectors.
+const ARRAYS: usize = 9 + VECTOR_ARRAYS;
 
 /// The start of the buffer of an [`Examples`].
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
@@ -230,7 +231,7 @@ struct Header {
     /// The `feature_bits` of the packed format, or zero for [`NonzeroFormat::Wide`].
     feature_bits: u32,
     typical_value: f32,
-    rows: u32,
+    normalizers: u32,
     /// Where each array starts and ends in the buffer.
     arrays: [[u64; 2]; ARRAYS],
 }
@@ -309,14 +310,33 @@ impl Examples {
         self.header().number
     }
 
-    /// The number of rows in the example block.
+    /// The number of normalizers, and of partial sums, that the example block has. That is its number
+    /// of rows, unless the job [blends](crate::Blend) vectors with other columns. Then each row has a
+    /// second one for its vector, and those of the blend follow.
     pub fn rows(&self) -> usize {
-        self.header().rows as usize
+        self.header().normalizers as usize
+    }
+
+    /// Where the normalizers of the rows' vectors start.
+    pub fn first_vector_normalizer(&self) -> usize {
+        let rows = self.view().len();
+        if self.rows() > rows { rows } else { 0 }
+    }
+
+    /// For each row, whether it has a vector. There is nothing for a job without vectors.
+    pub fn have_vectors(&self) -> impl Iterator<Item = bool> {
+        self.vectors().heads.iter().map(|head| head.present != 0)
+    }
+
+    #[inline(always)]
+    pub(crate) fn vectors(&self) -> VectorRows<'_> {
+        VectorRows::new(std::array::from_fn(|i| self.array(ARRAYS - VECTOR_ARRAYS + i)))
     }
 
     /// Each row's target.
-    pub fn targets(&self) -> impl Iterator<Item = Target> {
-        self.view().heads[..self.rows()].iter().map(|head| head.target)
+    pub fn targets(&self) -> impl ExactSizeIterator<Item = Target> {
+        let rows = self.view();
+        rows.heads[..rows.len()].iter().map(|head| head.target)
     }
 
     /// Finds the arrays in the buffer. A tile does this once.
@@ -436,6 +456,7 @@ pub struct ExamplesBuilder {
     sizes: Vec<f32>,
     nonzeros: usize,
     has_negative_values: bool,
+    vectors: VectorRowsBuilder,
 }
 
 impl ExamplesBuilder {
@@ -451,7 +472,13 @@ impl ExamplesBuilder {
             sizes: Vec::with_capacity(rows),
             nonzeros: 0,
             has_negative_values: false,
+            vectors: VectorRowsBuilder::default(),
         }
+    }
+
+    /// Gives the block the vectors of all its rows.
+    pub fn set_vectors(&mut self, vectors: VectorRowsBuilder) {
+        self.vectors = vectors;
     }
 
     /// Adds a row. Its values must be finite.
@@ -488,6 +515,12 @@ impl ExamplesBuilder {
     /// indexes cover only the first `hinted_features` features.
     pub fn finish(mut self, number: u32, class_blocks: u32, hinted_features: u32) -> Examples {
         let (rows_by_block, block_starts) = group_by_class_block(&self.heads, class_blocks);
+        let targets = self.heads.iter().map(|&RowHead { target, .. }| {
+            let position = target.class_block() as usize * LANES + target.lane();
+            (bytemuck::must_cast(target), position, target.is_held_out())
+        });
+        self.vectors.index(targets, class_blocks);
+        let vectors = self.vectors.arrays();
         self.heads.push(RowHead { start: self.words.len() as u32, ..RowHead::default() });
         self.words.extend([0; PADDING_WORDS]);
         let typical_value = median_of_nonempty(&self.sizes);
@@ -508,8 +541,9 @@ impl ExamplesBuilder {
             NonzeroFormat::Packed { feature_bits } => feature_bits,
             NonzeroFormat::Wide => 0,
         };
-        let rows = self.sizes.len() as u32;
-        let header = Header { number, feature_bits, typical_value, rows, ..Header::zeroed() };
+        let normalizers = (self.sizes.len() + self.vectors.further_normalizers) as u32;
+        let header =
+            Header { number, feature_bits, typical_value, normalizers, ..Header::zeroed() };
         Examples::assemble(
             header,
             [
@@ -524,6 +558,11 @@ impl ExamplesBuilder {
                 // least.
                 cast_slice(&self.words),
                 &relative_sizes,
+                vectors[0],
+                vectors[1],
+                vectors[2],
+                vectors[3],
+                vectors[4],
             ],
         )
     }

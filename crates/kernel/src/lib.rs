@@ -3,11 +3,13 @@
 //! Every result has the same bits on every machine. Only exactly rounded operations are used, fused
 //! multiply-add is explicit, and every sum either has one fixed order or is a sum of integers.
 //!
-//! Start with [`Tile`], which trains one class block on one example block.
+//! Start with [`Tile`], which trains one class block on one example block. [`VectorTile`] does the
+//! same for vector columns.
 
 #![warn(missing_docs)]
 
 mod calibration;
+mod dense;
 mod elementary;
 mod examples;
 mod floating_sum;
@@ -22,10 +24,15 @@ mod slots;
 mod snapshot;
 mod terms;
 mod tile;
+mod vector_rows;
 mod weights;
 mod work;
 
 pub use calibration::{Calibration, HeldOutSums, lowering_of_best_score};
+pub use dense::{
+    Blend, BlendSums, BlendTile, ByteMatrix, ByteRows, Lanes, VectorRule, VectorScratch,
+    VectorScreen, VectorTile, VectorWeights, Whitener,
+};
 pub use elementary::{exp, fast_exp, ln};
 pub use examples::{Examples, ExamplesBuilder, NonzeroFormat, Target};
 pub use hash::{hash_words, mix, scale_hash};
@@ -36,5 +43,6 @@ pub use screen::{ScreenRule, ScreenState};
 pub use simd::{Kernel, LANES, ROUNDER, WeightRow, nonzero_lanes, prefetch, set_bits};
 pub use snapshot::{max_snapshot_bytes, restore_snapshot, save_snapshot};
 pub use tile::{BlockClasses, HeldOutRows, Scratch, Tile, UNUSED_LANE, UpdateRule};
+pub use vector_rows::VectorRowsBuilder;
 pub use weights::WeightTable;
 pub use work::Work;

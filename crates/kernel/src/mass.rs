@@ -125,6 +125,11 @@ impl Normalizer {
         Self { log_total: log_total.to_bits(), rest: log_rest.to_bits() }
     }
 
+    /// A normalizer that only carries a number to the next epoch, as its [`Self::log_total`].
+    pub(crate) fn holding(number: f32) -> Self {
+        Self::ordinary(number, number)
+    }
+
     fn held_out(log_total: f32, log_odds: f32, entropy: f32) -> Self {
         let short = |x: f32| u32::from((x * SHORT_ONE + 0.5).floor() as i16 as u16);
         Self {
@@ -407,7 +412,7 @@ impl PartialSum {
     /// Returns the logarithm of the sum of the masses, of which a share `memory` is replaced by
     /// `old_mass`. The sum counts as at least one unit, so that it has a logarithm.
     #[inline(always)]
-    fn log_mass(self, memory: f32, old_mass: f32) -> f32 {
+    pub(crate) fn log_mass(self, memory: f32, old_mass: f32) -> f32 {
         let units = if self.mass == SATURATED { u32::MAX } else { self.mass.max(1) };
         let mass = units as f32 / MASS_ONE;
         let in_range = fast_ln(mass + memory * (old_mass - mass));
@@ -415,6 +420,11 @@ impl PartialSum {
         let steps =
             if self.mass < TOO_SMALL { too_large } else { -((u32::MAX - self.mass) as f32) };
         if self.mass < OUT_OF_RANGE { in_range } else { steps / LOG_MASS_ONE }
+    }
+
+    /// Returns what [`Mass::of_true_class`] recorded.
+    pub(crate) fn true_score(self) -> f32 {
+        f32::from_bits(self.scores)
     }
 
     /// Returns the sums of what [`Mass::of_drift`] recorded.

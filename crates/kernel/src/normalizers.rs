@@ -13,6 +13,8 @@ pub(crate) const LEVEL_ORIGIN: f32 = 48.0;
 #[derive(Clone, Debug)]
 pub struct Normalizers {
     pub(crate) values: ArenaArray<Normalizer>,
+    /// How many rows there are. See [`Examples::rows`] for the values after theirs.
+    pub(crate) rows: usize,
     /// Each row's [`screening_key`], padded to whole vectors.
     pub(crate) keys: ArenaArray<Keys>,
     /// For each of those vectors, the [`highest_key`], padded likewise.
@@ -41,11 +43,11 @@ impl Normalizers {
     /// Prepares an example block's normalizers for an epoch. `values` has one for each of the
     /// block's rows.
     pub fn new(rows: &Examples, values: &[Normalizer], arena: &Arena) -> Self {
+        assert_eq!(rows.rows(), values.len(), "normalizers of another example block");
         let rows = rows.view();
-        assert_eq!(rows.len(), values.len(), "normalizers of another example block");
         let (mut held_out, mut held_out_rows) = (HeldOutSums::default(), Vec::new());
-        let mut keys = arena.zeroed::<Keys>(values.len().div_ceil(LANES));
-        for (row, key) in cast_slice_mut(&mut keys)[..values.len()].iter_mut().enumerate() {
+        let mut keys = arena.zeroed::<Keys>(rows.len().div_ceil(LANES));
+        for (row, key) in cast_slice_mut(&mut keys)[..rows.len()].iter_mut().enumerate() {
             let target = rows.head(row).target;
             *key = screening_key(rows.relative_sizes[row], values[row], target.weight);
             if target.is_held_out() {
@@ -57,12 +59,31 @@ impl Normalizers {
         for (highest, run) in cast_slice_mut(&mut highest_keys).iter_mut().zip(keys.iter()) {
             *highest = highest_key(run);
         }
-        Self { values: arena.copy_of(values), keys, highest_keys, held_out, held_out_rows }
+        Self {
+            values: arena.copy_of(values),
+            rows: rows.len(),
+            keys,
+            highest_keys,
+            held_out,
+            held_out_rows,
+        }
     }
 
     /// What the last epoch measured on this example block's held-out rows.
     pub fn held_out(&self) -> &HeldOutSums {
         &self.held_out
+    }
+
+    /// The same for the model of the `examples`' vectors.
+    pub fn held_out_of_vectors(&self, examples: &Examples) -> HeldOutSums {
+        let (mut sums, rows, vectors) =
+            (HeldOutSums::default(), examples.view(), examples.vectors());
+        let held_out = self.held_out_rows.iter().map(|&(row, _)| usize::from(row));
+        for row in held_out.filter(|&row| vectors.heads[row].present != 0) {
+            let normalizer = self.values[examples.first_vector_normalizer() + row];
+            sums.add_row(normalizer, rows.head(row).target.weight);
+        }
+        sums
     }
 
     /// Prefetches what screening reads in every tile.

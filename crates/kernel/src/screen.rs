@@ -413,7 +413,7 @@ impl Screen {
         }
 
         // The last run may reach past the last row.
-        let all_rows = normalizers.values().len();
+        let all_rows = normalizers.rows;
         let count = self.positions[..count].partition_point(|&row| usize::from(row) < all_rows);
         chosen.extend(self.positions[..count].iter().map(|&row| {
             let key = keys[usize::from(row) / LANES].0[usize::from(row) % LANES];

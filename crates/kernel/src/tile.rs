@@ -49,7 +49,7 @@ const PREFETCHED_ROWS: usize = 32;
 /// With screening, a row's mass in a block that lacks its true class is rounded to a multiple of
 /// 2^−8, which is small compared with the noise of the draws. Most masses then become zero, so
 /// their rows' sums need not be touched.
-const SCREENED_COARSE_BITS: u32 = 9;
+pub(crate) const SCREENED_COARSE_BITS: u32 = 9;
 
 /// Masses in this range are far from where the kernel's `exp` saturates.
 const PLAIN_MASSES: Range<f32> = 1e-12..1e12;
@@ -480,7 +480,7 @@ impl Tile<'_> {
         *self.intercepts =
             gradient.mul_add(intercept_change, S::from_array(self.intercepts)).to_array();
 
-        let shared = share_with_neighbours(gradient, self.classes.count, rule);
+        let shared = share_with_neighbours(gradient, self.classes.count, rule.neighbour_share);
         let factor = -step * head.value_unit();
         let key = mix(!self.key.wrapping_add(row as u64));
         let batch = &mut self.scratch.batch;
@@ -505,7 +505,7 @@ impl Tile<'_> {
 
 /// `ln Σ exp(s)`, for scores of any size.
 #[inline(always)]
-fn log_sum_exp<S: Simd>(scores: S) -> f32 {
+pub(crate) fn log_sum_exp<S: Simd>(scores: S) -> f32 {
     let largest = scores.largest();
     largest + fast_ln(scores.add(S::splat(-largest)).exp().sum().max(1.0))
 }
@@ -513,15 +513,15 @@ fn log_sum_exp<S: Simd>(scores: S) -> f32 {
 /// Returns a mass times `1/π`. The result is not raised above 1, so that one lucky draw cannot
 /// multiply a row's `Z`.
 #[inline(always)]
-fn boosted(mass: f32, boost: f32) -> f32 {
+pub(crate) fn boosted(mass: f32, boost: f32) -> f32 {
     Vector::min(mass * boost, if mass > 1.0 { mass } else { 1.0 })
 }
 
 /// Adds to each class's gradient a share of the sums over its group of 4, of 8 and of 32. Similar
 /// classes are neighbours, so a class with few rows learns from the rows of those like it.
 #[inline(always)]
-fn share_with_neighbours<S: Simd>(gradient: S, classes: usize, rule: &UpdateRule) -> S {
+pub(crate) fn share_with_neighbours<S: Simd>(gradient: S, classes: usize, share: f32) -> S {
     let [fours, eights] = gradient.group_sums();
     let sums = fours.add(eights).add(S::splat(gradient.sum()));
-    sums.mul_add(S::splat(rule.neighbour_share), gradient).mul(ones_before(classes))
+    sums.mul_add(S::splat(share), gradient).mul(ones_before(classes))
 }

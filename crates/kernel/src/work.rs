@@ -13,6 +13,10 @@ pub struct Work {
     pub other_nonzeros: u64,
     /// The number of rows that changed the weights.
     pub updates: u64,
+    /// The number of rows whose vectors were scored.
+    pub vector_rows: u64,
+    /// The number of those that changed the weights.
+    pub vector_updates: u64,
 }
 
 impl std::ops::AddAssign for Work {
@@ -22,5 +26,7 @@ impl std::ops::AddAssign for Work {
         self.other_rows += other.other_rows;
         self.other_nonzeros += other.other_nonzeros;
         self.updates += other.updates;
+        self.vector_rows += other.vector_rows;
+        self.vector_updates += other.vector_updates;
     }
 }

@@ -114,12 +114,12 @@ impl Budget {
         let rows =
             (0..example_blocks).map(|block| data.block_rows(block)).max().unwrap_or(0) as u64;
         let examples_bytes = layout.examples_bytes(rows, data.most_block_nonzeros())
-            + rows * Normalizers::ROW_BYTES as u64;
+            + layout.normalizers(rows) * Normalizers::ROW_BYTES as u64;
         let block_bytes = class_blocks.clone().map(|block| layout.max_transfer_bytes(block)).max();
         let worker_bytes = layout.runner_bytes()
             + block_bytes.unwrap_or(0)
             + (Self::streamed_bytes(data) + examples_bytes / 4).max(parent.block_bytes)
-            + 2 * rows * ROW_STATE_BYTES;
+            + 2 * layout.normalizers(rows) * ROW_STATE_BYTES;
         let split = class_blocks.filter(|&block| layout.block(block).parts > 1);
         let combiner_bytes = split.map(|block| layout.combine_bytes(block)).max().unwrap_or(0);
         let held_bytes = held_bytes + schedule.memory_bytes() as u64 + parent.held_bytes;
@@ -137,7 +137,7 @@ impl Budget {
         };
         let parts: usize = layout.blocks().iter().map(|block| block.parts as usize).sum();
         let workers = 1 + take(worker_bytes, rayon::current_num_threads().min(parts) - 1, 2);
-        let rows_resident = take(layout.shape.rows * ROW_STATE_BYTES, 1, 2) == 1;
+        let rows_resident = take(layout.all_normalizers() * ROW_STATE_BYTES, 1, 2) == 1;
         let slice_blocks = 1 + take(examples_bytes, example_blocks as usize - 1, 1) as u32;
         let combiners = 1 + take(combiner_bytes, workers - 1, 2);
         let slices = u64::from(example_blocks.div_ceil(slice_blocks));
@@ -151,7 +151,7 @@ impl Budget {
     pub fn check_reference(&self, data: &Dataset, layout: &Layout) -> Result<()> {
         let (shape, blocks) = (layout.shape, u64::from(layout.shape.example_blocks));
         let examples_bytes = layout.examples_bytes(shape.rows / blocks, shape.nonzeros / blocks);
-        let row_bytes = blocks * examples_bytes + shape.rows * 2 * ROW_STATE_BYTES;
+        let row_bytes = blocks * examples_bytes + layout.all_normalizers() * 2 * ROW_STATE_BYTES;
         let weight_bytes = layout.max_model_bytes() + layout.runner_bytes();
         let spare = self.spare(Self::base_bytes(data) + row_bytes + weight_bytes);
         spare.map(drop).map_err(|error| error.at("the reference keeps everything in memory"))

@@ -94,8 +94,8 @@ impl<'a> Engine<'a> {
             schedule,
             data,
             store: Store::new(schedule.layout(), plan.resident_weight_bytes, scratch),
-            normalizers: Table::new(data, spill())?,
-            partial_sums: Table::new(data, spill())?,
+            normalizers: Table::new(data, schedule.layout(), spill())?,
+            partial_sums: Table::new(data, schedule.layout(), spill())?,
             loaded: None,
             indexed: (plan.slices.len() > 1)
                 .then(|| IndexedBlocks::new(schedule.layout().shape.example_blocks, scratch)),
@@ -136,7 +136,8 @@ impl<'a> Engine<'a> {
     pub fn adopt_normalizers(&self, saved: &NormalizerReader) -> Result<()> {
         self.each(self.schedule.layout().shape.example_blocks as usize, |index| {
             let index = index as u32;
-            self.set_normalizers(index, &saved.read(index, self.data.block_rows(index))?)
+            let count = self.schedule.layout().normalizers(self.data.block_rows(index) as u64);
+            self.set_normalizers(index, &saved.read(index, count as usize)?)
         })
     }
 

@@ -2,6 +2,7 @@
 
 use bytemuck::{Pod, cast_slice, cast_slice_mut};
 use parking_lot::Mutex;
+use rotamax_algorithm::Layout;
 use rotamax_base::{Arena, ArenaArray, Result};
 use rotamax_ingest::{Dataset, SpillStore};
 
@@ -18,13 +19,14 @@ enum Block<T> {
 }
 
 impl<T: Pod> Table<T> {
-    pub fn new(data: &Dataset, spill: SpillStore) -> Result<Self> {
+    pub fn new(data: &Dataset, layout: &Layout, spill: SpillStore) -> Result<Self> {
         let shape = data.catalogue().shape();
-        let bytes = shape.rows as usize * size_of::<T>();
+        let values = |index| layout.normalizers(data.block_rows(index) as u64) as usize;
+        let bytes = (0..shape.example_blocks).map(values).sum::<usize>() * size_of::<T>();
         let arena =
             spill.take_memory(bytes).then(|| Arena::new(bytes, shape.example_blocks as usize));
         let block = |index| {
-            let rows = data.block_rows(index);
+            let rows = values(index);
             Ok(Mutex::new(match &arena {
                 Some(arena) => Block::InMemory(arena.zeroed(rows)),
                 None => {

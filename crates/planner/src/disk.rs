@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use rotamax_algorithm::{Normalizer, Sampler};
+use rotamax_algorithm::{ClassOrder, Normalizer, Sampler};
 use rotamax_base::Failpoint;
 use rotamax_wire::NodeSpec;
 
@@ -195,13 +195,15 @@ impl Needs {
     }
 
     fn data_set_bytes(&self) -> u64 {
-        self.footprint.layout().shape.data_bytes() + self.catalogue_bytes()
+        let shape = self.footprint.layout().shape;
+        shape.data_bytes() + self.catalogue_bytes() + ClassOrder::most_vector_bytes(shape)
     }
 
     /// The stored size of one `T` for each row, however the rows are cut into shards.
     fn per_row_bytes<T>(&self) -> u64 {
         let shape = self.footprint.layout().shape;
-        shape.rows * size_of::<T>() as u64 + u64::from(shape.example_blocks) * INDEX_BYTES
+        self.footprint.layout().all_normalizers() * size_of::<T>() as u64
+            + u64::from(shape.example_blocks) * INDEX_BYTES
     }
 
     /// The disk that all copies of objects of this total size take.

@@ -104,8 +104,8 @@ impl Footprint {
     pub fn measured(layout: Arc<Layout>, stored_bytes: &[u64]) -> Self {
         let (shape, count) = (layout.shape, u64::from(layout.shape.example_blocks));
         let rows = shape.rows.div_ceil(count);
-        let mean_bytes =
-            layout.examples_bytes(rows, shape.nonzeros.div_ceil(count)) + rows * STATE_ROW_BYTES;
+        let mean_bytes = layout.examples_bytes(rows, shape.nonzeros.div_ceil(count))
+            + layout.normalizers(rows) * STATE_ROW_BYTES;
         let all_stored: u64 = stored_bytes.iter().sum();
         let (mut before, mut stored) = (vec![0], 0);
         for bytes in stored_bytes {
@@ -119,7 +119,8 @@ impl Footprint {
     pub fn of_blocks(layout: Arc<Layout>, sizes: &[(u64, u64)]) -> Self {
         let (mut before, mut bytes) = (vec![0], 0);
         for &(rows, nonzeros) in sizes {
-            bytes += layout.examples_bytes(rows, nonzeros) + rows * STATE_ROW_BYTES;
+            bytes +=
+                layout.examples_bytes(rows, nonzeros) + layout.normalizers(rows) * STATE_ROW_BYTES;
             before.push(bytes);
         }
         Self::new(layout, before)
@@ -212,7 +213,7 @@ impl Footprint {
 
     /// The schedule's tables of classes.
     pub(crate) fn schedule_bytes(&self) -> u64 {
-        512 + u64::from(self.layout.shape.classes) * 64
+        512 + u64::from(self.layout.shape.classes) * 64 + self.layout.vector_recipe_bytes()
     }
 
     /// How a node would hold this slice, or `None` if it is too small to.
@@ -241,7 +242,8 @@ impl Footprint {
             window: if used_threads == threads { window(threads) } else { used_threads },
             buffer_bytes,
             can_combine,
-            working_bytes: overhead + rows * u64::from(slice.count()) * STATE_ROW_BYTES,
+            working_bytes: overhead
+                + self.layout.normalizers(rows) * u64::from(slice.count()) * STATE_ROW_BYTES,
             memory_bytes: overhead + slice_bytes,
         })
     }

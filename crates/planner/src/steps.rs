@@ -4,7 +4,7 @@
 //! Admission and the leader get these sizes from the same place. So a step is never given less than
 //! it needs, and a job is never admitted unless some node can run each of its steps.
 
-use rotamax_algorithm::{Layout, Shape};
+use rotamax_algorithm::{ClassOrder, Layout, Shape};
 use rotamax_base::{ByteSize, Result};
 use rotamax_features::{CatalogueHeader, FeatureMatcher, Pages, ReadingNeeds};
 use rotamax_model::{Inheritance, TableSize};
@@ -201,7 +201,9 @@ fn most_page_bytes(shape: Shape, measured: Measured) -> u64 {
 }
 
 fn schedule_bytes(shape: Shape, class_blocks: u64) -> u64 {
-    u64::from(shape.classes) * SCHEDULING_CLASS_BYTES + class_blocks * SCHEDULING_BLOCK_BYTES
+    u64::from(shape.classes) * SCHEDULING_CLASS_BYTES
+        + class_blocks * SCHEDULING_BLOCK_BYTES
+        + 3 * ClassOrder::most_vector_bytes(shape)
 }
 
 /// Refuses a job if one of its steps needs more `bytes` than the largest node has for its tasks.

@@ -7,10 +7,14 @@
 //! 2. [`Sampler::profiles`] sums them into a *profile* for each class: its largest mean features.
 //! 3. [`ClassOrder::from_profiles`] halves the classes again and again by their profiles.
 //!
+//! The same sample gives the [`VectorSummary`] of data that has vector columns.
+//!
 //! The order depends on the data alone, not on a job's options or seed.
 
 mod bisect;
+mod probes;
 mod sample;
+mod vectors;
 
 use std::ops::DerefMut;
 
@@ -18,14 +22,19 @@ use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
 pub use self::sample::Sampler;
-use crate::{DataStats, ExampleBlock, RECIPE, config::check_stored_recipe};
+pub(crate) use self::vectors::VectorSummary;
+use self::vectors::{ClassMeans, vector_length};
+use crate::{DataStats, ExampleBlock, RECIPE, Shape, config::check_stored_recipe};
 
 /// A data set's classes, with similar ones next to each other.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClassOrder {
     classes: Vec<u32>,
     /// For each class, an estimate of the number of non-zeros in all its rows.
     nonzeros: Vec<u64>,
+    /// This is stored last, and only if the data has vector columns.
+    #[serde(skip)]
+    vectors: Option<VectorSummary>,
 }
 
 impl ClassOrder {
@@ -40,7 +49,7 @@ impl ClassOrder {
         let mut profiles = Vec::from_iter(profiles);
         let mut all = sample::Profiles::default();
         for bytes in &mut profiles {
-            all.append(bytes, stats.shape.features)?;
+            all.append(bytes, stats)?;
         }
         if all.nonzeros.len() != stats.classes.len() {
             return Err(Error::damaged("the classes' profiles do not cover every class once"));
@@ -52,7 +61,38 @@ impl ClassOrder {
             *count =
                 (u128::from(*count) * u128::from(stats.shape.nonzeros) / estimated.max(1)) as u64;
         }
-        Ok(Self { classes: bisect::order(all.entries, stats.shape.features, parallel), nonzeros })
+        if stats.vectors.is_empty() {
+            let classes = bisect::order(all.entries, stats.shape.features, parallel);
+            return Ok(Self { classes, nonzeros, vectors: None });
+        }
+        if all.means.len() != stats.classes.len() {
+            return Err(Error::damaged("the classes' profiles lack the means of their vectors"));
+        }
+        let means = ClassMeans::new(stats, &all.means, &all.residuals);
+        let by_vectors = stats.shape.nonzeros == 0 || probes::favour_vectors(&all, &means);
+        let classes = if by_vectors {
+            let profile =
+                |class| Vec::from_iter((0..).zip(means.direction(class)).map(sample::pack));
+            let mut profiles = Vec::from_iter((0..stats.classes.len()).map(profile));
+            let profiles = profiles.iter_mut().map(Vec::as_mut_slice).collect();
+            bisect::order(profiles, stats.shape.vector_features, parallel)
+        } else {
+            bisect::order(all.entries, stats.shape.features, parallel)
+        };
+        Ok(Self { vectors: Some(means.into_summary(stats, &classes, parallel)), classes, nonzeros })
+    }
+
+    /// The most bytes that the order has for the vector columns of data of this shape, in memory or
+    /// stored.
+    pub fn most_vector_bytes(shape: Shape) -> u64 {
+        VectorSummary::most_bytes(shape)
+    }
+
+    /// The summary of the vector columns of the data with these `stats`.
+    pub(crate) fn vectors(&self, stats: &DataStats) -> Result<&VectorSummary> {
+        let summary =
+            self.vectors.as_ref().filter(|it| it.whitener.length() == vector_length(stats));
+        summary.ok_or_else(|| Error::damaged("the order of the classes lacks the data's vectors"))
     }
 
     /// Runs all three steps on one thread, for example blocks that were made by hand.
@@ -70,6 +110,7 @@ impl ClassOrder {
                 let (features, values): (Vec<_>, Vec<_>) = row.nonzeros().unzip();
                 sampler.add(row.class, &features, &values, &mut sections);
             }
+            sampler.offer_vector(number, row.class, row.vector, &mut sections);
         }
         let profiles = (0..).zip(&sections).map(|(range, it)| sampler.profiles(range, [it]));
         Self::from_profiles(stats, profiles.collect::<Result<Vec<_>>>()?, false)
@@ -86,7 +127,11 @@ impl ClassOrder {
 
     /// The bytes to store, which start with the version of the recipe.
     pub fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(RECIPE, self)).expect("it can be serialized")
+        let bytes = match &self.vectors {
+            Some(vectors) => postcard::to_stdvec(&(RECIPE, self, vectors)),
+            None => postcard::to_stdvec(&(RECIPE, self)),
+        };
+        bytes.expect("it can be serialized")
     }
 
     /// Reads what [`Self::to_bytes`] wrote.
@@ -94,7 +139,11 @@ impl ClassOrder {
         let damaged = || Error::damaged("the order of the classes is damaged");
         let (recipe, rest) = postcard::take_from_bytes::<u32>(bytes).map_err(|_| damaged())?;
         check_stored_recipe(recipe)?;
-        let order: Self = postcard::from_bytes(rest).map_err(|_| damaged())?;
+        let (mut order, rest): (Self, _) =
+            postcard::take_from_bytes(rest).map_err(|_| damaged())?;
+        if !rest.is_empty() {
+            order.vectors = Some(postcard::from_bytes(rest).map_err(|_| damaged())?);
+        }
         let mut sorted = order.classes.clone();
         sorted.sort_unstable();
         if sorted.into_iter().eq(0..order.nonzeros.len() as u32) {

@@ -8,7 +8,8 @@ use foldhash::HashMap;
 use rotamax_base::{Error, Result};
 use rotamax_kernel::{mix, scale_hash};
 
-use crate::{DataStats, Shape};
+use super::vectors::{VectorSampling, to_steps, vector_length};
+use crate::{DataStats, RowVector, Shape};
 
 /// The sample has about this many non-zeros in all, within the limits on rows for each class.
 const SAMPLE_NONZEROS: u64 = 1 << 25;
@@ -34,6 +35,15 @@ const LENGTH: f32 = i16::MAX as f32;
 /// non-zeros that it stands for (8), a count of entries (4), and the entries.
 const RECORD_HEADER_BYTES: usize = 16;
 
+/// A record with this count of non-zeros holds a vector. Its entries are a byte for each number, and
+/// zeros that fill up the last. A class's profile is followed by its mean and by its residuals.
+const VECTOR: u64 = u64::MAX;
+
+/// About this many classes then have a [probe](super::probes) of each kind, with these counts.
+const PROBES: u64 = 512;
+const VECTOR_PROBE: u64 = u64::MAX - 1;
+const SPARSE_PROBE: u64 = u64::MAX - 2;
+
 /// An entry is a feature (4 bytes) and a value (2).
 const ENTRY_BYTES: usize = 6;
 
@@ -44,6 +54,21 @@ pub(super) type Entry = [u8; ENTRY_BYTES];
 #[inline(always)]
 pub(super) fn unpack(&[a, b, c, d, e, f]: &Entry) -> (u32, f32) {
     (u32::from_le_bytes([a, b, c, d]), f32::from(i16::from_le_bytes([e, f])) * (1.0 / LENGTH))
+}
+
+/// Undoes [`unpack`].
+pub(super) fn pack((feature, value): (u32, f32)) -> Entry {
+    entry(feature, value * LENGTH)
+}
+
+fn entry(feature: u32, value: f32) -> Entry {
+    let ([a, b, c, d], [e, f]) = (feature.to_le_bytes(), (value as i16).to_le_bytes());
+    [a, b, c, d, e, f]
+}
+
+/// How many entries take as many bytes as the record of a sampled vector.
+fn entries_of_a_vector(shape: Shape) -> u64 {
+    (u64::from(shape.vector_features) + RECORD_HEADER_BYTES as u64) / ENTRY_BYTES as u64 + 2
 }
 
 /// One sampled row, or one profile.
@@ -72,16 +97,38 @@ impl<'a> Record<'a> {
         (class, nonzeros): (u32, u64),
         entries: impl ExactSizeIterator<Item = (u32, f32)>,
     ) {
-        bytes.extend(class.to_le_bytes());
-        bytes.extend(nonzeros.to_le_bytes());
-        bytes.extend((entries.len() as u32).to_le_bytes());
+        Self::write_header(bytes, (class, nonzeros), entries.len());
         for (feature, value) in entries {
-            let ([a, b, c, d], [e, f]) = (feature.to_le_bytes(), (value as i16).to_le_bytes());
-            bytes.extend_from_slice(&[a, b, c, d, e, f]);
+            bytes.extend_from_slice(&entry(feature, value));
         }
     }
 
-    fn entries(&self) -> impl Iterator<Item = (u32, i16)> + use<'a> {
+    fn write_vector(bytes: &mut Vec<u8>, (class, kind): (u32, u64), numbers: &[i8]) {
+        let entries = numbers.len().div_ceil(ENTRY_BYTES);
+        Self::write_header(bytes, (class, kind), entries);
+        bytes.extend_from_slice(bytemuck::cast_slice(numbers));
+        bytes.resize(bytes.len() + entries * ENTRY_BYTES - numbers.len(), 0);
+    }
+
+    fn write_header(bytes: &mut Vec<u8>, (class, nonzeros): (u32, u64), entries: usize) {
+        bytes.extend(class.to_le_bytes());
+        bytes.extend(nonzeros.to_le_bytes());
+        bytes.extend((entries as u32).to_le_bytes());
+    }
+
+    /// The first `length` numbers of a vector's record.
+    fn numbers(&self, length: usize) -> Result<&'a [i8]> {
+        let numbers = bytemuck::cast_slice(self.entries.as_flattened()).get(..length);
+        numbers.ok_or_else(|| Error::damaged("a sampled vector is too short for its data set"))
+    }
+
+    /// A key that puts records in a random order, whatever order they came in.
+    fn key(&self) -> (u64, &'a [Entry]) {
+        let start = self.entries.as_flattened().iter().take(16);
+        (start.fold(0, |hash, &byte| mix(hash ^ u64::from(byte))), self.entries)
+    }
+
+    fn entries(&self) -> impl ExactSizeIterator<Item = (u32, i16)> + use<'a> {
         let entries = self.entries.iter();
         entries.map(|&[a, b, c, d, e, f]| {
             (u32::from_le_bytes([a, b, c, d]), i16::from_le_bytes([e, f]))
@@ -98,8 +145,12 @@ pub struct Sampler {
     /// The expected number of sampled rows of a class that has more than this.
     rows_wanted: u64,
     features_kept: usize,
-    features: u32,
     mean_nonzeros: u64,
+    shape: Shape,
+    vectors: VectorSampling,
+    /// How many numbers a vector has, and the factor that turns them into the sample's units.
+    vector_length: usize,
+    steps_of_one: f32,
     /// The first class of each range, and then the number of classes.
     range_starts: Vec<u32>,
 }
@@ -110,17 +161,28 @@ impl Sampler {
         let shape = stats.shape;
         let (mean_nonzeros, rows_wanted) = Self::row_length_and_rows_wanted(shape);
         let class_rows = Vec::from_iter(stats.classes.iter().map(|class| class.rows));
+        let vectors = VectorSampling::new(shape);
         let (mut range_starts, mut in_range) = (vec![0], 0);
         for (class, rows) in (0..).zip(&class_rows) {
             if in_range >= RANGE_NONZEROS {
                 range_starts.push(class);
                 in_range = 0;
             }
-            in_range += rows_wanted.min(*rows) * mean_nonzeros;
+            in_range += rows_wanted.min(*rows) * mean_nonzeros
+                + vectors.rows_wanted.min(*rows) * entries_of_a_vector(shape);
         }
         range_starts.push(class_rows.len() as u32);
-        let (features_kept, features) = (Self::features_kept(shape) as usize, shape.features);
-        Self { class_rows, rows_wanted, features_kept, features, mean_nonzeros, range_starts }
+        Self {
+            class_rows,
+            rows_wanted,
+            features_kept: Self::features_kept(shape) as usize,
+            mean_nonzeros,
+            shape,
+            vectors,
+            vector_length: vector_length(stats),
+            steps_of_one: VectorSampling::steps_of_one(stats),
+            range_starts,
+        }
     }
 
     fn row_length_and_rows_wanted(shape: Shape) -> (u64, u64) {
@@ -141,14 +203,17 @@ impl Sampler {
             (u64::from(shape.classes), Self::row_length_and_rows_wanted(shape).0);
         let in_full_profiles = classes * u64::from(Self::features_kept(shape));
         let entries = in_full_profiles.min(shape.rows.saturating_mul(mean_nonzeros));
-        order_memory_bytes(entries, classes, shape.features.into())
+        order_memory_bytes(entries, shape)
     }
 
     /// The most that [`Self::sample_bytes`] can be for data of this shape.
     pub fn most_sample_bytes(shape: Shape) -> u64 {
         let (mean_nonzeros, rows_wanted) = Self::row_length_and_rows_wanted(shape);
         let rows = shape.rows.min(rows_wanted * u64::from(shape.classes));
+        let vectors =
+            shape.rows.min(VectorSampling::new(shape).rows_wanted * u64::from(shape.classes));
         rows.saturating_mul(RECORD_HEADER_BYTES as u64 + mean_nonzeros * ENTRY_BYTES as u64)
+            .saturating_add(vectors.saturating_mul(entries_of_a_vector(shape) * ENTRY_BYTES as u64))
     }
 
     /// The most that [`Self::profile_memory_bytes`] can be for data of this shape, and the size of
@@ -157,7 +222,9 @@ impl Sampler {
         let (mean_nonzeros, rows_wanted) = Self::row_length_and_rows_wanted(shape);
         let rows = RANGE_NONZEROS / mean_nonzeros + 1 + rows_wanted;
         let sections = rows * (RECORD_HEADER_BYTES as u64 + mean_nonzeros * ENTRY_BYTES as u64);
-        let sections = sections.min(Self::most_sample_bytes(shape));
+        let of_a_class = VectorSampling::new(shape).rows_wanted * entries_of_a_vector(shape);
+        let sections =
+            (sections + of_a_class * ENTRY_BYTES as u64).min(Self::most_sample_bytes(shape));
         (4 * sections + SUM_BYTES * rows_wanted * mean_nonzeros + (1 << 20), sections)
     }
 
@@ -168,8 +235,10 @@ impl Sampler {
 
     /// The expected size of all sections together.
     pub fn sample_bytes(&self) -> u64 {
-        let rows: u64 = self.class_rows.iter().map(|&rows| rows.min(self.rows_wanted)).sum();
-        rows * (RECORD_HEADER_BYTES as u64 + self.mean_nonzeros * ENTRY_BYTES as u64)
+        let rows = |wanted| self.class_rows.iter().map(|&rows| rows.min(wanted)).sum::<u64>();
+        rows(self.rows_wanted)
+            * (RECORD_HEADER_BYTES as u64 + self.mean_nonzeros * ENTRY_BYTES as u64)
+            + rows(self.vectors.rows_wanted) * entries_of_a_vector(self.shape) * ENTRY_BYTES as u64
     }
 
     /// About how much memory [`Self::profiles`] takes with its sections, if rows are of even
@@ -184,14 +253,13 @@ impl Sampler {
     pub fn order_memory_bytes(&self) -> u64 {
         let features = |rows: &u64| (rows * self.mean_nonzeros).min(self.features_kept as u64);
         let entries: u64 = self.class_rows.iter().map(features).sum();
-        order_memory_bytes(entries, self.class_rows.len() as u64, self.features.into())
+        order_memory_bytes(entries, self.shape)
     }
 
     /// Whether the row with this [`crate::shuffle_key`] is in the sample.
     #[inline]
     pub fn takes(&self, shuffle_key: u64, class: u32) -> bool {
-        // Without another hash, the sampled rows would all be in the first example blocks.
-        scale_hash(mix(shuffle_key), self.class_rows[class as usize]) < self.rows_wanted
+        self.draw(shuffle_key, class) < self.rows_wanted
     }
 
     /// Adds a row that is in the sample to `sections`, which has one *section* for each range.
@@ -199,8 +267,42 @@ impl Sampler {
         let squared_norm: f64 = values.iter().map(|&x| f64::from(x) * f64::from(x)).sum();
         let factor = LENGTH / (squared_norm.sqrt() as f32).max(1e-30);
         let entries = features.iter().zip(values).map(|(&feature, x)| (feature, x * factor));
-        let range = self.range_starts.partition_point(|&start| start <= class) - 1;
-        Record::write(&mut sections[range], (class, features.len() as u64), entries);
+        Record::write(&mut sections[self.range_of(class)], (class, features.len() as u64), entries);
+    }
+
+    /// Adds the `vector` of the row with this [`crate::shuffle_key`] to `sections`, if it has one and
+    /// that is in the sample. Vectors are sampled from another number of rows than non-zeros are.
+    #[inline]
+    pub fn offer_vector(
+        &self,
+        shuffle_key: u64,
+        class: u32,
+        vector: Option<RowVector>,
+        sections: &mut [Vec<u8>],
+    ) {
+        if let Some(vector) = vector
+            && self.draw(shuffle_key, class) < self.vectors.rows_wanted
+        {
+            let numbers = to_steps(vector.values().map(|value| value * self.steps_of_one));
+            Record::write_vector(&mut sections[self.range_of(class)], (class, VECTOR), &numbers);
+        }
+    }
+
+    /// A number under the class's count of rows, which is uniform over its rows.
+    #[inline]
+    fn draw(&self, shuffle_key: u64, class: u32) -> u64 {
+        // Without another hash, the sampled rows would all be in the first example blocks.
+        scale_hash(mix(shuffle_key), self.class_rows[class as usize])
+    }
+
+    /// How many things a class gets, if this many are dealt evenly among the classes.
+    fn share_of(&self, class: u32, things: u64) -> u64 {
+        let before = |class: u32| things * u64::from(class) / self.class_rows.len() as u64;
+        before(class + 1) - before(class)
+    }
+
+    fn range_of(&self, class: u32) -> usize {
+        self.range_starts.partition_point(|&start| start <= class) - 1
     }
 
     /// The profiles of one range's classes, from all of that range's sections. The
@@ -224,6 +326,15 @@ impl Sampler {
 
         let (mut sums, mut largest, mut profiles) = (HashMap::default(), Vec::new(), Vec::new());
         for (class, rows) in classes.zip(rows_by_class) {
+            let (mut vectors, mut rows): (Vec<_>, Vec<_>) =
+                rows.into_iter().partition(|it| it.nonzeros == VECTOR);
+            let has_probes = self.vector_length > 0 && self.share_of(class, PROBES) > 0;
+            let probes = [&mut rows, &mut vectors].map(|rows| {
+                let first = (0..rows.len())
+                    .filter(|_| has_probes && rows.len() > 1)
+                    .min_by_key(|&i| rows[i].key());
+                first.map(|i| rows.swap_remove(i))
+            });
             for (feature, value) in rows.iter().flat_map(Record::entries) {
                 let sum: &mut i32 = sums.entry(feature).or_default();
                 *sum = sum.wrapping_add(value.into());
@@ -248,6 +359,30 @@ impl Sampler {
             };
             let nonzeros = row_length.saturating_mul(self.class_rows[class as usize]);
             Record::write(&mut profiles, (class, nonzeros), entries);
+            if self.vector_length > 0 {
+                vectors.sort_by_cached_key(Record::key);
+                let vectors = vectors.iter().map(|record| record.numbers(self.vector_length));
+                let vectors = vectors.collect::<Result<Vec<_>>>()?;
+                let residuals = self.share_of(class, self.vectors.residuals) as usize;
+                for numbers in self.vectors.summarise(self.vector_length, &vectors, residuals) {
+                    Record::write_vector(&mut profiles, (class, VECTOR), &numbers);
+                }
+                if let Some(row) = &probes[0] {
+                    let entries = row.entries().map(|(feature, value)| (feature, value.into()));
+                    Record::write(
+                        &mut profiles,
+                        (class, SPARSE_PROBE),
+                        entries.take(MOST_FEATURES_OF_A_CLASS as usize),
+                    );
+                }
+                if let Some(row) = &probes[1] {
+                    Record::write_vector(
+                        &mut profiles,
+                        (class, VECTOR_PROBE),
+                        row.numbers(self.vector_length)?,
+                    );
+                }
+            }
         }
         Ok(profiles)
     }
@@ -270,8 +405,13 @@ impl Sampler {
 /// The memory needed to order classes whose profiles have `entries` entries in total. That is the
 /// profiles themselves, three bits for each feature, and two sums for each feature that two
 /// profiles share.
-fn order_memory_bytes(entries: u64, classes: u64, features: u64) -> u64 {
-    ENTRY_BYTES as u64 * entries + 128 * classes + features * 3 / 8 + 8 * features.min(entries / 2)
+fn order_memory_bytes(entries: u64, shape: Shape) -> u64 {
+    let (classes, features) = (u64::from(shape.classes), u64::from(shape.features));
+    VectorSampling::memory_bytes(shape)
+        + ENTRY_BYTES as u64 * entries
+        + 128 * classes
+        + features * 3 / 8
+        + 8 * features.min(entries / 2)
 }
 
 /// The profiles of all classes so far, which borrow the bytes that they were read from.
@@ -281,21 +421,42 @@ pub(super) struct Profiles<'a> {
     pub nonzeros: Vec<u64>,
     /// For each class, the entries of its profile.
     pub entries: Vec<&'a mut [Entry]>,
+    /// For each class, the start of the mean of its vectors.
+    pub means: Vec<&'a [i8]>,
+    /// Some vectors less their classes' means.
+    pub residuals: Vec<&'a [i8]>,
+    /// The [probes](super::probes), each with its class.
+    pub sparse_probes: Vec<(u32, &'a [Entry])>,
+    pub vector_probes: Vec<(u32, &'a [i8])>,
 }
 
 impl<'a> Profiles<'a> {
     /// Adds the result of [`Sampler::profiles`] for the next range.
-    pub fn append(&mut self, mut bytes: &'a mut [u8], features: u32) -> Result<()> {
+    pub fn append(&mut self, mut bytes: &'a mut [u8], stats: &DataStats) -> Result<()> {
+        let (features, whole) = (stats.shape.features, vector_length(stats));
+        let mean_length = whole.min(VectorSampling::new(stats.shape).mean_length as usize);
         while !bytes.is_empty() {
-            let profile = Record::take(&mut &*bytes)?;
+            let length = RECORD_HEADER_BYTES + size_of_val(Record::take(&mut &*bytes)?.entries);
+            let record = bytes.split_off_mut(..length).expect("it has just been read");
+            let profile = Record::take(&mut &*record)?;
+            if profile.nonzeros >= SPARSE_PROBE {
+                let it = Record::take(&mut &*record)?;
+                match it.nonzeros {
+                    SPARSE_PROBE => self.sparse_probes.push((it.class, it.entries)),
+                    VECTOR_PROBE => self.vector_probes.push((it.class, it.numbers(whole)?)),
+                    _ if self.means.len() < self.entries.len() => {
+                        self.means.push(it.numbers(mean_length)?)
+                    }
+                    _ => self.residuals.push(it.numbers(whole)?),
+                }
+                continue;
+            }
             let is_sound = profile.class as usize == self.entries.len()
                 && profile.entries().all(|(feature, _)| feature < features);
             if !is_sound {
                 return Err(Error::damaged("the classes' profiles are damaged or out of order"));
             }
             self.nonzeros.push(profile.nonzeros);
-            let length = RECORD_HEADER_BYTES + size_of_val(profile.entries);
-            let record = bytes.split_off_mut(..length).expect("it has just been read");
             self.entries.push(record[RECORD_HEADER_BYTES..].as_chunks_mut().0);
         }
         Ok(())

@@ -30,7 +30,8 @@ impl Kernel {
                 && is_x86_feature_detected!("avx512bw")
                 && is_x86_feature_detected!("avx512vl")
                 && is_x86_feature_detected!("avx512vbmi2")
-                && is_x86_feature_detected!("avx512bitalg");
+                && is_x86_feature_detected!("avx512bitalg")
+                && is_x86_feature_detected!("avx512vnni");
             [avx2.then_some(Instructions::Avx2), avx512.then_some(Instructions::Avx512)]
         };
         #[cfg(not(target_arch = "x86_64"))]

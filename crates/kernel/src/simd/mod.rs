@@ -6,6 +6,7 @@
 //! Hot code is generic over [`Simd`], and is wrapped in a [`Routine`]. A [`Kernel`] runs the
 //! version of it that was compiled for the processor's instruction set.
 
+pub(crate) mod bytes;
 mod dispatch;
 #[cfg(target_arch = "x86_64")]
 mod x86;
@@ -131,7 +132,7 @@ pub(crate) trait Vector: Copy {
 }
 
 /// A vector of [`LANES`] numbers.
-pub(crate) trait Simd: Vector {
+pub(crate) trait Simd: Vector + bytes::Bytes {
     fn from_array(values: &[f32; LANES]) -> Self;
     fn to_array(self) -> [f32; LANES];
     /// The sum over the terms of `rows[slot] · value`. The sum must fit in an `i32`, in which it is
@@ -370,6 +371,15 @@ pub fn nonzero_lanes(values: &[i16; LANES]) -> u32 {
     return x86::nonzero_lanes(values);
     #[cfg(not(target_arch = "x86_64"))]
     (0..LANES).fold(0, |mask, lane| mask | u32::from(values[lane] != 0) << lane)
+}
+
+/// Transposes four rows of eight bytes.
+#[inline(always)]
+pub(crate) fn interleave(rows: [[u8; 8]; 4]) -> [[u8; 4]; 8] {
+    #[cfg(target_arch = "x86_64")]
+    return x86::interleave(rows);
+    #[cfg(not(target_arch = "x86_64"))]
+    from_fn(|place| rows.map(|row| row[place]))
 }
 
 /// The positions of the bits that are set in `mask`, lowest first.

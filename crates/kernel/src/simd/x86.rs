@@ -52,6 +52,18 @@ pub(super) fn peaks(values: &[i16; LANES]) -> [i16; 2] {
     }
 }
 
+/// Implements [`super::interleave`] with SSE2.
+#[inline(always)]
+pub(super) fn interleave(rows: [[u8; 8]; 4]) -> [[u8; 4]; 8] {
+    let [a, b, c, d]: [i64; 4] = must_cast(rows);
+    // SAFETY: SSE2 is part of x86-64.
+    unsafe {
+        let first = _mm_unpacklo_epi8(_mm_cvtsi64_si128(a), _mm_cvtsi64_si128(b));
+        let second = _mm_unpacklo_epi8(_mm_cvtsi64_si128(c), _mm_cvtsi64_si128(d));
+        must_cast([_mm_unpacklo_epi16(first, second), _mm_unpackhi_epi16(first, second)])
+    }
+}
+
 /// Makes each method inline, with the unsafe block that its intrinsics need.
 macro_rules! intrinsics {
     ($(fn $name:ident($($parameters:tt)*) $(-> $result:ty)? $body:block)*) => {$(
@@ -63,6 +75,8 @@ macro_rules! intrinsics {
         }
     )*};
 }
+
+mod bytes;
 
 /// Eight lanes in one AVX2 register.
 #[derive(Clone, Copy)]

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use rotamax_algorithm::ClassOrder;
 use rotamax_base::Result;
 use rotamax_planner::STATS_MEMORY_FACTOR;
 use rotamax_wire::{
@@ -81,7 +82,8 @@ impl ClassOrdering {
             let worthwhile = data.shape.classes / CLASSES_OF_A_THREAD;
             let threads = to_fit.min(member.spec.threads.min(worthwhile).into()).max(1) as u32;
             on.memory_bytes = u64::from(threads) * thread_bytes;
-            let order_bytes = 12 * u64::from(data.shape.classes);
+            let order_bytes =
+                12 * u64::from(data.shape.classes) + ClassOrder::most_vector_bytes(data.shape);
             let step = OrderClasses {
                 threads,
                 stats: cluster.locate(data.stats),

@@ -8,6 +8,7 @@ use rotamax_algorithm::{
 };
 use rotamax_base::{Arena, Buffer, ErrorKind};
 use rotamax_kernel::mix;
+use rotamax_sources::ReadOptions;
 
 use crate::rows::{Fixture, epochs, exact, synth_text};
 
@@ -20,8 +21,12 @@ struct Job {
 }
 
 impl Job {
-    fn new(fixture: &Fixture, config: &Config) -> Self {
-        let data = rotamax_ingest::ingest(&fixture.data, &Default::default()).unwrap();
+    fn new(fixture: &Fixture, read: ReadOptions, config: &Config) -> Self {
+        let data = rotamax_ingest::ingest(
+            &fixture.data,
+            &rotamax_ingest::IngestOptions { read, ..Default::default() },
+        )
+        .unwrap();
         let stats = data.catalogue().stats();
         let schedule = Arc::new(Schedule::new(config, stats, data.class_order(), &[]).unwrap());
         let index = |index| schedule.index(index, &data.block(index).unwrap()).unwrap();
@@ -77,17 +82,28 @@ impl Job {
 }
 
 pub fn assert_interruptions_change_nothing(fixture: &Fixture, config: &Config) -> Vec<ClassBlock> {
-    let job = Job::new(fixture, config);
+    assert_interruptions_change_nothing_in(fixture, ReadOptions::default(), config)
+}
+
+pub fn assert_interruptions_change_nothing_in(
+    fixture: &Fixture,
+    read: ReadOptions,
+    config: &Config,
+) -> Vec<ClassBlock> {
+    let job = Job::new(fixture, read, config);
     let (layout, mut results) = (job.schedule.layout(), Vec::new());
     for class_block in 0..layout.class_blocks() {
         let [whole, pieced] = [false, true].map(|interrupted| job.run(class_block, 0, interrupted));
         assert_eq!((whole.0.digest(), &whole.1), (pieced.0.digest(), &pieced.1));
         assert!(whole.0.as_bytes().len() as u64 <= layout.block(class_block).max_stored_bytes);
-        assert!(whole.0.features_used() <= layout.block(class_block).max_features);
+        assert!(
+            whole.0.features_used() - layout.vector_features()
+                <= layout.block(class_block).max_features
+        );
         results.push(whole.0);
     }
     for rows in &job.examples {
-        let most = layout.examples_bytes(rows.rows() as u64, layout.shape.nonzeros);
+        let most = layout.examples_bytes(rows.targets().len() as u64, layout.shape.nonzeros);
         assert!(rows.memory_bytes() as u64 <= most);
     }
     results
@@ -122,6 +138,7 @@ fn a_block_that_reaches_its_bounds_keeps_to_them_and_to_its_bits() {
 fn a_split_lap_takes_each_part_exactly_once_and_in_order() {
     let job = Job::new(
         &Fixture::of(&synth_text(3000, 900, 30)),
+        ReadOptions::default(),
         &Config { part_rows: Some(1000), ..epochs(3) },
     );
     let parts = [0, 1, 2].map(|part| job.run(0, part, false).0);
@@ -138,7 +155,7 @@ fn a_split_lap_takes_each_part_exactly_once_and_in_order() {
 
 #[test]
 fn a_runner_refuses_a_block_of_another_epoch_part_or_number() {
-    let job = Job::new(&Fixture::small(), &epochs(4));
+    let job = Job::new(&Fixture::small(), ReadOptions::default(), &epochs(4));
     let mut runner = LapRunner::new(job.schedule.clone());
     for (epoch, class_block, part) in [(2, 1, 0), (4, 1, 0), (3, 2, 0), (3, 1, 1)] {
         let refusal = runner.open(LapPart { epoch, class_block, part }, &job.blocks[1]);

@@ -13,4 +13,5 @@ mod resume;
 mod rows;
 mod same_bits;
 mod tables;
+mod vectors;
 mod warm_start;

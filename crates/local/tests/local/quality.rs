@@ -32,7 +32,7 @@ fn assert_as_good(default: Metrics, exact: Metrics) {
 }
 
 /// Roughly normal, with a mean of 0 and a variance of 1.
-fn normal(key: u64) -> f64 {
+pub fn normal(key: u64) -> f64 {
     (0..4).map(|i| (mix(key) >> (16 * i) & 0xffff) as f64 / 65_536.0 - 0.5).sum::<f64>()
         * 3_f64.sqrt()
 }

@@ -14,7 +14,7 @@ use crate::{
 
 const LEAST_MEMORY_BYTES: u64 = 32 << 20;
 
-fn machines() -> Vec<Machine> {
+pub fn machines() -> Vec<Machine> {
     let threads = [1, 3, 32].map(|n| Machine { threads: NonZero::new(n), ..Machine::default() });
     let few = Machine { threads: NonZero::new(2), ..Machine::default() };
     let kernels = Kernel::available().map(|kernel| Machine { kernel: Some(kernel), ..few });

@@ -90,6 +90,13 @@ impl Weights for StoredBlock {
         }
     }
 
+    fn vector_weight(&self) -> Option<f32> {
+        match self {
+            Self::Sparse(block) => block.vector_weight(),
+            Self::Dense(_) => None,
+        }
+    }
+
     fn intercepts(&self) -> &[f32] {
         match self {
             Self::Sparse(block) => block.intercepts(),

@@ -3,6 +3,7 @@
 
 mod changes;
 mod column_range;
+mod vectors;
 
 use rotamax_algorithm::{
     Calibration, ClassBlock, DataStats, InheritedColumns, LANES, ParentBlock, Schedule, Shape,
@@ -10,7 +11,7 @@ use rotamax_algorithm::{
 use rotamax_base::{Error, Result};
 use rotamax_features::{Catalogue, CatalogueHeader, NO_MATCH};
 
-use self::changes::ColumnChanges;
+use self::{changes::ColumnChanges, vectors::VectorChanges};
 use crate::Weights;
 
 /// The correspondence between a parent model's classes and features and those of the new job, its
@@ -27,6 +28,7 @@ pub struct Inheritance {
     /// For each of the parent's features, the child's feature or `NO_MATCH`.
     child_features: Vec<u32>,
     columns: ColumnChanges,
+    vectors: VectorChanges,
 }
 
 impl Inheritance {
@@ -43,7 +45,8 @@ impl Inheritance {
             return Err(Error::bad_input("the parent model has none of the data's labels"));
         }
         let columns = ColumnChanges::new(child, parent);
-        Ok(Self { child_classes, child_features: Vec::new(), columns })
+        let vectors = VectorChanges::new(child.stats(), parent.stats());
+        Ok(Self { child_classes, child_features: Vec::new(), columns, vectors })
     }
 
     /// Adds the result of a [`rotamax_features::FeatureMatcher`], which [`Self::inherit`] needs.
@@ -92,7 +95,7 @@ impl Inheritance {
             return Err(mismatch());
         }
         let wanted = lanes.iter().fold(0_u64, |wanted, lane| wanted | 1 << lane);
-        let mut rows = Vec::new();
+        let (mut rows, mut shift) = (Vec::new(), [0.0; LANES]);
         let mut intercepts = Vec::from_iter(lanes.iter().map(|&lane| parent.intercepts()[lane]));
         parent.each_row(|row| {
             let feature = self.child_features[row.feature as usize];
@@ -100,6 +103,7 @@ impl Inheritance {
             if (feature != NO_MATCH || stand_in.is_some()) && row.lanes & wanted != 0 {
                 let mut weights = [0.0; LANES];
                 weights.iter_mut().zip(&lanes).for_each(|(to, &from)| *to = row.weights[from]);
+                self.vectors.convert((row.feature, feature), &mut weights, &mut shift);
                 match stand_in {
                     None => rows.push((feature, weights)),
                     Some(value) => {
@@ -108,7 +112,8 @@ impl Inheritance {
                 }
             }
         })?;
-        Ok(schedule.inherited_block(class_block, parent.calibration(), &intercepts, rows))
+        let scales = (parent.calibration(), parent.vector_weight());
+        Ok(schedule.inherited_block(class_block, scales, &intercepts, rows))
     }
 
     /// Returns the most memory that [`Self::inherit`] uses for a parent block with this many rows.

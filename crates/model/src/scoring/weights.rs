@@ -18,6 +18,10 @@ pub trait Weights {
     /// Returns the model's calibration, whose temperature is already part of the weights and
     /// intercepts.
     fn calibration(&self) -> Calibration;
+    /// Returns the block's [`ClassBlock::vector_weight`].
+    fn vector_weight(&self) -> Option<f32> {
+        None
+    }
     /// Calls `visit` for each feature that has weights here, in rising order.
     fn each_row(&self, visit: impl FnMut(Row)) -> Result<()>;
 }
@@ -61,6 +65,10 @@ impl Weights for ClassBlock {
 
     fn calibration(&self) -> Calibration {
         self.calibration()
+    }
+
+    fn vector_weight(&self) -> Option<f32> {
+        self.vector_weight()
     }
 
     #[inline]

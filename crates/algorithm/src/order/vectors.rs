@@ -1,0 +1,275 @@
+//! What the sample of each class's rows says about the vector columns: how to whiten them, and which
+//! classes lie close to each other.
+//!
+//! A sampled vector is a byte for each number, in one unit for all rows. So its sums are of integers.
+
+use rayon::prelude::*;
+use rotamax_kernel::{ByteMatrix, ByteRows, LANES, Whitener, ln};
+use serde::{Deserialize, Serialize};
+
+use crate::{DataStats, Shape};
+
+/// A typical number of a sampled vector is this many units.
+const TYPICAL_STEPS: f32 = 28.0;
+
+/// The sample has about this many numbers in all, within the limits on rows for each class.
+const SAMPLE_NUMBERS: u64 = 1 << 27;
+const FEWEST_ROWS_OF_A_CLASS: u64 = 8;
+const USUAL_ROWS_OF_A_CLASS: u64 = 64;
+
+/// The whitening is fitted to at most this many rows, and to about this many numbers.
+const MOST_RESIDUALS: u64 = 1 << 14;
+const RESIDUAL_NUMBERS: u64 = 1 << 23;
+
+/// The means of all classes have about this many numbers. If they would have more, each keeps only
+/// its first, down to the second of these.
+const MEAN_NUMBERS: u64 = 1 << 23;
+const FEWEST_NUMBERS_OF_A_MEAN: u64 = 48;
+
+/// Each class has this many neighbours, if there are more than twice as many class blocks.
+const NEIGHBOURS: usize = 32;
+
+/// See [`MeansOfABlock`]. This is the bonus for each unit of the logarithm of a class's rows.
+const CLOSENESS_BY_SIZE: f32 = 0.025;
+
+/// A class's neighbours are sought in at most this many class blocks, those nearest in the order.
+const SEARCHED_BLOCKS: usize = 4096;
+
+/// The neighbours of this many classes are sought together.
+const CLASSES_AT_A_TIME: usize = 64;
+
+/// How much of the vector columns is sampled, for data of one shape.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct VectorSampling {
+    /// The expected number of sampled rows of a class that has more than this.
+    pub rows_wanted: u64,
+    /// How many residuals all classes give together, if they have the rows.
+    pub residuals: u64,
+    /// The most numbers that a class's mean has.
+    pub mean_length: u64,
+}
+
+impl VectorSampling {
+    pub fn new(shape: Shape) -> Self {
+        let (length, classes) = (u64::from(shape.vector_features), u64::from(shape.classes.max(1)));
+        if length == 0 {
+            return Self { rows_wanted: 0, residuals: 0, mean_length: 0 };
+        }
+        let residuals = (RESIDUAL_NUMBERS / length).clamp(1, MOST_RESIDUALS);
+        let usual = (SAMPLE_NUMBERS / classes / length)
+            .clamp(FEWEST_ROWS_OF_A_CLASS, USUAL_ROWS_OF_A_CLASS);
+        Self {
+            rows_wanted: usual.max(residuals / classes),
+            residuals,
+            mean_length: (MEAN_NUMBERS / classes).max(FEWEST_NUMBERS_OF_A_MEAN).min(length),
+        }
+    }
+
+    /// The factor that turns a vector's numbers into the sample's units.
+    pub fn steps_of_one(stats: &DataStats) -> f32 {
+        TYPICAL_STEPS * (vector_length(stats) as f32 / stats.vectors.len().max(1) as f32).sqrt()
+    }
+
+    /// Summarises the sampled `rows` of one class. Returns the start of their mean, and then the
+    /// `wanted` number of *residuals*, which are the first rows less that mean.
+    pub fn summarise(self, length: usize, rows: &[&[i8]], wanted: usize) -> Vec<Vec<i8>> {
+        let (mut sums, count) = (vec![0_i32; length], rows.len() as f32);
+        for row in rows {
+            sums.iter_mut().zip(*row).for_each(|(sum, &it)| *sum = sum.wrapping_add(it.into()));
+        }
+        let mean = Vec::from_iter(sums.iter().map(|&sum| sum as f32 / count.max(1.0)));
+        let mut summary = vec![to_steps(mean.iter().copied().take(self.mean_length as usize))];
+
+        if rows.len() > 1 {
+            // The mean is closer to each of its own rows than the class's true mean is.
+            let factor = (count / (count - 1.0)).sqrt();
+            summary.extend(rows.iter().take(wanted).map(|row| {
+                to_steps(row.iter().zip(&mean).map(|(&it, mean)| (f32::from(it) - mean) * factor))
+            }));
+        }
+        summary
+    }
+
+    /// The most memory that [`ClassMeans`] and [`VectorSummary`] take on one thread, with their inputs.
+    pub fn memory_bytes(shape: Shape) -> u64 {
+        let (sampling, classes) = (Self::new(shape), u64::from(shape.classes));
+        let (length, residuals) = (shape.vector_features, sampling.residuals.min(shape.rows));
+        if length == 0 {
+            return 0;
+        }
+        let searched = classes.div_ceil(LANES as u64).min(SEARCHED_BLOCKS as u64);
+        residuals * (u64::from(length) + 48)
+            + Whitener::fitting_bytes(length, residuals.min(1024))
+            + classes * (8 * sampling.mean_length + 128)
+            + classes.min(512) * (5 * u64::from(length) + 4096)
+            + 2 * VectorSummary::most_bytes(shape)
+            + 8 * searched * CLASSES_AT_A_TIME as u64
+    }
+}
+
+/// Rounds numbers to the nearest bytes.
+pub(super) fn to_steps(numbers: impl Iterator<Item = f32>) -> Vec<i8> {
+    numbers.map(|it| (it.clamp(-127.0, 127.0) + rotamax_kernel::ROUNDER).to_bits() as i8).collect()
+}
+
+/// How many numbers the vector columns have together.
+pub(super) fn vector_length(stats: &DataStats) -> usize {
+    stats.vectors.iter().map(|basis| basis.length()).sum()
+}
+
+/// The direction of each class's mean, after whitening.
+pub(super) struct ClassMeans {
+    whitener: Whitener,
+    length: usize,
+    /// Each class's numbers, end to end.
+    steps: Vec<i8>,
+    /// For each class, the factor that gives those a length of 1.
+    units: Vec<f32>,
+}
+
+impl ClassMeans {
+    /// Fits the whitening to the `residuals`, and applies it to the classes' `means`.
+    pub fn new(stats: &DataStats, means: &[&[i8]], residuals: &[&[i8]]) -> Self {
+        let (whole, length) = (vector_length(stats), means[0].len());
+        let mut whitener = Whitener::fit(whole, residuals);
+        let squared_norm = |values: &[f32]| values.iter().map(|it| it * it).sum::<f32>();
+        let (mut within, mut between) = (Vec::new(), Vec::new());
+        whitener.whiten(whole, residuals.iter().map(|&row| ((), 1.0, row)), |(), values| {
+            within.push(squared_norm(values));
+        });
+        let (mut steps, mut units) = (Vec::with_capacity(means.len() * length), Vec::new());
+        whitener.whiten(length, means.iter().map(|&mean| ((), 1.0, mean)), |(), values| {
+            let factor = 127.0 / values.iter().fold(1e-9, |most, it| it.abs().max(most));
+            steps.extend(to_steps(values.iter().map(|it| it * factor)));
+            units.push(1.0 / (factor * squared_norm(values).sqrt()).max(1.0));
+            between.push(squared_norm(values) * whole as f32 / length as f32);
+        });
+        // The sample of a tiny data set may show no spread at all.
+        let typical =
+            (mean_of_nonzero(&within) + mean_of_nonzero(&between)).max(0.1 * whole as f32);
+        whitener.scale(VectorSampling::steps_of_one(stats) / typical.sqrt());
+        Self { whitener, length, steps, units }
+    }
+
+    /// Whitens sampled vectors, as far as the means go. Each has a tag, which it keeps.
+    pub fn whiten(&self, vectors: &[(u32, &[i8])]) -> Vec<(u32, Vec<f32>)> {
+        let (vectors, mut results) = (vectors.iter().map(|&(tag, it)| (tag, 1.0, it)), Vec::new());
+        self.whitener.whiten(self.length, vectors, |tag, it| results.push((tag, it.to_vec())));
+        results
+    }
+
+    /// A class's mean, with a length of 1.
+    pub fn direction(&self, class: usize) -> impl Iterator<Item = f32> {
+        self.steps_of(class as u32).map(move |steps| f32::from(steps) * self.units[class])
+    }
+
+    fn steps_of(&self, class: u32) -> impl Iterator<Item = i8> {
+        self.steps[class as usize * self.length..][..self.length].iter().copied()
+    }
+
+    fn rows_of(&self, classes: &[u32]) -> ByteRows {
+        let mut rows = ByteRows::new(self.length);
+        classes.iter().for_each(|&class| rows.push(self.steps_of(class)));
+        rows
+    }
+
+    /// Finds each class's neighbours. Every [`LANES`] classes of the `order` make a class block.
+    pub fn into_summary(self, stats: &DataStats, order: &[u32], parallel: bool) -> VectorSummary {
+        if order.len().div_ceil(LANES) <= 2 * NEIGHBOURS {
+            return VectorSummary { whitener: self.whitener, neighbours: Vec::new() };
+        }
+        let blocks = Vec::from_iter(order.chunks(LANES).map(|classes| {
+            let (mut units, mut bonuses) = ([0.0; LANES], [0.0; LANES]);
+            for (lane, &class) in classes.iter().enumerate() {
+                let rows = stats.classes[class as usize].rows.max(1);
+                units[lane] = self.units[class as usize];
+                // Adding 2 makes every closeness positive, so that its bits can be compared.
+                bonuses[lane] = 2.0 + CLOSENESS_BY_SIZE * ln(rows as f64) as f32;
+            }
+            MeansOfABlock { matrix: ByteMatrix::of_rows(&self.rows_of(classes), 0), units, bonuses }
+        }));
+        let search = |(number, classes): (usize, &[u32])| {
+            let own = number * CLASSES_AT_A_TIME / LANES;
+            let end = (own + SEARCHED_BLOCKS / 2).max(SEARCHED_BLOCKS).min(blocks.len());
+            let start = end.saturating_sub(SEARCHED_BLOCKS);
+            self.nearest(classes, &blocks[start..end], &order[start * LANES..])
+        };
+        let found: Vec<Vec<u32>> = match parallel {
+            true => order.par_chunks(CLASSES_AT_A_TIME).enumerate().map(search).collect(),
+            false => order.chunks(CLASSES_AT_A_TIME).enumerate().map(search).collect(),
+        };
+        let mut neighbours = vec![0; order.len() * NEIGHBOURS];
+        for (&class, found) in order.iter().zip(found.iter().flat_map(|it| it.chunks(NEIGHBOURS))) {
+            neighbours[class as usize * NEIGHBOURS..][..NEIGHBOURS].copy_from_slice(found);
+        }
+        VectorSummary { whitener: self.whitener, neighbours }
+    }
+
+    /// For each of `classes`, the closest class of each of the [`NEIGHBOURS`] closest `blocks`.
+    /// `members` are the classes of those blocks.
+    fn nearest(&self, classes: &[u32], blocks: &[MeansOfABlock], members: &[u32]) -> Vec<u32> {
+        let rows = self.rows_of(classes);
+        // Each key has the negated closeness in its upper half, and the member in its lower.
+        let mut keys = vec![0_u64; classes.len() * blocks.len()];
+        for (number, block) in blocks.iter().enumerate() {
+            block.matrix.multiply(
+                &rows,
+                #[inline(always)]
+                |row, products| {
+                    let (unit, mut best) = (self.units[classes[row] as usize], 0);
+                    for (lane, product) in products.iter().enumerate() {
+                        let closeness = product * unit * block.units[lane] + block.bonuses[lane];
+                        best = best.max(closeness.to_bits() as i32 & -(LANES as i32) | lane as i32);
+                    }
+                    let member = number * LANES + best as usize % LANES;
+                    keys[row * blocks.len() + number] =
+                        u64::from(!best as u32) << 32 | member as u64;
+                },
+            );
+        }
+        let mut nearest = Vec::with_capacity(classes.len() * NEIGHBOURS);
+        for keys in keys.chunks_mut(blocks.len()) {
+            let closest = keys.select_nth_unstable(NEIGHBOURS).0;
+            closest.sort_unstable();
+            nearest.extend(closest.iter().map(|&key| members[key as u32 as usize]));
+        }
+        nearest
+    }
+}
+
+/// The means of one class block's classes. A class's *closeness* to another is the cosine of their
+/// means plus its bonus, because a larger class has more mass in every row.
+struct MeansOfABlock {
+    matrix: ByteMatrix,
+    units: [f32; LANES],
+    bonuses: [f32; LANES],
+}
+
+fn mean_of_nonzero(values: &[f32]) -> f32 {
+    let sum: f64 = values.iter().copied().map(f64::from).sum();
+    (sum / values.iter().filter(|&&it| it > 0.0).count().max(1) as f64) as f32
+}
+
+/// All that a job needs to know of a data set's vectors before it trains.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct VectorSummary {
+    pub whitener: Whitener,
+    /// Each class's neighbours, closest first. There are none if the classes are few.
+    neighbours: Vec<u32>,
+}
+
+impl VectorSummary {
+    /// The most bytes that the summary of data of this shape takes, in memory or stored.
+    pub fn most_bytes(shape: Shape) -> u64 {
+        let neighbours = if shape.vector_features > 0 { NEIGHBOURS as u64 } else { 0 };
+        Whitener::memory_bytes(shape.vector_features) + 4 * neighbours * u64::from(shape.classes)
+    }
+
+    pub fn has_neighbours(&self) -> bool {
+        !self.neighbours.is_empty()
+    }
+
+    pub fn neighbours_of(&self, class: usize) -> &[u32] {
+        &self.neighbours[class * NEIGHBOURS..][..NEIGHBOURS]
+    }
+}

@@ -1,0 +1,163 @@
+//! Every number that controls how a job learns from its vector columns.
+//!
+//! Tiles see whitened vectors whose typical length is 1. `journal/vector-learner.md` has the
+//! measurements behind the defaults.
+
+use rotamax_base::Result;
+use rotamax_kernel::{LANES, VectorRule, Whitener, exp, ln};
+use serde::{Deserialize, Serialize};
+
+use crate::{ClassOrder, Config, DataStats, Layout, order::VectorSummary, varint};
+
+/// The default `C`.
+const DEFAULT_C: f64 = 40.0;
+
+/// The first step times the number of epochs, at 32 rows a class. It falls with this power of the rows
+/// in a class, and no first step is above the last of these.
+const TOTAL_STEP: f64 = 20.0;
+const STEP_EXPONENT: f64 = 0.2;
+const LARGEST_STEP: f64 = 8.0;
+
+/// The margin of a class of 32 rows among many classes. It falls with this power of its rows.
+const MARGIN: f64 = 3.0;
+const MARGIN_EXPONENT: f64 = 0.25;
+
+/// See the fields of [`VectorRule`].
+const INTERCEPT_SHARE: f64 = 0.1;
+const SAMPLE_BELOW: f64 = 0.03;
+const NEIGHBOUR_SHARE: f64 = 0.1;
+const MOST_MOVEMENT: f64 = 8.0;
+
+/// In each epoch a row is scored by this many class blocks that are near its class, and by this many
+/// that are drawn.
+const NEAR_BLOCKS: f64 = 32.0;
+const DRAWN_BLOCKS: f64 = 32.0;
+
+/// This share of the draws goes by the class blocks' priors, because large classes have more mass in
+/// every row. The rest is even.
+const SHARE_BY_PRIOR: f64 = 0.5;
+
+/// The settings of the vectors' tiles, which follow from a job's options and data.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct VectorRecipe {
+    pub whitener: Whitener,
+    /// The rule of the first tile, but with the logarithm of its decay.
+    first_rule: VectorRule,
+    /// For each class, the amount that training subtracts from its score when it is the true class.
+    pub margins: Vec<f32>,
+    /// For each class block, how it screens the rows.
+    screens: Vec<BlockScreen>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct BlockScreen {
+    window_share: f32,
+    /// The positions of the near classes, as varints of the steps from each to the next.
+    near_classes: Vec<u8>,
+}
+
+impl VectorRecipe {
+    /// Works out the recipe, if the job needs one. For each class, `positions` has its place in the
+    /// class blocks, and `priors` its share of the `total_weight` of all rows.
+    pub fn new(
+        (config, stats, layout): (&Config, &DataStats, &Layout),
+        order: &ClassOrder,
+        (positions, priors, total_weight): (&[u32], &[f32], f64),
+    ) -> Result<Option<Self>> {
+        if layout.vector_features() == 0 {
+            return Ok(None);
+        }
+        let summary = order.vectors(stats)?;
+        let (shape, epochs) = (stats.shape, f64::from(config.epochs_for(stats.shape)));
+        let rows_per_class = shape.rows as f64 / f64::from(shape.classes);
+        let mean_weight = total_weight / shape.rows as f64;
+        let c = config.c.map_or(DEFAULT_C, |c| (c * mean_weight).clamp(1e-30, 1e30));
+        let total_step = TOTAL_STEP * exp(-STEP_EXPONENT * ln(rows_per_class / 32.0));
+        let step = config.step.unwrap_or((total_step / epochs).min(LARGEST_STEP)).min(8.0 * c);
+        let competition = (ln(shape.classes.into()) / ln(300.0)).min(1.0);
+        let size = MARGIN * competition;
+        let margin =
+            |rows: u64| (size * exp(-MARGIN_EXPONENT * ln((rows as f64 + 8.0) / 40.0))) as f32;
+        Ok(Some(Self {
+            whitener: summary.whitener.clone(),
+            first_rule: VectorRule {
+                step: step as f32,
+                step_cap: (2.0 * step) as f32,
+                decay: (-step / c / f64::from(shape.example_blocks)) as f32,
+                intercept_share: INTERCEPT_SHARE as f32,
+                sample_below: SAMPLE_BELOW as f32,
+                neighbour_share: NEIGHBOUR_SHARE as f32,
+                most_movement: MOST_MOVEMENT as f32,
+            },
+            margins: stats.classes.iter().map(|class| margin(class.rows)).collect(),
+            screens: screens(layout.class_blocks() as usize, summary, positions, priors),
+        }))
+    }
+
+    /// The rule of a tile whose step is this share of the first.
+    pub fn rule(&self, share: f64) -> VectorRule {
+        VectorRule {
+            step: self.first_rule.step * share as f32,
+            decay: exp(f64::from(self.first_rule.decay) * share) as f32,
+            ..self.first_rule
+        }
+    }
+
+    /// Returns the share of the rows that are in a class block's windows, and overwrites `positions`
+    /// with those of its near classes.
+    pub fn screen(&self, class_block: u32, positions: &mut Vec<u32>) -> f32 {
+        let screen = &self.screens[class_block as usize];
+        let (mut bytes, mut position) = (&screen.near_classes[..], 0);
+        positions.clear();
+        while let Some(step) = varint::take(&mut bytes) {
+            position += step as u32;
+            positions.push(position);
+        }
+        screen.window_share
+    }
+
+    /// The approximate memory that the recipe takes.
+    pub fn memory_bytes(&self) -> usize {
+        let screens = self.screens.iter().map(|it| size_of_val(it) + it.near_classes.capacity());
+        let whitener = Whitener::memory_bytes(self.whitener.length() as u32) as usize;
+        whitener + size_of_val(&*self.margins) + screens.sum::<usize>()
+    }
+}
+
+/// Chooses each class block's near classes and the size of its window.
+fn screens(
+    class_blocks: usize,
+    summary: &VectorSummary,
+    positions: &[u32],
+    priors: &[f32],
+) -> Vec<BlockScreen> {
+    let (near, drawn) = (NEAR_BLOCKS as usize, DRAWN_BLOCKS as f32);
+    let mut screens = vec![BlockScreen { window_share: 1.0, ..Default::default() }; class_blocks];
+    if !summary.has_neighbours() || class_blocks as f32 <= near as f32 + drawn {
+        return screens;
+    }
+    let mut classes = Vec::from_iter(0..positions.len());
+    classes.sort_unstable_by_key(|&class| positions[class]);
+    let (mut last_listed, mut shares) = (vec![None; class_blocks], vec![0.0; class_blocks]);
+    for class in classes {
+        let position = positions[class];
+        shares[position as usize / LANES] += priors[class];
+        for &other in summary.neighbours_of(class).iter().take(near).chain([&(class as u32)]) {
+            let block = positions[other as usize] as usize / LANES;
+            let last = last_listed[block].replace(position);
+            if last != Some(position) {
+                varint::write(
+                    &mut screens[block].near_classes,
+                    (position - last.unwrap_or(0)).into(),
+                );
+            }
+        }
+    }
+    // Large classes have more mass in every row.
+    let by = SHARE_BY_PRIOR as f32;
+    for (screen, share) in screens.iter_mut().zip(shares) {
+        screen.window_share = (drawn * (by * share + (1.0 - by) / class_blocks as f32)).min(1.0);
+        screen.near_classes.shrink_to_fit();
+    }
+    screens
+}

@@ -1,0 +1,313 @@
+//! The hot loop for vectors: one example block's vectors against one class block's weights for them.
+//!
+//! The loss, the masses and the sampling of small updates are those of the sparse [`crate::Tile`].
+//! Two things differ.
+//!
+//! - **Batches.** Rows are scored eight at a time, and their updates wait until 32 can be applied as
+//!   one product, `W −= Xᵀ · (step · G)`.
+//! - **Screening.** A vector has no rare feature to look up. So a class block always scores the rows
+//!   of its *near* classes, which are its own and those whose means are close to one of its own. Of
+//!   the other rows it scores a *window* of consecutive ones, and divides their mass and gradient by
+//!   the window's share of the block. The rows are shuffled, so that is a fair sample.
+
+use serde::{Deserialize, Serialize};
+
+use super::weights::{BATCH_ROWS, Batch, Lanes, VectorWeights};
+use crate::{
+    BlockClasses, Examples, HeldOutRows, Kernel, LANES, MAX_ROWS, Mass, Normalizer, Normalizers,
+    Summing, Target, UNUSED_LANE, Work,
+    elementary::fast_ln,
+    gradient::{RowLoss, TrueClass},
+    hash::uniform_pair,
+    prefetch,
+    simd::{Routine, Simd, bytes::ROWS_AT_ONCE, list_set_bits, one_at},
+    tile::{SCREENED_COARSE_BITS, boosted, log_sum_exp, share_with_neighbours},
+    vector_rows::VectorRows,
+};
+
+/// Rows are prefetched this many before they are scored.
+const ROWS_AHEAD: usize = 2 * ROWS_AT_ONCE;
+
+/// How rows change the weights in one tile.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VectorRule {
+    /// The step size. With a step of zero, the tile only measures mass.
+    pub step: f32,
+    /// The step of a row of weight 1 is at most this divided by the row's `‖x‖²`.
+    pub step_cap: f32,
+    /// The factor by which the L2 penalty shrinks the weights.
+    pub decay: f32,
+    /// The intercepts' step, as a multiple of the weights' step.
+    pub intercept_share: f32,
+    /// The threshold `τ` below which updates are sampled.
+    pub sample_below: f32,
+    /// See [`crate::UpdateRule::neighbour_share`].
+    pub neighbour_share: f32,
+    /// The most that one batch's `Σ step · |g|` can be for one class.
+    pub most_movement: f32,
+}
+
+/// Which rows a class block scores.
+#[derive(Clone, Copy, Debug)]
+pub struct VectorScreen<'a> {
+    /// The positions of the near classes. Unless `window_share` is 1, they must include the block's
+    /// own.
+    pub near_classes: &'a [u32],
+    /// The share of an example block's rows that are in the window.
+    pub window_share: f32,
+    /// Where the window starts, as a share of 2^32.
+    pub window_start: u32,
+}
+
+/// One thread's working memory for vector tiles. It carries nothing from one tile to the next.
+pub struct VectorScratch {
+    /// A bit for each row that is certain to be scored.
+    marks: Vec<u32>,
+    certain: Vec<u16>,
+    drawn: Vec<u16>,
+}
+
+impl VectorScratch {
+    /// The memory that a `VectorScratch` takes, rounded up.
+    pub const MEMORY_BYTES: u64 = 5 * MAX_ROWS as u64;
+}
+
+impl Default for VectorScratch {
+    fn default() -> Self {
+        let rows = || vec![0; MAX_ROWS + LANES];
+        Self { marks: vec![0; MAX_ROWS / LANES], certain: rows(), drawn: rows() }
+    }
+}
+
+impl VectorScratch {
+    /// Chooses rows. Returns those that are certain, which include `also`, and then those that were
+    /// drawn, with the inverse of their probability.
+    #[inline(always)]
+    fn choose<S: Simd>(
+        &mut self,
+        rows: &VectorRows,
+        screen: VectorScreen,
+        also: &[(u16, u16)],
+    ) -> (&[u16], &[u16], f32) {
+        let count = rows.heads.len();
+        let marks = &mut self.marks[..count.div_ceil(LANES)];
+        marks.fill(0);
+        // Each pass makes one of the two dependent reads from main memory, and prefetches the next.
+        screen.near_classes.iter().for_each(|&class| rows.prefetch_class(class));
+        screen.near_classes.iter().for_each(|&it| prefetch(rows.rows_of_class(it).as_ptr(), 1));
+        let mut mark =
+            |row: u16| marks[usize::from(row) / LANES] |= 1 << (usize::from(row) % LANES);
+        for &class in screen.near_classes {
+            rows.rows_of_class(class).iter().for_each(|&row| mark(row));
+        }
+        also.iter().for_each(|&(row, _)| mark(row));
+        let mut certain = 0;
+        for (number, &word) in marks.iter().enumerate() {
+            certain += list_set_bits::<S>(word, number, &mut self.certain[certain..]);
+        }
+
+        let length = ((screen.window_share * count as f32).ceil() as usize).clamp(1, count);
+        let start = ((u64::from(screen.window_start) * count as u64) >> 32) as usize;
+        let mut drawn = 0;
+        for part in [start..count.min(start + length), 0..(start + length).saturating_sub(count)] {
+            let words = marks.iter().enumerate().take(part.end.div_ceil(LANES));
+            for (number, &word) in words.skip(part.start / LANES) {
+                let before = |row: usize| {
+                    ((1_u64 << row.saturating_sub(number * LANES).min(LANES)) - 1) as u32
+                };
+                let unmarked = !word & before(part.end) & !before(part.start);
+                drawn += list_set_bits::<S>(unmarked, number, &mut self.drawn[drawn..]);
+            }
+        }
+        (&self.certain[..certain], &self.drawn[..drawn], count as f32 / length as f32)
+    }
+}
+
+/// Everything that one tile of vectors reads and writes. [`VectorTile::run_on`] runs it.
+pub struct VectorTile<'a> {
+    /// The example block.
+    pub rows: &'a Examples,
+    /// The example block's normalizers from the last epoch.
+    pub normalizers: &'a Normalizers,
+    /// The class block's classes, with the margins that they have for vectors.
+    pub classes: &'a BlockClasses,
+    /// The class block's weights.
+    pub weights: &'a mut VectorWeights,
+    /// The scores of a row without a vector. An unused lane's must be [`UNUSED_LANE`].
+    pub base: &'a Lanes,
+    /// Which rows are scored.
+    pub screen: VectorScreen<'a>,
+    /// How rows change the weights.
+    pub rule: VectorRule,
+    /// What is done with the rows that are marked as held out.
+    pub held_out_rows: HeldOutRows,
+    /// How the masses will be added up.
+    pub summing: Summing,
+    /// The seed of the draws that sample updates and round masses.
+    pub key: u64,
+    /// The tile appends the mass that it finds to this.
+    pub mass: &'a mut Vec<Mass>,
+}
+
+impl VectorTile<'_> {
+    /// Runs the tile with this kernel's instructions, and returns how much work that was.
+    pub fn run_on(self, kernel: Kernel, scratch: &mut VectorScratch) -> Work {
+        let (rows, first_normalizer) = (self.rows.vectors(), self.rows.first_vector_normalizer());
+        let normalizers = &self.normalizers.values()[first_normalizer..][..rows.heads.len()];
+        let (batch, work) = Default::default();
+        let pass = Pass { tile: self, rows, normalizers, first_normalizer, batch, work };
+        if rows.heads.is_empty() { Work::default() } else { kernel.dispatch((pass, scratch)) }
+    }
+}
+
+/// A tile that is running.
+struct Pass<'a> {
+    tile: VectorTile<'a>,
+    rows: VectorRows<'a>,
+    /// The normalizers of the rows' vectors, and where they start among the example block's.
+    normalizers: &'a [Normalizer],
+    first_normalizer: usize,
+    batch: Batch,
+    work: Work,
+}
+
+impl Routine for (Pass<'_>, &mut VectorScratch) {
+    type Output = Work;
+
+    #[inline(always)]
+    fn run<S: Simd>(self) -> Work {
+        let (mut pass, scratch) = self;
+        let VectorTile { screen, rule, held_out_rows, normalizers, .. } = pass.tile;
+        let is_measuring = held_out_rows == HeldOutRows::Measured;
+        let held_out = if is_measuring { &normalizers.held_out_rows[..] } else { &[] };
+        let (certain, drawn, boost) = scratch.choose::<S>(&pass.rows, screen, held_out);
+        pass.prefetch(certain, 0..ROWS_AHEAD);
+        pass.prefetch(drawn, 0..ROWS_AHEAD);
+        pass.tile.weights.shrink::<S>(rule.decay);
+        pass.tile.weights.round::<S>();
+
+        // The two lists take turns, so that they end together.
+        let (lists, mut done) = ([(certain, 1.0), (drawn, boost)], [0, 0]);
+        let mut rows_left = certain.len() + drawn.len();
+        while rows_left > 0 {
+            let is_ahead = done[0] * drawn.len() > done[1] * certain.len();
+            let turn = usize::from(is_ahead || done[0] == certain.len());
+            let (left, boost) = (&lists[turn].0[done[turn]..], lists[turn].1);
+            pass.prefetch(left, ROWS_AHEAD..ROWS_AHEAD + ROWS_AT_ONCE);
+            let group = &left[..left.len().min(ROWS_AT_ONCE)];
+            (done[turn], rows_left) = (done[turn] + group.len(), rows_left - group.len());
+            pass.score_group::<S>(group, boost);
+            let is_full = pass.batch.count + ROWS_AT_ONCE > BATCH_ROWS;
+            if is_full || (rows_left == 0 && pass.batch.count > 0) {
+                let limits = (rule.most_movement, rule.intercept_share);
+                pass.tile.weights.apply::<S>(&pass.rows, &mut pass.batch, limits);
+            }
+        }
+        pass.work.vector_rows = (certain.len() + drawn.len()) as u64;
+        pass.work
+    }
+}
+
+impl Pass<'_> {
+    #[inline(always)]
+    fn prefetch(&self, list: &[u16], places: std::ops::Range<usize>) {
+        for &row in &list[places.start.min(list.len())..places.end.min(list.len())] {
+            self.rows.prefetch(row);
+            prefetch(self.normalizers.as_ptr().wrapping_add(row.into()), 1);
+        }
+    }
+
+    /// Scores up to [`ROWS_AT_ONCE`] rows, which were chosen with a probability of `1 / boost`.
+    #[inline(always)]
+    fn score_group<S: Simd>(&mut self, group: &[u16], boost: f32) {
+        let (rule, tile) = (self.tile.rule, &mut self.tile);
+        let mut scores: [S; ROWS_AT_ONCE] = tile.weights.products(&self.rows, group);
+        let base = S::from_array(&tile.base.0);
+        let (mut needed, mut found, mut count) = (0_u32, [Mass::default(); ROWS_AT_ONCE], 0);
+        let (is_floating, learns) = (tile.summing == Summing::Floating, rule.step > 0.0);
+        // No branch here depends on the row, because the processor could not predict it.
+        for (place, (&row, scores)) in group.iter().zip(&mut scores).enumerate() {
+            let row = usize::from(row);
+            let head = &self.rows.heads[row];
+            let level = S::splat(-self.normalizers[row].log_total());
+            *scores = tile.weights.scores(*scores, head, base.add(level));
+            let mass = scores.exp().sum();
+            let target: Target = bytemuck::must_cast(head.target);
+            let (draw, dither) = uniform_pair(tile.key.wrapping_add(row as u64));
+            let is_special =
+                (target.class_block() == tile.classes.index) | target.is_held_out() | is_floating;
+            let (number, has_vector) = (self.first_normalizer + row, head.present != 0);
+            let entry =
+                Mass::of_wrong_classes(number, boosted(mass, boost), dither, SCREENED_COARSE_BITS);
+            found[count % ROWS_AT_ONCE] = entry;
+            count += usize::from(has_vector & !is_special & !entry.is_zero());
+            let may_pass = learns & (mass * boost * target.weight > draw * rule.sample_below);
+            needed |= u32::from(has_vector & (is_special | may_pass)) << place;
+        }
+        // Copying a fixed number of entries and dropping the excess is faster than copying a few.
+        let end = tile.mass.len() + count;
+        tile.mass.extend_from_slice(&found);
+        tile.mass.truncate(end);
+        for place in crate::set_bits(needed) {
+            self.train_row(group[place], scores[place % ROWS_AT_ONCE], boost);
+        }
+    }
+
+    /// Records whatever [`Self::score_group`] has not, and perhaps adds the row to the batch. Its
+    /// `scores` are relative to its last `ln Z`.
+    #[inline(always)]
+    fn train_row<S: Simd>(&mut self, row: u16, mut scores: S, boost: f32) {
+        let (rule, tile) = (self.tile.rule, &mut self.tile);
+        let (head, normalizer) = (self.rows.heads[row as usize], self.normalizers[row as usize]);
+        let (target, log_total): (Target, _) =
+            (bytemuck::must_cast(head.target), normalizer.log_total());
+        let (draw, dither) = uniform_pair(tile.key.wrapping_add(row.into()));
+        let number = self.first_normalizer + usize::from(row);
+
+        let is_own = target.class_block() == tile.classes.index;
+        let (mut true_score, mut true_class) = (0.0, None);
+        if is_own {
+            let (lane, margin) = (target.lane(), tile.classes.margins[target.lane()]);
+            true_score = scores.to_array()[lane];
+            scores = one_at::<S>(lane).mul_add(S::splat(UNUSED_LANE), scores);
+            let log_rest = normalizer.log_rest(target, margin) - log_total;
+            true_class = Some(TrueClass::new(lane, true_score - margin, log_rest));
+        }
+        let masses = scores.exp();
+        if target.is_held_out() {
+            let mass = masses.sum();
+            let weighted = masses.mul(scores).sum() * (boosted(mass, boost) / mass.max(1e-30));
+            tile.mass.push(Mass::of_wrong_classes(number, boosted(mass, boost), dither, 0));
+            tile.mass.push(Mass::of_held_out(number, true_score, weighted, dither));
+            if tile.held_out_rows != HeldOutRows::Trained {
+                return;
+            }
+        } else {
+            if tile.summing == Summing::Floating {
+                tile.mass.push(Mass::of_log(number, log_sum_exp(scores) + fast_ln(boost)));
+            } else if is_own {
+                tile.mass.push(Mass::of_wrong_classes(number, masses.sum(), dither, 0));
+            }
+            if is_own {
+                tile.mass.push(Mass::of_true_class(number, true_score + log_total));
+            }
+        }
+
+        let loss = RowLoss::new(masses.mul(S::splat(boost)), true_class);
+        let (mut gradient, largest) = loss.gradient();
+        let size = largest * target.weight;
+        if size > draw * rule.sample_below && rule.step > 0.0 {
+            let step = (rule.step_cap / head.squared_norm).min(rule.step * target.weight.min(1.0));
+            if target.weight > 1.0 {
+                let reach = step * (head.squared_norm + rule.intercept_share);
+                gradient = loss.gradient_of_copies(target.weight, reach);
+            }
+            let shared = share_with_neighbours(gradient, tile.classes.count, rule.neighbour_share);
+            let factors = shared.mul(S::splat(-step * (rule.sample_below / size).max(1.0)));
+            let batch = &mut self.batch;
+            (batch.rows[batch.count], batch.factors[batch.count].0) = (row, factors.to_array());
+            batch.count += 1;
+            self.work.vector_updates += 1;
+        }
+    }
+}
