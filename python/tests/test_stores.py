@@ -117,7 +117,7 @@ def write(folder: Path, objects: dict[str, bytes]) -> None:
 
 
 @pytest.mark.parametrize("kind", LOGS)
-def test_a_table_with_a_log_is_refused_from_above_and_from_inside(
+def test_a_table_whose_log_is_not_understood_is_refused_from_above_and_from_inside(
     kind: str, store: Store, tmp_path: Path
 ) -> None:
     store.objects = {
@@ -156,7 +156,7 @@ def delta_table() -> dict[str, bytes]:
     """Here `new` has replaced `old`, `thinned` has lost rows, and no commit has `stray`."""
     old, new, thinned = ({"path": f"day=a%2520b/{it}.svm"} for it in ("old", "new", "thinned"))
     commits = [
-        [{"add": old}, {"add": thinned}],
+        [{"protocol": {"minReaderVersion": 1}}, {"metaData": {}}, {"add": old}, {"add": thinned}],
         [{"add": new}, {"remove": old}],
         [{"add": {**thinned, "deletionVector": {"cardinality": 1}}}, {"remove": thinned}],
     ]
@@ -178,7 +178,7 @@ def test_a_named_file_of_a_delta_table_is_read_only_if_all_its_rows_are_present(
 
     for read in lambda it: train(tmp_path / it), lambda it: store.train(f"s3://shop/{it}"), submit:
         assert read("t/day=a%20b/new.svm").returncode == 0
-        for name, cause in ("old", "removed"), ("thinned", "deletion vector"), ("stray", "no JSON"):
+        for name, cause in ("old", "not in"), ("thinned", "deletion vector"), ("stray", "not in"):
             done = read(f"t/day=a%20b/{name}.svm")
             assert_refused(done, "Delta table")
             assert cause in done.stderr
@@ -188,15 +188,15 @@ def test_links_and_other_commands_do_not_get_round_a_delta_log(tmp_path: Path) -
     write(tmp_path, delta_table())
     old, new = (tmp_path / f"t/day=a%20b/{it}.svm" for it in ("old", "new"))
     (tmp_path / "link.svm").symlink_to(old)
-    assert_refused(train(tmp_path / "link.svm"), "has removed")
+    assert_refused(train(tmp_path / "link.svm"), "not in its present version")
     for file in old, new:
         file.symlink_to(file.rename(tmp_path / file.name))
-    assert_refused(train(old), "has removed")
+    assert_refused(train(old), "not in its present version")
     command("train", new, "--out", tmp_path / "model")
     for words in ["train", "--no-save"], ["evaluate", "../../model"], ["predict", "../../model"]:
         words = [COMMAND, *words, new.name, old.name]
         done = subprocess.run(words, capture_output=True, text=True, cwd=old.parent)
-        assert_refused(done, "old.svm is inside a Delta table")
+        assert_refused(done, "old.svm is not in its present version")
 
 
 @pytest.mark.parametrize("answer", [(403, "AccessDenied"), (200, "NotImplemented")])

@@ -3,7 +3,7 @@
 
 use std::fmt::Display;
 
-use rotamax_base::Error;
+use rotamax_base::{Error, Result};
 
 use crate::support::file_name::is_bookkeeping;
 
@@ -74,16 +74,27 @@ impl Lakehouse {
         None
     }
 
-    /// The error for a folder that is, holds or is inside this `table`.
-    pub fn refusal(self, table: impl Display) -> Error {
+    /// Whether `folder` is a Delta table, given which logs it has. Fails if it is of another kind. A
+    /// Delta table may keep the other kinds' logs as well, for their readers.
+    pub fn is_delta(folder: &str, has_log: impl Fn(Self) -> Result<bool>) -> Result<bool> {
+        for kind in Self::ALL {
+            if has_log(kind)? {
+                return kind.check_is_read(folder).map(|()| true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Refuses a folder that is, holds or is inside this `table`, unless rotamax reads its kind.
+    pub fn check_is_read(self, table: impl Display) -> Result<()> {
         let name = match self {
-            Self::Delta => "a Delta",
+            Self::Delta => return Ok(()),
             Self::Iceberg => "an Iceberg",
             Self::Hudi => "a Hudi",
         };
-        Error::bad_input(format!(
+        Err(Error::bad_input(format!(
             "{table} is {name} table, whose folders also keep its deleted and replaced rows, which rotamax \
              would read too; export the table to plain Parquet in another folder"
-        ))
+        )))
     }
 }

@@ -9,7 +9,7 @@ pub(crate) mod cell_sink;
 pub(crate) mod column_names;
 mod compression;
 pub(crate) mod csr;
-mod delta_log;
+mod delta;
 mod dialect;
 pub(crate) mod evidence;
 pub(crate) mod fasttext;

@@ -7,13 +7,11 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use rotamax_base::{Error, Result, address::S3};
+use rotamax_base::{Result, address::S3};
 
 use super::{
-    delta_log,
-    lakehouse::Lakehouse,
     s3,
-    store::{self, FileAccess, OpenFile},
+    store::{self, FileAccess},
 };
 
 /// Fails if one of these files or objects is inside a table, unless that is a Delta table whose log
@@ -26,7 +24,7 @@ pub(super) fn check<'a>(names: impl Iterator<Item = &'a str>, access: FileAccess
         let ends = place.rmatch_indices('/').map(|(slash, _)| slash + 1);
         for (folder, file) in ends.filter(|&end| end > root_bytes).map(|end| place.split_at(end)) {
             if !is_delta.contains_key(folder) {
-                is_delta.insert(folder.to_owned(), is_delta_table(folder, access)?);
+                is_delta.insert(folder.to_owned(), store::is_delta_table(folder, access)?);
             }
             if is_delta[folder] {
                 tables.entry(folder.to_owned()).or_default().insert(file.to_owned());
@@ -35,12 +33,8 @@ pub(super) fn check<'a>(names: impl Iterator<Item = &'a str>, access: FileAccess
         }
     }
     tables.into_iter().try_for_each(|(table, files)| {
-        let log = format!("{table}{}/", Lakehouse::Delta.log_folder());
-        let names = names_under(&log, access);
-        let unlisted = |error| Error::bad_input(error).at("cannot list a Delta table's log");
-        let names = names.map_err(unlisted)?;
-        let open = |name: &str| Ok(OpenFile::open(&format!("{log}{name}"), access)?.stream_from(0));
-        delta_log::check_present(&table, files, &names, open)
+        let snapshot = store::delta_snapshot(&table, access)?;
+        files.iter().try_for_each(|file| snapshot.check_file(file))
     })
 }
 
@@ -54,41 +48,4 @@ fn places_of(name: &str, access: FileAccess) -> Vec<String> {
     let link = || Some(real(path.parent()?)?.join(path.file_name()?));
     let places = [real(&path), path.is_symlink().then(link).flatten()];
     places.into_iter().flatten().map(|place: PathBuf| place.to_string_lossy().into()).collect()
-}
-
-/// Whether `folder`, which ends in a slash, is a Delta table. Fails if it is a table of another kind.
-fn is_delta_table(folder: &str, access: FileAccess) -> Result<bool> {
-    let has_log = |kind| match s3::is_address(folder) {
-        true => s3::has_log(folder, kind),
-        false => Ok(store::has_log(Path::new(folder), kind, access)),
-    };
-    for kind in [Lakehouse::Iceberg, Lakehouse::Hudi] {
-        if has_log(kind)? {
-            return Err(kind.refusal(folder));
-        }
-    }
-    has_log(Lakehouse::Delta)
-}
-
-/// Returns the names of what is in a log's folder and in the folders directly under it.
-fn names_under(log: &str, access: FileAccess) -> Result<BTreeSet<String>> {
-    if s3::is_address(log) {
-        access(log)?;
-        return Ok(s3::bucket::names_under(log)?.into_iter().collect());
-    }
-    let children = |folder: &str| {
-        let unreadable = |error| Error::bad_input(error).at(folder);
-        let entries = fs::read_dir(&*access(folder)?).map_err(unreadable)?;
-        entries.collect::<Result<Vec<_>, _>>().map_err(unreadable)
-    };
-    let mut names = BTreeSet::new();
-    for child in children(log)? {
-        let name = child.file_name().to_string_lossy().into_owned();
-        if child.file_type().is_ok_and(|kind| kind.is_dir()) {
-            let inner = children(&format!("{log}{name}"))?;
-            names.extend(inner.iter().map(|it| format!("{name}/{}", it.file_name().display())));
-        }
-        names.insert(name);
-    }
-    Ok(names)
 }

@@ -1,6 +1,7 @@
 //! Lists and opens the files of a data set, whether they are local files, pipes or objects in S3.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     io::{self, Read},
     os::unix::fs::FileExt,
@@ -12,6 +13,7 @@ use rotamax_base::{Error, Result, address};
 
 use crate::{
     read::{
+        delta::Snapshot,
         lakehouse::Lakehouse,
         read_log::{LoggedFile, ReadLog},
         s3,
@@ -61,7 +63,18 @@ pub fn list(name: &str, access: FileAccess) -> Result<Vec<Entry>> {
     if s3::is_address(name) {
         access(name)?;
         let entry = |(name, listed)| Entry { name, kind: Kind::Object(listed) };
-        return Ok(s3::list(name)?.into_iter().map(entry).collect());
+        let s3::Listing { mut objects, delta_tables } = s3::list(name)?;
+        let folder = with_slash(name);
+        for table in delta_tables {
+            let within = folder.strip_prefix(&table).unwrap_or("");
+            for file in delta_snapshot(&table, access)?.files_under(within) {
+                // A table's files never change, so they need no version.
+                let (rest, bytes) = file?;
+                objects
+                    .push((format!("{table}{within}{rest}"), s3::Listed { bytes, version: None }));
+            }
+        }
+        return Ok(objects.into_iter().map(entry).collect());
     }
     let mut entries = Vec::new();
     walk(name, 0, access, &mut entries)?;
@@ -86,7 +99,16 @@ fn walk(name: &str, depth: usize, access: FileAccess, entries: &mut Vec<Entry>) 
     // through were looked at on the way.
     let real = fs::canonicalize(&*path).map_err(unreadable)?;
     let folders = if depth == 0 || Path::new(name).is_symlink() { usize::MAX } else { 1 };
-    real.ancestors().take(folders).try_for_each(|folder| check_is_no_table(folder, access))?;
+    let slashed = |folder: &Path| with_slash(&folder.to_string_lossy());
+    for table in real.ancestors().take(folders).map(slashed) {
+        if is_delta_table(&table, access)? {
+            for file in delta_snapshot(&table, access)?.files_under(&slashed(&real)[table.len()..])
+            {
+                entries.push(Entry { name: with_slash(name) + file?.0, kind: Kind::File });
+            }
+            return Ok(());
+        }
+    }
     for child in fs::read_dir(&*path).map_err(unreadable)? {
         let child = child.map_err(unreadable)?.file_name();
         if !is_bookkeeping(&child.to_string_lossy()) {
@@ -96,8 +118,12 @@ fn walk(name: &str, depth: usize, access: FileAccess, entries: &mut Vec<Entry>) 
     Ok(())
 }
 
+fn with_slash(folder: &str) -> String {
+    format!("{}/", folder.strip_suffix('/').unwrap_or(folder))
+}
+
 /// Whether `folder` has the log of this kind of table, as far as `access` lets that be seen.
-pub(super) fn has_log(folder: &Path, kind: Lakehouse, access: FileAccess) -> bool {
+fn has_log(folder: &Path, kind: Lakehouse, access: FileAccess) -> bool {
     let Some(log) = folder.join(kind.log_folder()).to_str().and_then(|log| access(log).ok()) else {
         return false;
     };
@@ -110,11 +136,43 @@ pub(super) fn has_log(folder: &Path, kind: Lakehouse, access: FileAccess) -> boo
     }
 }
 
-fn check_is_no_table(folder: &Path, access: FileAccess) -> Result<()> {
-    Lakehouse::ALL
-        .into_iter()
-        .find(|&kind| has_log(folder, kind, access))
-        .map_or(Ok(()), |kind| Err(kind.refusal(folder.display())))
+/// Whether `folder` is a Delta table. Fails if it is a table of another kind.
+pub(super) fn is_delta_table(folder: &str, access: FileAccess) -> Result<bool> {
+    Lakehouse::is_delta(folder, |kind| match s3::is_address(folder) {
+        true => s3::has_log(folder, kind),
+        false => Ok(has_log(Path::new(folder), kind, access)),
+    })
+}
+
+/// Reads the present version of the Delta table in the folder `table`, which ends in a slash.
+pub(super) fn delta_snapshot(table: &str, access: FileAccess) -> Result<Snapshot> {
+    let log = format!("{table}{}/", Lakehouse::Delta.log_folder());
+    let unlisted = |error| Error::bad_input(error).at("cannot list a Delta table's log");
+    let open = |name: &str| Ok(OpenFile::open(&format!("{log}{name}"), access)?.stream_from(0));
+    Snapshot::read(table, &names_under(&log, access).map_err(unlisted)?, open)
+}
+
+/// Returns the names of what is in a log's folder and in the folders directly under it.
+fn names_under(log: &str, access: FileAccess) -> Result<BTreeSet<String>> {
+    if s3::is_address(log) {
+        access(log)?;
+        return Ok(s3::bucket::names_under(log)?.into_iter().collect());
+    }
+    let children = |folder: &str| {
+        let unreadable = |error| Error::bad_input(error).at(folder);
+        let entries = fs::read_dir(&*access(folder)?).map_err(unreadable)?;
+        entries.collect::<Result<Vec<_>, _>>().map_err(unreadable)
+    };
+    let mut names = BTreeSet::new();
+    for child in children(log)? {
+        let name = child.file_name().to_string_lossy().into_owned();
+        if child.file_type().is_ok_and(|kind| kind.is_dir()) {
+            let inner = children(&format!("{log}{name}"))?;
+            names.extend(inner.iter().map(|it| format!("{name}/{}", it.file_name().display())));
+        }
+        names.insert(name);
+    }
+    Ok(names)
 }
 
 pub fn name_of(path: &Path) -> Result<String> {

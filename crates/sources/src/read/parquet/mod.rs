@@ -350,7 +350,7 @@ fn read_lists(columns: &mut Columns<Column>, row: &mut RawRow) -> Result<(), Rea
 /// Runs `read`, and turns a panic in it into an error. The `parquet` crate panics on some damaged
 /// files. That is bad input and not a bug, so the program's panic hook, which would print a trace
 /// or end a node, is not called.
-fn guarded<T, E: From<Error>>(read: impl FnOnce() -> Result<T, E>) -> Result<T, E> {
+pub(super) fn guarded<T, E: From<Error>>(read: impl FnOnce() -> Result<T, E>) -> Result<T, E> {
     thread_local!(static GUARDED: cell::Cell<bool> = const { cell::Cell::new(false) });
     static WRAP_HOOK: Once = Once::new();
     WRAP_HOOK.call_once(|| {

@@ -1,6 +1,6 @@
 //! Finds the objects that an address names.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use object_store::{
     ObjectMeta,
@@ -25,6 +25,14 @@ pub struct Listed {
     pub version: Option<FileVersion>,
 }
 
+/// The data that an address names.
+pub struct Listing {
+    /// The objects that are in no table, by their addresses.
+    pub objects: Vec<(String, Listed)>,
+    /// The Delta tables that are at the address, under it or around it. Each ends in a slash.
+    pub delta_tables: Vec<String>,
+}
+
 /// An object, with its whole key.
 type Found = (String, ObjectMeta);
 
@@ -43,17 +51,18 @@ pub fn has_log(folder: &str, kind: Lakehouse) -> Result<bool> {
 
 /// Lists the object at `address`, or the objects under it as if it were a folder. It is a folder if it
 /// ends in a slash, or if it has no bytes of its own and there is something under it.
-pub fn list(address: &str) -> Result<Vec<(String, Listed)>> {
+pub fn list(address: &str) -> Result<Listing> {
     let (name, client, key) = resolve(address)?;
     let bucket = Bucket { address: format!("{S3}{name}/"), client };
-    let objects = bucket.objects_at(key).map_err(|error| error.at(address))?;
+    let (objects, tables) = bucket.objects_at(key).map_err(|error| error.at(address))?;
     let listed = |(key, object): Found| {
         (
             format!("{}{key}", bucket.address),
             Listed { bytes: object.size, version: version_of(&object) },
         )
     };
-    Ok(objects.into_iter().map(listed).collect())
+    let delta_tables = tables.iter().map(|key| format!("{}{key}", bucket.address)).collect();
+    Ok(Listing { objects: objects.into_iter().map(listed).collect(), delta_tables })
 }
 
 /// Lists every key under `folder`, which ends in a slash, without that prefix.
@@ -70,12 +79,15 @@ struct Bucket {
 }
 
 impl Bucket {
-    fn objects_at(&self, key: &str) -> Result<Vec<Found>> {
+    /// Returns the plain objects that `key` names, and the Delta tables.
+    fn objects_at(&self, key: &str) -> Result<(Vec<Found>, BTreeSet<String>)> {
         if key.is_empty() || key.ends_with('/') {
             return self.data_among(key, self.all_under(key)?);
         }
         let named = match describe(&self.client, key) {
-            Ok(object) if object.size > 0 => return Ok(vec![(key.to_owned(), object)]),
+            Ok(object) if object.size > 0 => {
+                return Ok((vec![(key.to_owned(), object)], BTreeSet::new()));
+            }
             Ok(object) => Ok(vec![(key.to_owned(), object)]),
             Err(Failure { cause: Cause::Missing, .. }) => Ok(Vec::new()),
             // Neither matters if it is a folder. A policy that allows only `week/*` refuses the key
@@ -85,14 +97,25 @@ impl Bucket {
         };
         let folder = format!("{key}/");
         let objects = self.all_under(&folder)?;
-        if objects.is_empty() { named } else { self.data_among(&folder, objects) }
+        if objects.is_empty() {
+            Ok((named?, BTreeSet::new()))
+        } else {
+            self.data_among(&folder, objects)
+        }
     }
 
     /// Picks the data out of all the `objects` under `folder`.
-    fn data_among(&self, folder: &str, objects: Vec<Found>) -> Result<Vec<Found>> {
-        self.check_no_table_among(folder, &objects)?;
-        if !objects.is_empty() {
-            self.check_no_table_above(folder)?;
+    fn data_among(
+        &self,
+        folder: &str,
+        objects: Vec<Found>,
+    ) -> Result<(Vec<Found>, BTreeSet<String>)> {
+        let tables = self.delta_tables_among(folder, &objects)?;
+        if !objects.is_empty()
+            && !tables.contains(folder)
+            && let Some(table) = self.delta_table_above(folder)?
+        {
+            return Ok((Vec::new(), [table].into()));
         }
         let mut data = Vec::new();
         for (key, object) in objects {
@@ -100,32 +123,35 @@ impl Bucket {
             let mut names = key.strip_prefix(folder).unwrap_or(&key).split('/');
             let is_hidden = names.any(|name| is_bookkeeping(name) && !matches!(name, "." | ".."));
             // Web consoles and Hadoop create an empty object for each folder.
-            if object.size > 0 && !is_hidden {
+            if object.size > 0 && !is_hidden && !tables.iter().any(|table| key.starts_with(table)) {
                 path_of(&key)?;
                 data.push((key, object));
             }
         }
-        Ok(data)
+        Ok((data, tables))
     }
 
-    fn check_no_table_among(&self, folder: &str, objects: &[Found]) -> Result<()> {
-        match objects.iter().find_map(|(key, _)| Lakehouse::with_file(key, folder)) {
-            Some((kind, table)) => Err(kind.refusal(format_args!("{}{table}", self.address))),
-            None => Ok(()),
+    /// Finds the Delta tables that have logs among the `objects`. Fails if another kind has one.
+    fn delta_tables_among(&self, folder: &str, objects: &[Found]) -> Result<BTreeSet<String>> {
+        let logs = objects.iter().filter_map(|(key, _)| Lakehouse::with_file(key, folder));
+        let of_delta = logs.clone().filter(|(kind, _)| *kind == Lakehouse::Delta);
+        let tables = BTreeSet::from_iter(of_delta.map(|(_, table)| table.to_owned()));
+        for (kind, table) in logs.filter(|(_, table)| !tables.contains(*table)) {
+            kind.check_is_read(format_args!("{}{table}", self.address))?;
         }
+        Ok(tables)
     }
 
     /// Looks for a table's log in each folder above this one, as far as the credentials allow.
-    fn check_no_table_above(&self, folder: &str) -> Result<()> {
-        let ends = [0].into_iter().chain(folder.match_indices('/').map(|(slash, _)| slash + 1));
+    fn delta_table_above(&self, folder: &str) -> Result<Option<String>> {
+        let ends = folder.rmatch_indices('/').map(|(slash, _)| slash + 1).chain([0]);
         for above in ends.filter(|&end| end < folder.len()).map(|end| &folder[..end]) {
-            for kind in Lakehouse::ALL {
-                if self.has_log(above, kind)? {
-                    return Err(kind.refusal(format_args!("{}{above}", self.address)));
-                }
+            let address = format!("{}{above}", self.address);
+            if Lakehouse::is_delta(&address, |kind| Ok(self.has_log(above, kind)?))? {
+                return Ok(Some(above.to_owned()));
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     fn has_log(&self, folder: &str, kind: Lakehouse) -> Result<bool, Failure> {

@@ -101,7 +101,7 @@ fn list_with_cut_answers(whole_one_in: usize) -> Result<Vec<String>> {
     });
     let name = format!("cut-{whole_one_in}");
     Connections::of_this_process().buckets.lock().unwrap().insert(name.clone(), bucket);
-    Ok(list(&format!("s3://{name}/rows/"))?.into_iter().map(|(name, _)| name).collect())
+    Ok(list(&format!("s3://{name}/rows/"))?.objects.into_iter().map(|(name, _)| name).collect())
 }
 
 #[test]
@@ -147,7 +147,10 @@ fn only_the_last_page_ends_a_listing() {
         ("", page_with("b", "").1.replace("ListBucketResult", "Other")),
     ];
     let listed = list(&bucket_with("pages", answers)).unwrap();
-    assert_eq!(Vec::from_iter(listed.iter().map(|it| &it.0)), ["s3://pages/a", "s3://pages/b"]);
+    assert_eq!(
+        Vec::from_iter(listed.objects.iter().map(|it| &it.0)),
+        ["s3://pages/a", "s3://pages/b"]
+    );
 
     let first_version = page_with("a", &format!("{truncated}<NextMarker>a</NextMarker>"));
     let refusal = list(&bucket_with("markers", vec![first_version])).err().unwrap();
@@ -166,7 +169,7 @@ fn a_blank_answer_is_not_an_empty_object() {
     assert_eq!(length_in("empty", vec![(e_tag, String::new())]), Ok(0));
     let mut of_folder = vec![blank(); RETRIES as usize + 1];
     of_folder.push(page_with("rows/a", ""));
-    assert_eq!(list(&(bucket_with("folder", of_folder) + "/rows")).unwrap().len(), 1);
+    assert_eq!(list(&(bucket_with("folder", of_folder) + "/rows")).unwrap().objects.len(), 1);
     assert_eq!(length_in("always", vec![blank()]).unwrap_err().kind, ErrorKind::Unavailable);
 }
 

@@ -1,0 +1,20 @@
+# Reading a Delta table
+
+Teams keep their catalogues in Delta tables, and had to export one before each retrain. All that we need from a table is the list of
+its present files, because our own reader is the one that keeps within a node's memory.
+
+| Option | What we found |
+|---|---|
+| `delta_kernel` with its default engine | It adds about 50 crates, among them all of Arrow and a second cryptographic library, in C. An empty program with it took 1,000 processor seconds to build on a busy machine, counting the crates that we have already. By its source, the engine fetches a presigned address by itself, past the store that we would give it, and so past `--data-root` |
+| `delta_kernel` with an engine of our own | The same crates. The helpers that such an engine needs are behind its feature `internal-api` |
+| **Replay the log with `serde_json` and `parquet`** | About 300 lines, in place of 180 that checked named files. Every read goes through the node's rules |
+
+We chose the last. It is safe only because the protocol makes a table list every feature that a reader must understand, so all but a short
+list can be refused by name. If deletion vectors or column mapping are wanted, look at the library again: both reach into the reading of rows.
+
+The files come from the log, and not from a listing that the log then filters. So a commit during the listing cannot leave files out,
+and a file that was vacuumed too early is an error.
+
+The tests compare the model of a table with that of `deltalake`'s own export of it, after appends, an update, a delete, a compaction, a
+checkpoint and a restore, with and without partitions. They cut a checkpoint into parts themselves, and write the logs of the refused
+features themselves. No table that Spark wrote has been tried.

@@ -1,0 +1,119 @@
+"""Delta tables that Delta's own library has written give the model of their present rows."""
+
+import json
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from conftest import command
+from deltalake import DeltaTable, write_deltalake
+
+JOB = ["--text-column", "text", "--category-column", "shop", "--epochs", 1]
+SHOPS = ["a b", "ü/ö=%", "plain", None]
+
+
+def rows(first: int) -> pa.Table:
+    numbers = range(first, first + 120)
+    return pa.Table.from_pylist(
+        [
+            {"label": f"k{n % 5}", "text": f"w{n % 5} x{n % 7}", "shop": SHOPS[n % 4]}
+            for n in numbers
+        ]
+    )
+
+
+def fingerprint(data: object) -> str:
+    return str(command("train", data, *JOB, "--no-save", "--threads", 1)["fingerprint"])
+
+
+def of_export(table: Path, **options: Any) -> str:
+    export = table.with_suffix(".parquet")
+    pq.write_table(DeltaTable(table).to_pyarrow_table(**options), export)
+    return fingerprint(export)
+
+
+def refusal(data: object) -> str:
+    with pytest.raises(subprocess.CalledProcessError) as failure:
+        command("train", data, *JOB, "--no-save", stderr=subprocess.PIPE, text=True)
+    assert failure.value.returncode == 2
+    return str(failure.value.stderr)
+
+
+def history(table: Path, partitions: list[str]) -> Iterator[str]:
+    """Changes the table step by step, and yields the name of each step that has been made."""
+    for first in range(0, 300, 100):
+        write_deltalake(table, rows(first), mode="append", partition_by=partitions)
+    yield "append"
+    DeltaTable(table).update(new_values={"label": "mugs"}, predicate="label = 'k1'")
+    DeltaTable(table).delete("text = 'w2 x3'")
+    yield "update and delete"
+    DeltaTable(table).optimize.compact()
+    DeltaTable(table).create_checkpoint()
+    yield "checkpoint"
+    DeltaTable(table).restore(1)
+    yield "restore"
+    log = table / "_delta_log"
+    (whole,) = log.glob("*.checkpoint.parquet")
+    for commit in log.glob("*.json"):
+        if commit < whole:
+            commit.unlink()
+    actions = pq.read_table(whole)
+    for number, part in enumerate([actions[:3], actions[3:]], 1):
+        pq.write_table(part, whole.with_suffix(f".{number:010}.{2:010}.parquet"))
+    whole.unlink()
+    yield "a checkpoint in parts, without the commits before it"
+
+
+@pytest.mark.parametrize("partitions", [[], ["shop"], ["label", "shop"]])
+def test_every_version_gives_the_model_of_its_export(tmp_path: Path, partitions: list[str]) -> None:
+    table = tmp_path / "table"
+    for step in history(table, partitions):
+        assert fingerprint(table) == of_export(table), step
+
+
+def test_a_table_is_read_in_a_bucket_by_the_nodes_and_in_part(
+    tmp_path: Path, cluster: Path, store: Any
+) -> None:
+    table = tmp_path / "table"
+    list(history(table, ["shop"]))
+    for file in filter(Path.is_file, table.rglob("*")):
+        store.put(f"delta/table/{file.relative_to(table)}", file.read_bytes())
+    expected = of_export(table)
+    assert fingerprint("s3://shop/delta/table") == fingerprint("s3://shop/delta/") == expected
+    for shared in [], ["--shared"]:
+        job = command("submit", table, *JOB, *shared, "--wait", "--cluster", cluster)
+        assert job["fingerprint"] == expected
+    expected = of_export(table, filters=[("shop", "=", "plain")])
+    assert fingerprint(table / "shop=plain") == expected
+    assert fingerprint("s3://shop/delta/table/shop=plain") == expected
+
+
+@pytest.mark.parametrize(
+    ("action", "name"),
+    [
+        ({"protocol": {"minReaderVersion": 3, "readerFeatures": ["typeWidening"]}}, "typeWidening"),
+        ({"protocol": {"minReaderVersion": 4}}, "version 4"),
+        ({"metaData": {"configuration": {"delta.columnMapping.mode": "name"}}}, "columnMapping"),
+        ({"add": {"path": "a.parquet", "deletionVector": {"cardinality": 1}}}, "deletion vector"),
+        ({"add": {"path": "s3://elsewhere/a.parquet"}}, "absolute address"),
+        ({"remove": {"path": "file:///table/a.parquet"}}, "absolute address"),
+        ({"add": {"path": "Xy/a.parquet", "partitionValues": {"shop": "a"}}}, "FilePrefixes"),
+    ],
+)
+def test_a_feature_that_is_not_read_is_named(tmp_path: Path, action: object, name: str) -> None:
+    write_deltalake(tmp_path, rows(0))
+    (tmp_path / f"_delta_log/{1:020}.json").write_text(json.dumps(action))
+    assert name in refusal(tmp_path)
+
+
+def test_a_table_that_lacks_a_file_or_a_commit_is_refused(tmp_path: Path) -> None:
+    next(history(tmp_path, []))
+    file = next(tmp_path.glob("*.parquet"))
+    file.unlink()
+    assert file.name in refusal(tmp_path)
+    (tmp_path / f"_delta_log/{1:020}.json").unlink()
+    assert f"lacks {1:020}.json" in refusal(tmp_path)
