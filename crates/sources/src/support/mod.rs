@@ -3,3 +3,4 @@
 pub(crate) mod file_name;
 pub(crate) mod message;
 pub(crate) mod names;
+pub(crate) mod panics;

@@ -17,7 +17,7 @@ use rotamax_base::{Error, Result};
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::Value;
 
-use crate::read::parquet::guarded;
+use crate::support::panics::guarded;
 
 /// The fields of a checkpoint that [`Action`] needs. A checkpoint's removals are of absent files.
 const CHECKPOINT_FIELDS: [(&str, &[&str]); 3] = [

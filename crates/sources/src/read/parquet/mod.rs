@@ -15,7 +15,7 @@ mod tracker;
 mod unpacking;
 mod vector;
 
-use std::{cell, io, ops::Range, panic, sync::Once};
+use std::{io, ops::Range};
 
 use parquet::{
     errors::ParquetError,
@@ -36,7 +36,7 @@ use super::{
     partition::{ColumnIn, Partition},
     read_error, weight_of,
 };
-use crate::{CellSink, FeatureColumns, NewSink, RowId};
+use crate::{CellSink, FeatureColumns, NewSink, RowId, support::panics::guarded};
 use crate::{
     Format, Holding, OpenFile, Piece, RawRow, ReadOptions, read::store::Stream, row::cell::Cell,
 };
@@ -345,26 +345,6 @@ fn read_lists(columns: &mut Columns<Column>, row: &mut RawRow) -> Result<(), Rea
         return bad_row(format!("there are {indices} indices but {values} values"));
     }
     Ok(())
-}
-
-/// Runs `read`, and turns a panic in it into an error. The `parquet` crate panics on some damaged
-/// files. That is bad input and not a bug, so the program's panic hook, which would print a trace
-/// or end a node, is not called.
-pub(super) fn guarded<T, E: From<Error>>(read: impl FnOnce() -> Result<T, E>) -> Result<T, E> {
-    thread_local!(static GUARDED: cell::Cell<bool> = const { cell::Cell::new(false) });
-    static WRAP_HOOK: Once = Once::new();
-    WRAP_HOOK.call_once(|| {
-        let hook = panic::take_hook();
-        panic::set_hook(Box::new(move |panic| {
-            if !GUARDED.get() {
-                hook(panic);
-            }
-        }));
-    });
-    GUARDED.set(true);
-    let result = panic::catch_unwind(panic::AssertUnwindSafe(read));
-    GUARDED.set(false);
-    result.unwrap_or_else(|_| Err(Error::bad_input("the Parquet data is damaged").into()))
 }
 
 /// Converts an error of the `parquet` crate. One of our own that it has wrapped keeps its kind.
