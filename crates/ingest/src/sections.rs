@@ -68,7 +68,7 @@ pub fn join(sections: Vec<Vec<u8>>) -> Vec<u8> {
 }
 
 /// Writes an object's sections in ascending order.
-pub(crate) struct SectionWriter {
+pub struct SectionWriter {
     bytes: Vec<u8>,
     sections: u32,
     /// How many entries of the index have been written.

@@ -15,6 +15,7 @@ use rotamax_wire::{
 
 use crate::{
     Action, destinations,
+    ingest_notes::IngestNotes,
     membership::{Member, Membership},
     replicas::Replicas,
     tasks::{TaskHandle, Tasks},
@@ -35,6 +36,9 @@ pub(crate) struct Cluster {
     pub replicas: Replicas,
     pub tasks: Tasks,
     pub log: WriteLog,
+    pub ingest_notes: IngestNotes,
+    /// See [`crate::Leader::set_most_peers`].
+    pub most_peers: usize,
     /// The actions that need not wait for etcd. Those that must wait go to `log` instead.
     pub actions: Vec<Action>,
     /// The metadata that belongs to no job, as of the last review.
@@ -59,6 +63,8 @@ impl Cluster {
             replicas: Replicas::new(timeouts.repair_delay(), now),
             tasks: Tasks::new(term),
             log: WriteLog::default(),
+            ingest_notes: IngestNotes::default(),
+            most_peers: rotamax_planner::MOST_PEERS,
             actions: Vec::new(),
             other_metadata: Metadata::default(),
             spare_metadata: Metadata::default(),
@@ -362,6 +368,18 @@ impl Cluster {
         let task = MakeCopy { from: self.locate(object), durability };
         let handle = self.start(to, task, 0);
         self.replicas.add_transfer(&object, to, handle);
+    }
+
+    /// [Spreads](Self::spread) an object to those of these nodes that are up.
+    pub fn spread_to<'a>(&mut self, object: Object, nodes: impl Iterator<Item = &'a NodeName>) {
+        let storage_nodes = BTreeSet::from_iter(self.replicas.storage_nodes(&object).cloned());
+        for node in nodes.filter(|node| !storage_nodes.contains(*node)) {
+            if self.replicas.transfers_of(&object) >= FAN_OUT * storage_nodes.len() {
+                return;
+            } else if self.members.is_up(node) {
+                self.spread(object, node);
+            }
+        }
     }
 
     /// Returns whether `node` is ready to use an object that many nodes need. If it is not, it is

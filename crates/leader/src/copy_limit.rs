@@ -6,7 +6,7 @@
 //! them, it asks the nodes for more.
 
 use rotamax_base::Digest;
-use rotamax_wire::{Command, NodeName, Pin, StoredCopy};
+use rotamax_wire::{Command, JobId, NodeName, Pin, Receipt, StoredCopy};
 
 use crate::{Action, cluster::Cluster, job::Job, queue::JobQueue};
 
@@ -61,6 +61,13 @@ impl CopyLimit {
             let session = cluster.members[node].session.expect("it has just reported");
             let command = cluster.defer_copies(node, deferred);
             cluster.actions.push(Action::Command(session, command));
+        }
+    }
+
+    /// Makes room for the copies that a job's ingest may adopt with this receipt.
+    pub fn allow_for(&mut self, jobs: &JobQueue, job: JobId, receipt: &Receipt) {
+        if let Some(job) = jobs.get(job).filter(|job| job.is_active() && job.data().is_none()) {
+            self.room += receipt.objects().len() * usize::from(job.submission().replicas);
         }
     }
 

@@ -12,6 +12,7 @@
 //! | `replicas` | `Replicas` | Where each copy is, the copies being made, and the uploads' pins |
 //! | `tasks` | `Tasks` | The fencing tokens, and the memory that each node's tasks hold |
 //! | `write_log` | `WriteLog` | The writes that etcd has not confirmed, and the actions that wait for them |
+//! | `ingest_notes` | `IngestNotes` | What the nodes remember of earlier leaders' ingest |
 //! | `repair` | `Repair` | The copies that are waiting to be made, and those that are being verified |
 //! | `drains` | `Drains` | How far each node that is leaving has got |
 //! | `copy_limit` | `CopyLimit` | How many copies that no job needs may be listed |
@@ -37,6 +38,7 @@ mod destinations;
 mod drains;
 mod events;
 mod ingest;
+mod ingest_notes;
 mod job;
 mod membership;
 mod own_memory;
@@ -59,7 +61,8 @@ use std::{collections::BTreeMap, time::Duration};
 use rotamax_base::{Caller, Error, Result};
 use rotamax_planner::Metadata;
 use rotamax_wire::{
-    ClientRequest, Command, Defect, Hello, Leaving, NodeName, Report, Term, Timeouts, Welcome,
+    ClientRequest, Command, Defect, Hello, Leaving, NodeName, Remembered, Report, Term, Timeouts,
+    Welcome,
     record::{ClusterRecord, Key, StoredRecord},
 };
 
@@ -72,7 +75,7 @@ use self::{
     job::Job,
     own_memory::OwnMemory,
     queue::{JobQueue, MetadataTotals},
-    repair::{Repair, Sweep},
+    repair::{DesiredReplicas, Repair, Sweep},
     requests::{RequestHandler, Waiters},
     restore::{Restored, restore},
 };
@@ -177,6 +180,11 @@ impl Leader {
     /// and runs jobs in fewer and longer stages.
     pub fn set_machine_cores(&mut self, cores: u32) {
         self.cluster.members.set_leader_cores(cores);
+    }
+
+    /// Says how many nodes a step of ingest should call. A cluster with more counts as large.
+    pub fn set_most_peers(&mut self, count: usize) {
+        self.cluster.most_peers = count;
     }
 
     /// Says which process this leader runs in, so that no other can join under its node's name.
@@ -326,6 +334,10 @@ impl Leader {
         self.cluster.members.age_incoming_bytes();
         self.request_handler().expire_jobs();
         let mut desired = self.jobs.review(&mut self.cluster);
+        self.cluster.ingest_notes.review(&mut self.cluster.actions);
+        for receipt in self.cluster.ingest_notes.all_receipts() {
+            desired.add(&receipt.objects(), DesiredReplicas::KEPT);
+        }
         self.drains.judge_requests(&mut self.cluster, &mut self.accounts, &mut desired);
         self.request_handler().end_unfinished_uploads();
         let objects = self.repair.reconcile(&mut self.cluster, desired);
@@ -482,6 +494,7 @@ impl Leader {
         if let Some(node) = cluster.members.leave(session) {
             tracing::warn!("{node} is down");
             cluster.tasks.end_session(session);
+            cluster.ingest_notes.end_session(session);
             self.drains.end_session(&node);
             cluster.replicas.forget(&node);
             if self.memory.is_overfull() {
@@ -518,6 +531,13 @@ impl Leader {
             Report::InventoryDone => {
                 cluster.replicas.mark_up(&node, &cluster.members[&node].spec.host);
                 cluster.members.mark_up(&node);
+                cluster.ingest_notes.mark_up(session);
+            }
+            Report::Remembered(job, remembered) => {
+                if let Remembered::Receipt(receipt) = &remembered {
+                    self.copy_limit.allow_for(&self.jobs, job, receipt);
+                }
+                cluster.ingest_notes.add(session, job, remembered);
             }
             Report::Lost(copy) => cluster.drop_copies(&node, &[copy]),
             Report::SetAside(copy, defect) => {

@@ -6,6 +6,9 @@ use rotamax_algorithm::{Sampler, Shape};
 use rotamax_ingest::numbering_memory_bytes;
 use rotamax_wire::{Measured, ShuffleSizes};
 
+/// A step of ingest calls up to this many nodes, even if it wants little from each.
+pub const MOST_PEERS: usize = 64;
+
 /// Decoded, the statistics of the classes take up to this many times their stored size.
 pub const STATS_MEMORY_FACTOR: u64 = 4;
 

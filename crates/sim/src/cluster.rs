@@ -48,6 +48,8 @@ pub struct NodePlan {
     pub longest_work: Duration,
     /// Whether ingest's temporary objects may stay in its spare memory, out of reach of its disk's faults.
     pub keeps_scratch_in_memory: bool,
+    /// While it leads, a cluster of more nodes than this counts as large.
+    pub most_peers: usize,
 }
 
 impl NodePlan {
@@ -62,6 +64,7 @@ impl NodePlan {
             clock_rate: 1.0,
             longest_work: Duration::from_millis(20),
             keeps_scratch_in_memory: false,
+            most_peers: rotamax_planner::MOST_PEERS,
         };
         (0..count).map(node).collect()
     }
@@ -93,9 +96,7 @@ impl NodePlan {
 }
 
 /// A machine that lets nodes read every path, and measures neither its traffic nor its memory.
-struct Unmetered {
-    keeps_scratch_in_memory: bool,
-}
+struct Unmetered(NodePlan);
 
 impl Machine for Unmetered {
     fn readable(&self, path: &str) -> Result<rotamax_sources::CheckedPath> {
@@ -103,7 +104,11 @@ impl Machine for Unmetered {
     }
 
     fn may_keep_scratch_in_memory(&self) -> bool {
-        self.keeps_scratch_in_memory
+        self.0.keeps_scratch_in_memory
+    }
+
+    fn most_peers(&self) -> usize {
+        self.0.most_peers
     }
 
     fn cores(&self) -> u32 {
@@ -240,7 +245,7 @@ impl Cluster {
         let plan = &self.plans[node];
         let process = Process::new(format!("node{node}"), plan.clock_rate, plan.longest_work);
         self.processes.borrow_mut()[node] = Some(process);
-        let (spec, keeps_scratch_in_memory) = (plan.spec(node), plan.keeps_scratch_in_memory);
+        let (spec, plan) = (plan.spec(node), plan.clone());
         let host = move || Host {
             runtime: Arc::new(process),
             network: Arc::new(Interface(node)),
@@ -248,7 +253,7 @@ impl Cluster {
             // The two kinds of file have different names, so one simulated folder holds both.
             records_disk: Arc::new(Folder(node)),
             etcd: Arc::new(Session { node, process }),
-            machine: Arc::new(Unmetered { keeps_scratch_in_memory }),
+            machine: Arc::new(Unmetered(plan.clone())),
         };
         let (timeouts, nodes) = (self.timeouts, self.started.clone());
         process.spawn(async move {

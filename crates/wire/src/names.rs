@@ -2,7 +2,7 @@
 
 use std::{fmt, sync::Arc};
 
-use rotamax_base::Digest;
+use rotamax_base::{Digest, Variant};
 use serde::{Deserialize, Serialize};
 
 /// A node's name, which is unique in its cluster and stays the same when the node restarts.
@@ -28,6 +28,26 @@ pub struct FencingToken {
 impl fmt::Display for FencingToken {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}.{}", self.term, self.serial)
+    }
+}
+
+/// Names a step of ingest by all that decides its output, and by nothing that depends on where it runs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StepName {
+    /// The kind of step.
+    pub kind: String,
+    /// A hash of what the steps of this kind read.
+    pub inputs: Digest,
+    /// Which part of their work this step does.
+    pub index: u32,
+    /// How many parts that work is cut into.
+    pub parts: u32,
+}
+
+impl StepName {
+    /// The name of a step of the kind `S`.
+    pub fn of<S: Variant>(inputs: Digest, index: usize, parts: usize) -> Self {
+        Self { kind: S::NAME.to_owned(), inputs, index: index as u32, parts: parts as u32 }
     }
 }
 

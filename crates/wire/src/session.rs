@@ -11,8 +11,8 @@ use rotamax_base::Digest;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockRun, DiskPositions, Failure, FencingToken, JobId, Leaving, LogPosition, NodeName,
-    NodeSpec, Outcome, SourcesAt, StoredCopy, Task, Term, Users,
+    BlockRun, DiskPositions, Failure, FencingToken, IngestNote, JobId, Leaving, LogPosition,
+    NodeName, NodeSpec, Outcome, Remembered, StoredCopy, Task, Term, Users,
 };
 
 /// What a node tells the leader when it asks for a session.
@@ -67,8 +67,8 @@ pub enum Command {
     PeersAreSuspected(Arc<[NodeName]>),
     /// These peers were suspected, and have been heard from again.
     PeersAreBack(Arc<[NodeName]>),
-    /// Some objects that this task reads have moved, and are now on these nodes.
-    SourcesMoved(FencingToken, Arc<[SourcesAt]>),
+    /// Something that concerns all the steps of this job's ingest.
+    Ingest(JobId, IngestNote),
     /// Delete the copies that have these [numbers](StoredCopy::number).
     Remove(Vec<u64>),
     /// The records have reached this position. The node saves it, so that it can notice if etcd
@@ -126,6 +126,8 @@ pub enum Report {
     /// Threads that are still reading files for steps that have been released now hold this many bytes
     /// of memory. It is zero when a session begins.
     Abandoned(u64),
+    /// What the node remembers of this job's ingest. It is sent when a session begins.
+    Remembered(JobId, Remembered),
     /// The node has been given notice, and waits for [`Command::Drained`] or [`Command::CannotDrain`].
     Leaving,
 }

@@ -25,6 +25,7 @@ request_enum! {
         FindExcess -> Excess,
         Scatter -> Vec<Object>,
         Assemble -> Vec<Assembled>,
+        Regroup -> Object,
         ProfileClasses -> Vec<Object>,
         OrderClasses -> Object,
         MakeSchedule -> Scheduled,
@@ -37,24 +38,17 @@ request_enum! {
 /// Stored objects that are cut into sections, for a step that reads a few sections of each.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sources {
-    /// Where each object was last known to be.
-    pub nodes: Arc<[SourcesAt]>,
+    /// The number of the list that says where the objects are. The node has been given it in an
+    /// [`IngestNote`](crate::IngestNote).
+    pub list: u64,
+    /// The positions of the sources to read.
+    pub positions: Range<u32>,
+    /// If the list has the objects that [`Regroup`] has made from all the sources, the first section
+    /// that those have.
+    pub band_start: Option<u32>,
     /// If an object is out of reach, the step keeps what it has read and waits for the object to
     /// come back or to be made again. Otherwise the step fails at once.
     pub may_wait: bool,
-}
-
-impl Sources {
-    /// The sources that are at these positions in the list.
-    #[must_use]
-    pub fn only(&self, positions: Range<usize>) -> Self {
-        let within = |at: &SourcesAt| {
-            let objects = at.objects.iter().filter(|it| positions.contains(&(it.0 as usize)));
-            let objects = Vec::from_iter(objects.copied());
-            (!objects.is_empty()).then(|| SourcesAt { peer: at.peer.clone(), objects })
-        };
-        Self { nodes: self.nodes.iter().filter_map(within).collect(), ..*self }
-    }
 }
 
 /// The objects among a step's [`Sources`] that one node has.
@@ -64,6 +58,17 @@ pub struct SourcesAt {
     pub peer: Peer,
     /// Each object's position in the list of all the sources, and its hash.
     pub objects: Vec<(u32, Digest)>,
+}
+
+/// Join some sections of several sources into one object, from which other steps then read them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Regroup {
+    /// The sections.
+    pub sections: Range<u32>,
+    /// The sources.
+    pub sources: Sources,
+    /// Where to save the object.
+    pub to: Destination,
 }
 
 /// Find the files under some paths.
@@ -193,6 +198,8 @@ pub struct NumberFeatures {
     pub summary: Vec<Located>,
     /// The objects that [`CountTerms`] has saved, in order.
     pub shards: Sources,
+    /// The quickest way to their histograms.
+    pub histograms: Sources,
     /// How many chunks there are. A shard's histogram is in the section after theirs, so it has
     /// this number.
     pub chunks: u32,

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BlockRun, Destination, Durability, FencingToken, IngestStep, JobId, Located, NodeName, Object,
-    Peer, StepOutput, StoredCopy,
+    Peer, StepName, StepOutput, StoredCopy,
 };
 
 request_enum! {
@@ -57,6 +57,8 @@ pub struct Ingest {
     /// The memory that is set aside for it. If it needs more and the node has none to spare, it
     /// fails with `NoCapacity`.
     pub memory_bytes: u64,
+    /// If the step has a name, the node keeps a [`crate::Receipt`] for it.
+    pub name: Option<StepName>,
 }
 
 /// Score a model on held-out rows.

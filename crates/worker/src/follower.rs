@@ -493,6 +493,7 @@ impl Follower {
         let (reports, unsent) = Reports::channel();
         reports.send(Report::Clock(self.runtime.unix_time()));
         self.departure.begin_session(&reports);
+        self.tasks.ingest_notes().begin_session(&reports);
         self.store.report_to(reports.clone());
         self.state().leader_address = Some(leader.address.clone());
         let ended = tokio::select! {
@@ -528,7 +529,7 @@ impl Follower {
                 Command::Start(token, job, task) => {
                     self.tasks.start(token, job, task, reports.clone())
                 }
-                Command::SourcesMoved(token, moved) => self.tasks.note_moved_sources(token, &moved),
+                Command::Ingest(job, note) => self.tasks.ingest_notes().note(job, note),
                 Command::Release(token) => self.tasks.release(token),
                 Command::PeersAreSuspected(peers) => {
                     peers.iter().for_each(|peer| self.peers.note_suspected(peer.clone()))

@@ -45,6 +45,12 @@ pub trait Machine: Send + Sync + 'static {
         true
     }
 
+    /// See [`rotamax_leader::Leader::set_most_peers`]. Only the simulator lowers it, so that its small
+    /// clusters take the paths of large ones.
+    fn most_peers(&self) -> usize {
+        rotamax_planner::MOST_PEERS
+    }
+
     /// Writes a model to the archive. Dropping the future stops the work. A simulated machine has no
     /// archive.
     fn archive(&self, _task: Archive) -> BoxFuture<'static, Result<()>> {

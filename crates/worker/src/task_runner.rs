@@ -8,11 +8,11 @@ use std::{
 
 use rotamax_base::{Error, Failpoint, JobScope, Variant};
 use rotamax_runtime::{MAX_FRAME_BYTES, Runtime, Spawned, check_message_size};
-use rotamax_wire::{Failure, FencingToken, JobId, Object, Outcome, Report, Save, SourcesAt, Task};
+use rotamax_wire::{Failure, FencingToken, JobId, Object, Outcome, Report, Save, Task};
 
 use crate::{
     host::{Machine, Shared},
-    ingester::Ingester,
+    ingester::{IngestNotes, Ingester},
     peer_client::PeerClient,
     reports::Reports,
     slice_executor::{SliceExecutor, remake_shard},
@@ -71,21 +71,19 @@ impl TaskRunner {
         self.running.lock().unwrap().insert(token, self.runtime.spawn(run));
     }
 
-    /// Tells a step of ingest that some of the objects that it reads are now on other nodes.
-    pub fn note_moved_sources(&self, token: FencingToken, moved: &[SourcesAt]) {
-        self.ingester.moved_sources().note(token, moved);
+    /// Returns what this node keeps about the jobs' ingest.
+    pub fn ingest_notes(&self) -> &IngestNotes {
+        self.ingester.notes()
     }
 
     /// Stops a task if it is still working, and frees what it holds.
     pub fn release(&self, token: FencingToken) {
         drop(self.running.lock().unwrap().remove(&token));
-        self.ingester.moved_sources().forget(token);
     }
 
     /// Releases every task. Call it when a new session begins.
     pub fn release_all(&self) {
         self.running.lock().unwrap().clear();
-        self.ingester.moved_sources().forget_all();
     }
 
     /// Reports a success itself, and returns a failure. The futures are boxed, so that a task that
@@ -95,10 +93,7 @@ impl TaskRunner {
         match task {
             Task::Ingest(it) => {
                 let reply = replier(&it, token, reports);
-                reply(
-                    Box::pin(ingester.run(token, *it.step, it.memory_bytes, reports.clone()))
-                        .await?,
-                );
+                reply(Box::pin(ingester.run_task(token, it, reports.clone())).await?);
             }
             Task::Hold(it) => {
                 let reply = replier(&it, token, reports);

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 
 use rotamax_base::Result;
 
-use super::Context;
+use super::{Context, reach::is_large};
+use crate::cluster::Cluster;
 
 /// A walk over one lane ends after this many pieces that must wait. They may be waiting for different
 /// nodes, so it goes on for some more for each thread.
@@ -20,6 +21,14 @@ pub(super) enum Standing {
     Running,
     /// Its step could not be started.
     Waiting,
+}
+
+impl Standing {
+    /// Whether steps may start that read from every piece, if this is how far the last has got. In a large
+    /// cluster they can wait for what is being made again.
+    pub fn lets_readers_start(self, cluster: &Cluster) -> bool {
+        self == Self::Done || (self == Self::Running && is_large(cluster))
+    }
 }
 
 /// The pieces that were not [done](Standing::Done) when they were last looked at. They are in

@@ -4,41 +4,41 @@
 //! everything again. While the disks have room to spare, the term lists are kept, and a result that
 //! is lost is counted again from its sections of them. Otherwise each result has two copies.
 
-use std::ops::Range;
-
 use rotamax_base::Result;
 use rotamax_ingest::{counting_memory_bytes, rank_bytes};
 use rotamax_planner::side_bytes;
 use rotamax_wire::{
-    CountTerms, Durability, Ingest, NumberFeatures, NumberingResult, Object, Sources,
+    CountTerms, Durability, NumberFeatures, NumberingResult, Object, Sources, StepName,
 };
 
 use super::{
     Context,
     advice::TooLarge,
-    backlog::Standing,
-    exchange::{Exchange, MAX_READING_NODES, readers_wait, reading_nodes},
+    exchange::{Exchange, Unit},
     parsing::Parsing,
-    steps::{Slot, part_bytes},
+    reach::is_large,
+    steps::{Slot, even_share, part_bytes},
 };
 use crate::{
     cluster::Cluster,
     repair::{DesiredObjects, DesiredReplicas},
-    tasks::TaskHandle,
 };
 
 /// A shard is worth a task of its own if its sections of the term lists take this much.
 const LEAST_SHARD_BYTES: u64 = 1 << 20;
 /// Even tiny data is cut into this many shards, so that small jobs take the same paths as large ones.
 const FEWEST_SHARDS: u64 = 2;
-/// Every step that scatters reads from every shard, so there are no more unless memory demands it.
-const USUAL_MOST_SHARDS: u64 = 2 * MAX_READING_NODES as u64;
+/// The numbering grows with the shards, and every node needs it. So there are about this many at most,
+/// unless there are more nodes or memory demands it.
+const USUAL_MOST_SHARDS: u64 = 256;
+/// About the size of a shard's histogram, in a large data set.
+const HISTOGRAM_BYTES: u64 = 16 << 10;
 
 /// Counts a job's terms, and numbers its features.
 #[derive(Default)]
 pub(super) struct Counting {
-    /// Each shard's buckets. They are chosen once every piece has been parsed.
-    shards: Vec<(Range<u32>, Slot<CountTerms>)>,
+    /// Each has an equal share of the buckets. They are chosen once every piece has been parsed.
+    shards: Vec<Slot<CountTerms>>,
     term_lists: Exchange,
     ranks: Exchange,
     numbering: Slot<NumberFeatures>,
@@ -47,20 +47,20 @@ pub(super) struct Counting {
 impl Counting {
     /// Collects the steps that have ended, and forgets the outputs that have been lost.
     pub fn collect(&mut self, cx: &mut Context, parsing: &mut Parsing) -> Result<()> {
-        for (_, slot) in &mut self.shards {
+        for slot in &mut self.shards {
             cx.steps.collect(cx.cluster, slot)?;
             slot.keep_output_if(|ranks| cx.cluster.replicas.has(ranks));
         }
+        if self.is_counted() {
+            self.term_lists.close();
+        }
+        self.term_lists.collect(cx)?;
+        self.ranks.collect(cx)?;
         if let Err(error) = cx.steps.collect(cx.cluster, &mut self.numbering) {
             let bytes = cx.steps.refused_bytes(&self.numbering).ok_or(error)?;
             parsing.note_too_large(TooLarge::new(cx.cluster, "numbering its features", bytes));
         }
-        self.numbering.keep_output_if(|result| match result {
-            NumberingResult::Done(data, _) => {
-                data.objects().iter().all(|it| cx.cluster.replicas.has(it))
-            }
-            _ => true,
-        });
+        self.numbering.keep_output_if(|result| is_usable(cx.cluster, result));
         Ok(())
     }
 
@@ -71,7 +71,30 @@ impl Counting {
 
     /// Whether every shard has its result.
     pub fn is_counted(&self) -> bool {
-        !self.shards.is_empty() && self.shards.iter().all(|(_, slot)| slot.output().is_some())
+        !self.shards.is_empty() && self.shards.iter().all(|slot| slot.output().is_some())
+    }
+
+    /// Takes the outputs of earlier sessions' steps. Every piece must have been parsed.
+    pub fn adopt(&mut self, cluster: &mut Cluster, parsing: &Parsing) {
+        // The numbering goes with the ranks, so both must be of the same number of shards.
+        for (name, result) in cluster.ingest_notes.take::<NumberFeatures>(parsing.digest()) {
+            if is_usable(cluster, &result) && self.has_shards(name.parts as usize) {
+                self.numbering.adopt(result);
+            }
+        }
+        for (name, ranks) in cluster.ingest_notes.take::<CountTerms>(parsing.digest()) {
+            if cluster.replicas.has(&ranks) && self.has_shards(name.parts as usize) {
+                self.shards[name.index as usize].adopt(ranks);
+            }
+        }
+    }
+
+    /// Cuts the terms into this many shards, unless they have been cut. Returns whether there are that many.
+    fn has_shards(&mut self, count: usize) -> bool {
+        if self.shards.is_empty() {
+            self.shards.resize_with(count, Slot::default);
+        }
+        self.shards.len() == count
     }
 
     /// Starts the steps that lead to the [`result`](Self::result), unless it is known already.
@@ -79,47 +102,53 @@ impl Counting {
         if self.numbering.output().is_some() {
             return Ok(());
         }
-        let summary = parsing.require_summary(cx)?;
-        let shards = self.require_ranks(cx, parsing, [])?;
-        let Some((summary, shards)) = summary.zip(shards).filter(|_| self.numbering.is_idle())
-        else {
+        let is_counting = !self.shards.is_empty();
+        let summary = cx.making_way(is_counting, |cx| parsing.require_summary(cx))?;
+        let has_ranks = self.require_ranks(cx, parsing)?;
+        let Some(summary) = summary.filter(|_| has_ranks && self.numbering.is_idle()) else {
             return Ok(());
         };
         let (bytes, replicas) = (Object::total_bytes(&summary.parts), cx.submission.replicas);
-        let memory_bytes = 4 * summary.memory_bytes + bytes;
-        let Some(on) = cx.steps.pick_near(cx.cluster, &summary.parts[0], memory_bytes) else {
-            return Ok(());
-        };
+        let (memory_bytes, chunks) =
+            (4 * summary.memory_bytes + bytes, parsing.chunks().count() as u32);
+        let picked = cx.steps.pick_near(cx.cluster, &summary.parts[0], memory_bytes);
+        let Some(on) = picked.filter(|_| self.ranks.can_read(chunks)) else { return Ok(()) };
+        // The step is short, so it is better run again than left waiting.
+        let impatient = |sources| Sources { may_wait: false, ..sources };
         let step = NumberFeatures {
             summary: cx.cluster.locate_all(&summary.parts),
-            // The step is short, so it is better run again than left waiting.
-            shards: Sources { may_wait: false, ..shards },
-            chunks: parsing.chunks().count() as u32,
+            histograms: impatient(self.ranks.sources(cx.cluster, &on.node, chunks)),
+            shards: impatient(self.ranks.direct_sources(cx.cluster, &on.node)),
+            chunks,
             options: parsing.options().clone(),
             bounds: cx.submission.bounds,
             to: cx.cluster.destination(&on.node, bytes, replicas, Durability::Fsynced),
         };
-        cx.steps.start(cx.cluster, &mut self.numbering, on, step);
+        let name = StepName::of::<NumberFeatures>(parsing.digest(), 0, self.shards.len());
+        cx.steps.start_named(cx.cluster, &mut self.numbering, on, step, Some(name));
         Ok(())
     }
 
-    /// Returns where the shards' results are, if they all exist. Otherwise starts the steps that
-    /// lead to them. `readers` are the running steps that read them.
-    pub fn require_ranks<'a>(
-        &mut self,
-        cx: &mut Context,
-        parsing: &mut Parsing,
-        readers: impl IntoIterator<Item = &'a TaskHandle<Ingest>>,
-    ) -> Result<Option<Sources>> {
-        let made = (0..).zip(&self.shards).filter_map(|(i, (_, slot))| Some((i, slot.output()?)));
-        self.ranks.follow(cx.cluster, made, readers);
-        if self.is_counted() {
-            return Ok(Some(self.ranks.sources(cx.cluster)));
+    /// The exchange of the shards' results.
+    pub fn ranks(&mut self) -> &mut Exchange {
+        &mut self.ranks
+    }
+
+    /// Returns whether all the shards' results exist. Otherwise starts the steps that lead to them.
+    pub fn require_ranks(&mut self, cx: &mut Context, parsing: &mut Parsing) -> Result<bool> {
+        if !self.shards.is_empty() {
+            let made = (0..).zip(&self.shards).filter_map(|(i, slot)| Some((i, slot.output()?)));
+            self.ranks.follow(cx.cluster, self.shards.len(), made);
         }
-        if self.require_term_lists(cx, parsing)? {
+        if self.is_counted() {
+            let shards = self.shards.len() as u64;
+            self.ranks.open(cx, parsing.piece_count(), || units_of_ranks(parsing, shards));
+            return Ok(true);
+        }
+        if cx.making_way(!self.shards.is_empty(), |cx| self.require_term_lists(cx, parsing))? {
             self.start_shards(cx, parsing);
         }
-        Ok(None)
+        Ok(false)
     }
 
     /// Parses the pieces whose term lists are missing. Returns whether shards may start. They may
@@ -128,47 +157,45 @@ impl Counting {
         let standing = parsing.require_all(cx, |cluster, parsed| {
             cluster.replicas.has_all(parsed.chunks.iter().map(|chunk| &chunk.term_list))
         })?;
-        let may_start = standing == Standing::Done
-            || (standing == Standing::Running && readers_wait(cx.cluster));
-        if !parsing.is_complete() {
-            return Ok(false);
-        }
         let lists = (0..).zip(parsing.chunks().map(|chunk| &chunk.term_list));
-        let readers = self.shards.iter().flat_map(|(_, slot)| slot.task());
-        self.term_lists.follow(cx.cluster, lists, readers);
-        Ok(may_start && self.term_lists.seen() == parsing.chunks().count())
+        Ok(parsing.is_complete()
+            && self.term_lists.follow(cx.cluster, parsing.chunks().count(), lists)
+            && standing.lets_readers_start(cx.cluster))
     }
 
     fn start_shards(&mut self, cx: &mut Context, parsing: &Parsing) {
         let list_bytes: u64 = parsing.chunks().map(|chunk| chunk.term_list.bytes).sum();
         if self.shards.is_empty() {
-            let shards = share_buckets(cx.cluster, parsing.buckets(), list_bytes);
-            self.shards = shards.map(|buckets| (buckets, Slot::default())).collect();
+            self.has_shards(shard_count(cx.cluster, parsing.buckets(), list_bytes));
         }
-        let nodes = reading_nodes(cx.cluster);
-        for (buckets, slot) in self.shards.iter_mut().filter(|(_, slot)| slot.is_idle()) {
-            let share = list_bytes / u64::from(parsing.buckets()) * buckets.len() as u64;
-            let Some(on) = cx.steps.pick(cx.cluster, &nodes, shard_memory_bytes(share)) else {
+        let count = self.shards.len();
+        let buckets_of = |shard| even_share(parsing.buckets(), shard, count);
+        let bytes_of =
+            |shard| list_bytes / u64::from(parsing.buckets()) * buckets_of(shard).len() as u64;
+        let unit = |shard| Unit { end: buckets_of(shard).end, bytes: bytes_of(shard) };
+        let readers = self.shards.iter().filter(|slot| slot.is_idle()).count();
+        let units = || (0..count).map(unit).collect();
+        cx.making_way(readers < count, |cx| self.term_lists.open(cx, readers, units));
+        // In a large cluster some node is nearly always away, and all scattering would wait for it.
+        let needs_two = is_large(cx.cluster) || !cx.cluster.members.has_disk_to_spare();
+        for (shard, slot) in self.shards.iter_mut().enumerate() {
+            let (buckets, bytes) = (buckets_of(shard), bytes_of(shard));
+            if !slot.is_idle() || !self.term_lists.can_read(buckets.start) {
+                continue;
+            }
+            let Some(on) = cx.steps.pick_at(cx.cluster, (shard, count), shard_memory_bytes(bytes))
+            else {
                 return;
             };
-            // In a large cluster some node is nearly always away, and all scattering would wait for it.
-            let copies = if readers_wait(cx.cluster) || !cx.cluster.members.has_disk_to_spare() {
-                2
-            } else {
-                1
-            };
+            let (bytes, copies) = (rank_bytes(bytes), 1 + u8::from(needs_two));
             let step = CountTerms {
-                buckets: buckets.clone(),
-                term_lists: self.term_lists.sources(cx.cluster),
+                term_lists: self.term_lists.sources(cx.cluster, &on.node, buckets.start),
+                buckets,
                 options: parsing.options().clone(),
-                to: cx.cluster.destination(
-                    &on.node,
-                    rank_bytes(share),
-                    copies,
-                    Durability::Scratch,
-                ),
+                to: cx.cluster.destination(&on.node, bytes, copies, Durability::Scratch),
             };
-            cx.steps.start(cx.cluster, slot, on, step);
+            let name = StepName::of::<CountTerms>(parsing.digest(), shard, count);
+            cx.steps.start_named(cx.cluster, slot, on, step, Some(name));
         }
     }
 
@@ -180,19 +207,43 @@ impl Counting {
         parsing: &Parsing,
         replicas: u8,
     ) {
-        desired.add(self.shards.iter().flat_map(|(_, slot)| slot.output()), DesiredReplicas::KEPT);
-        let is_done = self.is_counted() && matches!(self.result(), Some(NumberingResult::Done(..)));
-        if !is_done || cluster.members.has_disk_to_spare() {
+        desired.add(self.shards.iter().flat_map(Slot::output), DesiredReplicas::KEPT);
+        [&self.term_lists, &self.ranks].into_iter().for_each(|it| it.add_desired(desired));
+        let has_disk_to_spare = cluster.members.has_disk_to_spare();
+        let is_numbered = matches!(self.result(), Some(NumberingResult::Done(..)));
+        if !(is_numbered && self.is_counted()) || has_disk_to_spare {
             desired.add(parsing.chunks().map(|chunk| &chunk.term_list), DesiredReplicas::KEPT);
+        }
+        // A new leader numbers the features again, if the node that did so has been lost.
+        if !is_numbered || has_disk_to_spare {
+            parsing.add_desired_summaries(desired, has_disk_to_spare);
         }
         if let Some(NumberingResult::Done(data, _)) = self.result() {
             // The copies that were spread to other nodes are kept too.
             desired.add([&data.numbering, &data.stats], DesiredReplicas::KEPT);
             desired.add(data.objects(), DesiredReplicas::urgently(replicas));
-        } else {
-            parsing.add_desired_summaries(desired, cluster.members.has_disk_to_spare());
         }
     }
+}
+
+fn is_usable(cluster: &Cluster, result: &NumberingResult) -> bool {
+    match result {
+        NumberingResult::Done(data, _) => cluster.replicas.has_all(data.objects()),
+        _ => true,
+    }
+}
+
+/// A step that scatters reads the ranks of one piece's chunks, and the numbering reads the histograms.
+fn units_of_ranks(parsing: &Parsing, shards: u64) -> Vec<Unit> {
+    let (mut units, mut end) = (Vec::new(), 0);
+    for parsed in parsing.outputs() {
+        end += parsed.chunks.len() as u32;
+        let bytes = rank_bytes(parsed.chunks.iter().map(|chunk| chunk.term_list.bytes).sum());
+        units.push(Unit { end, bytes });
+    }
+    let bytes = units.iter().map(|unit| unit.bytes).sum::<u64>().min(shards * HISTOGRAM_BYTES);
+    units.push(Unit { end: end + 1, bytes });
+    units
 }
 
 /// The memory for a shard whose sections of the term lists take about this much.
@@ -201,25 +252,20 @@ fn shard_memory_bytes(input_bytes: u64) -> u64 {
     input_bytes + counting_memory_bytes(input_bytes)
 }
 
-/// Cuts the buckets into one shard for each thread that may count, or into more if those would not
-/// fit in the memory that the nodes have free, or their results on a disk.
-fn share_buckets(
-    cluster: &Cluster,
-    buckets: u32,
-    list_bytes: u64,
-) -> impl Iterator<Item = Range<u32>> + use<> {
-    let nodes = reading_nodes(cluster);
-    let members = || nodes.iter().map(|node| &cluster.members[node]);
+/// There is one shard for each thread that may count, or more if those would not fit in the memory
+/// that the nodes have free, or their results on a disk.
+fn shard_count(cluster: &Cluster, buckets: u32, list_bytes: u64) -> usize {
+    let members =
+        || cluster.members.up().filter(|it| !cluster.members.is_full_time_leader(it.name()));
     let threads: u64 = members().map(|member| u64::from(member.spec.threads)).sum();
     let task_bytes = members().map(|member| {
-        let share = cluster.tasks.free_memory_bytes(member) / u64::from(member.spec.threads + 1);
+        // One share more is left for parsing a lost piece again, while the shards wait for it.
+        let share = cluster.tasks.free_memory_bytes(member) / u64::from(member.spec.threads + 2);
         share.max(side_bytes(member.spec.memory_bytes))
     });
     let to_fit = shard_memory_bytes(list_bytes).div_ceil(task_bytes.min().unwrap_or(u64::MAX));
     let to_fit = to_fit.max(rank_bytes(list_bytes).div_ceil(4 * part_bytes(cluster)));
-    let for_speed =
-        threads.min(list_bytes / LEAST_SHARD_BYTES).clamp(FEWEST_SHARDS, USUAL_MOST_SHARDS);
-    let shards = for_speed.max(to_fit).min(buckets.into());
-    let first_bucket = move |shard: u64| (shard * u64::from(buckets) / shards) as u32;
-    (0..shards).map(move |shard| first_bucket(shard)..first_bucket(shard + 1))
+    let most = USUAL_MOST_SHARDS.next_multiple_of(members().count().max(1) as u64);
+    let for_speed = threads.min(list_bytes / LEAST_SHARD_BYTES).clamp(FEWEST_SHARDS, most);
+    for_speed.max(to_fit).min(buckets.into()) as usize
 }

@@ -1,77 +1,135 @@
 //! Decides which node assembles and stores each example block, and each page of the catalogue.
 //!
-//! Each node is the *home* of one run of consecutive example blocks, and the next node on the hash
-//! ring has their second copies. A slice is such a run too, so a node can load most of its slice
-//! from its own disk.
+//! Each node is the *home* of one run of consecutive example blocks, and the next home on the hash
+//! ring has their second copies. A slice is such a run too, so a node can load its slices from its
+//! own disk.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use rotamax_algorithm::Shape;
+use rotamax_ingest::Run;
+use rotamax_wire::{Destination, NodeName};
 
-/// The homes of one data set's sections: its example blocks, and then its pages.
+use crate::{cluster::Cluster, destinations::has_ample_space};
+
+/// The homes of one data set's sections, which are its example blocks and then its pages, and the
+/// sections that each home still has to assemble.
 pub(super) struct Homes {
-    nodes: usize,
+    /// In the order of the hash ring.
+    nodes: Vec<NodeName>,
     example_blocks: usize,
     pages: usize,
+    wanted: Vec<BTreeSet<u32>>,
 }
 
 impl Homes {
-    pub fn new(nodes: usize, shape: Shape, sections: usize) -> Self {
-        let example_blocks = shape.example_blocks as usize;
-        Self { nodes: nodes.max(1), example_blocks, pages: sections - example_blocks }
+    /// Every node that can train is a home. No section is wanted yet.
+    pub fn new(cluster: &Cluster, shape: Shape) -> Self {
+        let members = &cluster.members;
+        let mut nodes = members.hash_ring().to_vec();
+        nodes.retain(|node| !members.is_full_time_leader(node) && members[node].leaving.is_none());
+        nodes.extend(nodes.is_empty().then(|| members.leader().clone()));
+        let pages = Run::first_sample_section(shape) - shape.example_blocks;
+        Self::of_nodes(nodes, shape.example_blocks as usize, pages as usize)
     }
 
-    /// The place of a section's home on the hash ring. With its second copies, the node at place `i`
-    /// of `n` has the example blocks from `i / n` to `(i + 2) / n` of the way through the data.
-    pub fn of(&self, section: usize) -> usize {
+    fn of_nodes(nodes: Vec<NodeName>, example_blocks: usize, pages: usize) -> Self {
+        Self { wanted: vec![BTreeSet::new(); nodes.len()], nodes, example_blocks, pages }
+    }
+
+    pub fn nodes(&self) -> &[NodeName] {
+        &self.nodes
+    }
+
+    /// The number of a section's home. With its second copies, home `i` of `n` has the example blocks
+    /// from `i / n` to `(i + 2) / n` of the way through the data.
+    fn of(&self, section: u32) -> usize {
+        let (section, homes) = (section as usize, self.nodes.len());
         let share = match section.checked_sub(self.example_blocks) {
-            None => section * self.nodes / self.example_blocks,
-            Some(page) => page * self.nodes / self.pages,
+            None => section * homes / self.example_blocks,
+            Some(page) => page * homes / self.pages,
         };
-        (share + self.nodes - 1) % self.nodes
+        (share + homes - 1) % homes
     }
 
-    /// Chooses at most `most` consecutive sections that are all `desired`, for the node at this
-    /// place on the hash ring.
-    ///
-    /// A node gets its own sections first. Then it helps the node that has the most left, so a slow
-    /// node assembles fewer. With no `place`, it gets the first that are wanted, whoever they are for.
-    pub fn next_sections(
+    /// Notes that a section is neither assembled nor being assembled.
+    pub fn want(&mut self, section: u32) {
+        let home = self.of(section);
+        self.wanted[home].insert(section);
+    }
+
+    /// The first section that this home still has to assemble.
+    pub fn next_section(&self, home: usize) -> Option<u32> {
+        self.wanted[home].first().copied()
+    }
+
+    /// How many sections this home still has to assemble.
+    pub fn backlog(&self, home: usize) -> usize {
+        self.wanted[home].len()
+    }
+
+    /// Takes the sections from the start of `most` that are wanted, and have the same home.
+    pub fn take(&mut self, most: Range<u32>) -> Range<u32> {
+        let home = self.of(most.start);
+        let count = most.clone().take_while(|section| self.wanted[home].remove(section)).count();
+        most.start..most.start + count as u32
+    }
+
+    /// Where a step on `node` saves a section of about `bytes`. The second copy goes to the next home,
+    /// unless another node is a safer or a sounder place for it.
+    pub fn destination(
         &self,
-        desired: &[bool],
-        place: Option<usize>,
-        most: usize,
-    ) -> Range<usize> {
-        let left = || (0..desired.len()).filter(|&section| desired[section]);
-        let home = place.map(|place| {
-            let mut counts = vec![0_usize; self.nodes];
-            left().for_each(|section| counts[self.of(section)] += 1);
-            let priority = |&home: &usize| (home == place && counts[home] > 0, counts[home]);
-            (0..self.nodes).max_by_key(priority).expect("there is a node")
-        });
-        let suits = |&section: &usize| home.is_none_or(|home| self.of(section) == home);
-        let first = left().find(suits).expect("a section is wanted");
-        let run = (first..desired.len()).take(most).take_while(|it| desired[*it] && suits(it));
-        first..first + run.count()
+        cluster: &mut Cluster,
+        node: &NodeName,
+        bytes: u64,
+        copies: u8,
+    ) -> Destination {
+        let mut to = cluster.fixed_destination(node, bytes, copies);
+        let members = &cluster.members;
+        let next =
+            self.nodes.iter().position(|it| it == node).map(|it| (it + 1) % self.nodes.len());
+        let next = next.and_then(|it| members.get(&self.nodes[it]));
+        let (Some(next), [first, second, ..]) = (next, &to.candidates[..]) else { return to };
+        let [first, second] = [first, second].map(|peer| &members[&peer.name].spec);
+        let is_sound = next.up
+            && !members.is_quarantined(next)
+            && !next.has_slow_link
+            && has_ample_space(next, bytes)
+            && next.spare_copies() > 0;
+        let is_as_safe = next.spec.host != first.host
+            && (next.spec.zone != first.zone || second.zone == first.zone);
+        if is_sound && is_as_safe {
+            to.candidates.retain(|peer| members[&peer.name].spec.host != next.spec.host);
+            to.candidates.insert(1, next.spec.peer.clone());
+        }
+        to
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::testing::{cluster_of, node, spec};
 
     #[test]
-    fn a_node_assembles_its_own_sections_and_then_helps_the_slowest() {
-        let homes = Homes { nodes: 3, example_blocks: 9, pages: 3 };
-        let mut desired = vec![true; 12];
-        let mut take = |place| {
-            let sections = homes.next_sections(&desired, place, 2);
-            desired[sections.clone()].fill(false);
-            sections
-        };
-        assert_eq!(take(Some(1)), 6..8);
-        assert_eq!([take(Some(0)), take(Some(0)), take(Some(0))], [3..5, 5..6, 10..11]);
-        assert_eq!(take(Some(0)), 0..2);
-        assert_eq!([take(None), take(None), take(None)], [2..3, 8..10, 11..12]);
+    fn a_step_takes_consecutive_sections_of_one_home() {
+        let mut homes = Homes::of_nodes((0..3).map(node).collect(), 9, 3);
+        (0..12).filter(|&section| section != 1).for_each(|section| homes.want(section));
+        let mut take = |home| homes.next_section(home).map(|first| homes.take(first..first + 2));
+        assert_eq!([0; 4].map(&mut take), [Some(3..5), Some(5..6), Some(10..11), None]);
+        assert_eq!([2, 2, 1].map(take), [Some(0..1), Some(2..3), Some(6..8)]);
+    }
+
+    #[test]
+    fn each_node_of_a_large_cluster_but_its_leader_stores_two_consecutive_shares() {
+        let cluster = &mut cluster_of((0..201).map(spec));
+        let shape = Shape { example_blocks: 600, ..Shape::new(1 << 20, 1 << 20, 10, 10) };
+        let homes = Homes::new(cluster, shape);
+        assert!(!homes.nodes.contains(cluster.members.leader()));
+        for section in 0..600 {
+            let to = homes.destination(cluster, &homes.nodes[homes.of(section)], 100, 2);
+            let expected = [199, 0].map(|by| &homes.nodes[(section as usize / 3 + by) % 200]);
+            assert_eq!([0, 1].map(|it| &to.candidates[it].name), expected);
+        }
     }
 }

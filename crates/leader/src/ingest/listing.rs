@@ -4,12 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rotamax_base::{Digest, Error, ErrorKind, Hasher, Result};
 use rotamax_sources::{Part, Piece, compare_names, cut_pieces, share_format};
-use rotamax_wire::{ListParts, NodeName, Source};
+use rotamax_wire::{Cutting, ListParts, NodeName, Source};
 
 use super::{
     Context,
-    exchange::MAX_READING_NODES,
-    parsing::{Input, Origin, chunk_bytes},
+    input::{Input, Origin},
     steps::Slot,
 };
 use crate::cluster::Cluster;
@@ -19,6 +18,8 @@ const LEAST_PIECE_BYTES: u64 = 2 << 20;
 /// The later steps call every node that has parsed a piece, and a large cluster runs more of them. So
 /// small data is left to few nodes: a piece has at least this much for each node that may call.
 const PIECE_BYTES_FOR_A_CALLER: u64 = 128 << 10;
+/// About this many nodes call each node of a grid.
+const MOST_CALLERS: u32 = 32;
 /// A thread that has several times this much to read gets it in several pieces, so that no thread is
 /// left with much when the others have finished.
 const USUAL_PIECE_BYTES: u64 = 24 << 20;
@@ -43,20 +44,27 @@ pub(super) struct Listing {
 
 impl Listing {
     /// Returns the pieces once they are known. There is at least one.
-    pub fn advance(&mut self, cx: &mut Context, is_admitted: bool) -> Result<Option<Vec<Input>>> {
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        cutting: Cutting,
+        is_admitted: bool,
+    ) -> Result<Option<Vec<Input>>> {
         let pieces = match &cx.submission.source {
             Source::Uploaded(pieces) => Some(
                 pieces.iter().map(|(it, upload)| (it.clone(), Origin::Upload(*upload))).collect(),
             ),
-            Source::Shared(paths) => self.list_shared(cx, paths)?.map(|parts| cut(cx, parts)),
-            Source::Local { paths, parts } => {
-                self.list_local(cx, paths, *parts as usize, is_admitted)?.map(|it| cut(cx, it))
+            Source::Shared(paths) => {
+                self.list_shared(cx, paths)?.map(|parts| cut(cx, cutting, parts))
             }
+            Source::Local { paths, parts } => self
+                .list_local(cx, paths, *parts as usize, is_admitted)?
+                .map(|it| cut(cx, cutting, it)),
             Source::SameAs(_) => unreachable!("such a job has its data from the start"),
         };
         match pieces.as_deref() {
             Some([]) => Err(Error::bad_input("the data has no rows")),
-            _ => Ok(pieces.map(|pieces| join_small(cx.cluster, pieces))),
+            _ => Ok(pieces.map(|pieces| join_small(cutting, pieces))),
         }
     }
 
@@ -209,7 +217,7 @@ fn piece_bytes(thread_bytes: u64, fewest_pieces: u64) -> u64 {
 }
 
 /// Cuts the parts so that every thread that can read them has a piece.
-fn cut(cx: &Context, parts: Vec<(Part, Origin)>) -> Vec<(Piece, Origin)> {
+fn cut(cx: &Context, cutting: Cutting, parts: Vec<(Part, Origin)>) -> Vec<(Piece, Origin)> {
     let cluster = &*cx.cluster;
     let threads = |nodes: &[NodeName]| {
         let members = nodes.iter().filter_map(|node| cluster.members.get(node));
@@ -223,10 +231,10 @@ fn cut(cx: &Context, parts: Vec<(Part, Origin)>) -> Vec<(Piece, Origin)> {
         }
     }
     // Shared files are always cut finer, so that a slow node can take fewer pieces.
-    let shared_piece_bytes = piece_bytes(shared_bytes / threads(cluster.members.hash_ring()), 2);
-    let callers = cluster.members.up_count().min(MAX_READING_NODES) as u64;
+    let shared_piece_bytes = piece_bytes(shared_bytes / u64::from(cutting.threads), 2);
+    let callers = u64::from(cutting.nodes.min(MOST_CALLERS));
     let shared_piece_bytes = shared_piece_bytes.max(callers * PIECE_BYTES_FOR_A_CALLER);
-    let most_bytes = 4 * chunk_bytes(cluster);
+    let most_bytes = 4 * cutting.chunk_bytes;
     let pieces_of = |(part, origin): &(Part, Origin)| {
         let piece_bytes = match origin {
             Origin::Machine(nodes) => piece_bytes(machine_bytes[nodes] / threads(nodes), 1),
@@ -241,14 +249,14 @@ fn cut(cx: &Context, parts: Vec<(Part, Origin)>) -> Vec<(Piece, Origin)> {
 
 /// Joins consecutive pieces that are small and can be read in one place, so that the number of steps
 /// follows the size of the data and not the number of its files.
-fn join_small(cluster: &Cluster, pieces: Vec<(Piece, Origin)>) -> Vec<Input> {
-    let threads: usize = cluster.members.iter().map(|member| member.spec.threads as usize).sum();
+fn join_small(cutting: Cutting, pieces: Vec<(Piece, Origin)>) -> Vec<Input> {
+    let threads = cutting.threads as usize;
     let wanted = (pieces.len() / USUAL_JOINED_FILES).min(2 * threads);
-    let wanted = wanted.max(FEWEST_JOINED_PIECES).max(cluster.members.len());
+    let wanted = wanted.max(FEWEST_JOINED_PIECES).max(cutting.nodes as usize);
     let most_files = pieces.len().div_ceil(wanted).min(MOST_JOINED_FILES);
     let all_bytes: u64 = pieces.iter().map(|(piece, _)| piece.bytes).sum();
-    let most_bytes = (all_bytes / (MOST_PIECES_OF_A_THREAD * threads.max(1) as u64))
-        .clamp(LEAST_PIECE_BYTES, USUAL_PIECE_BYTES.min(4 * chunk_bytes(cluster)));
+    let most_bytes = (all_bytes / (MOST_PIECES_OF_A_THREAD * threads as u64))
+        .clamp(LEAST_PIECE_BYTES, USUAL_PIECE_BYTES.min(4 * cutting.chunk_bytes));
 
     let (mut inputs, mut joined_bytes) = (Vec::<Input>::new(), 0);
     for (piece, origin) in pieces {

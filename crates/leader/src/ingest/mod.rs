@@ -17,17 +17,25 @@
 //! again if that node goes. So the steps are driven as `make` drives them. Each part of this module
 //! has methods named `require_...`, which return what is asked for if it is there, and otherwise
 //! start whatever leads to it.
+//!
+//! A node keeps a *receipt* for each step that it has run, and shows those to every new leader. Methods
+//! named `adopt` put their outputs where a finished step's would go, and the rest is made as usual.
 
 mod advice;
+mod assembly;
 mod backlog;
 mod counting;
 mod excess;
 mod exchange;
 mod homes;
 mod inherit;
+mod input;
 mod listing;
 mod order;
 mod parsing;
+mod pipeline;
+mod plan;
+mod reach;
 mod scheduling;
 mod shuffle;
 mod sizing;
@@ -38,28 +46,20 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rotamax_algorithm::Shape;
 use rotamax_base::{Digest, Error, Result};
-use rotamax_features::{catalogue_digest, data_hash};
 use rotamax_ingest::ReadReport;
-use rotamax_planner::HARMLESS_ROW_SPREAD;
-
-use self::{
-    counting::Counting,
-    excess::ExcessFinder,
-    listing::Listing,
-    parsing::Parsing,
-    shuffle::{Shuffle, Shuffled},
-    sizing::Sizing,
-    steps::StepScheduler,
-};
-pub(super) use self::{
-    inherit::Inheriting, scheduling::Scheduling, sizing::LargestSize, steps::BlockedStep,
-    validate::Validating,
-};
 use rotamax_wire::{
-    IngestPhase, Measured, NumberedData, NumberingResult, Object, Submission,
+    IngestPhase, Measured, NumberedData, Submission,
     record::{DataRecord, Progress},
 };
 
+pub(super) use self::{
+    inherit::Inheriting, pipeline::changed_files, scheduling::Scheduling, sizing::LargestSize,
+    steps::BlockedStep, validate::Validating,
+};
+use self::{
+    listing::Listing, parsing::Parsing, pipeline::Pipeline, shuffle::Shuffle, sizing::Sizing,
+    steps::StepScheduler,
+};
 use super::{cluster::Cluster, repair::DesiredObjects};
 
 /// What the parts of ingest work with during one call of [`Ingest::advance`].
@@ -71,6 +71,19 @@ struct Context<'a> {
     waiting_for: Option<String>,
     /// The phases that the parts have found to be complete.
     ended: Vec<IngestPhase>,
+}
+
+impl Context<'_> {
+    /// Runs `require`, which makes the sources of other steps. See [`StepScheduler::make_way`].
+    fn making_way<T>(&mut self, has_readers: bool, require: impl FnOnce(&mut Self) -> T) -> T {
+        if !has_readers {
+            return require(self);
+        }
+        let before = self.steps.make_way(true);
+        let result = require(self);
+        self.steps.make_way(before);
+        result
+    }
 }
 
 /// Turns one job's files into a stored data set.
@@ -92,14 +105,6 @@ enum State {
     /// The pieces are not yet known.
     Listing(Listing),
     Reading(Box<Pipeline>),
-}
-
-/// The steps that follow the listing of the files.
-struct Pipeline {
-    parsing: Parsing,
-    counting: Counting,
-    excess: ExcessFinder,
-    shuffle: Shuffle,
 }
 
 impl Ingest {
@@ -268,15 +273,20 @@ impl Ingest {
         }
         let is_admitted = progress.shape.is_some();
         if let Some(error) = self.steps.take_lack_of_disk() {
+            cluster.ingest_notes.drop_receipts();
             self.begin_sizing(cluster, is_admitted, error);
         }
+        cluster.ingest_notes.note_ingesting();
+        self.steps.begin_round();
         let (waiting_for, steps) = (self.steps.last_fault(), &mut self.steps);
         let mut cx = Context { cluster, submission, steps, waiting_for, ended: Vec::new() };
         if let State::Listing(listing) = &mut self.state
-            && let Some(pieces) = listing.advance(&mut cx, is_admitted)?
+            && let cutting = plan::cutting(cx.cluster)
+            && let Some(pieces) = listing.advance(&mut cx, cutting, is_admitted)?
         {
             self.files_digest = listing::files_digest(&pieces);
-            let parsing = Parsing::new(cx.cluster, pieces, submission.options.clone());
+            let plan = plan::for_pieces(&cx, cutting, &pieces);
+            let parsing = Parsing::new(pieces, plan);
             self.state = State::Reading(Box::new(Pipeline::new(parsing)));
             cx.ended.push(IngestPhase::List);
         }
@@ -314,107 +324,8 @@ impl Ingest {
 
     /// Adds the objects that must be kept to `desired`.
     pub fn add_desired(&self, cluster: &Cluster, desired: &mut DesiredObjects, replicas: u8) {
-        if let Some(Pipeline { parsing, counting, excess, shuffle, .. }) = self.pipeline() {
-            counting.add_desired(cluster, desired, parsing, replicas);
-            excess.add_desired(desired);
-            if matches!(counting.result(), Some(NumberingResult::PassedBounds)) {
-                // The search reads the summary of every piece.
-                parsing.add_desired_summaries(desired, true);
-            }
-            shuffle.add_desired(desired, parsing, self.steps.keeps_rows(), replicas);
+        if let Some(pipeline) = self.pipeline() {
+            pipeline.add_desired(cluster, desired, self.steps.keeps_rows(), replicas);
         }
-    }
-}
-
-impl Pipeline {
-    fn new(parsing: Parsing) -> Self {
-        Self {
-            parsing,
-            counting: Counting::default(),
-            excess: ExcessFinder::default(),
-            shuffle: Shuffle::default(),
-        }
-    }
-
-    /// The result of numbering the features and its report, once that step has succeeded.
-    fn numbered(&self) -> Option<(&NumberedData, &ReadReport)> {
-        match self.counting.result()? {
-            NumberingResult::Done(data, report) => Some((data, report)),
-            _ => None,
-        }
-    }
-
-    fn advance(&mut self, cx: &mut Context, progress: &Progress) -> Result<Option<DataRecord>> {
-        self.parsing.collect(cx)?;
-        self.counting.collect(cx, &mut self.parsing)?;
-        self.shuffle.collect(cx)?;
-        if self.parsing.too_large().is_some() {
-            return Ok(None);
-        }
-        if self.parsing.lacks_memory(cx.cluster, |piece| self.shuffle.has_runs_of(piece)) {
-            *self =
-                Self::new(self.parsing.restarted_with(cx.cluster, self.parsing.options().clone()));
-        }
-        cx.ended.extend(self.parsing.is_complete().then_some(IngestPhase::Parse));
-        cx.ended.extend(self.counting.is_counted().then_some(IngestPhase::Count));
-        let data = match self.counting.result() {
-            None => {
-                self.shuffle.cancel();
-                return self.counting.require_result(cx, &mut self.parsing).map(|()| None);
-            }
-            Some(NumberingResult::ReadAgain(options)) => {
-                *self = Self::new(self.parsing.restarted_with(cx.cluster, *options.clone()));
-                cx.ended.clear();
-                return self.advance(cx, progress);
-            }
-            Some(NumberingResult::PassedBounds) => {
-                return self.excess.advance(cx, &mut self.parsing).map(|()| None);
-            }
-            Some(NumberingResult::Done(data, _)) => **data,
-        };
-        cx.ended.push(IngestPhase::Catalogue);
-
-        if progress.shape.is_some_and(|admitted| admitted != data.shape) {
-            return Err(changed_files());
-        }
-        if !progress.started && !cx.steps.is_on_trial() {
-            return Ok(None);
-        }
-        let inputs = (&mut self.parsing, &mut self.counting);
-        let Some(shuffled) = self.shuffle.advance(cx, inputs, &data)? else { return Ok(None) };
-        let (record, replicas) = (data_record(&data, shuffled), cx.submission.replicas);
-        if record.objects().all(|object| cx.cluster.replicas.is_saved(object, replicas)) {
-            return Ok(Some(record));
-        }
-        cx.waiting_for = Some(format!("capacity for its data on {replicas} machines"));
-        Ok(None)
-    }
-}
-
-/// The error of a job whose files do not give the rows with which it was admitted.
-pub(super) fn changed_files() -> Error {
-    Error::bad_input(
-        "the files have changed since the job was admitted; submit the job again, and leave its \
-         files as they are until it is training",
-    )
-}
-
-fn data_record(data: &NumberedData, shuffled: Shuffled) -> DataRecord {
-    let Shuffled { example_blocks, pages, order } = shuffled;
-    let sizes = example_blocks.iter().map(|block| (block.rows, block.nonzeros));
-    let block_sizes = sizes.filter(|_| data.row_spread > HARMLESS_ROW_SPREAD).collect();
-    let example_blocks = Vec::from_iter(example_blocks.iter().map(|block| block.object));
-    let digests = |objects: &[Object]| Vec::from_iter(objects.iter().map(|object| object.digest));
-    DataRecord {
-        hash: data_hash(catalogue_digest(data.digest, digests(&pages)), &digests(&example_blocks)),
-        catalogue_digest: catalogue_digest(data.prediction_digest, digests(&pages)),
-        unlimited_digest: data.unlimited_digest.map(|it| catalogue_digest(it, digests(&pages))),
-        catalogue: [data.header].into_iter().chain(pages).collect(),
-        shape: data.shape,
-        scaled_columns: data.scaled_columns,
-        stats: data.stats,
-        order,
-        example_blocks,
-        block_sizes,
     }
 }

@@ -3,23 +3,21 @@
 //! Each run ends with a sample of its rows, in one section for each range of classes. A few tasks
 //! turn those sections into the classes' profiles, and one more turns the profiles into the order.
 
-use std::ops::Range;
-
 use rotamax_algorithm::ClassOrder;
-use rotamax_base::Result;
+use rotamax_base::{Digest, Result};
+use rotamax_ingest::Run;
 use rotamax_planner::STATS_MEMORY_FACTOR;
-use rotamax_wire::{
-    Durability, Ingest, NodeName, NumberedData, Object, OrderClasses, ProfileClasses, Sources,
-};
+use rotamax_wire::{Durability, NumberedData, Object, OrderClasses, ProfileClasses, StepName};
 
 use super::{
     Context,
-    steps::{Slot, part_bytes},
+    assembly::Runs,
+    exchange::Unit,
+    steps::{Slot, even_share, part_bytes},
 };
 use crate::{
     cluster::Cluster,
     repair::{DesiredObjects, DesiredReplicas},
-    tasks::TaskHandle,
 };
 
 /// Each of these tasks calls every node that has runs, so there are no more than this.
@@ -30,8 +28,8 @@ const CLASSES_OF_A_THREAD: u32 = 2048;
 /// The steps that make one data set's class order.
 #[derive(Default)]
 pub(super) struct ClassOrdering {
-    /// Each task's ranges of classes, in order, and their profiles.
-    profiles: Vec<(Range<u32>, Slot<ProfileClasses>)>,
+    /// Each has an equal share of the ranges of classes.
+    profiles: Vec<Slot<ProfileClasses>>,
     order: Slot<OrderClasses>,
 }
 
@@ -43,7 +41,7 @@ impl ClassOrdering {
 
     /// Collects the steps that have ended, and forgets the outputs that have been lost.
     pub fn collect(&mut self, cx: &mut Context) -> Result<()> {
-        for (_, slot) in &mut self.profiles {
+        for slot in &mut self.profiles {
             cx.steps.collect(cx.cluster, slot)?;
             slot.keep_output_if(|parts| cx.cluster.replicas.has_all(parts));
         }
@@ -57,22 +55,42 @@ impl ClassOrdering {
         self.order.output().copied()
     }
 
-    /// Starts whichever steps can run. `nodes` are those that may read from all the runs.
-    pub fn start_steps(
-        &mut self,
-        cx: &mut Context,
-        data: &NumberedData,
-        nodes: &[NodeName],
-        runs: &Sources,
-    ) {
+    /// Takes the outputs of earlier sessions' steps.
+    pub fn adopt(&mut self, cluster: &mut Cluster, digest: Digest) {
+        for (name, parts) in cluster.ingest_notes.take::<ProfileClasses>(digest) {
+            if self.profiles.is_empty() {
+                self.profiles.resize_with(name.parts as usize, Slot::default);
+            }
+            if self.profiles.len() == name.parts as usize && cluster.replicas.has_all(&parts) {
+                self.profiles[name.index as usize].adopt(parts);
+            }
+        }
+        let orders = cluster.ingest_notes.take::<OrderClasses>(digest).into_iter();
+        orders.filter(|it| cluster.replicas.has(&it.1)).for_each(|it| self.order.adopt(it.1));
+    }
+
+    /// Divides the ranges of classes among steps, unless that has been done, and returns the sections of
+    /// the runs that each step reads.
+    pub fn units(&mut self, cluster: &Cluster, data: &NumberedData) -> Vec<Unit> {
+        if self.profiles.is_empty() {
+            self.profiles.resize_with(profile_steps(cluster, data), Slot::default);
+        }
+        let steps = self.profiles.len();
+        let unit = |step| Unit {
+            end: Run::first_sample_section(data.shape)
+                + even_share(data.order.ranges, step, steps).end,
+            bytes: data.order.sample_bytes / steps as u64,
+        };
+        (0..steps).map(unit).collect()
+    }
+
+    /// Starts whichever steps can run. Call [`Self::units`] first.
+    pub fn start_steps(&mut self, cx: &mut Context, runs: &mut Runs) {
         if !self.order.is_idle() {
             return;
         }
-        let Context { cluster, steps, submission, .. } = cx;
-        if self.profiles.is_empty() {
-            self.profiles = share_ranges(cluster, data);
-        }
-        let profiles = self.profiles.iter().map(|(_, slot)| slot.output().map(Vec::as_slice));
+        let (Context { cluster, steps, submission, .. }, data) = (cx, runs.data);
+        let profiles = self.profiles.iter().map(|slot| slot.output().map(Vec::as_slice));
         if let Some(profiles) = profiles.collect::<Option<Vec<&[Object]>>>() {
             let thread_bytes = data.order.order_memory_bytes;
             let Some(mut on) = steps.pick_any(cluster, thread_bytes) else { return };
@@ -95,30 +113,38 @@ impl ClassOrdering {
                     Durability::Fsynced,
                 ),
             };
-            return steps.start(cluster, &mut self.order, on, step);
+            let name = StepName::of::<OrderClasses>(runs.digest, 0, 1);
+            return steps.start_named(cluster, &mut self.order, on, step, Some(name));
         }
-        for (ranges, slot) in self.profiles.iter_mut().filter(|(_, slot)| slot.is_idle()) {
+        let count = self.profiles.len();
+        for (index, slot) in self.profiles.iter_mut().enumerate() {
+            let ranges = even_share(data.order.ranges, index, count);
+            let section = Run::first_sample_section(data.shape) + ranges.start;
+            if !slot.is_idle() || !runs.exchange.can_read(section) {
+                continue;
+            }
             let memory_bytes = profile_bytes(data, ranges.len() as u64);
-            let Some(on) = steps.pick(cluster, nodes, memory_bytes) else { return };
+            let Some(on) = steps.pick_any(cluster, memory_bytes) else { return };
             let step = ProfileClasses {
-                ranges: ranges.clone(),
-                runs: runs.clone(),
+                ranges,
+                runs: runs.exchange.sources(cluster, &on.node, section),
                 stats: cluster.locate(data.stats),
                 part_bytes: part_bytes(cluster),
                 to: steps.scratch(cluster, &on.node),
             };
-            steps.start(cluster, slot, on, step);
+            let name = StepName::of::<ProfileClasses>(runs.digest, index, count);
+            steps.start_named(cluster, slot, on, step, Some(name));
         }
     }
 
-    /// The running steps that read the runs.
-    pub fn readers(&self) -> impl Iterator<Item = &TaskHandle<Ingest>> {
-        self.profiles.iter().flat_map(|(_, slot)| slot.task())
+    /// Whether any of its steps is reading the runs.
+    pub fn is_reading(&self) -> bool {
+        self.profiles.iter().any(|slot| slot.task().is_some())
     }
 
     /// Stops the steps that are running.
     pub fn cancel(&mut self) {
-        self.profiles.iter_mut().for_each(|(_, slot)| slot.cancel());
+        self.profiles.iter_mut().for_each(Slot::cancel);
         self.order.cancel();
     }
 
@@ -127,7 +153,7 @@ impl ClassOrdering {
         match self.order.output() {
             Some(order) => desired.add([order], DesiredReplicas::urgently(replicas)),
             None => {
-                let profiles = self.profiles.iter().flat_map(|(_, slot)| slot.output());
+                let profiles = self.profiles.iter().flat_map(Slot::output);
                 desired.add(profiles.flatten(), DesiredReplicas::KEPT)
             }
         }
@@ -140,15 +166,13 @@ fn profile_bytes(data: &NumberedData, ranges: u64) -> u64 {
     STATS_MEMORY_FACTOR * data.stats.bytes + data.order.profile_memory_bytes + 2 * sections
 }
 
-/// Divides the ranges of classes among tasks. There is one task for each thread, or more if a task's
+/// There is one task for each thread, or more if a task's
 /// sections would take much of a node's memory.
-fn share_ranges(cluster: &Cluster, data: &NumberedData) -> Vec<(Range<u32>, Slot<ProfileClasses>)> {
+fn profile_steps(cluster: &Cluster, data: &NumberedData) -> usize {
     let ranges = data.order.ranges;
     let to_fit =
         (8 * data.order.sample_bytes).div_ceil(cluster.members.largest_task_bytes().max(1));
     let tasks =
         cluster.members.up().map(|member| member.spec.threads).sum::<u32>().min(MAX_PROFILE_TASKS);
-    let tasks = u64::from(tasks).max(to_fit).clamp(1, ranges.into()) as u32;
-    let cut = |task: u32| (u64::from(ranges) * u64::from(task) / u64::from(tasks)) as u32;
-    (0..tasks).map(|task| (cut(task)..cut(task + 1), Slot::default())).collect()
+    u64::from(tasks).max(to_fit).clamp(1, ranges.into()) as usize
 }

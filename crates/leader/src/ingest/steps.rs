@@ -1,12 +1,13 @@
 //! Starts steps on nodes that have a core and the memory for them, and decides what their failures
 //! mean for the job.
 
-use std::{cell::RefCell, time::Duration};
+use std::{cell::RefCell, ops::Range, time::Duration};
 
 use rotamax_base::{ByteSize, Error, ErrorKind, JobScope, Result, Variant};
 use rotamax_planner::task_budget_bytes;
-use rotamax_wire::{Destination, Ingest, IngestStep, NodeName, Object, PieceForecast};
+use rotamax_wire::{Destination, Ingest, IngestStep, NodeName, Object, PieceForecast, StepName};
 
+use super::reach::{is_hard_to_reach, is_large};
 use crate::{
     cluster::Cluster,
     destinations,
@@ -33,6 +34,12 @@ pub(super) fn part_bytes(cluster: &Cluster) -> u64 {
     let disks = cluster.members.up().map(|member| member.spec.disk_bytes / PARTS_OF_A_DISK);
     let parts_bytes = disks.fold(0, u64::saturating_add);
     (parts_bytes / cluster.members.up_count().max(1) as u64).max(1 << 10)
+}
+
+/// Cuts `items` into this many nearly equal `shares`, and returns the one with this `index`.
+pub(super) fn even_share(items: u32, index: usize, shares: usize) -> Range<u32> {
+    let start = |index: usize| (index as u64 * u64::from(items) / shares as u64) as u32;
+    start(index)..start(index + 1)
 }
 
 /// How the refusal for a step begins.
@@ -69,6 +76,13 @@ impl<S: Variant<Of = IngestStep>> Slot<S> {
     /// Removes the output unless `is_kept` says that it can still be used.
     pub fn keep_output_if(&mut self, is_kept: impl FnOnce(&S::Reply) -> bool) {
         self.output.take_if(|output| !is_kept(output));
+    }
+
+    /// Takes the output that the step gave in an earlier session, unless it has one. Its task is stopped.
+    pub fn adopt(&mut self, output: S::Reply) {
+        if self.output.is_none() {
+            (self.task, self.output) = (None, Some(output));
+        }
     }
 
     /// The task that is running the step.
@@ -180,11 +194,26 @@ pub(super) struct StepScheduler {
     last_fault: Option<String>,
     /// The first step for which picking a node has found that it is blocked.
     blocked: RefCell<Option<BlockedStep>>,
+    /// See [`Self::make_way`].
+    makes_way: bool,
+    /// It is `None` unless [`Self::begin_round`] is being called.
+    least_busy: RefCell<Option<LeastBusy>>,
+}
+
+/// What the last look at all the nodes has found, so that thousands of steps need not each look again.
+#[derive(Default)]
+struct LeastBusy {
+    /// The free nodes with the least load that have not been picked since, best last.
+    nodes: Vec<NodeName>,
+    /// The least memory for which no node was free.
+    refused_bytes: Option<u64>,
 }
 
 /// Whether this node gets a step only if no other node can run it.
 fn is_spared(cluster: &Cluster, member: &Member) -> bool {
-    cluster.members.is_quarantined(member) || cluster.members.is_full_time_leader(member.name())
+    cluster.members.is_quarantined(member)
+        || cluster.members.is_full_time_leader(member.name())
+        || is_hard_to_reach(cluster, member)
 }
 
 impl StepScheduler {
@@ -202,7 +231,27 @@ impl StepScheduler {
             backoff_until: Duration::ZERO,
             last_fault: None,
             blocked: RefCell::default(),
+            makes_way: false,
+            least_busy: RefCell::default(),
         }
+    }
+
+    /// A caller that starts many steps should call this whenever the cluster may have changed.
+    /// [`Self::pick_any`] is then quick.
+    pub fn begin_round(&mut self) {
+        self.least_busy.replace(Some(LeastBusy::default()));
+    }
+
+    fn forget_least_busy(&mut self) {
+        self.least_busy.get_mut().iter_mut().for_each(|it| *it = LeastBusy::default());
+    }
+
+    /// Says whether the next steps make something again that running ones may be waiting for, and
+    /// returns what was said before. In a large cluster those do wait, with their cores idle, so a node
+    /// may then run twice as many steps.
+    pub fn make_way(&mut self, makes_way: bool) -> bool {
+        self.forget_least_busy();
+        std::mem::replace(&mut self.makes_way, makes_way)
     }
 
     /// Call it when the job has been admitted.
@@ -303,6 +352,29 @@ impl StepScheduler {
         members: impl Iterator<Item = &'a Member>,
         bytes: u64,
     ) -> Option<Picked> {
+        let node = self.least_busy_among(cluster, members, bytes).pop()?;
+        Some(Picked { node, memory_bytes: bytes })
+    }
+
+    /// Whether the node has a core and this much memory for a step now.
+    fn is_free(&self, cluster: &Cluster, member: &Member, bytes: u64) -> bool {
+        let has_spare_place = || {
+            self.makes_way
+                && is_large(cluster)
+                && cluster.tasks.ingest_steps(member) < 2 * (member.spec.threads + 1)
+        };
+        cluster.now >= self.backoff_until
+            && (cluster.tasks.has_place_for_step(member) || has_spare_place())
+            && cluster.tasks.free_memory_bytes(member) >= bytes
+    }
+
+    /// Returns the free nodes that have the least load, best last.
+    fn least_busy_among<'a>(
+        &self,
+        cluster: &Cluster,
+        members: impl Iterator<Item = &'a Member>,
+        bytes: u64,
+    ) -> Vec<NodeName> {
         let mut nodes =
             Vec::from_iter(members.filter(|it| task_budget_bytes(it.memory_bytes) >= bytes));
         let any_sound = nodes.iter().any(|member| !is_spared(cluster, member));
@@ -310,34 +382,64 @@ impl StepScheduler {
         if self.blocked.borrow().is_none() {
             self.blocked.replace(BlockedStep::among(cluster, &nodes, bytes));
         }
-        if cluster.now < self.backoff_until {
-            return None;
-        }
-        let free = nodes.into_iter().filter(|member| {
-            cluster.tasks.has_place_for_step(member)
-                && cluster.tasks.free_memory_bytes(member) >= bytes
-        });
+        let load = |member: &Member| cluster.tasks.ingest_steps(member) * 64 / member.spec.threads;
+        nodes.retain(|member| self.is_free(cluster, member, bytes));
+        let least_load = nodes.iter().map(|member| load(member)).min();
+        nodes.retain(|member| Some(load(member)) == least_load);
         // The tie is broken differently each time, so that a retry goes elsewhere.
-        let load = |member: &&Member| {
-            let tie =
-                rotamax_kernel::mix(member.session.unwrap_or(0) ^ (cluster.turn() as u64) << 20);
-            (cluster.tasks.ingest_steps(member) * 64 / member.spec.threads, tie)
-        };
-        let node = free.min_by_key(load)?.name().clone();
-        Some(Picked { node, memory_bytes: bytes })
+        nodes.sort_by_key(|it| {
+            rotamax_kernel::mix(it.session.unwrap_or(0) ^ (cluster.turn() as u64) << 20)
+        });
+        nodes.into_iter().map(|member| member.name().clone()).collect()
     }
 
     /// Like [`pick`](Self::pick), among all the nodes that are up.
     pub fn pick_any(&self, cluster: &Cluster, memory_bytes: u64) -> Option<Picked> {
-        self.pick_among(cluster, cluster.members.up(), self.grant_bytes(cluster, memory_bytes))
+        let (bytes, mut known) =
+            (self.grant_bytes(cluster, memory_bytes), self.least_busy.borrow_mut());
+        let Some(LeastBusy { nodes, refused_bytes }) = &mut *known else {
+            return self.pick_among(cluster, cluster.members.up(), bytes);
+        };
+        if refused_bytes.is_some_and(|refused| refused <= bytes) {
+            return None;
+        }
+        if !nodes.last().is_some_and(|node| self.is_free(cluster, &cluster.members[node], bytes)) {
+            *nodes = self.least_busy_among(cluster, cluster.members.up(), bytes);
+            *refused_bytes = nodes.is_empty().then_some(bytes).or(*refused_bytes);
+        }
+        Some(Picked { node: nodes.pop()?, memory_bytes: bytes })
+    }
+
+    /// Picks this node if it is up, sound and free. Otherwise the step must be able to run elsewhere.
+    pub fn try_node(
+        &self,
+        cluster: &Cluster,
+        node: &NodeName,
+        memory_bytes: u64,
+    ) -> Option<Picked> {
+        let (member, bytes) = (cluster.members.get(node)?, self.grant_bytes(cluster, memory_bytes));
+        (member.up && !is_spared(cluster, member) && self.is_free(cluster, member, bytes))
+            .then(|| Picked { node: node.clone(), memory_bytes: bytes })
+    }
+
+    /// Like [`pick_any`](Self::pick_any), but prefers to lay `count` steps out in order round the hash
+    /// ring. Steps that read the same objects then run on the same nodes in each exchange.
+    pub fn pick_at(
+        &self,
+        cluster: &Cluster,
+        (place, count): (usize, usize),
+        bytes: u64,
+    ) -> Option<Picked> {
+        let ring = cluster.members.hash_ring();
+        let preferred = self.try_node(cluster, ring.get(place * ring.len() / count)?, bytes);
+        preferred.or_else(|| self.pick_any(cluster, bytes))
     }
 
     /// Like [`pick_any`](Self::pick_any), but prefers a sound node that has this object.
     pub fn pick_near(&self, cluster: &Cluster, object: &Object, bytes: u64) -> Option<Picked> {
-        let near = cluster.replicas.storage_nodes(object).filter(|it| {
-            !is_spared(cluster, &cluster.members[*it]) && !self.outgrows(cluster, it, bytes)
-        });
-        self.pick(cluster, near, bytes).or_else(|| self.pick_any(cluster, bytes))
+        let near =
+            cluster.replicas.storage_nodes(object).find_map(|it| self.try_node(cluster, it, bytes));
+        near.or_else(|| self.pick_any(cluster, bytes))
     }
 
     /// Whether the node could not run such a step beside its slice, even if it ran no other.
@@ -354,6 +456,20 @@ impl StepScheduler {
         on: Picked,
         step: S,
     ) {
+        self.start_named(cluster, slot, on, step, None);
+    }
+
+    /// Like [`start`](Self::start). If the step has a name, its node keeps a receipt for later leaders.
+    pub fn start_named<S: Variant<Of = IngestStep>>(
+        &self,
+        cluster: &mut Cluster,
+        slot: &mut Slot<S>,
+        on: Picked,
+        step: S,
+        name: Option<StepName>,
+    ) {
+        let session = cluster.members[&on.node].session.filter(|_| name.is_some());
+        session.into_iter().for_each(|it| cluster.ingest_notes.note_keeper(it));
         let node_bytes = task_budget_bytes(cluster.members[&on.node].spec.memory_bytes);
         let memory_bytes = self.grant_bytes(cluster, on.memory_bytes).min(node_bytes);
         cluster.next_turn();
@@ -361,7 +477,7 @@ impl StepScheduler {
             // The fault tests aim at this line. `docs/records.md` describes it.
             tracing::debug!(target: "decisions", "job {job}: starting step {} on {}", S::NAME, on.node);
         }
-        let task = Ingest { step: Box::new(step.into()), memory_bytes };
+        let task = Ingest { step: Box::new(step.into()), memory_bytes, name };
         slot.task = Some(cluster.start(&on.node, task, memory_bytes));
     }
 
@@ -376,6 +492,7 @@ impl StepScheduler {
         let Some(result) = cluster.tasks.poll(task).transpose() else { return Ok(false) };
         slot.task = None;
         cluster.release_retired();
+        self.forget_least_busy();
         let failure = result.as_ref().err().map(|fault| &fault.failure);
         slot.shortage = failure.and_then(|it| {
             Some(Box::new((it.memory_bytes?, it.error.clone(), it.forecast.as_deref().copied())))

@@ -422,7 +422,7 @@ impl Bench {
                 };
                 let result = match *task {
                     Task::Hold(_) => Ok(Hold::wrap(())),
-                    Task::Ingest(Ingest { step, memory_bytes }) => match *step {
+                    Task::Ingest(Ingest { step, memory_bytes, .. }) => match *step {
                         IngestStep::MakeSchedule(_) => {
                             let job = &queue.jobs[&job.unwrap()];
                             let layout = job.needs(job.shape().unwrap()).footprint.layout().clone();

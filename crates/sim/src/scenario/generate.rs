@@ -94,10 +94,11 @@ pub fn draw_nodes(count: usize, hosts: usize) -> Vec<NodePlan> {
     let (zones, threads) = (pick(&[0, 0, 2, 3]), pick(&[1, 1, 2, 4]));
     let (is_uneven, skew) = (chance(0.3), pick(&[0.0, 0.01, 0.3]));
     let longest_work = Duration::from_millis(pick(&[2, 30, 30, 150]));
-    let mut plans = NodePlan::large(count);
+    let (mut plans, acts_large) = (NodePlan::large(count), chance(0.3));
     for (index, plan) in plans.iter_mut().enumerate() {
         plan.host = index % hosts;
         plan.keeps_scratch_in_memory = chance(0.5);
+        plan.most_peers = if acts_large { 1 } else { plan.most_peers };
         plan.zone = plan.host.checked_rem(zones);
         plan.threads = if is_uneven { within(1..=4) } else { threads };
         plan.clock_rate = 1.0 + skew * (2.0 * random::fraction() - 1.0);

@@ -4,7 +4,9 @@
 //! The steps here read their inputs, take memory for them, and save their outputs. In a job's
 //! order, they are in `parse`, `numbering`, `shuffle`, `schedule`, `inherit` and `validate`.
 
+mod gathered;
 mod inherit;
+mod notes;
 mod numbering;
 mod parse;
 mod schedule;
@@ -23,13 +25,15 @@ use rotamax_ingest::{Summary, SummarySketch};
 use rotamax_runtime::Runtime;
 use rotamax_sources::ReadingThread;
 use rotamax_wire::{
-    Destination, Durability, Failure, FencingToken, IngestStep, Located, Object, Pin, Sources,
-    StepOutput, StoredSummary, Timeouts,
+    Destination, Durability, Failure, FencingToken, Ingest, IngestStep, Located, Object, Pin,
+    Receipt, Sources, StepOutput, StoredSummary, Timeouts,
 };
 
+pub(crate) use self::notes::IngestNotes;
 use self::{
+    gathered::Gathered,
     source_threads::{SourceThreads, StallReports},
-    sources::{Gathered, Indexes, MovedSources, SourceReader},
+    sources::{Indexes, SourceReader},
 };
 use crate::{
     host::{Machine, Shared},
@@ -39,8 +43,8 @@ use crate::{
     store::{ObjectStore, Unwritten},
 };
 
-/// Runs the steps of ingest. Between steps it remembers only which of their sources have moved,
-/// and which files have not answered.
+/// Runs the steps of ingest. Between steps it remembers only its [`IngestNotes`], and
+/// which files have not answered.
 pub(crate) struct Ingester {
     timeouts: Timeouts,
     runtime: Arc<dyn Runtime>,
@@ -48,7 +52,7 @@ pub(crate) struct Ingester {
     memory: Arc<Memory>,
     store: Arc<ObjectStore>,
     peers: Arc<PeerClient>,
-    moved_sources: MovedSources,
+    notes: IngestNotes,
     source_threads: SourceThreads,
 }
 
@@ -61,14 +65,27 @@ impl Ingester {
             memory: shared.memory.clone(),
             store: store.clone(),
             peers: peers.clone(),
-            moved_sources: MovedSources::default(),
+            notes: IngestNotes::default(),
             source_threads: SourceThreads::new(shared),
         }
     }
 
-    /// Returns the list in which the caller notes where the running steps' sources have moved.
-    pub fn moved_sources(&self) -> &MovedSources {
-        &self.moved_sources
+    pub fn notes(&self) -> &IngestNotes {
+        &self.notes
+    }
+
+    /// [Runs](Self::run) a task's step, and keeps a receipt if it has a name.
+    pub async fn run_task(
+        &self,
+        token: FencingToken,
+        task: Ingest,
+        reports: Reports,
+    ) -> Result<StepOutput, Failure> {
+        let output = self.run(token, *task.step, task.memory_bytes, reports).await?;
+        let Some(name) = task.name else { return Ok(output) };
+        let receipt = Receipt { name, output };
+        self.notes.keep(&receipt);
+        Ok(receipt.output)
     }
 
     /// Runs any step, once `memory_bytes` are free for it. If it has to wait for a user's file, it
@@ -98,6 +115,7 @@ impl Ingester {
             IngestStep::NumberFeatures(it) => output_of(it, numbering::number(cx, it)).await,
             IngestStep::FindExcess(it) => output_of(it, numbering::find_excess(cx, it)).await,
             IngestStep::Scatter(it) => output_of(it, shuffle::scatter(cx, it)).await,
+            IngestStep::Regroup(it) => output_of(it, shuffle::regroup(cx, it)).await,
             IngestStep::Assemble(it) => output_of(it, shuffle::assemble(cx, it)).await,
             IngestStep::ProfileClasses(it) => output_of(it, shuffle::profile(cx, it)).await,
             IngestStep::OrderClasses(it) => output_of(it, shuffle::order(cx, it)).await,

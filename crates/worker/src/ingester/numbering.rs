@@ -8,7 +8,7 @@ use rotamax_ingest::{
 };
 use rotamax_wire::{
     CountTerms, Destination, Excess, Failure, FindExcess, Located, MergeSummaries, NumberFeatures,
-    NumberedData, NumberingResult, Object, OrderNeeds, StoredSummary,
+    NumberedData, NumberingResult, Object, OrderNeeds, Sources, StoredSummary,
 };
 
 use super::{StepContext, read_summary, sources::Indexes};
@@ -59,7 +59,7 @@ pub(super) async fn number(
     let decoded_bytes = |indexes: &Indexes| 8 * indexes.section_bytes().sum::<u64>();
     let (summary, shards) = futures::try_join!(
         cx.fetch_many(&step.summary),
-        cx.gather(&step.shards, step.chunks..step.chunks + 1, decoded_bytes)
+        cx.gather(&step.histograms, step.chunks..step.chunks + 1, decoded_bytes)
     )?;
     let summary = cx.compute(move || read_summary(summary)).await?;
     let options = match summary.choose_features(&step.options) {
@@ -75,7 +75,8 @@ pub(super) async fn number(
     cx.reserve(counts.memory_bytes())?;
     let mut features = cx.compute(move || counts.number_features()).await?;
     while let Some(shards) = features.wanted_shards() {
-        let (shards, section) = (step.shards.only(shards), step.chunks + 1);
+        let positions = shards.start as u32..shards.end as u32;
+        let (shards, section) = (Sources { positions, ..step.shards }, step.chunks + 1);
         let indices = cx.gather(&shards, section..section + 1, |_| 0).await?;
         let add = move || {
             indices.sections(0).try_for_each(|it| features.add_indices(it)).map(|()| features)

@@ -9,7 +9,7 @@ use rotamax_algorithm::{ClassOrder, DataStats, Sampler};
 use rotamax_base::Result;
 use rotamax_ingest::{Numbering, Run, Scatterer, assemble_page};
 use rotamax_wire::{
-    Assemble, Assembled, Failure, Located, Object, OrderClasses, ProfileClasses, Scatter,
+    Assemble, Assembled, Failure, Located, Object, OrderClasses, ProfileClasses, Regroup, Scatter,
 };
 
 use super::{StepContext, sources::Indexes};
@@ -48,6 +48,12 @@ pub(super) async fn scatter(cx: &StepContext<'_>, step: &Scatter) -> Result<Vec<
         }
     }
     Ok(runs)
+}
+
+/// Joins some sections of several sources, and saves them as one object.
+pub(super) async fn regroup(cx: &StepContext<'_>, step: &Regroup) -> Result<Object, Failure> {
+    let gathered = cx.gather(&step.sources, step.sections.clone(), Indexes::memory_bytes).await?;
+    cx.save(cx.compute(move || gathered.regrouped()).await, &step.to).await
 }
 
 /// Builds example blocks, or pages of the catalogue, from their sections of every run, and saves

@@ -1,55 +1,22 @@
 //! Reads some sections of each of a step's sources, which are the many objects that earlier steps
 //! have saved. A source may move to another node while the step waits for it.
 
-use std::{collections::BTreeMap, ops::Range, sync::Mutex, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
 
 use futures::{StreamExt, stream};
-use rotamax_base::{Buffer, Digest, ErrorKind};
+use rotamax_base::ErrorKind;
 use rotamax_ingest::sections::{index_range, read_offsets};
-use rotamax_wire::{Failure, FencingToken, NodeName, Peer, Sources, SourcesAt};
+use rotamax_wire::{Failure, FencingToken, Sources, SourcesAt};
 
-use super::Ingester;
+use super::{Ingester, gathered::Gathered};
 use crate::peer_client::staggered;
 
 /// A step that waits for its sources fails once it has read none for this many failure timeouts.
 const MOST_TIMEOUTS_OF_WAITING: u32 = 5;
-
-/// For each task, the sources that have moved since it was started, and where they are now.
-#[derive(Default)]
-pub(crate) struct MovedSources(Mutex<BTreeMap<FencingToken, BTreeMap<Digest, Peer>>>);
-
-impl MovedSources {
-    /// Records where the leader says that some of one task's sources are now.
-    pub fn note(&self, token: FencingToken, moved: &[SourcesAt]) {
-        let moves = moved.iter().flat_map(|at| at.objects.iter().map(|it| (it.1, at.peer.clone())));
-        self.0.lock().unwrap().entry(token).or_default().extend(moves);
-    }
-
-    /// Forgets the moves of a task that has been released.
-    pub fn forget(&self, token: FencingToken) {
-        self.0.lock().unwrap().remove(&token);
-    }
-
-    /// Forgets the moves of every task.
-    pub fn forget_all(&self) {
-        self.0.lock().unwrap().clear();
-    }
-
-    /// Returns the same objects, grouped by the nodes that have them now.
-    fn regroup(&self, token: FencingToken, groups: Vec<SourcesAt>) -> Vec<SourcesAt> {
-        let tasks = self.0.lock().unwrap();
-        let Some(moved) = tasks.get(&token) else { return groups };
-        let mut regrouped: BTreeMap<&NodeName, SourcesAt> = BTreeMap::new();
-        for at in &groups {
-            for &(position, digest) in &at.objects {
-                let peer = moved.get(&digest).unwrap_or(&at.peer);
-                let empty = || SourcesAt { peer: peer.clone(), objects: Vec::new() };
-                regrouped.entry(&peer.name).or_insert_with(empty).objects.push((position, digest));
-            }
-        }
-        regrouped.into_values().collect()
-    }
-}
 
 /// Where some consecutive sections lie in each source. A step learns from it how much memory they
 /// take, before it reads them.
@@ -58,6 +25,8 @@ pub(super) struct Indexes {
     /// start, and the offset at which the last one ends.
     offsets: BTreeMap<u32, Vec<u64>>,
     sections: usize,
+    /// How many sources those stand for, if they have been regrouped.
+    regrouped_sources: usize,
 }
 
 impl Indexes {
@@ -69,42 +38,8 @@ impl Indexes {
 
     /// Returns the memory that all the sections take, together with these indexes.
     pub fn memory_bytes(&self) -> u64 {
-        let tables = self.offsets.len() * (24 * self.sections + 128);
+        let tables = (self.offsets.len() + self.regrouped_sources) * (24 * self.sections + 128);
         self.section_bytes().sum::<u64>() + tables as u64
-    }
-}
-
-/// Some consecutive sections of every source.
-pub(super) struct Gathered {
-    indexes: Indexes,
-    /// There is one buffer for each node that has sent sections.
-    buffers: Vec<Buffer>,
-    /// For each source, by its position, the buffer that has its sections and their offset in it.
-    starts: BTreeMap<u32, (usize, usize)>,
-}
-
-impl Gathered {
-    /// Returns one section of every source, in order. `place` counts among the sections that were
-    /// gathered.
-    pub fn sections(&self, place: usize) -> impl Iterator<Item = &[u8]> {
-        let sources = self.starts.values().zip(self.indexes.offsets.values());
-        sources.map(move |(&(buffer, start), offsets)| {
-            let [from, to] =
-                [place, place + 1].map(|it| start + (offsets[it] - offsets[0]) as usize);
-            &self.buffers[buffer][from..to]
-        })
-    }
-
-    /// Returns all the gathered sections of each source, in order.
-    pub fn by_source(&self) -> Vec<Vec<&[u8]>> {
-        let mut sources = vec![Vec::new(); self.starts.len()];
-        for place in 0..self.indexes.sections {
-            sources
-                .iter_mut()
-                .zip(self.sections(place))
-                .for_each(|(all, section)| all.push(section));
-        }
-        sources
     }
 }
 
@@ -124,7 +59,8 @@ impl<'a> SourceReader<'a> {
 
     /// Finds where these sections lie in every source.
     pub async fn indexes(&self, sections: Range<u32>) -> Result<Indexes, Failure> {
-        let range = index_range(sections.clone());
+        let first = self.sources.band_start.unwrap_or(0);
+        let range = index_range(sections.start - first..sections.end - first);
         let index_bytes = (range.end - range.start) as usize;
         let read = |at: SourcesAt| {
             let ranges = at.objects.iter().map(|&(_, digest)| (digest, range.clone())).collect();
@@ -136,30 +72,31 @@ impl<'a> SourceReader<'a> {
             }
         };
         let offsets = self.read_from_every_node(self.ingester.peers.calls_at_once(), read).await?;
-        Ok(Indexes { offsets: offsets.into_iter().flatten().collect(), sections: sections.len() })
+        Ok(Indexes {
+            offsets: offsets.into_iter().flatten().collect(),
+            sections: sections.len(),
+            regrouped_sources: self.sources.band_start.map_or(0, |_| self.sources.positions.len()),
+        })
     }
 
     /// Reads the sections themselves.
     pub async fn gather(&self, indexes: Indexes) -> Result<Gathered, Failure> {
         let read = |at: SourcesAt| {
-            let (mut ranges, mut starts, mut length) = (Vec::new(), Vec::new(), 0);
-            for &(position, digest) in &at.objects {
+            let range = |&(position, digest): &(u32, _)| {
                 let offsets = &indexes.offsets[&position];
-                let range = offsets[0]..offsets[indexes.sections];
-                starts.push((position, length));
-                length += (range.end - range.start) as usize;
-                ranges.push((digest, range));
-            }
-            async move { Ok((self.ingester.peers.read_ranges(&at.peer, ranges).await?, starts)) }
+                (digest, offsets[0]..offsets[indexes.sections])
+            };
+            let ranges = at.objects.iter().map(range).collect();
+            let positions = Vec::from_iter(at.objects.iter().map(|it| it.0));
+            async move { Ok((self.ingester.peers.read_ranges(&at.peer, ranges).await?, positions)) }
         };
-        let results =
+        let buffers =
             self.read_from_every_node(self.ingester.peers.calls_at_once() / 2, read).await?;
-        let (mut buffers, mut starts) = (Vec::new(), BTreeMap::new());
-        for (bytes, its_starts) in results {
-            starts.extend(its_starts.into_iter().map(|(it, start)| (it, (buffers.len(), start))));
-            buffers.push(bytes);
-        }
-        Ok(Gathered { indexes, buffers, starts })
+        let gathered = Gathered::new(buffers, &indexes.offsets, indexes.sections);
+        Ok(match self.sources.band_start {
+            Some(_) => gathered.ungrouped(self.sources.positions.clone())?,
+            None => gathered,
+        })
     }
 
     /// Calls `read` for each node's sources, `at_once` at a time, and returns the results in any
@@ -171,13 +108,12 @@ impl<'a> SourceReader<'a> {
         at_once: usize,
         read: impl Fn(SourcesAt) -> F,
     ) -> Result<Vec<T>, Failure> {
-        let Self { ingester: Ingester { timeouts, runtime, moved_sources, .. }, token, sources } =
-            *self;
+        let Self { ingester: Ingester { timeouts, runtime, notes, .. }, token, sources } = *self;
         let timeout = MOST_TIMEOUTS_OF_WAITING * timeouts.failure_timeout;
-        let mut deadline = runtime.now() + timeout;
-        let (mut unread, mut results) = (sources.nodes.to_vec(), Vec::new());
+        let (mut deadline, mut results) = (runtime.now() + timeout, Vec::new());
+        let is_wanted = |at| sources.band_start.is_some() || sources.positions.contains(&at);
+        let mut nodes = notes.sources(sources.list, is_wanted)?;
         loop {
-            let groups = moved_sources.regroup(token, std::mem::take(&mut unread));
             let attempt = |at: SourcesAt| {
                 let reading = read(at.clone());
                 async move {
@@ -185,9 +121,9 @@ impl<'a> SourceReader<'a> {
                     (at, began, result)
                 }
             };
-            let attempts = Vec::from_iter(staggered(groups, token).into_iter().map(attempt));
-            let mut attempts = stream::iter(attempts).buffer_unordered(at_once);
-            let mut last_failure = None;
+            let attempts = stream::iter(staggered(nodes, token)).map(attempt);
+            let mut attempts = attempts.buffer_unordered(at_once);
+            let (mut unread, mut last_failure) = (BTreeSet::new(), None);
             while let Some((at, began, result)) = attempts.next().await {
                 match result {
                     Ok(result) => {
@@ -197,7 +133,7 @@ impl<'a> SourceReader<'a> {
                     Err(failure)
                         if sources.may_wait && self.is_worth_waiting(&at, began, &failure) =>
                     {
-                        unread.push(at);
+                        unread.extend(at.objects.iter().map(|it| it.0));
                         last_failure = Some(failure);
                     }
                     Err(failure) => return Err(failure),
@@ -208,6 +144,7 @@ impl<'a> SourceReader<'a> {
                 Some(failure) if runtime.now() >= deadline => return Err(failure),
                 Some(_) => runtime.sleep(timeouts.heartbeat()).await,
             }
+            nodes = notes.sources(sources.list, |position| unread.contains(&position))?;
         }
     }
 
@@ -216,11 +153,10 @@ impl<'a> SourceReader<'a> {
     /// or if the objects have moved. It is not if the read timed out although the leader hears that
     /// node, because then the link to it is broken.
     fn is_worth_waiting(&self, at: &SourcesAt, began: Duration, failure: &Failure) -> bool {
-        let Ingester { timeouts, runtime, peers, moved_sources, .. } = self.ingester;
-        let places = moved_sources.regroup(self.token, vec![at.clone()]);
+        let Ingester { timeouts, runtime, peers, notes, .. } = self.ingester;
         let has_broken_link = runtime.now() >= began + timeouts.failure_timeout
             && !peers.is_suspected(&at.peer)
-            && places.iter().any(|it| it.peer == at.peer);
+            && !notes.have_moved(self.sources.list, at);
         matches!(failure.error.kind, ErrorKind::Unavailable | ErrorKind::NotFound)
             && !has_broken_link
     }

@@ -4,7 +4,7 @@ use futures::FutureExt;
 use rotamax_base::ErrorKind;
 use rotamax_ingest::sections::join;
 use rotamax_sources::{CheckedPath, Piece, any_file, cut_pieces, list_parts};
-use rotamax_wire::{Keep, ListParts, Parse, ReadSchedule, SourcesAt};
+use rotamax_wire::{IngestNote, Keep, ListParts, Parse, ReadSchedule, SourcesAt};
 
 use super::*;
 use crate::testing::{
@@ -36,8 +36,9 @@ async fn gather(
     let stalls = StallReports { token: token(1), reports: unread() };
     let (cx, sources) = (
         StepContext { ingester, token: token(1), permit, stalls, reading: None },
-        Sources { nodes: nodes.into(), may_wait },
+        Sources { list: 7, positions: 0..2, band_start: None, may_wait },
     );
+    ingester.notes.note(0, IngestNote::Sources(7, nodes.into()));
     let gathered = cx.gather(&sources, 1..3, |_| 0).await?;
     Ok(String::from_utf8(gathered.by_source().concat().concat()).unwrap())
 }
@@ -58,7 +59,7 @@ fn a_step_that_may_wait_reads_a_source_from_the_node_to_which_it_has_moved() {
         let tell = world
             .runtime
             .sleep(TIMEOUT)
-            .map(|()| ingester.moved_sources().note(token(1), &[moved]));
+            .map(|()| ingester.notes.note(0, IngestNote::Sources(7, [moved].into())));
         assert_eq!(futures::join!(gather(&ingester, &sources, true), tell).0.unwrap(), "b0c0b1c1");
     });
 }

@@ -1,0 +1,457 @@
+//! Parses a job's pieces, and parses one again whenever a later step needs something of it that has
+//! been lost.
+
+mod summaries;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    cell::OnceCell,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use rotamax_base::{Digest, Error, ErrorKind, Result};
+use rotamax_ingest::{PieceSize, RowsHash, bucket_count};
+use rotamax_planner::CHUNK_MEMORY_FACTOR;
+use rotamax_sources::{Piece, ReadOptions};
+use rotamax_wire::{
+    IngestNote, Keep, Located, Measured, NodeName, Object, Parse, Parsed, ReadingPlan, StepName,
+    StoredChunk, StoredSummary,
+};
+
+use self::summaries::SummaryTree;
+use super::{
+    Context,
+    advice::TooLarge,
+    backlog::{Backlog, Standing},
+    input::{Input, Origin, small_chunk_bytes},
+    plan::{digest_of, replanned},
+    steps::{Slot, part_bytes},
+};
+use crate::{SessionId, cluster::Cluster, repair::DesiredObjects};
+
+struct PieceState {
+    input: Input,
+    /// The size of all its files.
+    bytes: u64,
+    slot: Slot<Parse>,
+    /// The chunks that it gave at first. It must give the same whenever it is parsed again.
+    first_chunks: Option<Vec<StoredChunk>>,
+    /// The hash of their rows.
+    rows_hash: Option<RowsHash>,
+    /// Whether no member has the memory to parse it.
+    is_too_large: bool,
+}
+
+/// One reading of a job's pieces.
+pub(super) struct Parsing {
+    pieces: Vec<PieceState>,
+    /// The pieces' numbers, by the machines that have them. See [`Backlog`].
+    lanes: Arc<[BTreeSet<usize>]>,
+    /// The pieces that may lack their term lists, and those that may never have been parsed.
+    backlog: Backlog,
+    unparsed: Backlog,
+    /// The pieces that are being parsed.
+    running: BTreeSet<usize>,
+    /// The first piece that has not been parsed.
+    first_unparsed: usize,
+    plan: ReadingPlan,
+    /// A hash of all in the plan that decides the chunks.
+    plan_digest: Digest,
+    /// The sessions that have been given the plan.
+    plan_keepers: BTreeSet<SessionId>,
+    /// See [`Self::digest`].
+    digest: OnceCell<Digest>,
+    buckets: u32,
+    /// Whether its steps only measure the pieces.
+    keeps_nothing: bool,
+    summaries: SummaryTree,
+    /// The first piece that is known to have bad input, and its error. The pieces before it are
+    /// still parsed, so that the job names the first bad row, as `train` does.
+    first_bad_piece: Option<(usize, Error)>,
+    /// The files that were found to have a new `ctime`, until they are read again.
+    touched_files: BTreeSet<String>,
+    /// Present if the job is to be refused, once every piece has been tried.
+    too_large: Option<TooLarge>,
+}
+
+impl Parsing {
+    /// `pieces` are in row order, and there is at least one.
+    pub fn new(pieces: Vec<Input>, plan: ReadingPlan) -> Self {
+        let state = |input: Input| PieceState {
+            bytes: input.bytes(),
+            input,
+            slot: Slot::default(),
+            first_chunks: None,
+            rows_hash: None,
+            is_too_large: false,
+        };
+        let mut lanes: BTreeMap<Option<&[NodeName]>, BTreeSet<usize>> = BTreeMap::new();
+        for (index, Input { origin, .. }) in pieces.iter().enumerate() {
+            let machine = if let Origin::Machine(nodes) = origin { Some(&**nodes) } else { None };
+            lanes.entry(machine).or_default().insert(index);
+        }
+        Self {
+            lanes: lanes.into_values().collect(),
+            backlog: Backlog::default(),
+            unparsed: Backlog::default(),
+            running: BTreeSet::new(),
+            first_unparsed: 0,
+            summaries: SummaryTree::new(pieces.len()),
+            buckets: bucket_count(pieces.iter().map(Input::bytes).sum()),
+            pieces: pieces.into_iter().map(state).collect(),
+            plan_digest: digest_of(&(plan.pieces, plan.chunk_bytes, &plan.options)),
+            plan,
+            plan_keepers: BTreeSet::new(),
+            digest: OnceCell::new(),
+            keeps_nothing: false,
+            first_bad_piece: None,
+            touched_files: BTreeSet::new(),
+            too_large: None,
+        }
+    }
+
+    /// Starts afresh on the same pieces, with these options.
+    pub fn restarted_with(&self, cluster: &Cluster, options: ReadOptions) -> Self {
+        let pieces = self.pieces.iter().map(|state| state.input.clone());
+        Self::new(pieces.collect(), replanned(cluster, &self.plan, options))
+    }
+
+    /// Makes its steps save nothing. Only [`Self::parse_all`] can then be asked for.
+    pub fn keeping_nothing(self) -> Self {
+        Self { keeps_nothing: true, ..self }
+    }
+
+    /// Starts parsing the pieces that have never been parsed.
+    pub fn parse_all(&mut self, cx: &mut Context) -> Result<()> {
+        std::mem::swap(&mut self.backlog, &mut self.unparsed);
+        let standing = self.require_all(cx, |_, _| true);
+        std::mem::swap(&mut self.backlog, &mut self.unparsed);
+        standing.map(drop)
+    }
+
+    /// Like [`require`](Self::require) for every piece. `is_usable` must be the same at each call.
+    /// Returns the standing of the piece that is furthest behind.
+    pub fn require_all(
+        &mut self,
+        cx: &mut Context,
+        is_usable: impl Fn(&Cluster, &Parsed) -> bool,
+    ) -> Result<Standing> {
+        let (mut backlog, lanes) = (std::mem::take(&mut self.backlog), self.lanes());
+        let standing = backlog.walk(cx, &lanes, |cx, piece| {
+            Ok(match self.require(cx, piece, &is_usable)?.is_some() {
+                true => Standing::Done,
+                // The job will be refused, once the other pieces have been tried too.
+                false if self.pieces[piece].is_too_large => Standing::Done,
+                false if self.is_running(piece) => Standing::Running,
+                false => Standing::Waiting,
+            })
+        });
+        self.backlog = backlog;
+        standing
+    }
+
+    /// The pieces' numbers, as [`Backlog::walk`] takes them.
+    pub fn lanes(&self) -> Arc<[BTreeSet<usize>]> {
+        self.lanes.clone()
+    }
+
+    /// The sizes that follow from the pieces that have been parsed.
+    pub fn measured(&self) -> Measured {
+        Measured { chunk_limit_bytes: self.plan.chunk_bytes, ..Measured::of_pieces(self.outputs()) }
+    }
+
+    /// Whether slices have since taken the memory that it needs for the pieces that are still to be
+    /// scattered. It should then be restarted, which at least halves the chunks. Otherwise it might
+    /// have to wait until other jobs have finished. That is put off while one of its files does not
+    /// answer, because the step's thread could not be stopped.
+    pub fn lacks_memory(&self, cluster: &Cluster, is_scattered: impl Fn(usize) -> bool) -> bool {
+        let least_bytes = cluster
+            .members
+            .up()
+            .map(|it| cluster.tasks.ingest_memory_bytes(it))
+            .min()
+            .unwrap_or(u64::MAX);
+        let fitting_bytes = (least_bytes / CHUNK_MEMORY_FACTOR).max(small_chunk_bytes(cluster));
+        let is_too_large = |(piece, state): (usize, &PieceState)| match state.slot.output() {
+            _ if is_scattered(piece) => false,
+            Some(parsed) => parsed.chunks.iter().any(|chunk| chunk.rows.bytes > fitting_bytes),
+            None => state.most_chunk_bytes(self.plan.chunk_bytes) > fitting_bytes,
+        };
+        self.plan.chunk_bytes > fitting_bytes
+            && self.pieces.iter().enumerate().any(is_too_large)
+            && !cluster.tasks.has_stalled_step()
+    }
+
+    /// The options that the rows are read with.
+    pub fn options(&self) -> &ReadOptions {
+        &self.plan.options
+    }
+
+    /// How many sections a term list has.
+    pub fn buckets(&self) -> u32 {
+        self.buckets
+    }
+
+    /// Whether any piece is Parquet.
+    pub fn has_parquet(&self) -> bool {
+        let mut pieces = self.pieces.iter().flat_map(|state| state.input.pieces());
+        pieces.any(|piece| piece.format == rotamax_sources::Format::Parquet)
+    }
+
+    /// How many pieces there are.
+    pub fn piece_count(&self) -> usize {
+        self.pieces.len()
+    }
+
+    /// Whether every piece has been parsed at some time.
+    pub fn is_complete(&self) -> bool {
+        self.first_unparsed == self.pieces.len()
+    }
+
+    /// The size of the pieces that have never been parsed.
+    pub fn unparsed_bytes(&self) -> u64 {
+        self.pieces.iter().filter(|state| state.slot.output().is_none()).map(|it| it.bytes).sum()
+    }
+
+    /// The outputs of the pieces that have been parsed, in order. Their objects may have been lost.
+    pub fn outputs(&self) -> impl Iterator<Item = &Parsed> + Clone {
+        self.pieces.iter().flat_map(|state| state.slot.output())
+    }
+
+    /// The hash of all the rows, once every piece has been parsed.
+    pub fn rows_hash(&self) -> Option<RowsHash> {
+        let mut hashes = self.pieces.iter().map(|state| state.rows_hash);
+        hashes.try_fold(RowsHash::default(), |all, piece| Some(all.and(piece?)))
+    }
+
+    /// A hash of all the chunks and of how they were read, which names the inputs of every later step.
+    /// Every piece must have been parsed at some time.
+    pub fn digest(&self) -> Digest {
+        *self.digest.get_or_init(|| {
+            let chunks =
+                self.pieces.iter().map(|it| it.first_chunks.as_ref().expect("it is parsed"));
+            digest_of(&(self.plan_digest, Vec::from_iter(chunks)))
+        })
+    }
+
+    /// The chunks in [`outputs`](Self::outputs).
+    pub fn chunks(&self) -> impl Iterator<Item = &StoredChunk> + Clone {
+        self.outputs().flat_map(|parsed| &parsed.chunks)
+    }
+
+    /// Whether this piece is being parsed now.
+    pub fn is_running(&self, piece: usize) -> bool {
+        self.pieces[piece].slot.task().is_some()
+    }
+
+    /// Collects the steps that have ended.
+    pub fn collect(&mut self, cx: &mut Context) -> Result<()> {
+        for &index in &self.running {
+            let PieceState { input, slot, first_chunks, rows_hash, is_too_large, .. } =
+                &mut self.pieces[index];
+            if self.first_bad_piece.as_ref().is_some_and(|(bad, _)| *bad <= index) {
+                slot.cancel();
+            }
+            let is_new = match cx.steps.collect(cx.cluster, slot) {
+                Err(error) if error.kind == ErrorKind::BadInput => {
+                    self.first_bad_piece = Some((index, error));
+                    false
+                }
+                Err(error) => {
+                    let bytes = cx.steps.refused_bytes(slot).ok_or(error)?;
+                    let step = format!("reading {}", input.name());
+                    TooLarge::new(cx.cluster, &step, bytes).note(&mut self.too_large);
+                    *is_too_large = true;
+                    false
+                }
+                Ok(is_new) => is_new,
+            };
+            *rows_hash = rows_hash.or(slot.output().map(|parsed| parsed.rows_hash));
+            if is_new && first_chunks.is_none() && slot.output().is_some_and(|it| it.was_touched) {
+                self.touched_files.extend(input.pieces().map(|piece| piece.name.clone()));
+            }
+            if is_new
+                && let Some(parsed) = slot.output()
+                && *first_chunks.get_or_insert_with(|| parsed.chunks.clone()) != parsed.chunks
+            {
+                return Err(
+                    Error::bad_input("the file changed while it was being read").at(input.name())
+                );
+            }
+        }
+        self.running.retain(|&index| self.pieces[index].slot.task().is_some());
+        self.skip_parsed();
+        if let Some((bad, error)) = &self.first_bad_piece
+            && self.pieces[self.first_unparsed.min(*bad)..*bad].iter().all(PieceState::is_tried)
+        {
+            return Err(error.clone());
+        }
+        self.summaries.collect(cx, &mut self.too_large)?;
+        if !self.touched_files.is_empty() && self.is_complete() {
+            self.read_touched_files_again();
+        }
+        Ok(())
+    }
+
+    /// Notes that a later step has had too little memory on every member.
+    pub fn note_too_large(&mut self, step: TooLarge) {
+        step.note(&mut self.too_large);
+    }
+
+    /// Whether every piece has been parsed, or has been found to be too large.
+    pub fn has_tried_all(&self) -> bool {
+        self.pieces[self.first_unparsed..].iter().all(PieceState::is_tried)
+    }
+
+    /// The neediest step that has had too little memory on every member, once every piece has been
+    /// tried.
+    pub fn too_large(&self) -> Option<&TooLarge> {
+        self.too_large.as_ref().filter(|_| self.has_tried_all())
+    }
+
+    /// The size of each piece that has been too large to parse, where that is known.
+    pub fn unparsed_sizes(&self) -> impl Iterator<Item = Option<&PieceSize>> + Clone {
+        let too_large = self.pieces.iter().filter(|state| state.is_too_large);
+        too_large.map(|state| state.slot.forecast()?.size.as_ref())
+    }
+
+    /// A new `ctime` may come from `chmod`, or from an overwrite that has put the file's time back.
+    /// Every piece has been parsed by now. If each gives the same chunks once more, they are all of
+    /// the version that the file has at this moment.
+    fn read_touched_files_again(&mut self) {
+        let names = std::mem::take(&mut self.touched_files);
+        let is_touched = |piece: &Piece| names.contains(&piece.name);
+        for state in self.pieces.iter_mut().filter(|it| it.input.pieces().any(is_touched)) {
+            state.slot = Slot::default();
+        }
+        self.summaries = SummaryTree::new(self.pieces.len());
+        let parsed = self.pieces.iter().take_while(|state| state.slot.output().is_some());
+        self.first_unparsed = parsed.count();
+        (self.backlog, self.unparsed) = Default::default();
+    }
+
+    /// Returns a piece's output, if `is_usable` finds that the objects which the caller needs exist.
+    /// Otherwise the piece is parsed, or parsed again.
+    pub fn require(
+        &mut self,
+        cx: &mut Context,
+        piece: usize,
+        is_usable: impl FnOnce(&Cluster, &Parsed) -> bool,
+    ) -> Result<Option<&Parsed>> {
+        if self.pieces[piece].slot.output().is_some_and(|parsed| is_usable(cx.cluster, parsed)) {
+            return Ok(self.pieces[piece].slot.output());
+        }
+        self.parse(cx, piece, None).map(|()| None)
+    }
+
+    /// Starts parsing a piece if a node is free, unless that is under way. For `excess`, see [`Parse`].
+    pub fn parse(&mut self, cx: &mut Context, piece: usize, excess: Option<Located>) -> Result<()> {
+        let (count, state) = (self.pieces.len(), &mut self.pieces[piece]);
+        let is_needless = self.first_bad_piece.as_ref().is_some_and(|(bad, _)| *bad <= piece);
+        if state.slot.task().is_some() || is_needless || state.is_too_large {
+            return Ok(());
+        }
+        let memory_bytes = 3 * state.most_chunk_bytes(self.plan.chunk_bytes) + (2 << 20);
+        let Some(on) = state.input.pick_reader(cx, &state.slot, memory_bytes)? else {
+            return Ok(());
+        };
+        let Input { origin, followers, .. } = &state.input;
+        let upload = if let Origin::Upload(object) = *origin { Some(object) } else { None };
+        let follower = |(piece, upload): &(Piece, Option<Object>)| {
+            (state.to_parse(piece), upload.map(|object| cx.cluster.locate(object)))
+        };
+        let followers = followers.iter().map(follower).collect();
+        let is_elsewhere =
+            |it: &Object| !cx.cluster.replicas.storage_nodes(it).any(|it| *it == on.node);
+        let step = Parse {
+            piece: state.to_parse(&state.input.piece),
+            followers,
+            upload,
+            copy_from: upload.filter(is_elsewhere).map(|object| cx.cluster.locate(object)),
+            options: self.plan.options.clone(),
+            chunk_bytes: self.plan.chunk_bytes,
+            buckets: self.buckets,
+            keep: match (self.keeps_nothing, cx.steps.keeps_rows()) {
+                (true, _) => Keep::Nothing,
+                (false, false) => Keep::Counts,
+                (false, true) => Keep::Everything,
+            },
+            excess,
+            part_bytes: part_bytes(cx.cluster),
+            to: cx.steps.scratch(cx.cluster, &on.node),
+        };
+        let name =
+            (!self.keeps_nothing).then(|| StepName::of::<Parse>(self.plan_digest, piece, count));
+        let session = cx.cluster.members[&on.node].session.expect("the node is up");
+        if name.is_some() && self.plan_keepers.insert(session) {
+            let note = IngestNote::Plan(Box::new(self.plan.clone()));
+            cx.cluster.actions.push(cx.cluster.ingest_notes.tell(session, note));
+        }
+        cx.steps.start_named(cx.cluster, &mut state.slot, on, step, name);
+        self.running.insert(piece);
+        Ok(())
+    }
+
+    /// Returns the summary of all the rows if it exists. Otherwise starts the steps that lead to it.
+    pub fn require_summary(&mut self, cx: &mut Context) -> Result<Option<StoredSummary>> {
+        let (mut tree, may_merge) = (std::mem::take(&mut self.summaries), self.too_large.is_none());
+        let summary = tree.require(cx, may_merge, &mut |cx, piece| {
+            let has_parts =
+                |cluster: &Cluster, it: &Parsed| cluster.replicas.has_all(&it.summary.parts);
+            let summary = self.require(cx, piece, has_parts)?.map(|it| it.summary.clone());
+            Ok((summary, self.is_running(piece)))
+        });
+        self.summaries = tree;
+        summary
+    }
+
+    /// Asks for the summaries to be kept. Those that have been merged only save work if the result
+    /// is lost, so they are kept only with `keeps_merged`.
+    pub fn add_desired_summaries(&self, desired: &mut DesiredObjects, keeps_merged: bool) {
+        let of_pieces = self.pieces.iter().map(PieceState::summary).collect();
+        self.summaries.add_desired(desired, of_pieces, keeps_merged);
+    }
+
+    /// Takes the outputs of earlier sessions' steps, for the pieces that have never been parsed.
+    pub fn adopt(&mut self, cluster: &mut Cluster) {
+        for (name, parsed) in cluster.ingest_notes.take::<Parse>(self.plan_digest) {
+            let state = &mut self.pieces[name.index as usize];
+            if state.first_chunks.is_none() && !parsed.was_touched {
+                (state.first_chunks, state.rows_hash) =
+                    (Some(parsed.chunks.clone()), Some(parsed.rows_hash));
+                state.slot.adopt(parsed);
+            }
+        }
+        self.skip_parsed();
+        self.summaries.adopt(cluster, self.pieces.iter().map(PieceState::summary).collect());
+    }
+
+    fn skip_parsed(&mut self) {
+        let later = self.pieces[self.first_unparsed..].iter();
+        self.first_unparsed += later.take_while(|state| state.slot.output().is_some()).count();
+    }
+}
+
+impl PieceState {
+    fn summary(&self) -> Option<&StoredSummary> {
+        self.slot.output().map(|parsed| &parsed.summary)
+    }
+
+    fn is_tried(&self) -> bool {
+        self.slot.output().is_some() || self.is_too_large
+    }
+
+    /// One of its pieces as a node is given it. Once it has been parsed, its chunks show exactly whether it
+    /// has changed. So a file that has since been written again with the same bytes still serves.
+    fn to_parse(&self, piece: &Piece) -> Piece {
+        let version = piece.version.filter(|_| self.first_chunks.is_none());
+        Piece { version, ..piece.clone() }
+    }
+
+    /// About the most memory that one of its chunks takes, if they are ended at `chunk_bytes`.
+    fn most_chunk_bytes(&self, chunk_bytes: u64) -> u64 {
+        chunk_bytes.min(self.bytes.saturating_mul(20))
+    }
+}

@@ -1,0 +1,182 @@
+//! Runs the steps that follow the listing of the files, from parsing to the stored data set.
+
+use rotamax_base::{Error, Result};
+use rotamax_features::{catalogue_digest, data_hash};
+use rotamax_ingest::ReadReport;
+use rotamax_planner::HARMLESS_ROW_SPREAD;
+use rotamax_wire::{
+    IngestPhase, NumberedData, NumberingResult, Object, StepOutput,
+    record::{DataRecord, Progress},
+};
+
+use super::{
+    Context,
+    counting::Counting,
+    excess::ExcessFinder,
+    parsing::Parsing,
+    shuffle::{Shuffle, Shuffled},
+};
+use crate::{
+    cluster::Cluster,
+    repair::{DesiredObjects, DesiredReplicas},
+};
+
+/// One reading of a job's pieces, and all that is made from it.
+pub(super) struct Pipeline {
+    pub parsing: Parsing,
+    counting: Counting,
+    excess: ExcessFinder,
+    /// It is made once the features have been numbered.
+    shuffle: Option<Shuffle>,
+}
+
+impl Pipeline {
+    pub fn new(parsing: Parsing) -> Self {
+        Self {
+            parsing,
+            counting: Counting::default(),
+            excess: ExcessFinder::default(),
+            shuffle: None,
+        }
+    }
+
+    /// The result of numbering the features and its report, once that step has succeeded.
+    pub fn numbered(&self) -> Option<(&NumberedData, &ReadReport)> {
+        match self.counting.result()? {
+            NumberingResult::Done(data, report) => Some((data, report)),
+            _ => None,
+        }
+    }
+
+    /// Takes the outputs of earlier sessions' steps that follow parsing. Those are named by all the
+    /// chunks, so every piece must have been parsed.
+    fn adopt(&mut self, cluster: &mut Cluster) {
+        self.counting.adopt(cluster, &self.parsing);
+        let Some(result) = self.counting.result() else { return };
+        if let NumberingResult::Done(data, _) = result {
+            let new = || Shuffle::new(cluster, &self.parsing, data.shape);
+            self.shuffle.get_or_insert_with(new).adopt(cluster, &self.parsing);
+        }
+        cluster.ingest_notes.drop_receipts();
+    }
+
+    fn has_runs_of(&self, piece: usize) -> bool {
+        self.shuffle.as_ref().is_some_and(|shuffle| shuffle.has_runs_of(piece))
+    }
+
+    /// Adds the objects that must be kept to `desired`.
+    pub fn add_desired(
+        &self,
+        cluster: &Cluster,
+        desired: &mut DesiredObjects,
+        keeps_rows: bool,
+        replicas: u8,
+    ) {
+        let Self { parsing, counting, excess, shuffle } = self;
+        counting.add_desired(cluster, desired, parsing, replicas);
+        excess.add_desired(desired);
+        if matches!(counting.result(), Some(NumberingResult::PassedBounds)) {
+            // The search reads the summary of every piece.
+            parsing.add_desired_summaries(desired, true);
+        }
+        let unscattered =
+            parsing.outputs().enumerate().filter(|it| keeps_rows && !self.has_runs_of(it.0));
+        let chunks = unscattered.flat_map(|(_, parsed)| &parsed.chunks);
+        desired.add(chunks.map(|chunk| &chunk.rows), DesiredReplicas::KEPT);
+        shuffle.iter().for_each(|shuffle| shuffle.add_desired(desired, replicas));
+    }
+
+    /// Collects the steps that have ended and starts others. Returns the data set once it is saved.
+    pub fn advance(&mut self, cx: &mut Context, progress: &Progress) -> Result<Option<DataRecord>> {
+        let has_receipts = !cx.cluster.ingest_notes.receipts().is_empty();
+        if has_receipts {
+            self.parsing.adopt(cx.cluster);
+        }
+        self.parsing.collect(cx)?;
+        if has_receipts && self.parsing.is_complete() {
+            self.adopt(cx.cluster);
+        }
+        self.counting.collect(cx, &mut self.parsing)?;
+        self.shuffle.iter_mut().try_for_each(|shuffle| shuffle.collect(cx))?;
+        if self.parsing.too_large().is_some() {
+            return Ok(None);
+        }
+        if self.parsing.lacks_memory(cx.cluster, |piece| self.has_runs_of(piece)) {
+            *self =
+                Self::new(self.parsing.restarted_with(cx.cluster, self.parsing.options().clone()));
+        }
+        cx.ended.extend(self.parsing.is_complete().then_some(IngestPhase::Parse));
+        cx.ended.extend(self.counting.is_counted().then_some(IngestPhase::Count));
+        let data = match self.counting.result() {
+            // The summaries and the term lists may have been removed, and will probably not be needed.
+            None if !self.parsing.is_complete() && awaits_adoption(cx.cluster) => {
+                return self.parsing.parse_all(cx).map(|()| None);
+            }
+            None => {
+                self.shuffle.iter_mut().for_each(Shuffle::cancel);
+                return self.counting.require_result(cx, &mut self.parsing).map(|()| None);
+            }
+            Some(NumberingResult::ReadAgain(options)) => {
+                *self = Self::new(self.parsing.restarted_with(cx.cluster, *options.clone()));
+                cx.ended.clear();
+                return self.advance(cx, progress);
+            }
+            Some(NumberingResult::PassedBounds) => {
+                return self.excess.advance(cx, &mut self.parsing).map(|()| None);
+            }
+            Some(NumberingResult::Done(data, _)) => **data,
+        };
+        cx.ended.push(IngestPhase::Catalogue);
+
+        if progress.shape.is_some_and(|admitted| admitted != data.shape) {
+            return Err(changed_files());
+        }
+        if !progress.started && !cx.steps.is_on_trial() {
+            return Ok(None);
+        }
+        let shuffle =
+            self.shuffle.get_or_insert_with(|| Shuffle::new(cx.cluster, &self.parsing, data.shape));
+        let inputs = (&mut self.parsing, &mut self.counting);
+        let Some(shuffled) = shuffle.advance(cx, inputs, &data)? else { return Ok(None) };
+        let (record, replicas) = (data_record(&data, shuffled), cx.submission.replicas);
+        if record.objects().all(|object| cx.cluster.replicas.is_saved(object, replicas)) {
+            return Ok(Some(record));
+        }
+        cx.waiting_for = Some(format!("capacity for its data on {replicas} machines"));
+        Ok(None)
+    }
+}
+
+/// Whether a node has a receipt for the numbering of the features.
+fn awaits_adoption(cluster: &Cluster) -> bool {
+    let mut outputs = cluster.ingest_notes.receipts().iter().map(|receipt| &receipt.output);
+    outputs.any(|output| matches!(output, StepOutput::NumberFeatures(_)))
+}
+
+/// The error of a job whose files do not give the rows with which it was admitted.
+pub(crate) fn changed_files() -> Error {
+    Error::bad_input(
+        "the files have changed since the job was admitted; submit the job again, and leave its \
+         files as they are until it is training",
+    )
+}
+
+fn data_record(data: &NumberedData, shuffled: Shuffled) -> DataRecord {
+    let Shuffled { example_blocks, pages, order } = shuffled;
+    let sizes = example_blocks.iter().map(|block| (block.rows, block.nonzeros));
+    let block_sizes = sizes.filter(|_| data.row_spread > HARMLESS_ROW_SPREAD).collect();
+    let example_blocks = Vec::from_iter(example_blocks.iter().map(|block| block.object));
+    let digests = |objects: &[Object]| Vec::from_iter(objects.iter().map(|object| object.digest));
+    DataRecord {
+        hash: data_hash(catalogue_digest(data.digest, digests(&pages)), &digests(&example_blocks)),
+        catalogue_digest: catalogue_digest(data.prediction_digest, digests(&pages)),
+        unlimited_digest: data.unlimited_digest.map(|it| catalogue_digest(it, digests(&pages))),
+        catalogue: [data.header].into_iter().chain(pages).collect(),
+        shape: data.shape,
+        scaled_columns: data.scaled_columns,
+        stats: data.stats,
+        order,
+        example_blocks,
+        block_sizes,
+    }
+}

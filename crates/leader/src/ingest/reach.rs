@@ -1,0 +1,41 @@
+//! Which nodes the steps of ingest can rely on to reach.
+//!
+//! A large cluster has broken links. A step that meets one fails, and the objects of the node that is
+//! to blame are copied to other nodes, where all the steps then read them.
+
+use rotamax_wire::{Durability, NodeName, Object};
+
+use crate::{cluster::Cluster, membership::Member};
+
+/// Whether the cluster is so large that some object is nearly always out of reach. Steps then wait for
+/// such an object, and do not fail.
+pub(super) fn is_large(cluster: &Cluster) -> bool {
+    cluster.members.len() > cluster.most_peers
+}
+
+/// Whether this node of a large cluster is to blame for a failed link. It is if the node at the
+/// other end has no more failed links than it has.
+pub(super) fn is_hard_to_reach(cluster: &Cluster, member: &Member) -> bool {
+    let has_no_more =
+        |peer| cluster.members[peer].link_failures.len() <= member.link_failures.len();
+    is_large(cluster) && member.link_failures.keys().any(has_no_more)
+}
+
+/// Starts to copy an object to any sound node, unless it has a second copy or is getting one.
+pub(super) fn copy_elsewhere(cluster: &mut Cluster, object: Object) {
+    if cluster.replicas.storage_nodes(&object).count() > 1
+        || cluster.replicas.is_being_copied(&object)
+    {
+        return;
+    }
+    let first =
+        rotamax_kernel::mix(cluster.next_turn() as u64) as usize % cluster.members.up_count();
+    let is_sound = |node: &&NodeName| {
+        let member = &cluster.members[*node];
+        member.link_failures.is_empty() && !cluster.members.is_quarantined(member)
+    };
+    let (before, after) = cluster.members.hash_ring().split_at(first);
+    if let Some(node) = after.iter().chain(before).find(is_sound).cloned() {
+        cluster.start_copy(object, &node, Durability::Scratch);
+    }
+}

@@ -1,0 +1,123 @@
+//! What the nodes keep about each job's ingest: which of them keep anything, and what they have
+//! remembered from earlier sessions.
+//!
+//! A job's ingest [takes](IngestNotes::take) the receipts that it can use. Until it has decided, it
+//! desires their objects, so that those are not collected as garbage first.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rotamax_base::{Digest, JobScope, Variant};
+use rotamax_wire::{
+    Command, IngestNote, IngestStep, JobId, ReadingPlan, Receipt, Remembered, StepName,
+};
+
+use crate::{Action, SessionId};
+
+#[derive(Default)]
+struct JobNotes {
+    /// The sessions whose nodes may have notes on the job.
+    sessions: BTreeSet<SessionId>,
+    /// Whether the job has been ingesting since the last review.
+    is_ingesting: bool,
+    /// The latest plan that a node has remembered.
+    plan: Option<Box<ReadingPlan>>,
+    receipts: Vec<Receipt>,
+}
+
+/// The methods that name no job are about that of the current [`JobScope`].
+#[derive(Default)]
+pub(crate) struct IngestNotes {
+    jobs: BTreeMap<JobId, JobNotes>,
+    /// What nodes have remembered whose copies are not listed yet.
+    held_back: BTreeMap<SessionId, Vec<(JobId, Remembered)>>,
+}
+
+fn current_job() -> JobId {
+    JobScope::current().job().unwrap_or_default()
+}
+
+impl IngestNotes {
+    fn current(&mut self) -> &mut JobNotes {
+        self.jobs.entry(current_job()).or_default()
+    }
+
+    /// Keeps what a node has remembered until the node [is up](Self::mark_up).
+    pub fn add(&mut self, session: SessionId, job: JobId, remembered: Remembered) {
+        self.held_back.entry(session).or_default().push((job, remembered));
+    }
+
+    /// Offers the jobs what a node has remembered, now that it has reported all its copies.
+    pub fn mark_up(&mut self, session: SessionId) {
+        for (job, remembered) in self.held_back.remove(&session).unwrap_or_default() {
+            let notes = self.jobs.entry(job).or_default();
+            notes.sessions.insert(session);
+            match remembered {
+                Remembered::Plan(plan) => {
+                    notes.plan =
+                        notes.plan.take().into_iter().chain([plan]).max_by_key(|it| it.made_at)
+                }
+                Remembered::Receipt(receipt) => notes.receipts.push(*receipt),
+            }
+        }
+    }
+
+    pub fn end_session(&mut self, session: SessionId) {
+        self.held_back.remove(&session);
+        self.jobs.values_mut().for_each(|notes| _ = notes.sessions.remove(&session));
+    }
+
+    /// Call it whenever the job's ingest is advanced.
+    pub fn note_ingesting(&mut self) {
+        self.current().is_ingesting = true;
+    }
+
+    /// Notes that a node will keep something about the job.
+    pub fn note_keeper(&mut self, session: SessionId) {
+        self.current().sessions.insert(session);
+    }
+
+    /// Returns the action that gives a node this note on the job.
+    pub fn tell(&mut self, session: SessionId, note: IngestNote) -> Action {
+        self.note_keeper(session);
+        Action::Command(session, Command::Ingest(current_job(), note))
+    }
+
+    /// The latest plan for the job that any node has remembered.
+    pub fn plan(&self) -> Option<&ReadingPlan> {
+        self.jobs.get(&current_job())?.plan.as_deref()
+    }
+
+    /// The job's receipts that have been neither taken nor dropped.
+    pub fn receipts(&self) -> &[Receipt] {
+        self.jobs.get(&current_job()).map_or(&[], |notes| &notes.receipts)
+    }
+
+    /// Those receipts of all the jobs.
+    pub fn all_receipts(&self) -> impl Iterator<Item = &Receipt> {
+        self.jobs.values().flat_map(|notes| &notes.receipts)
+    }
+
+    /// Removes the job's receipts for steps of the kind `S`, and returns those with these inputs.
+    pub fn take<S: Variant<Of = IngestStep>>(
+        &mut self,
+        inputs: Digest,
+    ) -> Vec<(StepName, S::Reply)> {
+        let of_kind = self.current().receipts.extract_if(.., |it| it.name.kind == S::NAME);
+        let matching = of_kind.filter(|it| it.name.inputs == inputs);
+        matching.filter_map(|it| Some((it.name, S::unwrap(it.output).ok()?))).collect()
+    }
+
+    /// Drops the job's remaining receipts.
+    pub fn drop_receipts(&mut self) {
+        self.current().receipts = Vec::new();
+    }
+
+    /// Has the nodes forget the jobs that have not been ingesting since the last call.
+    pub fn review(&mut self, actions: &mut Vec<Action>) {
+        let has_ended = |_: &_, notes: &mut JobNotes| !std::mem::take(&mut notes.is_ingesting);
+        for (job, notes) in self.jobs.extract_if(.., has_ended) {
+            let end = |session| Action::Command(session, Command::Ingest(job, IngestNote::Ended));
+            actions.extend(notes.sessions.into_iter().map(end));
+        }
+    }
+}

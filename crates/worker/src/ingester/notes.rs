@@ -1,0 +1,99 @@
+//! What a node keeps about each job's ingest from one step to the next.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Mutex, MutexGuard},
+};
+
+use rotamax_base::{Digest, Error, JobScope, Result, job_memory::as_metadata};
+use rotamax_wire::{
+    IngestNote, JobId, NodeName, Peer, ReadingPlan, Receipt, Remembered, Report, SourcesAt,
+};
+
+use crate::reports::Reports;
+
+#[derive(Default)]
+struct JobNotes {
+    /// The lists of sources, by their numbers. Each has the hash and the node of each position.
+    source_lists: BTreeMap<u64, BTreeMap<u32, (Digest, Peer)>>,
+    plan: Option<Box<ReadingPlan>>,
+    receipts: Vec<Receipt>,
+}
+
+/// The lists of sources last for one session. The plans and the receipts last until a leader says that
+/// their job's ingest has ended.
+#[derive(Default)]
+pub(crate) struct IngestNotes(Mutex<BTreeMap<JobId, JobNotes>>);
+
+impl IngestNotes {
+    fn jobs(&self) -> MutexGuard<'_, BTreeMap<JobId, JobNotes>> {
+        self.0.lock().unwrap()
+    }
+
+    /// Takes in what the leader says about a job's ingest.
+    pub fn note(&self, job: JobId, note: IngestNote) {
+        let mut jobs = self.jobs();
+        match note {
+            IngestNote::Sources(list, nodes) => {
+                let list = jobs.entry(job).or_default().source_lists.entry(list).or_default();
+                for SourcesAt { peer, objects } in nodes.iter() {
+                    list.extend(objects.iter().map(|&(at, digest)| (at, (digest, peer.clone()))));
+                }
+            }
+            IngestNote::Plan(plan) => jobs.entry(job).or_default().plan = Some(plan),
+            IngestNote::Ended => drop(jobs.remove(&job)),
+        }
+    }
+
+    /// Tells a new session of the plans and the receipts, and forgets the last one's lists of sources.
+    pub fn begin_session(&self, reports: &Reports) {
+        self.jobs().retain(|&job, JobNotes { source_lists, plan, receipts }| {
+            source_lists.clear();
+            let steps = receipts.iter().map(|it| Remembered::Receipt(Box::new(it.clone())));
+            let all = plan.clone().map(Remembered::Plan).into_iter().chain(steps);
+            all.for_each(|remembered| reports.send(Report::Remembered(job, remembered)));
+            plan.is_some() || !receipts.is_empty()
+        });
+    }
+
+    /// Keeps the receipt of a step of the current job.
+    pub(super) fn keep(&self, receipt: &Receipt) {
+        let mut jobs = self.jobs();
+        as_metadata(|| {
+            let receipts = &mut jobs.entry(current_job()).or_default().receipts;
+            receipts.retain(|it| it.name != receipt.name);
+            receipts.push(receipt.clone());
+        });
+    }
+
+    /// Returns the sources of one of the current job's lists whose positions are wanted, grouped by
+    /// the nodes that have them now.
+    pub(super) fn sources(
+        &self,
+        list: u64,
+        is_wanted: impl Fn(u32) -> bool,
+    ) -> Result<Vec<SourcesAt>> {
+        let jobs = self.jobs();
+        let list = jobs.get(&current_job()).and_then(|notes| notes.source_lists.get(&list));
+        let list = list.ok_or_else(|| Error::unavailable("the step's ingest has ended"))?;
+        let mut by_node: BTreeMap<&NodeName, SourcesAt> = BTreeMap::new();
+        for (&position, (digest, peer)) in list.iter().filter(|it| is_wanted(*it.0)) {
+            let empty = || SourcesAt { peer: peer.clone(), objects: Vec::new() };
+            by_node.entry(&peer.name).or_insert_with(empty).objects.push((position, *digest));
+        }
+        Ok(by_node.into_values().collect())
+    }
+
+    /// Whether all these sources of one of the current job's lists are now on other nodes.
+    pub(super) fn have_moved(&self, list: u64, at: &SourcesAt) -> bool {
+        let jobs = self.jobs();
+        let list = jobs.get(&current_job()).and_then(|notes| notes.source_lists.get(&list));
+        let has_moved =
+            |position| list.and_then(|it| it.get(position)).is_some_and(|it| it.1 != at.peer);
+        at.objects.iter().all(|(position, _)| has_moved(position))
+    }
+}
+
+fn current_job() -> JobId {
+    JobScope::current().job().unwrap_or_default()
+}
