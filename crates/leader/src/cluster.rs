@@ -18,6 +18,7 @@ use crate::{
     ingest_notes::IngestNotes,
     membership::{Member, Membership},
     replicas::Replicas,
+    slow_peers::SlowPeers,
     tasks::{TaskHandle, Tasks},
     wall_clock::WallClock,
     write_log::WriteLog,
@@ -37,6 +38,7 @@ pub(crate) struct Cluster {
     pub tasks: Tasks,
     pub log: WriteLog,
     pub ingest_notes: IngestNotes,
+    pub slow_peers: SlowPeers,
     /// See [`crate::Leader::set_most_peers`].
     pub most_peers: usize,
     /// The actions that need not wait for etcd. Those that must wait go to `log` instead.
@@ -64,6 +66,7 @@ impl Cluster {
             tasks: Tasks::new(term),
             log: WriteLog::default(),
             ingest_notes: IngestNotes::default(),
+            slow_peers: SlowPeers::default(),
             most_peers: rotamax_planner::MOST_PEERS,
             actions: Vec::new(),
             other_metadata: Metadata::default(),

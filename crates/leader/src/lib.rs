@@ -13,6 +13,7 @@
 //! | `tasks` | `Tasks` | The fencing tokens, and the memory that each node's tasks hold |
 //! | `write_log` | `WriteLog` | The writes that etcd has not confirmed, and the actions that wait for them |
 //! | `ingest_notes` | `IngestNotes` | What the nodes remember of earlier leaders' ingest |
+//! | `slow_peers` | `SlowPeers` | The nodes whose links hold up ingest |
 //! | `repair` | `Repair` | The copies that are waiting to be made, and those that are being verified |
 //! | `drains` | `Drains` | How far each node that is leaving has got |
 //! | `copy_limit` | `CopyLimit` | How many copies that no job needs may be listed |
@@ -48,6 +49,7 @@ mod replicas;
 mod requests;
 mod restore;
 mod retries;
+mod slow_peers;
 mod tasks;
 #[cfg(test)]
 mod testing;
@@ -330,7 +332,8 @@ impl Leader {
     /// Does the periodic work that looks at every node, job or object. It runs twice in each
     /// heartbeat interval, and less often if there are many objects.
     fn review(&mut self, totals: MetadataTotals) {
-        self.cluster.members.find_slow_links();
+        self.cluster.slow_peers.expire(self.cluster.now, self.cluster.timeouts);
+        self.cluster.members.find_slow_links(|node| self.cluster.slow_peers.contains(node));
         self.cluster.members.age_incoming_bytes();
         self.request_handler().expire_jobs();
         let mut desired = self.jobs.review(&mut self.cluster);
@@ -532,6 +535,13 @@ impl Leader {
                 cluster.replicas.mark_up(&node, &cluster.members[&node].spec.host);
                 cluster.members.mark_up(&node);
                 cluster.ingest_notes.mark_up(session);
+            }
+            Report::SlowPeer(peer) => {
+                let Cluster { members, tasks, now, timeouts, .. } = cluster;
+                if cluster.slow_peers.note((members, tasks), (&node, peer), *now, *timeouts) {
+                    cluster.members.find_slow_links(|node| cluster.slow_peers.contains(node));
+                    cluster.replicas.note_loss();
+                }
             }
             Report::Remembered(job, remembered) => {
                 if let Remembered::Receipt(receipt) = &remembered {

@@ -15,7 +15,7 @@ use crate::{promises, trace, world::executor};
 static VERBOSE: LazyLock<bool> = LazyLock::new(|| std::env::var_os("ROTAMAX_SIM_LOG").is_some());
 
 /// How some lines of the nodes' logs begin, and the name under which each is counted.
-const PHRASES: [(&str, &str); 15] = [
+const PHRASES: [(&str, &str); 16] = [
     ("starting step NumberFeatures", "numberings of features begun"),
     ("rejected a transaction", "rejected: a deposed leader's transaction"),
     ("rejected a transfer", "rejected: a transfer"),
@@ -30,6 +30,7 @@ const PHRASES: [(&str, &str); 15] = [
     ("pre-empts the other jobs", "recovered: full disks, by pre-emption"),
     ("starts its step again", "recovered: full disks, by starting over"),
     ("etcd returned damaged records", "recovered: damaged records mended"),
+    ("adopting the ingest", "ingest: adoptions"),
     ("quarantining", "recovered: nodes quarantined"),
 ];
 
@@ -61,6 +62,11 @@ impl Subscriber for Listener {
             promises::see_log_line(&node, &message);
             let line = message.strip_prefix("job ").and_then(|rest| rest.split_once(": "));
             let line = line.map_or(&*message, |(_, line)| line);
+            if let Some((kind, _)) =
+                line.strip_prefix("starting step ").and_then(|it| it.split_once(' '))
+            {
+                trace::count(&format!("ingest: steps {kind} begun"));
+            }
             if let Some((_, what)) = PHRASES.iter().find(|(phrase, _)| line.starts_with(phrase)) {
                 trace::count(what);
             }

@@ -126,6 +126,8 @@ pub enum Report {
     /// Threads that are still reading files for steps that have been released now hold this many bytes
     /// of memory. It is zero when a session begins.
     Abandoned(u64),
+    /// A step of ingest has waited for this peer many times longer than for its others.
+    SlowPeer(NodeName),
     /// What the node remembers of this job's ingest. It is sent when a session begins.
     Remembered(JobId, Remembered),
     /// The node has been given notice, and waits for [`Command::Drained`] or [`Command::CannotDrain`].

@@ -15,8 +15,8 @@ use super::{
     Context,
     advice::TooLarge,
     exchange::{Exchange, Unit},
-    parsing::Parsing,
-    reach::is_large,
+    parsing::{Parsing, Product},
+    reach::{has_at_hand, is_large},
     steps::{Slot, even_share, part_bytes},
 };
 use crate::{
@@ -49,7 +49,7 @@ impl Counting {
     pub fn collect(&mut self, cx: &mut Context, parsing: &mut Parsing) -> Result<()> {
         for slot in &mut self.shards {
             cx.steps.collect(cx.cluster, slot)?;
-            slot.keep_output_if(|ranks| cx.cluster.replicas.has(ranks));
+            slot.keep_output_if(|ranks| has_at_hand(cx.cluster, [ranks]));
         }
         if self.is_counted() {
             self.term_lists.close();
@@ -154,9 +154,7 @@ impl Counting {
     /// Parses the pieces whose term lists are missing. Returns whether shards may start. They may
     /// if every list exists, or if steps can wait and every missing list is being made again.
     fn require_term_lists(&mut self, cx: &mut Context, parsing: &mut Parsing) -> Result<bool> {
-        let standing = parsing.require_all(cx, |cluster, parsed| {
-            cluster.replicas.has_all(parsed.chunks.iter().map(|chunk| &chunk.term_list))
-        })?;
+        let standing = parsing.require_all(cx, &[Product::TermLists])?;
         let lists = (0..).zip(parsing.chunks().map(|chunk| &chunk.term_list));
         Ok(parsing.is_complete()
             && self.term_lists.follow(cx.cluster, parsing.chunks().count(), lists)

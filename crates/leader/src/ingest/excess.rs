@@ -3,11 +3,12 @@
 use rotamax_base::Result;
 use rotamax_wire::{FindExcess, Parsed};
 
-use super::{Context, parsing::Parsing, steps::Slot};
-use crate::{
-    cluster::Cluster,
-    repair::{DesiredObjects, DesiredReplicas},
+use super::{
+    Context,
+    parsing::{Parsing, Product},
+    steps::Slot,
 };
+use crate::repair::{DesiredObjects, DesiredReplicas};
 
 /// Finds the piece in which the data passes a declared bound, and has it parsed again. That parse
 /// fails, with the file and line, and so ends the job.
@@ -24,13 +25,10 @@ impl ExcessFinder {
             let search = cx.cluster.locate(excess.search);
             return parsing.parse(cx, excess.piece as usize, Some(search));
         }
-        let has_counts = |cluster: &Cluster, parsed: &Parsed| {
-            let lists = parsed.chunks.iter().map(|chunk| &chunk.term_list);
-            cluster.replicas.has_all(lists.chain(&parsed.summary.parts))
-        };
         let mut may_start = slot.is_idle();
         for piece in 0..parsing.piece_count() {
-            may_start &= parsing.require(cx, piece, has_counts)?.is_some();
+            may_start &=
+                parsing.require(cx, piece, &[Product::TermLists, Product::Summary])?.is_some();
         }
         let largest = parsing.outputs().map(|parsed| parsed.summary.memory_bytes).max();
         let picked = cx.steps.pick_any(cx.cluster, 6 * largest.unwrap_or(0));

@@ -9,6 +9,7 @@ use rotamax_wire::{NodeName, Object, Parse};
 
 use super::{
     Context,
+    reach::has_at_hand,
     steps::{Picked, Slot},
 };
 use crate::cluster::Cluster;
@@ -70,6 +71,22 @@ impl Input {
                 format!("one of the files from {} to {}", self.piece.name, last.name)
             }
             None => self.piece.name.clone(),
+        }
+    }
+
+    /// Whether these objects that have been made from it can be used. Those behind a slow link are better
+    /// made again, unless no other node can read the piece.
+    pub fn can_use<'a>(
+        &self,
+        cluster: &Cluster,
+        objects: impl IntoIterator<Item = &'a Object>,
+    ) -> bool {
+        match &self.origin {
+            Origin::Anywhere => has_at_hand(cluster, objects),
+            Origin::Upload(upload) if has_at_hand(cluster, [upload]) => {
+                has_at_hand(cluster, objects)
+            }
+            _ => cluster.replicas.has_all(objects),
         }
     }
 

@@ -60,7 +60,10 @@ use self::{
     listing::Listing, parsing::Parsing, pipeline::Pipeline, shuffle::Shuffle, sizing::Sizing,
     steps::StepScheduler,
 };
-use super::{cluster::Cluster, repair::DesiredObjects};
+use super::{
+    cluster::Cluster,
+    repair::{DesiredObjects, DesiredReplicas},
+};
 
 /// What the parts of ingest work with during one call of [`Ingest::advance`].
 struct Context<'a> {
@@ -325,7 +328,20 @@ impl Ingest {
     /// Adds the objects that must be kept to `desired`.
     pub fn add_desired(&self, cluster: &Cluster, desired: &mut DesiredObjects, replicas: u8) {
         if let Some(pipeline) = self.pipeline() {
-            pipeline.add_desired(cluster, desired, self.steps.keeps_rows(), replicas);
+            let add_to = |desired: &mut _| {
+                pipeline.add_desired(cluster, desired, self.steps.keeps_rows(), replicas)
+            };
+            add_to(desired);
+            // A machine that leaves takes its own files with it, so it must hand on what it has made of them.
+            if cluster.replicas.is_any_leaving() && pipeline.parsing.has_local_parts() {
+                let mut own = DesiredObjects::default();
+                add_to(&mut own);
+                let copies = own.digests().into_iter().map(|digest| cluster.replicas.of(&digest));
+                let leaving =
+                    copies.filter(|it| it.iter().all(|it| cluster.replicas.is_leaving(it)));
+                desired
+                    .add(leaving.flatten().map(|it| &it.copy.object), DesiredReplicas::urgently(1));
+            }
         }
     }
 }

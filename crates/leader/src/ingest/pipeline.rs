@@ -93,11 +93,11 @@ impl Pipeline {
             self.parsing.adopt(cx.cluster);
         }
         self.parsing.collect(cx)?;
+        self.counting.collect(cx, &mut self.parsing)?;
         if has_receipts && self.parsing.is_complete() {
             self.adopt(cx.cluster);
         }
-        self.counting.collect(cx, &mut self.parsing)?;
-        self.shuffle.iter_mut().try_for_each(|shuffle| shuffle.collect(cx))?;
+        self.shuffle.iter_mut().try_for_each(|shuffle| shuffle.collect(cx, &self.parsing))?;
         if self.parsing.too_large().is_some() {
             return Ok(None);
         }

@@ -1,6 +1,6 @@
 //! Makes the plan by which a job's files are parsed, or takes the one that the nodes remember.
 
-use rotamax_base::{Digest, Hasher};
+use rotamax_base::{Digest, Hasher, JobScope};
 use rotamax_sources::{Piece, ReadOptions};
 use rotamax_wire::{Cutting, ReadingPlan};
 use serde::Serialize;
@@ -41,6 +41,12 @@ pub(super) fn for_pieces(cx: &Context, cutting: Cutting, inputs: &[Input]) -> Re
     }
     let pieces = hasher.finish();
     let earlier = cluster.ingest_notes.plan().filter(|plan| plan.pieces == pieces);
+    if let Some(job) = JobScope::current().job().filter(|_| earlier.is_some()) {
+        let steps = cluster.ingest_notes.receipts().len();
+        tracing::info!(
+            "job {job}: adopting the ingest of an earlier leader, with {steps} steps done"
+        );
+    }
     earlier.cloned().unwrap_or_else(|| new_plan(cluster, cutting, pieces, options.clone()))
 }
 

@@ -1,7 +1,8 @@
 //! Which nodes the steps of ingest can rely on to reach.
 //!
 //! A large cluster has broken links. A step that meets one fails, and the objects of the node that is
-//! to blame are copied to other nodes, where all the steps then read them.
+//! to blame are copied to other nodes, where all the steps then read them. A slow link would
+//! take too long for that, so the objects behind it are made again.
 
 use rotamax_wire::{Durability, NodeName, Object};
 
@@ -19,6 +20,16 @@ pub(super) fn is_hard_to_reach(cluster: &Cluster, member: &Member) -> bool {
     let has_no_more =
         |peer| cluster.members[peer].link_failures.len() <= member.link_failures.len();
     is_large(cluster) && member.link_failures.keys().any(has_no_more)
+}
+
+/// Whether each of these objects has a copy that is not behind a slow link.
+pub(super) fn has_at_hand<'a>(
+    cluster: &Cluster,
+    objects: impl IntoIterator<Item = &'a Object>,
+) -> bool {
+    let is_at_hand =
+        |it| cluster.replicas.storage_nodes(it).any(|node| !cluster.slow_peers.contains(node));
+    objects.into_iter().all(is_at_hand)
 }
 
 /// Starts to copy an object to any sound node, unless it has a second copy or is getting one.

@@ -19,7 +19,7 @@ use super::{
     counting::Counting,
     exchange::{Exchange, Unit},
     order::ClassOrdering,
-    parsing::Parsing,
+    parsing::{Parsing, Product},
     reach::is_hard_to_reach,
     steps::{Picked, Slot},
 };
@@ -103,16 +103,17 @@ impl Shuffle {
     }
 
     /// Collects the steps that have ended, and forgets the outputs that have been lost.
-    pub fn collect(&mut self, cx: &mut Context) -> Result<()> {
+    pub fn collect(&mut self, cx: &mut Context, parsing: &Parsing) -> Result<()> {
         for &piece in &self.scattering {
             cx.steps.collect(cx.cluster, &mut self.scatters[piece])?;
-            self.scatters[piece].keep_output_if(|runs| cx.cluster.replicas.has_all(runs));
+            self.scatters[piece]
+                .keep_output_if(|runs| parsing.input(piece).can_use(cx.cluster, runs));
         }
         self.scattering.retain(|&piece| self.scatters[piece].task().is_some());
         if self.losses != cx.cluster.replicas.losses() {
             self.losses = cx.cluster.replicas.losses();
-            for slot in &mut self.scatters {
-                slot.keep_output_if(|runs| cx.cluster.replicas.has_all(runs));
+            for (piece, slot) in self.scatters.iter_mut().enumerate() {
+                slot.keep_output_if(|runs| parsing.input(piece).can_use(cx.cluster, runs));
             }
         }
         self.runs.collect(cx)?;
@@ -226,12 +227,9 @@ impl Shuffle {
                 let require = |cx: &mut Context| counting.require_ranks(cx, parsing);
                 has_ranks = Some(cx.making_way(!scattering.is_empty(), require)?);
             }
-            let has_rows = |cluster: &Cluster, parsed: &Parsed| {
-                parsed.chunks.iter().all(|chunk| cluster.replicas.has(&chunk.rows))
-            };
             let slot = &mut scatters[piece];
             if slot.is_idle()
-                && let Some(parsed) = parsing.require(cx, piece, has_rows)?
+                && let Some(parsed) = parsing.require(cx, piece, &[Product::Rows])?
                 && has_ranks == Some(true)
                 && counting.ranks().can_read(starts[piece])
                 && let Some(on) = pick_scatterer(cx, parsed, data)

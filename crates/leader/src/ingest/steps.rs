@@ -49,6 +49,8 @@ pub(super) const CANNOT_FIT: &str = "the job cannot fit";
 pub(super) struct Slot<S: Variant<Of = IngestStep>> {
     task: Option<TaskHandle<Ingest>>,
     output: Option<S::Reply>,
+    /// Whether the task is to be stopped if its node's link turns out to be slow.
+    can_move: bool,
     /// How often in a row the step has failed.
     faults: u32,
     /// The memory that the step wanted, its error, and what it found by looking ahead, if it last
@@ -58,7 +60,7 @@ pub(super) struct Slot<S: Variant<Of = IngestStep>> {
 
 impl<S: Variant<Of = IngestStep>> Default for Slot<S> {
     fn default() -> Self {
-        Self { task: None, output: None, faults: 0, shortage: None }
+        Self { task: None, output: None, can_move: false, faults: 0, shortage: None }
     }
 }
 
@@ -214,6 +216,7 @@ fn is_spared(cluster: &Cluster, member: &Member) -> bool {
     cluster.members.is_quarantined(member)
         || cluster.members.is_full_time_leader(member.name())
         || is_hard_to_reach(cluster, member)
+        || cluster.slow_peers.contains(member.name())
 }
 
 impl StepScheduler {
@@ -418,8 +421,15 @@ impl StepScheduler {
         memory_bytes: u64,
     ) -> Option<Picked> {
         let (member, bytes) = (cluster.members.get(node)?, self.grant_bytes(cluster, memory_bytes));
-        (member.up && !is_spared(cluster, member) && self.is_free(cluster, member, bytes))
-            .then(|| Picked { node: node.clone(), memory_bytes: bytes })
+        // A step that has just failed on one of its links should be tried elsewhere.
+        let mut failures = member.link_failures.values();
+        let has_failed =
+            failures.any(|it| cluster.now < it.last + cluster.timeouts.failure_timeout);
+        (member.up
+            && !has_failed
+            && !is_spared(cluster, member)
+            && self.is_free(cluster, member, bytes))
+        .then(|| Picked { node: node.clone(), memory_bytes: bytes })
     }
 
     /// Like [`pick_any`](Self::pick_any), but prefers to lay `count` steps out in order round the hash
@@ -477,7 +487,14 @@ impl StepScheduler {
             // The fault tests aim at this line. `docs/records.md` describes it.
             tracing::debug!(target: "decisions", "job {job}: starting step {} on {}", S::NAME, on.node);
         }
-        let task = Ingest { step: Box::new(step.into()), memory_bytes, name };
+        let step: IngestStep = step.into();
+        use IngestStep::{Assemble, CountTerms, MergeSummaries, ProfileClasses, Regroup};
+        slot.can_move = !cluster.slow_peers.contains(&on.node)
+            && matches!(
+                step,
+                MergeSummaries(_) | CountTerms(_) | Regroup(_) | Assemble(_) | ProfileClasses(_)
+            );
+        let task = Ingest { step: Box::new(step), memory_bytes, name };
         slot.task = Some(cluster.start(&on.node, task, memory_bytes));
     }
 
@@ -489,7 +506,16 @@ impl StepScheduler {
         slot: &mut Slot<S>,
     ) -> Result<bool> {
         let Some(task) = &slot.task else { return Ok(false) };
-        let Some(result) = cluster.tasks.poll(task).transpose() else { return Ok(false) };
+        let Some(result) = cluster.tasks.poll(task).transpose() else {
+            let node = || cluster.members.node_of(cluster.tasks.running_in(task)?);
+            if slot.can_move
+                && !cluster.slow_peers.is_empty()
+                && node().is_some_and(|it| cluster.slow_peers.contains(it))
+            {
+                slot.cancel();
+            }
+            return Ok(false);
+        };
         slot.task = None;
         cluster.release_retired();
         self.forget_least_busy();

@@ -32,7 +32,7 @@ pub(crate) struct Member {
     /// clears it.
     pub suspected_since: Option<Duration>,
     /// When a heartbeat last cleared a suspicion.
-    pub(super) cleared_at: Option<Duration>,
+    pub cleared_at: Option<Duration>,
     /// Until this time, the node gets work only if no other node can do it.
     pub(super) quarantined_until: Duration,
     /// The totals in the node's latest heartbeat, and when it arrived.
@@ -58,7 +58,7 @@ pub(crate) struct Member {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct LinkFailures {
     pub(super) count: u32,
-    pub(super) last: Duration,
+    pub last: Duration,
 }
 
 impl Member {

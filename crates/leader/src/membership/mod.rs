@@ -494,12 +494,12 @@ impl Membership {
             self.now + ANNOUNCEMENT_INTERVAL_PER_SESSION * self.sessions.len() as u32;
     }
 
-    /// Marks the members whose links have lately been much slower than the others'.
-    pub fn find_slow_links(&mut self) {
+    /// Marks the members whose links have lately been much slower than the others', or are known to be.
+    pub fn find_slow_links(&mut self, is_known: impl Fn(&NodeName) -> bool) {
         let averages = Vec::from_iter(self.iter().map(|it| (&it.moving_average, it.spec.threads)));
         let are_slow = slow_links(&averages);
         for (member, is_slow) in self.members.values_mut().zip(are_slow) {
-            member.has_slow_link = is_slow;
+            member.has_slow_link = is_slow || is_known(member.name());
         }
     }
 

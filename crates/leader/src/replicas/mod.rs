@@ -326,6 +326,11 @@ impl Replicas {
         self.losses
     }
 
+    /// Raises that counter, because some copies have become of little use.
+    pub fn note_loss(&mut self) {
+        self.losses += 1;
+    }
+
     // Objects that are short of copies.
 
     /// Replaces the set of objects that have fewer copies than desired. Those that were already in

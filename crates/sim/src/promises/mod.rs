@@ -5,6 +5,7 @@
 
 mod answers;
 mod decisions;
+mod receipts;
 mod recovery;
 mod sessions;
 mod settled;
@@ -39,8 +40,14 @@ pub(crate) const OBSERVER: Observer = Observer {
     keeps_checkpoints: recovery::keeps_checkpoints,
     checkpoint: recovery::checkpoint,
     recovery: recovery::check_recovery,
-    command: sessions::see_command,
-    report: sessions::see_report,
+    command: |command| {
+        receipts::see_command(&command);
+        sessions::see_command(command);
+    },
+    report: |leader, report| {
+        receipts::see_report(&report);
+        sessions::see_report(leader, report);
+    },
 };
 
 /// What etcd holds about one job.
@@ -176,6 +183,7 @@ thread_local! {
 
 pub(crate) fn reset() {
     CHECKER.take();
+    receipts::reset();
     recovery::reset();
 }
 

@@ -81,6 +81,8 @@ struct Net {
     stalled: Vec<Waker>,
     /// For each node whose link is slow, its bytes per second, and until when it is busy.
     slow_links: BTreeMap<usize, (u64, Duration)>,
+    /// The caller and the server of every connection that there has been.
+    calls: BTreeSet<[usize; 2]>,
 }
 
 thread_local! {
@@ -202,6 +204,11 @@ pub fn limit_rate(node: usize, bytes_per_second: u64) {
     NET.with_borrow_mut(|net| net.slow_links.insert(node, (bytes_per_second, now())));
 }
 
+/// How many different nodes this one has connected to.
+pub fn nodes_called_by(node: usize) -> usize {
+    NET.with_borrow(|net| net.calls.range([node, 0]..[node + 1, 0]).count())
+}
+
 pub(crate) fn address(node: usize) -> String {
     format!("node{node}:1")
 }
@@ -261,6 +268,7 @@ fn open(caller: usize, server: usize, recording: Option<Vec<u8>>) -> Option<Sock
         recording,
     };
     let connection = NET.with_borrow_mut(|net| net.connections.insert(connection));
+    NET.with_borrow_mut(|net| net.calls.insert([caller, server]));
     let [near, mut far] =
         [0, 1].map(|side| Socket { connection, side, alarm: None, next_turn: None });
     // On a slow link, the server's part of a TLS handshake counts.

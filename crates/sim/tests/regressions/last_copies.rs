@@ -1,5 +1,7 @@
 //! Uploaded data whose last copies are in the nodes' memory, or on nodes that are down.
 
+use std::{cell::Cell, rc::Rc};
+
 use rotamax_base::ErrorKind;
 use rotamax_sim::Values;
 use rotamax_wire::JobState;
@@ -63,17 +65,27 @@ fn a_done_job_is_rebuilt_from_data_that_is_only_in_memory() {
     });
 }
 
+/// Each node has room for the stored bytes of one block, so now and then they have all the lost ones
+/// between them. Such a seed must pass too, but does not count towards the 20.
 #[test]
 fn a_job_trains_on_from_nodes_that_had_no_memory_for_the_stored_bytes() {
-    on_many_seeds(|| async {
-        // Dense rows have no index, so they fill the memory that is set aside for them.
-        let plan = JobPlan { values: Values::Dense, rows: 400, ..JobPlan::default() };
-        let nodes = nodes_for_slices(5, &plan, 1);
-        let (cluster, job) = job_that_has_lost_a_block(nodes, plan).await;
-        assert_finishes(&cluster, job).await;
-        let blocks = records(job).unwrap().data.unwrap().example_blocks;
-        assert!(blocks.iter().any(|it| holders(it.digest).is_empty()), "the nodes had the memory");
-    });
+    let seeds_with_a_loss = Rc::new(Cell::new(0));
+    for seed in (0..30).take_while(|_| seeds_with_a_loss.get() < 20) {
+        let count = seeds_with_a_loss.clone();
+        let regression_test = async move {
+            // Dense rows have no index, so they fill the memory that is set aside for them.
+            let plan = JobPlan { values: Values::Dense, rows: 400, ..JobPlan::default() };
+            let nodes = nodes_for_slices(5, &plan, 1);
+            let (cluster, job) = job_that_has_lost_a_block(nodes, plan).await;
+            assert_finishes(&cluster, job).await;
+            let blocks = records(job).unwrap().data.unwrap().example_blocks;
+            count.set(
+                count.get() + u32::from(blocks.iter().any(|it| holders(it.digest).is_empty())),
+            );
+        };
+        simulate(seed, regression_test).assert_clean();
+    }
+    assert_eq!(seeds_with_a_loss.get(), 20, "the nodes had the memory");
 }
 
 #[test]

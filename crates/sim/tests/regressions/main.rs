@@ -14,6 +14,7 @@ mod damaged_inputs;
 mod damaged_records;
 mod drains;
 mod full_disks;
+mod ingest;
 mod last_copies;
 mod losses;
 mod outages;

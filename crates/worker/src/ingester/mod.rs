@@ -196,7 +196,7 @@ impl StepContext<'_> {
         sections: Range<u32>,
         other_bytes: impl FnOnce(&Indexes) -> u64,
     ) -> Result<Arc<Gathered>, Failure> {
-        let reader = SourceReader::new(self.ingester, self.token, sources);
+        let reader = SourceReader::new(self.ingester, self.token, sources, &self.stalls.reports);
         let indexes = reader.indexes(sections).await?;
         self.reserve(indexes.memory_bytes() + other_bytes(&indexes))?;
         reader.gather(indexes).await.map(Arc::new)

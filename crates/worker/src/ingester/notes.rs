@@ -84,13 +84,13 @@ impl IngestNotes {
         Ok(by_node.into_values().collect())
     }
 
-    /// Whether all these sources of one of the current job's lists are now on other nodes.
+    /// Whether any of these sources of one of the current job's lists is now on another node.
     pub(super) fn have_moved(&self, list: u64, at: &SourcesAt) -> bool {
         let jobs = self.jobs();
         let list = jobs.get(&current_job()).and_then(|notes| notes.source_lists.get(&list));
         let has_moved =
             |position| list.and_then(|it| it.get(position)).is_some_and(|it| it.1 != at.peer);
-        at.objects.iter().all(|(position, _)| has_moved(position))
+        at.objects.iter().any(|(position, _)| has_moved(position))
     }
 }
 

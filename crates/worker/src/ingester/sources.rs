@@ -4,19 +4,25 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
+    sync::Mutex,
     time::Duration,
 };
 
 use futures::{StreamExt, stream};
-use rotamax_base::ErrorKind;
+use rotamax_base::{Buffer, Error, ErrorKind};
 use rotamax_ingest::sections::{index_range, read_offsets};
-use rotamax_wire::{Failure, FencingToken, Sources, SourcesAt};
+use rotamax_wire::{Failure, FencingToken, Report, Sources, SourcesAt};
 
 use super::{Ingester, gathered::Gathered};
-use crate::peer_client::staggered;
+use crate::{peer_client::staggered, reports::Reports, store::Ranges};
 
 /// A step that waits for its sources fails once it has read none for this many failure timeouts.
 const MOST_TIMEOUTS_OF_WAITING: u32 = 5;
+
+/// A peer is slow if a read from it has lasted this many heartbeats, and this many times as long as
+/// as many bytes took from the others.
+const HEARTBEATS_OF_A_SLOW_READ: u32 = 3;
+const SLOWNESS: f64 = 8.0;
 
 /// Where some consecutive sections lie in each source. A step learns from it how much memory they
 /// take, before it reads them.
@@ -49,12 +55,20 @@ pub(super) struct SourceReader<'a> {
     ingester: &'a Ingester,
     token: FencingToken,
     sources: &'a Sources,
+    reports: &'a Reports,
+    /// The time and the bytes of the reads from other nodes that have ended in this pass.
+    ended: Mutex<(Duration, u64)>,
 }
 
 impl<'a> SourceReader<'a> {
     /// Prepares to read the sources of the step that has this fencing token.
-    pub fn new(ingester: &'a Ingester, token: FencingToken, sources: &'a Sources) -> Self {
-        Self { ingester, token, sources }
+    pub fn new(
+        ingester: &'a Ingester,
+        token: FencingToken,
+        sources: &'a Sources,
+        reports: &'a Reports,
+    ) -> Self {
+        Self { ingester, token, sources, reports, ended: Mutex::default() }
     }
 
     /// Finds where these sections lie in every source.
@@ -65,7 +79,7 @@ impl<'a> SourceReader<'a> {
         let read = |at: SourcesAt| {
             let ranges = at.objects.iter().map(|&(_, digest)| (digest, range.clone())).collect();
             async move {
-                let indexes = self.ingester.peers.read_ranges(&at.peer, ranges).await?;
+                let indexes = self.read(&at, ranges).await?;
                 let indexes = at.objects.iter().zip(indexes.chunks(index_bytes));
                 let offsets = indexes.map(|(&(position, _), it)| Ok((position, read_offsets(it)?)));
                 offsets.collect::<Result<Vec<_>, Failure>>()
@@ -88,7 +102,7 @@ impl<'a> SourceReader<'a> {
             };
             let ranges = at.objects.iter().map(range).collect();
             let positions = Vec::from_iter(at.objects.iter().map(|it| it.0));
-            async move { Ok((self.ingester.peers.read_ranges(&at.peer, ranges).await?, positions)) }
+            async move { Ok((self.read(&at, ranges).await?, positions)) }
         };
         let buffers =
             self.read_from_every_node(self.ingester.peers.calls_at_once() / 2, read).await?;
@@ -97,6 +111,41 @@ impl<'a> SourceReader<'a> {
             Some(_) => gathered.ungrouped(self.sources.positions.clone())?,
             None => gathered,
         })
+    }
+
+    /// Reads from one node's sources. It tells the leader if that is slow, and gives up if they move.
+    async fn read(&self, at: &SourcesAt, ranges: Ranges) -> Result<Buffer, Failure> {
+        let Ingester { timeouts, runtime, peers, notes, .. } = self.ingester;
+        if peers.is_this_node(&at.peer) {
+            return peers.read_ranges(&at.peer, ranges).await;
+        }
+        let (began, bytes) =
+            (runtime.now(), ranges.iter().map(|it| it.1.end - it.1.start).sum::<u64>());
+        let is_slow = || {
+            let (time, (others_time, others_bytes)) =
+                (runtime.now() - began, *self.ended.lock().unwrap());
+            time >= HEARTBEATS_OF_A_SLOW_READ * timeouts.heartbeat()
+                && time.as_secs_f64() * others_bytes as f64
+                    > SLOWNESS * others_time.as_secs_f64() * bytes as f64
+        };
+        let watch = async {
+            let mut has_reported = false;
+            while !notes.have_moved(self.sources.list, at) {
+                runtime.sleep(timeouts.heartbeat()).await;
+                if !has_reported && is_slow() {
+                    has_reported = true;
+                    self.reports.send(Report::SlowPeer(at.peer.name.clone()));
+                }
+            }
+        };
+        let read = tokio::select! {
+            biased;
+            read = peers.read_ranges(&at.peer, ranges) => read?,
+            () = watch => return Err(Error::unavailable("the sources have moved").into()),
+        };
+        let mut ended = self.ended.lock().unwrap();
+        *ended = (ended.0 + (runtime.now() - began), ended.1 + bytes);
+        Ok(read)
     }
 
     /// Calls `read` for each node's sources, `at_once` at a time, and returns the results in any
@@ -108,7 +157,9 @@ impl<'a> SourceReader<'a> {
         at_once: usize,
         read: impl Fn(SourcesAt) -> F,
     ) -> Result<Vec<T>, Failure> {
-        let Self { ingester: Ingester { timeouts, runtime, notes, .. }, token, sources } = *self;
+        let Self { ingester: Ingester { timeouts, runtime, notes, .. }, token, sources, .. } =
+            *self;
+        *self.ended.lock().unwrap() = Default::default();
         let timeout = MOST_TIMEOUTS_OF_WAITING * timeouts.failure_timeout;
         let (mut deadline, mut results) = (runtime.now() + timeout, Vec::new());
         let is_wanted = |at| sources.band_start.is_some() || sources.positions.contains(&at);
@@ -130,6 +181,9 @@ impl<'a> SourceReader<'a> {
                         results.push(result);
                         deadline = runtime.now() + timeout;
                     }
+                    Err(_) if notes.have_moved(sources.list, &at) => {
+                        unread.extend(at.objects.iter().map(|it| it.0))
+                    }
                     Err(failure)
                         if sources.may_wait && self.is_worth_waiting(&at, began, &failure) =>
                     {
@@ -140,7 +194,8 @@ impl<'a> SourceReader<'a> {
                 }
             }
             match last_failure {
-                None => return Ok(results),
+                None if unread.is_empty() => return Ok(results),
+                None => {}
                 Some(failure) if runtime.now() >= deadline => return Err(failure),
                 Some(_) => runtime.sleep(timeouts.heartbeat()).await,
             }
@@ -149,14 +204,12 @@ impl<'a> SourceReader<'a> {
     }
 
     /// Returns whether to try again after a read that `began` at this time has failed. That is
-    /// worth doing if the storage node is down or silent, if it has restarted and lost the object,
-    /// or if the objects have moved. It is not if the read timed out although the leader hears that
-    /// node, because then the link to it is broken.
+    /// worth doing if the storage node is down or silent, or has restarted and lost the object. It is
+    /// not if the read timed out although the leader hears that node, because then the link is broken.
     fn is_worth_waiting(&self, at: &SourcesAt, began: Duration, failure: &Failure) -> bool {
-        let Ingester { timeouts, runtime, peers, notes, .. } = self.ingester;
-        let has_broken_link = runtime.now() >= began + timeouts.failure_timeout
-            && !peers.is_suspected(&at.peer)
-            && !notes.have_moved(self.sources.list, at);
+        let Ingester { timeouts, runtime, peers, .. } = self.ingester;
+        let has_broken_link =
+            runtime.now() >= began + timeouts.failure_timeout && !peers.is_suspected(&at.peer);
         matches!(failure.error.kind, ErrorKind::Unavailable | ErrorKind::NotFound)
             && !has_broken_link
     }

@@ -13,7 +13,7 @@ use rotamax_wire::{NodeName, Regroup, Sources};
 use super::source_list::{Entry, SourceList};
 use crate::{
     cluster::Cluster,
-    ingest::{Context, input::chunk_bytes, steps::Slot},
+    ingest::{Context, input::chunk_bytes, reach::has_at_hand, steps::Slot},
     repair::{DesiredObjects, DesiredReplicas},
 };
 
@@ -87,7 +87,7 @@ impl Grid {
                     *is_bypassed = true;
                 }
                 cx.steps.collect(cx.cluster, slot)?;
-                slot.keep_output_if(|object| cx.cluster.replicas.has(object));
+                slot.keep_output_if(|object| has_at_hand(cx.cluster, [object]));
             }
             let made = (0..).zip(&*slots).filter_map(|(group, slot)| Some((group, slot.output()?)));
             outputs.follow(cx.cluster, slots.len(), made);

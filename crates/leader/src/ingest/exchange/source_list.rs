@@ -68,7 +68,9 @@ impl SourceList {
                 cluster.replicas.storage_nodes(object).map(|node| &cluster.members[node]);
             let rank = |it: &&Member| {
                 let is_in_use = before.is_some_and(|(_, at)| *at == it.spec.peer);
-                (!cluster.members.is_quarantined(it), !is_hard_to_reach(cluster, it), is_in_use)
+                let is_in_reach =
+                    !is_hard_to_reach(cluster, it) && !cluster.slow_peers.contains(it.name());
+                (!cluster.members.is_quarantined(it), is_in_reach, is_in_use)
             };
             let Some(storage_node) = storage_nodes.max_by_key(rank) else { continue };
             found += 1;

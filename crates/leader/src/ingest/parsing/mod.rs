@@ -31,6 +31,14 @@ use super::{
 };
 use crate::{SessionId, cluster::Cluster, repair::DesiredObjects};
 
+/// What parsing a piece saves.
+#[derive(Clone, Copy)]
+pub(super) enum Product {
+    Rows,
+    TermLists,
+    Summary,
+}
+
 struct PieceState {
     input: Input,
     /// The size of all its files.
@@ -126,21 +134,17 @@ impl Parsing {
     /// Starts parsing the pieces that have never been parsed.
     pub fn parse_all(&mut self, cx: &mut Context) -> Result<()> {
         std::mem::swap(&mut self.backlog, &mut self.unparsed);
-        let standing = self.require_all(cx, |_, _| true);
+        let standing = self.require_all(cx, &[]);
         std::mem::swap(&mut self.backlog, &mut self.unparsed);
         standing.map(drop)
     }
 
-    /// Like [`require`](Self::require) for every piece. `is_usable` must be the same at each call.
+    /// Like [`require`](Self::require) for every piece. `needs` must be the same at each call.
     /// Returns the standing of the piece that is furthest behind.
-    pub fn require_all(
-        &mut self,
-        cx: &mut Context,
-        is_usable: impl Fn(&Cluster, &Parsed) -> bool,
-    ) -> Result<Standing> {
+    pub fn require_all(&mut self, cx: &mut Context, needs: &[Product]) -> Result<Standing> {
         let (mut backlog, lanes) = (std::mem::take(&mut self.backlog), self.lanes());
         let standing = backlog.walk(cx, &lanes, |cx, piece| {
-            Ok(match self.require(cx, piece, &is_usable)?.is_some() {
+            Ok(match self.require(cx, piece, needs)?.is_some() {
                 true => Standing::Done,
                 // The job will be refused, once the other pieces have been tried too.
                 false if self.pieces[piece].is_too_large => Standing::Done,
@@ -194,6 +198,11 @@ impl Parsing {
         self.buckets
     }
 
+    /// Whether the pieces are on the nodes' own machines.
+    pub fn has_local_parts(&self) -> bool {
+        matches!(self.pieces[0].input.origin, Origin::Machine(_))
+    }
+
     /// Whether any piece is Parquet.
     pub fn has_parquet(&self) -> bool {
         let mut pieces = self.pieces.iter().flat_map(|state| state.input.pieces());
@@ -239,6 +248,10 @@ impl Parsing {
     /// The chunks in [`outputs`](Self::outputs).
     pub fn chunks(&self) -> impl Iterator<Item = &StoredChunk> + Clone {
         self.outputs().flat_map(|parsed| &parsed.chunks)
+    }
+
+    pub fn input(&self, piece: usize) -> &Input {
+        &self.pieces[piece].input
     }
 
     /// Whether this piece is being parsed now.
@@ -332,15 +345,21 @@ impl Parsing {
         (self.backlog, self.unparsed) = Default::default();
     }
 
-    /// Returns a piece's output, if `is_usable` finds that the objects which the caller needs exist.
-    /// Otherwise the piece is parsed, or parsed again.
+    /// Returns a piece's output, if the objects that the caller `needs` of it can be used. Otherwise the
+    /// piece is parsed, or parsed again.
     pub fn require(
         &mut self,
         cx: &mut Context,
         piece: usize,
-        is_usable: impl FnOnce(&Cluster, &Parsed) -> bool,
+        needs: &[Product],
     ) -> Result<Option<&Parsed>> {
-        if self.pieces[piece].slot.output().is_some_and(|parsed| is_usable(cx.cluster, parsed)) {
+        let PieceState { input, slot, .. } = &self.pieces[piece];
+        let has = |Parsed { chunks, summary, .. }: &Parsed, product| match product {
+            Product::Rows => input.can_use(cx.cluster, chunks.iter().map(|it| &it.rows)),
+            Product::TermLists => input.can_use(cx.cluster, chunks.iter().map(|it| &it.term_list)),
+            Product::Summary => input.can_use(cx.cluster, &summary.parts),
+        };
+        if slot.output().is_some_and(|parsed| needs.iter().all(|&product| has(parsed, product))) {
             return Ok(self.pieces[piece].slot.output());
         }
         self.parse(cx, piece, None).map(|()| None)
@@ -398,9 +417,8 @@ impl Parsing {
     pub fn require_summary(&mut self, cx: &mut Context) -> Result<Option<StoredSummary>> {
         let (mut tree, may_merge) = (std::mem::take(&mut self.summaries), self.too_large.is_none());
         let summary = tree.require(cx, may_merge, &mut |cx, piece| {
-            let has_parts =
-                |cluster: &Cluster, it: &Parsed| cluster.replicas.has_all(&it.summary.parts);
-            let summary = self.require(cx, piece, has_parts)?.map(|it| it.summary.clone());
+            let summary =
+                self.require(cx, piece, &[Product::Summary])?.map(|it| it.summary.clone());
             Ok((summary, self.is_running(piece)))
         });
         self.summaries = tree;

@@ -1,0 +1,111 @@
+//! What ingest costs when leaders and nodes go, when a link is slow, and on a large cluster.
+
+use rotamax_sim::{Values, count_of, network};
+
+use crate::*;
+
+const NODES: usize = 12;
+const PARTS: u32 = 48;
+
+fn long_job(values: Values) -> JobPlan {
+    JobPlan { values, rows: 3000, own_features: 4, parts: PARTS, epochs: 1, ..JobPlan::default() }
+}
+
+fn nodes(count: usize, longest_work: Duration) -> Vec<NodePlan> {
+    let plan = |plan| NodePlan { longest_work, keeps_scratch_in_memory: true, ..plan };
+    NodePlan::large(count).into_iter().map(plan).collect()
+}
+
+fn is_stored(job: JobId) -> bool {
+    records(job).unwrap().data.is_some()
+}
+
+fn steps(kind: &str) -> u64 {
+    count_of(&format!("ingest: steps {kind} begun"))
+}
+
+async fn time_to_store(job: JobId) -> Duration {
+    let began = now();
+    as_soon_as("the data is stored", async || is_stored(job)).await;
+    now() - began
+}
+
+#[test]
+fn a_leader_that_dies_costs_only_the_pieces_that_its_node_has_parsed() {
+    for (seed, values) in (0..20).zip([Values::Pairs, Values::Text].into_iter().cycle()) {
+        let regression_test = async move {
+            let (cluster, job) = start_job(nodes(NODES, seconds(1)), long_job(values)).await;
+            as_soon_as("a block is being assembled", async || steps("Assemble") > 0).await;
+            let (parses, pieces) = (steps("Parse"), steps("Scatter"));
+            cluster.crash(cluster.leader().await);
+            assert_finishes(&cluster, job).await;
+            let again = [steps("Parse") - parses, steps("Scatter") - pieces];
+            assert!(again.iter().all(|&it| it <= pieces / 3), "seed {seed}: {again:?} of {pieces}");
+        };
+        simulate(seed, regression_test).assert_clean();
+    }
+}
+
+#[test]
+fn ingest_ends_although_the_leader_dies_more_often_than_it_lasts() {
+    on_many_seeds(|| async {
+        let (cluster, calm) = start_job(nodes(NODES, seconds(2)), long_job(Values::Text)).await;
+        let term = time_to_store(calm).await / 2;
+        assert_finishes(&cluster, calm).await;
+        let plan = JobPlan { data_seed: 7, ..long_job(Values::Text) };
+        let (job, mut deaths) = (cluster.submit(&plan.prepare()).await.unwrap(), 0);
+        while !is_stored(job) {
+            assert!(deaths < 12, "ingest has not ended");
+            sleep(term).await;
+            let leader = cluster.leader().await;
+            cluster.crash(leader);
+            cluster.boot(leader);
+            deaths += 1;
+        }
+        assert_finishes(&cluster, job).await;
+    });
+}
+
+/// Going through that link, the node's share of the data would take over 20 s.
+#[test]
+fn one_slow_link_does_not_hold_up_ingest() {
+    for (seed, most_peers) in (0..4).zip([64, 1].into_iter().cycle()) {
+        let regression_test = async move {
+            let nodes = nodes(NODES, Duration::from_millis(20));
+            let cluster = Cluster::start(
+                nodes
+                    .into_iter()
+                    .map(|it| NodePlan { most_peers, slice_budget: 64 << 20, ..it })
+                    .collect(),
+            )
+            .await;
+            let plan =
+                JobPlan { rows: 300_000, own_features: 0, classes: 2, ..long_job(Values::Counts) };
+            let job = cluster.submit(&plan.prepare()).await.unwrap();
+            network::limit_rate(cluster.others(&[cluster.leader().await])[0], 60_000);
+            let time = time_to_store(job).await;
+            assert!(time < seconds(10), "seed {seed}: ingest took {time:?}");
+        };
+        simulate(seed, regression_test).assert_clean();
+    }
+}
+
+#[test]
+fn on_a_large_cluster_no_node_calls_even_half_of_the_others() {
+    const NODES: usize = 200;
+    let regression_test = async {
+        let nodes = nodes(NODES, Duration::from_millis(20));
+        let nodes = nodes.into_iter().map(|plan| NodePlan { most_peers: 1, ..plan }).collect();
+        let plan = JobPlan { parts: NODES as u32, ..long_job(Values::Pairs) };
+        let (cluster, job) = start_job(nodes, plan).await;
+        time_to_store(job).await;
+        assert!(steps("Parse") == NODES as u64 && steps("Regroup") > 0);
+        let most = cluster
+            .others(&[cluster.leader().await])
+            .into_iter()
+            .map(network::nodes_called_by)
+            .max();
+        assert!(most < Some(NODES / 2), "a node has called {most:?}");
+    };
+    simulate(0, regression_test).assert_clean();
+}
