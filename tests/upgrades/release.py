@@ -8,6 +8,7 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
+import pytest
 from known_issues.clusters import (
     MEMBERS,
     PATIENT,
@@ -21,6 +22,7 @@ from known_issues.clusters import (
 RECIPES = {"0.3.0": 5, "0.4.0": 6}
 # A link in the test's working folder to the folder of its release.
 RELEASE = Path("release")
+ROUNDING = 5e-6
 TABLE = ["--text-column", "title", "--category-column", "brand"]
 TABLE += ["--number-column", "price", "--number-column", "stock"]
 
@@ -43,13 +45,23 @@ def predictions(model: object, rows: object, *options: object) -> str:
     return outcome.output
 
 
+def check_predictions(found: str, expected: str) -> None:
+    """The labels must be the same. Releases round differently, which may move a sixth decimal."""
+    new, old = ([line.split("\t") for line in text.splitlines()] for text in [found, expected])
+    assert [row[::2] for row in new] == [row[::2] for row in old]
+    now, then = ([float(it) for row in rows for it in row[1::2]] for rows in [new, old])
+    assert now == pytest.approx(then, rel=0, abs=ROUNDING)
+
+
 def check_answers(model: object, name: str, rows: str, *options: object) -> None:
     """Fails unless the model answers, and is measured, as the release recorded under `name`."""
     expected = (RELEASE / f"answers/{name}.predicted").read_text()
-    assert predictions(model, rows, *options) == expected
+    check_predictions(predictions(model, rows, *options), expected)
     found, wanted = run("evaluate", model, rows, *options), recorded(f"{name}.evaluated")
-    for key in ["fingerprint", "epoch", "rows", "top1", "top5", "log_loss", "objective"]:
+    for key in ["fingerprint", "epoch", "rows", "top1", "top5"]:
         assert found.get(key) == wanted.get(key), key
+    for key in ["log_loss", "objective"]:
+        assert found[key] == pytest.approx(wanted[key], rel=0, abs=ROUNDING), key
 
 
 def files_under(folder: Path) -> dict[str, bytes]:

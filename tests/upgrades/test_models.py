@@ -11,6 +11,7 @@ from .release import (
     RELEASE,
     TABLE,
     check_answers,
+    check_predictions,
     files_under,
     predictions,
     recorded,
@@ -50,7 +51,7 @@ def test_a_model_passes_on_what_it_knows_as_a_parent(name: str, suffix: str) -> 
 def test_a_compact_file_of_an_earlier_releases_model_answers_as_it_did() -> None:
     rows = ROOT / "crates/model/tests/format-2/table.csv"
     expected = (RELEASE / "answers/from-folder-2.rmx.predicted").read_text()
-    assert predictions("models/from-folder-2.rmx", rows) == expected
+    check_predictions(predictions("models/from-folder-2.rmx", rows), expected)
 
 
 def test_audit_names_the_release_that_can_check_the_model() -> None:

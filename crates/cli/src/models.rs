@@ -82,8 +82,10 @@ pub fn open(
     let path = Path::new(name);
     if !global.names_job(path) {
         return Ok(match CompactModel::is_at(path)? {
-            true => Box::new(CompactModel::load(path)?),
-            false => Box::new(LocalModel::open(path, memory)?),
+            true => Box::new(CompactModel::open(path)?),
+            false => {
+                Box::new(LocalModel::open(path, memory).inspect(|it| it.folder().hold_weights())?)
+            }
         });
     }
     let cluster = global.connect()?.for_one_command();

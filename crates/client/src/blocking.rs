@@ -12,7 +12,7 @@ use std::{
 
 use rotamax_base::{Error, Result};
 use rotamax_features::{Catalogue, CatalogueHeader};
-use rotamax_model::{BlockWeights, CompactSource, Partial, Parts, Provenance, Query, Scorer};
+use rotamax_model::{Blocks, CompactSource, Partial, Parts, Provenance, Query, Scorer};
 use rotamax_transport::{ConnectionFile, TokioRuntime};
 use tokio::runtime::{Builder, Runtime};
 
@@ -159,8 +159,8 @@ impl Scorer for ClusterModel {
         self.model.schedule.penalty()
     }
 
-    fn each_block(&self, visit: &mut dyn FnMut(&BlockWeights) -> Result<()>) -> Result<()> {
-        self.cluster.run(self.model.each_block(visit))
+    fn blocks(&self, scratch: &Path) -> Result<Blocks<'_>> {
+        Ok(self.cluster.run(self.model.spool_blocks(scratch))?.finish())
     }
 }
 
@@ -195,8 +195,8 @@ impl CompactSource for UnloadedModel {
         self.model.schedule.penalty()
     }
 
-    fn each_block(&self, visit: &mut dyn FnMut(&BlockWeights) -> Result<()>) -> Result<()> {
-        self.cluster.run(self.model.each_block(visit))
+    fn blocks(&self, scratch: &Path) -> Result<Blocks<'_>> {
+        Ok(self.cluster.run(self.model.spool_blocks(scratch))?.finish())
     }
 }
 

@@ -5,7 +5,7 @@ use std::{path::Path, sync::Arc, time::Duration};
 use futures::{StreamExt, TryStreamExt, stream};
 use rotamax_algorithm::ClassBlock;
 use rotamax_base::{Error, Result};
-use rotamax_model::{BlockWeights, CatalogueWriter, Manifest, ModelWriter, Parts};
+use rotamax_model::{BlockSpool, CatalogueWriter, Manifest, ModelWriter, Parts};
 
 use crate::{StoredModel, normalizers::read_normalizers};
 
@@ -58,19 +58,16 @@ impl StoredModel {
         self.read_pin.client().runtime.blocking(move || writer.commit(&losses)).await
     }
 
-    /// Calls `visit` with the weights of each class block in turn, and fetches the next few
-    /// meanwhile.
-    pub async fn each_block(
-        &self,
-        visit: &mut dyn FnMut(&BlockWeights) -> Result<()>,
-    ) -> Result<()> {
+    /// Downloads the class blocks to a temporary file in this folder.
+    pub async fn spool_blocks(&self, folder: &Path) -> Result<BlockSpool> {
+        let mut spool = BlockSpool::new(folder)?;
         let indices = stream::iter(0..self.read_pin.view().blocks.len());
         let mut blocks =
             indices.map(|index| self.block(index)).buffered(self.blocks_in_flight(IN_FLIGHT_BYTES));
         while let Some(block) = blocks.try_next().await? {
-            visit(&BlockWeights::of(&block)?)?;
+            spool.push(&block)?;
         }
-        Ok(())
+        Ok(spool)
     }
 
     /// Begins the folder. The catalogue goes to the disk a page at a time.

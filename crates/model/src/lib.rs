@@ -21,13 +21,14 @@ mod inherit;
 mod local;
 mod predict;
 mod renaming;
+mod resident;
 mod scorer;
 mod scoring;
 mod taxonomy;
 mod threads;
 mod validation;
 
-pub use block_weights::{BlockWeights, Weight};
+pub use block_weights::{BlockSpool, BlockWeights, Blocks, Weight};
 pub use compact::{CompactModel, CompactSource, DEFAULT_PRUNE, compact};
 pub use coverage::Coverage;
 use coverage::CoverageCurve;
@@ -48,8 +49,8 @@ pub use scorer::{
     score_all_classes,
 };
 pub use scoring::{
-    BlockSummary, Partial, Query, ReadAt, Row, ScoreTable, Scored, Selection, TableSize, Weights,
-    streamed_squared_norm,
+    BlockSummary, Partial, Query, ReadAt, Row, ScoreTable, Scored, Selection, TableBuilder,
+    TableSize, Weights, streamed_squared_norm,
 };
 pub use taxonomy::{LevelAccuracy, Taxonomy};
 pub use validation::{LabelledRows, ScoringPass};

@@ -1,9 +1,9 @@
 //! Scores a model's folder on this machine, on the threads of the current rayon pool.
 //!
-//! Weights that fit in the memory budget are read once. Otherwise they pass through memory for
-//! each batch, a group of score tables at a time, and the batches are as large as they can be.
+//! Weights that fit in the memory budget are read once. Otherwise each batch reads those of its own
+//! features, a few score tables at a time, and the batches are as large as they can be.
 
-use std::{ops::Range, path::Path, sync::OnceLock};
+use std::{ops::Range, path::Path};
 
 use rayon::prelude::*;
 use rotamax_base::{ByteSize, Error, Result};
@@ -11,7 +11,11 @@ use rotamax_features::Catalogue;
 use rotamax_kernel::{fast_exp, ln, lowering_of_best_score};
 
 use crate::{
-    BlockWeights, Folder, Partial, Provenance, Query, ScoreTable, Scorer, StoredBlock, TableSize,
+    BlockWeights, Blocks, Folder, Partial, Provenance, Query, ScoreTable, Scorer, StoredBlock,
+    TableBuilder, TableSize,
+    resident::{Resident, features_of},
+    scorer::USUAL_BATCH_BYTES,
+    scoring::FeatureSet,
     threads::{rows_per_task, score_tables},
 };
 
@@ -22,20 +26,18 @@ const OVERHEAD_BYTES: u64 = 24 << 20;
 const MAX_BUILDERS: u64 = 64;
 
 /// The memory for a batch of rows when the weights stay in memory, and the least that a batch gets.
-const SMALL_BATCH_BYTES: u64 = 8 << 20;
+const SMALL_BATCH_BYTES: u64 = USUAL_BATCH_BYTES as u64;
 
 /// A saved model that is scored on this machine.
 pub struct LocalModel {
     folder: Folder,
     /// The class blocks of each score table.
     tables: Vec<Range<usize>>,
-    /// Tables that fit in memory together.
-    groups: Vec<Range<u32>>,
     /// How many tables may be made at once.
     builders: usize,
     batch_bytes: u64,
-    /// The score tables once they have been read, if they all fit in memory.
-    resident: OnceLock<Vec<ScoreTable>>,
+    /// It is absent if the score tables do not all fit in memory.
+    resident: Option<Resident>,
 }
 
 impl LocalModel {
@@ -52,23 +54,24 @@ impl LocalModel {
 
         let fits =
             |size: TableSize| size.table_bytes(features) + size.building_bytes() <= allowed / 8;
-        let tables = TableSize::group(blocks.iter().map(|block| block.size()), fits);
-        let sizes = Vec::from_iter(tables.iter().map(|(_, size)| size.table_bytes(features)));
-        let building_bytes = |(run, size): &(Range<usize>, TableSize)| {
-            size.building_bytes() + blocks[run.clone()].iter().map(|block| block.bytes).sum::<u64>()
+        let tables = TableSize::group(folder.manifest().table_sizes(), fits);
+        let total = tables.iter().map(|(_, size)| size.table_bytes(features)).sum();
+        let builder_bytes = |(run, size): &(Range<usize>, TableSize)| {
+            let block_bytes = blocks[run.clone()].iter().map(|block| block.bytes).max();
+            size.table_bytes(features) + size.building_bytes() + block_bytes.unwrap_or(0)
         };
-        let building_bytes = tables.iter().map(building_bytes).max().unwrap_or(0).max(1);
+        let builder_bytes = tables.iter().map(builder_bytes).max().unwrap_or(0).max(1);
         let builders =
-            (allowed / 8 / building_bytes).clamp(1, MAX_BUILDERS.min(sizes.len() as u64));
-        let (groups, batch_bytes) = plan(&sizes, held + builders * building_bytes, memory)
-            .map_err(|e| e.at(path.display()))?;
+            (allowed / 4 / builder_bytes).clamp(1, MAX_BUILDERS.min(tables.len() as u64));
+        let fixed = held + FeatureSet::memory_bytes(features) + builders * builder_bytes;
+        let (all_fit, batch_bytes) =
+            plan(total, fixed, memory).map_err(|e| e.at(path.display()))?;
         Ok(Self {
             tables: tables.into_iter().map(|(run, _)| run).collect(),
             folder,
-            groups,
             builders: builders as usize,
             batch_bytes,
-            resident: OnceLock::new(),
+            resident: all_fit.then(Resident::default),
         })
     }
 
@@ -76,7 +79,7 @@ impl LocalModel {
     /// memory.
     pub fn streamed_bytes(&self) -> Option<u64> {
         let blocks = self.folder.manifest().class_blocks.iter();
-        (self.groups.len() > 1).then(|| blocks.map(|block| block.bytes).sum())
+        self.resident.is_none().then(|| blocks.map(|block| block.bytes).sum())
     }
 
     /// Returns the folder that the model is read from.
@@ -84,9 +87,9 @@ impl LocalModel {
         &self.folder
     }
 
-    /// Whether the weights are in memory, as they are after the first use if they fit.
+    /// Whether the weights are in memory, as they are after the first few rows if they fit.
     pub fn is_loaded(&self) -> bool {
-        self.resident.get().is_some()
+        self.resident.as_ref().is_some_and(Resident::is_loaded)
     }
 
     /// Writes every class's score for each query into `table`, row by row.
@@ -113,7 +116,7 @@ impl LocalModel {
         let mut compression = 0.0;
         let (classes, rows) = (self.catalogue().labels().len(), rows_per_task(queries));
         assert_eq!(table.len(), queries.len() * classes);
-        self.each_group(|tables| {
+        self.each_group(queries, |tables| {
             let tasks = queries.par_chunks(rows).zip(table.par_chunks_mut(rows * classes));
             tasks.for_each(|(queries, table)| {
                 tables.iter().for_each(|weights| weights.fill_scores(queries, classes, table));
@@ -129,27 +132,36 @@ impl LocalModel {
         blocks.try_for_each(|block| visit(&self.folder.block(block)?))
     }
 
-    /// Shows `visit` every score table once, in order.
-    fn each_group(&self, mut visit: impl FnMut(&[ScoreTable])) -> Result<()> {
-        let [all] = &self.groups[..] else {
-            return self.groups.iter().try_for_each(|group| self.read(group).map(|t| visit(&t)));
-        };
-        visit(match self.resident.get() {
-            Some(tables) => tables,
-            None => self.read(all).map(|tables| self.resident.get_or_init(|| tables))?,
-        });
-        Ok(())
+    /// Shows `visit` score tables that cover each class once, and have at least these queries' features.
+    fn each_group(&self, queries: &[Query], mut visit: impl FnMut(&[ScoreTable])) -> Result<()> {
+        if let Some(resident) = self.resident.as_ref().filter(|it| it.is_worth_loading(queries)) {
+            return resident.get(|| self.read(&self.tables, |_| true)).map(visit);
+        }
+        let wanted = features_of(queries, self.catalogue().shape().features);
+        self.tables.chunks(self.builders.min(rayon::current_num_threads())).try_for_each(|runs| {
+            self.read(runs, |feature| wanted.rank(feature).is_some()).map(|tables| visit(&tables))
+        })
     }
 
-    fn read(&self, group: &Range<u32>) -> Result<Vec<ScoreTable>> {
-        let runs = &self.tables[group.start as usize..group.end as usize];
-        let build = |run: &Range<usize>| {
-            let blocks = run.clone().map(|block| self.folder.block(block as u32));
-            ScoreTable::new(&blocks.collect::<Result<Vec<_>>>()?)
+    /// Makes a table of each run of blocks, with the features that are `wanted`.
+    fn read(
+        &self,
+        runs: &[Range<usize>],
+        wanted: impl Fn(u32) -> bool + Sync,
+    ) -> Result<Vec<ScoreTable>> {
+        let build = |runs: &[Range<usize>]| {
+            let mut builder = TableBuilder::default();
+            Vec::from_iter(runs.iter().map(|run| {
+                for block in run.clone() {
+                    builder.add_block(&self.folder.block(block as u32)?, &wanted)?;
+                }
+                builder.finish(self.catalogue().shape().features)
+            }))
         };
-        let shares = runs.par_chunks(runs.len().div_ceil(self.builders));
+        let builders = self.builders.min(rayon::current_num_threads());
         // Collected in two steps so that of several damaged blocks it is the first that is named.
-        let tables: Vec<_> = shares.flat_map_iter(|runs| runs.iter().map(build)).collect();
+        let tables: Vec<_> =
+            runs.par_chunks(runs.len().div_ceil(builders)).flat_map_iter(build).collect();
         tables.into_iter().collect()
     }
 }
@@ -169,7 +181,7 @@ impl Scorer for LocalModel {
 
     fn score(&self, queries: &[Query], top: u32) -> Result<Vec<Partial>> {
         let mut partials = vec![Partial::new(top); queries.len()];
-        self.each_group(|tables| score_tables(tables, queries, &mut partials))?;
+        self.each_group(queries, |tables| score_tables(tables, queries, &mut partials))?;
         Ok(partials)
     }
 
@@ -181,8 +193,15 @@ impl Scorer for LocalModel {
         self.folder.manifest().penalty
     }
 
-    fn each_block(&self, visit: &mut dyn FnMut(&BlockWeights) -> Result<()>) -> Result<()> {
-        self.read_blocks(|block| visit(&BlockWeights::of(block)?))
+    fn blocks(&self, _: &Path) -> Result<Blocks<'_>> {
+        let count = self.folder.manifest().class_blocks.len();
+        Ok(Blocks::new(count, |block| BlockWeights::of(&self.folder.block(block)?)))
+    }
+
+    fn load_weights(&self) -> Result<()> {
+        self.resident
+            .iter()
+            .try_for_each(|it| it.get(|| self.read(&self.tables, |_| true)).map(drop))
     }
 
     fn batch_bytes(&self) -> usize {
@@ -190,12 +209,10 @@ impl Scorer for LocalModel {
     }
 }
 
-/// Divides `memory`, less the `fixed` bytes, between score tables of these `sizes` and a batch of
-/// rows. Returns the groups of tables that are in memory together, and the bytes of a batch.
-fn plan(sizes: &[u64], fixed: u64, memory: Option<ByteSize>) -> Result<(Vec<Range<u32>>, u64)> {
-    let (total, largest) = (sizes.iter().sum(), sizes.iter().copied().max().unwrap_or(0));
-
-    let least = fixed + largest + SMALL_BATCH_BYTES;
+/// Returns whether score tables of this `total` size fit in `memory`, less the `fixed` bytes, and
+/// how many bytes a batch of rows gets.
+fn plan(total: u64, fixed: u64, memory: Option<ByteSize>) -> Result<(bool, u64)> {
+    let least = fixed + SMALL_BATCH_BYTES;
     let memory = memory.unwrap_or_else(|| ByteSize(default_memory().0.max(least)));
     if memory.0 < least {
         let least = ByteSize(least.next_multiple_of(1 << 20));
@@ -203,11 +220,10 @@ fn plan(sizes: &[u64], fixed: u64, memory: Option<ByteSize>) -> Result<(Vec<Rang
         return Err(Error::no_capacity(problem));
     }
     let spare = memory.0 - fixed;
-    let batch_bytes = match spare - SMALL_BATCH_BYTES >= total {
-        true => SMALL_BATCH_BYTES,
-        false => (spare / 2).clamp(SMALL_BATCH_BYTES, spare - largest),
-    };
-    Ok((group(sizes, spare - batch_bytes), batch_bytes))
+    Ok(match spare - SMALL_BATCH_BYTES >= total {
+        true => (true, SMALL_BATCH_BYTES),
+        false => (false, SMALL_BATCH_BYTES.max(spare / 3 * 2)),
+    })
 }
 
 /// Returns the memory to use when the user sets no budget: three quarters of the machine's free
@@ -232,29 +248,13 @@ fn memory_without_proc() -> u64 {
     files.into_iter().filter_map(limit_in).fold(free, u64::min)
 }
 
-/// Cuts the tables into runs of at most `limit` bytes.
-fn group(sizes: &[u64], limit: u64) -> Vec<Range<u32>> {
-    let (mut groups, mut start, mut used) = (Vec::new(), 0, 0);
-    for (block, size) in (0..).zip(sizes) {
-        if used + size > limit {
-            groups.push(start..block);
-            (start, used) = (block, 0);
-        }
-        used += size;
-    }
-    groups.push(start..sizes.len() as u32);
-    groups
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
     fn by_default_a_model_stays_in_memory_if_the_machine_has_room() {
-        let sizes = [default_memory().0 / 200; 100];
-        assert_eq!(plan(&sizes, OVERHEAD_BYTES, None).unwrap().0.len(), 1);
-        let sizes = [default_memory().0 / 20; 100];
-        assert!(plan(&sizes, OVERHEAD_BYTES, None).unwrap().0.len() > 1);
+        assert!(plan(default_memory().0 / 2, OVERHEAD_BYTES, None).unwrap().0);
+        assert!(!plan(default_memory().0 * 5, OVERHEAD_BYTES, None).unwrap().0);
     }
 }

@@ -9,9 +9,12 @@ use rotamax_sources::{EncodedRow, LabelMap, RawRow, RowId, ValueCounts};
 use serde::Serialize;
 
 use crate::{
-    BlockWeights, Partial, Provenance, Query, Scored,
+    Blocks, Partial, Provenance, Query, Scored,
     renaming::{RenamedClasses, joint_loss},
 };
+
+/// The memory for a batch of rows, unless a model must read its weights again for each.
+pub(crate) const USUAL_BATCH_BYTES: usize = 8 << 20;
 
 /// One epoch of one model: a folder or a compact file on this machine, or a job on a cluster.
 pub trait Scorer {
@@ -31,15 +34,20 @@ pub trait Scorer {
     fn squared_norm(&self) -> Result<f64>;
     /// Returns `λ`. The objective is the mean loss plus `λ·‖W‖²/2`.
     fn penalty(&self) -> f64;
-    /// Shows `visit` the weights of each class block in turn, with only a few blocks in memory.
-    fn each_block(&self, visit: &mut dyn FnMut(&BlockWeights) -> Result<()>) -> Result<()>;
+    /// Gives access to the class blocks. A model on a cluster first copies them to a temporary file
+    /// in the folder `scratch`.
+    fn blocks(&self, scratch: &Path) -> Result<Blocks<'_>>;
+    /// Reads the weights into memory now, if they belong there, so that no later row waits for that.
+    fn load_weights(&self) -> Result<()> {
+        Ok(())
+    }
     /// Returns how the model was compacted, if it is a compact file.
     fn compaction(&self) -> Option<Compaction> {
         None
     }
     /// Returns how much memory the queries and answers of one call to `score` should take.
     fn batch_bytes(&self) -> usize {
-        8 << 20
+        USUAL_BATCH_BYTES
     }
 }
 

@@ -22,18 +22,19 @@ pub(crate) fn map_in_pool<T: Sync, R: Send>(
 
 /// Adds the tables' share to each query's partial.
 pub(crate) fn score_tables(tables: &[ScoreTable], queries: &[Query], partials: &mut [Partial]) {
-    let score = |(queries, partials): (&[Query], &mut [Partial])| {
-        tables.iter().for_each(|table| table.score(queries, partials));
-    };
-    if rayon::current_thread_index().is_none() {
-        return score((queries, partials));
+    // All threads work on one table at a time, so that its common features stay in their shared cache.
+    for table in tables {
+        if rayon::current_thread_index().is_none() {
+            table.score(queries, partials);
+            continue;
+        }
+        let rows = rows_per_task(queries);
+        let tasks = queries.par_chunks(rows).zip(partials.par_chunks_mut(rows));
+        tasks.for_each(|(queries, partials)| table.score(queries, partials));
     }
-    let rows = rows_per_task(queries);
-    queries.par_chunks(rows).zip(partials.par_chunks_mut(rows)).for_each(score);
 }
 
-/// Returns how many rows one task scores. Long tasks find a table's common features in the cache,
-/// and two tasks for each thread even out the load.
+/// Returns how many rows one task scores. Several tasks for each thread even out the load.
 pub(crate) fn rows_per_task(queries: &[Query]) -> usize {
-    queries.len().div_ceil(2 * rayon::current_num_threads()).clamp(1, 2048)
+    queries.len().div_ceil(4 * rayon::current_num_threads()).clamp(1, 2048)
 }

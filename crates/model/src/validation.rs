@@ -149,11 +149,7 @@ impl ScoringPass {
         {
             let BlockSummary { rows, nonzeros, squared_norm } = summary?;
             self.squared_norm += squared_norm;
-            sizes.push(TableSize {
-                classes: block.classes().len() as u64,
-                rows: rows.into(),
-                nonzeros,
-            });
+            sizes.push(TableSize::of_block(block.classes().len() as u64, rows.into(), nonzeros));
         }
         let features = blocks.first().map_or(0, |block| block.features());
         let bytes = |size: TableSize| size.table_bytes(features) + size.building_bytes();

@@ -129,7 +129,7 @@ impl StepMemory {
         let shared_bytes = table_bytes(TableSize::default()) + VALIDATION_TABLE_BYTES;
         let weight_bytes = layout.blocks().iter().map(|block| {
             let rows = u64::from(block.max_features);
-            let alone_bytes = table_bytes(TableSize { classes, rows, nonzeros: rows * classes });
+            let alone_bytes = table_bytes(TableSize::of_block(classes, rows, rows * classes));
             block.max_stored_bytes.max(VALIDATION_GROUP_BYTES) + alone_bytes.max(shared_bytes)
         });
         let (shape, needs) = (layout.shape, submission.validation_needs);

@@ -9,8 +9,8 @@ use rotamax_base::{ByteSize, Error, Result};
 use rotamax_client::ClusterModel;
 use rotamax_features::Catalogue;
 use rotamax_model::{
-    Abstention, Batches, BlockWeights, CompactModel, Compaction, DEFAULT_PRUNE, LocalModel,
-    Partial, Parts, Provenance, Query, Report, ReportOptions, Scorer, Taxonomy, Weights, compact,
+    Abstention, Batches, Blocks, CompactModel, Compaction, DEFAULT_PRUNE, LocalModel, Partial,
+    Parts, Provenance, Query, Report, ReportOptions, Scorer, Taxonomy, Weights, compact,
     compare::{CompareOptions, Limits, compare},
     explain, predict, row_bytes,
 };
@@ -444,8 +444,9 @@ impl Scorer for Model {
         self.description().penalty()
     }
 
-    fn each_block(&self, visit: &mut dyn FnMut(&BlockWeights) -> Result<()>) -> Result<()> {
-        self.scorer()?.each_block(&mut |block| carry_on().and_then(|()| visit(block)))
+    fn blocks(&self, scratch: &Path) -> Result<Blocks<'_>> {
+        let Blocks { count, read } = self.scorer()?.blocks(scratch)?;
+        Ok(Blocks::new(count as usize, move |block| carry_on().and_then(|()| read(block))))
     }
 
     fn compaction(&self) -> Option<Compaction> {

@@ -90,11 +90,12 @@ pub(crate) struct Predictions<'a> {
 impl Model {
     fn open(source: &Source) -> Result<Self> {
         let scorer: SharedScorer = match source {
-            Source::Path(path) if CompactModel::is_at(path)? => Box::new(CompactModel::load(path)?),
+            Source::Path(path) if CompactModel::is_at(path)? => Box::new(CompactModel::open(path)?),
             Source::Path(path) => Box::new(open_folder(path)?),
             Source::Other(open) => open()?,
         };
-        // This reads a folder's weights, so that a damaged one is never made current.
+        // A model that is damaged, or cannot answer, is never made current.
+        scorer.load_weights()?;
         score_all_classes(&*scorer, &[Query::default()], 1)?;
         scorer.catalogue().prepare_for_queries();
         let identity = Identity {

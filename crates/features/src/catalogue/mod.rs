@@ -4,6 +4,7 @@
 mod column_types;
 mod feature;
 mod header;
+mod index;
 mod inherited_names;
 mod labels;
 mod matching;
@@ -19,7 +20,6 @@ mod vectors;
 
 use std::{
     borrow::Cow,
-    iter::repeat_n,
     sync::{Arc, OnceLock},
 };
 
@@ -27,7 +27,6 @@ use foldhash::HashMap;
 use rotamax_algorithm::{Config, DataStats, InheritedColumns, Limit, Shape};
 use rotamax_base::{Digest, Error, Hasher, Result};
 
-use self::header::damaged;
 pub use self::{
     feature::{CataloguePages, Feature},
     header::{
@@ -40,10 +39,11 @@ pub use self::{
     pages::{Pages, index_name, take_name, write_name},
     unseen::UnseenValues,
 };
-use crate::{
-    featuriser::{FeatureGroups, Featuriser, NumberedRow},
-    key_map::KeyMap,
+use self::{
+    header::damaged,
+    index::{KeyIndex, LANDMARK_SPACING, Landmark},
 };
+use crate::featuriser::{FeatureGroups, Featuriser, NumberedRow};
 use rotamax_sources::{EncodedRow, LabelHash, RawRow, ReadOptions, label_hash, standard_label};
 
 /// The labels and features of a data set, and all that is needed to featurise a new row as the
@@ -53,16 +53,15 @@ pub struct Catalogue {
     header: CatalogueHeader,
     /// The names of the features, as the [`Pages`] have them, end to end.
     pages: Arc<Vec<u8>>,
-    /// For each feature, where its name starts in `pages`. The last entry is where the names end.
-    name_starts: Arc<Vec<usize>>,
+    landmarks: Arc<Vec<Landmark>>,
     /// The key of each feature.
     keys: Arc<Vec<u64>>,
-    /// For each feature, the index of its [`FeatureRun`] in the header.
-    run_of: Arc<Vec<u32>>,
+    /// For each [`FeatureRun`] in the header, the number of the first feature after it.
+    run_ends: Arc<Vec<u32>>,
     featuriser: Featuriser,
     class_by_label: HashMap<LabelHash, u32>,
     /// Finds a feature by its key. Training never needs this, so it is built on first use.
-    feature_by_key: OnceLock<KeyMap>,
+    feature_by_key: Arc<OnceLock<KeyIndex>>,
     /// Finds a matrix's column by its name. It is built on first use.
     index_by_name: OnceLock<NameIndex>,
 }
@@ -84,39 +83,41 @@ impl Catalogue {
         if !header.is_sound() || features > pages.len() {
             return Err(damaged());
         }
-        let (mut keys, mut run_of) = (Vec::with_capacity(features), Vec::with_capacity(features));
-        let (mut name_starts, mut rest) = (Vec::with_capacity(features + 1), &pages[..]);
+        let (mut keys, mut run_ends, mut rest) =
+            (Vec::with_capacity(features), Vec::new(), &pages[..]);
+        let mut landmarks = Vec::with_capacity(features.div_ceil(LANDMARK_SPACING));
         for (place, run) in (0..).zip(runs) {
-            run_of.extend(repeat_n(place, run.features as usize));
+            run_ends.push(keys.len() as u32 + run.features);
             for offset in 0..run.features {
-                name_starts.push(pages.len() - rest.len());
+                if keys.len().is_multiple_of(LANDMARK_SPACING) {
+                    landmarks.push(Landmark { name_start: pages.len() - rest.len(), run: place });
+                }
                 keys.push(header.key_of(place as usize, offset, take_name(&mut rest)?));
             }
         }
         if !rest.is_empty() {
             return Err(damaged());
         }
-        name_starts.push(pages.len());
         Ok(Self {
             pages: pages.into(),
-            name_starts: name_starts.into(),
+            landmarks: landmarks.into(),
             keys: keys.into(),
-            run_of: run_of.into(),
+            run_ends: run_ends.into(),
             ..Self::without_pages(header)
         })
     }
 
     /// Makes a catalogue that can read rows and find their classes, but knows none of the features.
     fn without_pages(header: CatalogueHeader) -> Self {
-        let (pages, name_starts, keys, run_of, feature_by_key, index_by_name) = Default::default();
+        let (pages, landmarks, keys, run_ends, feature_by_key, index_by_name) = Default::default();
         let (class_by_label, featuriser) =
             (header.class_by_label(), Featuriser::new(&header.options));
         Self {
             header,
             pages,
-            name_starts,
+            landmarks,
             keys,
-            run_of,
+            run_ends,
             featuriser,
             class_by_label,
             feature_by_key,
@@ -191,8 +192,7 @@ impl Catalogue {
     fn each_page(&self) -> impl Iterator<Item = &[u8]> {
         let pages = Pages::new(self.shape().features);
         (0..pages.count()).map(move |page| pages.features_on(page)).map(|features| {
-            let [start, end] =
-                [features.start, features.end].map(|it| self.name_starts[it as usize]);
+            let [start, end] = [features.start, features.end].map(|it| self.name_start(it));
             &self.pages[start..end]
         })
     }
@@ -236,7 +236,7 @@ impl Catalogue {
     /// The number of the feature that has this key.
     #[inline]
     pub fn feature_of(&self, key: u64) -> Option<u32> {
-        self.feature_by_key().get(key)
+        self.feature_by_key().get(key, &self.keys)
     }
 
     /// Builds the table of keys now, so that the first query does not wait for it.
@@ -245,12 +245,29 @@ impl Catalogue {
     }
 
     #[inline]
-    fn feature_by_key(&self) -> &KeyMap {
-        self.feature_by_key.get_or_init(|| KeyMap::new(self.keys.iter().copied()))
+    fn feature_by_key(&self) -> &KeyIndex {
+        self.feature_by_key.get_or_init(|| KeyIndex::new(&self.keys))
     }
 
     fn run(&self, feature: u32) -> &FeatureRun {
-        &self.header.contents.runs[self.run_of[feature as usize] as usize]
+        &self.header.contents.runs[self.run_of(feature)]
+    }
+
+    /// The index of the feature's [`FeatureRun`] in the header.
+    #[inline]
+    fn run_of(&self, feature: u32) -> usize {
+        let first = self.landmarks[feature as usize / LANDMARK_SPACING].run as usize;
+        first + self.run_ends[first..].iter().take_while(|&&end| end <= feature).count()
+    }
+
+    /// Where the feature's name starts in `pages`. For the one after the last, it is their end.
+    fn name_start(&self, feature: u32) -> usize {
+        let landmark = self.landmarks.get(feature as usize / LANDMARK_SPACING);
+        let mut rest = &self.pages[landmark.map_or(self.pages.len(), |it| it.name_start)..];
+        for _ in 0..feature as usize % LANDMARK_SPACING {
+            take_name(&mut rest).expect("it was read when the catalogue was made");
+        }
+        self.pages.len() - rest.len()
     }
 
     fn groups(&self) -> Option<&FeatureGroups> {
@@ -281,7 +298,7 @@ impl Catalogue {
     }
 
     fn feature(&self, feature: u32) -> Feature<'_> {
-        let (run, offset) = (self.run_of[feature as usize] as usize, self.bin_of(feature));
+        let (run, offset) = (self.run_of(feature), self.bin_of(feature));
         Feature {
             header: &self.header,
             run,
@@ -291,15 +308,15 @@ impl Catalogue {
     }
 
     fn term(&self, feature: u32) -> &[u8] {
-        let mut stored = &self.pages[self.name_starts[feature as usize]..];
+        let mut stored = &self.pages[self.name_start(feature)..];
         take_name(&mut stored).expect("it was read when the catalogue was made")
     }
 
     /// The feature's place among its number column's bins or its vector's numbers, if it is one.
     fn bin_of(&self, feature: u32) -> Option<u32> {
-        let (earlier, run) = (&self.run_of[..feature as usize], self.run_of[feature as usize]);
+        let first = self.run_ends[..self.run_of(feature)].last().unwrap_or(&0);
         let is_bin = self.groups()?.is_by_place(self.run(feature).group);
-        is_bin.then(|| earlier.iter().rev().take_while(|&&other| other == run).count() as u32)
+        is_bin.then(|| feature - first)
     }
 
     /// Whether the model was trained on a matrix whose columns have names, or has its parent's.
@@ -345,7 +362,7 @@ impl Catalogue {
 
     /// The most memory that the first query adds, for the table of keys.
     pub fn query_memory_bytes(&self) -> u64 {
-        KeyMap::most_memory_bytes(self.shape().features.into())
+        KeyIndex::memory_bytes(self.shape().features.into())
     }
 
     /// Gives a row the numbers and the values that the model's weights apply to. It fails only if a
@@ -356,6 +373,7 @@ impl Catalogue {
                 if self.is_text() { ("text", "numbers") } else { ("numbers", "text") };
             return Err(Error::bad_input(format!("the model reads {model}, but was given {row}")));
         }
+        row.keys.iter().for_each(|&key| self.feature_by_key().prefetch(key));
         let find = |key| self.feature_of(key).map(|feature| (feature, self.run(feature)));
         let NumberedRow { mut features, mut values, .. } =
             self.number(&row.keys, &row.values, find);

@@ -4,14 +4,12 @@
 //! together. A class's place in that order is its **position**.
 
 use std::{
-    fs::File,
-    io::{self, Read, Seek, SeekFrom, Write},
+    io::{self, Write},
     ops::Range,
 };
 
 use bytemuck::{Pod, Zeroable, cast_slice};
 use rayon::prelude::*;
-use rotamax_base::{Digest, Hasher};
 use serde::{Deserialize, Serialize};
 use zstd::bulk::Compressor;
 
@@ -37,7 +35,7 @@ const FRAMES_AT_ONCE: usize = 4;
 
 /// Where the header has the checksum.
 pub(super) const CHECKSUM_BYTES: Range<usize> = 8..40;
-const CHECKSUM_CHUNK_BYTES: usize = 1 << 20;
+pub(super) const CHECKSUM_CHUNK_BYTES: usize = 1 << 20;
 const SECTION_ALIGNMENT: usize = 64;
 
 /// The first bytes of the file.
@@ -151,18 +149,17 @@ impl Vocabulary {
         let expand = |(frame, piece)| zstd::bulk::decompress_to_buffer(frame, piece).ok();
         let pieces = frames.into_par_iter().zip(plain.par_chunks_mut(FRAME_BYTES));
         let plain_bytes = pieces.map(expand).sum::<Option<usize>>()?;
-        let (numbers, catalogue) =
-            plain[..plain_bytes].split_at_checked(features.checked_mul(8)?)?;
+        plain.truncate(plain_bytes);
+        let numbers = plain.get(..features.checked_mul(8)?)?;
         let bytes_of = |table: usize, feature: usize| {
             std::array::from_fn(|byte| numbers[(4 * table + byte) * features + feature])
         };
-        Some(Self {
-            units: (0..features).map(|feature| f32::from_le_bytes(bytes_of(0, feature))).collect(),
-            lengths: (0..features)
-                .map(|feature| u32::from_le_bytes(bytes_of(1, feature)))
-                .collect(),
-            catalogue: catalogue.to_vec(),
-        })
+        let units = (0..features).map(|feature| f32::from_le_bytes(bytes_of(0, feature))).collect();
+        let lengths =
+            (0..features).map(|feature| u32::from_le_bytes(bytes_of(1, feature))).collect();
+        plain.drain(..8 * features);
+        plain.shrink_to_fit();
+        Some(Self { units, lengths, catalogue: plain })
     }
 }
 
@@ -219,36 +216,4 @@ impl<W: Write> VocabularyWriter<W> {
         self.plain.clear();
         Ok(())
     }
-}
-
-/// Like [`checksum`], but reads the file a chunk at a time.
-pub(super) fn checksum_of_file(mut file: &File) -> io::Result<Digest> {
-    let (mut hasher, mut chunk) = (Hasher::default(), Vec::new());
-    file.seek(SeekFrom::Start(CHECKSUM_BYTES.end as u64))?;
-    while file.take(CHECKSUM_CHUNK_BYTES as u64).read_to_end(&mut chunk)? > 0 {
-        hasher.update(&Digest::of(&chunk).0);
-        chunk.clear();
-    }
-    Ok(hasher.finish())
-}
-
-/// Returns the checksum of every byte after the checksum field. It is a hash of the hashes of
-/// chunks, so that several threads can check a large file.
-pub(super) fn checksum(file: &[u8]) -> Digest {
-    let chunks = file[CHECKSUM_BYTES.end..].par_chunks(CHECKSUM_CHUNK_BYTES);
-    let mut hasher = Hasher::default();
-    for digest in chunks.map(Digest::of).collect::<Vec<_>>() {
-        hasher.update(&digest.0);
-    }
-    hasher.finish()
-}
-
-/// Returns the running totals of `lengths`, starting from zero.
-pub(super) fn list_starts(lengths: &[u32]) -> Vec<usize> {
-    let mut end = 0;
-    let ends = lengths.iter().map(|&length| {
-        end += length as usize;
-        end
-    });
-    std::iter::once(0).chain(ends).collect()
 }

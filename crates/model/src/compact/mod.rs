@@ -5,9 +5,11 @@
 //! two bytes for each weight.
 
 mod format;
+mod lists;
 mod reader;
-mod scoring;
 mod source;
+mod stored;
+mod tables;
 mod writer;
 
 pub use self::{

@@ -1,27 +1,30 @@
-//! Opens a compact file. Once the checksum has been verified, the weights are used in place,
-//! without being decoded.
+//! Opens a compact file, and scores rows with it.
 
 use std::{
     fs::File,
-    io::{Read, Seek, Write},
+    io::{Read, Write},
     path::{Path, PathBuf},
 };
 
-use bytemuck::{cast_slice, pod_read_unaligned};
-use rayon::prelude::*;
-use rotamax_base::{Buffer, Digest, Error, FormatVersion, Result, address::in_s3};
+use bytemuck::{pod_collect_to_vec, pod_read_unaligned};
+use rotamax_base::{Digest, Error, FormatVersion, Result, address::in_s3};
 use rotamax_features::Catalogue;
 use rotamax_sources::bucket::Key;
 
 use super::{
-    format::{Description, Header, MAGIC, Sections, VERSION, Vocabulary, checksum, list_starts},
-    scoring::Table,
+    format::{
+        CHECKSUM_BYTES, CHECKSUM_CHUNK_BYTES, Description, Header, MAGIC, VERSION, Vocabulary,
+    },
+    stored::Stored,
+    tables::Layout,
     writer::replace,
 };
-use crate::{BlockWeights, Compaction, Partial, Provenance, Query, Scorer};
-
-/// A task scores at least this many pairs of row and class, so that it is worth handing out.
-const SCORES_PER_TASK: usize = 200_000;
+use crate::{
+    Blocks, Compaction, Partial, Provenance, Query, ScoreTable, Scorer,
+    resident::{Resident, features_of},
+    scoring::FeatureSet,
+    threads::score_tables,
+};
 
 fn fetch(address: &str) -> Result<File> {
     let missing = || Error::bad_input("there is no such model").at(address);
@@ -31,18 +34,12 @@ fn fetch(address: &str) -> Result<File> {
 /// A model in a compact file. It scores on the threads of the current rayon pool.
 pub struct CompactModel {
     path: PathBuf,
-    bytes: Buffer,
-    version: u32,
-    sections: Sections,
+    file: Stored,
     checksum: Digest,
     description: Description,
     catalogue: Catalogue,
-    /// For each feature, the weight that a stored 1 stands for.
-    units: Vec<f32>,
-    /// Where each feature's list starts, and where the last one ends.
-    starts: Vec<usize>,
-    /// The position of each class.
-    positions: Vec<u32>,
+    layout: Layout,
+    resident: Resident,
 }
 
 impl CompactModel {
@@ -55,86 +52,106 @@ impl CompactModel {
         }
     }
 
+    /// Opens and checks the file. Its weights are read when rows need them, which fails if it has
+    /// been overwritten meanwhile. It may be replaced or deleted.
+    pub fn open(path: &Path) -> Result<Self> {
+        Self::new(path, false)
+    }
+
     /// Copies the file into memory, so that nothing that later happens to it can affect the model.
     pub fn load(path: &Path) -> Result<Self> {
+        Self::new(path, true)
+    }
+
+    fn new(path: &Path, is_copied: bool) -> Result<Self> {
         let fetched = in_s3(path).map(fetch).transpose()?;
         let open = || {
-            let (mut file, mut start) = (fetched.map_or_else(|| File::open(path), Ok)?, Vec::new());
-            (&file).take(MAGIC.len() as u64).read_to_end(&mut start)?;
-            if start != MAGIC {
+            let (file, mut start) = (fetched.map_or_else(|| File::open(path), Ok)?, Vec::new());
+            (&file).take(size_of::<Header>() as u64).read_to_end(&mut start)?;
+            if !start.starts_with(&MAGIC) {
                 return Err(Error::bad_input("it is neither a model's folder nor a compact model"));
+            } else if start.len() < size_of::<Header>() {
+                return Err(damaged("it is cut short"));
             }
-            let mut bytes = Buffer::zeroed(file.metadata()?.len() as usize);
-            file.rewind()?;
-            file.read_exact(&mut bytes)?;
-            Self::parse(bytes, path)
+            Self::parse(pod_read_unaligned(&start), Stored::new(file, is_copied)?, path)
         };
         open().map_err(|error| error.at(path.display()))
     }
 
     /// Writes a copy of the file, which appears whole or not at all.
     pub fn copy_to(&self, out: &Path) -> Result<()> {
-        replace(out, |mut file, _| Ok(file.write_all(&self.bytes)?))
-    }
-
-    fn parse(bytes: Buffer, path: &Path) -> Result<Self> {
-        let header = bytes.get(..size_of::<Header>()).ok_or_else(|| damaged("it is cut short"))?;
-        let header: Header = pod_read_unaligned(header);
-        if !(1..VERSION).contains(&header.version) {
-            FormatVersion::new("the compact format", VERSION).check(header.version)?;
-        }
-        let sections = header.sections().filter(|sections| sections.lists.end == bytes.len());
-        let sections = sections.ok_or_else(|| damaged("it is not as long as its header says"))?;
-        if checksum(&bytes).0 != header.checksum {
-            return Err(damaged("it does not match its checksum"));
-        }
-        let description = serde_json::from_slice(&bytes[sections.description.clone()])
-            .map_err(|error| damaged(&format!("its description cannot be read ({error})")))?;
-        let stored = &bytes[sections.vocabulary.clone()];
-        let Vocabulary { units, lengths, catalogue } = match header.version {
-            1 => Vocabulary {
-                units: cast_slice(&bytes[sections.units.clone()]).to_vec(),
-                lengths: cast_slice(&bytes[sections.lengths.clone()]).to_vec(),
-                catalogue: stored.to_vec(),
-            },
-            _ => Vocabulary::expand(stored, header.features as usize)
-                .ok_or_else(|| damaged("its vocabulary cannot be expanded"))?,
-        };
-        let (catalogue, starts) = (Catalogue::from_bytes(&catalogue)?, list_starts(&lengths));
-        let shape = catalogue.shape();
-        let is_consistent = (shape.classes, shape.features.into())
-            == (header.classes, header.features)
-            && starts.last() == Some(&sections.lists.len());
-        let positions = invert(cast_slice(&bytes[sections.classes.clone()]))
-            .filter(|_| is_consistent)
-            .ok_or_else(|| damaged("it contradicts itself"))?;
-        let (checksum, version) = (Digest(header.checksum), header.version);
-        Ok(Self {
-            path: path.to_owned(),
-            bytes,
-            version,
-            sections,
-            checksum,
-            description,
-            catalogue,
-            units,
-            starts,
-            positions,
+        replace(out, |mut copy, _| {
+            copy.write_all(&[&MAGIC[..], &self.checksum.0].concat())?;
+            let (len, mut room) = (self.file.len(), Vec::new());
+            for start in (CHECKSUM_BYTES.end..len).step_by(CHECKSUM_CHUNK_BYTES) {
+                let chunk = start..len.min(start + CHECKSUM_CHUNK_BYTES);
+                copy.write_all(self.file.read(chunk, &mut room)?)?;
+            }
+            Ok(())
         })
     }
 
-    fn table(&self) -> Table<'_> {
-        let section = |range: &std::ops::Range<usize>| &self.bytes[range.clone()];
-        Table {
-            classes: cast_slice(section(&self.sections.classes)),
-            positions: &self.positions,
-            intercepts: cast_slice(section(&self.sections.intercepts)),
-            units: &self.units,
-            has_wide_entries: self.version == 1,
-            starts: &self.starts,
-            odds_compression: self.description.odds_compression,
-            lists: section(&self.sections.lists),
+    fn parse(header: Header, file: Stored, path: &Path) -> Result<Self> {
+        if !(1..VERSION).contains(&header.version) {
+            FormatVersion::new("the compact format", VERSION).check(header.version)?;
         }
+        let sections = header.sections().filter(|sections| sections.lists.end == file.len());
+        let sections = sections.ok_or_else(|| damaged("it is not as long as its header says"))?;
+        if file.checksum().0 != header.checksum {
+            return Err(damaged("it does not match its checksum"));
+        }
+        let mut room = Vec::new();
+        let description: Description =
+            serde_json::from_slice(file.read(sections.description, &mut room)?)
+                .map_err(|error| damaged(&format!("its description cannot be read ({error})")))?;
+        let classes: Vec<u32> = pod_collect_to_vec(file.read(sections.classes, &mut room)?);
+        let intercepts = pod_collect_to_vec(file.read(sections.intercepts, &mut room)?);
+        let Vocabulary { units, lengths, catalogue } = match header.version {
+            1 => Vocabulary {
+                units: pod_collect_to_vec(file.read(sections.units, &mut room)?),
+                lengths: pod_collect_to_vec(file.read(sections.lengths, &mut room)?),
+                catalogue: file.read(sections.vocabulary, &mut room)?.to_vec(),
+            },
+            _ => Vocabulary::expand(
+                file.read(sections.vocabulary, &mut room)?,
+                header.features as usize,
+            )
+            .ok_or_else(|| damaged("its vocabulary cannot be expanded"))?,
+        };
+        drop(room);
+        let catalogue = Catalogue::from_bytes(&catalogue)?;
+        let shape = catalogue.shape();
+        let list_bytes: usize = lengths.iter().map(|&length| length as usize).sum();
+        if (shape.classes, shape.features.into()) != (header.classes, header.features)
+            || list_bytes != sections.lists.len()
+            || !has_each_class_once(&classes)
+        {
+            return Err(damaged("it contradicts itself"));
+        }
+        let layout = Layout {
+            classes,
+            intercepts,
+            odds_compression: description.odds_compression,
+            units,
+            lengths,
+            first_vector_feature: shape.sparse_features(),
+            start: sections.lists.start,
+            has_wide_entries: header.version == 1,
+        };
+        let (path, checksum) = (path.to_owned(), Digest(header.checksum));
+        Ok(Self {
+            path,
+            file,
+            checksum,
+            description,
+            catalogue,
+            layout,
+            resident: Resident::default(),
+        })
+    }
+
+    fn tables(&self, wanted: Option<&FeatureSet>) -> Result<Vec<ScoreTable>> {
+        self.layout.tables(&self.file, wanted).map_err(|error| error.at(self.path.display()))
     }
 }
 
@@ -152,9 +169,18 @@ impl Scorer for CompactModel {
     }
 
     fn score(&self, queries: &[Query], top: u32) -> Result<Vec<Partial>> {
-        let (table, rows) = (self.table(), SCORES_PER_TASK.div_ceil(self.positions.len()));
-        let queries = queries.par_iter().with_min_len(rows);
-        Ok(queries.map(|query| table.answer(query, top)).collect())
+        let mut partials = vec![Partial::new(top); queries.len()];
+        if self.resident.is_worth_loading(queries) {
+            score_tables(self.resident.get(|| self.tables(None))?, queries, &mut partials);
+        } else {
+            let wanted = features_of(queries, self.catalogue.shape().features);
+            score_tables(&self.tables(Some(&wanted))?, queries, &mut partials);
+        }
+        Ok(partials)
+    }
+
+    fn load_weights(&self) -> Result<()> {
+        self.resident.get(|| self.tables(None)).map(drop)
     }
 
     fn squared_norm(&self) -> Result<f64> {
@@ -165,24 +191,21 @@ impl Scorer for CompactModel {
         self.description.penalty
     }
 
-    fn each_block(&self, _: &mut dyn FnMut(&BlockWeights) -> Result<()>) -> Result<()> {
+    fn blocks(&self, _: &Path) -> Result<Blocks<'_>> {
         Err(Error::bad_input("the model is compact already; use its folder or its job instead"))
     }
 
     fn compaction(&self) -> Option<Compaction> {
         let Description { source_weights, kept_weights, prune, .. } = self.description;
-        let (checksum, bytes) = (self.checksum, self.bytes.len() as u64);
+        let (checksum, bytes) = (self.checksum, self.file.len() as u64);
         Some(Compaction { checksum, bytes, source_weights, kept_weights, prune })
     }
 }
 
-/// Returns the position of each class, or `None` unless each class has exactly one.
-fn invert(classes: &[u32]) -> Option<Vec<u32>> {
-    let mut positions = vec![u32::MAX; classes.len()];
-    for (position, &class) in (0..).zip(classes) {
-        *positions.get_mut(class as usize)? = position;
-    }
-    (!positions.is_empty() && !positions.contains(&u32::MAX)).then_some(positions)
+fn has_each_class_once(classes: &[u32]) -> bool {
+    let mut sorted = classes.to_vec();
+    sorted.sort_unstable();
+    !sorted.is_empty() && sorted.into_iter().eq(0..classes.len() as u32)
 }
 
 fn damaged(problem: &str) -> Error {

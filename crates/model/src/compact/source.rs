@@ -5,7 +5,7 @@ use std::path::Path;
 use rotamax_base::Result;
 use rotamax_features::{CatalogueHeader, CataloguePages};
 
-use crate::{BlockWeights, Provenance, Scorer, UnloadedFolder};
+use crate::{BlockWeights, Blocks, Provenance, Scorer, UnloadedFolder};
 
 /// A model that can be read from start to end. Unlike a [`Scorer`], it need not have the names of its
 /// features in memory.
@@ -22,8 +22,8 @@ pub trait CompactSource {
     fn squared_norm(&self) -> Result<f64>;
     /// See [`Scorer::penalty`].
     fn penalty(&self) -> f64;
-    /// See [`Scorer::each_block`].
-    fn each_block(&self, visit: &mut dyn FnMut(&BlockWeights) -> Result<()>) -> Result<()>;
+    /// See [`Scorer::blocks`].
+    fn blocks(&self, scratch: &Path) -> Result<Blocks<'_>>;
 }
 
 impl CompactSource for &dyn Scorer {
@@ -51,8 +51,8 @@ impl CompactSource for &dyn Scorer {
         Scorer::penalty(*self)
     }
 
-    fn each_block(&self, visit: &mut dyn FnMut(&BlockWeights) -> Result<()>) -> Result<()> {
-        Scorer::each_block(*self, visit)
+    fn blocks(&self, scratch: &Path) -> Result<Blocks<'_>> {
+        Scorer::blocks(*self, scratch)
     }
 }
 
@@ -81,8 +81,7 @@ impl CompactSource for UnloadedFolder {
         self.manifest().penalty
     }
 
-    fn each_block(&self, visit: &mut dyn FnMut(&BlockWeights) -> Result<()>) -> Result<()> {
-        let mut blocks = 0..self.manifest().class_blocks.len() as u32;
-        blocks.try_for_each(|block| visit(&BlockWeights::of(&self.block(block)?)?))
+    fn blocks(&self, _: &Path) -> Result<Blocks<'_>> {
+        Ok(Blocks::new(self.manifest().class_blocks.len(), |it| BlockWeights::of(&self.block(it)?)))
     }
 }

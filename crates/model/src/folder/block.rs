@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytemuck::cast_slice;
-use rotamax_algorithm::{Calibration, ClassBlock};
+use rotamax_algorithm::{Calibration, ClassBlock, FeatureWeights, LANES};
 use rotamax_base::{Buffer, Digest, Error, Hasher, Result};
 use safetensors::Dtype;
 
@@ -111,6 +111,13 @@ impl Weights for StoredBlock {
         }
     }
 
+    fn first_vector_feature(&self) -> u32 {
+        match self {
+            Self::Sparse(block) => block.first_vector_feature(),
+            Self::Dense(_) => u32::MAX,
+        }
+    }
+
     fn calibration(&self) -> Calibration {
         match self {
             Self::Sparse(block) => block.calibration(),
@@ -129,5 +136,33 @@ impl Weights for StoredBlock {
             visit(Row { feature, weights, lanes });
         }
         Ok(())
+    }
+
+    fn each_stored_row(
+        &self,
+        mut wanted: impl FnMut(u32) -> bool,
+        mut visit: impl FnMut(usize, FeatureWeights),
+    ) -> Result<()> {
+        if let Self::Sparse(block) = self {
+            return block.each_stored_row(wanted, visit);
+        }
+        self.each_row(|Row { feature, weights, .. }| {
+            let weights = if wanted(feature) { weights } else { &[] };
+            for (first, weights) in (0..).step_by(LANES).zip(weights.chunks(LANES)) {
+                let mut rest = [0.0; LANES];
+                rest[..weights.len()].copy_from_slice(weights);
+                // Two integers of 16 bits have all the digits of an `f32`.
+                for _ in 0..2 {
+                    let largest = rest.iter().fold(0.0, |largest, it| it.abs().max(largest));
+                    let unit = largest / f32::from(i16::MAX);
+                    let multiples = rest.map(|weight| (weight / unit) as i16);
+                    visit(first, FeatureWeights { feature, multiples: &multiples, unit });
+                    for (weight, multiple) in rest.iter_mut().zip(multiples) {
+                        *weight =
+                            (f64::from(*weight) - f64::from(multiple) * f64::from(unit)) as f32;
+                    }
+                }
+            }
+        })
     }
 }

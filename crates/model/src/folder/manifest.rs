@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use rotamax_algorithm::{Config, Shape, fingerprint};
+use rotamax_algorithm::{Config, LANES, Shape, fingerprint};
 use rotamax_base::{Digest, Error, Result};
 use rotamax_features::CatalogueHeader;
 use serde::{Deserialize, Serialize};
@@ -78,15 +78,17 @@ pub struct BlockEntry {
     pub squared_norm: f64,
 }
 
-impl BlockEntry {
-    /// Returns the figures that decide how much memory scoring the block takes.
-    pub fn size(&self) -> TableSize {
-        let (classes, rows) = (self.classes.into(), self.stored_rows.into());
-        TableSize { classes, rows, nonzeros: self.nonzeros }
-    }
-}
-
 impl Manifest {
+    /// Returns the figures that decide how much memory scoring each class block takes.
+    pub fn table_sizes(&self) -> impl Iterator<Item = TableSize> {
+        self.class_blocks.iter().map(|block| {
+            let (classes, rows) = (u64::from(block.classes), u64::from(block.stored_rows));
+            // See `StoredBlock::each_stored_row`.
+            let parts = if self.is_dense() { 2 * classes.div_ceil(LANES as u64) } else { 1 };
+            TableSize::of_block(classes, parts * rows, parts * block.nonzeros)
+        })
+    }
+
     pub(super) fn parse(json: &[u8]) -> Result<Self> {
         #[derive(Deserialize)]
         struct Version {

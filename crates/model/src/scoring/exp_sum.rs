@@ -1,75 +1,136 @@
 //! A sum of exponentials whose bits do not depend on the order of its terms.
 //!
 //! Scores have no bound, so one fixed point will not do, and rescaling by a running maximum rounds
-//! differently in each order. Instead the scores are cut into bands of 32, and each term is added
-//! exactly to its own band's integer. Only the highest band and the one below it are kept: a
-//! lower one is dropped whenever it comes, and each of its terms is under e^−32 of the total.
+//! differently in each order. Instead the terms are sorted into *bands* of 16 powers of two, and each
+//! is added exactly to its own band's integer. Only the four highest bands are kept: a lower one is
+//! dropped whenever it comes, and each of its terms is under 2^−43 of the total.
 
-use std::sync::LazyLock;
+use std::f64::consts::{LN_2, LOG2_E};
 
-use rotamax_kernel::{exp, ln};
+use rotamax_kernel::exp;
 use serde::{Deserialize, Serialize};
 
-const BAND: f64 = 32.0;
+const BAND_BITS: u32 = 16;
+const KEPT_BANDS: usize = 4;
+pub(super) const TERMS_AT_ONCE: usize = 8;
+const FRACTION_BITS: u32 = f32::MANTISSA_DIGITS - 1;
 
-/// The integer for a term at the lower end (the *foot*) of its band. A term at the upper end takes
-/// 83 bits of the 128.
-const ONE: f64 = (1 << 30) as f64;
+/// The integer for a term at the lower end of its band.
+const ONE: f64 = (1 << FRACTION_BITS) as f64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct ExpSum {
-    /// The foot of the highest band: a multiple of [`BAND`].
-    foot: f64,
-    /// The sum of the terms in the highest band.
-    highest: u128,
-    /// The sum of the terms in the band below it.
-    below: u128,
+    /// The number of the highest band, which starts at `2^(16·band)`. It is a whole number.
+    #[serde(with = "short_number")]
+    band: f64,
+    /// The sum of the terms in that band, and in each of those below it.
+    sums: [u64; KEPT_BANDS],
+}
+
+/// Sends an `f64` as an integer with its bytes reversed, in which a small whole number is short.
+mod short_number {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(number: &f64, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_u64(number.to_bits().swap_bytes())
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<f64, D::Error> {
+        u64::deserialize(from).map(|bits| f64::from_bits(bits.swap_bytes()))
+    }
+}
+
+/// Returns the exponent of the positive normal number that has these bits.
+fn exponent(bits: u32) -> i32 {
+    (bits >> FRACTION_BITS) as i32 - (f32::MAX_EXP - 1)
+}
+
+/// Returns the place of `e^score` among the bands.
+fn in_bands(score: f32) -> f64 {
+    f64::from(score) * (LOG2_E / f64::from(BAND_BITS))
+}
+
+/// Returns how many times larger a term is than one that lies `bands` below it.
+fn growth(bands: f64) -> f64 {
+    exp(bands * (LN_2 * f64::from(BAND_BITS)))
 }
 
 impl ExpSum {
-    pub const EMPTY: Self = Self { foot: f64::MIN, highest: 0, below: 0 };
+    pub const EMPTY: Self = Self { band: f64::MIN, sums: [0; KEPT_BANDS] };
 
-    /// Returns a sum of the single term `factor · e^score`.
-    #[inline(always)]
+    /// Returns a sum of the single term `factor · e^score`, for a factor from 1 to 32.
     pub fn term(score: f32, factor: f64) -> Self {
-        let score = f64::from(score);
-        let foot = (score / BAND).floor() * BAND;
-        let highest = (factor * exp_in_band(score - foot) * ONE) as u128;
-        Self { foot, highest, below: 0 }
+        let band = in_bands(score).floor();
+        Self { band, sums: [(factor * growth(in_bands(score) - band) * ONE) as u64, 0, 0, 0] }
+    }
+
+    /// Returns the sum of some terms, each of which is zero or a positive normal number.
+    #[inline(always)]
+    pub fn of(terms: &[[f32; TERMS_AT_ONCE]]) -> Self {
+        let mut largest = 0;
+        for term in terms.as_flattened() {
+            largest = largest.max(term.to_bits());
+        }
+        if largest == 0 {
+            return Self::EMPTY;
+        }
+        let highest = exponent(largest).div_euclid(BAND_BITS as i32);
+        let two_to = |power: i32| f64::from_bits(((power + 1023) as u64) << 52);
+        let foot = |depth: usize| (highest - depth as i32) * BAND_BITS as i32;
+        // A band's terms span 40 bits, so an `f64` adds thousands of them exactly.
+        let mut lanes = [[0.0; TERMS_AT_ONCE]; KEPT_BANDS];
+        for terms in terms {
+            // This keeps the compiler from putting several rounds of the loop in one vector.
+            std::hint::black_box(());
+            for (depth, lanes) in lanes.iter_mut().enumerate() {
+                let (low, high) = (two_to(foot(depth)), two_to(foot(depth) + BAND_BITS as i32));
+                for (lane, &term) in lanes.iter_mut().zip(terms) {
+                    let term = f64::from(term);
+                    *lane += if (term >= low) & (term < high) { term } else { 0.0 };
+                }
+            }
+        }
+        let mut sums = [0; KEPT_BANDS];
+        for (depth, sum) in sums.iter_mut().enumerate() {
+            *sum = (std::hint::black_box(lanes[depth]).iter().sum::<f64>()
+                * two_to(-foot(depth))
+                * ONE) as i64 as u64;
+        }
+        Self { band: highest.into(), sums }
+    }
+
+    /// Returns the sum of one positive normal number.
+    pub fn of_one(term: f32) -> Self {
+        let (exponent, width) = (exponent(term.to_bits()), BAND_BITS as i32);
+        let digits = u64::from(term.to_bits() % ONE as u32 + ONE as u32);
+        Self {
+            band: exponent.div_euclid(width).into(),
+            sums: [digits << exponent.rem_euclid(width), 0, 0, 0],
+        }
     }
 
     #[inline(always)]
     pub fn add(&mut self, mut other: Self) {
-        if other.foot > self.foot {
+        if other.band > self.band {
             std::mem::swap(self, &mut other);
         }
-        if other.foot == self.foot {
-            self.highest = self.highest.saturating_add(other.highest);
-            self.below = self.below.saturating_add(other.below);
-        } else if self.foot - other.foot == BAND {
-            self.below = self.below.saturating_add(other.highest);
+        let depth = (self.band - other.band) as usize;
+        for (sum, other) in self.sums.iter_mut().skip(depth).zip(other.sums) {
+            *sum = sum.saturating_add(other);
         }
     }
 
-    /// Returns `ln(e^score / sum)`.
-    pub fn log_share(&self, score: f32) -> f64 {
-        let sum = (self.highest as f64 + self.below as f64 * exp(-BAND)) / ONE;
-        (f64::from(score) - self.foot - ln(sum)).min(0.0)
+    /// Whether a [`term`](Self::term) with this score, or a lower one, would be dropped.
+    #[inline(always)]
+    pub fn ignores(&self, score: f32) -> bool {
+        self.band - in_bands(score).floor() >= KEPT_BANDS as f64
     }
-}
 
-/// `e^x` for `x` from 0 to [`BAND`], to a relative error under 1e-9. It is taken once for each class
-/// block and query, and is several times faster than [`exp`].
-#[inline(always)]
-fn exp_in_band(x: f64) -> f64 {
-    const STEPS_PER_UNIT: usize = 8;
-    static STEPS: LazyLock<[f64; BAND as usize * STEPS_PER_UNIT + 1]> =
-        LazyLock::new(|| std::array::from_fn(|step| exp(step as f64 / STEPS_PER_UNIT as f64)));
-    let step = (x * STEPS_PER_UNIT as f64 + 0.5) as u32;
-    let r = x - f64::from(step) / STEPS_PER_UNIT as f64;
-    // The Taylor series of e^r to r⁵, grouped so that its three parts are worked out side by side.
-    let (square, high) = (r * r, 1.0 / 24.0 + r * (1.0 / 120.0));
-    STEPS[step as usize] * ((1.0 + r) + square * ((0.5 + r * (1.0 / 6.0)) + square * high))
+    /// Returns the sum divided by `e^score`.
+    pub fn relative_to(&self, score: f32) -> f64 {
+        let lower = |below: f64, &sum: &u64| sum as f64 + below / f64::from(1 << BAND_BITS);
+        self.sums.iter().rfold(0.0, lower) / ONE * growth(self.band - in_bands(score))
+    }
 }
 
 #[cfg(test)]
@@ -78,14 +139,20 @@ mod tests {
 
     use super::*;
 
+    /// Whole scores of a moderate size are added as numbers, all at once, and the others one by one.
     fn total(scores: &[f32]) -> ExpSum {
-        let mut sum = ExpSum::EMPTY;
-        scores.iter().for_each(|&score| sum.add(ExpSum::term(score, 1.0)));
+        let is_plain = |score: &&f32| score.abs() < 80.0 && score.fract() == 0.0;
+        let (plain, others): (Vec<f32>, Vec<f32>) = scores.iter().partition(is_plain);
+        let mut sum = ExpSum::of(&Vec::from_iter(
+            plain.iter().map(|it| [0.0, it.exp(), 0.0, 0.0, 0.0, 0.0, 0.0, 0.0]),
+        ));
+        others.iter().for_each(|&score| sum.add(ExpSum::term(score, 1.0)));
         sum
     }
 
     fn scores() -> impl Strategy<Value = Vec<f32>> {
-        let score = prop_oneof![50 => -100.0..100_f32, 1 => -1e30..1e30_f32, 5 => Just(32.0)];
+        let whole = (-100..100_i8).prop_map(f32::from);
+        let score = prop_oneof![25 => -100.0..100_f32, 25 => whole, 1 => -1e30..1e30_f32];
         prop::collection::vec(score, 1..40)
     }
 
@@ -102,10 +169,11 @@ mod tests {
         }
 
         #[test]
-        fn shares_add_up_to_one(scores in scores()) {
-            let sum = total(&scores);
-            let shares: f64 = scores.iter().map(|&score| sum.log_share(score).exp()).sum();
-            prop_assert!((shares - 1.0).abs() < 1e-7, "{shares}");
+        fn it_is_the_sum(scores in scores()) {
+            let largest = scores.iter().copied().fold(f32::MIN, f32::max);
+            let terms = scores.iter().map(|&score| (f64::from(score) - f64::from(largest)).exp());
+            let ratio = total(&scores).relative_to(largest) / terms.sum::<f64>();
+            prop_assert!((ratio - 1.0).abs() < 2e-7, "{ratio}");
         }
     }
 }

@@ -3,7 +3,7 @@
 /// A bitmap of features with running counts. It takes two bits for each feature of the model, and
 /// finds a member's rank in one read.
 #[derive(Clone, Debug)]
-pub(super) struct FeatureSet {
+pub(crate) struct FeatureSet {
     words: Vec<Word>,
     len: u32,
 }
@@ -20,9 +20,9 @@ impl FeatureSet {
     /// order, and those out of range are left out.
     pub fn new(features: u32, members: impl Iterator<Item = u32>) -> Self {
         let mut words = vec![Word::default(); features.div_ceil(32) as usize];
-        for feature in members.filter(|&feature| feature < features) {
+        members.filter(|&feature| feature < features).for_each(|feature| {
             words[feature as usize / 32].present |= 1 << (feature % 32);
-        }
+        });
         let mut len = 0;
         for word in &mut words {
             word.before = len;
@@ -34,6 +34,16 @@ impl FeatureSet {
     /// Returns the memory that any set takes in a model with this many features.
     pub fn memory_bytes(features: u32) -> u64 {
         u64::from(features.div_ceil(32)) * size_of::<Word>() as u64
+    }
+
+    pub fn own_bytes(&self) -> u64 {
+        size_of_val(&*self.words) as u64
+    }
+
+    /// Begins to fetch what [`Self::rank`] will read.
+    #[inline(always)]
+    pub fn prefetch(&self, feature: u32) {
+        rotamax_kernel::prefetch(self.words.as_ptr().wrapping_add(feature as usize / 32), 1);
     }
 
     pub fn len(&self) -> u32 {

@@ -3,20 +3,31 @@
 //! Each class block adds its share to a [`Partial`] for each [`Query`]. Partials merge in any
 //! order to the same bits, so a cluster's answer is one machine's answer.
 
+mod block_sums;
+mod builder;
+mod entries;
 mod exp_sum;
 mod feature_set;
+mod lists;
+mod matrix;
 mod partial;
 mod selection;
+mod size;
 mod table;
 mod weights;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::weights::MAX_WIDTH;
+pub(crate) use self::{
+    builder::SortedBuilder, feature_set::FeatureSet, size::MAX_BLOCKS, table::Columns,
+    weights::MAX_WIDTH,
+};
 pub use self::{
+    builder::TableBuilder,
     partial::{Partial, Scored},
     selection::{ReadAt, Selection, streamed_squared_norm},
-    table::{ScoreTable, TableSize},
+    size::TableSize,
+    table::ScoreTable,
     weights::{BlockSummary, Row, Weights},
 };
 

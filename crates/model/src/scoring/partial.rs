@@ -1,9 +1,12 @@
 //! The share of a query's answer that comes from some of the class blocks.
 
-use rotamax_kernel::{exp, fast_exp, ln, lowering_of_best_score};
+use rotamax_kernel::{LANES, exp, fast_exp, ln, lowering_of_best_score, set_bits};
 use serde::{Deserialize, Serialize};
 
-use super::exp_sum::ExpSum;
+use super::{
+    block_sums::{BlockScores, HIGHEST_FAINT_SCORE, RUN, TRUSTED, quick_exp},
+    exp_sum::ExpSum,
+};
 
 /// A class with the score that a query gave it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,6 +27,16 @@ impl Scored {
 /// Scores are summed as multiples of this, so that the order of the terms changes no bit.
 const SCORE_SUM_UNIT: f64 = 1.0 / (1 << 24) as f64;
 
+/// The block that has the largest score so far. Its sum is kept apart and more precisely, because
+/// the odds of the best class depend on its smallest terms. Blocks are ranked field by field.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Serialize, Deserialize)]
+struct LeadingBlock {
+    largest: f32,
+    /// See [`BlockScores::rest`].
+    rest: f32,
+    quick_sum: f32,
+}
+
 /// What some class blocks contribute to one query's answer: their best classes, and their part of
 /// the softmax's denominator. Once it covers every class block exactly once, it is the model's
 /// answer.
@@ -31,9 +44,9 @@ const SCORE_SUM_UNIT: f64 = 1.0 / (1 << 24) as f64;
 pub struct Partial {
     top: u32,
     best: Vec<Scored>,
-    sum: ExpSum,
-    /// The largest score so far.
-    largest: f32,
+    leading: LeadingBlock,
+    /// `Σ e^score` over all the other blocks.
+    others: ExpSum,
     /// The model's odds compression. See [`rotamax_algorithm::Calibration`].
     odds_compression: f32,
     true_score: Option<f32>,
@@ -48,38 +61,13 @@ impl Partial {
         Self {
             top,
             best: Vec::new(),
-            sum: ExpSum::EMPTY,
-            largest: f32::MIN,
+            leading: LeadingBlock { largest: f32::MIN, rest: 0.0, quick_sum: 0.0 },
+            others: ExpSum::EMPTY,
             odds_compression: 0.0,
             true_score: None,
             classes_seen: 0,
             score_sum: 0,
         }
-    }
-
-    /// Makes the complete answer of a model that worked out all its `scores` at once. `best` is in
-    /// order, and `sum_exp` is `Σ exp(score − largest)`.
-    pub(crate) fn whole(
-        top: u32,
-        best: Vec<Scored>,
-        (largest, sum_exp): (f32, f64),
-        odds_compression: f32,
-        true_score: Option<f32>,
-        scores: &[f32],
-    ) -> Self {
-        let (sum, classes_seen) = (ExpSum::term(largest, sum_exp), scores.len() as u32);
-        let mut whole = Self {
-            top,
-            best,
-            sum,
-            largest,
-            odds_compression,
-            true_score,
-            classes_seen,
-            score_sum: 0,
-        };
-        whole.add_to_score_sum(scores);
-        whole
     }
 
     /// Returns the score of the query's true class minus the mean of all classes' scores. The mean
@@ -97,8 +85,8 @@ impl Partial {
     /// Adds the share of other class blocks. Neither order nor grouping changes the result.
     pub fn merge(&mut self, other: &Self) {
         self.offer_all(other.best.iter().copied());
-        self.sum.add(other.sum);
-        self.largest = self.largest.max(other.largest);
+        self.others.add(other.others);
+        self.contest_lead(other.leading);
         self.odds_compression = self.odds_compression.max(other.odds_compression);
         self.score_sum = self.score_sum.wrapping_add(other.score_sum);
         self.true_score = self.true_score.or(other.true_score);
@@ -142,18 +130,22 @@ impl Partial {
     }
 
     fn log_probability(&self, score: f32) -> f64 {
-        let (log_share, log_best) = (self.sum.log_share(score), self.sum.log_share(self.largest));
-        let (best, rest) = (exp(log_best), (1.0 - exp(log_best)).max(1e-300));
+        let LeadingBlock { largest, rest, .. } = self.leading;
+        let total = 1.0 + f64::from(rest) + self.others.relative_to(largest);
+        let (log_best, best, rest) = (-ln(total), 1.0 / total, (1.0 - 1.0 / total).max(1e-300));
+        let log_share = (f64::from(score) - f64::from(largest) + log_best).min(0.0);
         let lowering = lowering_of_best_score(log_best - ln(rest), self.odds_compression);
         if lowering == 0.0 {
             return log_share;
         }
         // The best class's odds are over 1 here, so no other class ties with it.
-        let lowered = if score == self.largest { log_share - lowering } else { log_share };
+        let lowered = if score == largest { log_share - lowering } else { log_share };
         (lowered - ln(best * exp(-lowering) + rest)).min(0.0)
     }
 
-    pub(super) fn set_odds_compression(&mut self, odds_compression: f32) {
+    /// Notes that this many more classes are about to be added.
+    pub(super) fn expect(&mut self, classes: u32, odds_compression: f32) {
+        self.classes_seen = self.classes_seen.saturating_add(classes);
         self.odds_compression = odds_compression;
     }
 
@@ -161,38 +153,113 @@ impl Partial {
         self.true_score = Some(score);
     }
 
-    /// Takes in the `scores` of some `classes`, given the largest, `m`, and `Σ exp(s − m)`. If it
-    /// [keeps many](Self::keeps_many), the caller must also pass them to [`Self::offer_all`].
+    /// Takes in a run of blocks, given the classes, the raw scores and the quick sum of each. Only a few
+    /// blocks need a closer look. The caller must then pass what is left of the sums to [`Self::add_sums`].
     #[inline(always)]
-    pub(super) fn add(&mut self, classes: &[u32], scores: &[f32], largest: f32, sum_exp: f64) {
-        self.largest = self.largest.max(largest);
-        self.sum.add(ExpSum::term(largest, sum_exp));
-        self.classes_seen += classes.len() as u32;
-        self.add_to_score_sum(&scores[..classes.len()]);
-        // Class 0 wins every tie, so if it would not be kept with this score, none of them would.
-        if !self.keeps_many() && self.admits(Scored { class: 0, score: largest }) {
-            for (&class, &score) in classes.iter().zip(scores) {
-                self.offer(Scored { class, score });
-            }
+    pub(super) fn add_run(
+        &mut self,
+        classes: &[Box<[u32]>],
+        raw: &[[f32; LANES]],
+        sums: &mut [f32; RUN],
+    ) {
+        if self.top == 0 || self.keeps_many() {
+            self.add_every_score(classes, raw);
+        }
+        let (least, mut notable) = (self.least_notable_sum(), 0);
+        for sum in *sums {
+            notable |= u32::from(sum >= least) | u32::from(sum < TRUSTED.start);
+        }
+        if notable == 0 {
+            return;
+        }
+        let faint = if self.others.ignores(HIGHEST_FAINT_SCORE) { 0.0 } else { TRUSTED.start };
+        let mut notable = 0;
+        for (place, &sum) in sums.iter().enumerate() {
+            notable |= (u32::from(sum >= least) | u32::from(sum < faint)) << place;
+        }
+        for place in set_bits(notable & ((1 << raw.len()) - 1)) {
+            self.add_block(&classes[place], &raw[place], &mut sums[place]);
         }
     }
 
+    /// See [`Self::add_run`].
     #[inline(always)]
-    fn add_to_score_sum(&mut self, scores: &[f32]) {
-        if self.top == 0 {
-            let sum: f64 = scores.iter().map(|&score| f64::from(score)).sum();
+    pub(super) fn add_sums(&mut self, sums: &[[f32; RUN]]) {
+        self.others.add(ExpSum::of(sums.as_flattened().as_chunks().0));
+    }
+
+    /// Returns the least score that could take the lead, or be among a short list of best classes.
+    #[inline(always)]
+    fn least_notable_score(&self) -> f32 {
+        match self.top == 0 || self.keeps_many() {
+            true => self.leading.largest,
+            false => self.best.get(self.top as usize - 1).map_or(f32::MIN, |last| last.score),
+        }
+    }
+
+    /// Returns a lower bound on the quick sum of a block that has such a score, or is too large to
+    /// be trusted.
+    #[inline(always)]
+    fn least_notable_sum(&self) -> f32 {
+        (0.999 * quick_exp(self.least_notable_score())).min(TRUSTED.end)
+    }
+
+    /// Takes a close look at one block. If that counts its `quick_sum`, this is set to zero.
+    #[inline(always)]
+    fn add_block(&mut self, classes: &[u32], raw: &[f32; LANES], quick_sum: &mut f32) {
+        let (least, is_trusted) = (self.least_notable_score(), TRUSTED.contains(quick_sum));
+        if is_trusted && !raw.iter().fold(false, |any, &score| any | (score >= least)) {
+            return;
+        }
+        let block = BlockScores::new(raw, classes.len());
+        if !self.keeps_many() {
+            for (&class, &score) in classes.iter().zip(&block.scores) {
+                if score >= least {
+                    self.offer(Scored { class, score });
+                }
+            }
+        }
+        if !is_trusted || block.largest >= self.leading.largest {
+            let (largest, quick_sum) = (block.largest, std::mem::take(quick_sum));
+            self.contest_lead(LeadingBlock { largest, rest: block.rest(), quick_sum });
+        }
+    }
+
+    fn contest_lead(&mut self, mut block: LeadingBlock) {
+        if block > self.leading {
+            std::mem::swap(&mut block, &mut self.leading);
+        }
+        self.others.add(match block.quick_sum {
+            0.0 => ExpSum::EMPTY,
+            sum if TRUSTED.contains(&sum) => ExpSum::of_one(sum),
+            _ => ExpSum::term(block.largest, 1.0 + f64::from(block.rest)),
+        });
+    }
+
+    /// Does the work that needs every score: a long list of best classes, or the sum of all scores.
+    #[inline(always)]
+    fn add_every_score(&mut self, classes: &[Box<[u32]>], raw: &[[f32; LANES]]) {
+        let blocks = classes.iter().zip(raw);
+        let blocks =
+            blocks.map(|(classes, raw)| (classes, BlockScores::new(raw, classes.len()).scores));
+        if self.top > 0 {
+            let pairs = blocks.flat_map(|(classes, scores)| classes.iter().zip(scores));
+            return self.offer_all(pairs.map(|(&class, score)| Scored { class, score }));
+        }
+        for (classes, scores) in blocks {
+            let sum: f64 = scores[..classes.len()].iter().map(|&score| f64::from(score)).sum();
             self.score_sum += i128::from((sum / SCORE_SUM_UNIT) as i64);
         }
     }
 
     /// Whether the list of best classes is so long that inserting them one by one would be slow.
     #[inline]
-    pub(super) fn keeps_many(&self) -> bool {
+    fn keeps_many(&self) -> bool {
         self.top > 128
     }
 
     /// Keeps those of these classes that are among the best so far.
-    pub(super) fn offer_all(&mut self, classes: impl Iterator<Item = Scored>) {
+    fn offer_all(&mut self, classes: impl Iterator<Item = Scored>) {
         if !self.keeps_many() {
             return classes.for_each(|scored| self.offer(scored));
         }

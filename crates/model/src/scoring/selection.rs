@@ -1,11 +1,11 @@
 //! Scoring class blocks straight from a disk, for one batch of queries. Only the weights of the
 //! queries' features are kept, so it takes little memory however large the blocks are.
 
-use rotamax_algorithm::{BlockStream, Calibration, ClassBlock, LANES, STREAM_PIECE_BYTES};
+use rotamax_algorithm::{BlockStream, FeatureWeights, LANES, STREAM_PIECE_BYTES};
 use rotamax_base::Result;
 
 use super::{
-    Partial, Query, Row, ScoreTable, TableSize, Weights,
+    Partial, Query, TableBuilder, TableSize, Weights,
     weights::{Squares, with_row},
 };
 
@@ -26,7 +26,7 @@ pub struct Selection {
 impl Selection {
     /// The memory for each selected feature of one block: its row, its count, and its place in a
     /// table.
-    const FEATURE_BYTES: usize = 2 * LANES * size_of::<f32>() + 48;
+    const FEATURE_BYTES: usize = 2 * LANES * size_of::<i16>() + 48;
 
     /// Cuts the queries into runs that can each be scored in `bytes` of memory. A query that alone
     /// needs more is a run of its own.
@@ -64,15 +64,14 @@ impl Selection {
         blocks: impl IntoIterator<Item = Result<BlockStream<impl ReadAt>>>,
         partials: &mut [Partial],
     ) -> Result<()> {
-        let (mut excerpts, mut size) = (Vec::new(), TableSize::default());
+        let (mut builder, features) = (TableBuilder::default(), self.features.len() as u32);
         let mut blocks = blocks.into_iter().peekable();
         while let Some(block) = blocks.next() {
-            let excerpt = self.excerpt(block?)?;
-            size = size.plus(excerpt.size());
-            excerpts.push(excerpt);
+            self.add_excerpt(block?, &mut builder)?;
+            let size = builder.size();
             if !blocks.peek().is_some_and(|next| self.has_room(size, next.as_ref().ok())) {
-                ScoreTable::new(&excerpts)?.score(&self.queries, partials);
-                (excerpts, size) = Default::default();
+                let table = std::mem::take(&mut builder).finish(features)?;
+                table.score(&self.queries, partials);
             }
         }
         Ok(())
@@ -84,78 +83,31 @@ impl Selection {
         let Some(front) = next.map(BlockStream::front) else { return false };
         let (features, classes) = (self.features.len() as u32, front.classes().len() as u64);
         let rows = u64::from(front.features_used().min(features));
-        let size = size.plus(TableSize { classes, rows, nonzeros: rows * classes });
-        let excerpts = size.rows * size_of::<ExcerptRow>() as u64 + 3 * STREAM_PIECE_BYTES as u64;
+        let size = size.plus(TableSize::of_block(classes, rows, rows * classes));
         size.is_fast()
-            && excerpts + size.table_bytes(features) + size.building_bytes()
+            && size.table_bytes(features) + size.building_bytes() + 3 * STREAM_PIECE_BYTES as u64
                 <= self.memory_bytes as u64
     }
 
-    fn excerpt(&self, block: BlockStream<impl ReadAt>) -> Result<Excerpt> {
-        let most_rows = self.features.len().min(block.front().features_used() as usize);
-        let (mut rows, place) = (Vec::with_capacity(most_rows), std::cell::Cell::new(0));
+    /// Adds a block with only the selected features, which are renumbered as in the queries.
+    fn add_excerpt(
+        &self,
+        block: BlockStream<impl ReadAt>,
+        builder: &mut TableBuilder,
+    ) -> Result<()> {
+        let (front, place) = (block.front(), std::cell::Cell::new(0));
+        let first_vector = Weights::first_vector_feature(front);
+        let first_vector = self.features.partition_point(|&feature| feature < first_vector);
+        let first = builder.add_classes(front, first_vector as u32);
         let is_selected = |feature: u32| {
             let passed = self.features[place.get()..].iter().take_while(|&&f| f < feature).count();
             place.set(place.get() + passed);
             self.features.get(place.get()) == Some(&feature)
         };
-        let front = block.visit_rows(is_selected, |row| {
-            let (multiples, unit) = (*row.multiples, row.unit);
-            rows.push(ExcerptRow { place: place.get() as u32, unit, multiples });
-        })?;
-        rows.shrink_to_fit();
-        Ok(Excerpt { front, rows, features: self.features.len() as u32 })
-    }
-}
-
-/// A block with only the selected features, which are renumbered as in [`Selection::queries`].
-struct Excerpt {
-    front: ClassBlock,
-    rows: Vec<ExcerptRow>,
-    features: u32,
-}
-
-struct ExcerptRow {
-    place: u32,
-    unit: f32,
-    multiples: [i16; LANES],
-}
-
-impl Excerpt {
-    fn size(&self) -> TableSize {
-        let count = |row: &ExcerptRow| rotamax_kernel::nonzero_lanes(&row.multiples).count_ones();
-        TableSize {
-            classes: self.classes().len() as u64,
-            rows: self.rows.len() as u64,
-            nonzeros: self.rows.iter().map(|row| u64::from(count(row))).sum(),
-        }
-    }
-}
-
-impl Weights for Excerpt {
-    fn classes(&self) -> &[u32] {
-        self.front.classes()
-    }
-
-    fn intercepts(&self) -> &[f32] {
-        self.front.intercepts()
-    }
-
-    fn features(&self) -> u32 {
-        self.features
-    }
-
-    fn calibration(&self) -> Calibration {
-        self.front.calibration()
-    }
-
-    fn each_row(&self, mut visit: impl FnMut(Row)) -> Result<()> {
-        let classes = self.classes().len();
-        for &ExcerptRow { place, unit, ref multiples } in &self.rows {
-            let row = rotamax_algorithm::FeatureWeights { feature: place, multiples, unit };
-            with_row(row, classes, &mut visit);
-        }
-        Ok(())
+        let add = |row: FeatureWeights| {
+            builder.add_row(first, FeatureWeights { feature: place.get() as u32, ..row });
+        };
+        block.visit_rows(is_selected, add).map(drop)
     }
 }
 

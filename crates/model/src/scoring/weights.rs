@@ -1,6 +1,6 @@
 //! What scoring and warm starts need of a class block, however it is stored.
 
-use rotamax_algorithm::{Calibration, ClassBlock, FeatureWeights, LANES};
+use rotamax_algorithm::{BlockStream, Calibration, ClassBlock, FeatureWeights, LANES};
 use rotamax_base::Result;
 use rotamax_kernel::nonzero_lanes;
 
@@ -15,6 +15,11 @@ pub trait Weights {
     fn intercepts(&self) -> &[f32];
     /// Returns the model's number of features. Every row's feature is below it.
     fn features(&self) -> u32;
+    /// Returns the first feature of the model's vector columns. No feature reaches it if the model
+    /// has none, or stores them as it does other features.
+    fn first_vector_feature(&self) -> u32 {
+        u32::MAX
+    }
     /// Returns the model's calibration, whose temperature is already part of the weights and
     /// intercepts.
     fn calibration(&self) -> Calibration;
@@ -24,6 +29,13 @@ pub trait Weights {
     }
     /// Calls `visit` for each feature that has weights here, in rising order.
     fn each_row(&self, visit: impl FnMut(Row)) -> Result<()>;
+    /// Shows `visit` the weights of the `wanted` features as integers, [`LANES`] at a time, with the
+    /// lane of the first. A weight that is shown more than once is the sum of those parts.
+    fn each_stored_row(
+        &self,
+        wanted: impl FnMut(u32) -> bool,
+        visit: impl FnMut(usize, FeatureWeights),
+    ) -> Result<()>;
 }
 
 /// One feature's weights in one class block.
@@ -63,6 +75,10 @@ impl Weights for ClassBlock {
         self.features()
     }
 
+    fn first_vector_feature(&self) -> u32 {
+        self.vector_rows().next().map_or(u32::MAX, |row| row.feature)
+    }
+
     fn calibration(&self) -> Calibration {
         self.calibration()
     }
@@ -75,6 +91,19 @@ impl Weights for ClassBlock {
     fn each_row(&self, mut visit: impl FnMut(Row)) -> Result<()> {
         let classes = self.classes().len();
         self.visit_rows(|row| with_row(row, classes, &mut visit))
+    }
+
+    #[inline(always)]
+    fn each_stored_row(
+        &self,
+        wanted: impl FnMut(u32) -> bool,
+        mut visit: impl FnMut(usize, FeatureWeights),
+    ) -> Result<()> {
+        let stream = BlockStream::open(self.as_bytes().len() as u64, |offset, into: &mut [u8]| {
+            into.copy_from_slice(&self.as_bytes()[offset as usize..][..into.len()]);
+            Ok(())
+        });
+        stream?.visit_rows(wanted, |row| visit(0, row)).map(drop)
     }
 }
 

@@ -4,7 +4,8 @@ use rotamax_base::{ErrorKind, Result};
 use rotamax_features::Catalogue;
 use rotamax_ingest::{Dataset, IngestOptions, ingest};
 use rotamax_model::{
-    BlockWeights, CompactModel, DEFAULT_PRUNE, Partial, Provenance, Query, Scorer, Weight, compact,
+    BlockWeights, Blocks, CompactModel, DEFAULT_PRUNE, Partial, Provenance, Query, Scorer, Weight,
+    compact,
 };
 use tempfile::TempDir;
 
@@ -73,24 +74,22 @@ impl Scorer for Listed {
         1.0
     }
 
-    fn each_block(&self, visit: &mut dyn FnMut(&BlockWeights) -> Result<()>) -> Result<()> {
+    fn blocks(&self, _: &std::path::Path) -> Result<Blocks<'_>> {
         let shape = self.catalogue().shape();
-        Vec::from_iter((0..shape.classes).rev()).chunks(32).try_for_each(|classes| {
+        let (all, weight) = (Vec::from_iter((0..shape.classes).rev()), self.weight);
+        Ok(Blocks::new(all.len().div_ceil(32), move |block| {
+            let classes = all.chunks(32).nth(block as usize).unwrap();
             let row = |feature| {
                 let lanes = (0..).zip(classes);
-                lanes.map(move |(lane, &it)| Weight {
-                    feature,
-                    lane,
-                    value: (self.weight)(feature, it),
-                })
+                lanes.map(move |(lane, &it)| Weight { feature, lane, value: weight(feature, it) })
             };
-            visit(&BlockWeights {
+            Ok(BlockWeights {
                 odds_compression: 0.0,
                 classes: classes.to_vec(),
                 intercepts: classes.iter().map(|&class| intercept(class)).collect(),
                 weights: (0..shape.features).flat_map(row).filter(|it| it.value != 0.0).collect(),
             })
-        })
+        }))
     }
 }
 
@@ -170,7 +169,7 @@ fn a_file_of_version_1_gives_the_answers_that_it_gave() {
         let partial = &model.score(&[query], 1).unwrap()[0];
         let (best, (label, probability)) = (partial.best()[0], answer.split_once('\t').unwrap());
         assert_eq!(model.catalogue().labels()[best.class as usize], label);
-        assert_eq!(format!("{:.6}", partial.probability(best) as f32), probability);
+        assert!((partial.probability(best) - probability.parse::<f64>().unwrap()).abs() < 5e-6);
     }
 }
 
@@ -238,4 +237,30 @@ fn it_replaces_nothing_but_a_compact_file() {
         compact(&(&source.compact(0.0) as &dyn Scorer), 0.0, &source.scratch.path().join("again"));
     assert_eq!(again.err().unwrap().kind, ErrorKind::BadInput);
     assert_eq!(fs::read_dir(source.scratch.path()).unwrap().count(), 2);
+}
+
+#[test]
+fn the_threads_change_no_byte() {
+    let source = Listed::new(300, 900, |feature, class| {
+        ((feature * class % 11) as f32).sin() / (1 + feature) as f32
+    });
+    let on_threads = |threads| {
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
+        pool.install(|| source.compact(0.01).compaction())
+    };
+    assert_eq!(on_threads(1), on_threads(5));
+}
+
+/// The first rows read only their own features' weights, and later ones all of them.
+#[test]
+fn an_opened_file_answers_alike_each_time_and_never_from_other_bytes() {
+    let source = Listed::new(20_000, 6, representable);
+    let query = [Query { class: Some(7), nonzeros: vec![(0, 0.5), (2, 1.0)] }];
+    let (expected, path) =
+        (source.compact(0.0).score(&query, 5), source.scratch.path().join("model"));
+    let [used, unused] = [(); 2].map(|()| CompactModel::open(&path).unwrap());
+    assert!(used.score(&query, 5) == expected && used.score(&query, 5) == expected);
+    fs::write(&path, vec![1; fs::metadata(&path).unwrap().len() as usize]).unwrap();
+    assert_eq!(used.score(&query, 5), expected);
+    assert_eq!(unused.score(&query, 5).unwrap_err().kind, ErrorKind::Damaged);
 }

@@ -62,7 +62,7 @@ fn a_slow_link_carries_an_upload_a_query_and_a_download() {
 
         let model = cluster.over_slow_link(BYTES_PER_SECOND / 4).client.model(name).await.unwrap();
         let began = now();
-        model.each_block(&mut |_| Ok(())).await.unwrap();
+        model.spool_blocks(&std::env::temp_dir()).await.unwrap();
         assert!(now() - began > seconds(10), "the download took only {:?}", now() - began);
     };
     (0..3).for_each(|seed| simulate(seed, regression_test()).assert_clean());

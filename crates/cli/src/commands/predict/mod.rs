@@ -127,6 +127,10 @@ impl Args {
             answers.iter().for_each(|row| counts.add(row.first()));
             sink.write(&batch, &answers)
         };
+        if self.reads_pipe() && model.compaction().is_some() {
+            // Rows may be a long time coming, and the file may be overwritten meanwhile.
+            model.load_weights()?;
+        }
         let id_column = self.id_column.clone();
         // One batch is read while another is answered, so each gets half of the memory.
         let bytes = model.batch_bytes() / 2;

@@ -1,0 +1,131 @@
+//! The lists of all the features of one score table, and the index that finds them.
+
+use rotamax_base::{Error, Result};
+use rotamax_kernel::prefetch;
+
+use super::{entries::Entries, feature_set::FeatureSet};
+
+/// Each feature's list, end to end. See [`super::entries`].
+#[derive(Debug)]
+pub(super) struct Lists {
+    /// The features that have a list.
+    features: FeatureSet,
+    /// For each of them, where its list starts in `bytes`; and then the end of the last.
+    starts: Vec<u32>,
+    bytes: Vec<u8>,
+}
+
+impl Lists {
+    /// Takes the entries, and sorts them by their features, all of which are below `features`.
+    pub fn new(entries: &mut Entries, features: u32) -> Result<Self> {
+        let bytes = offset(entries.count_and_bytes().1 as usize)?;
+        let Entries { wide, small, narrow, single } = entries;
+        let members = (wide.iter().map(|it| it.0))
+            .chain(small.iter().map(|it| it.0))
+            .chain(narrow.iter().map(|it| it.0))
+            .chain(single.iter().map(|it| it.0));
+        let features = FeatureSet::new(features, members);
+        // A list's bytes are counted two places after its own. The running totals then put its start
+        // one place after its own, and filling the list moves that on to the start of the next.
+        let starts = vec![0; features.len() as usize + 2];
+        let mut lists = Self { features, starts, bytes: vec![0; bytes as usize] };
+        lists.count(wide);
+        lists.count(small);
+        lists.count(narrow);
+        lists.count(single);
+        let mut total = 0;
+        for start in &mut lists.starts {
+            total += *start;
+            *start = total;
+        }
+        lists.fill(wide);
+        lists.fill(small);
+        lists.fill(narrow);
+        lists.fill(single);
+        Ok(lists)
+    }
+
+    /// Counts the entries' bytes, and replaces each one's feature by its rank.
+    fn count<const BYTES: usize>(&mut self, entries: &mut [(u32, [u8; BYTES])]) {
+        for (feature, _) in entries {
+            let rank = self.features.rank(*feature).expect("it is a member");
+            self.starts[rank + 2] += BYTES as u32;
+            *feature = rank as u32;
+        }
+    }
+
+    fn fill<const BYTES: usize>(&mut self, entries: &mut Vec<(u32, [u8; BYTES])>) {
+        for (rank, entry) in &*entries {
+            let next = &mut self.starts[*rank as usize + 1];
+            self.bytes[*next as usize..][..BYTES].copy_from_slice(entry);
+            *next += BYTES as u32;
+        }
+        entries.clear();
+    }
+
+    /// Returns the number of a feature's list, if it has one, and begins to fetch where that is.
+    #[inline(always)]
+    pub fn find(&self, feature: u32) -> Option<usize> {
+        let rank = self.features.rank(feature)?;
+        prefetch(self.starts.as_ptr().wrapping_add(rank), 1);
+        Some(rank)
+    }
+
+    /// Begins to fetch what [`Self::find`] will read.
+    #[inline(always)]
+    pub fn prepare_to_find(&self, feature: u32) {
+        self.features.prefetch(feature);
+    }
+
+    /// Returns the list with this number.
+    #[inline(always)]
+    pub fn get(&self, rank: usize) -> &[u8] {
+        &self.bytes[self.starts[rank] as usize..self.starts[rank + 1] as usize]
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        (self.bytes.len() + size_of_val(&*self.starts)) as u64 + self.features.own_bytes()
+    }
+}
+
+/// Lists that are made one after another, in rising order of their features.
+#[derive(Default)]
+pub(super) struct SortedLists {
+    /// Each feature, with the size of its list.
+    sizes: Vec<(u32, u32)>,
+    bytes: Vec<u8>,
+}
+
+impl SortedLists {
+    /// Takes all the entries of the next feature.
+    #[inline(always)]
+    pub fn push(&mut self, feature: u32, entries: &mut Entries) {
+        let start = self.bytes.len();
+        entries.move_to(&mut self.bytes);
+        if self.bytes.len() > start {
+            self.sizes.push((feature, (self.bytes.len() - start) as u32));
+        }
+    }
+
+    /// Takes the lists of later features.
+    pub fn append(&mut self, later: &mut Self) {
+        self.sizes.append(&mut later.sizes);
+        self.bytes.append(&mut later.bytes);
+    }
+
+    pub fn finish(mut self, features: u32) -> Result<Lists> {
+        offset(self.bytes.len())?;
+        self.bytes.shrink_to_fit();
+        let ends = self.sizes.iter().scan(0, |end, (_, bytes)| {
+            *end += bytes;
+            Some(*end)
+        });
+        let starts = std::iter::once(0).chain(ends).collect();
+        let features = FeatureSet::new(features, self.sizes.iter().map(|it| it.0));
+        Ok(Lists { features, starts, bytes: self.bytes })
+    }
+}
+
+fn offset(bytes: usize) -> Result<u32> {
+    bytes.try_into().map_err(|_| Error::no_capacity("a class block has too many weights to score"))
+}
